@@ -13,6 +13,7 @@ from itertools import pairwise, takewhile
 
 from meshjoin.scenario.read import read_scenario
 from meshjoin.verify.question import Question
+from meshjoin.verify.record import Gap
 from meshjoin.verify.values import beyond
 from tests.outside.outages import SLACK_MS, Outage, Outages
 from tests.outside.record import MISTAKEN, Event, Record, Row
@@ -20,6 +21,7 @@ from tests.outside.terms import Term, Terms
 from tests.outside.truth import Answers, Fate, Match, Matches
 from tests.outside.wipes import never_made_good, rows_differ, told_twice
 
+NEAR_MS = 60_000  # beyond a gap in a log and a period, that a summary may leave out
 CATCH_UP_MS = 600_000
 
 
@@ -130,16 +132,34 @@ class Check:
             rows, named, where = self._record.rows.get(report["report"], []), _named(report), _where(report)
             stated, firm = [row[:-1] for row in rows], [row[:-1] for row in rows if not row[-1]]
             whole = self._answers.without(question, report["window_start_ms"])
-            exact = self._answers.without(question, report["window_start_ms"], *report["excluded"])
+            exact = self._answers.without(question, report["window_start_ms"], *_left_out(report))
             self._demand_none(Counter(beyond(stated, exact)), Promise.EXACT, f"{where}: has false")
             self._demand_none(Counter(beyond(exact, stated)), Promise.NEVER_PARTIAL, f"{where}: lacks")
             self._demand_none(Counter(beyond(firm, whole)), Promise.EXACT, f"{where}: vouches for false")
             counted = (report["rows"], report["provisional_rows"]) == (len(rows), len(rows) - len(firm))
             self._demand(counted, Promise.EXACT, f"{where}: miscounts its rows")
-            honest = (report["status"] == "complete") == (not named) and named >= set(report["excluded"])
+            honest = (report["status"] == "complete") == (not named) and named >= {
+                gap.node for gap in _left_out(report)
+            }
             self._demand(honest and (named or firm == stated), Promise.NEVER_PARTIAL, f"{where}: hides doubt")
+            at_ms = report["reported_at_ms"]
+            watched_ms = max(at_ms, self._outages.due_ms(report["window_end_ms"]))
+            self._check_short_spans(report, self._outages.cut_off(at_ms - CATCH_UP_MS, watched_ms))
             self.counts["reports of summaries"] += 1
+            self.counts["reports of summaries with gaps"] += bool(report["gaps"])
             self.counts["reports of summaries that exclude a node"] += bool(report["excluded"])
+
+    def _check_short_spans(self, report: Event, away: set[int]) -> None:
+        wronged = {
+            gap.node
+            for gap in _left_out(report)
+            if gap.node not in away
+            for ts in self._answers.saved_in(gap)
+            if not self._outages.in_doubt(gap.node, ts - NEAR_MS, ts + NEAR_MS)
+        }
+        self._demand(
+            not wronged, Promise.NOT_LOST, f"{_where(report)}: leaves out too much of {sorted(wronged)}"
+        )
 
     def _check_rows(
         self, distinct: bool, revisions: list[Event], matches: list[Match], is_final: bool
@@ -194,8 +214,9 @@ class Check:
         for report in (revisions[-1], [r for r in revisions if r["reported_at_ms"] <= settled_ms][-1]):
             wronged = sorted(_named(report) - outages.holed(start_ms, end_ms, settled_ms))
             self._demand(not wronged, Promise.NOT_LOST, f"{_where(report)}: goes on naming {wronged}")
-            wronged = [node for node in report["excluded"] if not outages.in_doubt(node, start_ms, end_ms)]
+            wronged = [gap.node for gap in _left_out(report) if not outages.in_doubt(*gap)]
             self._demand(not wronged, Promise.NOT_LOST, f"{_where(report)}: goes on excluding {wronged}")
+            self._check_short_spans(report, away=set())
         self.counts["windows incomplete at first"] += bool(first["missing"])
         self.counts["windows incomplete at last"] += bool(revisions[-1]["missing"])
 
@@ -306,6 +327,11 @@ class Check:
         self._demand(not end["failures"], Promise.WITHIN_BUDGET, end["failures"])
         self.counts.update(f"{order['verb']} orders" for order in events["order"])
         self.counts.update(f"{outage['kind']} by {outage['by']}" for outage in events["outage"])
+
+
+def _left_out(report: Event) -> list[Gap]:
+    whole = (Gap(node, report["window_start_ms"], report["window_end_ms"]) for node in report["excluded"])
+    return [*whole, *(Gap(gap["node"], gap["start_ms"], gap["end_ms"]) for gap in report["gaps"])]
 
 
 def _named(report: Event) -> set[int]:

@@ -242,7 +242,13 @@ def miscount(record, report):
 
 
 def count_a_reading_twice(record):
-    miscount(record, a_total(record, lambda report: not report["excluded"]))
+    miscount(record, a_total(record, lambda report: not report["missing"]))
+
+
+def claim_a_gap_whose_readings_were_counted(record):
+    report = a_total(record, lambda report: report["missing"])
+    span = {"start_ms": report["window_start_ms"], "end_ms": report["window_end_ms"]}
+    report["gaps"] += [{"node": node} | span for node in set(record.saved["node"].to_pylist())]
 
 
 def vouch_for_a_total_that_lacks_a_node(record):
@@ -282,6 +288,7 @@ def miss_readings_while_running(record):
 
 MORE_DOCTORS = {
     count_a_reading_twice: Promise.EXACT,
+    claim_a_gap_whose_readings_were_counted: Promise.EXACT,
     vouch_for_a_total_that_lacks_a_node: Promise.EXACT,
     keep_a_node_excluded_that_was_only_paused: Promise.NOT_LOST,
     spoil_reports_that_were_later_lost: Promise.EXACT,

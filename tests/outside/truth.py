@@ -14,6 +14,7 @@ import pyarrow as pa
 
 from meshjoin.scenario.model import Scenario
 from meshjoin.verify.question import Question
+from meshjoin.verify.record import Gap
 from meshjoin.verify.truth import Truth, Variant
 from tests.outside.outages import NOT_SAMPLING, Outages
 from tests.outside.record import Row
@@ -108,10 +109,17 @@ class Answers:
         self._truth = Truth(scenario, saved)
         self._meaning_of = cache(self._truth.meaning_of)
         self.without = cache(self._without)
+        self._saved = defaultdict(list)
+        for reading in saved.to_pylist():
+            self._saved[reading["node"]].append(reading["ts"])
 
-    def _without(self, question: Question, start_ms: int, *excluded: int) -> list[Row]:
-        until_ms = np.where(np.isin(self._truth.ids, excluded), -1, start_ms + question.size_ms)
-        return self._truth.window_rows(self._meaning_of(question), start_ms, Variant(until_ms))
+    def _without(self, question: Question, start_ms: int, *left_out: Gap) -> list[Row]:
+        until_ms = np.full(len(self._truth.ids), start_ms + question.size_ms)
+        return self._truth.window_rows(self._meaning_of(question), start_ms, Variant(until_ms, gaps=left_out))
+
+    def saved_in(self, gap: Gap) -> list[int]:
+        """The times of the node's readings."""
+        return [ts for ts in self._saved[gap.node] if gap.start <= ts < gap.end]
 
 
 def _fate(outages: Outages) -> str:

@@ -52,16 +52,19 @@ def test_a_gauge_that_was_only_paused_is_named_for_its_hole_but_what_it_saved_co
 
 @pytest.mark.parametrize("outage_s", [40, 700], ids=["short", "long"])
 @pytest.mark.parametrize("sql", [TOTAL, ALL_RAIN], ids=["join", "one table"])
-def test_a_gauge_that_has_only_crashed_is_excluded_from_just_the_windows_that_touch_its_gap(sql, outage_s):
+def test_a_gauge_that_has_only_crashed_loses_just_the_gap_in_its_log(sql, outage_s):
     """A rollback of that very stretch would leave the same flash, so its readings may not all be in."""
     mesh, each = gauges(sql, seconds=1_800), 9 if sql == TOTAL else 3
     mesh.run_to(345).fault("crash", SECOND, for_s=outage_s)
     mesh.keeps_every_promise()
-    for start_s in range(240, 2_040, 30):
-        [row], excluded = mesh.answers(start_s)[-1]
-        touches_gap = 330 <= start_s < 345 + outage_s
-        expected = (each, True, (SECOND,)) if touches_gap else (2 * each, False, ())
-        assert (row[0], row[-1], excluded) == expected, start_s
+    from_ms, until_ms = 342_105, 1000 * (345 + outage_s)  # just after its last reading, and its reboot
+    for start_ms in range(240_000, 2_040_000, 30_000):
+        ([row], excluded), gaps = mesh.answers(start_ms / 1000)[-1], mesh.reports(start_ms / 1000)[-1].gaps
+        span = max(from_ms, start_ms), min(until_ms, start_ms + 30_000)
+        kept = sum(not from_ms <= ts < until_ms for ts in range(start_ms + 2_104, start_ms + 30_000, 10_000))
+        is_whole, is_touched = span[1] - span[0] == 30_000, span[0] < span[1]
+        assert (row[0], row[-1]) == (each + each // 3 * kept, is_touched), start_ms
+        assert (excluded, gaps) == ((SECOND,) * is_whole, ((SECOND, *span),) * (is_touched and not is_whole))
     assert mesh.story_of(330)[-1][1] == {SECOND: "hole"}
 
 
@@ -77,14 +80,16 @@ def test_a_gauge_whose_flash_has_lost_readings_stays_excluded(sql, kind):
 
 
 @pytest.mark.parametrize("kind", ["pause", "crash", "rollback"])
-def test_an_hourly_total_excludes_only_a_gauge_that_has_rebooted_across_a_restart_of_the_base(kind):
+def test_an_hourly_total_leaves_out_only_the_gap_before_a_reboot_across_a_restart_of_the_base(kind):
     hourly = summary("hourly", "SELECT count(*) AS readings FROM rain", "TUMBLING (SIZE 1 HOUR)")
     mesh = gauges(hourly, seconds=7_700)
     mesh.run_to(5_000).fault(kind, SECOND, for_s=100)
     mesh.run_to(7_200.3).fault("crash", 0, for_s=10)
     mesh.keeps_every_promise()
     [(readings, _)], excluded = mesh.answers(3_600)[-1]
-    assert (readings, excluded) == ((710, ()) if kind == "pause" else (360, (SECOND,)))
+    from_ms = {"pause": None, "crash": 4_992_105, "rollback": 4_392_105}[kind]
+    assert (readings, excluded) == (650 if kind == "rollback" else 710, ())
+    assert mesh.reports(3_600)[-1].gaps == (((SECOND, from_ms, 5_100_000),) if from_ms else ())
 
 
 @pytest.mark.parametrize(

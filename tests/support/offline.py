@@ -123,11 +123,14 @@ class Offline:
     def reports(self) -> list:
         return self.archive.reports(limit=1 << 30)
 
-    def truth(self, report, without=()) -> list[tuple]:
+    def truth(self, report, without=(), gaps=()) -> list[tuple]:
         """The query's own SQL over the logs."""
         span = report.window_start, report.window_end
         rows = [
             (n, ts, *values) for n in self.sources if n not in without for ts, values in self.log(n, *span)
+        ]
+        rows = [
+            row for row in rows if not any(row[0] == n and start <= row[1] < end for n, start, end in gaps)
         ]
         table = np.array(rows, np.int64).reshape(-1, 3)
         answerer = self.catalog.entry(report.query_id).answerer

@@ -15,7 +15,7 @@ import typer
 from typer import Argument, Option
 
 from meshjoin.cli.remote import Json, Run, connect
-from meshjoin.cli.text import clock, listed, print_json, print_rows
+from meshjoin.cli.text import clock, gap_text, listed, print_json, print_rows
 from meshjoin.serve.errors import ApiError, Refused
 
 if TYPE_CHECKING:
@@ -163,6 +163,8 @@ def _verdict(question: Question) -> str:
         return f"Complete: {question.rows:,} rows.{blind}"
     missing = listed([f"{each.node} ({each.cause})" for each in question.missing])
     left_out = f" All readings of {listed(question.excluded)} are left out." if question.excluded else ""
+    if question.gaps:
+        left_out += f" Only these spans are left out: {listed(list(map(gap_text, question.gaps)))}."
     return f"INCOMPLETE: {question.rows:,} rows, missing {missing}.{left_out}{blind}"
 
 

@@ -13,7 +13,7 @@ from typer import Argument, Option
 
 from meshjoin.cli.once import once
 from meshjoin.cli.remote import Json, Run, connect
-from meshjoin.cli.text import clock, listed, print_json, print_rows, print_table
+from meshjoin.cli.text import clock, gap_text, listed, print_json, print_rows, print_table
 from meshjoin.query.statements import Statement, split_statements
 from meshjoin.scenario.rows import read_text
 from meshjoin.serve.errors import ApiError, Failed, NotFound, Refused, Unreachable
@@ -220,5 +220,6 @@ def _describe(report: Report) -> str:
     rows = f"{report.total_rows:,} rows so far"
     if report.kind == "summary":
         rows = f"{report.total_rows:,} rows ({report.provisional_rows:,} provisional)"
-        missing += f", leaving out {listed(report.excluded, most=4)}" if report.excluded else ""
+        left_out = [*report.excluded, *map(gap_text, report.gaps)]
+        missing += f", leaving out {listed(left_out, most=4)}" if left_out else ""
     return f"{window}  INCOMPLETE, {rows}, missing {missing}{blind}{revision}"

@@ -1,6 +1,10 @@
 """How every command writes JSON, tables, lists and times."""
 
 from collections.abc import Iterable, Sequence
+from typing import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    from meshjoin.serve.schemas import Gap
 
 MOST_LISTED = 8
 
@@ -33,6 +37,10 @@ def print_rows(header: Sequence[str], rows: Iterable[Iterable[object]], indent: 
 def listed(names: Sequence[object], most: int = MOST_LISTED) -> str:
     more = f" and {len(names) - most} more" if len(names) > most else ""
     return ", ".join(map(str, names[:most])) + more
+
+
+def gap_text(gap: "Gap") -> str:
+    return f"{gap.node} from {clock(gap.start_ms)} to {clock(gap.end_ms)}"
 
 
 def clock(time_ms: int) -> str:

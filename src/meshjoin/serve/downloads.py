@@ -95,8 +95,11 @@ def _features(
         }
 
     for missing in report.missing:
-        excluded = {"excluded": missing.node in report.excluded} if report.kind == "summary" else {}
-        yield [feature([missing.node], {"missing_node": missing.node, "cause": missing.cause} | excluded)]
+        gaps = [gap.model_dump(mode="json") for gap in report.gaps if gap.node == missing.node]
+        left_out = (
+            {"excluded": missing.node in report.excluded, "gaps": gaps} if report.kind == "summary" else {}
+        )
+        yield [feature([missing.node], {"missing_node": missing.node, "cause": missing.cause} | left_out)]
     yield [feature([node], {"no_reading_node": node}) for node in report.no_reading]
     node_columns = results.node_columns(report.query_id)
     for batch in _batches(table):

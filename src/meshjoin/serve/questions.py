@@ -4,7 +4,7 @@ from typing import Annotated, Literal
 
 from pydantic import BaseModel, BeforeValidator, Field
 
-from meshjoin.serve.schemas import LONGEST_SQL, Missing, Override, Value
+from meshjoin.serve.schemas import LONGEST_SQL, Gap, Missing, Override, Value
 
 Milliseconds = Annotated[  # JSON does not tell 7.0 from 7
     int,
@@ -60,7 +60,8 @@ class Question(BaseModel):
     failure: str | None
     rows: int | None = Field(description="Null unless it has been answered.")
     missing: list[Missing]
-    excluded: list[int] = Field(description="The missing nodes whose readings a summary leaves out.")
+    excluded: list[int] = Field(description="The missing nodes of which a summary leaves out every reading.")
+    gaps: list[Gap] = Field(description="What a summary leaves out of the other missing nodes.")
     no_reading: list[int]
 
 

@@ -4,6 +4,7 @@ Everything here is read from the base's store and never from its memory. So read
 round, and gives the same answer after a restart. A report never changes, so it is safe to cache.
 """
 
+from collections.abc import Iterable
 from functools import lru_cache
 
 import pyarrow as pa
@@ -15,6 +16,7 @@ from meshjoin.query.model import TS_LIMIT_MS
 from meshjoin.scenario.model import Origin
 from meshjoin.serve import schemas
 from meshjoin.store import store
+from meshjoin.store.tables import Gap
 
 CACHED_TABLES = 4  # enough for a few people paging at once
 CACHED_QUERIES = 512
@@ -47,8 +49,15 @@ class Results:
                 "missing": [
                     {"node": n, "cause": c} for n, c in zip(report.missing, report.causes, strict=True)
                 ],
+                "gaps": self.describe_gaps(report.gaps),
             }
         )
+
+    def describe_gaps(self, gaps: Iterable[Gap]) -> list[schemas.Gap]:
+        time_of = self.origin.time_of if self.origin else lambda _: None
+        return [
+            schemas.Gap(**gap._asdict(), start=time_of(gap.start_ms), end=time_of(gap.end_ms)) for gap in gaps
+        ]
 
     def as_json(self, report: store.Report) -> str:
         """Encoded once, however many are following the news."""

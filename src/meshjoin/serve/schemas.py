@@ -127,6 +127,16 @@ class Missing(BaseModel):
     cause: str = Field(description="unreachable, hole (its log lacks the window) or late.")
 
 
+class Gap(BaseModel):
+    """A span in which a summary leaves out one node's readings: from its start, until just before its end."""
+
+    node: int
+    start_ms: int
+    end_ms: int
+    start: datetime | None
+    end: datetime | None
+
+
 class Report(BaseModel):
     id: str = Field(
         description="Unique across runs. Of a window's reports, the one with the highest number counts."
@@ -155,13 +165,14 @@ class Report(BaseModel):
         description="Why its answer could not be worked out. It is then incomplete, and brings no rows."
     )
     missing: list[Missing]
-    excluded: list[int] = Field(description="The missing nodes whose readings a summary leaves out.")
+    excluded: list[int] = Field(description="The missing nodes of which a summary leaves out every reading.")
+    gaps: list[Gap] = Field(description="What a summary leaves out of the other missing nodes.")
     no_reading: list[int] = Field(
         description="Sources that are known to have taken no reading. They hide no row, but saw nothing."
     )
     rows: int = Field(description="How many rows this revision adds, or all of a summary's.")
     total_rows: int = Field(description="How many the window has so far.")
-    provisional_rows: int = Field(description="How many of a summary's the excluded nodes could change.")
+    provisional_rows: int = Field(description="How many of a summary's could change with what is left out.")
 
 
 class Rows(BaseModel):

@@ -316,6 +316,14 @@ class Store:
         sql = "SELECT data FROM evidence WHERE last_ms >= ? AND first_ms < ? ORDER BY +rowid"  # by the index
         return self._checked(sql, [since_ms, until_ms], "evidence_by_time")
 
+    def oldest_evidence_ms(self) -> int:
+        """The earliest of the times that stand beside the records."""
+        return self._db.execute("SELECT coalesce(min(last_ms), ?) FROM evidence", [LATEST_MS]).fetchone()[0]
+
+    def evidence_before(self, floor_ms: int) -> Iterator[bytes]:
+        """What that floor would let go."""
+        return self._checked("SELECT data FROM evidence WHERE last_ms < ?", [floor_ms], "evidence_by_time")
+
     def add_batches(self, first_ms: int, last_ms: int, data: bytes) -> None:
         """See `results.batches`."""
         self._put("INSERT INTO batches", (first_ms, last_ms, data))

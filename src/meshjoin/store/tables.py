@@ -29,7 +29,7 @@ CREATE TABLE reports (
     report INTEGER PRIMARY KEY, query_id INT, query TEXT COLLATE NOCASE, window_start INT, window_end INT,
     reported_at INT, revision INT, missing TEXT, causes TEXT, rows INT, total_rows INT,
     after_chunk INT, upto_chunk INT, final INT, excluded TEXT, no_reading TEXT, follows INT,
-    provisional_rows INT, failure TEXT, follows_in_query INT, checksum INT,
+    provisional_rows INT, failure TEXT, follows_in_query INT, gaps TEXT, checksum INT,
     UNIQUE (query_id, window_start, revision));
 CREATE INDEX reports_by_query ON reports (query, report);
 CREATE TABLE answers (report INTEGER PRIMARY KEY, data BLOB);
@@ -82,6 +82,14 @@ class QueryRecord(NamedTuple):
         return "paused" if self.paused else "dropped"
 
 
+class Gap(NamedTuple):
+    """A span in which a summary leaves out one node's readings: from its start, until just before its end."""
+
+    node: int
+    start_ms: int
+    end_ms: int
+
+
 class Report(NamedTuple):
     report: int
     query_id: int
@@ -97,12 +105,13 @@ class Report(NamedTuple):
     after_chunk: int
     upto_chunk: int
     final: bool  # no revision will follow: it is complete, or lacks only what no log holds
-    excluded: tuple[int, ...] = ()  # the missing nodes whose readings a summary leaves out
+    excluded: tuple[int, ...] = ()  # the missing nodes of which a summary leaves out every reading
     no_reading: tuple[int, ...] = ()  # the sources that are known to have taken none in the window
     follows: int = 0  # the number of the report before it in the store, of any query
-    provisional_rows: int | None = None  # of a summary's rows, those that the excluded could change
+    provisional_rows: int | None = None  # of a summary's rows, those that what is left out could change
     failure: str | None = None  # why its answer could not be worked out. It then brings no rows
     follows_in_query: int = 0  # the number of the report before it under the same name
+    gaps: tuple[Gap, ...] = ()  # what a summary leaves out of the other missing nodes
 
     @property
     def status(self) -> str:
@@ -124,6 +133,7 @@ class Report(NamedTuple):
         fields = self._asdict()
         fields |= {name: json.loads(fields[name]) for name in ("missing", "causes")}
         fields |= {name: tuple(json.loads(fields[name])) for name in ("excluded", "no_reading")}
+        fields["gaps"] = tuple(map(Gap._make, json.loads(fields["gaps"])))
         return Report(**fields)._replace(final=bool(fields["final"]))
 
 

@@ -22,12 +22,17 @@ from meshjoin.verify.violation import Promise, Violation
 A_LIMIT = re.compile(r"it (took too|needs more|has more|joins more|was not tried)|larger than|out of memory")
 
 
+def as_counted(truth: Truth, report: Report) -> Variant:
+    """The readings that a summary says that it is over."""
+    return Variant(_without(truth, report, report.excluded), gaps=report.gaps)
+
+
 def rows_if_any(
-    truth: Truth, meaning: Meaning, start_ms: int, until_ms: Integers | None = None
+    truth: Truth, meaning: Meaning, start_ms: int, variant: Variant | None = None
 ) -> list[Row] | None:
     """None if the SQL fails."""
     try:
-        return truth.window_rows(meaning, start_ms, None if until_ms is None else Variant(until_ms))
+        return truth.window_rows(meaning, start_ms, variant)
     except NotAQuestion:
         return None
 
@@ -41,9 +46,9 @@ def check_failures(
             yield Violation(Promise.WITHIN_BUDGET, f"{report.title}: failed with no reason given")
         if report.report in with_rows:
             yield Violation(Promise.EXACT, f"{report.title}: failed, and has rows")
-        until_ms = _without(truth, report, report.excluded)
+        counted = as_counted(truth, report)
         is_excused = not version.must_fit and A_LIMIT.search(report.failure or "")
-        if not is_excused and rows_if_any(truth, meaning, report.window_start, until_ms) is not None:
+        if not is_excused and rows_if_any(truth, meaning, report.window_start, counted) is not None:
             yield Violation(
                 Promise.WITHIN_BUDGET, f"{report.title}: has an answer, but failed: {report.failure}"
             )
@@ -76,7 +81,7 @@ def _last_sound_ms(truth: Truth, meaning: Meaning, report: Report, until_ms: Int
 
     def fails(at_ms: int) -> bool:
         tried_ms = np.where(np.arange(len(until_ms)) == station, at_ms, until_ms)
-        return rows_if_any(truth, meaning, report.window_start, tried_ms) is None
+        return rows_if_any(truth, meaning, report.window_start, Variant(tried_ms)) is None
 
     if not fails(report.window_end):
         return report.window_end

@@ -1,4 +1,4 @@
-"""Does every node in a report's `missing`, `excluded` or `no_reading` belong there, for as long as it stays?
+"""Does every node in a report's `missing`, `excluded`, `gaps` or `no_reading` belong there, while it stays?
 
 Without this, an engine could keep every other promise by naming everyone.
 """
@@ -64,6 +64,28 @@ def check_excluded(version: Version, deployment: Deployment, outages: Outages) -
             back = (node for node in excluded if not cut_off[deployment.index_of[node]])
             if overdue := {node for node in back if not outages.log_in_doubt(node, *window, at_ms)}:
                 yield _overdue(report, "excludes", overdue, at_ms)
+                break
+
+
+def check_short_spans(
+    version: Version, record: Record, deployment: Deployment, outages: Outages
+) -> Iterator[Violation]:
+    """Of a node that has long been reachable, a summary leaves out only what is near a gap in its log."""
+    deadline_ms = deployment.settings.deadline_ms
+    for report, until_ms in with_expiry(version.reports, version.revised_until_ms):
+        if not (gaps := [gap for gap in report.left_out if gap.node in deployment.index_of]):
+            continue
+        # One that should not be named at all is the concern of `check_naming`.
+        from_ms, due_ms = _excusable_span(report, True, deadline_ms, outages)
+        watched_ms = max(due_ms, report.reported_at)
+        innocent = _unexcused({gap.node for gap in gaps}, report, from_ms, watched_ms, deployment, outages)
+        saved = [(gap.node, record.saved_in(gap)) for gap in gaps if gap.node not in innocent]
+        later = ((at_ms, at_ms) for at_ms in _moments_to_look(report, until_ms, outages))
+        for at_ms, to_ms in [(report.reported_at, watched_ms), *later]:
+            cut_off = outages.maybe_cut_off(at_ms - CATCH_UP_MS, to_ms)
+            back = ((node, ts) for node, ts in saved if not cut_off[deployment.index_of[node]])
+            if overdue := {node for node, ts in back if not outages.near_doubt(node, ts, at_ms).all()}:
+                yield _overdue(report, "leaves out sound readings of", overdue, at_ms)
                 break
 
 

@@ -21,6 +21,7 @@ from meshjoin.verify.record import Integers, Mask
 
 FOREVER_MS = 1 << 50
 SLACK_MS = 2000
+NEAR_MS = 60_000  # beyond a gap in a log and its node's period, that a summary may leave out
 
 NOT_SAMPLING = frozenset({"crash", "wipe", "rollback", "pause"})
 LOSES_LOG = frozenset({"wipe", "rollback"})
@@ -137,7 +138,18 @@ class Outages:
         )
 
     def log_in_doubt(self, node: int, window_start_ms: int, window_end_ms: int, by_ms: int) -> bool:
-        """Whether, as of `by_ms`, the window touches a gap in the node's log that ends in a reboot.
+        """Whether, as of `by_ms`, the window touches a gap in the node's log that ends in a reboot."""
+        return any(self._touches(*gap, window_start_ms, window_end_ms) for gap in self._doubts(node, by_ms))
+
+    def near_doubt(self, node: int, ts: Integers, by_ms: int) -> Mask:
+        """Which of these moments lie within a minute and the node's period of such a gap."""
+        near, reach_ms = np.zeros(len(ts), dtype=bool), NEAR_MS + self._period_ms[node] + self.slack_ms
+        for from_ms, boot_ms in self._doubts(node, by_ms):
+            near |= (from_ms - reach_ms <= ts) & (ts <= boot_ms + reach_ms)
+        return near
+
+    def _doubts(self, node: int, by_ms: int) -> Iterator[tuple[int, int]]:
+        """The gaps in the node's log so far that end in a reboot.
 
         Such a gap may have held readings that a rollback took, and nobody can tell. Faults leave one gap
         between them unless the node had the time to log something in between.
@@ -147,10 +159,8 @@ class Outages:
             if spell.gap_from_ms > until_ms + self._period_ms[node] + self.slack_ms:
                 from_ms = spell.gap_from_ms
             until_ms = max(until_ms, spell.end_ms)
-            boot_ms = self._return_ms(node, spell)
-            if spell.kind != "pause" and self._touches(from_ms, boot_ms, window_start_ms, window_end_ms):
-                return True
-        return False
+            if spell.kind != "pause":
+                yield from_ms, self._return_ms(node, spell)
 
     def _gaps(self, node: int, by_ms: int) -> list[Spell]:
         """The faults so far that have left a gap in the node's log, in the order of those gaps."""

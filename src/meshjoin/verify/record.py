@@ -3,6 +3,7 @@
 Frames refer to nodes by their position in `Deployment.stations`; everything else keeps node ids.
 """
 
+import operator
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
@@ -26,6 +27,14 @@ Mask = NDArray[np.bool_]
 EVERYONE = -1  # the addressee of a broadcast
 
 
+class Gap(NamedTuple):
+    """A summary leaves out this node's readings from `start` until just before `end`."""
+
+    node: int
+    start: int
+    end: int
+
+
 class Report(NamedTuple):
     report: int
     query: str
@@ -39,6 +48,17 @@ class Report(NamedTuple):
     no_reading: Sequence[int] = ()
     query_id: int | None = None  # the submission that it answers
     failure: str | None = None  # why the base has no answer
+    gaps: Sequence[Gap] = ()
+
+    @property
+    def left_out(self) -> list[Gap]:
+        """All that a summary leaves out, within its window."""
+        whole = (Gap(node, self.window_start, self.window_end) for node in self.excluded)
+        parts = (
+            Gap(node, max(start, self.window_start), min(end, self.window_end))
+            for node, start, end in self.gaps
+        )
+        return [*whole, *(gap for gap in parts if gap.start < gap.end)]
 
     @property
     def title(self) -> str:
@@ -123,6 +143,12 @@ class Record:
         nodes, times_ms = self._saved_by_time
         return set(nodes[slice(*np.searchsorted(times_ms, [from_ms, to_ms]))].tolist())
 
+    def saved_in(self, gap: Gap) -> Integers:
+        """The times of the node's readings."""
+        nodes, times_ms = self._saved_by_time
+        inside = slice(*np.searchsorted(times_ms, [gap.start, gap.end]))
+        return times_ms[inside][nodes[inside] == gap.node]
+
     @cached_property
     def _saved_by_time(self) -> tuple[Integers, Integers]:
         saved = self.saved.sort_by("ts")
@@ -184,9 +210,15 @@ def _read_history(path: Path) -> list[Submission] | None:
 def _read_reports(path: Path) -> list[Report]:
     table = _read_parquet(path, [name for name in Report._fields if name not in Report._field_defaults])
     rows = table.select([name for name in Report._fields if name in table.column_names]).sort_by("report")
-    return [
-        Report(**{key: value for key, value in row.items() if value is not None}) for row in rows.to_pylist()
-    ]
+    given = [{key: value for key, value in row.items() if value is not None} for row in rows.to_pylist()]
+    try:
+        return [Report(**row)._replace(gaps=list(map(_gap, row.get("gaps", ())))) for row in given]
+    except (KeyError, TypeError):
+        raise ScenarioError.at(path, None, "each of its gaps needs a whole node, start and end") from None
+
+
+def _gap(fields: Mapping[str, int]) -> Gap:
+    return Gap._make(operator.index(fields[name]) for name in Gap._fields)
 
 
 def read_frames(folder: Path, deployment: Deployment) -> Frames:

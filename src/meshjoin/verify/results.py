@@ -80,11 +80,14 @@ class ResultCheck:
         yield from failures.check_failures(truth, meaning, version, rows)
         if meaning.is_summary:
             yield from naming.check_excluded(version, self._deployment, self._outages)
+            yield from naming.check_short_spans(version, self._record, self._deployment, self._outages)
             given = summaries.rows_by_report(rows)
             yield from self._each_window(
                 reports, partial(summaries.check_window, truth, meaning, given, self._word)
             )
         else:
+            for report in (report for report in reports if report.gaps):
+                yield Violation(Promise.NEVER_PARTIAL, f"{report.title}: is of a listing, and has gaps")
             yield from self._check_listing(meaning, _with_all_windows(version), rows)
 
     def _check_listing(

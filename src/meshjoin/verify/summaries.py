@@ -1,20 +1,19 @@
 """Does each report of a summary state the window's whole answer, and say how far it can be trusted?
 
 More readings can change or remove a summary's rows, so no row can be traced to its readings. Each
-report is instead compared with the query's own text, run again without the nodes that it excludes.
+report is instead compared with the query's own text, run again without the readings that it leaves out.
 """
 
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from functools import partial
 
-import numpy as np
 import pyarrow as pa
 
-from meshjoin.verify.failures import rows_if_any
+from meshjoin.verify.failures import as_counted, rows_if_any
 from meshjoin.verify.record import Report
 from meshjoin.verify.ties import with_ties_as_in
-from meshjoin.verify.truth import Meaning, Row, Truth, Variant
+from meshjoin.verify.truth import Meaning, Row, Truth
 from meshjoin.verify.values import beyond, shown
 from meshjoin.verify.violation import Promise, Violation, listed
 from meshjoin.verify.word import Word, another_world
@@ -31,14 +30,14 @@ def check_window(
     truth: Truth, meaning: Meaning, given: Mapping[int, list[Row]], word: Word, revisions: Sequence[Report]
 ) -> Iterator[Violation]:
     """Each row of `given` ends with whether it is provisional."""
-    start_ms, end_ms = revisions[0].window_start, revisions[0].window_end
+    start_ms = revisions[0].window_start
     whole, tied_as = rows_if_any(truth, meaning, start_ms), partial(with_ties_as_in, truth, meaning, start_ms)
     is_settled = not (revisions[-1].missing or revisions[-1].failure)
     last_word = [row[:-1] for row in given.get(revisions[-1].report, [])]  # which says how each tie is broken
     for report in (report for report in revisions if not report.failure):
         rows, title, exact = given.get(report.report, []), report.title, whole
-        counted = Variant(np.where(np.isin(truth.ids, report.excluded), -1, end_ms))
-        if report.excluded or exact is None:
+        counted = as_counted(truth, report)
+        if report.left_out or exact is None:
             exact = truth.window_rows(meaning, start_ms, counted)
         stated, firm = [row[:-1] for row in rows], [row[:-1] for row in rows if not row[-1]]
         exact = tied_as(stated, exact, counted)
@@ -52,6 +51,10 @@ def check_window(
             yield Violation(Promise.NEVER_PARTIAL, f"{title}: is complete, and has provisional rows")
         if unnamed := set(report.excluded) - set(report.missing):
             yield Violation(Promise.NEVER_PARTIAL, f"{title}: excludes {listed(unnamed)} without naming them")
+        if unnamed := {gap.node for gap in report.gaps} - set(report.missing):
+            yield Violation(
+                Promise.NEVER_PARTIAL, f"{title}: has gaps of {listed(unnamed)} without naming them"
+            )
         if not (other := another_world(truth, meaning, report, report.excluded, word)):
             continue
         there = tied_as(exact, other.rows, other.variant)

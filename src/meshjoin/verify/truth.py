@@ -24,7 +24,7 @@ from meshjoin.scenario.model import Scenario
 from meshjoin.verify import shape
 from meshjoin.verify.geometry import lies_within
 from meshjoin.verify.question import NotAQuestion, Question
-from meshjoin.verify.record import Integers, Mask, integers
+from meshjoin.verify.record import Gap, Integers, Mask, integers
 from meshjoin.verify.shape import HIDDEN, hidden, quoted
 
 Row = tuple[Any, ...]
@@ -72,6 +72,7 @@ class Variant(NamedTuple):
 
     until_ms: Integers  # its later readings are left out
     extra: Integers | None = None  # LOWEST or HIGHEST adds such a reading at the window's last moment
+    gaps: Sequence[Gap] = ()  # the readings in these are left out too
 
 
 class Truth:
@@ -141,7 +142,7 @@ class Truth:
         end_ms = start_ms + meaning.question.size_ms
         condition = f"ts >= {start_ms} AND ts < {end_ms}"
         if variant is not None:
-            condition += f" AND ts <= {_by_station(variant.until_ms)}"
+            condition += f" AND ts <= {_by_station(variant.until_ms)}{_outside(variant.gaps)}"
         views = {name: self.readings(name, condition) for name in meaning.sides}
         if variant is not None and variant.extra is not None:
             for name in views:
@@ -246,6 +247,17 @@ def _typed(values: Sequence[StaticValue]) -> pa.Array:
 def _by_station(values: Integers) -> str:
     """As SQL: the entry for the row's station. DuckDB reads a long list much faster from a string."""
     return f"('{values.tolist()}'::BIGINT[])[{hidden('index')}]"
+
+
+def _outside(gaps: Sequence[Gap]) -> str:
+    """As SQL: a further condition. A list, since hundreds of terms would nest too deeply."""
+    if not gaps:
+        return ""
+    listed, gap = [list(each) for each in gaps], hidden("gap")
+    return (
+        f" AND NOT EXISTS (FROM (SELECT unnest('{listed}'::BIGINT[][]) AS {gap}) "
+        f"WHERE {gap}[1] = node AND {gap}[2] <= ts AND ts < {gap}[3])"
+    )
 
 
 def _extreme_readings(table: Table, ts: int, extra: Integers) -> str:

@@ -78,7 +78,10 @@ def another_world(
 ) -> World | None:
     """What else may have happened, for all that the base had heard. Windows take three cases in turn."""
     word_ms, counted = word[report.reported_at], ~np.isin(truth.ids, left_out)
-    silent = meaning.sources & counted & (word_ms < report.window_end - 1)
+    vouched_ms = np.full(len(truth.ids), report.window_end)  # the end of what counts of each station
+    for node, start_ms, end_ms in sorted(report.gaps, key=lambda gap: -gap.end):
+        vouched_ms[(truth.ids == node) & (start_ms < vouched_ms) & (vouched_ms <= end_ms)] = start_ms
+    silent = meaning.sources & counted & (report.window_start < vouched_ms) & (word_ms < vouched_ms - 1)
     if not silent.any():
         return None
     turn = report.window_start // meaning.question.advance_ms + report.revision
@@ -87,7 +90,7 @@ def another_world(
         ("the lowest values", np.where(silent, LOWEST, 0)),
         ("high and low values", np.where((np.cumsum(silent) + turn) % 2, HIGHEST, LOWEST) * silent),
     )[turn % 3]
-    variant = Variant(np.where(counted, word_ms, -1), extra)
+    variant = Variant(np.where(counted, word_ms, -1), extra, report.gaps)
     try:
         rows = truth.window_rows(meaning, report.window_start, variant)
     except NotAQuestion:

@@ -1,5 +1,6 @@
 import pytest
 
+from meshjoin.base.evidence.omissions import Omissions
 from tests.support.mesh import TOTAL, summary
 from tests.support.offline import MIDDLE_MS, START_MS, Offline
 
@@ -9,7 +10,9 @@ WINDOW = START_MS, MIDDLE_MS
 
 def pairs(base, excluded=()):
     join = base.workload.join(base.catalog.owing[0].query.blocks[0])
-    return sum(row[0] for row in base.dossier.partials(base.key(), join, *WINDOW, excluded)().values())
+    return sum(
+        row[0] for row in base.dossier.partials(base.key(), join, *WINDOW, Omissions(excluded))().values()
+    )
 
 
 @pytest.mark.parametrize(
@@ -75,6 +78,8 @@ def test_an_excluded_source_is_left_out_of_every_pane_of_a_hopping_total(tmp_pat
         base.take_log(1, START_MS + pane_ms, span[1])
         base.take_log(2, START_MS + pane_ms, span[1])
     assert not base.dossier.merged(base.key(), *span).any()
-    totals = [base.dossier.partials(base.key(), join, *span, excluded)() for excluded in ([], [1], [2])]
+    totals = [
+        base.dossier.partials(base.key(), join, *span, Omissions(excluded))() for excluded in ([], [1], [2])
+    ]
     each = (24, 24 * 90)
     assert totals == [{1: each, 2: each}, {2: each}, {1: each}]

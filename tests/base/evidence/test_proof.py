@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from meshjoin.base.evidence.ledger import Ledger, Span
-from meshjoin.base.evidence.proof import Gaps, find_gaps, missed_by_being_down, without_stand_ins
+from meshjoin.base.evidence.proof import Unsettled, find_unsettled, missed_by_being_down, without_stand_ins
 from meshjoin.base.evidence.views import SpanView, View, Voucher
 from meshjoin.wire import band
 from tests.support.mesh import deployment_of, join_of, query
@@ -38,7 +38,7 @@ def view_of(ledger, vouched=()):
 
 
 def gaps_of(where, ledger, vouched=(), away=()):
-    return find_gaps(join_where(where), view_of(ledger, vouched), 1 + np.isin(np.arange(5), away))
+    return find_unsettled(join_where(where), view_of(ledger, vouched), 1 + np.isin(np.arange(5), away))
 
 
 def tell(ledger, station, readings, span, random):
@@ -106,7 +106,7 @@ def test_a_source_that_was_down_is_named_only_where_it_could_have_matched():
 def test_a_source_that_stood_in_for_its_partner_is_not_named_once_that_partner_is():
     def names(*stations):
         waits = np.ones(3, bool)
-        gaps = Gaps(np.array([1, 1, 2]), np.array([3, 4, 4]), waits, ~waits)
+        gaps = Unsettled(np.array([1, 1, 2]), np.array([3, 4, 4]), waits, ~waits)
         return np.flatnonzero(without_stand_ins([gaps], np.isin(np.arange(5), stations))).tolist()
 
     assert names(1, 2, 3) == [1, 2]

@@ -216,12 +216,12 @@ def test_with_a_full_disk_nothing_is_published_and_nothing_is_lost(tmp_path, dis
 
 
 @pytest.mark.parametrize(
-    ("hole_ms", "rebooted", "excluded"),
-    [(40_000, False, ()), (640_000, False, ()), (40_000, True, (OTHER,)), (640_000, True, (OTHER,))],
+    ("hole_ms", "rebooted"),
+    [(40_000, False), (640_000, False), (40_000, True), (640_000, True)],
     ids=["pause", "long pause", "crash or short rollback", "long crash or rollback"],
 )
-def test_a_summary_names_any_hole_but_excludes_only_a_source_that_may_have_lost_readings(
-    tmp_path, hole_ms, rebooted, excluded
+def test_a_summary_names_any_hole_but_leaves_out_only_a_span_that_may_have_lost_readings(
+    tmp_path, hole_ms, rebooted
 ):
     base = Offline(tmp_path, PAIR, TOTAL)
     base.logs[OTHER] = [reading for reading in base.logs[OTHER] if reading[0] < 260_000]
@@ -230,8 +230,9 @@ def test_a_summary_names_any_hole_but_excludes_only_a_source_that_may_have_lost_
     base.intake.take_fact(OTHER, Hole(OTHER, 260_000, 260_000 + hole_ms, rebooted))
     base.step()
     first = base.reports()[0]
-    assert (first.missing, first.causes, first.excluded, first.final) == ([OTHER], ["hole"], excluded, True)
-    assert base.rows(first) == base.truth(first, without=excluded)
+    assert (first.missing, first.causes, first.excluded, first.final) == ([OTHER], ["hole"], (), True)
+    assert first.gaps == ((OTHER, 260_000, MIDDLE_MS),) * rebooted
+    assert base.rows(first) == base.truth(first) and first.provisional_rows == rebooted
 
 
 def test_a_source_that_has_lost_part_of_a_window_is_not_asked_for_the_rest_for_ever(tmp_path):
@@ -307,9 +308,9 @@ def something_arrives(base, random, editions, bands):
 
 def check(base, report, is_summary):
     rows = base.rows(report)
-    assert set(report.excluded) <= set(report.missing)
+    assert {*report.excluded, *(gap.node for gap in report.gaps)} <= set(report.missing)
     if is_summary:
-        assert rows == base.truth(report, without=report.excluded), report
+        assert rows == base.truth(report, report.excluded, report.gaps), report
     else:
         assert Counter(base.truth(report, without=report.missing)) <= Counter(rows), report
         assert Counter(rows) <= Counter(base.truth(report)), report

@@ -189,7 +189,7 @@ def test_a_question_keeps_the_lookup_table_that_it_was_asked_with(mesh, client):
 
 
 @pytest.mark.parametrize("kind", ["pause", "crash"])
-def test_a_gauge_that_was_down_in_the_time_asked_about_is_named_and_excluded_if_it_rebooted(tmp_path, kind):
+def test_a_gauge_that_was_down_in_the_time_asked_about_is_named_and_has_a_gap_if_it_rebooted(tmp_path, kind):
     with closing(StormyMesh(tmp_path)) as mesh, mesh.client() as client:
         gauge = mesh.gauges[0]
         mesh._simulation.inject(Fault(300_000, 400_000, kind, (gauge,)))
@@ -197,8 +197,12 @@ def test_a_gauge_that_was_down_in_the_time_asked_about_is_named_and_excluded_if_
         question = mesh.answered(client, client.ask(asking(TOTALS, 200, 500)))
         assert [(each.node, each.cause) for each in question.missing] == [(gauge, "hole")]
         counts = {row["node"]: row["readings"] for row in client.answer(question.id)}
-        excluded, its_own = ([gauge], {}) if kind == "crash" else ([], {gauge: 20})
-        assert question.excluded == excluded and counts == dict.fromkeys(mesh.gauges[1:], 30) | its_own
+        assert not question.excluded and counts == dict.fromkeys(mesh.gauges[1:], 30) | {gauge: 20}
+        gaps = [(gap.node, gap.start_ms // 10_000, gap.end_ms) for gap in question.gaps]
+        assert gaps == ([(gauge, 29, 400_000)] if kind == "crash" else [])
+        assert [row["node"] for row in client.answer(question.id) if row["provisional"]] == [gauge] * len(
+            gaps
+        )
 
 
 @pytest.mark.parametrize(

@@ -9,7 +9,8 @@ No window is judged in the time between.
 
 import json
 import zlib
-from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from collections import defaultdict
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import cache
 from itertools import chain
 from typing import NamedTuple, Protocol
@@ -18,8 +19,9 @@ import numpy as np
 
 from meshjoin.base.evidence.ledger import Ledger, Span
 from meshjoin.base.evidence.news import News
+from meshjoin.base.evidence.omissions import Omissions
 from meshjoin.base.evidence.rounds import BlocksOf, Coverage, Round, Rounds, counted
-from meshjoin.base.evidence.views import SpanView, View, Voucher
+from meshjoin.base.evidence.views import SpanView, View, Voucher, with_peaks
 from meshjoin.base.results.publisher import Evidence
 from meshjoin.deployment import Deployment
 from meshjoin.net.ports import NEVER
@@ -121,15 +123,24 @@ class Dossier:
         return self._mask(station for pane in whole for batch in pane.batches for station in batch.covered)
 
     def partials(
-        self, key: BlockKey, join: Join, start_ms: int, end_ms: int, excluded: Collection[int]
+        self, key: BlockKey, join: Join, start_ms: int, end_ms: int, omissions: Omissions
     ) -> Callable[[], Partials]:
         """What the mesh has worked out, and from the readings, the pairs that no batch has joined.
 
         The evidence is taken now. The joining is left to the function, which any thread may call."""
-        readings, unjoined = self.view(key, start_ms, end_ms).readings, list[_Unjoined]()
+        rounds, excluded = self._rounds.vouching(key, start_ms, end_ms), set(omissions.excluded)
+        readings, unjoined = self._span_view(start_ms, end_ms).readings, list[_Unjoined]()
+        # A peak's time is made up, so it is known to lie outside every gap only where its round vouches.
+        peaks = defaultdict[int, list[Reading]](list)
+        for round_ in rounds:
+            first_ms, last_ms = round_.span_of(key)
+            for station, kept in round_.peaks.items():
+                is_whole = station not in omissions.gaps
+                peaks[station] += (peak for peak in kept if is_whole or first_ms <= peak[0] < last_ms)
+        readings = omissions.kept(with_peaks(readings, peaks, start_ms, end_ms))
         parts: list[Mapping[int, tuple[int, ...]]] = []
-        is_left_over = ~np.isin(readings.station, list(excluded))
-        for pane in self._panes(key, self._rounds.vouching(key, start_ms, end_ms), start_ms, end_ms):
+        is_left_over = np.ones(len(readings.ts), bool)
+        for pane in self._panes(key, rounds, start_ms, end_ms):
             batch_of = np.full(self._size, -1)
             for number, batch in reversed(list(enumerate(pane.batches))):
                 batch_of[list(batch.covered)] = number
@@ -152,6 +163,10 @@ class Dossier:
         starts_ms = [span.start_ms for _, span in self._new_spans] + [b.start_ms for b in self._new_batches]
         readings = Readings(rows[:, 0], rows[:, 1], rows[:, 2:])
         return Evidence(readings, records, self.ledger.floor_ms, min(starts_ms, default=0))
+
+    @property
+    def is_saved(self) -> bool:
+        return not (self._new_readings or self._new_spans or self._new_batches)
 
     def mark_saved(self) -> None:
         self._new_readings, self._new_spans, self._new_batches = [], [], []

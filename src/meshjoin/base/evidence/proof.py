@@ -15,7 +15,7 @@ from meshjoin.planner import boxes as box
 from meshjoin.query.join import Join
 
 
-class Gaps(NamedTuple):
+class Unsettled(NamedTuple):
     """The unsettled pairs, and for each whether it waits on its left source, its right, or both."""
 
     left: np.ndarray
@@ -42,7 +42,7 @@ class Gaps(NamedTuple):
         return None
 
 
-def find_gaps(join: Join, view: View, reluctance: np.ndarray) -> Gaps | None:
+def find_unsettled(join: Join, view: View, reluctance: np.ndarray) -> Unsettled | None:
     """When both of a pair hold readings back, word from one may settle it, and the pair waits on the one that
     has said least or will have to be named anyway: there is no use in waking its partners. `reluctance` ranks
     them, by station."""
@@ -50,7 +50,7 @@ def find_gaps(join: Join, view: View, reluctance: np.ndarray) -> Gaps | None:
     if len(join.block.tables) == 1:
         stations = join.left[join.may_match(unseen, unseen, None, span)]
         waits = np.ones(len(stations), bool)
-        return Gaps(stations, stations, waits, waits) if len(stations) else None
+        return Unsettled(stations, stations, waits, waits) if len(stations) else None
     open_ = join.may_match(unseen, view.either, None, span) | join.may_match(view.either, unseen, None, span)
     # Even where the predicate alone rules a pair out, "complete" is never said of sources nobody heard from.
     unheard = view.unheard[join.left] & view.unheard[join.right]
@@ -63,18 +63,18 @@ def find_gaps(join: Join, view: View, reluctance: np.ndarray) -> Gaps | None:
     on_left = join.may_match(unseen, seen, pairs, span) | both & (silence[left] >= silence[right])
     on_right = join.may_match(seen, unseen, pairs, span) | both & (silence[right] >= silence[left])
     waits = on_left | on_right  # the hull of seen and unseen may match where neither does
-    return Gaps(left[waits], right[waits], on_left[waits], on_right[waits]) if waits.any() else None
+    return Unsettled(left[waits], right[waits], on_left[waits], on_right[waits]) if waits.any() else None
 
 
-def without_stand_ins(all_gaps: list[Gaps], named: np.ndarray) -> np.ndarray:
+def without_stand_ins(by_block: list[Unsettled], named: np.ndarray) -> np.ndarray:
     """A source may have been named in place of its partner, and the partner later for another pair. Nothing
     more is awaited from the first, so no revision would ever clear it."""
     fewer = np.zeros_like(named)
-    for gaps in all_gaps:
-        fewer[gaps.wanted] |= named[gaps.wanted]
-    for gaps in all_gaps:
-        is_open = ~fewer[gaps.left] & ~fewer[gaps.right]
-        for stations in (gaps.left[is_open], gaps.right[is_open]):
+    for pairs in by_block:
+        fewer[pairs.wanted] |= named[pairs.wanted]
+    for pairs in by_block:
+        is_open = ~fewer[pairs.left] & ~fewer[pairs.right]
+        for stations in (pairs.left[is_open], pairs.right[is_open]):
             fewer[stations] |= named[stations]
     return fewer
 

@@ -12,6 +12,7 @@ from meshjoin.query.boxes import Boxes, Readings
 from meshjoin.wire import band
 from meshjoin.wire.band import NOTHING, Band
 from meshjoin.wire.batch import Readings as SourceReadings
+from meshjoin.wire.series import Reading
 
 
 class Voucher(NamedTuple):
@@ -60,13 +61,14 @@ class View:
         self.askable = of.askable.copy()  # the source could still narrow `unseen`
         self.unheard = of.unheard.copy()  # for part of the span there is no word from it at all
         self.has_lost = of.has_lost.copy()  # part of `unseen` can never be narrowed
-        self.readings = readings = _with_peaks(of.readings, peaks, *of.span)
+        self.readings = readings = with_peaks(of.readings, peaks, *of.span)
         self.seen = box.empty(self.unseen.lo.shape)
         np.minimum.at(self.seen.lo, readings.station, readings.values)
         np.maximum.at(self.seen.hi, readings.station, readings.values)
         is_whole = ~box.overlap(of.unseen, of.unseen)
         self.no_reading = is_whole & ~box.overlap(self.seen, self.seen) & ~of.was_down
         edges = {min(max(ms, of.span[0]), of.span[1]) for voucher in vouchers for ms in voucher[:2]}
+        self._lacking: dict[int, list[Span]] = {}
         self._slices = [
             (start_ms, end_ms, [v for v in vouchers if v.start_ms <= start_ms and end_ms <= v.end_ms])
             for start_ms, end_ms in pairwise(sorted({*edges, *of.span}))
@@ -93,6 +95,11 @@ class View:
 
     def lacking(self, station: int) -> list[Span]:
         """The parts of the span in which the source may have readings that matter and are not here."""
+        if station not in self._lacking:
+            self._lacking[station] = self._find_lacking(station)
+        return self._lacking[station]
+
+    def _find_lacking(self, station: int) -> list[Span]:
         found = []
         for start_ms, end_ms, vouchers in self._slices:
             voucher = next((voucher for voucher in vouchers if voucher.sources[station]), None)
@@ -122,8 +129,8 @@ def _summarise(view: SpanView | View, stations: list[int], lacking: list[list[Sp
         view.unseen.lo[stations], view.unseen.hi[stations] = box.of_bands(bands, view.unseen.lo.shape[1])
 
 
-def _with_peaks(
-    readings: Readings, peaks: Mapping[int, SourceReadings], start_ms: int, end_ms: int
+def with_peaks(
+    readings: Readings, peaks: Mapping[int, Sequence[Reading]], start_ms: int, end_ms: int
 ) -> Readings:
     """A peak is a real value at a made-up time, sent only to blocks that look at neither times nor counts."""
     rows = [

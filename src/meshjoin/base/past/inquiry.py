@@ -19,7 +19,8 @@ import pyarrow as pa
 from meshjoin.base.catalog import Entry
 from meshjoin.base.evidence.dossier import Dossier
 from meshjoin.base.evidence.intake import Intake
-from meshjoin.base.evidence.proof import Gaps, find_gaps, missed_by_being_down
+from meshjoin.base.evidence.omissions import Omissions, find_omissions
+from meshjoin.base.evidence.proof import Unsettled, find_unsettled, missed_by_being_down
 from meshjoin.base.evidence.views import View
 from meshjoin.base.repair.needs import Need, Needs
 from meshjoin.base.results.answers import PROVISIONAL
@@ -27,6 +28,7 @@ from meshjoin.base.results.examiner import Standing
 from meshjoin.query.boxes import Readings
 from meshjoin.query.join import Join
 from meshjoin.store.store import Store
+from meshjoin.store.tables import Gap
 from meshjoin.wire.messages import Bounded, Hole, Logged
 
 NO_BLOCK = (-1, 0, "")  # a key that no plan has, so that no batch vouches for anything
@@ -38,6 +40,7 @@ class Finding(NamedTuple):
     rows: Callable[[], pa.Table]  # works them out, on any thread. Raises QueryFailed
     missing: dict[int, str]
     excluded: list[int]
+    gaps: list[Gap]
     no_reading: list[int]
 
 
@@ -105,8 +108,8 @@ class Inquiry:
         """Of the sources whose logs could still change the answer."""
         needs: Needs = {}
         view = self._view()
-        for join, gaps in self._gaps(view, standing):
-            for station in gaps.wanted.tolist():
+        for join, pairs in self._unsettled(view, standing):
+            for station in pairs.wanted.tolist():
                 if view.askable[station] and (span := view.span_to_ask_for(station)):
                     # No band settles a source that has lost part of the span, so it must send its readings.
                     joins = frozenset(() if view.has_lost[station] else [join])
@@ -114,37 +117,43 @@ class Inquiry:
         return needs
 
     def finding(self, standing: Standing) -> Finding:
-        """From what is at hand, naming one source of each pair that is not settled."""
-        view, joins = self._view(), self._entry.joins
+        """From what is at hand, naming one source of each pair that is not settled.
+
+        A summary names each that it waits on: a partner named in its place would lose all its readings."""
+        view, joins, is_summary = self._view(), self._entry.joins, self._entry.query.is_summary
+        blocks = [(join, view, pairs) for join, pairs in self._unsettled(view, standing)]
         named, was_down = np.zeros((2, len(self._sources)), bool)
-        for _, gaps in self._gaps(view, standing):
-            wanted = np.isin(np.arange(len(named)), gaps.wanted)
-            chosen = gaps.name([named, wanted & ~view.askable, wanted & ~standing.reachable, wanted])
+        for *_, pairs in blocks:
+            wanted = np.isin(np.arange(len(named)), pairs.wanted)
+            chosen = pairs.name([named, wanted & ~view.askable, wanted & ~standing.reachable, wanted])
             assert chosen is not None, "every unsettled pair waits on one of its sources"
-            named = named | chosen
+            named = named | (wanted if is_summary else chosen)
         for join in joins:
             was_down |= missed_by_being_down(join, view)
         causes = np.where(named & view.askable, np.where(standing.severed, "unreachable", "late"), "hole")
-        excluded = named & self._entry.query.is_summary
+        omissions = find_omissions(blocks, named) if is_summary else Omissions()
+        excluded, gaps = omissions.by_node(self._entry.deployment.stations)
         nodes = np.array([station.node for station in self._entry.deployment.stations])
         return Finding(
-            partial(self._rows, view.readings, excluded, nodes[excluded].tolist()),
+            partial(self._rows, omissions.kept(view.readings), {*excluded, *(gap.node for gap in gaps)}),
             dict(zip(nodes[named | was_down].tolist(), causes[named | was_down].tolist(), strict=True)),
-            nodes[excluded].tolist(),
+            list(excluded),
+            list(gaps),
             nodes[view.no_reading & self._sources & ~named].tolist(),
         )
 
     def _view(self) -> View:
         return self._dossier.view(NO_BLOCK, *self._span)
 
-    def _gaps(self, view: View, standing: Standing) -> list[tuple[Join, Gaps]]:
+    def _unsettled(self, view: View, standing: Standing) -> list[tuple[Join, Unsettled]]:
         """The side that leads in live queries is asked first: its word often spares its partners."""
         reluctance = 1 + standing.is_due + 4 * ~standing.reachable
-        return [(join, gaps) for join in self._entry.joins if (gaps := find_gaps(join, view, reluctance))]
+        return [
+            (join, pairs) for join in self._entry.joins if (pairs := find_unsettled(join, view, reluctance))
+        ]
 
-    def _rows(self, readings: Readings, excluded: np.ndarray, excluded_nodes: list[int]) -> pa.Table:
+    def _rows(self, readings: Readings, left_out: set[int]) -> pa.Table:
         query, answerer = self._entry.query, self._entry.answerer
-        readings = Readings(*(column[~excluded[readings.station]] for column in readings))
         if listing := answerer.pair_listing:
             listing.count(readings)  # which refuses more rows than fit
             return listing.to_arrow(listing.rows(readings))
@@ -152,7 +161,5 @@ class Inquiry:
             readings, answerer.joins[0].partials(readings) if query.over_partials else None
         )
         if query.is_summary:
-            return rows.append_column(
-                PROVISIONAL, pa.array(answerer.provisional(rows, excluded_nodes), pa.bool_())
-            )
+            return rows.append_column(PROVISIONAL, pa.array(answerer.provisional(rows, left_out), pa.bool_()))
         return rows

@@ -33,6 +33,7 @@ from meshjoin.query.model import QueryError
 from meshjoin.query.sandbox.process import QueryFailed
 from meshjoin.query.sql.statement import MAX_WINDOW_MS
 from meshjoin.store.store import QueryRecord, Store, StoreError
+from meshjoin.store.tables import Gap
 from meshjoin.wire.messages import Bounded, Hole, Logged
 
 NAME = "once"
@@ -76,6 +77,7 @@ class Question:
     rows: int | None = None
     missing: list[tuple[int, str]] = field(default_factory=list)  # nodes, each with its cause
     excluded: list[int] = field(default_factory=list)
+    gaps: list[Gap] = field(default_factory=list)
     no_reading: list[int] = field(default_factory=list)
     is_repeated: bool = False  # to a store that had lost it, and whatever had been fetched for it
 
@@ -227,8 +229,10 @@ class Questions:
         """Once the rows have been worked out. If they cannot be stored, the next step finds them anew."""
         if not work.answering or not work.answering[1].done():
             return {}
-        ((_, missing, excluded, no_reading), answer), work.answering = work.answering, None
-        question = replace(question, missing=list(missing.items()), excluded=excluded, no_reading=no_reading)
+        ((_, missing, excluded, gaps, no_reading), answer), work.answering = work.answering, None
+        question = replace(
+            question, missing=list(missing.items()), excluded=excluded, gaps=gaps, no_reading=no_reading
+        )
         try:
             rows = answer.result()
         except OSError:
@@ -278,4 +282,5 @@ def _placed_in(select: str, error: QueryError) -> QueryError:
 def _loaded(record: dict[str, Any]) -> Question:
     question = Question(**record)
     missing = [(node, cause) for node, cause in question.missing]
-    return replace(question, asked=Asked(**record["asked"]), cost=Cost(*record["cost"]), missing=missing)
+    asked, cost, gaps = Asked(**record["asked"]), Cost(*record["cost"]), list(map(Gap._make, question.gaps))
+    return replace(question, asked=asked, cost=cost, missing=missing, gaps=gaps)

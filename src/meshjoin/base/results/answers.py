@@ -45,17 +45,14 @@ def summary(
     answerer: Answerer,
     readings: Readings,
     partials: Partials | None,
-    excluded: Collection[int],
+    left_out: Collection[int],
     before: bytes | None,
 ) -> Answer:
-    """The whole answer without the excluded nodes, which the partials must already leave out.
+    """The whole answer over what is given, which lacks some or all of the readings of the nodes `left_out`.
 
-    Only these nodes put rows in doubt: one that is named for a hole has no more readings to give."""
-    if excluded:
-        is_kept = ~np.isin(answerer.sandbox.nodes["node"].to_numpy()[readings.station], list(excluded))
-        readings = Readings(*(column[is_kept] for column in readings))
+    Only these nodes put rows in doubt: one that is named for a pause has no more readings to give."""
     rows = answerer.answer(readings, partials)
-    in_doubt = [flag for part in _parts(rows) for flag in answerer.provisional(part, excluded)]
+    in_doubt = [flag for part in _parts(rows) for flag in answerer.provisional(part, left_out)]
     rows = rows.append_column(PROVISIONAL, pa.array(in_doubt, pa.bool_()))
     is_changed = bool(before) and not np.array_equal(
         np.sort(_digests(unpacked(before))), np.sort(_digests(rows))

@@ -79,6 +79,7 @@ REPORT_COLUMNS = pa.schema(
         ("rows", pa.int64()),
         ("query_id", pa.int64()),
         ("failure", pa.string()),
+        ("gaps", pa.list_(pa.struct([("node", pa.int32()), ("start", pa.int64()), ("end", pa.int64())]))),
     ]
 )
 

@@ -10,7 +10,8 @@ import numpy as np
 
 from meshjoin.base.catalog import Entry
 from meshjoin.base.evidence.dossier import Dossier
-from meshjoin.base.evidence.proof import Gaps, find_gaps, missed_by_being_down, without_stand_ins
+from meshjoin.base.evidence.omissions import Omissions, find_omissions
+from meshjoin.base.evidence.proof import Unsettled, find_unsettled, missed_by_being_down, without_stand_ins
 from meshjoin.base.evidence.views import View
 from meshjoin.base.repair.needs import (
     Need,
@@ -51,9 +52,9 @@ class Window:
     start_ms: int
     end_ms: int
     latest: Report | None = None
-    gaps: list[Gaps | None] = field(default_factory=list)  # by block
-    needs: Needs = field(default_factory=dict)  # of the sources that may yet fill them
-    involved: np.ndarray | None = None  # the stations whose word could change its gaps
+    unsettled: list[Unsettled | None] = field(default_factory=list)  # by block
+    needs: Needs = field(default_factory=dict)  # of the sources that may yet settle them
+    involved: np.ndarray | None = None  # the stations whose word could change what is unsettled
     judged_at: int = -1  # the version of the dossier's news
     held_since_ms: int = NEVER  # since when its revision has waited for a source that is within reach
     is_answering: bool = False  # its statement is with the publisher
@@ -74,19 +75,21 @@ class Examiner:
         self._workload, self._deployment, self._dossier = workload, workload.deployment, dossier
 
     def find_needs(self, window: Window, standing: Standing) -> None:
-        window.gaps, window.judged_at, needs = [], self._dossier.news.version, []
+        window.unsettled, window.judged_at, needs = [], self._dossier.news.version, []
         self._dossier.news.watch(window.start_ms, window.end_ms)
         joins = self._joins(window)
         for join, view in joins:
-            window.gaps.append(gaps := find_gaps(join, view, 1 + standing.is_due + 4 * ~standing.reachable))
+            window.unsettled.append(
+                pairs := find_unsettled(join, view, 1 + standing.is_due + 4 * ~standing.reachable)
+            )
             only = frozenset([join])
-            for station in _to_ask(gaps, view, window.is_ageing) if gaps else ():
+            for station in _to_ask(pairs, view, window.is_ageing) if pairs else ():
                 if span := view.span_to_ask_for(station):
                     # No band settles a source that has lost part of the window, so it must send its readings.
                     needs.append((station, Need(*span, frozenset() if view.has_lost[station] else only)))
         window.needs = gathered(needs) if len(joins) > 1 else dict(needs)
-        involved = [side for gaps in window.gaps if gaps for side in gaps[:2]]
-        # A partial sum can be displaced by a larger one that overlaps it, so any word may open a new gap.
+        involved = [side for pairs in window.unsettled if pairs for side in pairs[:2]]
+        # A partial sum can be displaced by a larger one that overlaps it, so any word may unsettle a pair.
         sums = (join for join, _ in joins if isinstance(join.block.result, Totals))
         involved += [np.flatnonzero(join.sources) for join in sums]
         window.involved = np.unique(np.concatenate([np.zeros(0, int), *involved]))
@@ -95,13 +98,13 @@ class Examiner:
         """What would be needed next, if these few sources turned out to pass their predicates. Late in the
         day, there is no time to find that out first."""
         needs = []
-        for (join, view), gaps in (
-            zip(self._joins(window), window.gaps, strict=True) if 0 < len(awaited) <= FEW_AWAITED else ()
+        for (join, view), pairs in (
+            zip(self._joins(window), window.unsettled, strict=True) if 0 < len(awaited) <= FEW_AWAITED else ()
         ):
-            if gaps:
-                left, right = np.isin(gaps.left, list(awaited)), np.isin(gaps.right, list(awaited))
+            if pairs:
+                left, right = np.isin(pairs.left, list(awaited)), np.isin(pairs.right, list(awaited))
                 for station in (
-                    set(np.union1d(gaps.left[right], gaps.right[left]).tolist()) - window.needs.keys()
+                    set(np.union1d(pairs.left[right], pairs.right[left]).tolist()) - window.needs.keys()
                 ):
                     if span := view.span_to_ask_for(station):
                         needs.append((station, Need(*span, frozenset([join]))))
@@ -116,20 +119,25 @@ class Examiner:
         span, joins = (window.start_ms, window.end_ms), self._joins(window)
         keys = list(keyed_blocks(window.entry.record.id, query))
         named, was_down, is_lost, no_reading = np.zeros((4, len(stations)), bool)
-        # A summary leaves out whoever it names, which it cannot do for a source that is inside a partial sum.
+        # A summary may have to leave out whoever it names, which it cannot do inside a partial sum.
         may_name = ~self._dossier.merged(keys[0], *span) if query.over_partials and query.is_summary else True
-        for (join, view), gaps in zip(joins, window.gaps, strict=True):
+        blocks = []
+        for (join, view), pairs in zip(joins, window.unsettled, strict=True):
             was_down |= missed_by_being_down(join, view)
             no_reading |= view.no_reading & join.sources
-            if gaps:
-                wanted = np.isin(np.arange(len(stations)), gaps.wanted)
+            if pairs:
+                wanted = np.isin(np.arange(len(stations)), pairs.wanted)
                 is_lost |= wanted & view.has_lost
                 choices = [named, is_lost, *self._whom_to_name(window, wanted, standing, is_last_word)]
-                if (chosen := gaps.name(choice & may_name for choice in choices)) is None:
+                if (chosen := pairs.name(choice & may_name for choice in choices)) is None:
                     return None
                 named |= chosen
-        named = without_stand_ins([gaps for gaps in window.gaps if gaps], named)
-        excluded = np.flatnonzero(named).tolist() if query.is_summary else []
+                if query.is_summary:  # a partner that was named in its place would lose all its readings
+                    named |= wanted & may_name & (view.has_lost | self._in_trouble(window, standing))
+                blocks.append((join, view, pairs))
+        named = without_stand_ins([pairs for *_, pairs in blocks], named)
+        omissions = find_omissions(blocks, named) if query.is_summary else Omissions()
+        excluded, gaps = omissions.by_node(stations)
         causes = np.where(is_lost | ~named, "hole", np.where(standing.severed, "unreachable", "late"))
         return Statement(
             window.entry,
@@ -138,13 +146,14 @@ class Examiner:
             missing={
                 stations[station].node: str(causes[station]) for station in np.flatnonzero(named | was_down)
             },
-            excluded=tuple(stations[station].node for station in excluded),
+            excluded=excluded,
             no_reading=tuple(stations[station].node for station in np.flatnonzero(no_reading & ~named)),
             final=not window.needs,
-            readings=joins[0][1].readings if joins else self._dossier.ledger.readings(*span),
-            partials=self._dossier.partials(keys[0], joins[0][0], *span, excluded)
+            readings=omissions.kept(joins[0][1].readings if joins else self._dossier.ledger.readings(*span)),
+            partials=self._dossier.partials(keys[0], joins[0][0], *span, omissions)
             if query.over_partials
             else None,
+            gaps=gaps,
         )
 
     def watched_from_ms(self, window: Window) -> int:
@@ -159,7 +168,7 @@ class Examiner:
         leaves a choice, it is the source that was in trouble, not the partner that there was then no time to
         ask."""
         if window.latest:  # a revision names nobody new without proof
-            before = np.isin([station.node for station in self._deployment.stations], window.latest.missing)
+            before = self._named_in(window.latest)
             return [wanted & (before | standing.cut_off), before, wanted & is_last_word]
         was_cut_off = standing.given_up_ms >= window.end_ms
         has_failed = standing.failed_ms >= self.watched_from_ms(window)
@@ -175,6 +184,17 @@ class Examiner:
         ]
         return [*sure, *likely, wanted & is_due, wanted]
 
+    def _in_trouble(self, window: Window, standing: Standing) -> np.ndarray:
+        """A mask of those that a report may name even where another name would do."""
+        if window.latest:
+            return self._named_in(window.latest) | standing.cut_off
+        is_silent = (standing.failed_ms >= self.watched_from_ms(window)) & ~standing.reachable
+        is_long = self.watched_from_ms(window) < window.end_ms
+        return (standing.given_up_ms >= window.end_ms) | is_silent & is_long
+
+    def _named_in(self, report: Report) -> np.ndarray:
+        return np.isin([station.node for station in self._deployment.stations], report.missing)
+
     def _joins(self, window: Window) -> list[tuple[Join, View]]:
         return [
             (self._workload.join(block), self._dossier.view(key, window.start_ms, window.end_ms))
@@ -182,11 +202,11 @@ class Examiner:
         ]
 
 
-def _to_ask(gaps: Gaps, view: View, with_partners: bool) -> list[int]:
+def _to_ask(pairs: Unsettled, view: View, with_partners: bool) -> list[int]:
     """A partner is worth asking only if the source that the pair waits on may yet answer."""
     if not with_partners:
-        return gaps.wanted.tolist()
-    is_open = (gaps.waits_on_left & view.askable[gaps.left]) | (
-        gaps.waits_on_right & view.askable[gaps.right]
+        return pairs.wanted.tolist()
+    is_open = (pairs.waits_on_left & view.askable[pairs.left]) | (
+        pairs.waits_on_right & view.askable[pairs.right]
     )
-    return np.union1d(gaps.wanted, [*gaps.left[is_open], *gaps.right[is_open]]).astype(int).tolist()
+    return np.union1d(pairs.wanted, [*pairs.left[is_open], *pairs.right[is_open]]).astype(int).tolist()

@@ -25,6 +25,7 @@ from meshjoin.query.boxes import Readings
 from meshjoin.query.logical import Partials
 from meshjoin.query.sandbox.process import QueryFailed
 from meshjoin.store.store import Report, Store
+from meshjoin.store.tables import Gap
 
 LEAST_LEAD_MS = 1_000  # for a window that is dearer than the one before, or a sandbox that has to start
 
@@ -37,11 +38,12 @@ class Statement:
     start_ms: int
     previous: Report | None  # the window's latest report
     missing: Mapping[int, str]  # the cause, for each source whose readings may be lacking
-    excluded: tuple[int, ...]  # those of them whose readings a summary must leave out
+    excluded: tuple[int, ...]  # those of them of which a summary leaves out every reading
     no_reading: tuple[int, ...]  # the sources that are known to have taken none
     final: bool  # nothing more can be learnt
-    readings: Readings  # all that the base holds of the window
-    partials: Callable[[], Partials] | None = None  # if given, the answer's source, less the excluded
+    readings: Readings  # all that the base holds of the window, less what is left out
+    partials: Callable[[], Partials] | None = None  # if given, the answer's source, less the same
+    gaps: tuple[Gap, ...] = ()  # what a summary leaves out of the other missing nodes
 
     @property
     def end_ms(self) -> int:
@@ -191,6 +193,7 @@ class Publisher:
             follows_in_query=self._store.last_report_of(statement.entry.query.name),
             provisional_rows=answer.provisional_rows,
             failure=answer.failure,
+            gaps=statement.gaps,
         )
         return None if before and _news(before) == _news(report) and not answer.is_changed else report
 
@@ -206,7 +209,8 @@ def _answer(statement: Statement, stored: bytes | None, overruns: Overruns) -> A
     try:
         partials = statement.partials() if statement.partials else None
         if is_summary:
-            answer = summary(entry.answerer, readings, partials, statement.excluded, stored)
+            left_out = {*statement.excluded, *(gap.node for gap in statement.gaps)}
+            answer = summary(entry.answerer, readings, partials, left_out, stored)
         else:
             answer = listing(entry.answerer, readings, partials, stored)
             if rows_before and not stored and partials is None:
@@ -223,4 +227,5 @@ def _answer(statement: Statement, stored: bytes | None, overruns: Overruns) -> A
 def _news(report: Report) -> tuple[object, ...]:
     """That nothing more will come is news, also to a base that restarts: it would otherwise reopen the
     window, long after its evidence was let go."""
-    return report.missing, report.excluded, report.no_reading, report.total_rows, report.final, report.failure
+    left_out = report.excluded, report.gaps
+    return report.missing, left_out, report.no_reading, report.total_rows, report.final, report.failure

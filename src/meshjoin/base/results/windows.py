@@ -153,7 +153,7 @@ class Windows:
         for window in self._open:
             if window.start_ms <= aged_ms and not window.is_ageing and not window.is_answering:
                 window.is_ageing = True
-                if any(gaps and len(np.union1d(*gaps[:2])) > len(gaps.wanted) for gaps in window.gaps):
+                if any(each and len(np.union1d(*each[:2])) > len(each.wanted) for each in window.unsettled):
                     window.involved, self._unrevised[window] = None, None
 
     def _note_held(self, now_ms: int) -> None:
@@ -344,7 +344,7 @@ class Windows:
         self._publisher.wait_for(due, at_most_ms)
 
     def _judge(self, window: Window, standing: Standing) -> None:
-        """Finds the window's gaps, unless nothing has been heard from any source in them."""
+        """Finds the window's unsettled pairs, unless nothing has been heard from any source in them."""
         if not window.is_answering and self._examiner.has_news(window, window.involved):
             self._index(window, is_waiting=False)
             self._examiner.find_needs(window, standing)

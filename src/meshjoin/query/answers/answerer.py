@@ -56,11 +56,11 @@ class Answerer:
         except (QueryError, pa.ArrowInvalid) as error:
             raise QueryFailed(str(error)) from None
 
-    def provisional(self, answer: pa.Table, excluded: Collection[int]) -> list[bool]:
-        """For each row, whether the readings of the nodes that were left out could change or remove it."""
-        if excluded and self.query.fidelity == Fidelity.WHOLE:
-            return self._influence.could_change(answer, excluded)
-        return [bool(excluded)] * len(answer)
+    def provisional(self, answer: pa.Table, left_out: Collection[int]) -> list[bool]:
+        """For each row, whether more readings of these nodes could change or remove it."""
+        if left_out and self.query.fidelity == Fidelity.WHOLE:
+            return self._influence.could_change(answer, left_out)
+        return [bool(left_out)] * len(answer)
 
     def columns_showing(self, name: str) -> list[str]:
         """The columns of the answer that are some table's `node`, or a reading's `ts`."""

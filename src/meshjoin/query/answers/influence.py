@@ -61,7 +61,7 @@ class Influence:
         self._everywhere = {node for node, kind in stations if fold_case(kind) in untraced}
 
     def could_change(self, answer: pa.Table, nodes: Collection[int]) -> list[bool]:
-        """For each row of an answer that leaves these nodes out."""
+        """For each row of an answer that lacks some or all of these nodes' readings."""
         if not self._everywhere.isdisjoint(nodes):
             return [True] * len(answer)
         in_doubt = set().union(*(self._reach.get(node, ()) for node in nodes))

@@ -22,7 +22,7 @@ UNKNOWN = problems(http_404="No question has this id.")
 def _identified(backend: Served, number: Annotated[int, Path(ge=1, le=LARGEST_NUMBER)]) -> Question:
     stored = backend.host.look(lambda base, _: base.past.get(number))
     if shown := backend.unconfirmed.questions([stored] if stored else []):
-        return _described(shown[0])
+        return _described(backend, shown[0])
     raise HTTPException(404, f"there is no question {number}")
 
 
@@ -50,14 +50,14 @@ def ask_question(request: Request, backend: Served, body: Asking) -> Question:
         raise HTTPException(409, f"{outcome.reason}{HOW_TO_OVERRIDE if outcome.can_override else ''}")
     if outcome.overridden:
         request.state.audited = {"question": outcome.id, "overridden": outcome.overridden}
-    return _described(outcome)
+    return _described(backend, outcome)
 
 
 @router.get("/questions")
 def list_questions(backend: Served) -> list[Question]:
     """The unfinished ones and the latest hundred others, oldest first."""
     stored = backend.host.look(lambda base, _: base.past.recent())
-    return [_described(question) for question in backend.unconfirmed.questions(stored)]
+    return [_described(backend, question) for question in backend.unconfirmed.questions(stored)]
 
 
 @router.get("/questions/{number}", responses=UNKNOWN)
@@ -100,8 +100,11 @@ def _asked(body: Asking) -> questions.Asked:
     return questions.Asked(body.sql, body.from_ms, body.to_ms, round(1000 * body.patience_s), body.asker)
 
 
-def _described(question: questions.Question) -> Question:
+def _described(backend: Served, question: questions.Question) -> Question:
     missing = [{"node": node, "cause": cause} for node, cause in question.missing]
-    return Question.model_validate(
-        asdict(question) | asdict(question.asked) | {"cost": question.cost._asdict(), "missing": missing}
-    )
+    shown = {
+        "cost": question.cost._asdict(),
+        "missing": missing,
+        "gaps": backend.results.describe_gaps(question.gaps),
+    }
+    return Question.model_validate(asdict(question) | asdict(question.asked) | shown)

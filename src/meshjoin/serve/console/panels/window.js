@@ -15,6 +15,8 @@ const CAUSES = {
   hole: "Hole: their logs do not cover this window, and never will.",
 };
 
+const leavesOut = (report) => report.excluded.length + report.gaps.length > 0;
+
 export function windowView({ report, page, offset, revisions }) {
   const rowsHeading = isSummary(report) ? "rows" : "rows added";
   return h(
@@ -22,7 +24,7 @@ export function windowView({ report, page, offset, revisions }) {
     { role: "region", "aria-label": "Window" },
     verdict(report),
     report.missing.length > 0 && section("Missing nodes", missing(report)),
-    report.excluded.length > 0 && section("Left out of this answer", excluded(report)),
+    leavesOut(report) && section("Left out of this answer", leftOut(report)),
     report.no_reading.length > 0 && section("Sources that took no reading", blind(report)),
     section(
       "Reports",
@@ -40,7 +42,7 @@ function verdict(report) {
     : "Every source is accounted for.";
   const doubt = !isSummary(report)
     ? "there may be matches that are not shown."
-    : report.excluded.length
+    : leavesOut(report)
       ? "provisional rows may change or go, and others may come."
       : "all that they measured is counted.";
   const [title, meaning] =
@@ -60,13 +62,20 @@ function missing(report) {
   ]);
 }
 
-function excluded(report) {
+function leftOut({ excluded, gaps }) {
+  const gapRow = ({ node, start_ms, end_ms }) => [nodeChip(node, "incomplete"), clock(start_ms), clock(end_ms)];
   return [
-    h("p.faint", "None of their readings count here. Each revision replaces the whole answer."),
-    h(
-      ".chips",
-      report.excluded.map((node) => nodeChip(node, "incomplete")),
-    ),
+    excluded.length > 0 && [
+      h("p.faint", "None of their readings count here. Each revision replaces the whole answer."),
+      h(
+        ".chips",
+        excluded.map((node) => nodeChip(node, "incomplete")),
+      ),
+    ],
+    gaps.length > 0 && [
+      h("p.faint", "Only these spans are left out of these nodes. Their other readings count."),
+      table(["node", "from", "until"], gaps.map(gapRow)),
+    ],
   ];
 }
 

@@ -1,0 +1,105 @@
+"""What a summary leaves out of the sources that it names, so that the rest of its answer is exact.
+
+The answer is over all the saved readings but those left out. So once they are gone every pair must be
+settled, and as little goes as will bring that about. A named source loses, for as long as it is needed:
+
+1. the spans of which nothing is known, such as a gap in its log, or the time since it was cut off;
+2. the spans of which only bounds are known;
+3. the whole window, if what the base has of it could match what a source that is not named holds back.
+
+Taking readings away can only take matches away, so no pair that was settled becomes unsettled.
+"""
+
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from functools import reduce
+from typing import NamedTuple
+
+import numpy as np
+
+from meshjoin.base.evidence.proof import Unsettled
+from meshjoin.base.evidence.views import View
+from meshjoin.deployment import Station
+from meshjoin.planner import boxes as box
+from meshjoin.query.boxes import Boxes, Readings
+from meshjoin.query.join import Join
+from meshjoin.store.tables import Gap
+from meshjoin.wire.band import NOTHING, Band, hull
+
+Spans = list[tuple[int, int]]
+
+
+class Omissions(NamedTuple):
+    """By station."""
+
+    excluded: Sequence[int] = ()  # none of their readings count
+    gaps: Mapping[int, Spans] = {}  # of the others: in order, and apart
+
+    def kept(self, readings: Readings) -> Readings:
+        """They must be in the order of their stations."""
+        if not (self.excluded or self.gaps):
+            return readings
+        is_kept = ~np.isin(readings.station, self.excluded)
+        for station, spans in self.gaps.items():
+            own = slice(*readings.station.searchsorted([station, station + 1]))
+            is_kept[own] = np.ravel(spans).searchsorted(readings.ts[own], "right") % 2 == 0
+        return Readings(*(column[is_kept] for column in readings))
+
+    def by_node(self, stations: Sequence[Station]) -> tuple[tuple[int, ...], tuple[Gap, ...]]:
+        """As a report gives them."""
+        gaps = (Gap(stations[station].node, *span) for station, spans in self.gaps.items() for span in spans)
+        return tuple(sorted(stations[station].node for station in self.excluded)), tuple(sorted(gaps))
+
+
+def find_omissions(blocks: Iterable[tuple[Join, View, Unsettled]], named: np.ndarray) -> Omissions:
+    """`named` is a mask with one source of every unsettled pair."""
+    left_out, excluded = defaultdict[int, Spans](list), set[int]()
+    for join, view, pairs in blocks:
+        unseen = Boxes(view.unseen.lo.copy(), view.unseen.hi.copy())
+        involved = np.union1d(pairs.left, pairs.right)
+        for station in involved[named[involved]].tolist():
+            is_unknown = view.ledger.anything[station].__eq__
+            left_out[station] += _leave_out(view, station, is_unknown, unseen)
+        holding, _ = _in_doubt(join, view, unseen, named)
+        for station in holding[named[holding]].tolist():
+            left_out[station] += _leave_out(view, station, lambda _: True, unseen)
+        _, matched = _in_doubt(join, view, unseen, named)
+        excluded.update(matched[named[matched]].tolist())
+        excluded.update(station for station, spans in left_out.items() if _merged(spans) == [view.span])
+    gaps = {
+        station: _merged(spans) for station, spans in left_out.items() if spans and station not in excluded
+    }
+    return Omissions(sorted(excluded), gaps)
+
+
+def _leave_out(view: View, station: int, is_left_out: Callable[[Band], bool], unseen: Boxes) -> Spans:
+    """Returns those of the spans that it lacks, and narrows `unseen` to the others."""
+    lacking = view.lacking(station)
+    rest = reduce(hull, (span.unseen for span in lacking if not is_left_out(span.unseen)), NOTHING)
+    unseen.lo[[station]], unseen.hi[[station]] = box.of_bands([rest], unseen.lo.shape[1])
+    return [span[:2] for span in lacking if is_left_out(span.unseen)]
+
+
+def _in_doubt(join: Join, view: View, unseen: Boxes, named: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+    """Of the pairs with a named source: the stations whose unseen readings could match, and those whose
+    seen readings they could match."""
+    pairs = np.flatnonzero(named[join.left] | named[join.right])
+    left, right = join.left[pairs], join.right[pairs]
+    both = join.may_match(unseen, unseen, pairs, view.span)
+    if len(join.block.tables) == 1:
+        return left[both], left[:0]
+    on_left = join.may_match(unseen, view.seen, pairs, view.span)
+    on_right = join.may_match(view.seen, unseen, pairs, view.span)
+    return np.union1d(left[both | on_left], right[both | on_right]), np.union1d(
+        left[on_right], right[on_left]
+    )
+
+
+def _merged(spans: Spans) -> Spans:
+    merged: Spans = []
+    for start_ms, end_ms in sorted(spans):
+        if merged and start_ms <= merged[-1][1]:
+            merged[-1] = merged[-1][0], max(merged[-1][1], end_ms)
+        else:
+            merged.append((start_ms, end_ms))
+    return merged
