@@ -5,6 +5,7 @@ from dataclasses import replace
 from functools import partial
 
 from meshjoin.base.catalog import Catalog, CatalogApi
+from meshjoin.base.evidence.omissions import Omissions
 from meshjoin.base.results.archive import Archive
 from meshjoin.base.results.publisher import Evidence, Publisher, Statement
 from meshjoin.base.results.workers import AtOnce
@@ -39,6 +40,9 @@ class Base:
         for entry in self.catalog.running:
             causes, previous = dict.fromkeys(missing, "unreachable"), self.archive.newest(entry.record.id)
             statement = Statement(entry, START_MS, previous, causes, tuple(missing), (), False, held)
+            if entry.query.is_summary:
+                excluded = [entry.deployment.index_of[node] for node in more.get("excluded", missing)]
+                statement = replace(statement, readings=Omissions(excluded).kept(held))
             if from_partials:
                 statement = replace(
                     statement, readings=readings(), partials=partial(entry.joins[0].partials, held)
