@@ -6,11 +6,11 @@ last decimal place: 8.5 in a DECIMAL(5,1) column is 85.
 """
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from decimal import Decimal
 from functools import cached_property
-from typing import Any
+from typing import Any, Literal
 
 BASE = 0
 CROWD_US = 4_000_000  # of air for one frame from each node. With less, the usual times leave room enough
@@ -26,6 +26,14 @@ GEOMETRY_COLUMN = "geometry"
 Values = tuple[int, ...]
 StaticValue = int | Decimal | str | None
 """A cell of nodes.csv or of a lookup table. None is NULL, and a column's other cells all have one type."""
+ColumnType = Literal["integer", "decimal", "text"]
+_TYPES: dict[type, ColumnType] = {str: "text", Decimal: "decimal", int: "integer"}
+
+
+def type_of(cells: Iterable[StaticValue]) -> ColumnType | None:
+    """None if all are NULL."""
+    kinds = {type(cell) for cell in cells}
+    return next((name for kind, name in _TYPES.items() if kind in kinds), None)
 
 
 @dataclass(frozen=True)
@@ -127,18 +135,30 @@ class Lookup:
 
     columns: tuple[str, ...]
     rows: tuple[tuple[StaticValue, ...], ...]
+    types: tuple[ColumnType | None, ...] = field(default=(), repr=False)
+    """By default, those of its values. A column that has never had one has None, and is text to SQL."""
+
+    def __post_init__(self) -> None:
+        if not self.types:
+            shown = (type_of(row[k] for row in self.rows) for k in range(len(self.columns)))
+            object.__setattr__(self, "types", tuple(shown))
+
+    @property
+    def type_by_column(self) -> dict[str, ColumnType]:
+        """By its name in lower case, for those that have one."""
+        return {name.lower(): kind for name, kind in zip(self.columns, self.types, strict=True) if kind}
 
     def as_json(self) -> dict[str, Any]:
         """JSON has no exact decimals, so each is written as {"decimal": its digits}."""
         rows = [[{"decimal": str(v)} if isinstance(v, Decimal) else v for v in row] for row in self.rows]
-        return {"columns": list(self.columns), "rows": rows}
+        return {"columns": list(self.columns), "types": list(self.types), "rows": rows}
 
     @classmethod
     def of_json(cls, plain: Mapping[str, Any]) -> "Lookup":
         rows = (
             tuple(Decimal(v["decimal"]) if isinstance(v, dict) else v for v in row) for row in plain["rows"]
         )
-        return cls(tuple(plain["columns"]), tuple(rows))
+        return cls(tuple(plain["columns"]), tuple(rows), tuple(plain.get("types", ())))
 
 
 @dataclass(frozen=True)

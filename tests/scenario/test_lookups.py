@@ -161,14 +161,6 @@ def test_commas_with_nothing_between_them_are_no_columns(tables):
     assert lookup == Lookup(("a", "b"), ((1, 3), (4, None)))
 
 
-def test_an_operators_table_may_not_merge_two_codes(tmp_path):
-    (path := tmp_path / "limits.csv").write_text("station,mm\n1.1,5\n1.2,5.0\n1.2,0.5\n1.3,.5\n")
-    assert read_lookups(tmp_path, (), may_round=False)
-    path.write_text("station,mm\n1.1,5\n1.10,50\n")
-    with pytest.raises(ScenarioError, match=r"station has both 1\.1 and 1\.10"):
-        read_lookups(tmp_path, (), may_round=False)
-
-
 def test_a_column_of_the_stations_codes_keeps_its_spelling_and_no_other_becomes_text(tmp_path):
     (tmp_path / "limits.csv").write_text("station,level\n1.10,1.1\n2,10.2\n")
     names = "Office", "1.1", "1.10", "2"

@@ -94,13 +94,11 @@ def test_the_queries_must_last_the_season_unless_the_file_says_otherwise(folder)
     assert not read_scenario(folder).deployment.settings.must_last_season
 
 
-def test_an_unknown_key_and_a_rounded_decimal_get_a_warning(folder, caplog):
+def test_an_unknown_key_gets_a_warning(folder, caplog):
     toml = FILES["scenario.toml"].replace("loss = 0.2", "los = 0.2") + "bursts = 3\n[wind]\nspeed = 1\n"
     (folder / "scenario.toml").write_text(toml)
-    (folder / "nodes.csv").write_text(FILES["nodes.csv"].replace("99.6", "99.6555"))
     read_scenario(folder)
     assert sorted(message.removeprefix(f"{folder}/") for message in caplog.messages) == [
-        "nodes.csv: warning: battery_j is rounded to 3 decimal places, so 99.6555 is 99.656",
         "scenario.toml:12: warning: the unknown key tables.rain.bursts is ignored; did you mean burst?",
         "scenario.toml:13: warning: the unknown key wind is ignored",
         "scenario.toml:3: warning: the unknown key colour is ignored",

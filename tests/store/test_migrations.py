@@ -1,3 +1,4 @@
+import json
 import re
 import sqlite3
 from contextlib import closing
@@ -90,3 +91,12 @@ def test_a_newer_store_is_refused_and_left_as_it_was(tmp_path):
     with pytest.raises(UnreadableStore, match="A newer meshjoin wrote it"):
         opened(path)
     assert path.read_bytes() == before
+
+
+def test_a_stored_table_gains_the_types_of_its_values(oldest):
+    table = {"columns": ["a", "b", "c", "d"], "rows": [[None] * 4, [1, {"decimal": "2.000"}, "3", None]]}
+    with closing(sqlite3.connect(oldest)) as db, db:
+        db.execute("INSERT INTO lookups VALUES (1, 't', 0, ?)", [json.dumps(table)])
+    with opened(oldest), closing(sqlite3.connect(oldest)) as db:
+        [(data,)] = db.execute("SELECT data FROM lookups")
+    assert json.loads(data) == table | {"types": ["integer", "decimal", "text", None]}

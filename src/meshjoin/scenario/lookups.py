@@ -8,11 +8,12 @@ import json
 import re
 from collections import defaultdict
 from collections.abc import Collection, Mapping, Sequence
+from dataclasses import dataclass, field, replace
 from decimal import Decimal
 from pathlib import Path
 from typing import Any
 
-from meshjoin.deployment import GEOMETRY_COLUMN, Lookup, Station
+from meshjoin.deployment import GEOMETRY_COLUMN, ColumnType, Lookup, Station, type_of
 from meshjoin.scenario.manifest import NAME
 from meshjoin.scenario.model import Origin, ScenarioError
 from meshjoin.scenario.polygons import (
@@ -24,43 +25,100 @@ from meshjoin.scenario.polygons import (
     problem_with_form,
 )
 from meshjoin.scenario.rows import TOO_LARGE, read_header, read_rows, read_text
-from meshjoin.scenario.static_columns import merged_codes, typed, typed_column
+from meshjoin.scenario.static_columns import (
+    Advice,
+    Cells,
+    cells_of,
+    merged_codes,
+    text_columns_advice,
+    typed,
+    typed_column,
+)
 
 MOST_COLUMNS = 500  # every feature gets a cell for each property that any other has
+
+
+@dataclass(frozen=True)
+class Typing:
+    """What is known of a table's types before its file is read."""
+
+    advice: Advice
+    kept: Mapping[str, ColumnType] = field(default_factory=dict)  # see `Lookup.type_by_column`
+    declared: Mapping[str, ColumnType] = field(default_factory=dict)  # which overrule those
 
 
 def read_lookups(
     folder: Path,
     sensor_tables: Collection[str],
-    may_round: bool = True,
     stations: Sequence[Station] = (),
     origin: Origin | None = None,
+    text_columns: Collection[str] = (),
     as_given: bool = False,
 ) -> dict[str, Lookup]:
-    """`as_given` is for the runs that began before polygons were checked or converted, and ids were kept.
-    Their columns of codes were guessed from the values, too."""
-    coded = _columns_of_codes(stations)
-    taken = {"nodes", *(name.lower() for name in sensor_tables)}  # SQL ignores case
-    lookups = {}
+    """`text_columns` has the form `table.column`.
+
+    `as_given` is for the runs that began before polygons were checked or converted, and ids were kept.
+    Their columns of codes were guessed from the values, too, and their decimals were rounded."""
+    lookups: dict[str, Lookup] = {}
     for path in sorted([*folder.glob("[!.]*.csv"), *folder.glob("[!.]*.geojson")]):
-        if not NAME.fullmatch(path.stem):
-            raise ScenarioError.at(path, None, f"{path.stem!r} cannot be the name of a table")
-        if path.stem.lower() in taken:
-            raise ScenarioError.at(path, None, f"there is already a table called {path.stem}")
-        taken.add(path.stem.lower())
-        cells = (
-            _csv_cells(path, as_given) if path.suffix == ".csv" else _geojson_cells(path, origin, as_given)
-        )
-        if not cells or len({name.lower() for name in cells}) < len(cells):
-            raise ScenarioError.at(path, 1, "needs at least one column, and a different name for each")
-        columns = [
-            [cell or None for cell in column]
-            if (_was_taken_for_codes(name, column, coded) if as_given else name.lower() in coded)
-            else typed_column(path, name, column, may_round)
-            for name, column in cells.items()
-        ]
-        lookups[path.stem] = Lookup(tuple(cells), tuple(zip(*columns, strict=True)))
+        columns = _columns(path, [*sensor_tables, *lookups], origin, as_given)
+        texts = (cells.name for cells in columns if f"{path.stem}.{cells.name}" in text_columns)
+        typing = Typing(text_columns_advice(path.stem), declared=dict.fromkeys(texts, "text"))
+        lookups[path.stem] = _as_given(columns, stations) if as_given else _lookup(columns, typing, stations)
     return lookups
+
+
+def read_lookup(
+    path: Path,
+    sensor_tables: Collection[str],
+    stations: Sequence[Station],
+    origin: Origin | None,
+    typing: Typing,
+) -> Lookup:
+    """One that an operator loads."""
+    columns = _columns(path, sensor_tables, origin, as_given=False)
+    names = {cells.name.lower() for cells in columns}
+    if unknown := [name for name in typing.declared if name.lower() not in names]:
+        raise ScenarioError.at(path, None, f"a type is given for {unknown[0][:80]!r}, which is not a column")
+    return _lookup(columns, typing, stations)
+
+
+def _columns(path: Path, others: Collection[str], origin: Origin | None, as_given: bool) -> list[Cells]:
+    if not NAME.fullmatch(path.stem):
+        raise ScenarioError.at(path, None, f"{path.stem!r} cannot be the name of a table")
+    if path.stem.lower() in {"nodes", *map(str.lower, others)}:  # SQL ignores case
+        raise ScenarioError.at(path, None, f"there is already a table called {path.stem}")
+
+    def of_feature(index: int, problem: str) -> ScenarioError:
+        return ScenarioError.at(path, None, f"feature {index + 1}: {problem}")
+
+    if path.suffix == ".csv":
+        columns = _csv_columns(path, as_given)
+    else:
+        columns = [Cells(*each, of_feature) for each in _geojson_cells(path, origin, as_given).items()]
+    if not columns or len({cells.name.lower() for cells in columns}) < len(columns):
+        raise ScenarioError.at(path, 1, "needs at least one column, and a different name for each")
+    return columns
+
+
+def _lookup(columns: Sequence[Cells], typing: Typing, stations: Sequence[Station]) -> Lookup:
+    declared = {name.lower(): kind for name, kind in typing.declared.items()}
+    kept: dict[str, ColumnType] = {**dict.fromkeys(_columns_of_codes(stations), "text"), **typing.kept}
+    values, types = [], []
+    for cells in columns:
+        name = cells.name.lower()
+        values.append(typed_column(cells, typing.advice, kept.get(name), declared.get(name)))
+        types.append(declared.get(name) or kept.get(name) or type_of(values[-1]))
+    return Lookup(tuple(cells.name for cells in columns), tuple(zip(*values, strict=True)), tuple(types))
+
+
+def _as_given(columns: Sequence[Cells], stations: Sequence[Station]) -> Lookup:
+    coded = _columns_of_codes(stations)
+    values = [
+        [text or None for text in c.texts] if _was_taken_for_codes(c.name, c.texts, coded) else typed(c.texts)
+        for c in columns
+    ]
+    return Lookup(tuple(cells.name for cells in columns), tuple(zip(*values, strict=True)))
 
 
 def _columns_of_codes(stations: Sequence[Station]) -> dict[str, set[str]]:
@@ -87,15 +145,20 @@ def _check_text(path: Path, cells: Mapping[str, Sequence[str]]) -> None:
             raise ScenarioError.at(path, None, f"the column {name!r} holds half of a character")
 
 
-def _csv_cells(path: Path, as_given: bool) -> Mapping[str, Sequence[str]]:
+def _csv_columns(path: Path, as_given: bool) -> list[Cells]:
     _check_width(path, names := read_header(path))
     rows = list(read_rows(path, ()))
-    cells = {name: [row.cells[name] for row in rows] for name in names if name}
-    _check_text(path, cells)
-    for index, cell in enumerate(() if as_given else cells.get(GEOMETRY_COLUMN, ())):
-        if (given := geometry_in(cell)) and (valid := _valid(path, f"row {index + 1}", given)) is not given:
-            cells[GEOMETRY_COLUMN][index] = _cell(valid)
-    return cells
+    columns = {name: cells_of(name, rows) for name in names if name}
+    _check_text(path, {name: cells.texts for name, cells in columns.items()})
+    if not as_given and (shapes := columns.get(GEOMETRY_COLUMN)):
+        texts = list(shapes.texts)
+        for index, cell in enumerate(texts):
+            if (given := geometry_in(cell)) and (
+                valid := _valid(path, f"row {index + 1}", given)
+            ) is not given:
+                texts[index] = _cell(valid)
+        columns[GEOMETRY_COLUMN] = replace(shapes, texts=texts)
+    return list(columns.values())
 
 
 def _valid(path: Path, place: str, geometry: Geometry) -> Geometry:

@@ -16,7 +16,7 @@ from typing import Annotated, Any
 
 from pydantic import AwareDatetime, BaseModel, ConfigDict, Field, ValidationError
 
-from meshjoin.deployment import Column, Hardware, Radio, Settings, Station, Table
+from meshjoin.deployment import Column, Deployment, Hardware, Radio, Settings, Table
 from meshjoin.scenario.model import (
     LARGEST_SETTING,
     LEAST_FLASH_BYTES,
@@ -30,7 +30,7 @@ from meshjoin.scenario.model import (
     ScenarioError,
 )
 from meshjoin.scenario.rows import TOO_LARGE, read_text, warn
-from meshjoin.scenario.static_columns import typed
+from meshjoin.scenario.static_columns import reads_as_text
 from meshjoin.wire.codec import MOST_TABLES
 from meshjoin.wire.series import MAX_COLUMNS
 
@@ -117,7 +117,7 @@ class Manifest:
     may_refuse: frozenset[str]
     origin: Origin | None
     air: Air
-    text_columns: frozenset[str]  # of nodes.csv, which stay text even if every cell looks like a number
+    text_columns: frozenset[str]  # of nodes.csv, or as `table.column`: text, though they look like numbers
 
 
 class _BadKey(Exception):
@@ -249,7 +249,7 @@ def manifest_text(scenario: Scenario) -> str:
         "must_last_season": settings.must_last_season,
         "may_refuse": sorted(scenario.may_refuse),
     }
-    if text_columns := _text_that_looks_like_numbers(scenario.deployment.stations):
+    if text_columns := _text_that_looks_like_numbers(scenario.deployment):
         top["text_columns"] = text_columns
     sections: dict[str, Mapping[str, object]] = {
         "node": asdict(settings.hardware),
@@ -275,13 +275,16 @@ def manifest_text(scenario: Scenario) -> str:
     return "\n".join([_pairs(top), *(f"[{name}]\n{_pairs(keys)}" for name, keys in sections.items())])
 
 
-def _text_that_looks_like_numbers(stations: Sequence[Station]) -> list[str]:
+def _text_that_looks_like_numbers(deployment: Deployment) -> list[str]:
+    cells = [each for station in deployment.stations for each in station.static.items()]
+    for table, lookup in deployment.lookups.items():
+        names = [f"{table}.{column}" for column in lookup.columns]
+        cells += [each for row in lookup.rows for each in zip(names, row, strict=True)]
     texts: dict[str, list[str]] = {}
-    for station in stations:
-        for name, value in station.static.items():
-            if value and isinstance(value, str):
-                texts.setdefault(name, []).append(value)
-    return [name for name, cells in texts.items() if not isinstance(typed(cells)[0], str)]
+    for name, value in cells:
+        if value and isinstance(value, str):
+            texts.setdefault(name, []).append(value)
+    return [name for name, column in texts.items() if not reads_as_text(column)]
 
 
 def _pairs(keys: Mapping[str, object]) -> str:

@@ -26,7 +26,7 @@ from meshjoin.scenario.model import (
 )
 from meshjoin.scenario.polygons import warning_about
 from meshjoin.scenario.rows import read_rows, read_text, warn
-from meshjoin.scenario.static_columns import typed_column
+from meshjoin.scenario.static_columns import cells_of, text_columns_advice, typed, typed_column
 
 NODE_COLUMNS = ("node", "kind", "x", "y")
 FAULT_COLUMNS = ("start_s", "end_s", "kind", "nodes")
@@ -40,7 +40,7 @@ def read_scenario(folder: Path | str, tables_as_given: bool = False) -> Scenario
     if not folder.is_dir():
         raise ScenarioError.at(folder, None, "there is no such scenario folder")
     manifest = read_manifest(folder / "scenario.toml")
-    stations = _read_stations(folder / "nodes.csv", manifest.settings, manifest.text_columns)
+    stations = _read_stations(folder / "nodes.csv", manifest.settings, manifest.text_columns, tables_as_given)
     nodes = {station.node for station in stations}
     readings: dict[int, Trace] = {}
     history: dict[str, History] = {}
@@ -56,6 +56,7 @@ def read_scenario(folder: Path | str, tables_as_given: bool = False) -> Scenario
         manifest.settings.tables,
         stations=stations,
         origin=manifest.origin,
+        text_columns=manifest.text_columns,
         as_given=tables_as_given,
     )
     for name, lookup in lookups.items():
@@ -94,7 +95,9 @@ def as_history(rows: Measurements) -> History:
     return History(node, ts, tuple(columns))
 
 
-def _read_stations(path: Path, settings: Settings, text_columns: Container[str]) -> tuple[Station, ...]:
+def _read_stations(
+    path: Path, settings: Settings, text_columns: Container[str], as_given: bool
+) -> tuple[Station, ...]:
     rows = list(read_rows(path, NODE_COLUMNS))
     names = [name for name in rows[0].cells if name not in NODE_COLUMNS] if rows else []
     measured = {column.name.lower() for table in settings.tables.values() for column in table.columns}
@@ -104,10 +107,11 @@ def _read_stations(path: Path, settings: Settings, text_columns: Container[str])
         raise ScenarioError.at(path, 1, f"the header names {twin} twice, since SQL ignores case")
     static: dict[str, Sequence[StaticValue]] = {}
     for name in names:
-        cells = [row.cells[name] for row in rows]
-        static[name] = (
-            [cell or None for cell in cells] if name in text_columns else typed_column(path, name, cells)
-        )
+        cells, is_text = cells_of(name, rows), name in text_columns
+        if as_given and not is_text:
+            static[name] = typed(cells.texts)
+        else:
+            static[name] = typed_column(cells, text_columns_advice(), declared="text" if is_text else None)
     stations: dict[int, Station] = {}
     for index, row in enumerate(rows):
         node, kind = row.integer("node", 0, MAX_NODE_ID), row.cells["kind"]

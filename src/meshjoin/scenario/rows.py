@@ -15,6 +15,7 @@ from meshjoin.scenario.model import LARGEST_SETTING, ScenarioError
 
 csv.field_size_limit(2**31 - 1)  # one cell may hold a polygon of many thousand corners
 TOO_LARGE = "is nested too deeply, or has too long a number"
+DELIMITERS = ",;\t"
 
 
 def warn(path: Path, line: int | None, problem: str) -> None:
@@ -48,6 +49,7 @@ class Row:
     path: Path
     line: int
     cells: Mapping[str, str]
+    delimiter: str = ","
 
     def error(self, problem: str) -> ScenarioError:
         return ScenarioError.at(self.path, self.line, problem)
@@ -85,11 +87,12 @@ class Row:
 
 
 def read_header(path: Path) -> list[str]:
-    return next((cells for _, cells in _records(path)), [])
+    return next((cells for _, cells in _records(path, *_lines(path))), [])
 
 
 def read_rows(path: Path, required: Sequence[str]) -> Iterator[Row]:
-    records = _records(path)
+    lines, delimiter = _lines(path)
+    records = _records(path, lines, delimiter)
     header = next((cells for _, cells in records), [])
     if lacking := [name for name in required if name not in header]:
         raise ScenarioError.at(path, 1, f"the header lacks {', '.join(lacking)}")
@@ -105,23 +108,33 @@ def read_rows(path: Path, required: Sequence[str]) -> Iterator[Row]:
             hint = "" if header[0] else " (pandas leaves its index out if given index=False)"
             raise ScenarioError.at(path, line, f"{stray[:80]!r} stands in a column that has no name{hint}")
         if any(cells):
-            yield Row(path, line, {name: cell for name, cell in placed if name})
+            yield Row(path, line, {name: cell for name, cell in placed if name}, delimiter)
 
 
-def _records(path: Path) -> Iterator[tuple[int, list[str]]]:
+def _lines(path: Path) -> tuple[list[str], str]:
+    """And what parts their cells: whichever of the DELIMITERS the header has most of, outside quotes.
+
+    Where the decimal mark is a comma, spreadsheets write semicolons, and leave a comma in a name unquoted."""
+    lines = io.StringIO(read_text(path)).readlines()
+    if damaged := [number for number, line in enumerate(lines, start=1) if "\0" in line]:
+        raise ScenarioError.at(path, damaged[0], "holds a NUL, so it is damaged or is not UTF-8 text")
+    header = re.sub('"[^"]*"', "", lines[0]) if lines else ""
+    return lines, max(DELIMITERS, key=header.rstrip().count)
+
+
+def _records(path: Path, lines: Sequence[str], delimiter: str) -> Iterator[tuple[int, list[str]]]:
     """Each with the line that it starts on. A stray quote must not swallow the lines after it.
 
     Two of them, such as ditto marks, make a well-formed cell. So a cell may hold a line break only if its
     lines could not as well be rows, which may be short, and its row is no wider than the header."""
-    lines = io.StringIO(read_text(path)).readlines()
-    if damaged := [number for number, line in enumerate(lines, start=1) if "\0" in line]:
-        raise ScenarioError.at(path, damaged[0], "holds a NUL, so it is damaged or is not UTF-8 text")
-    reader, before, width = csv.reader(lines, strict=True), 0, 0
+    reader, before, width = csv.reader(lines, strict=True, delimiter=delimiter), 0, 0
     try:
         for record in reader:
             width = width or len(record)
             is_spliced = reader.line_num > before + 1 and len(record) > width
-            if is_spliced or any(_holds_rows(cell, place, len(record)) for place, cell in enumerate(record)):
+            if is_spliced or any(
+                _holds_rows(cell, at, len(record), delimiter) for at, cell in enumerate(record)
+            ):
                 problem = f"a quote that opens here swallows the rows up to line {reader.line_num}"
                 raise ScenarioError.at(path, before + 1, problem)
             yield before + 1, [cell.strip() for cell in record]
@@ -132,11 +145,11 @@ def _records(path: Path) -> Iterator[tuple[int, list[str]]]:
         ) from None
 
 
-def _holds_rows(cell: str, place: int, width: int) -> bool:
+def _holds_rows(cell: str, place: int, width: int, delimiter: str) -> bool:
     """Whether its opening quote stands alone, or one of its lines has the commas to reach its column."""
     first, *later = cell.split("\n")
     if not later:
         return False
     if place == 0:
-        return not first or width == 1 or "," in cell
-    return not first or any(line.count(",") >= place for line in later)
+        return not first or width == 1 or delimiter in cell
+    return not first or any(line.count(delimiter) >= place for line in later)

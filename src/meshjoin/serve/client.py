@@ -118,8 +118,16 @@ class Client:
     def table(self, name: str) -> schemas.LookupTable:
         return self._get(schemas.LookupTable, f"/tables/{_named(name)}")
 
-    def load_table(self, name: str, text: str, format: schemas.TableFormat = "csv") -> schemas.TableChange:
-        return self._send(schemas.TableChange, "PUT", f"/tables/{_named(name)}", text=text, format=format)
+    def load_table(
+        self,
+        name: str,
+        text: str,
+        format: schemas.TableFormat = "csv",
+        types: Mapping[str, str] | None = None,
+    ) -> schemas.TableChange:
+        """A column keeps its type, unless `types` says "integer", "decimal" or "text" for it."""
+        file = {"text": text, "format": format} | ({"types": dict(types)} if types else {})
+        return self._send(schemas.TableChange, "PUT", f"/tables/{_named(name)}", **file)
 
     def reports(self, query: str = "", after: int = 0) -> Iterator[schemas.Report]:
         """Those that have been published so far."""

@@ -9,7 +9,7 @@ from typing import Annotated, Any, Literal
 
 from pydantic import BaseModel, BeforeValidator, ConfigDict, Field
 
-from meshjoin.deployment import MAX_NODE_ID
+from meshjoin.deployment import MAX_NODE_ID, ColumnType
 from meshjoin.serve.access import Role
 
 LONGEST_SQL = 16_384
@@ -238,6 +238,10 @@ class Query(BaseModel):
 class TableFile(_Request):
     text: str = Field(description="The whole table, as it would stand in a scenario's tables/ folder.")
     format: TableFormat = "csv"
+    types: dict[str, ColumnType] = Field(
+        {},
+        description="By column. Any other keeps its type, or if it is new, takes that of its cells.",
+    )
 
 
 class LookupTable(BaseModel):
@@ -245,12 +249,14 @@ class LookupTable(BaseModel):
     version: int = Field(description="Rises with each load of any table. The scenario's own have 0.")
     loaded_ms: int
     columns: list[str]
+    types: list[ColumnType | None] = Field(description="Of each column. Null until it has had a value.")
     rows: list[list[Value]]
 
 
 class TableChange(BaseModel):
     name: str
     version: int
+    types: dict[str, ColumnType | None] = Field(description="By column.")
     first_windows_ms: dict[str, int] = Field(
         description="For each running query that reads it, the start of the first window that uses it."
     )

@@ -106,8 +106,8 @@ class Truth:
         self.load("stations", nodes.append_column(HIDDEN + "index", pa.array(range(1, len(nodes) + 1))))
         self._lookups = {"nodes": f"SELECT * EXCLUDE ({hidden('index')}) FROM main.stations"}
         for name, lookup in deployment.lookups.items():
-            cells = {column: [row[n] for row in lookup.rows] for n, column in enumerate(lookup.columns)}
-            self.load(hidden(name), pa.table({column: _typed(values) for column, values in cells.items()}))
+            columns = [_typed([row[n] for row in lookup.rows], kind) for n, kind in enumerate(lookup.types)]
+            self.load(hidden(name), pa.table(columns, names=list(lookup.columns)))
             self._lookups[name] = f"FROM {hidden(name)}"
         if saved is not None:
             self.load("saved", saved)
@@ -253,10 +253,11 @@ def _nodes(deployment: Deployment) -> pa.Table:
     return pa.table(columns | {"pos": pa.array([{"x": s.x, "y": s.y} for s in deployment.stations])})
 
 
-def _typed(values: Sequence[StaticValue]) -> pa.Array:
-    if any(isinstance(value, Decimal) for value in values):
+def _typed(values: Sequence[StaticValue], kind: str | None = None) -> pa.Array:
+    if kind == "decimal" or any(isinstance(value, Decimal) for value in values):
         return pa.array(values, pa.decimal128(STATIC_PRECISION, STATIC_SCALE))
-    return pa.array(values, pa.int64() if any(isinstance(value, int) for value in values) else pa.string())
+    is_whole = kind == "integer" or any(isinstance(value, int) for value in values)
+    return pa.array(values, pa.int64() if is_whole else pa.string())
 
 
 def _by_station(values: Integers) -> str:

@@ -121,5 +121,53 @@ def test_a_change_whose_answer_was_lost_takes_effect_once_and_is_answered_alike(
 
 def test_an_earlier_table_or_one_of_other_types_is_a_new_version(base):
     whole, decimal = (Lookup(LOWER.columns, ((1, two),)) for two in (2, Decimal("2.000")))
-    versions = [base.api.load_table(10_000, "thresholds", each).version for each in (whole, decimal, whole)]
-    assert versions == sorted(set(versions))
+    loads = [
+        base.api.load_table(10_000, "thresholds", each, ["Warning_mm"]) for each in (whole, decimal, whole)
+    ]
+    assert 0 < loads[0].version < loads[1].version < loads[2].version
+
+
+def test_a_type_changes_only_if_that_was_asked_for(base):
+    change = base.api.load_table(10_000, "thresholds", Lookup(LOWER.columns, ((1, 2),)))
+    assert change.reason == "warning_mm is now a column of type decimal, and a table keeps its types"
+
+
+def test_a_column_that_has_lost_its_values_keeps_its_type_and_its_readers(base):
+    emptied = Lookup(LOWER.columns, ((1, None),), LOWER.types)
+    assert base.api.load_table(0, "thresholds", emptied).reason is None
+    base.restart()
+    assert base.archive.table_versions()[0].lookup.types == ("integer", "decimal")
+    assert base.rows(publish(base, owed(base, 120_000), 120_000, [50])) == []
+
+
+WORDY = Lookup(LOWER.columns, (("1", Decimal("6.500")), ("2", Decimal("7.500")), ("4b", Decimal("7.000"))))
+CASTING = [
+    WARNINGS,
+    "SELECT node FROM rain LEFT JOIN thresholds t ON t.catchment = rain.catchment AND mm > warning_mm",
+    "WITH t AS (FROM thresholds) SELECT node FROM rain JOIN t USING (catchment) WHERE mm BETWEEN 5 AND 6",
+    "SELECT node FROM rain r WHERE EXISTS (FROM thresholds t WHERE t.catchment = r.catchment AND mm > 3)",
+    "SELECT node, t.catchment::INT + mm AS n FROM rain, thresholds t WHERE mm = 12.3",
+    "SELECT r.node FROM rain r, soil s, thresholds t WHERE t.catchment = s.catchment "
+    "AND r.mm > t.warning_mm AND s.saturation < t.warning_mm",
+]
+
+
+@pytest.mark.parametrize("select", CASTING)
+def test_a_cast_that_would_fail_refuses_the_table_or_the_query_whichever_comes_last(tmp_path, select):
+    base = Base(tmp_path / "base.sqlite")
+    assert base.submit(select).admitted
+    assert "q could not run" in base.api.load_table(0, "thresholds", WORDY, ["catchment"]).reason
+    base.api.pause(0, "q")
+    assert base.api.load_table(0, "thresholds", WORDY, ["catchment"]).reason is None
+    for decision in (base.api.resume(0, "q"), base.submit(select, name="other")):
+        assert "a cast would fail" in decision.reason and "'4b'" in decision.reason
+
+
+@pytest.mark.parametrize(
+    "on", ["t.catchment = r.catchment::VARCHAR", "TRY_CAST(t.catchment AS INT) = r.catchment"]
+)
+def test_a_query_that_expects_words_lets_the_type_change(tmp_path, on):
+    base = Base(tmp_path / "base.sqlite")
+    base.submit(f"SELECT node FROM rain r JOIN thresholds t ON {on} WHERE mm > warning_mm", name="warnings")
+    assert base.api.load_table(0, "thresholds", WORDY, ["catchment"]).reason is None
+    assert base.rows(publish(base, owed(base, 120_000), 120_000, [70])) == [(1,)]

@@ -46,8 +46,9 @@ def test_the_commands_load_list_and_show(mesh, tmp_path, monkeypatch):
     monkeypatch.setenv("MESHJOIN_TOKEN", mesh.access.operator_token)
     feature = {"properties": {"zone": "West"}, "geometry": json.loads(square(0, 500))}
     (tmp_path / "areas.geojson").write_text(json.dumps({"features": [feature]}))
-    assert meshjoin("table", "load", tmp_path / "areas.geojson").stdout == "Loaded areas.\n"
-    assert "zone, geometry" in meshjoin("table", "list").stdout
+    said = meshjoin("table", "load", tmp_path / "areas.geojson").stdout
+    assert said == "Loaded areas.\nIts columns are zone (text), geometry (text).\n"
+    assert "zone (text), geometry (text)" in meshjoin("table", "list").stdout
     assert meshjoin("table", "show", "areas").stdout.splitlines()[1].startswith('West  {"type":"Polygon"')
 
 
@@ -102,3 +103,22 @@ def test_polygons_in_degrees_hold_their_stations_or_the_operator_is_told(flooded
     gauges = sum(station.kind == "rain" for station in client.deployment().stations)
     assert client.latest("alarm")[0].rows == (0 if is_warned else gauges)
     assert bool(change.warning) == is_warned
+
+
+def test_a_table_keeps_its_types_until_they_are_changed_on_purpose(mesh, client, tmp_path, monkeypatch):
+    client.load_table("kept", "key,mm,code,later\n1,6.5,A,\n")
+    mesh.strike_base("crash", for_s=5)
+    client.load_table("kept", "key,mm,code,later\n1.0,7,1.10,3\n")
+    before = client.table("kept")
+    assert (before.types, before.rows) == (["integer", "decimal", "text", "integer"], [[1, 7, "1.10", 3]])
+    (path := tmp_path / "kept.csv").write_text("KEY,mm\n1,6\n4b,7\n")
+    with pytest.raises(Refused, match=r"^kept.csv:3: KEY is '4b', but .* integers.* --type KEY=text"):
+        client.load_table("kept", path.read_text())
+    with pytest.raises(Refused, match="a type is given for 'kee', which is not a column"):
+        client.load_table("kept", path.read_text(), types={"kee": "text"})
+    assert client.table("kept") == before
+    monkeypatch.setenv("MESHJOIN_RUN", mesh.access.url)
+    monkeypatch.setenv("MESHJOIN_TOKEN", mesh.access.operator_token)
+    assert meshjoin("table", "load", path, "--type", "key=word").returncode == 2
+    assert "KEY (text), mm (decimal)" in meshjoin("table", "load", path, "--type", "key=text").stdout
+    assert client.table("kept").rows == [["1", 6], ["4b", 7]]

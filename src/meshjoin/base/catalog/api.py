@@ -6,14 +6,14 @@ One name may have had many texts. Whenever a new one is admitted, *every* earlie
 that start at or after the new one's first. So no two texts of a name ever owe windows with the same start.
 """
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from itertools import dropwhile
 from string import whitespace
 
 from meshjoin.base.catalog.admission import Admit, Decision, Objection, decide
 from meshjoin.base.catalog.budget import base_objections
 from meshjoin.base.catalog.queries import Catalog, Entry, ended_by
-from meshjoin.base.catalog.tables import TableChange
+from meshjoin.base.catalog.tables import TableChange, lookup_named, undeclared_change
 from meshjoin.deployment import Lookup
 from meshjoin.query.model import QueryError
 from meshjoin.query.statements import statement_name
@@ -75,14 +75,22 @@ class CatalogApi:
         override was of an earlier objection, and does not carry over."""
         return self.submit(now_ms, self._not_dropped(name).sql, override_energy=override_energy)
 
-    def load_table(self, now_ms: int, name: str, lookup: Lookup) -> TableChange:
+    def load_table(
+        self, now_ms: int, name: str, lookup: Lookup, retyped: Collection[str] = ()
+    ) -> TableChange:
         """Adds a lookup table or a new version of one, and replaces each running query that reads it by the
         same text over the new version. If any of them is refused, so is the table. One that runs by an
         override keeps it: the operator has asked for nothing new of that query.
 
+        Only the columns in `retyped` may change their types.
+
         Loading the newest version again changes nothing, and gets the answer that it got before."""
         if loaded := self.catalog.loaded_as(name, lookup):
             return self._answer_to(loaded)
+        if reason := undeclared_change(
+            lookup_named(self.catalog.deployment_with(None), name), lookup, retyped
+        ):
+            return TableChange(0, {}, reason)
         table = self.catalog.next_version(now_ms, name, lookup)
         running, entries, first_windows_ms = self.catalog.running, list[Entry](), dict[str, int]()
         records: dict[int, QueryRecord] = {}  # by id

@@ -5,11 +5,11 @@ versions that there were when it was admitted. So every revision of a window see
 does whatever was pushed down to the nodes from it.
 """
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from dataclasses import replace
 from typing import NamedTuple
 
-from meshjoin.deployment import Deployment
+from meshjoin.deployment import Deployment, Lookup
 from meshjoin.store.store import TableVersion
 
 
@@ -19,6 +19,19 @@ class TableChange(NamedTuple):
     version: int
     first_windows_ms: dict[str, int]  # by query: the start of its first window with the new table
     reason: str | None = None
+
+
+def lookup_named(deployment: Deployment, name: str) -> Lookup | None:
+    return next((each for its, each in deployment.lookups.items() if its.lower() == name.lower()), None)
+
+
+def undeclared_change(old: Lookup | None, new: Lookup, retyped: Collection[str]) -> str | None:
+    """A file is read with the types that its table has, but another load may have come in between."""
+    kept, meant = old.type_by_column if old else {}, {name.lower() for name in retyped}
+    for name, kind in zip(new.columns, new.types, strict=True):
+        if name.lower() not in meant and kept.get(name.lower(), kind) != kind:
+            return f"{name} is now a column of type {kept[name.lower()]}, and a table keeps its types"
+    return None
 
 
 def with_tables(deployment: Deployment, versions: Iterable[TableVersion], upto: int) -> Deployment:

@@ -5,7 +5,8 @@ result reaches the nodes as one more static column, a `Derived`.
 
 It is safe for a scalar expression whose columns are all fixed for a station: its own static columns, and
 those of lookup tables that give it one row. A number must be an integer or a decimal, since a node has
-no floating point. If DuckDB fails for any station, nothing is assumed for any.
+no floating point. If DuckDB fails for any station, nothing is assumed for any. A cast that fails here would
+fail in the answer too, so it is noted, and the query is refused.
 """
 
 from collections.abc import Mapping
@@ -24,6 +25,7 @@ from meshjoin.query.model import TRUE, Constant, Derived, Expr, QueryError, Stat
 from meshjoin.query.pushdown.lookups import Lookups, attach_lookups, qualified
 from meshjoin.query.sandbox.process import QueryFailed
 from meshjoin.query.sandbox.session import Sandbox
+from meshjoin.query.sandbox.trials import is_failed_cast
 from meshjoin.query.sql.dialect import printed
 from meshjoin.query.sql.lower import CannotLower, Value
 from meshjoin.query.sql.scope import NODES, Reference, Scope, Source
@@ -37,6 +39,7 @@ class Constants:
         self.deployment, self.sandbox = deployment, sandbox
         self.statics = statics_of(deployment)
         self.derived: dict[str, Derived] = {}
+        self.failed_cast: QueryFailed | None = None
         self._tables: dict[Source, TableConstants] = {}
         self._attached: dict[Scope, Mapping[Source, Lookups]] = {}
 
@@ -52,7 +55,10 @@ class Constants:
         try:
             answer = self.sandbox.run(self.sandbox.prepare(select), self.sandbox.no_readings)
             return list(zip(*(column.to_pylist() for column in answer.columns), strict=True))
-        except (QueryError, QueryFailed, ValueError, OverflowError):  # a date may be beyond Python's
+        except (QueryError, QueryFailed, ValueError, OverflowError) as error:  # a date may be beyond Python's
+            failure = error.__cause__ if isinstance(error, QueryError) else error
+            if isinstance(failure, QueryFailed) and is_failed_cast(failure):
+                self.failed_cast = self.failed_cast or failure
             raise CannotLower from None
 
     def number(self, side: int, by_station: Mapping[int, int], scale: int = 0) -> Number:

@@ -33,7 +33,7 @@ from meshjoin.query.pushdown.subqueries import subqueries
 from meshjoin.query.pushdown.totals import totals
 from meshjoin.query.sandbox.kinds import is_distinct, is_listing
 from meshjoin.query.sandbox.process import Overdrawn
-from meshjoin.query.sandbox.session import Prepared, Sandbox
+from meshjoin.query.sandbox.session import Prepared, Sandbox, cast_problem
 from meshjoin.query.sandbox.tables import partials_table
 from meshjoin.query.sql.dialect import TOO_DEEP, TooIntricate, printed
 from meshjoin.query.sql.lower import NotANumber
@@ -71,6 +71,7 @@ def _plan(sql: str, deployment: Deployment, is_admitted: bool) -> Query:
     prepared = sandbox.prepare(statement.select, statement.text)  # the rules take the query to be valid
     if not is_admitted:
         sandbox.check_codes(prepared, statement.text)
+        sandbox.check_text_casts(prepared, statement.text)
     # To DuckDB, parentheses around a SELECT or a join are nothing. By the contract they make a subquery.
     inner = statement.tree.find_all(exp.Query, exp.Window)
     is_summary = not is_listing(prepared.tree) or any(part is not statement.tree for part in inner)
@@ -97,6 +98,9 @@ def _plan(sql: str, deployment: Deployment, is_admitted: bool) -> Query:
         blocks = [replace(blocks[0], result=summary.result)]
     except NotApplicable as why:
         reasons.append(f"Readings are not summarised in the mesh, because {why}.")
+    if constants.failed_cast and not is_admitted:
+        impossible = sandbox.bad_cast_in(prepared, statement.text)  # which has a place, and advice
+        raise impossible or QueryError.at(sql, 0, cast_problem(constants.failed_cast))
     blocks = [_with_derived(block, constants) for block in dict.fromkeys(blocks)]
     return Query(
         name=statement.name,

@@ -27,6 +27,7 @@ from meshjoin.query.sandbox.spellings import check_collations, check_types
 from meshjoin.query.sandbox.steadiness import is_steady
 from meshjoin.query.sandbox.tables import NODES_TABLE, lookup_table, nodes_table, sensor_table
 from meshjoin.query.sandbox.tree import Node, Refusal, with_receiver
+from meshjoin.query.sandbox.trials import casts_text, is_failed_cast, trial_windows
 
 RESERVED_COLUMNS = ("report", "provisional", "window_status")  # files carry these around the select list
 LONGEST_PROBLEM = 300
@@ -47,6 +48,7 @@ class Prepared:
 
 class Sandbox:
     def __init__(self, deployment: Deployment) -> None:
+        self._deployment = deployment
         self.nodes = nodes = nodes_table(deployment)
         self._start_unix_ms = deployment.settings.start_unix_ms
         self._sensors = {fold_case(name): table for name, table in deployment.settings.tables.items()}
@@ -161,6 +163,22 @@ class Sandbox:
         except QueryFailed as failure:
             raise _placed(prepared.select, statement, 0, failure.reason) from None
 
+    def check_text_casts(self, prepared: Prepared, statement: str) -> None:
+        """Raises QueryError if a cast of text fails in a made-up window."""
+        with suppress(QueryFailed, RecursionError):
+            plan = ask("bind", prepared.select, self._tables(prepared.tables, self.no_readings, None))
+            if len(plan) <= LARGEST_TREE_BYTES and not casts_text(_read_plan(plan)):
+                return
+        for readings in trial_windows(prepared.tree, self._deployment):
+            try:
+                self.run(prepared, readings)
+            except QueryFailed as failure:
+                if failure.is_overrun:
+                    return  # which is for its price to show
+                if is_failed_cast(failure) and re.search("""['"]""", failure.reason):  # it quotes the text
+                    offset_bytes = int(failure.details.get("position", 0))
+                    raise _placed(prepared.select, statement, offset_bytes, cast_problem(failure)) from None
+
     def is_steady(self, prepared: Prepared) -> bool:
         """Whether its answer is known not to depend on the order of rows."""
         columns = Columns(self._sensors.keys(), (), ())
@@ -199,6 +217,11 @@ def parse(select: str) -> Node:
             statements[1] if statements else {}, "a query must be a single SELECT, and change nothing"
         )
     return statements[0]["node"]
+
+
+def cast_problem(failure: QueryFailed) -> str:
+    cause = failure.reason.partition("\n")[0].partition(" when casting")[0][:160]
+    return f"a cast would fail in its windows: {cause}. Compare columns of one type, or write TRY_CAST"
 
 
 def _read_plan(text: str) -> Node:

@@ -6,7 +6,6 @@ tie in an ORDER BY depends on the order in which readings arrived.
 """
 
 from collections.abc import Sequence
-from decimal import Decimal
 
 import numpy as np
 import pyarrow as pa
@@ -16,10 +15,12 @@ from meshjoin.deployment import (
     STATIC_PRECISION,
     STATIC_SCALE,
     Column,
+    ColumnType,
     Deployment,
     Lookup,
     StaticValue,
     Table,
+    type_of,
 )
 from meshjoin.query.boxes import Readings
 from meshjoin.query.logical import Flags, Partials, Totals, partials_columns
@@ -37,7 +38,7 @@ def nodes_table(deployment: Deployment) -> pa.Table:
 
 
 def lookup_table(lookup: Lookup) -> pa.Table:
-    columns = [_static_column([row[k] for row in lookup.rows]) for k in range(len(lookup.columns))]
+    columns = [_static_column([row[k] for row in lookup.rows], kind) for k, kind in enumerate(lookup.types)]
     return pa.table(columns, names=list(lookup.columns))
 
 
@@ -75,8 +76,10 @@ def decimal_column(scaled: np.ndarray, column: Column) -> pa.Array:
     return pa.Array.from_buffers(kind, len(scaled), [known, pa.py_buffer(words)])
 
 
-def _static_column(cells: Sequence[StaticValue]) -> pa.Array:
-    kinds = {type(cell) for cell in cells if cell is not None}
-    if str in kinds or not kinds:
-        return pa.array([None if cell is None else str(cell) for cell in cells], pa.string())
-    return pa.array(cells, pa.decimal128(STATIC_PRECISION, STATIC_SCALE) if Decimal in kinds else pa.int64())
+def _static_column(cells: Sequence[StaticValue], kind: ColumnType | None = None) -> pa.Array:
+    match kind or type_of(cells):
+        case "integer":
+            return pa.array(cells, pa.int64())
+        case "decimal":
+            return pa.array(cells, pa.decimal128(STATIC_PRECISION, STATIC_SCALE))
+    return pa.array([None if cell is None else str(cell) for cell in cells], pa.string())

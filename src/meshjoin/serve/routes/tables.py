@@ -7,13 +7,13 @@ from typing import Annotated
 
 from fastapi import APIRouter, HTTPException, Path, Response
 
-from meshjoin.base.catalog.tables import with_tables
+from meshjoin.base.catalog.tables import lookup_named, with_tables
 from meshjoin.base.desk import Planning
 from meshjoin.base.program import Base
-from meshjoin.deployment import Lookup
+from meshjoin.deployment import ColumnType, Lookup
 from meshjoin.query.sandbox.tables import lookup_table
 from meshjoin.query.statements import NAME
-from meshjoin.scenario.lookups import read_lookups
+from meshjoin.scenario.lookups import Typing, read_lookup
 from meshjoin.scenario.model import ScenarioError
 from meshjoin.scenario.polygons import warning_about
 from meshjoin.serve.backend import Backend
@@ -43,6 +43,7 @@ def _newest(backend: Backend) -> list[LookupTable]:
             version=newest[name].version if name in newest else 0,
             loaded_ms=newest[name].loaded_ms if name in newest else 0,
             columns=list(lookup.columns),
+            types=list(lookup.types),
             rows=plain_rows(lookup_table(lookup)),
         )
         for name, lookup in lookups.items()
@@ -67,7 +68,9 @@ def get_table(backend: Served, name: Name) -> Response:
     responses=problems(http_409="Refused, and nothing has changed. The reason names the line or the query."),
 )
 def load_table(backend: Served, name: Name, body: TableFile) -> TableChange:
-    """Each running query that reads the table is admitted anew, and uses it from the window that the answer
+    """A column keeps its type unless `types` changes it, and a row that does not fit is refused.
+
+    Each running query that reads the table is admitted anew, and uses it from the window that the answer
     states. Earlier windows, and all their revisions, keep the table that they had."""
     lookup = _parsed(backend, name, body)
 
@@ -75,32 +78,37 @@ def load_table(backend: Served, name: Name, body: TableFile) -> TableChange:
         table = base.catalog.next_version(now_ms, name, lookup)
         return base.desk.begin_planning(base.desk.readers_of(now_ms, name), is_to_run=True, table=table)
 
-    change = backend.change(lambda base, now_ms: base.desk.load_table(now_ms, name, lookup), readers)
+    change = backend.change(
+        lambda base, now_ms: base.desk.load_table(now_ms, name, lookup, body.types), readers
+    )
     if change.reason:
         raise HTTPException(409, change.reason)
     warning = warning_about(lookup, backend.host.deployment.stations)
     return TableChange(
-        name=name, version=change.version, first_windows_ms=change.first_windows_ms, warning=warning
+        name=name,
+        version=change.version,
+        types=dict(zip(lookup.columns, lookup.types, strict=True)),
+        first_windows_ms=change.first_windows_ms,
+        warning=warning,
     )
 
 
 def _parsed(backend: Backend, name: str, body: TableFile) -> Lookup:
-    """By the very code that reads a scenario's tables/ folder, so that the two cannot differ.
-
-    But a warning would not reach the client, so a value that would be rounded is refused."""
+    """By the very code that reads a scenario's tables/ folder, so that the two cannot differ."""
+    mesh = backend.host.deployment
+    old = backend.host.look(lambda base, _: lookup_named(base.catalog.deployment_with(None), name))
+    typing = Typing(_how_to_declare, old.type_by_column if old else {}, body.types)
     try:
         with TemporaryDirectory() as folder:
-            File(folder, f"{name}.{body.format}").write_bytes(body.text.encode(errors="surrogatepass"))
-            mesh = backend.host.deployment
-            lookups = read_lookups(
-                File(folder),
-                mesh.settings.tables,
-                may_round=False,
-                stations=mesh.stations,
-                origin=backend.results.origin,
+            (path := File(folder, f"{name}.{body.format}")).write_bytes(
+                body.text.encode(errors="surrogatepass")
             )
-            return lookups[name]
+            return read_lookup(path, mesh.settings.tables, mesh.stations, backend.results.origin, typing)
     except ScenarioError as error:
         raise HTTPException(409, str(error).removeprefix(folder + os.sep)) from None
     except OSError as error:
         raise StoreError(f"the table cannot be written to a temporary file: {error.strerror}") from error
+
+
+def _how_to_declare(column: str, kind: ColumnType) -> str:
+    return f"load it with --type {column}={kind}, or `types` in the API"

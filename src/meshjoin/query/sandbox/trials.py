@@ -1,0 +1,59 @@
+"""Made-up windows, over which a query is tried before it is admitted.
+
+DuckDB casts text only when a row comes, so a word among a column's numbers goes unnoticed over no readings,
+and then fails in every window. Text comes only from the static tables and from the query, so the cast fails
+whenever a reading gets as far as it. In each trial every station takes one reading, of a value that the
+query's conditions may let through: an extreme, zero, or one at or next to a number that the query mentions.
+"""
+
+from collections.abc import Iterator
+from contextlib import suppress
+from itertools import islice
+
+import numpy as np
+
+from meshjoin.deployment import Deployment, value_range
+from meshjoin.query.boxes import Readings
+from meshjoin.query.sandbox.process import QueryFailed
+from meshjoin.query.sandbox.tree import Node, walk
+
+MOST_NUMBERS = 4  # of the query's. Each takes three trials
+
+
+def is_failed_cast(failure: QueryFailed) -> bool:
+    return failure.details.get("exception_type") == "Conversion"
+
+
+def casts_text(plan: Node) -> bool:
+    """Whether the plan casts text that is no constant, other than by TRY_CAST."""
+    return any(
+        part["children"][0].get("return_type", {}).get("id") == "VARCHAR"
+        and not part.get("function_data", {}).get("try_cast")
+        for part in walk(plan)
+        if part.get("type") == "OPERATOR_CAST"
+    )
+
+
+def trial_windows(query: Node, deployment: Deployment) -> Iterator[Readings]:
+    tables, stations = deployment.settings.tables, deployment.stations
+    sensors = np.array([index for index, station in enumerate(stations) if station.kind in tables], np.int64)
+    kinds = np.array([stations[index].kind for index in sensors])
+    near = [
+        (number, step)
+        for number in islice(dict.fromkeys(_numbers(query)), MOST_NUMBERS)
+        for step in (0, 1, -1)
+    ]
+    for number, step in dict.fromkeys([(np.inf, 0), (-np.inf, 0), (0.0, 0), *near]):
+        values = np.zeros((len(sensors), deployment.width), np.int64)
+        for name, table in tables.items():
+            for at, column in enumerate(table.columns):
+                scaled = np.round(number * 10**column.scale) + step
+                values[kinds == name, at] = np.clip(scaled, *value_range(column))
+        yield Readings(sensors, np.zeros(len(sensors), np.int64), values)
+
+
+def _numbers(query: Node) -> Iterator[float]:
+    for part in walk(query):
+        if part.get("kind") in ("INTEGER", "NUMERIC"):
+            with suppress(ValueError):  # as of 0x1F
+                yield float(part["text"])
