@@ -55,9 +55,9 @@ class Stopwatch:
         now_ms, base = self._simulation.now_ms, self._simulation.base
         for window in base.windows.unreported if base else ():
             self._opened_ms.setdefault(window.end_ms, now_ms)
-            for gaps in filter(None, window.gaps):
+            for pairs in filter(None, window.unsettled):
                 is_owed = self._owed(window.start_ms, window.end_ms)
-                if (is_owed[gaps.left] & is_owed[gaps.right]).any():
+                if (is_owed[pairs.left] & is_owed[pairs.right]).any():
                     self._lacked_ms[window.end_ms] = now_ms + LOOK_EVERY_MS
         self._simulation.world.agenda.at(1000 * (now_ms + LOOK_EVERY_MS), self._look)
 
