@@ -8,7 +8,7 @@ files rounded a fourth decimal and merged `1.1` with `1.10`, with a warning that
 
 **Chosen.** Two guards, each enough for that story by itself.
 
-1. *A table keeps its types.* They are stored with each version (migration 5), so a column that loses its
+1. *A table keeps its types.* They are stored with each version (migration 6), so a column that loses its
    values still binds. A cell that does not fit is refused by its line. `--type` changes a type.
 2. *A cast that would fail refuses the query,* and so a table that would make it fail. The failure seen over
    the stations is no longer swallowed. A plan that casts text is also run on made-up windows, of one reading
