@@ -24,7 +24,7 @@ from meshjoin.scenario.model import Scenario
 from meshjoin.verify import shape
 from meshjoin.verify.geometry import lies_within
 from meshjoin.verify.question import NotAQuestion, Question
-from meshjoin.verify.record import Integers, Mask, integers
+from meshjoin.verify.record import Gap, Integers, Mask, integers
 from meshjoin.verify.shape import HIDDEN, hidden, quoted
 
 Row = tuple[Any, ...]
@@ -85,6 +85,7 @@ class Variant(NamedTuple):
 
     until_ms: Integers  # its later readings are left out
     extra: Integers | None = None  # LOWEST or HIGHEST adds such a reading at the window's last moment
+    gaps: Sequence[Gap] = ()  # the readings in these are left out too
 
 
 class Truth:
@@ -105,8 +106,8 @@ class Truth:
         self.load("stations", nodes.append_column(HIDDEN + "index", pa.array(range(1, len(nodes) + 1))))
         self._lookups = {"nodes": f"SELECT * EXCLUDE ({hidden('index')}) FROM main.stations"}
         for name, lookup in deployment.lookups.items():
-            cells = {column: [row[n] for row in lookup.rows] for n, column in enumerate(lookup.columns)}
-            self.load(hidden(name), pa.table({column: _typed(values) for column, values in cells.items()}))
+            columns = [_typed([row[n] for row in lookup.rows], kind) for n, kind in enumerate(lookup.types)]
+            self.load(hidden(name), pa.table(columns, names=list(lookup.columns)))
             self._lookups[name] = f"FROM {hidden(name)}"
         if saved is not None:
             self.load("saved", saved)
@@ -156,7 +157,7 @@ class Truth:
         end_ms = start_ms + meaning.question.size_ms
         condition = f"ts >= {start_ms} AND ts < {end_ms}"
         if variant is not None:
-            condition += f" AND ts <= {_by_station(variant.until_ms)}"
+            condition += f" AND ts <= {_by_station(variant.until_ms)}{_outside(variant.gaps)}"
         views = {name: self.readings(name, condition) for name in meaning.sides}
         if variant is not None and variant.extra is not None:
             for name in views:
@@ -252,15 +253,27 @@ def _nodes(deployment: Deployment) -> pa.Table:
     return pa.table(columns | {"pos": pa.array([{"x": s.x, "y": s.y} for s in deployment.stations])})
 
 
-def _typed(values: Sequence[StaticValue]) -> pa.Array:
-    if any(isinstance(value, Decimal) for value in values):
+def _typed(values: Sequence[StaticValue], kind: str | None = None) -> pa.Array:
+    if kind == "decimal" or any(isinstance(value, Decimal) for value in values):
         return pa.array(values, pa.decimal128(STATIC_PRECISION, STATIC_SCALE))
-    return pa.array(values, pa.int64() if any(isinstance(value, int) for value in values) else pa.string())
+    is_whole = kind == "integer" or any(isinstance(value, int) for value in values)
+    return pa.array(values, pa.int64() if is_whole else pa.string())
 
 
 def _by_station(values: Integers) -> str:
     """As SQL: the entry for the row's station. DuckDB reads a long list much faster from a string."""
     return f"('{values.tolist()}'::BIGINT[])[{hidden('index')}]"
+
+
+def _outside(gaps: Sequence[Gap]) -> str:
+    """As SQL: a further condition. A list, since hundreds of terms would nest too deeply."""
+    if not gaps:
+        return ""
+    listed, gap = [list(each) for each in gaps], hidden("gap")
+    return (
+        f" AND NOT EXISTS (FROM (SELECT unnest('{listed}'::BIGINT[][]) AS {gap}) "
+        f"WHERE {gap}[1] = node AND {gap}[2] <= ts AND ts < {gap}[3])"
+    )
 
 
 def _extreme_readings(table: Table, ts: int, extra: Integers) -> str:
