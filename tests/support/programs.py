@@ -109,7 +109,7 @@ class Sink:
     rejected_frames = 0
     wake_at_ms = NEVER
     catalog_version = 0
-    is_stuck = is_store_rewritten = False
+    is_stuck = False
 
     def __init__(
         self,
@@ -122,14 +122,12 @@ class Sink:
         durable=True,
         given_out=0,
         leg=0,
-        on_open=int,
     ):
         self.outbox = []
         self.store = sqlite3.connect(store_path, isolation_level=None)
         self.store.executescript(
             "PRAGMA journal_mode = WAL; PRAGMA synchronous = OFF; CREATE TABLE IF NOT EXISTS notes (line)"
         )
-        on_open()
         self._note("boot", now_ms)
 
     def on_frame(self, now_ms, frame):
@@ -145,6 +143,9 @@ class Sink:
     def restore(self, now_ms, *fields):
         copy = CatalogCopy(*fields)
         self._note("restore", now_ms, copy.version, copy.queries, copy.wiped_ms)
+
+    def scrub(self):
+        pass
 
     def close(self):
         self.store.close()
@@ -202,7 +203,7 @@ class Archive:
                 return ""
             return "".join(f"{line}\n" for (line,) in store.execute("SELECT line FROM notes"))
 
-    def require_sound(self):
+    def recover(self, key, durable=True, is_thorough=False):
         pass
 
     def require_own(self, key):

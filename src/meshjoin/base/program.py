@@ -3,7 +3,6 @@
 It builds the parts, and hands each event to the one that it concerns. `Cycle` has what happens in a round.
 """
 
-from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -52,12 +51,11 @@ class Base:
         durable: bool = True,
         given_out: int = 0,
         leg: int = 0,
-        on_open: Callable[[], None] = lambda: None,
     ) -> None:
         """One that is not `durable` runs in virtual time: it does all on its loop, and syncs no disk."""
         settings, size = deployment.settings, len(deployment.stations)
         self._deployment, timing = deployment, Timing.of(settings)
-        self.store = store = Store(store_path, durable, now_ms, key, given_out, leg, on_open)
+        self.store = store = Store(store_path, durable, now_ms, key, given_out, leg)
         self.workload = workload = Workload(deployment)
         self.catalog = Catalog(deployment, store)
         self._workers: Workers = OnThreads() if durable else AtOnce()
@@ -121,10 +119,6 @@ class Base:
         return None if self.orders.is_restoring else self.store.catalog_version
 
     @property
-    def is_store_rewritten(self) -> bool:
-        return self.store.is_rewritten
-
-    @property
     def is_stuck(self) -> bool:
         """It waits for a store that takes no commits."""
         return self.orders.is_restoring or self.store.failure is not None
@@ -138,6 +132,9 @@ class Base:
     def restore(self, now_ms: int, *copy: Any) -> None:
         """Takes the fields of a `CatalogCopy`."""
         self.orders.restore(now_ms, CatalogCopy(*copy), self.past.load)
+
+    def scrub(self) -> None:
+        self.store.scrub()
 
     def close(self) -> None:
         self.desk.close()

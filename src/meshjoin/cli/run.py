@@ -57,7 +57,9 @@ Speed = Annotated[
 # beside the store. Turn it on wherever there is one. See journal/decisions/commit-log.md.
 CommitLog = Annotated[
     Path | None,
-    Option(metavar="FILE", help="Keep the store's second copy there: on another disk.", show_default="in the run"),
+    Option(
+        metavar="FILE", help="Keep the store's second copy there: on another disk.", show_default="in the run"
+    ),
 ]
 # Gains reports for those who follow a broker. The gain was not measured. Off, since it needs a broker's
 # address. Turn it on to feed another system. See journal/decisions/serving.md.
@@ -159,7 +161,13 @@ def run(
         )
         nodes, seed = len(loaded.deployment.stations), loaded.seed if seed is None else seed
         options = Options(
-            speed or default_speed(nodes), strategy, seed, service, machines=machines, resume=resume, commit_log=commit_log
+            speed or default_speed(nodes),
+            strategy,
+            seed,
+            service,
+            machines=machines,
+            resume=resume,
+            commit_log=commit_log,
         )
         live = LiveRun(loaded, out, options)
         access.save(out)

@@ -209,7 +209,9 @@ class BaseMote(Mote):
 
     def _back_up(self) -> None:
         if not self.powered or self.device.come_to_rest():
-            with suppress(sqlite3.OperationalError, UnreadableStore, FileNotFoundError):  # until it is rebuilt
+            with suppress(
+                sqlite3.OperationalError, UnreadableStore, FileNotFoundError
+            ):  # until it is rebuilt
                 if self._folder.insist(self._backups.update, self._agenda.now_ms):
                     self._note_progress()
             if self.running and (self.orders or self.losses.seen[1] > self.confirmed.version):

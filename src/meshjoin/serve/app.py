@@ -78,7 +78,8 @@ def _operations(backend: Backend, metrics: Metrics) -> APIRouter:
     router = APIRouter(tags=["operations"])
 
     @router.get(
-        "/healthz", responses={503: {"model": Health, "description": "The base has stopped, or cannot commit."}}
+        "/healthz",
+        responses={503: {"model": Health, "description": "The base has stopped, or cannot commit."}},
     )
     async def get_health(response: Response) -> Health:
         health = backend.health()

@@ -35,7 +35,7 @@ RECONNECT_S = 0.25
 LEAVE_S = 1.0
 SAY_EVERY_S = 1.0
 PATIENCE_S = 120.0
-ERRORS: dict[int, type[ApiError]] = {404: NotFound, 409: Refused, 500: Failed, 507: Refused}
+ERRORS: dict[int, type[ApiError]] = {404: NotFound, 409: Refused, 500: Failed, 503: Failed, 507: Refused}
 
 
 class Client:

@@ -42,7 +42,7 @@ class Problem(BaseModel):
 
 
 class Health(BaseModel):
-    status: Literal["ok", "stalled", "ended"]
+    status: Literal["ok", "stalled", "unwritable", "ended"]
     now_ms: int
 
 

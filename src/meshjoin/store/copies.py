@@ -39,10 +39,15 @@ from meshjoin.store.watch import Watch
 
 CHECKPOINT_COMMITS, CHECKPOINT_BYTES = 128, 4 << 20  # by us, so that `Watch` knows when the file is written
 SPARE_BYTES = 256 << 10  # enough to retract an entry that the store then has no room for
-AFTER_THE_LAST_FRAME = "SQLITE_IOERR_FSYNC", "SQLITE_IOERR_SHMSIZE", "SQLITE_IOERR_SHMMAP"  # a commit can fail so
+AFTER_THE_LAST_FRAME = (
+    "SQLITE_IOERR_FSYNC",
+    "SQLITE_IOERR_SHMSIZE",
+    "SQLITE_IOERR_SHMMAP",
+)  # a commit can fail so
 
 logger = logging.getLogger(__name__)
 T = TypeVar("T")
+_open: "weakref.WeakValueDictionary[Path, Copies]" = weakref.WeakValueDictionary()
 
 
 class _File:
@@ -76,10 +81,8 @@ class _File:
 
 
 class Copies:
-    _open: "weakref.WeakValueDictionary[Path, Copies]" = weakref.WeakValueDictionary()
-
     def __init__(self, path: Path, key: bytes, durable: bool) -> None:
-        """Raises UnreadableStore or StoreError. Unless it is `durable`, it syncs nothing and has no thread."""
+        """Raises UnreadableStore or StoreError. Only if it is `durable` does it sync, and scrub."""
         if earlier := Copies.of(path):  # a process has one base at a time
             earlier.close()
         self._durable, self._lock = durable, threading.RLock()
@@ -104,14 +107,14 @@ class Copies:
         self._statements: list[Statement] | None = None  # of the transaction, while there is one
         self._changes = self._unchecked_commits = self._unchecked_bytes = 0
         self._closed = threading.Event()
-        Copies._open[path.absolute()] = self
+        _open[path.absolute()] = self
         if durable:
             start_scrubber(self, self._closed)
 
-    @classmethod
-    def of(cls, path: Path) -> "Copies | None":
+    @staticmethod
+    def of(path: Path) -> "Copies | None":
         """If this process writes that store."""
-        copies = cls._open.get(path.absolute())
+        copies = _open.get(path.absolute())
         return None if copies is None or copies._closed.is_set() else copies
 
     @property
@@ -165,7 +168,8 @@ class Copies:
 
     def stream(self, rows: Callable[[sqlite3.Connection], Iterator[T]]) -> Iterator[T]:
         """As `read_here`, for more than memory holds. After a rebuild it goes on from the same row."""
-        given, db, source = 0, None, iter(())
+        given, db = 0, None
+        source: Iterator[T] = iter(())
 
         def next_rows() -> list[T]:
             nonlocal db, source
@@ -365,7 +369,7 @@ class Copies:
         self._note(f"{old.path} {old.damage}, and has been rebuilt from the store")
 
     def _open_store(self, path: Path) -> None:
-        """The old connection goes with its last cursor. SQLite then leaves the files alone, as it has moved."""
+        """The old connection goes with its last cursor. As its file has moved, that touches no other."""
         store = _File(path, self._durable)
         keep_checksum(store.db)
         self._store = store

@@ -1,13 +1,13 @@
 """What the commit log holds: for each transaction, the statements that made it, chained by hash.
 
 An entry's digest covers the digest before it. So two copies at one position have had the same history, and
-an entry that has been altered, dropped or moved does not fit. The store notes its position inside each commit.
+an entry that has been altered, dropped or moved does not fit. The store notes its position in each commit.
 """
 
 import json
 import sqlite3
 import zlib
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from hashlib import blake2b
 from typing import Any, NamedTuple
 
@@ -66,15 +66,17 @@ def unpack(data: bytes) -> Iterator[Statement]:
     yield from json.loads(data[:end], object_hook=take)
 
 
-def replay(db: sqlite3.Connection, entries: Iterable[Entry]) -> None:
+def replay(db: sqlite3.Connection, entries: Sequence[Entry]) -> None:
     """Inside a transaction, on a connection that keeps the checksums."""
     for entry in entries:
         for statement in unpack(entry.data):
             db.execute(*statement)
-        put_position(db, entry.position)
+    if entries:
+        put_position(db, entries[-1].position)
 
 
 def put_position(db: sqlite3.Connection, position: Position) -> None:
+    """Once in a transaction, since it counts the commit."""
     noted = json.dumps([position, version_of(db), _schema_checksum(db)])
     db.execute("INSERT OR REPLACE INTO state VALUES (?, ?)", [POSITION, noted])
     count_commit(db)

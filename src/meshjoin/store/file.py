@@ -12,17 +12,14 @@ one has a checksum of its own, and the sum that is checked is that of the index 
 The formats are given in sections 1.3 and 4 of SQLite's "Database File Format".
 """
 
-import logging
 import marshal
-import os
 import sqlite3
 import struct
-import time
 import zlib
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any
 
 from meshjoin import disk
 from meshjoin.store.errors import DamagedStore
@@ -71,7 +68,7 @@ def write_over_failed_commit(db: sqlite3.Connection, path: Path, *statements: st
     return True
 
 
-def require_own_wal(path: Path) -> None:
+def require_own_log(path: Path) -> None:
     """Raises DatabaseError. This process must not have the file open, or it would lose its locks."""
     counts = []
     with suppress(FileNotFoundError):  # a reader that closes the file may remove it at any moment

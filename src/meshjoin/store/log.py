@@ -1,4 +1,4 @@
-"""The commit log: a snapshot of the store, and every entry since. It is enough by itself to rebuild the store.
+"""The commit log: a snapshot of the store, and every entry since. By itself it can rebuild the store.
 
 `CommitLog` is all that a commit or a rebuild asks of it. `SqliteLog` keeps it in one file, in which the
 snapshot is the store's own tables. It trims itself by replaying its oldest entries into those, so it is never

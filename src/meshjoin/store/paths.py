@@ -1,7 +1,7 @@
 """Where the two copies lie, and who may write them.
 
-The log is `base.commits`, beside `base.sqlite`. To put it on a second disk, a link takes its place, so whatever
-can find the store can find its log. A link beside the log points back, lest a copy of the folder share it.
+The log is `base.commits`, beside `base.sqlite`. To put it on a second disk, a link takes its place, so
+whatever finds the store finds its log. A link beside the log points back, lest a copy of the folder share it.
 """
 
 import fcntl

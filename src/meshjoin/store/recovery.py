@@ -22,7 +22,7 @@ from meshjoin.store.file import (
     is_damage,
     is_in_wal_mode,
     keep_checksum,
-    require_own_wal,
+    require_own_log,
     require_whole_pages,
     size_of,
 )
@@ -99,7 +99,7 @@ def recover_stopped(path: Path, key: bytes, durable: bool, is_thorough: bool) ->
 
 
 def place_log(path: Path, log_path: Path, key: bytes) -> None:
-    """Moves the log there, while no base runs. If the store's own log is there already, it counts as a copy."""
+    """Moves the log there, while no base runs. If its own is there already, that counts as a copy."""
     if (log_path := log_path.resolve()) == (before := paths.log_of(path)):
         return
     with disk_errors_explained("opened"), closing(paths.WritersLock(path)):
@@ -107,7 +107,9 @@ def place_log(path: Path, log_path: Path, key: bytes) -> None:
             raise UnreadableStore(f"a commit log is a file in a folder that exists, and {log_path} is not")
         with ExitStack() as stack:
             found = _examine(stack, log_path, 0, is_log=True)
-        if log_path.exists() and not (found.mesh == mark_of(key) if found.position else paths.was_a_log(log_path)):
+        if log_path.exists() and not (
+            found.mesh == mark_of(key) if found.position else paths.was_a_log(log_path)
+        ):
             raise UnreadableStore(f"{log_path} exists, and is not this run's commit log. Choose another file")
         if before.exists() and not paths.other_owner(path, before):  # the store may need it
             recover(path, key, read_up_to_bytes=ANY_SIZE)
@@ -138,7 +140,7 @@ def disk_errors_explained(done: str) -> Iterator[None]:
 def _examine(stack: ExitStack, path: Path, read_up_to_bytes: int, is_log: bool) -> _Copy:
     copy = _Copy(path)
     try:
-        require_own_wal(path)
+        require_own_log(path)
         if not (path.exists() and path.stat().st_size):
             return copy
         copy.is_in_wal_mode = is_in_wal_mode(path)
@@ -188,8 +190,8 @@ def _take_a_step(store: _Copy, log: _Copy, durable: bool, news: list[str]) -> bo
         has_schema(store.db, store.path, OLDEST_VERSION)  # which says so
     if store.damage or log.damage:
         raise DamagedStore(
-            f"{store.path} is {store.trouble}, and its commit log {log.path} is {log.trouble}. Move both away "
-            "with their -wal and -shm, put a backup or nothing in the store's place, and resume the run"
+            f"{store.path} is {store.trouble}, and its commit log {log.path} is {log.trouble}. Move both "
+            "away with their -wal and -shm, put a backup or nothing in the store's place, and resume the run"
         )
     paths.remove(store.path)
     return True
@@ -206,7 +208,9 @@ def _mend_store(store: _Copy, log: _Copy, durable: bool, news: list[str]) -> Non
                 db.execute("BEGIN IMMEDIATE")
                 replay(db, entries)
             if len(entries) > 1:
-                news.append(f"{store.path} was an old copy, and has been brought up to date from its commit log")
+                news.append(
+                    f"{store.path} was an old copy, and has been brought up to date from its commit log"
+                )
             return
         except Exception as error:
             store.condemn(error)

@@ -1,4 +1,4 @@
-"""Looks after the two copies in the background, so that one is not found damaged only when the other is lost."""
+"""Looks after the two copies in the background, lest one be found damaged only when the other is lost."""
 
 import logging
 import threading

@@ -273,6 +273,7 @@ class Store:
         sql = "SELECT data FROM evidence WHERE last_ms >= ? AND first_ms < ? ORDER BY +rowid"  # by the index
         return self._checked(sql, [since_ms, until_ms], "evidence_by_time")
 
+    @_reads
     def oldest_evidence_ms(self) -> int:
         """The earliest of the times that stand beside the records."""
         return self._db.execute("SELECT coalesce(min(last_ms), ?) FROM evidence", [LATEST_MS]).fetchone()[0]
@@ -366,7 +367,9 @@ class Store:
 
         return self._copies.stream(values)
 
-    def _chunks(self, width: int, sql: str, parameters: Sequence[object], *parts: str) -> Iterator[np.ndarray]:
+    def _chunks(
+        self, width: int, sql: str, parameters: Sequence[object], *parts: str
+    ) -> Iterator[np.ndarray]:
         return self._checked(sql, parameters, *parts, decode=lambda data: unpack_readings(data, width))
 
     def _write(self, sql: str, parameters: Sequence[object]) -> None:

@@ -9,7 +9,9 @@ import os
 from contextlib import suppress
 from pathlib import Path
 
-Stamp = tuple[int, ...]  # inode, size and the time of the last write; or only the first; or nothing if missing
+Stamp = tuple[
+    int, ...
+]  # inode, size and the time of the last write; or only the first; or nothing if missing
 
 
 class Watch:
@@ -21,7 +23,7 @@ class Watch:
         self.end_writing(self.wal)
 
     def is_disturbed(self) -> bool:
-        """For any thread. A disk that fails to answer has shown nothing, and is SQLite's trouble to report."""
+        """For any thread. A disk that fails to answer has shown nothing, and is for SQLite to report."""
         with suppress(OSError):
             for name in self._stamps:
                 before, now, after = self._stamps[name], _stamp(name), self._stamps[name]

@@ -7,14 +7,12 @@ revision before. Chunks never change, so neither do the rows.
 
 import json
 import sqlite3
-import threading
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import closing, contextmanager
-from functools import lru_cache
+from functools import lru_cache, wraps
 from pathlib import Path
 from random import Random
-from typing import Any, TypeVar
+from typing import Any, Concatenate, ParamSpec, TypeVar
 
 import numpy as np
 import pyarrow as pa
@@ -29,13 +27,9 @@ from meshjoin.query.answers.pair_listing import PairListing
 from meshjoin.query.boxes import Readings
 from meshjoin.query.pushdown.driver import plan_query
 from meshjoin.store.errors import UnreadableStore
-from meshjoin.store.file import (
-    connect,
-    damage_explained,
-    require_own_log,
-    require_whole,
-    require_whole_pages,
-)
+from meshjoin.store.file import damage_explained, require_whole
+from meshjoin.store.reader import Reader
+from meshjoin.store.recovery import recover_stopped
 from meshjoin.store.tables import (
     CATALOG_VERSION,
     LEG,
@@ -47,7 +41,6 @@ from meshjoin.store.tables import (
     TableVersion,
     Total,
     catalog_copy,
-    has_schema,
     last_words,
     mark_of,
     query_records,
@@ -57,6 +50,7 @@ from meshjoin.store.tables import (
     unpack_readings,
 )
 
+P = ParamSpec("P")
 T = TypeVar("T")
 
 PAGE_REPORTS = 1_000
@@ -84,21 +78,32 @@ REPORT_COLUMNS = pa.schema(
 )
 
 
+def _mending(method: Callable[Concatenate["Archive", P], T]) -> Callable[Concatenate["Archive", P], T]:
+    """See `Reader.mending`."""
+
+    @wraps(method)
+    def mending(archive: "Archive", /, *args: P.args, **options: P.kwargs) -> T:
+        return archive._reader.mending(lambda: method(archive, *args, **options))
+
+    return mending
+
+
 class Archive:
     def __init__(self, store_path: Path, deployment: Deployment) -> None:
         self._path = store_path
         self._deployment = deployment
-        self._local = threading.local()
+        self._reader = Reader(store_path, self._forget_readings)
+        self._snapshot, self.visit = self._reader.snapshot, self._reader.visit
         self.answerer = lru_cache(maxsize=512)(self._load_answerer)
+        self._forget_readings()
+
+    def _forget_readings(self) -> None:
         self._chunk = lru_cache(maxsize=64)(self._load_chunk)
         self._window = lru_cache(maxsize=16)(self._load_window)
 
-    def require_sound(self) -> None:
-        """Before anything else opens a store that was left alone. Raises UnreadableStore."""
-        require_own_log(self._path)
-        with self._snapshot() as db:
-            if db:
-                require_whole_pages(db)
+    def recover(self, key: bytes, durable: bool = True, is_thorough: bool = False) -> None:
+        """Before anything else opens a store that was left alone: rebuilds a copy that has been lost."""
+        recover_stopped(self._path, key, durable, is_thorough)
 
     def require_own(self, key: bytes) -> None:
         """That it is the store of the mesh with this key, if there is one. Raises UnreadableStore."""
@@ -115,22 +120,10 @@ class Archive:
         share its key, but each goes on in a leg of its own. Raises UnreadableStore."""
         with self._snapshot() as db:
             if db and _progress(db)[0] >= until_ms.get(state_of(db, LEG) or 0, 0):
-                require_whole(db, "state", "clock")
                 raise UnreadableStore(
                     f"{self._path} is the store of a copy of this run, which has gone its own way. Put back "
                     "this run's own store, a backup of it or nothing, and resume the run"
                 )
-
-    @contextmanager
-    def visit(self) -> Iterator[bool]:
-        """Whether there is a store. Inside, this thread reads it at one moment, and leaves nothing open:
-        a connection that outlives the base keeps in force the index of a log that may be gone."""
-        with self._snapshot() as db:
-            self._local.visited = db
-            try:
-                yield db is not None
-            finally:
-                self._local.visited = None
 
     def progress(self) -> tuple[int, int]:
         """The latest time that the store has seen, and the version of its catalog."""
@@ -143,6 +136,7 @@ class Archive:
         with self._snapshot() as db:
             return db.execute(sql, [up_to]).fetchone()[0] if db else 0
 
+    @_mending
     def answer_to(self, question_id: int) -> pa.Table:
         """Of a question about the past that has been answered."""
         [(stored,)] = self._select("SELECT answer FROM questions WHERE id = ?", [question_id])
@@ -182,6 +176,7 @@ class Archive:
     def notices(self) -> list[Notice]:
         return self._read(recent_notices)
 
+    @_mending
     def reports(self, after: int = 0, query: str | None = None, limit: int = PAGE_REPORTS) -> list[Report]:
         """In order of publication, from the one after number `after`."""
         last = self._last_of(query)
@@ -191,6 +186,7 @@ class Archive:
         self._require_chain(page, query, after, 0 if len(page) == limit else last)
         return page
 
+    @_mending
     def latest_reports(self, query: str | None = None, limit: int = PAGE_REPORTS) -> list[Report]:
         """The most recent ones, oldest first."""
         last = self._last_of(query)
@@ -204,6 +200,7 @@ class Archive:
     def report(self, number: int) -> Report | None:
         return next(iter(self._reports("report = ?", [number])), None)
 
+    @_mending
     def newest(self, query_id: int) -> Report | None:
         """The last word on the query's newest window. A `+` keeps the search from an index."""
         for row in self._select(
@@ -262,6 +259,7 @@ class Archive:
         sql = "SELECT page_count * page_size FROM pragma_page_count, pragma_page_size"
         return sum(size_bytes for (size_bytes,) in self._select(sql, []))
 
+    @_mending
     def revisions(self, report: Report) -> list[Report]:
         """Every report on the same window. What one index does not prove whole is looked for by the other."""
         window = report.query_id, report.window_start
@@ -276,6 +274,7 @@ class Archive:
         given = [report.query, found[-1].report if found else 0, *window, len(found)]
         return found + self._reports(f"{later} ORDER BY report", given)
 
+    @_mending
     def rows(self, report: Report, whole_window: bool = False) -> pa.Table:
         """A summary's whole answer, with its column `provisional`. Of a listing, the rows that this report
         adds to its window, or else all that the window had by then."""
@@ -300,6 +299,7 @@ class Archive:
             return rows
         return (rows if whole_window else rows.filter(rows[ADDED])).drop_columns(ADDED)
 
+    @_mending
     def matched_nodes(self, report: Report) -> list[int]:
         """The sources of the rows that its window had as of this report, as far as those rows tell."""
         answerer = self.answerer(report.query_id)
@@ -401,38 +401,10 @@ class Archive:
     def _select(self, sql: str, parameters: Sequence[object]) -> list[Any]:
         return self._read(lambda db: db.execute(sql, parameters).fetchall())
 
+    @_mending
     def _read(self, read: Callable[[sqlite3.Connection], list[T]]) -> list[T]:
         with damage_explained(self._path):
-            return read(db) if (db := self._db()) else []
-
-    @contextmanager
-    def _snapshot(self) -> Iterator[sqlite3.Connection | None]:
-        """The store at one moment. Nothing is left open on it, as it may be about to be replaced."""
-        if not self._path.exists():
-            yield None
-            return
-        uri = f"{self._path.resolve().as_uri()}?mode=ro"
-        with damage_explained(self._path), closing(connect(uri, uri=True)) as db:
-            db.execute("BEGIN")
-            yield db if has_schema(db, self._path) else None
-
-    def _db(self) -> sqlite3.Connection | None:
-        """This thread's connection, once the base has made its store. Raises UnreadableStore.
-
-        Another file may take the store's place. No number is used twice, so the caches stay true."""
-        if visited := getattr(self._local, "visited", None):
-            return visited
-        try:
-            inode = self._path.stat().st_ino
-        except FileNotFoundError:
-            return None
-        if getattr(self._local, "inode", None) != inode:
-            db = connect(self._path, isolation_level=None)
-            db.execute("PRAGMA query_only = true")
-            if not has_schema(db, self._path):
-                return None
-            self._local.db, self._local.inode = db, inode
-        return self._local.db
+            return read(db) if (db := self._reader.connection()) else []
 
 
 class _RowFiles:
@@ -469,6 +441,7 @@ class _RowFiles:
 
 
 def _progress(db: sqlite3.Connection) -> tuple[int, int]:
+    require_whole(db, "state", "clock")
     sql = "SELECT max(written_ms), (SELECT CAST(data AS INT) FROM state WHERE key = ?) FROM clock"
     written_ms, version = db.execute(sql, [CATALOG_VERSION]).fetchone()
     return written_ms or 0, version or 0

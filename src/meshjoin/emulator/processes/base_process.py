@@ -61,7 +61,7 @@ class BaseProcess:
         elif method == "resolve":
             self._handle.emulator.resolve(*args)
         elif method == "scrub":
-            self._base.store.scrub()
+            self._base.scrub()
         elif method == "close":
             self._base.close()
         elif method != "prolong":
@@ -88,7 +88,9 @@ class BaseProcess:
     def _progress(self) -> Progress | None:
         setup = self._setup
         with suppress(UnreadableStore):
-            return resolve_name(setup.firmware.software.archive)(setup.store_path, setup.deployment).progress()
+            return resolve_name(setup.firmware.software.archive)(
+                setup.store_path, setup.deployment
+            ).progress()
         return None
 
     def _start_service(self) -> None:
