@@ -13,6 +13,7 @@ from functools import cached_property
 from typing import Any
 
 BASE = 0
+DAY_MS = 86_400_000
 CROWD_US = 4_000_000  # of air for one frame from each node. With less, the usual times leave room enough
 CROWD_FULL_FRAMES = 24  # and so they do with less than this, as they count in full frames
 USUAL_FRAME_BYTES = 40  # few are longer, however much the radio allows
@@ -99,12 +100,21 @@ class Settings:
     radio: Radio = Radio()
     start_unix_ms: int | None = field(default=None, repr=False)
     """When `ts` was 0, in milliseconds since 1970 UTC. None if the mesh has no calendar."""
+    switched_on_ms: int = field(default=0, repr=False)
+    """When the mesh is commissioned: its survey begins, its batteries are new, and a season starts."""
     crowd: int = field(default=0, repr=False)
     """The nodes in earshot of the base, if the mesh is one crowd. `Deployment` works it out from the map."""
 
     @property
     def finish_ms(self) -> int:
         return self.duration_ms + self.drain_ms
+
+    def age_ms(self, now_ms: int) -> int:
+        return max(now_ms - self.switched_on_ms, 0)
+
+    def season_left_days(self, now_ms: int) -> float:
+        """Each season is followed by another of the same length."""
+        return self.season_days - self.age_ms(now_ms) / DAY_MS % self.season_days
 
 
 @dataclass(frozen=True)

@@ -1,5 +1,8 @@
+from dataclasses import replace
+
 from meshjoin.net.discovery import SOLICITS
 from meshjoin.wire import messages as m
+from tests.support.basin import SETTINGS
 from tests.support.channel import SURVEYED_MS, Air
 
 
@@ -65,3 +68,12 @@ def test_far_nodes_leave_a_base_on_a_mast_alone_when_they_have_no_route():
     air.lose = lambda sent: sent.frame.src == 2 and sent.at_ms > SURVEYED_MS - 15_000
     air.surveyed().run_for(60_000)
     assert [sent for sent in air.log if sent.frame.src > 2 and sent.frame.dst == 0] == []
+
+
+def test_nodes_that_are_installed_early_wait_for_the_survey():
+    late_ms = 5_000_000
+    settings = replace(SETTINGS, switched_on_ms=late_ms, warmup_ms=late_ms + SETTINGS.warmup_ms)
+    air = Air((0, 1), (0, 2), settings=settings)
+    assert air.run_to(late_ms - 1).said(m.Survey) == []
+    hello = air.run_to(late_ms + SURVEYED_MS).root.discovery.hello()
+    assert hello == m.Hello(0, True, ((1, m.QUALITY_STEPS), (2, m.QUALITY_STEPS)))

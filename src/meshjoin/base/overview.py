@@ -12,7 +12,6 @@ from meshjoin.deployment import Deployment, Table
 from meshjoin.planner.mesh import NO_PARENT
 
 FORECAST_AFTER_MS = 600_000  # of measured drain, before it is worth a warning
-DAY_MS = 86_400_000
 SKIPPED_SAMPLES = 3  # a working sensor may skip one or two
 READING_FRESH_MS = 4_200_000  # every node reports hourly, and a report may take a few rounds to come
 
@@ -33,7 +32,7 @@ class Overview:
 def describe_mesh(deployment: Deployment, overview: Overview) -> dict[str, Any]:
     now_ms, days, settings = overview.now_ms, overview.gauges.days_left, deployment.settings
     weakest, warnings = int(days.argmin()), []
-    short = days[weakest] + now_ms / DAY_MS < settings.season_days
+    short = days[weakest] < settings.season_left_days(now_ms)
     if short and now_ms > settings.warmup_ms + FORECAST_AFTER_MS:
         warnings.append(
             f"at the drain measured so far, node {deployment.stations[weakest].node} has "

@@ -31,7 +31,7 @@ class Account(NamedTuple):
 class Batteries:
     def __init__(self, deployment: Deployment, transceivers: Mapping[int, Transceiver]) -> None:
         self._idle_mw = deployment.settings.hardware.idle_mw
-        self._transceivers = transceivers
+        self._transceivers, self._age_ms = transceivers, deployment.settings.age_ms
         self._capacity_mj = {s.node: deployment.battery_j(s) * 1000 for s in deployment.stations}
         self._capacity_mj[BASE] = inf
         self._live = [(transceivers[node], mj) for node, mj in self._capacity_mj.items() if node != BASE]
@@ -54,7 +54,7 @@ class Batteries:
             self._transceivers[node].spent_mj = mj
 
     def left_mj(self, node: int, now_ms: int) -> float:
-        idle_mj = self._idle_mw * now_ms / 1000
+        idle_mj = self._idle_mw * self._age_ms(now_ms) / 1000
         return max(0.0, self._capacity_mj[node] - self._transceivers[node].spent_mj - idle_mj)
 
     def newly_empty(self, now_ms: int) -> list[int]:
@@ -63,7 +63,7 @@ class Batteries:
             return []
         least_mj = min((self.left_mj(radio.node, now_ms) for radio, _ in self._live), default=0)
         self._safe_until_ms = now_ms + 1000 * (least_mj - self._margin_mj) / (self._most_mw or 1)
-        idle_mj = self._idle_mw * now_ms / 1000
+        idle_mj = self._idle_mw * self._age_ms(now_ms) / 1000
         empty = [radio.node for radio, capacity_mj in self._live if radio.spent_mj + idle_mj >= capacity_mj]
         if empty:
             self._live = [(radio, mj) for radio, mj in self._live if radio.node not in empty]

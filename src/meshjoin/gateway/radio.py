@@ -196,7 +196,8 @@ class Radio:
                 self._children.enrol(now_ms, src, end_ms, due_ms)
             case m.Survey():
                 self._discovery.on_survey(src, message)
-                self.survey_frames += [(now_ms, src)] if now_ms < self.timing.survey_ms else []
+                into_ms = now_ms - self.timing.survey_from_ms
+                self.survey_frames += [(into_ms, src)] if 0 <= into_ms < self.timing.survey_ms else []
             case m.Solicit():
                 self._discovery.on_solicit(now_ms, src, message, frame.dst != BROADCAST)
             case m.Fetch():

@@ -1,6 +1,6 @@
 """Finding neighbours that work both ways: the survey, solicitations, and advertisements.
 
-When the mesh is first switched on, every node broadcasts a fixed number of frames, and then the counts that
+When the mesh is commissioned, every node broadcasts a fixed number of frames, and then the counts that
 it has heard, so both ends know each link in both directions. A node that starts later solicits instead, and
 counts the answers, each of which has crossed the link both ways. Merely hearing a neighbour proves nothing,
 as it may stand on a mast. So a node that needs such a link first has a frame acknowledged on it.
@@ -41,7 +41,9 @@ class Discovery:
     ) -> None:
         self._on_counted = on_counted
         self._transport, self._neighbours, self._flooding = transport, transport.neighbours, flooding
-        self._surveyed = now_ms < transport.timing.survey_ms // QUALITY_STEPS
+        self._surveyed = (
+            now_ms - transport.timing.survey_from_ms < transport.timing.survey_ms // QUALITY_STEPS
+        )
         self._is_introduced = False  # after a reboot, the base keeps the hello of an earlier life
         self.is_base_deaf = False
         """The base is on a mast: it is heard well here, but hears neither this node nor its neighbours."""
@@ -222,11 +224,10 @@ class Discovery:
         """Each frame goes at a random moment of its own share of the survey."""
         timing, share = self._transport.timing, self._surveys + self._transport.random.random()
         if self._surveys < QUALITY_STEPS:
-            return int(share * timing.survey_ms / QUALITY_STEPS)
+            return timing.survey_from_ms + int(share * timing.survey_ms / QUALITY_STEPS)
         if self._surveys < QUALITY_STEPS + COUNT_LISTS:
-            return timing.survey_ms + int(
-                (share - QUALITY_STEPS) * (timing.surveyed_ms - timing.survey_ms) / COUNT_LISTS
-            )
+            counted_ms = timing.survey_from_ms + timing.survey_ms
+            return counted_ms + int((share - QUALITY_STEPS) * (timing.surveyed_ms - counted_ms) / COUNT_LISTS)
         return NEVER
 
     def _rearm(self) -> None:

@@ -29,9 +29,10 @@ class Timing(NamedTuple):
     crowded_ms: (
         int  # the same when all the neighbours speak too, as in a flood. No latency is short enough to help
     )
-    survey_ms: int  # from time 0, every node counts its neighbours' beacons for this long
+    survey_ms: int  # from `survey_from_ms`, every node counts its neighbours' beacons for this long
     longest_round_ms: int  # of any plan
     is_crowd: bool = False  # all share one air, so a try is mostly the wait for a turn
+    survey_from_ms: int = 0
 
     @classmethod
     def of(cls, settings: Settings) -> "Timing":
@@ -39,14 +40,15 @@ class Timing(NamedTuple):
         try_ms = radio.hop_latency_ms + (radio.airtime_us(radio.payload_bytes) + radio.airtime_us(0)) // 1000
         try_ms = max(try_ms, 1)
         crowded_ms = max(try_ms, int(CROWDED_FRAMES * radio.airtime_us(radio.payload_bytes)) // 1000)
-        survey_ms = max(10_000, min(settings.warmup_ms // 15, 40_000))
+        survey_ms = max(10_000, min(settings.age_ms(settings.warmup_ms) // 15, 40_000))
         if turn_ms := settings.crowd * radio.usual_airtime_us // 1000:
             try_ms, crowded_ms = (
                 max(try_ms, turn_ms // CROWD_TRIES),
                 max(crowded_ms, turn_ms // CROWD_FLOOD_TRIES),
             )
             survey_ms = max(survey_ms, CROWD_SURVEY_TURNS * turn_ms)
-        return cls(try_ms, crowded_ms, survey_ms, round_limits_ms(settings.deadline_ms)[1], bool(turn_ms))
+        longest_round_ms = round_limits_ms(settings.deadline_ms)[1]
+        return cls(try_ms, crowded_ms, survey_ms, longest_round_ms, bool(turn_ms), settings.switched_on_ms)
 
     @property
     def exchange_ms(self) -> int:
@@ -69,7 +71,7 @@ class Timing(NamedTuple):
     @property
     def surveyed_ms(self) -> int:
         """By when neighbours have also told each other their counts."""
-        return self.survey_ms * 3 // 2
+        return self.survey_from_ms + self.survey_ms * 3 // 2
 
 
 def round_limits_ms(deadline_ms: int) -> tuple[int, int]:

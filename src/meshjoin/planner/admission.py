@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from meshjoin.deployment import DAY_MS
 from meshjoin.net.dissemination import plan_area_bytes, plan_room_bytes
 from meshjoin.net.pools import SMALLEST_RAM_BYTES, Budget
 from meshjoin.node.log import horizon_ms, most_records_per_period, record_bytes
@@ -44,9 +45,9 @@ class Objection(NamedTuple):
 
 
 class Wear(NamedTuple):
-    """How much of the season has gone, and by station how much of the battery."""
+    """At one moment: by station, how much of the battery has gone."""
 
-    elapsed_ms: int
+    at_ms: int
     used_j: np.ndarray | float
     is_harsh: bool = False  # links keep failing in spells, as they are then taken to all season
 
@@ -158,8 +159,8 @@ def _energy(mesh: Mesh, traffic: Traffic, wear: Wear, has_no_history: bool) -> O
     so is one that is too worn even to idle that long, if the others can do without it."""
     deployment, settings, days = mesh.deployment, mesh.deployment.settings, np.full(mesh.size, -1.0)
     battery_j = np.array([deployment.battery_j(station) for station in deployment.stations])
-    used_j, gone_days = np.broadcast_to(wear.used_j, mesh.size), wear.elapsed_ms / 86_400_000
-    left_days = settings.season_days - gone_days
+    used_j, gone_days = np.broadcast_to(wear.used_j, mesh.size), settings.age_ms(wear.at_ms) / DAY_MS
+    left_days = settings.season_left_days(wear.at_ms)
     daily_j = settings.hardware.idle_mw * 86.4  # to idle
     is_worn_out = (battery_j - used_j < daily_j * left_days) & (battery_j >= daily_j * settings.season_days)
     is_lost = used_j >= battery_j
@@ -174,6 +175,8 @@ def _energy(mesh: Mesh, traffic: Traffic, wear: Wear, has_no_history: bool) -> O
     left_j = battery_j[worst] - used_j[worst]
     needed_j, idle_j = left_j * left_days / days[worst], daily_j * left_days
     change = f"A season of {int(gone_days + days[worst])} days would fit"
+    if gone_days >= settings.season_days:
+        change = f"New batteries would fit, as this one has {int(days[worst])} days left"
     if idle_j < left_j:
         cut = 1 - (left_j - idle_j) / (needed_j - idle_j)
         change += f", and so would predicates or sources that send {math.ceil(100 * cut)}% less"
@@ -186,7 +189,7 @@ def _energy(mesh: Mesh, traffic: Traffic, wear: Wear, has_no_history: bool) -> O
     return Objection(
         "energy",
         f"energy: node {deployment.stations[worst].node} would need {used_j[worst] + needed_j:,.0f} J "
-        f"to last {settings.season_days:g} days, and has {battery_j[worst]:,.0f} J. {change}",
+        f"to last {gone_days + left_days:g} days, and has {battery_j[worst]:,.0f} J. {change}",
     )
 
 

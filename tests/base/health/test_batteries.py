@@ -1,9 +1,11 @@
 import json
+from dataclasses import replace
 
 import numpy as np
 import pytest
 
 from meshjoin.base.health.batteries import Batteries
+from meshjoin.deployment import DAY_MS
 from tests.support.mesh import WARMUP_S, deployment_of
 
 DEPLOYMENT = deployment_of("base", "relay rain")
@@ -43,3 +45,10 @@ def test_the_accounts_survive_a_restart():
     batteries.read_gauge(LATER_MS, 1, level_mj(LATER_MS, 2_000))
     again = Batteries(DEPLOYMENT, json.loads(json.dumps(batteries.state, allow_nan=False)))
     assert again.days_left(LATER_MS).tolist() == pytest.approx(batteries.days_left(LATER_MS).tolist())
+
+
+def test_a_battery_is_new_on_the_day_that_the_mesh_is_switched_on():
+    years_ms = 900 * DAY_MS
+    settings = replace(DEPLOYMENT.settings, switched_on_ms=years_ms, warmup_ms=years_ms + WARM_MS)
+    later = Batteries(replace(DEPLOYMENT, settings=settings))
+    assert later.days_left(years_ms + LATER_MS)[1] == Batteries(DEPLOYMENT).days_left(LATER_MS)[1] > 700

@@ -73,5 +73,6 @@ class Batteries:
     def gauges(self, now_ms: int) -> Gauges:
         return Gauges(self.radio_mw(now_ms), self.used_j(now_ms), self.days_left(now_ms))
 
-    def _idle_mj(self, span_ms: int) -> float:
-        return self._deployment.settings.hardware.idle_mw * span_ms / 1000
+    def _idle_mj(self, now_ms: int) -> float:
+        settings = self._deployment.settings
+        return settings.hardware.idle_mw * settings.age_ms(now_ms) / 1000

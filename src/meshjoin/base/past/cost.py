@@ -25,7 +25,6 @@ VALUE_BYTES = 1.0  # a noisy probe's readings take about this much
 REQUEST_BYTES = 40  # for each piece of a log: its request, and the headers of both
 SPARE_SHARE = 0.5  # of each round, in which no live window needs the air
 MOST_READINGS = 1_000_000  # the base takes a few seconds to load so many, and the radio waits meanwhile
-DAY_MS = 86_400_000
 
 
 class Cost(NamedTuple):
@@ -88,7 +87,7 @@ def energy_objections(
     """Whoever works for the question must still last the season. `promised_j` may go on earlier questions."""
     days = days_left(deployment, batteries.radio_mw(now_ms), batteries.used_j(now_ms) + joules + promised_j)
     days[joules == 0] = np.inf
-    needed_days, worst = deployment.settings.season_days - now_ms / DAY_MS, int(days.argmin())
+    needed_days, worst = deployment.settings.season_left_days(now_ms), int(days.argmin())
     if days[worst] >= needed_days:
         return []
     spent = f"node {deployment.stations[worst].node} would spend {joules[worst]:.2g} J on it"

@@ -9,9 +9,9 @@ moment the mesh could not have told the three apart.
 import logging
 from collections.abc import Sequence
 
+from meshjoin.emulator.field import Field
 from meshjoin.emulator.processes.host import Health, Trouble
 from meshjoin.emulator.processes.remote import RemoteDevice
-from meshjoin.emulator.world import World
 from meshjoin.scenario.model import Fault
 
 log = logging.getLogger(__name__)
@@ -26,7 +26,7 @@ _MEANING = {
 
 
 class Machine:
-    def __init__(self, world: World, devices: Sequence[RemoteDevice]) -> None:
+    def __init__(self, world: Field, devices: Sequence[RemoteDevice]) -> None:
         self._world, self._devices = world, devices
         self._outage: int | None = None
         self._wiped = False

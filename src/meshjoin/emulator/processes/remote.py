@@ -8,15 +8,15 @@ becomes an outage of the world, so that the mesh and the run folder agree with w
 import logging
 from collections.abc import Callable
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, Generic, TypeVar
 
 from meshjoin.deployment import Values
 from meshjoin.emulator.board import Usage
+from meshjoin.emulator.field import Field
 from meshjoin.emulator.mote import Mote, Reading
 from meshjoin.emulator.processes.host import Audit, Died, Freeze, Host, Kill, Spoil, Spoilt, Start
 from meshjoin.emulator.processes.switchboard import Event, Line, Switchboard
 from meshjoin.emulator.processes.worker import Answer
-from meshjoin.emulator.world import World
 from meshjoin.scenario.model import Fault
 from meshjoin.wire.frame import Frame
 
@@ -28,20 +28,22 @@ RESTART_AFTER_MS = 1_000
 MOST_FAILURES = 10  # of one program: by then, restarting it is plainly no cure
 SAMPLES = ("sample", "sample_as_power_fails")
 
+F_co = TypeVar("F_co", bound=Field, covariant=True)
+
 log = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
-class Context:
+class Context(Generic[F_co]):
     """What all the devices of a run share. `wait_until` attends to the processes while mesh time stands."""
 
-    world: World
+    world: F_co
     switchboard: Switchboard
     wait_until: Callable[[Callable[[], bool]], None]
 
 
 class RemoteDevice:
-    def __init__(self, mote: Mote, host: Host, context: Context, patience_s: float) -> None:
+    def __init__(self, mote: Mote, host: Host, context: Context[Field], patience_s: float) -> None:
         self.node, self.failures = mote.node, 0
         self._mote, self._host, self._context, self._patience_s = mote, host, context, patience_s
         self._agenda = context.world.agenda
@@ -116,7 +118,7 @@ class RemoteDevice:
 
     def answered(self, event: Event, answer: Answer) -> None:
         outbox, wake_at_ms, self._since_boot, found, result = answer
-        self._context.world.folder.found.unsaved += found
+        self._context.world.note_found(found)
         self._mote.take_effects(event.sent_us, [Frame(*fields) for fields in outbox], wake_at_ms)
         if result and event.method in SAMPLES:
             self._mote.note_saved(event.now_ms)
@@ -139,7 +141,7 @@ class RemoteDevice:
     def failed(self, traceback: str) -> None:
         """As on a real board, where a watchdog would reset it. The bug itself goes on record."""
         now_ms, error = self._agenda.now_ms, traceback.strip().splitlines()[-1]
-        path = self._context.world.folder.log_failure(self.node, now_ms, traceback)
+        path = self._context.world.log_failure(self.node, now_ms, traceback)
         self.failures += 1
         if self.failures >= MOST_FAILURES:
             raise ChildProcessError(f"the program of node {self.node} keeps failing ({error}): see {path}")

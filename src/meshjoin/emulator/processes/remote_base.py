@@ -18,6 +18,7 @@ from meshjoin.emulator.processes.overtime import finish_ms, note_stuck
 from meshjoin.emulator.processes.remote import Context, RemoteDevice
 from meshjoin.emulator.processes.switchboard import Event
 from meshjoin.emulator.processes.worker import Answer
+from meshjoin.emulator.world import World
 from meshjoin.scenario.model import Fault
 
 POLL_EVERY_S = 0.025  # real time: the longest that a call from the service waits for an idle base
@@ -74,6 +75,8 @@ class BaseHost:
 
 
 class RemoteBase(RemoteDevice):
+    _context: Context[World]
+
     def __init__(self, mote: Mote, host: BaseHost, context: Context, patience_s: float, speed: float) -> None:
         super().__init__(mote, host, context, patience_s)
         self._speed, self._folder = speed, context.world.folder

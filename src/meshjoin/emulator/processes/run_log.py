@@ -27,12 +27,13 @@ from zlib import crc32
 from meshjoin import disk
 from meshjoin.deployment import BASE
 from meshjoin.emulator.board import Usage
+from meshjoin.emulator.field import Storm
 from meshjoin.emulator.losses import Losses
 from meshjoin.emulator.medium import LoggedFrame
 from meshjoin.emulator.orders import Order
 from meshjoin.emulator.processes.number_clock import NumberClock
 from meshjoin.emulator.run_folder import KEY_NAME, LOG_NAME
-from meshjoin.emulator.world import RESUME_AFTER_MS, Storm, World
+from meshjoin.emulator.world import RESUME_AFTER_MS, World
 from meshjoin.scenario.fingerprint import fingerprint, require_scenario
 from meshjoin.scenario.model import Fault, Scenario
 from meshjoin.store.store import CatalogCopy
