@@ -7,8 +7,9 @@ SPEED ?= 8
 NODES ?= $(shell cores=$$(nproc) && echo $$((cores < 5 ? 200 * cores : 900)))
 BIN := $(VENV)/bin
 INSTALLED := $(VENV)/.installed
+REPORT := build/tests.xml
 
-.PHONY: run test lint format constraints
+.PHONY: run test test-all pytest durations lint format constraints
 
 run: $(INSTALLED)
 	@mkdir -p runs
@@ -16,8 +17,22 @@ run: $(INSTALLED)
 	$(BIN)/meshjoin scenario new $$demo/scenario --preset demo --nodes $(NODES) && \
 	$(BIN)/meshjoin run $$demo/scenario --out $$demo/run --speed $(SPEED) --keep-serving
 
-test: lint
-	$(BIN)/pytest -n auto --dist worksteal
+# Lint, types, import rules, the quick tests and a run with real processes.
+test: $(INSTALLED)
+	@$(MAKE) --no-print-directory --jobs=2 lint pytest CHOSEN='not slow'
+
+# Also the slow tests. The large saved trials need 16 cores, and are skipped with fewer.
+test-all: $(INSTALLED)
+	@$(MAKE) --no-print-directory --jobs=2 lint pytest
+
+# Tests start thousands of interpreters. Where those may not write bytecode, each would compile the package.
+pytest: $(INSTALLED)
+	@$(BIN)/python -m compileall -q src tests/support
+	$(BIN)/pytest -n auto -m '$(CHOSEN)' --junitxml=$(REPORT)
+
+# Notes how long the tests of the last run took, which decides what counts as slow.
+durations: $(INSTALLED)
+	$(BIN)/python -m tests.support.durations $(REPORT)
 
 lint: $(INSTALLED)
 	$(BIN)/ruff check

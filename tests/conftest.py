@@ -1,7 +1,27 @@
 import gc
 import os
 
+import pytest
+
+from meshjoin.lab.spread import use_one_thread_for_arrays
+from tests.support import durations
+
 MOST_OPEN_FILES = 400
+
+use_one_thread_for_arrays()
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_collection_modifyitems(config, items):
+    """Marks the slow tests before `-m` chooses, and orders those that it has chosen."""
+    known = durations.load()
+    seconds = {item: durations.seconds_of(item.name, known) for item in items}
+    for item in items:
+        if seconds[item] >= durations.QUICK_S and not item.get_closest_marker("never_slow"):
+            item.add_marker("slow")
+    yield
+    if hasattr(config, "workerinput"):
+        items[:] = durations.longest_first(items, seconds.get)
 
 
 def pytest_runtest_setup():

@@ -33,6 +33,7 @@ def scenario(tmp_path_factory):
     return folder
 
 
+@pytest.mark.never_slow
 @pytest.mark.parametrize("command", [["simulate"], ["run", "--speed=200"]])
 def test_both_drivers_leave_a_run_that_verifies(scenario, tmp_path, command):
     ran = meshjoin(*command, scenario, "--out", tmp_path)

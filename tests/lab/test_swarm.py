@@ -24,9 +24,10 @@ from meshjoin.scenario.read import read_scenario
 from meshjoin.verify.verdict import verify
 from tests.support.commands import meshjoin
 from tests.support.known_issues import known_issue, promised
+from tests.support.niced import niced
 from tests.support.seeds import QUICK_SEEDS, SHORT_SWARM
 
-FULL_SIZE_CORES = 16  # each such seed takes two minutes
+FULL_SIZE_CORES = 16  # each such seed takes five minutes
 LATE_REPORTS = {  # that name a reachable source; no more are allowed
     **{"952036-odd": 3, "31333": 1, "120-full": 13, "412-full": 14, "6071-full": 15, "12055-full": 16},
     **{"940002-full": 5, "940003-full": 14, "940012-full": 1, "940036-full": 1},
@@ -57,17 +58,17 @@ def test_every_promise_holds_with_odd_inputs(seed):
 
 
 @pytest.mark.parametrize("archive", saved_in("first_dozen") + saved_in("once_failed"))
-def test_every_promise_holds_in_a_saved_trial(archive):
-    outcome = run_saved(Replay(archive))
+def test_every_promise_holds_in_a_saved_trial(archive, pytestconfig):
+    outcome = niced(pytestconfig, run_saved, Replay(archive))
     assert outcome.ok, "\n".join([outcome.summary, *outcome.problems, f"meshjoin swarm --replay {archive}"])
 
 
 @known_issue("late in large trials")
 @pytest.mark.parametrize("archive", saved_in("still_failing"))
-def test_a_trial_that_is_still_late_is_no_later_and_breaks_no_other_promise(archive):
+def test_a_trial_that_is_still_late_is_no_later_and_breaks_no_other_promise(archive, pytestconfig):
     """These are open bugs, described in journal/bugs/lateness/trial*.md. A mended one moves to
     once_failed/."""
-    outcome, name = run_saved(Replay(archive)), archive.name.removesuffix(SUFFIX)
+    outcome, name = niced(pytestconfig, run_saved, Replay(archive)), archive.name.removesuffix(SUFFIX)
     revisions = [p for p in outcome.problems if p.startswith("delayed") and p.endswith("reachable for 600 s")]
     reports = [p for p in outcome.problems if p.startswith("on time") and p.endswith("reachable and whole")]
     assert len(reports) + len(revisions) == len(outcome.problems)
