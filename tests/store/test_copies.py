@@ -158,7 +158,7 @@ def test_nor_are_many_readers_while_it_commits_and_loses_one_copy_after_another(
 def test_a_loss_in_the_midst_of_a_transaction_does_not_fail_it(path, undisturbed, copy):
     with opened(path) as store:
         work(store, 30)
-        with store.transaction():
+        with store.transaction(39_000):
             work(store, 5)
             run("rm", *whole(COPIES[copy](path)))
             work(store, 5)

@@ -1,4 +1,4 @@
-"""Which files `--resume` takes for a sound store. It must refuse none that a kill or a rollback leaves."""
+"""Which files pass for a sound store: all that a kill or a rollback leaves, and none that is damaged."""
 
 import errno
 import os
@@ -19,15 +19,18 @@ from meshjoin.base.results.answers import packed
 from meshjoin.base.results.archive import Archive
 from meshjoin.deployment import Lookup
 from meshjoin.emulator.backups import Backups
+from meshjoin.store import paths
 from meshjoin.store.errors import UnreadableStore
-from meshjoin.store.file import StoreWatch
 from meshjoin.store.store import QueryRecord, Report, Store, TableVersion
+from meshjoin.store.watch import Watch
 from tests.support.mesh import FLASH_FLOOD, STORM, deployment_of, line_of
 from tests.support.stores import PAGE_BYTES, damage
 
 
 def require_sound(path):
-    Archive(path, deployment_of("base", "rain")).require_sound()
+    """With no other copy to fall back on."""
+    paths.remove_log(path)
+    Archive(path, deployment_of("base", "rain")).recover(b"", is_thorough=True)
 
 
 def write(store, megabytes):
@@ -65,7 +68,7 @@ def test_a_backup_beside_the_log_of_the_store_that_it_replaced_is_refused_and_le
         left = as_a_kill_leaves(path, tmp_path / "killed")
     shutil.copyfile(backup, left)
     log = Path(f"{left}-wal").read_bytes()
-    with pytest.raises(UnreadableStore, match=r"base\.sqlite-wal belongs to another store"):
+    with pytest.raises(UnreadableStore, match=r"its -wal belongs to another store"):
         require_sound(left)
     assert (left.read_bytes(), Path(f"{left}-wal").read_bytes()) == (backup.read_bytes(), log)
     Path(f"{left}-wal").unlink()
@@ -102,7 +105,7 @@ def test_a_log_whose_store_was_moved_away_without_it_is_not_thrown_away(tmp_path
     with closing(Store(path := tmp_path / "base.sqlite", False, 0)):
         left = as_a_kill_leaves(path, tmp_path / "killed")
     left.rename(tmp_path / "moved.sqlite")
-    with pytest.raises(UnreadableStore, match=r"base\.sqlite-wal has the latest commits"):
+    with pytest.raises(UnreadableStore, match=r"only its -wal is left"):
         require_sound(left)
     Path(f"{left}-wal").unlink()
     require_sound(left)
@@ -141,11 +144,12 @@ def test_damage_that_leaves_a_row_well_formed_is_refused_too(tmp_path, written, 
 )
 def test_a_report_that_is_damaged_while_the_base_runs_is_not_served(tmp_path, written, read):
     path = with_a_report(tmp_path / "base.sqlite")
+    sound = Archive(path, deployment_of("base", "rain")).report(1)
     path.write_bytes(path.read_bytes().replace(written, read, 1))
     with pytest.raises(UnreadableStore, match="is damaged"):
         Archive(path, deployment_of("base", "rain")).report(1)
-    with closing(Store(path, False, 0)) as store, pytest.raises(UnreadableStore, match="is damaged"):
-        store.open_reports(0)
+    with closing(Store(path, False, 0)) as store:
+        assert store.open_reports(0) == [sound]
 
 
 def test_a_sound_report_is_read_back_whatever_sqlite_makes_of_its_numbers(tmp_path):
@@ -159,7 +163,7 @@ def test_damage_to_an_index_hides_no_readings_while_the_base_runs(tmp_path):
     with closing(Store(path := tmp_path / "base.sqlite", False, 0)) as store:
         store.add_readings(np.array([[1, 0x123456, 85]], np.int64))
     path.write_bytes(path.read_bytes().replace(b"\x12\x34\x56", b"\x02\x34\x56"))
-    with suppress(UnreadableStore), closing(Store(path, False, 0)) as store:
+    with closing(Store(path, False, 0)) as store:
         assert len(list(store.readings_since(0x123456, 1))) == 1, "a chunk of readings was passed over"
 
 
@@ -188,8 +192,8 @@ def test_damage_to_an_index_alone_is_noticed_when_it_is_searched(tmp_path, table
         add(store)
         assert len(list(find(store))) == 1
     damage(path, f"{table}_by_time", AT_MS.to_bytes(3), b"\x02\x34\x56")
-    with closing(Store(path, False, 0)) as store, pytest.raises(UnreadableStore, match="is damaged"):
-        list(find(store))
+    with closing(Store(path, False, 0)) as store:
+        assert len(list(find(store))) == 1 and "rebuilt" in store.notices()[0].text
 
 
 @pytest.mark.parametrize(
@@ -209,13 +213,14 @@ def test_a_small_table_that_is_damaged_while_the_base_runs_is_not_believed(
         store.add_table(TableVersion(1, "limits", 0, Lookup(("mm",), ((4321,),))))
         store.put_question(1, True, {"sql": "mm > 4321"}, None)
         store.put_state("shelf", [4321])
+        right = of_store(store)
     damage(path, table, b"4321", b"4331")
-    with pytest.raises(UnreadableStore, match="is damaged"), closing(Store(path, False, 0)) as store:
-        of_store(store)
     archive = Archive(path, deployment_of("base", "rain"))
     for read in (of_archive, lambda archive: archive.catalog(0)):
         with pytest.raises(UnreadableStore, match="is damaged"):
             read(archive)
+    with closing(Store(path, False, 0)) as store:
+        assert of_store(store) == right
 
 
 @pytest.fixture
@@ -318,7 +323,7 @@ def test_no_flipped_bit_of_an_index_hides_an_open_window_or_its_latest_revision(
     whole, end = path.read_bytes(), page * PAGE_BYTES
     for at, bit in product([end - PAGE_BYTES + 4, *range(end - 50, end)], range(8)):
         path.write_bytes(whole[:at] + bytes([whole[at] ^ 1 << bit]) + whole[at + 1 :])
-        with closing(Store(path, False, 0)) as store, suppress(UnreadableStore):
+        with closing(Store(path, False, 0)) as store:
             assert store.open_reports_starting(20, 50) == right, (at, bit)
 
 
@@ -342,7 +347,7 @@ def test_nor_does_damage_to_its_row(tmp_path, damage, read):
         assert read(store)
     with closing(sqlite3.connect(path)) as db, db:
         db.execute(f"UPDATE reports SET {damage}")
-    with closing(Store(path, False, 0)) as store, suppress(UnreadableStore):
+    with closing(Store(path, False, 0)) as store:
         assert read(store), "it is hidden"
 
 
@@ -431,11 +436,15 @@ import os, pathlib, sys
 from meshjoin.store.store import Store, StoreError
 store = Store(pathlib.Path(sys.argv[1]), True, 0)
 store.put_state("shelf", "confirmed")
-if sys.argv[2] == "1":  # the log begins afresh, with a sync of its header
-    store._db.execute("PRAGMA wal_checkpoint(RESTART)")
+if sys.argv[3] == "True":  # each -wal begins afresh, with a sync of its header
+    store._copies.checkpoint()
 os.environ["GOOD_SYNCS"] = sys.argv[2]
 try:
     store.put_state("shelf", "refused")
+except StoreError as error:
+    print(type(error).__name__, flush=True)
+try:
+    store.put_state("shelf", "refused for sure")
 except StoreError as error:
     print(type(error).__name__, flush=True)
     os._exit(9)
@@ -443,22 +452,26 @@ except StoreError as error:
 
 
 @pytest.mark.skipif(not shutil.which("cc"), reason="the failing disk is written in C")
-@pytest.mark.parametrize(("good_syncs", "turns_read_only"), [("0", False), ("1", False), ("0", True)])
+@pytest.mark.parametrize(
+    ("good_syncs", "is_afresh", "turns_read_only"),
+    [(0, False, False), (1, False, False), (1, True, False), (3, True, False), (0, False, True)],
+)
 def test_a_write_that_failed_at_its_sync_does_not_take_effect_after_a_kill(
-    tmp_path, good_syncs, turns_read_only
+    tmp_path, good_syncs, is_afresh, turns_read_only
 ):
     """Unless the disk takes no write any more."""
     disk, path = tmp_path / "disk.so", tmp_path / "base.sqlite"
     subprocess.run(
         ["cc", "-shared", "-fPIC", "-xc", "-", "-o", disk], input=FAILING_SYNC, text=True, check=True
     )
-    script = [sys.executable, "-c", KILLED_AFTER_A_FAILED_WRITE, path, good_syncs]
+    script = [sys.executable, "-c", KILLED_AFTER_A_FAILED_WRITE, path, str(good_syncs), str(is_afresh)]
     faults = {"LD_PRELOAD": str(disk)} | ({"TURNS_READ_ONLY": "1"} if turns_read_only else {})
     said = subprocess.run(script, env=os.environ | faults, check=False, capture_output=True, text=True).stdout
-    assert said.strip() == "UncertainCommit"  # as no sync succeeds, a power cut could still bring it back
-    require_sound(path)
+    # As no sync succeeds, a power cut could still bring the first back. The second is never written.
+    assert said.split() == ["UncertainCommit", "StoreError"]
     with closing(Store(path, True, 0)) as store:
-        assert store.state("shelf") == "confirmed" or turns_read_only
+        assert store.state("shelf") in ("confirmed", "refused" if turns_read_only else "confirmed")
+        assert not store.notices()
 
 
 BACKED_UP_WHILE_SYNCS_FAIL = """
@@ -500,11 +513,15 @@ VOLATILE_DISK = """
 #include <errno.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <unistd.h>
 static int bad_syncs;
 int fsync(int file) {
     char copy[200];
-    int is_bad = getenv("BAD_SYNCS") && bad_syncs < atoi(getenv("BAD_SYNCS"));
+    char name[200] = "";
+    sprintf(copy, "/proc/self/fd/%d", file);
+    if (readlink(copy, name, sizeof name - 1) < 0) abort();
+    int is_bad = getenv("BAD_SYNCS") && strstr(name, getenv("BAD_FILE")) && bad_syncs < atoi(getenv("BAD_SYNCS"));
     sprintf(copy, "f=$(readlink /proc/%d/fd/%d); [ -d $f ] || cat $f > $f.kept", getpid(), file);
     if ((!is_bad || !bad_syncs++) && system(copy)) abort();
     return is_bad ? (errno = EIO, -1) : 0;
@@ -513,18 +530,19 @@ int fdatasync(int file) { return fsync(file); }
 """
 POWER_CUT_AFTER_A_FAILED_WRITE = """
 import os, pathlib, sys
+from meshjoin.store import copies
 from meshjoin.store.store import Store, StoreError
 store = Store(pathlib.Path(sys.argv[1]), True, 0)
 store.put_state("shelf", "confirmed")
 if sys.argv[3] == "True":
-    store._db.execute("PRAGMA wal_autocheckpoint = 1")
-os.environ["BAD_SYNCS"] = sys.argv[2]
+    copies.CHECKPOINT_COMMITS = 1
+os.environ["BAD_FILE"], os.environ["BAD_SYNCS"] = sys.argv[4], sys.argv[2]
 try:
     store.put_state("shelf", "refused")
 except StoreError as error:
     print(type(error).__name__, flush=True)
 if sys.argv[3] == "True":
-    store._db.execute("PRAGMA wal_autocheckpoint = 1000")
+    copies.CHECKPOINT_COMMITS = 1000
     store.put_state("next", "confirmed")
 os._exit(9)
 """
@@ -532,22 +550,34 @@ os._exit(9)
 
 @pytest.mark.skipif(not shutil.which("cc"), reason="the failing disk is written in C")
 @pytest.mark.parametrize(("bad_syncs", "is_checkpoint_due"), [(1, False), (1, True), (9, False)])
-def test_nor_after_a_power_cut_which_takes_no_earlier_commit_either(tmp_path, bad_syncs, is_checkpoint_due):
+@pytest.mark.parametrize("bad_file", ["base.commits", "base.sqlite"])
+def test_nor_after_a_power_cut_which_takes_no_earlier_commit_either(
+    tmp_path, bad_syncs, is_checkpoint_due, bad_file
+):
     """Unless it was said that it might."""
     disk, path = tmp_path / "disk.so", tmp_path / "base.sqlite"
     subprocess.run(
         ["cc", "-shared", "-fPIC", "-xc", "-", "-o", disk], input=VOLATILE_DISK, text=True, check=True
     )
-    script = [sys.executable, "-c", POWER_CUT_AFTER_A_FAILED_WRITE, path, bad_syncs, is_checkpoint_due]
+    script = [
+        sys.executable,
+        "-c",
+        POWER_CUT_AFTER_A_FAILED_WRITE,
+        path,
+        bad_syncs,
+        is_checkpoint_due,
+        bad_file,
+    ]
     said = subprocess.run(
         list(map(str, script)), env=os.environ | {"LD_PRELOAD": str(disk)}, check=False, capture_output=True
     ).stdout
     assert said.strip() == (b"StoreError" if bad_syncs == 1 else b"UncertainCommit")
-    Path(f"{path}-shm").unlink()
-    for kept in tmp_path.glob("*.kept"):
-        kept.replace(kept.with_suffix(""))
-    require_sound(path)
+    for index in tmp_path.glob("*-shm"):
+        index.unlink()
+    for kept in sorted(tmp_path.glob("*.kept"), key=lambda kept: ".new" not in kept.name):
+        kept.replace(str(kept).removesuffix(".kept").removesuffix(".new"))
     with closing(Store(path, True, 0)) as store:
+        assert not store.notices()
         assert store.state("shelf") == "confirmed" or bad_syncs > 1
 
 
@@ -555,14 +585,14 @@ def test_a_read_that_fails_tells_the_watch_nothing_and_it_looks_again(tmp_path, 
     def fail(*_):
         raise OSError(errno.EIO, "the disk has failed")
 
-    watch = StoreWatch(path := with_a_report(tmp_path / "base.sqlite"))
-    assert not watch.is_disturbed()
-    with monkeypatch.context() as patch:
-        patch.setattr(os, "pread", fail)
+    with closing(Store(path := tmp_path / "base.sqlite", False, 0)):
+        watch = Watch(path)
         assert not watch.is_disturbed()
-    path.write_bytes(b"")
-    assert watch.is_disturbed()
-    watch.forget()
+        path.write_bytes(b"")
+        with monkeypatch.context() as patch:
+            patch.setattr(os, "stat", fail)
+            assert not watch.is_disturbed()
+        assert watch.is_disturbed()
 
 
 def test_a_log_that_its_last_reader_removes_just_as_it_is_looked_at_is_no_error(tmp_path, monkeypatch):

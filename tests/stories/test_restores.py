@@ -122,7 +122,8 @@ def test_reports_that_a_client_was_told_to_discard_come_again_if_a_backup_brings
     assert all_agree_at(960)
     restore(mesh, replaced)
     assert all_agree_at(1_100)
-    mesh.archive.require_sound()
+    mesh.base.scrub()
+    assert not any("rebuilt" in notice.text for notice in mesh.base.store.notices())
     assert mesh.verdict(operated=True).violations == ()
 
 

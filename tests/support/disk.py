@@ -44,7 +44,7 @@ class Disk:
         on_disk = type("OnDisk", (_Connection,), {"disk": self})
 
         def connect_on_disk(path, **options):
-            is_store = str(path).endswith("base.sqlite")
+            is_store = str(path).endswith(("base.sqlite", "base.sqlite?mode=rw", "base.sqlite.new"))
             return (partial(connect, factory=on_disk) if is_store else connect)(path, **options)
 
         with patch("sqlite3.connect", connect_on_disk):

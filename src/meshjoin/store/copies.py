@@ -202,9 +202,12 @@ class Copies:
                 self.failure = str(error)
                 raise
             if self._unchecked_commits >= CHECKPOINT_COMMITS or self._unchecked_bytes >= CHECKPOINT_BYTES:
-                self._unchecked_commits = self._unchecked_bytes = 0
-                self._store.checkpoint()
-                self._log_file.checkpoint()
+                self.checkpoint()
+
+    def checkpoint(self) -> None:
+        self._unchecked_commits = self._unchecked_bytes = 0
+        self._store.checkpoint()
+        self._log_file.checkpoint()
 
     def write(self, sql: str, parameters: Sequence[object]) -> None:
         """Inside a transaction. Replayed on the same rows, it must do the same."""

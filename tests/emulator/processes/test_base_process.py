@@ -59,7 +59,7 @@ def test_a_base_whose_disk_fills_as_it_starts_waits_for_room(tmp_path, monkeypat
         monkeypatch.undo()
         process.respond("close", 10_000)
     assert disk.refusals > 2
-    Archive(path, DEPLOYMENT).require_sound()
+    Archive(path, DEPLOYMENT).recover(KEY, is_thorough=True)
 
 
 def test_a_change_is_confirmed_only_once_the_emulator_has_noted_it(tmp_path):
