@@ -85,6 +85,7 @@ def simulate(
     from meshjoin.cli.run_display import RunDisplay
     from meshjoin.emulator import virtual
     from meshjoin.scenario.fingerprint import fingerprint
+    from meshjoin.scenario.kept import keep_tables
 
     loaded = _prepare(scenario, out, force)
     stops: list[bool] = []
@@ -98,6 +99,7 @@ def simulate(
 
         seed = loaded.seed if seed is None else seed
         summary = virtual.simulate(loaded, out, strategy, seed, progress, fingerprint=fingerprint(loaded))
+    keep_tables(out, loaded)
     display.show_summary(summary, summary.ended_ms / 1000 / (time.monotonic() - started_s))
 
 
@@ -132,6 +134,7 @@ def run(
     from meshjoin.emulator.processes.overtime import finish_ms, with_overtime
     from meshjoin.emulator.processes.service import Service
     from meshjoin.emulator.run_folder import is_finished
+    from meshjoin.scenario.kept import keep_tables
 
     broker, access = _broker(mqtt), None
     if resume:
@@ -156,6 +159,7 @@ def run(
         )
         live = LiveRun(loaded, out, options)
         access.save(out)
+        keep_tables(out, loaded)
         if resume:
             print(f"Resuming at {clock(live.world.agenda.now_ms)}. To the mesh, every node has lost power.")
             if (until_ms := finish_ms(live.world)) > loaded.deployment.settings.finish_ms:
@@ -272,12 +276,11 @@ def _broker(url: str | None) -> Broker | None:
 
 def _prepare(folder: Path, out: Path, force: bool, resume: bool = False) -> Scenario:
     """An earlier run is removed only once the scenario is known to be good."""
-    from meshjoin.emulator.processes.run_log import noted_fingerprint
-    from meshjoin.emulator.run_folder import clear, facts_of
-    from meshjoin.scenario.fingerprint import read_as_noted
+    from meshjoin.emulator.run_folder import clear
+    from meshjoin.emulator.upgrade import scenario_to_resume
+    from meshjoin.scenario.read import read_scenario
 
-    noted = (noted_fingerprint(out) or facts_of(out).get("fingerprint")) if resume else None
-    scenario = read_as_noted(folder, noted)
+    scenario = scenario_to_resume(out, folder) if resume else read_scenario(folder)
     if force:
         clear(out)
     return scenario

@@ -32,12 +32,12 @@ def verify(
     """Check that a run kept every promise. Exits 1 if it did not."""
     from rich.console import Console
 
-    from meshjoin.lab.review.played import as_planned
+    from meshjoin.emulator.upgrade import scenario_of
     from meshjoin.scenario.read import as_it_happened, read_faults
     from meshjoin.verify.verdict import verify as verify_run
 
     with Console(stderr=True).status("Checking the run"):
-        planned = as_planned(run, scenario)
+        planned = scenario_of(run, scenario)
         loaded = as_it_happened(planned, run)
         faults = read_faults(also_faults, loaded.deployment.index_of) if also_faults else ()
         verdict = verify_run(loaded, run, faults, threads=min(os.cpu_count() or 1, MOST_THREADS))

@@ -18,6 +18,7 @@ from random import Random
 from typing import Protocol
 
 from meshjoin import disk
+from meshjoin.emulator.flash_migrations import label
 from meshjoin.scenario.model import DEFAULT_BACK_MS
 
 _CHANGE = struct.Struct("<qII")  # when, offset and length; then the bytes that were there before
@@ -59,7 +60,7 @@ class Chip:
     def in_file(cls, path: Path, size_bytes: int, history_ms: int = DEFAULT_BACK_MS) -> "Chip":
         undo, is_new = _UndoInFiles(path), not path.exists()
         path.touch(0o600)
-        os.truncate(path, size_bytes)
+        _until_written(label, path, size_bytes)
         if is_new:
             disk.sync(path.parent)
         descriptor = os.open(path, os.O_RDWR)

@@ -27,19 +27,21 @@ from meshjoin.deployment import BASE, Deployment
 from meshjoin.emulator.board import Software, Usage
 from meshjoin.emulator.energy import Account
 from meshjoin.emulator.found import Found
+from meshjoin.emulator.migrations import DRAFT_NAME, FOLDER_VERSION, LOG_NAME, READY_NAME, require_known
 from meshjoin.folder_lock import FolderLock
 from meshjoin.query.boxes import Readings
+from meshjoin.scenario.kept import KEPT_NAME
 from meshjoin.scenario.measurements import gathered, write_measurements
 from meshjoin.scenario.model import Fault, Trace
 from meshjoin.scenario.write import write_faults
 
 STORE_NAME = "base.sqlite"
 KEY_NAME = "mesh.key"
-LOG_NAME = "resume.log"
 NODES_NAME = "nodes"
 FAILURES_NAME = "failures.log"
 OUR_FILES = (
-    *("run.json", KEY_NAME, LOG_NAME, "resume.synced", FAILURES_NAME, "found.bin"),
+    *("run.json", KEY_NAME, LOG_NAME, "resume.synced", FAILURES_NAME, "found.bin", KEPT_NAME),
+    *(DRAFT_NAME, f"{DRAFT_NAME}/*", READY_NAME, f"{READY_NAME}/*"),
     *("frames.parquet", "saved.parquet", "memory.csv", "energy.csv", "outages.csv"),
     *("readings", "rows", NODES_NAME, f"{NODES_NAME}/*.away", f"{NODES_NAME}/*.disk"),
     *(f"{NODES_NAME}/#.{part}" for part in ("flash", "undo", "undo/#", "pid")),
@@ -90,7 +92,7 @@ def clear(path: Path) -> None:
     """Empty the folder of a run that is over, and refuse to remove anything else."""
     if _is_vacant(path):
         return
-    if not {"strategy", "seed", "speed", "finished"} <= facts_of(path).keys():
+    if not is_a_run(facts_of(path)):
         raise FileExistsError(f"{path} does not look like a run folder, so it is left alone")
     with closing(FolderLock(path)):
         entries = sorted(path.rglob("*"))
@@ -136,12 +138,16 @@ def _claim_vacant(path: Path) -> FolderLock:
 
 def stopped_run(path: Path) -> dict[str, Any]:
     """What run.json says of a run that can be resumed."""
-    facts = facts_of(path)
+    require_known(path, facts := facts_of(path))
     if facts.get("finished"):
         raise FileExistsError(f"the run in {path} has finished, so there is nothing to resume")
     if not (facts and (path / LOG_NAME).exists()):
         raise FileNotFoundError(f"{path} holds no run of `meshjoin run` to resume")
     return facts
+
+
+def is_a_run(facts: Mapping[str, Any]) -> bool:
+    return {"strategy", "seed", "speed", "finished"} <= facts.keys()
 
 
 def is_finished(path: Path) -> bool:
@@ -222,7 +228,7 @@ class RunFolder:
         self.path = path
         self.store_path = path / STORE_NAME
         self._deployment, self._software = deployment, software
-        self._facts = facts | {"tables": list(deployment.settings.tables)}
+        self._facts = {"version": FOLDER_VERSION} | facts | {"tables": list(deployment.settings.tables)}
         self.write_log: Callable[[], None] = lambda: None
         """Brings the write-ahead log up to date, if the run keeps one."""
         self.await_room: Callable[[Exception], None] = _give_up

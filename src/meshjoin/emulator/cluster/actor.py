@@ -13,6 +13,7 @@ from dataclasses import replace
 from pathlib import Path
 
 from meshjoin import disk
+from meshjoin.emulator.flash_migrations import LABEL
 from meshjoin.emulator.processes.host import Command, LocalHost, Notice, Share
 
 STATE_VARIABLE = "MESHJOIN_STATE"
@@ -71,7 +72,7 @@ class HostActor:
         self._mark.stat()  # a disk that has gone is not one without logs
         files = {str(path.relative_to(folder)): path.read_bytes() for path in folder.glob("*.undo/*")}
         return notices, files | {
-            path.name: path.read_bytes().rstrip(b"\0") for path in folder.glob("*.flash")
+            path.name: path.read_bytes().removesuffix(LABEL).rstrip(b"\0") for path in folder.glob("*.flash")
         }
 
     def discard(self) -> None:

@@ -7,7 +7,6 @@ goes wrong on the machine, once the run has started, is an outage of its nodes a
 """
 
 import logging
-import os
 import time
 from collections import Counter
 from collections.abc import Mapping
@@ -23,6 +22,7 @@ from ray.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 from meshjoin import disk
 from meshjoin.emulator.cluster.actor import STATE_VARIABLE, HostActor
 from meshjoin.emulator.cluster.session import ClusterError
+from meshjoin.emulator.flash_migrations import label
 from meshjoin.emulator.processes.host import (
     Audit,
     Command,
@@ -157,7 +157,7 @@ class RayHost:
             (path := self._share.node_folder / name).parent.mkdir(exist_ok=True)
             disk.put(path, data, mode=0o600)
             if path.suffix == ".flash":
-                os.truncate(path, self._share.firmware.settings.hardware.flash_bytes)
+                label(path, self._share.firmware.settings.hardware.flash_bytes)
         self._note.unlink(missing_ok=True)
         disk.sync(self._share.node_folder)
 

@@ -6,27 +6,24 @@ written before each event that goes to the base, so no report can rest on anythi
 is also written each second of mesh time, so no program has seen a time much later than the last entry's.
 
 That one is synced, and so is any that changes an outage or an order, or has a frame that the base hears. So
-a power cut takes nothing that a report rests on, and cannot set the clock back. A mark beside the log says
-how much was synced: an entry that is torn beyond the mark is cut off. A log that does not reach the mark is
-refused, and so is one that ends before the store or a flash was last written.
+a power cut takes nothing that a report rests on, and cannot set the clock back. A log that is damaged is refused,
+and so is one that ends before the store or a flash was last written.
 """
 
-import marshal
 import os
-import struct
 from array import array
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Mapping
 from copy import copy
 from dataclasses import astuple, dataclass, field
 from math import inf
 from pathlib import Path
 from typing import Any
-from zlib import crc32
 
 from meshjoin import disk
 from meshjoin.deployment import BASE
 from meshjoin.emulator.board import Usage
+from meshjoin.emulator.log_entries import CLOCK_WOULD_GO_BACK, MARK, encode, entries, mark_beside, whole_bytes
 from meshjoin.emulator.losses import Losses
 from meshjoin.emulator.medium import LoggedFrame
 from meshjoin.emulator.orders import Order
@@ -40,11 +37,7 @@ from meshjoin.store.store import CatalogCopy
 ENTRY_EVERY_MS = 1_000  # inside the 2 s by which a fault's edges may be out
 ACCOUNTS_EVERY_MS = 10_000  # they are long. The energy of later frames is worked out again from the frames
 
-_HEAD = struct.Struct("<II")  # an entry's length and checksum
-_MARK = struct.Struct("<Q")
-_CHECKSUM_SEED = 1  # so that a run of zeros is no entry
 _ROUTINE = {"now_ms", "frames", "saved", "accounts", "seen", "stuck_ms"}  # these wait for the second's sync
-_CLOCK_WOULD_GO_BACK = "Resuming would set the mesh's clock back, so put back a whole copy of the stopped run"
 
 
 @dataclass
@@ -60,11 +53,13 @@ class RunLog:
     def __init__(self, run_folder: Path, scenario: Scenario, written_ms: Mapping[Path, int] = {}) -> None:
         """`written_ms` says when other parts of the folder were last written, in mesh time."""
         self._path = run_folder / LOG_NAME
-        self._spool, self._mark_path = disk.Spool(self._path), self._path.with_suffix(".synced")
+        self._spool, self._mark_path = disk.Spool(self._path), mark_beside(self._path)
         self._synced_tick: int | None = None
         self._written: dict[str, Any] = {}  # the last value of each part of the state
         self._frames = self._saved = self._confirmed = self._flashes = 0
         self._accounts_due_ms = inf  # there are none until the log follows a running world
+        self._spent_mj: dict[int, float] = {}  # by node, as logged. An entry has only those that changed
+        self._usage: dict[int, tuple[int, ...]] = {}
         self._objects: dict[str, list[Any]] = {}
         self.legs: list[tuple[int, ...]] = []
         """As it found them: see `losses`."""
@@ -75,7 +70,7 @@ class RunLog:
         """Put a new world where the log ends."""
         state, folder, past = self._written, world.folder, Past()
         uncharged: list[LoggedFrame] = []
-        for entry in (marshal.loads(data) for data in _entries(self._path)):
+        for entry in entries(self._path):
             frames, saved = entry.pop("frames", []), entry.pop("saved", [])
             folder.frames.rows += frames
             folder.saved.rows += saved
@@ -87,14 +82,16 @@ class RunLog:
                 self._confirmed += 1
             world.spoilt_flashes += entry.pop("flashes", [])
             if "accounts" in entry:
+                spent_mj, usage, past.failures = entry.pop("accounts")
+                self._spent_mj |= spent_mj
+                self._usage |= usage
                 uncharged.clear()
             else:
                 uncharged += frames
             state |= entry
         self._frames, self._saved = len(folder.frames), len(folder.saved)
         self._flashes = len(world.spoilt_flashes)
-        spent_mj, usage, past.failures = state.get("accounts", ({}, {}, 0))
-        world.batteries.restore(spent_mj, state.get("meter", world.batteries.meter))
+        world.batteries.restore(self._spent_mj, state.get("meter", world.batteries.meter))
         for frame in uncharged:
             world.medium.charge_again(frame)
         world.base.orders = [Order(*order) for order in state.get("orders", ())]
@@ -105,7 +102,7 @@ class RunLog:
         outages = [Fault(*fields) for fields in state.get("outages", ())]
         self._world, folder.write_log = world, self.write
         world.resume(state.get("now_ms", 0), outages, [Storm(*storm) for storm in state.get("storms", ())])
-        past.usage = {node: Usage(*used) for node, used in usage.items()}
+        past.usage = {node: Usage(*used) for node, used in self._usage.items()}
         return past
 
     def follow(self, world: World, count_failures: Callable[[], int]) -> None:
@@ -141,7 +138,8 @@ class RunLog:
         if with_accounts or now_ms >= self._accounts_due_ms:
             self._accounts_due_ms = now_ms + ACCOUNTS_EVERY_MS
             usage = {node: tuple(mote.device.usage()) for node, mote in world.motes.items()}
-            changes["accounts"] = world.batteries.spent_mj(), usage, self._count_failures()
+            spent_mj = _changed(world.batteries.spent_mj(), self._spent_mj)
+            changes["accounts"] = spent_mj, _changed(usage, self._usage), self._count_failures()
         if changes:
             self._add(changes | ({"number": self.numbers.now()} if self.numbers else {}))
         if with_accounts or changes.keys() - _ROUTINE or any(map(_tells_the_base, frames)):
@@ -158,23 +156,17 @@ class RunLog:
 
     def _claim(self, scenario: Scenario, written_ms: Mapping[Path, int]) -> None:
         self._path.touch()
-        mark = self._mark_path.read_bytes() if self._mark_path.exists() else b""
-        synced_bytes = _MARK.unpack(mark)[0] if len(mark) == _MARK.size else 0
-        end = sum(_HEAD.size + len(data) for data in _entries(self._path))
-        if end < synced_bytes or (not end and self._path.with_name(KEY_NAME).exists()):  # the key comes later
-            raise OSError(
-                f"{self._path} is damaged after {end} bytes, or is of another version. {_CLOCK_WOULD_GO_BACK}"
-            )
+        end = whole_bytes(self._path, not self._path.with_name(KEY_NAME).exists())  # the key comes later
         if end:
             require_scenario(self._path.parent, noted_fingerprint(self._path.parent), scenario)
         end_ms = 0
-        for entry in map(marshal.loads, _entries(self._path)):
+        for entry in entries(self._path):
             end_ms, self.legs = entry.get("now_ms", end_ms), entry.get("legs", self.legs)
         for path, at_ms in written_ms.items():
             if at_ms > end_ms + RESUME_AFTER_MS:
                 raise OSError(
                     f"{self._path} ends at {end_ms // 1000} s, but {path} was written at {at_ms // 1000} s. "
-                    f"{_CLOCK_WOULD_GO_BACK}"
+                    f"{CLOCK_WOULD_GO_BACK}"
                 )
         os.truncate(self._path, end)
         if not end:
@@ -189,31 +181,26 @@ class RunLog:
         self._world.agenda.at(self._world.agenda.now_us + ENTRY_EVERY_MS * 1000, self._tick)
 
     def _add(self, entry: dict[str, Any]) -> None:
-        data = marshal.dumps(entry)
-        self._spool.add(_HEAD.pack(len(data), crc32(data, _CHECKSUM_SEED)) + data)
+        self._spool.add(encode(entry))
 
     def _sync(self) -> None:
         """The mark itself need not be synced: it may lag, but is never ahead."""
         disk.sync(self._path)
         with self._mark_path.open("r+b") as mark:
-            mark.write(_MARK.pack(self._path.stat().st_size))
+            mark.write(MARK.pack(self._path.stat().st_size))
 
 
 def noted_fingerprint(run_folder: Path) -> str | None:
     """Of the scenario that a run began with. None if it has no log."""
-    first = next(_entries(path), None) if (path := run_folder / LOG_NAME).exists() else None
-    return marshal.loads(first)["scenario"] if first else None
+    first = next(entries(path), None) if (path := run_folder / LOG_NAME).exists() else None
+    return first["scenario"] if first else None
 
 
-def _entries(path: Path) -> Iterator[bytes]:
-    """Up to the first that is not whole."""
-    size = path.stat().st_size
-    with path.open("rb") as file:
-        while len(head := file.read(_HEAD.size)) == _HEAD.size:
-            length, checksum = _HEAD.unpack(head)
-            if length > size or crc32(data := file.read(length), _CHECKSUM_SEED) != checksum:
-                return
-            yield data
+def _changed(values: Mapping[int, Any], logged: dict[int, Any]) -> dict[int, Any]:
+    """Which then count as logged."""
+    changed = {node: value for node, value in values.items() if logged.get(node) != value}
+    logged |= changed
+    return changed
 
 
 def _tells_the_base(frame: LoggedFrame) -> bool:

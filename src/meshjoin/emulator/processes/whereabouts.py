@@ -20,7 +20,7 @@ def note_away(note: Path, where: str, nodes: Iterable[int]) -> None:
 def require_home(node_folder: Path, flash_bytes: int) -> None:
     """Notes of logs that have since been fetched are removed."""
     notes = {path: json.loads(path.read_text()) for path in sorted(node_folder.glob(f"*{SUFFIX}"))}
-    whole = {path.stem for path in node_folder.glob("*.flash") if path.stat().st_size == flash_bytes}
+    whole = {path.stem for path in node_folder.glob("*.flash") if path.stat().st_size >= flash_bytes}
     if away := [note["where"] for note in notes.values() if not whole.issuperset(map(str, note["nodes"]))]:
         raise FileNotFoundError(
             f"nodes' logs are still in {' and '.join(away)}: copy what is there into {node_folder}, "

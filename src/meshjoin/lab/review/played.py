@@ -2,8 +2,7 @@
 
 from pathlib import Path
 
-from meshjoin.emulator.run_folder import facts_of
-from meshjoin.scenario.fingerprint import read_as_noted, require_scenario
+from meshjoin.emulator.upgrade import scenario_of
 from meshjoin.scenario.model import Scenario, ScenarioError
 from meshjoin.scenario.read import as_it_happened
 from meshjoin.scenario.rows import read_json
@@ -21,12 +20,4 @@ def scenario_folder(run: Path, given: Path | None) -> Path:
 
 
 def as_played(run: Path, given: Path | None) -> Scenario:
-    return as_it_happened(as_planned(run, scenario_folder(run, given)), run)
-
-
-def as_planned(run: Path, folder: Path) -> Scenario:
-    """By any other scenario than its own, a run would be judged wrongly. Not every run notes its own."""
-    scenario = read_as_noted(folder, noted := facts_of(run).get("fingerprint"))
-    if noted:
-        require_scenario(run, noted, scenario)
-    return scenario
+    return as_it_happened(scenario_of(run, scenario_folder(run, given)), run)

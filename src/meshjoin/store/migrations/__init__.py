@@ -15,7 +15,7 @@ from contextlib import closing, suppress
 from importlib import import_module
 from pathlib import Path
 
-from meshjoin.store.errors import StoreError
+from meshjoin.store.errors import StoreError, UnreadableStore
 from meshjoin.store.file import (
     connect,
     count_commit,
@@ -34,7 +34,7 @@ FIRST_WITH_CHECKSUMS = 4
 
 def is_older(path: Path) -> bool:
     """Whether it is a store that a migration would bring up. This process must not have it open."""
-    with suppress(sqlite3.DatabaseError):  # whoever opens it next will say what is wrong
+    with suppress(sqlite3.DatabaseError, UnreadableStore):  # whoever opens it next will say what is wrong
         require_own_log(path)
         with closing(connect(f"{path.resolve().as_uri()}?mode=ro", uri=True)) as db:
             return OLDEST_VERSION <= _version_of(db) < SCHEMA_VERSION
