@@ -1,15 +1,17 @@
 """A run that began when lookup tables were read by earlier rules can still be resumed and verified."""
 
 import json
+import marshal
 from dataclasses import replace
 
 import pytest
 
 from meshjoin.cli.run import _prepare
 from meshjoin.deployment import Lookup
+from meshjoin.emulator.log_entries import framed
+from meshjoin.emulator.migrations.earlier_scenarios import fingerprint_2
 from meshjoin.emulator.processes.run_log import RunLog
-from meshjoin.lab.review.played import as_planned
-from meshjoin.scenario.fingerprint import fingerprint
+from meshjoin.emulator.upgrade import scenario_of
 from meshjoin.scenario.generate.build import generate
 from meshjoin.scenario.generate.recipe import PRESETS
 from meshjoin.scenario.model import ScenarioError
@@ -18,6 +20,13 @@ from meshjoin.scenario.write import write_scenario
 from tests.support.surveys import LAKES, box, polygon
 
 TOUCHING = [[-500, 0], [0, 0], [-50, 50], [50, 50], [0, 0], [500, 0], [500, 500], [-500, 500], [-500, 0]]
+
+
+def leave_a_run_of_version_2(run, scenario):
+    run.mkdir()
+    (run / "resume.log").write_bytes(framed(marshal.dumps({"scenario": (noted := fingerprint_2(scenario))})))
+    facts = {"strategy": "auto", "seed": 1, "speed": 1, "tables": [], "finished": False, "fingerprint": noted}
+    (run / "run.json").write_text(json.dumps(facts))
 
 
 @pytest.mark.parametrize(
@@ -30,20 +39,18 @@ def test_its_tables_are_read_as_they_were_but_an_edit_is_still_refused(tmp_path,
     bare = read_scenario(folder)
     lookup = Lookup(("name", "geometry"), (("town", json.dumps(polygon(ring), separators=(",", ":"))),))
     then = replace(bare, deployment=replace(bare.deployment, lookups={"t": lookup}))
-    run.mkdir()
-    RunLog(run, then)
-    (run / "run.json").write_text(json.dumps({"fingerprint": fingerprint(then)}))
+    leave_a_run_of_version_2(run, then)
     text = json.dumps({"features": [{"id": 0, "properties": {"name": "town"}, "geometry": polygon(ring)}]})
     (folder / "tables").mkdir()
     (folder / "tables" / "t.geojson").write_text(text)
 
     RunLog(run, resumed := _prepare(folder, run, force=False, resume=True))
-    assert resumed.deployment.lookups == as_planned(run, folder).deployment.lookups == {"t": lookup}
+    assert resumed.deployment.lookups == scenario_of(run, folder).deployment.lookups == {"t": lookup}
     assert "table load" in caplog.text
 
     (folder / "tables" / "t.geojson").write_text(text.replace("town", "city"))
     with pytest.raises((FileExistsError, ScenarioError)):
-        as_planned(run, folder)
+        scenario_of(run, folder)
     with pytest.raises((FileExistsError, ScenarioError)):
         RunLog(run, _prepare(folder, run, force=False, resume=True))
 
@@ -61,8 +68,7 @@ def test_its_columns_of_codes_keep_the_types_that_they_had(tmp_path, name, cells
     bare = read_scenario(folder)
     lookups = bare.deployment.lookups | {"t": Lookup((name,), tuple(zip(values)))}
     lookups = dict(sorted(lookups.items()))
-    run.mkdir()
-    RunLog(run, replace(bare, deployment=replace(bare.deployment, lookups=lookups)))
+    leave_a_run_of_version_2(run, replace(bare, deployment=replace(bare.deployment, lookups=lookups)))
     (folder / "tables").mkdir(exist_ok=True)
     (folder / "tables" / "t.csv").write_text("\n".join([name, *cells.split()]))
 

@@ -15,7 +15,7 @@ from meshjoin.store.migrations import upgrade_store
 
 
 def scenario_of(run: Path, folder: Path) -> Scenario:
-    """As the run read it. Raises OSError if it is not the run's own, though not every run has noted which is."""
+    """As the run read it. Raises OSError if the run has noted another."""
     if is_a_run(facts := facts_of(run)):
         upgrade_folder(run, facts, folder)
     scenario = read_as_kept(folder, run)

@@ -53,18 +53,14 @@ def read_lookups(
     stations: Sequence[Station] = (),
     origin: Origin | None = None,
     text_columns: Collection[str] = (),
-    as_given: bool = False,
 ) -> dict[str, Lookup]:
-    """`text_columns` has the form `table.column`.
-
-    `as_given` is for the runs that began before polygons were checked or converted, and ids were kept.
-    Their columns of codes were guessed from the values, too, and their decimals were rounded."""
+    """`text_columns` has the form `table.column`."""
     lookups: dict[str, Lookup] = {}
     for path in sorted([*folder.glob("[!.]*.csv"), *folder.glob("[!.]*.geojson")]):
-        columns = _columns(path, [*sensor_tables, *lookups], origin, as_given)
+        columns = _columns(path, [*sensor_tables, *lookups], origin)
         texts = (cells.name for cells in columns if f"{path.stem}.{cells.name}" in text_columns)
         typing = Typing(text_columns_advice(path.stem), declared=dict.fromkeys(texts, "text"))
-        lookups[path.stem] = _as_given(columns, stations) if as_given else _lookup(columns, typing, stations)
+        lookups[path.stem] = _lookup(columns, typing, stations)
     return lookups
 
 
@@ -76,14 +72,14 @@ def read_lookup(
     typing: Typing,
 ) -> Lookup:
     """One that an operator loads."""
-    columns = _columns(path, sensor_tables, origin, as_given=False)
+    columns = _columns(path, sensor_tables, origin)
     names = {cells.name.lower() for cells in columns}
     if unknown := [name for name in typing.declared if name.lower() not in names]:
         raise ScenarioError.at(path, None, f"a type is given for {unknown[0][:80]!r}, which is not a column")
     return _lookup(columns, typing, stations)
 
 
-def _columns(path: Path, others: Collection[str], origin: Origin | None, as_given: bool) -> list[Cells]:
+def _columns(path: Path, others: Collection[str], origin: Origin | None) -> list[Cells]:
     if not NAME.fullmatch(path.stem):
         raise ScenarioError.at(path, None, f"{path.stem!r} cannot be the name of a table")
     if path.stem.lower() in {"nodes", *map(str.lower, others)}:  # SQL ignores case
@@ -93,9 +89,9 @@ def _columns(path: Path, others: Collection[str], origin: Origin | None, as_give
         return ScenarioError.at(path, None, f"feature {index + 1}: {problem}")
 
     if path.suffix == ".csv":
-        columns = _csv_columns(path, as_given)
+        columns = _csv_columns(path)
     else:
-        columns = [Cells(*each, of_feature) for each in _geojson_cells(path, origin, as_given).items()]
+        columns = [Cells(*each, of_feature) for each in _geojson_cells(path, origin).items()]
     if not columns or len({cells.name.lower() for cells in columns}) < len(columns):
         raise ScenarioError.at(path, 1, "needs at least one column, and a different name for each")
     return columns
@@ -112,15 +108,6 @@ def _lookup(columns: Sequence[Cells], typing: Typing, stations: Sequence[Station
     return Lookup(tuple(cells.name for cells in columns), tuple(zip(*values, strict=True)), tuple(types))
 
 
-def _as_given(columns: Sequence[Cells], stations: Sequence[Station]) -> Lookup:
-    coded = _columns_of_codes(stations)
-    values = [
-        [text or None for text in c.texts] if _was_taken_for_codes(c.name, c.texts, coded) else typed(c.texts)
-        for c in columns
-    ]
-    return Lookup(tuple(cells.name for cells in columns), tuple(zip(*values, strict=True)))
-
-
 def _columns_of_codes(stations: Sequence[Station]) -> dict[str, set[str]]:
     """The text columns that have both 1.1 and 1.10. A table's column of the same name must be text too."""
     columns = defaultdict(set)
@@ -128,12 +115,6 @@ def _columns_of_codes(stations: Sequence[Station]) -> dict[str, set[str]]:
         if isinstance(value, str) and isinstance(typed([value])[0], int | Decimal):
             columns[name].add(value)
     return {name.lower(): codes for name, codes in columns.items() if merged_codes(sorted(codes))}
-
-
-def _was_taken_for_codes(name: str, cells: Sequence[str], coded: Mapping[str, set[str]]) -> bool:
-    given = set(cells) - {""}
-    is_theirs = name.lower() in coded or any(2 * len(given & each) > len(given) for each in coded.values())
-    return is_theirs and "." in "".join(given)
 
 
 def _check_text(path: Path, cells: Mapping[str, Sequence[str]]) -> None:
@@ -145,12 +126,12 @@ def _check_text(path: Path, cells: Mapping[str, Sequence[str]]) -> None:
             raise ScenarioError.at(path, None, f"the column {name!r} holds half of a character")
 
 
-def _csv_columns(path: Path, as_given: bool) -> list[Cells]:
+def _csv_columns(path: Path) -> list[Cells]:
     _check_width(path, names := read_header(path))
     rows = list(read_rows(path, ()))
     columns = {name: cells_of(name, rows) for name in names if name}
     _check_text(path, {name: cells.texts for name, cells in columns.items()})
-    if not as_given and (shapes := columns.get(GEOMETRY_COLUMN)):
+    if shapes := columns.get(GEOMETRY_COLUMN):
         texts = list(shapes.texts)
         for index, cell in enumerate(texts):
             if (given := geometry_in(cell)) and (
@@ -173,9 +154,9 @@ def _check_width(path: Path, names: Collection[str]) -> None:
         raise ScenarioError.at(path, None, f"has {len(names):,} columns, and may have {MOST_COLUMNS}")
 
 
-def _geojson_cells(path: Path, origin: Origin | None, as_given: bool) -> Mapping[str, Sequence[str]]:
+def _geojson_cells(path: Path, origin: Origin | None) -> Mapping[str, Sequence[str]]:
     try:
-        return _feature_cells(path, json.loads(read_text(path)), origin, as_given)
+        return _feature_cells(path, json.loads(read_text(path)), origin)
     except BadPolygon as error:
         raise ScenarioError.at(path, None, str(error)) from None
     except json.JSONDecodeError as error:
@@ -184,9 +165,7 @@ def _geojson_cells(path: Path, origin: Origin | None, as_given: bool) -> Mapping
         raise ScenarioError.at(path, None, TOO_LARGE) from None
 
 
-def _feature_cells(
-    path: Path, document: Any, origin: Origin | None, as_given: bool
-) -> Mapping[str, Sequence[str]]:
+def _feature_cells(path: Path, document: Any, origin: Origin | None) -> Mapping[str, Sequence[str]]:
     features = document.get("features") if isinstance(document, dict) else None
     if not isinstance(features, list):
         raise ScenarioError.at(path, None, "must be a GeoJSON FeatureCollection")
@@ -197,10 +176,8 @@ def _feature_cells(
     names = dict.fromkeys(name for each in properties for name in each)
     _check_width(path, names)
     cells = {name: [_cell(each.get(name)) for each in properties] for name in names}
-    _check_text(path, cells := cells if as_given else _ids(features, cells) | cells)
+    _check_text(path, cells := _ids(features, cells) | cells)
     shapes = ({key: feature["geometry"][key] for key in ("type", "coordinates")} for feature in features)
-    if as_given:
-        return cells | {GEOMETRY_COLUMN: list(map(_cell, shapes))}
     valid = [_valid(path, f"feature {number}", shape) for number, shape in enumerate(shapes, start=1)]
     return cells | {GEOMETRY_COLUMN: list(map(_cell, in_metres(valid, document, origin)))}
 

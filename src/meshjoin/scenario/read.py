@@ -6,14 +6,30 @@ others. The SQL alone is left unchecked, since a bad query is for the base to re
 
 import math
 from array import array
-from collections.abc import Collection, Container, Sequence
+from collections.abc import Collection, Container, Mapping, Sequence
 from dataclasses import replace
 from pathlib import Path
 
-from meshjoin.deployment import BASE, MAX_NODE_ID, Deployment, History, Settings, StaticValue, Station
+from meshjoin.deployment import (
+    BASE,
+    MAX_NODE_ID,
+    ColumnType,
+    Deployment,
+    History,
+    Lookup,
+    Settings,
+    StaticValue,
+    Station,
+)
 from meshjoin.query.statements import split_statements
 from meshjoin.scenario.lookups import read_lookups
-from meshjoin.scenario.manifest import RESERVED_COLUMNS, RESERVED_KINDS, read_manifest, repeated_name
+from meshjoin.scenario.manifest import (
+    RESERVED_COLUMNS,
+    RESERVED_KINDS,
+    Manifest,
+    read_manifest,
+    repeated_name,
+)
 from meshjoin.scenario.measurements import Measurements, read_measurements
 from meshjoin.scenario.model import (
     FAULT_KINDS,
@@ -26,7 +42,7 @@ from meshjoin.scenario.model import (
 )
 from meshjoin.scenario.polygons import warning_about
 from meshjoin.scenario.rows import read_rows, read_text, warn
-from meshjoin.scenario.static_columns import cells_of, text_columns_advice, typed, typed_column
+from meshjoin.scenario.static_columns import cells_of, text_columns_advice, typed_column
 
 NODE_COLUMNS = ("node", "kind", "x", "y")
 FAULT_COLUMNS = ("start_s", "end_s", "kind", "nodes")
@@ -34,13 +50,16 @@ LINK_COLUMNS = ("src", "dst", "pdr")
 SCHEDULE_COLUMNS = ("query", "submit_s", "drop_s")
 MAX_COORDINATE_M = 20_000_000  # half way round the Earth
 
+Tables = tuple[tuple[Station, ...], Mapping[str, Lookup]]
 
-def read_scenario(folder: Path | str, tables_as_given: bool = False) -> Scenario:
+
+def read_scenario(folder: Path | str, tables: Tables | None = None) -> Scenario:
+    """Given `tables`, neither nodes.csv nor the folder of lookup tables is read."""
     folder = Path(folder)
     if not folder.is_dir():
         raise ScenarioError.at(folder, None, "there is no such scenario folder")
     manifest = read_manifest(folder / "scenario.toml")
-    stations = _read_stations(folder / "nodes.csv", manifest.settings, manifest.text_columns, tables_as_given)
+    stations, lookups = tables or _read_tables(folder, manifest)
     nodes = {station.node for station in stations}
     readings: dict[int, Trace] = {}
     history: dict[str, History] = {}
@@ -51,17 +70,6 @@ def read_scenario(folder: Path | str, tables_as_given: bool = False) -> Scenario
             readings.update(read_measurements(present, table, sensors, earliest_ms=0).traces(sensors))
         if past.exists():
             history[name] = as_history(read_measurements(past, table, sensors, earliest_ms=-math.inf))
-    lookups = read_lookups(
-        folder / "tables",
-        manifest.settings.tables,
-        stations=stations,
-        origin=manifest.origin,
-        text_columns=manifest.text_columns,
-        as_given=tables_as_given,
-    )
-    for name, lookup in lookups.items():
-        if warning := warning_about(lookup, stations):
-            warn(folder / "tables", None, f"{name}: {warning}")
     faults, links = folder / "faults.csv", folder / "links.csv"
     return Scenario(
         folder=folder,
@@ -88,6 +96,21 @@ def as_it_happened(scenario: Scenario, run: Path) -> Scenario:
     return replace(scenario, readings=readings, faults=(*scenario.faults, *unplanned))
 
 
+def _read_tables(folder: Path, manifest: Manifest) -> Tables:
+    stations = _read_stations(folder / "nodes.csv", manifest.settings, manifest.text_columns)
+    lookups = read_lookups(
+        folder / "tables",
+        manifest.settings.tables,
+        stations=stations,
+        origin=manifest.origin,
+        text_columns=manifest.text_columns,
+    )
+    for name, lookup in lookups.items():
+        if warning := warning_about(lookup, stations):
+            warn(folder / "tables", None, f"{name}: {warning}")
+    return stations, lookups
+
+
 def as_history(rows: Measurements) -> History:
     node, ts, *columns = (
         array("q", c.astype("int64").tobytes()) for c in (rows.node, rows.ts, *rows.values.T)
@@ -95,9 +118,7 @@ def as_history(rows: Measurements) -> History:
     return History(node, ts, tuple(columns))
 
 
-def _read_stations(
-    path: Path, settings: Settings, text_columns: Container[str], as_given: bool
-) -> tuple[Station, ...]:
+def _read_stations(path: Path, settings: Settings, text_columns: Container[str]) -> tuple[Station, ...]:
     rows = list(read_rows(path, NODE_COLUMNS))
     names = [name for name in rows[0].cells if name not in NODE_COLUMNS] if rows else []
     measured = {column.name.lower() for table in settings.tables.values() for column in table.columns}
@@ -107,11 +128,8 @@ def _read_stations(
         raise ScenarioError.at(path, 1, f"the header names {twin} twice, since SQL ignores case")
     static: dict[str, Sequence[StaticValue]] = {}
     for name in names:
-        cells, is_text = cells_of(name, rows), name in text_columns
-        if as_given and not is_text:
-            static[name] = typed(cells.texts)
-        else:
-            static[name] = typed_column(cells, text_columns_advice(), declared="text" if is_text else None)
+        declared: ColumnType | None = "text" if name in text_columns else None
+        static[name] = typed_column(cells_of(name, rows), text_columns_advice(), declared=declared)
     stations: dict[int, Station] = {}
     for index, row in enumerate(rows):
         node, kind = row.integer("node", 0, MAX_NODE_ID), row.cells["kind"]

@@ -1,7 +1,8 @@
 """Brings a node's flash up to the present version, before the node boots on it.
 
-A label after the last cell says which version it has, like the information page of a real chip. Each file here
-has a function `migrate(cells, table)`, which changes the cells in place. The chip's file is replaced whole.
+A label after the last cell says which version it has, like the information page of a real chip. Each file
+here has a function `migrate(cells, table)`, which changes the cells in place. The chip's file is replaced
+whole.
 """
 
 import os

@@ -1,7 +1,8 @@
 """Each record's checksum tells the lap of the ring in which it was written.
 
-A checksum of version 1 reads as lap 0. Once the ring has wrapped, the records that follow the newest are of the
-lap before, or they would count as damaged. Early flash of version 2 has no label, but has no such records.
+A checksum of version 1 reads as lap 0. Once the ring has wrapped, the records that follow the newest are of
+the lap before, or they would count as damaged. Early flash of version 2 has no label, but has no such
+records.
 """
 
 import zlib

@@ -1,8 +1,8 @@
 """Brings a run folder of an earlier version up to the present one. `run.json` says which it has.
 
-Each file here has a function `migrate(step)`, which reads the folder and writes what is to change into a draft.
-The draft is renamed once it is whole and synced, and only then are its files moved into place, `run.json` last.
-So after a kill a step has either changed nothing, or is finished by the next command.
+Each file here has a function `migrate(step)`, which reads the folder and writes what is to change into a
+draft. The draft is renamed once it is whole and synced, and only then are its files moved into place,
+`run.json` last. So after a kill a step has either changed nothing, or is finished by the next command.
 
 The store and each node's flash have versions of their own.
 """

@@ -1,4 +1,4 @@
-"""How versions 1 and 2 read a scenario's tables, and the fingerprint that version 2 took. For migrations only.
+"""How versions 1 and 2 read a scenario's tables, and the fingerprint that version 2 took.
 
 A run that began on these files had found them in order, so nothing is checked again.
 """
@@ -40,7 +40,7 @@ FIELDS = {
     "Origin": "latitude longitude start",
     "Air": "loss burst_ms burst_from_ms burst_until_ms",
 }
-_THEN = {name: namedtuple(name, names) for name, names in FIELDS.items()}  # type: ignore[misc]
+_THEN: dict[str, Any] = {name: namedtuple(name, names) for name, names in FIELDS.items()}
 _INTEGER = re.compile(r"[+-]?(0|[1-9][0-9]{0,17})")
 _NUMBER = re.compile(r"[+-]?((0|[1-9][0-9]*)(\.[0-9]*)?|\.[0-9]+)")
 _LAST_PLACE = Decimal("0.001")
@@ -90,7 +90,9 @@ def as_then(value: Any) -> Any:
 
 def _stations(cells: Cells, text_columns: Collection[str]) -> tuple[Station, ...]:
     places = list(zip(*(cells.pop(name) for name in ("node", "kind", "x", "y")), strict=True))
-    static = {name: _text(column) if name in text_columns else _typed(column) for name, column in cells.items()}
+    static = {
+        name: _text(column) if name in text_columns else _typed(column) for name, column in cells.items()
+    }
     stations = (
         Station(int(float(node)), kind, int(float(x)), int(float(y)), {k: v[row] for k, v in static.items()})
         for row, (node, kind, x, y) in enumerate(places)
@@ -101,7 +103,11 @@ def _stations(cells: Cells, text_columns: Collection[str]) -> tuple[Station, ...
 def _lookup(path: Path, rules: Rules, codes: Mapping[str, set[str]], origin: Origin | None) -> Lookup:
     cells = _csv_cells(path) if path.suffix == ".csv" else _geojson_cells(path, rules, origin)
     for row, cell in enumerate(cells.get("geometry", ()) if rules is Rules.VERSION_2 else ()):
-        if path.suffix == ".csv" and (given := geometry_in(cell)) and (valid := made_valid(given)) is not given:
+        if (
+            path.suffix == ".csv"
+            and (given := geometry_in(cell))
+            and (valid := made_valid(given)) is not given
+        ):
             cells["geometry"][row] = _cell(valid, rules)
     columns = [(_text if _is_coded(*each, rules, codes) else _typed)(each[1]) for each in cells.items()]
     return Lookup(tuple(cells), tuple(zip(*columns, strict=True)))
@@ -126,7 +132,9 @@ def _columns_of_codes(stations: Sequence[Station]) -> dict[str, set[str]]:
 
 def _has_twins(cells: Sequence[str]) -> bool:
     pairs = zip(cells, _typed(cells), strict=True)
-    spelt = {(Decimal(c), c.partition(".")[2]) for c, value in pairs if isinstance(value, Decimal) and value % 1}
+    spelt = {
+        (Decimal(c), c.partition(".")[2]) for c, value in pairs if isinstance(value, Decimal) and value % 1
+    }
     return len(spelt) > len(dict(spelt))
 
 

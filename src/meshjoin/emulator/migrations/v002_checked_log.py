@@ -29,11 +29,15 @@ def migrate(step: Step) -> None:
     if step.log:
         step.write_log(framed(marshal.dumps(entry)) for entry in _changed(step.log, scenario))
     if (path := step.run / "queries.json").exists():
-        records = [{k: v for k, v in each.items() if k != "suspended"} for each in json.loads(path.read_text())]
+        records = [
+            {k: v for k, v in each.items() if k != "suspended"} for each in json.loads(path.read_text())
+        ]
         (step.draft / path.name).write_text(json.dumps(records, indent=1) + "\n")
     if (path := step.run / "reports.parquet").exists():
         reports = pq.read_table(path)
-        pq.write_table(reports.append_column("failure", pa.nulls(len(reports), pa.string())), step.draft / path.name)
+        pq.write_table(
+            reports.append_column("failure", pa.nulls(len(reports), pa.string())), step.draft / path.name
+        )
 
 
 def _changed(log: Path, scenario: Scenario) -> Iterator[Entry]:

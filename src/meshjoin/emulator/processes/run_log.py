@@ -6,8 +6,8 @@ written before each event that goes to the base, so no report can rest on anythi
 is also written each second of mesh time, so no program has seen a time much later than the last entry's.
 
 That one is synced, and so is any that changes an outage or an order, or has a frame that the base hears. So
-a power cut takes nothing that a report rests on, and cannot set the clock back. A log that is damaged is refused,
-and so is one that ends before the store or a flash was last written.
+a power cut takes nothing that a report rests on, and cannot set the clock back. A log that is damaged is
+refused, and so is one that ends before the store or a flash was last written.
 """
 
 import os

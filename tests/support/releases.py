@@ -1,0 +1,186 @@
+"""Makes and unpacks the fixtures in tests/upgrade/fixtures: real run folders, written by earlier commits.
+
+    python -m tests.support.releases fc189c9
+
+Each archive holds a `scenario`; a run of it that was `killed`, with its store, log and flash; a copy which
+the same commit then resumed until it had `finished`; and in `served.json`, what the API gave before the kill.
+Add one for each release. Never make one again: only what a release really wrote is worth testing.
+"""
+
+import json
+import os
+import shutil
+import subprocess
+import sys
+import tarfile
+import time
+from contextlib import suppress
+from decimal import Decimal
+from pathlib import Path
+from random import Random
+from tempfile import TemporaryDirectory
+
+import httpx
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+FIXTURES = Path(__file__).parents[1] / "upgrade" / "fixtures"
+KILLED_MS, DURATION_S = 1_500_000, 1_800  # by the kill, each node's log has wrapped
+MANIFEST = f"""warmup_s = 240
+duration_s = {DURATION_S}
+drain_s = 120
+may_refuse = ["nonsense"]
+[node]
+flash_bytes = 2048
+[origin]
+latitude = 54.6
+longitude = -3.1
+start = 2024-03-01T00:00:00Z
+[tables.rain]
+period_s = 10
+columns = {{ mm = "DECIMAL(5,1)" }}
+[tables.soil]
+period_s = 10
+columns = {{ wet = "DECIMAL(5,1)" }}
+"""
+NODES = """node,kind,x,y,catchment,slope
+0,base,0,0,0,
+1,rain,150,0,1,0.12345
+2,soil,300,0,1,1.1
+3,rain,150,150,2,1.10
+4,soil,300,150,2,7
+"""
+QUERIES = """
+CREATE QUERY pairs AS SELECT r.node AS gauge, s.node AS probe, r.ts, r.mm, s.wet FROM rain r JOIN soil s
+    ON r.catchment = s.catchment WHERE r.mm > 8 AND s.wet > 8 WINDOW TUMBLING (SIZE 60 SECONDS);
+CREATE QUERY totals AS SELECT node, sum(mm) AS total FROM rain GROUP BY node
+    WINDOW TUMBLING (SIZE 120 SECONDS);
+CREATE QUERY over AS SELECT node, ts, mm, most, slope FROM rain JOIN limits USING (catchment) WHERE mm > most
+    WINDOW TUMBLING (SIZE 60 SECONDS);
+CREATE QUERY nonsense AS SELECT snow FROM rain WINDOW TUMBLING (SIZE 60 SECONDS);
+"""
+INSIDE = """CREATE QUERY inside AS SELECT node, ts, name FROM rain JOIN districts ON ST_Within(pos, geometry)
+    WHERE mm > 8 WINDOW TUMBLING (SIZE 60 SECONDS)"""
+RING = [[-500, -50], [500, -50], [500, 50], [-500, 50], [-500, -50]]
+DISTRICT = {"id": 7, "properties": {"name": "town"}, "geometry": {"type": "Polygon", "coordinates": [RING]}}
+
+
+class Served:
+    """`meshjoin run scenario --out NAME` in a folder, and its API."""
+
+    def __init__(self, folder, name, *options, env=None):
+        self.out = folder / name
+        command = [
+            sys.executable,
+            "-P",
+            "-m",
+            "meshjoin.cli.main",
+            "run",
+            "scenario",
+            "--out",
+            name,
+            *options,
+        ]
+        with (folder / "output.txt").open("w") as output:
+            self.process = subprocess.Popen(command, cwd=folder, env=env, stdout=output, stderr=output)
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.process.kill()
+        self.process.wait()
+
+    def call(self, method, path, token="operator_token", **body):
+        access = json.loads((self.out / "api.json").read_text())
+        url = f"http://127.0.0.1:{access['port']}/api/v1{path}"
+        headers = {"Authorization": f"Bearer {access.get(token, token)}"}
+        response = httpx.request(
+            method, url, headers=headers, json=body or None, trust_env=False, timeout=120
+        )
+        assert response.is_success, response.text
+        return response.json()
+
+    def get(self, path):
+        return self.call("GET", path)
+
+    def until(self, find):
+        while True:
+            assert self.process.poll() is None, (self.out.parent / "output.txt").read_text()
+            with suppress(httpx.TransportError, FileNotFoundError):
+                if found := find():
+                    return found
+            time.sleep(0.05)
+
+    def wait(self, time_ms):
+        self.until(lambda: self.get("/status")["now_ms"] >= time_ms)
+
+    def everything(self):
+        served = {"reports": self.get("/reports?limit=1000")}
+        served |= {name: self.get(f"/{name}") for name in ("queries", "tables", "questions")}
+        paths = [f"/reports/{report['report']}/rows" for report in served["reports"]]
+        paths += [f"/questions/{each['id']}/rows" for each in served["questions"] if each["rows"]]
+        return served | {"rows": {path: self.get(path)["rows"] for path in paths}}
+
+
+def unpack(commit, folder):
+    with tarfile.open(FIXTURES / f"{commit}.tar.xz") as archive:
+        archive.extractall(folder, filter="data")
+    return json.loads((folder / "served.json").read_text())
+
+
+def write_scenario(folder):
+    for part in ("readings", "tables"):
+        (folder / part).mkdir(parents=True)
+    texts = {"scenario.toml": MANIFEST, "nodes.csv": NODES, "queries.sql": QUERIES}
+    texts["tables/limits.csv"] = "catchment,most\n1,8.0004\n2,9\n"
+    texts["tables/districts.geojson"] = json.dumps({"features": [DISTRICT]})
+    texts["faults.csv"] = "start_s,end_s,kind,nodes\n500,700,partition,3\n1390,1600,partition,4\n"
+    for name, text in texts.items():
+        (folder / name).write_text(text)
+    rng = Random(1)
+    for table, column, nodes in ("rain", "mm", (1, 3)), ("soil", "wet", (2, 4)):
+        times = [(node, ts) for node in nodes for ts in range(1000 + node, (DURATION_S + 120) * 1000, 10_000)]
+        rows = [(*each, Decimal(rng.randrange(120)) / 10) for each in times]
+        schema = pa.schema({"node": pa.int32(), "ts": pa.int64(), column: pa.decimal128(5, 1)})
+        columns = list(zip(*rows, strict=True))
+        pq.write_table(pa.table(columns, schema=schema), folder / "readings" / f"{table}.parquet")
+
+
+def make(commit, folder):
+    source = subprocess.run(["git", "archive", commit, "src"], capture_output=True, check=True).stdout
+    subprocess.run(["tar", "-x", "-C", folder], input=source, check=True)
+    env = os.environ | {"PYTHONPATH": str(folder / "src")}
+    write_scenario(folder / "scenario")
+    with Served(folder, "killed", "--speed", "30", env=env) as run:
+        run.wait(300_000)
+        run.call("POST", "/queries", sql=INSIDE)
+        run.wait(750_000)
+        run.call("PUT", "/tables/limits", text="catchment,most\n1,10.5\n2,7\n")
+        run.call(
+            "POST",
+            "/questions",
+            sql="SELECT node, max(wet) AS top FROM soil GROUP BY node",
+            from_ms=0,
+            to_ms=600_000,
+        )
+        run.wait(1_200_000)
+        run.call("POST", "/queries/inside/pause")
+        run.wait(KILLED_MS)
+        (folder / "served.json").write_text(json.dumps(run.everything()))
+    time.sleep(5)  # for its nodes to notice
+    shutil.copytree(folder / "killed", folder / "finished")
+    with Served(folder, "finished", "--resume", env=env) as run:
+        assert run.process.wait() == 0
+    with tarfile.open(FIXTURES / f"{commit}.tar.xz", "x:xz") as archive:
+        for name in ("scenario", "killed", "finished", "served.json"):
+            archive.add(folder / name, name, filter=without_owner)
+
+
+def without_owner(entry):
+    return entry.replace(uid=0, gid=0, uname="", gname="", deep=False)
+
+
+if __name__ == "__main__":
+    with TemporaryDirectory() as scratch:
+        make(sys.argv[1], Path(scratch))
