@@ -1,4 +1,4 @@
-"""`meshjoin bench`: every strategy beside a lower bound, on generated scenarios."""
+"""`meshjoin bench`: every strategy beside a lower bound, and the base's speed, on generated scenarios."""
 
 from pathlib import Path
 from typing import Annotated
@@ -28,7 +28,7 @@ def bench(
     workers: Annotated[int | None, Option(min=1, help="Processes to use.", show_default="all cores")] = None,
     cluster: Cluster = None,
 ) -> None:
-    """Simulate and verify every strategy, beside a lower bound. Exits 1 if any run breaks a promise."""
+    """Compare the strategies with a lower bound, or time the base. Exits 1 if any run breaks a promise."""
     from rich.console import Console
     from rich.progress import track
 
@@ -39,7 +39,8 @@ def bench(
 
     if list_cases:
         rows = [(name, "yes" * (name in USUAL), named.description) for name, named in CASES.items()]
-        print_table(["case", "usual", "what"], [*rows, *((n, "", "a study of its own") for n in STUDIES)])
+        rows += [(name, "", study.description) for name, study in STUDIES.items()]
+        print_table(["case", "usual", "what"], rows)
         return
     names = list(dict.fromkeys(cases or USUAL))
     if unknown := [name for name in names if name not in CASES and name not in STUDIES]:
@@ -52,7 +53,7 @@ def bench(
         minutes,
         quick,
     )
-    runs = Bench([STRATEGIES, *(STUDIES[name] for name in names if name in STUDIES)], options)
+    runs = Bench([STRATEGIES, *(STUDIES[name].suite for name in names if name in STUDIES)], options)
     out.parent.mkdir(parents=True, exist_ok=True)
     out.write_text(runs.markdown())
     ended = runs.run(on_cluster(cluster) if cluster else on_local_cores(workers))

@@ -58,6 +58,9 @@ class ServedSimulation:
     def advance(self, seconds: int) -> None:
         self._loop.submit(self._simulation.run_until, self.now_ms + seconds * 1000).result()
 
+    def advance_to_the_end(self) -> None:
+        self._loop.submit(self._simulation.run_until, self.deployment.settings.finish_ms).result()
+
     def is_up(self) -> bool:
         with suppress(httpx.TransportError):
             return httpx.get(f"{self.access.url}/healthz", trust_env=False, timeout=START_S).is_success

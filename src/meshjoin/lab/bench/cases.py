@@ -75,7 +75,10 @@ CASES = USUAL | {
 
 
 def sized(name: str, seed: int, options: Options) -> Case:
-    case = CASES[name].case
+    return shrunk(CASES[name].case, seed, options)
+
+
+def shrunk(case: Case, seed: int, options: Options) -> Case:
     recipe = replace(case.recipe, seed=seed)
     nodes = options.nodes or (QUICK_NODES if options.quick else recipe.nodes)
     if nodes < recipe.nodes:

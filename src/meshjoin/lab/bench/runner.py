@@ -3,14 +3,30 @@
 import traceback
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, NamedTuple
 
 from meshjoin.lab.bench import limits, retries, strategies
+from meshjoin.lab.bench.speed import admission, api, downloads, rounds
 from meshjoin.lab.bench.suite import Job, Options, Outcome, Suite, Table
 from meshjoin.lab.spread import Mapper
 
+
+class Study(NamedTuple):
+    description: str
+    suite: Suite
+
+
 STRATEGIES = Suite(strategies.jobs, strategies.tables)
-STUDIES = {"retries": Suite(retries.jobs, retries.tables), "admission": Suite(limits.jobs, limits.tables)}
+STUDIES = {
+    "retries": Study(
+        "retries at each hop, against retries from end to end", Suite(retries.jobs, retries.tables)
+    ),
+    "admission": Study("admission's verdicts, against what then happens", Suite(limits.jobs, limits.tables)),
+    "round-speed": Study("the base's work in each round", rounds.SUITE),
+    "admission-speed": Study("previews, submissions and refusals", admission.SUITE),
+    "download-speed": Study("a window's rows, in each format", downloads.SUITE),
+    "api-speed": Study("what consoles and programs read most", api.SUITE),
+}
 
 
 @dataclass(frozen=True)
