@@ -23,13 +23,14 @@ from typing import Any
 from meshjoin import disk
 from meshjoin.deployment import BASE
 from meshjoin.emulator.board import Usage
+from meshjoin.emulator.field import Storm
 from meshjoin.emulator.log_entries import CLOCK_WOULD_GO_BACK, MARK, encode, entries, mark_beside, whole_bytes
 from meshjoin.emulator.losses import Losses
 from meshjoin.emulator.medium import LoggedFrame
 from meshjoin.emulator.orders import Order
 from meshjoin.emulator.processes.number_clock import NumberClock
 from meshjoin.emulator.run_folder import KEY_NAME, LOG_NAME
-from meshjoin.emulator.world import RESUME_AFTER_MS, Storm, World
+from meshjoin.emulator.world import RESUME_AFTER_MS, World
 from meshjoin.scenario.fingerprint import fingerprint, require_scenario
 from meshjoin.scenario.model import Fault, Scenario
 from meshjoin.store.store import CatalogCopy
