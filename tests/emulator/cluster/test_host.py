@@ -10,6 +10,7 @@ from ray.exceptions import ActorUnavailableError, GetTimeoutError, RayError
 from meshjoin.emulator.cluster import fleet
 from meshjoin.emulator.cluster.fleet import Fleet
 from meshjoin.emulator.cluster.host import RayHost
+from meshjoin.emulator.flash_migrations import LABEL
 from meshjoin.emulator.processes.driver import LiveRun
 from meshjoin.emulator.processes.host import Spoil, Start
 from tests.emulator.cluster.stand_in import StandIn
@@ -59,7 +60,7 @@ def outages(run):
 
 def logged_s(folder, node):
     (path,) = folder.rglob(f"{node}.flash")
-    return [ts // 1000 for ts, _ in RECORD.iter_unpack(path.read_bytes()) if ts]
+    return [ts // 1000 for ts, _ in RECORD.iter_unpack(path.read_bytes().removesuffix(LABEL)) if ts]
 
 
 def test_a_machine_keeps_its_logs_if_the_medium_has_no_room_for_them(cluster, live, run):
