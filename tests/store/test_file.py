@@ -102,7 +102,8 @@ def test_whichever_page_is_damaged_the_store_is_refused_and_left_alone(tmp_path)
 
 
 def test_a_log_whose_store_was_moved_away_without_it_is_not_thrown_away(tmp_path):
-    with closing(Store(path := tmp_path / "base.sqlite", False, 0)):
+    with closing(Store(path := tmp_path / "base.sqlite", False, 0)) as store:
+        store.put_state("shelf", 1)
         left = as_a_kill_leaves(path, tmp_path / "killed")
     left.rename(tmp_path / "moved.sqlite")
     with pytest.raises(UnreadableStore, match=r"only its -wal is left"):
@@ -521,7 +522,8 @@ int fsync(int file) {
     char name[200] = "";
     sprintf(copy, "/proc/self/fd/%d", file);
     if (readlink(copy, name, sizeof name - 1) < 0) abort();
-    int is_bad = getenv("BAD_SYNCS") && strstr(name, getenv("BAD_FILE")) && bad_syncs < atoi(getenv("BAD_SYNCS"));
+    int is_bad = getenv("BAD_SYNCS") && strstr(name, getenv("BAD_FILE"))
+        && bad_syncs < atoi(getenv("BAD_SYNCS"));
     sprintf(copy, "f=$(readlink /proc/%d/fd/%d); [ -d $f ] || cat $f > $f.kept", getpid(), file);
     if ((!is_bad || !bad_syncs++) && system(copy)) abort();
     return is_bad ? (errno = EIO, -1) : 0;
@@ -577,8 +579,7 @@ def test_nor_after_a_power_cut_which_takes_no_earlier_commit_either(
     for kept in sorted(tmp_path.glob("*.kept"), key=lambda kept: ".new" not in kept.name):
         kept.replace(str(kept).removesuffix(".kept").removesuffix(".new"))
     with closing(Store(path, True, 0)) as store:
-        assert not store.notices()
-        assert store.state("shelf") == "confirmed" or bad_syncs > 1
+        assert (store.state("shelf"), store.notices()) == ("confirmed", []) or bad_syncs > 1
 
 
 def test_a_read_that_fails_tells_the_watch_nothing_and_it_looks_again(tmp_path, monkeypatch):

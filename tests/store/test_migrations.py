@@ -9,6 +9,7 @@ import pytest
 from meshjoin.store import migrations
 from meshjoin.store.errors import StoreError, UnreadableStore
 from meshjoin.store.file import connect, require_whole_pages
+from meshjoin.store.paths import log_of
 from meshjoin.store.store import Store
 
 REPORT = (
@@ -77,7 +78,8 @@ def test_a_last_step_that_fails_undoes_all_the_steps(oldest, tmp_path, monkeypat
 
 
 def test_a_migration_does_not_take_damage_for_the_truth(oldest, tmp_path, monkeypatch):
-    with opened(oldest), closing(sqlite3.connect(oldest)) as db, db:
+    migrations.upgrade_store(oldest)
+    with closing(sqlite3.connect(oldest)) as db, db:
         db.execute("UPDATE reports SET total_rows = 2")
     add_step(monkeypatch, tmp_path, "CREATE TABLE more (x INT);")
     with pytest.raises(UnreadableStore, match="is damaged"):
@@ -85,8 +87,11 @@ def test_a_migration_does_not_take_damage_for_the_truth(oldest, tmp_path, monkey
 
 
 def test_a_newer_store_is_refused_and_left_as_it_was(tmp_path):
-    with opened(path := tmp_path / "base.sqlite"), closing(sqlite3.connect(path)) as db:
-        db.execute(f"PRAGMA user_version = {migrations.SCHEMA_VERSION + 1}")
+    with opened(path := tmp_path / "base.sqlite"):
+        pass
+    for copy in path, log_of(path):
+        with closing(sqlite3.connect(copy)) as db:
+            db.execute(f"PRAGMA user_version = {migrations.SCHEMA_VERSION + 1}")
     before = path.read_bytes()
     with pytest.raises(UnreadableStore, match="A newer meshjoin wrote it"):
         opened(path)

@@ -41,7 +41,7 @@ def write_a_store_with_no_version(path):
     ("write", "complaint"),
     [
         (write_a_store_with_no_version, "schema version 0, and this meshjoin reads only version"),
-        (lambda path: path.write_text("node,ts\n" * 100), "is not a store"),
+        (lambda path: path.write_text("node,ts\n" * 100), "is not a database"),
     ],
 )
 def test_a_file_of_another_version_is_refused_and_left_as_it_was(tmp_path, write, complaint):

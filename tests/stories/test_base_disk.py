@@ -5,6 +5,7 @@ import pytest
 
 from meshjoin.scenario.model import ScheduledQuery
 from meshjoin.verify.verdict import verify
+from tests.support.copies import lose_every_copy
 from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import FLASH_FLOOD, STORM, WETTER, columns_of, complete, line_of, query, summary
 
@@ -191,8 +192,7 @@ def test_windows_that_are_reported_again_after_the_store_was_deleted_by_hand_are
     mesh = line_of("base", "relay", "soil", "rain", seconds=900).running(FLASH_FLOOD)
     mesh.measure(**STORM)
     mesh.run_to(500).fault("crash", 0, for_s=10)
-    for part in mesh.run_to(505).folder.glob("base.sqlite*"):
-        part.unlink(missing_ok=True)
+    lose_every_copy(mesh.run_to(505).folder)
     verdict = mesh.verdict(operated=True)
     assert first_reports_s(mesh.reports()) == list(range(240, 1140, 30))
     assert mesh.reports(240)[0].reported_at > 510_000

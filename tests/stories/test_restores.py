@@ -1,4 +1,4 @@
-"""An operator puts a backup in the place of the base's store, before or after other losses."""
+"""An operator puts a backup in the place of both copies of the base's store, before or after other losses."""
 
 import shutil
 import sqlite3
@@ -11,6 +11,7 @@ from meshjoin.scenario.model import Fault
 from meshjoin.store.errors import UnreadableStore
 from meshjoin.verify.violation import Promise
 from tests.support.admission import PROBES, RAIN, behind_six_gauges
+from tests.support.copies import lose_every_copy
 from tests.support.known_issues import promised
 from tests.support.mesh import FLASH_FLOOD, STORM, Mesh, line_of
 
@@ -33,8 +34,7 @@ def backup_of(mesh):
 def restore(mesh, backup):
     """To the base and to the run's records, a stop and a resumption are a crash."""
     mesh.fault("crash", 0, for_s=10)
-    for part in mesh.run_to(mesh.simulation.now_ms / 1000 + 5).folder.glob("base.sqlite*"):
-        part.unlink(missing_ok=True)
+    lose_every_copy(mesh.run_to(mesh.simulation.now_ms / 1000 + 5).folder)
     if backup:
         backup.rename(mesh.folder / "base.sqlite")
 

@@ -80,3 +80,9 @@ CORRUPTIONS = {
 }
 LOSSES = DELETIONS | REPLACEMENTS | CORRUPTIONS
 """Each is given the copy's path, an old copy of it, and a seed."""
+
+
+def lose_every_copy(run_folder):
+    for find in COPIES.values():
+        for part in whole(find(run_folder / "base.sqlite")):
+            Path(part).unlink(missing_ok=True)

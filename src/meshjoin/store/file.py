@@ -186,7 +186,8 @@ def damage_explained(path: Path) -> Iterator[None]:
     try:
         yield
     except (sqlite3.DatabaseError, zlib.error) as error:
-        if not is_damage(error):
+        is_garbled = str(error).startswith("Could not decode")  # text that is no longer UTF-8
+        if type(error) not in (sqlite3.DatabaseError, zlib.error) and not is_garbled:  # such as a full disk
             raise
         raise DamagedStore(
             f"{path} is damaged ({error}). Resume the run, which rebuilds it if the other copy is whole"

@@ -12,7 +12,7 @@ from contextlib import ExitStack, closing, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
-from meshjoin.store import paths
+from meshjoin.store import migrations, paths
 from meshjoin.store.entries import Position, position_of, replay, version_of
 from meshjoin.store.errors import DamagedStore, StoreError, UnreadableStore
 from meshjoin.store.file import (
@@ -27,7 +27,7 @@ from meshjoin.store.file import (
     size_of,
 )
 from meshjoin.store.log import SqliteLog
-from meshjoin.store.migrations import FIRST_WITH_CHECKSUMS, OLDEST_VERSION, SCHEMA_VERSION, upgrade_store
+from meshjoin.store.migrations import FIRST_WITH_CHECKSUMS, OLDEST_VERSION, upgrade_store
 from meshjoin.store.rebuilding import Draft
 from meshjoin.store.tables import MESH, SCHEMA, has_schema, mark_of, state_of
 
@@ -53,7 +53,7 @@ class _Copy:
     @property
     def rank(self) -> tuple[int, int, bool]:
         at_ms, number, _ = self.position or (-1, 0, "")
-        return at_ms, number, self.version == SCHEMA_VERSION
+        return at_ms, number, self.version == migrations.SCHEMA_VERSION
 
     @property
     def trouble(self) -> str:
@@ -120,7 +120,7 @@ def place_log(path: Path, log_path: Path, key: bytes) -> None:
 def create(path: Path, key: bytes, durable: bool) -> None:
     """An empty store and its log, where `recover` has found neither."""
     with disk_errors_explained("opened"), closing(connect(":memory:", isolation_level=None)) as db:
-        db.executescript(f"{SCHEMA} PRAGMA user_version = {SCHEMA_VERSION};")
+        db.executescript(f"{SCHEMA} PRAGMA user_version = {migrations.SCHEMA_VERSION};")
         begin_checksums(db)
         keep_checksum(db)
         db.execute("INSERT INTO state VALUES (?, ?)", [MESH, mark_of(key)])
@@ -150,7 +150,10 @@ def _examine(stack: ExitStack, path: Path, read_up_to_bytes: int, is_log: bool) 
         copy.version = version_of(db)
         copy.log = SqliteLog(db, path) if is_log else None
         position, copy.mesh = copy.log.head if copy.log else position_of(db), state_of(db, MESH)
-        if FIRST_WITH_CHECKSUMS <= copy.version <= SCHEMA_VERSION and size_of(db) <= read_up_to_bytes:
+        if (
+            FIRST_WITH_CHECKSUMS <= copy.version <= migrations.SCHEMA_VERSION
+            and size_of(db) <= read_up_to_bytes
+        ):
             require_whole_pages(db)
         copy.position = position
     except Exception as error:
@@ -176,7 +179,7 @@ def _take_a_step(store: _Copy, log: _Copy, durable: bool, news: list[str]) -> bo
         try:
             if not is_store_ahead:
                 _mend_store(store, log, durable, news)
-            elif store.version != SCHEMA_VERSION:
+            elif store.version != migrations.SCHEMA_VERSION:
                 _migrate(store)
             elif is_in_step and log.is_in_wal_mode:
                 return True
@@ -186,7 +189,7 @@ def _take_a_step(store: _Copy, log: _Copy, durable: bool, news: list[str]) -> bo
         except Exception as error:
             (store if is_store_ahead else log).condemn(error)
             is_in_step = False
-    if store.db and store.version not in range(OLDEST_VERSION, SCHEMA_VERSION + 1):
+    if store.db and store.version not in range(OLDEST_VERSION, migrations.SCHEMA_VERSION + 1):
         has_schema(store.db, store.path, OLDEST_VERSION)  # which says so
     if store.damage or log.damage:
         raise DamagedStore(

@@ -1,4 +1,4 @@
-"""The real base is killed with its run, a backup is put in the place of its store, and the run is resumed."""
+"""The real base is killed with its run, a backup takes the place of both its copies, and the run is resumed."""
 
 import json
 import multiprocessing
@@ -19,15 +19,17 @@ import pytest
 from meshjoin.base.results.archive import Archive
 from meshjoin.base.with_radio import BaseWithRadio
 from meshjoin.emulator.backups import Backups
-from meshjoin.emulator.board import MESHJOIN, Software
+from meshjoin.emulator.board import Software
 from meshjoin.emulator.processes.driver import LiveRun, Options
 from meshjoin.emulator.processes.service import Service
 from meshjoin.scenario.model import ScheduledQuery
 from meshjoin.scenario.read import as_it_happened
 from meshjoin.serve.backend import Backend
-from meshjoin.store.errors import StoreError, UnreadableStore
+from meshjoin.store.errors import UnreadableStore
+from meshjoin.store.paths import remove_log
 from meshjoin.verify.verdict import verify
 from tests.stories.test_restores import unnumbered
+from tests.support.copies import lose_every_copy
 from tests.support.processes import eventually, pid_of, script, status_of
 from tests.support.run_folders import copy_of_run
 from tests.support.scenarios import fault, line, table
@@ -61,9 +63,13 @@ def kill(run):
     eventually(lambda: not any(status_of(pid_of(run, path.stem)) for path in run.glob("nodes/*.pid")))
 
 
+def _is_index(path):
+    return path.name.endswith("-shm") or (path.name.endswith("-wal") and not path.stat().st_size)
+
+
 def files_in(run):
-    """But for the log's index, which SQLite makes anew."""
-    return {p.name: p.read_bytes() for p in run.iterdir() if p.is_file() and p.name != "base.sqlite-shm"}
+    """But for what SQLite makes anew to read a file: its index, and an empty -wal."""
+    return {p.name: p.read_bytes() for p in run.iterdir() if p.is_file() and not _is_index(p)}
 
 
 def assert_is_refused(run, complaint, scenario=SCENARIO):
@@ -76,6 +82,7 @@ def assert_is_refused(run, complaint, scenario=SCENARIO):
 def test_a_backup_beside_a_stale_log_and_a_damaged_store_are_refused_and_nothing_is_changed(tmp_path):
     kill(tmp_path)
     store, backup = tmp_path / "base.sqlite", (tmp_path / "backup.sqlite").read_bytes()
+    remove_log(store)
     store.write_bytes(backup)
     assert_is_refused(tmp_path, "-wal belongs to another store")
     (tmp_path / "base.sqlite-wal").unlink()
@@ -86,8 +93,7 @@ def test_a_backup_beside_a_stale_log_and_a_damaged_store_are_refused_and_nothing
 @pytest.mark.parametrize("is_restored", [True, False], ids=["old store", "no store"])
 def test_a_change_that_was_confirmed_just_before_a_kill_is_in_force_after_a_restore(tmp_path, is_restored):
     kill(tmp_path)
-    for part in tmp_path.glob("base.sqlite*"):
-        part.unlink(missing_ok=True)
+    lose_every_copy(tmp_path)
     if is_restored:
         (tmp_path / "backup.sqlite").rename(tmp_path / "base.sqlite")
     LiveRun(SCENARIO, tmp_path, Options(100, resume=True)).run()
@@ -107,8 +113,7 @@ def test_what_the_store_lost_while_the_run_was_stopped_is_recorded_as_a_rollback
             store.execute("VACUUM INTO ?", [str(backup)])
 
     script(live, (230, back_up), (350, live.stop))
-    for part in run.glob("base.sqlite*"):
-        part.unlink(missing_ok=True)
+    lose_every_copy(run)
     if is_restored:
         backup.rename(run / "base.sqlite")
     kept_ms = Archive(run / "base.sqlite", scenario.deployment).progress()[0]
@@ -123,8 +128,7 @@ def back_up(run):
 
 
 def restore(run, backup):
-    for part in run.glob("base.sqlite*"):
-        part.unlink(missing_ok=True)
+    lose_every_copy(run)
     backup.rename(run / "base.sqlite")
 
 
@@ -273,21 +277,6 @@ def test_a_log_that_is_put_back_while_its_nodes_wipe_lasts_is_not_wiped(tmp_path
     assert verify(as_it_happened(scenario, run), run).violations == ()
 
 
-@pytest.mark.parametrize("is_replaced", [True, False], ids=["old store", "no store"])
-def test_a_store_that_is_deleted_under_the_running_base_is_made_good(tmp_path, is_replaced):
-    def delete():
-        for part in run.glob("base.sqlite*"):
-            part.unlink(missing_ok=True)
-        if is_replaced:
-            run.with_suffix(".sqlite").rename(run / "base.sqlite")
-
-    scenario, run = with_a_late_query(), tmp_path / "run"
-    live = LiveRun(scenario, run, Options(200))
-    script(live, (160, lambda: back_up(run)), (200, delete))
-    assert live.failures == 0
-    assert_has_every_window(scenario, run, unexplained=1)
-
-
 def test_commits_that_vanish_in_a_crash_of_the_base_are_not_excused_as_a_restore(tmp_path):
     """One that is made in a stop of the same run is."""
     scenario, run = with_a_late_query(fault("crash", 250, 260, 0)), tmp_path / "run"
@@ -382,24 +371,13 @@ print(flush=True)
 sys.stdin.read()"""
 
 
-def base_that_outlasts_a_reader(deployment, key, store_path, *args, **options):
-    """The reader ends once it has kept the base from starting."""
-    try:
-        return BaseWithRadio(deployment, key, store_path, *args, **options)
-    except StoreError:
-        os.kill(int(store_path.with_name("reader").read_text()), signal.SIGKILL)
-        raise
-
-
-def test_the_base_waits_for_a_reader_of_a_restored_store(tmp_path):
+def test_a_reader_of_a_restored_store_does_not_hold_up_the_base(tmp_path):
     kill(tmp_path)
     restore(tmp_path, tmp_path / "backup.sqlite")
-    software = replace(MESHJOIN, base=f"{__name__}:base_that_outlasts_a_reader")
     command = [sys.executable, "-c", READER, tmp_path / "base.sqlite"]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as reader:
         reader.stdout.readline()
-        (tmp_path / "reader").write_text(str(reader.pid))
-        LiveRun(SCENARIO, tmp_path, Options(100, resume=True, software=software)).run()
-    assert reader.returncode == -signal.SIGKILL
+        LiveRun(SCENARIO, tmp_path, Options(100, resume=True)).run()
+        assert reader.poll() is None
     assert not (tmp_path / "failures.log").exists()
     assert pq.read_table(tmp_path / "reports.parquet")

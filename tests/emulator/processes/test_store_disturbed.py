@@ -1,5 +1,6 @@
-"""A part of the store is deleted or replaced under the running base, with the operator's display on."""
+"""One copy of the store is lost in a live run, with the operator's display on. It costs nothing but a pause."""
 
+import json
 import shutil
 import sqlite3
 import subprocess
@@ -8,63 +9,79 @@ from contextlib import closing
 import numpy as np
 import pytest
 
+from meshjoin.base.results.archive import Archive
 from meshjoin.base.with_radio import BaseWithRadio
 from meshjoin.cli.run_display import RunDisplay
 from meshjoin.emulator.board import Software
 from meshjoin.emulator.processes.driver import LiveRun, Options
 from meshjoin.emulator.processes.remote_base import RemoteBase
-from meshjoin.store.errors import StoreError, UnreadableStore
-from meshjoin.store.store import Store
+from meshjoin.emulator.run_folder import clear
 from tests.emulator.processes.test_restored_by_hand import (
-    assert_ends_with_every_window,
     assert_has_every_window,
     back_up,
     restore,
     with_a_late_query,
 )
+from tests.support.copies import COPIES, LOSSES, keep_a_copy
 from tests.support.processes import script
-from tests.support.scenarios import fault
+from tests.support.scenarios import fault, table
 
 
-def live_through(act, scenario, run):
-    live = LiveRun(scenario, run, Options(200))
-    display = RunDisplay(scenario.deployment, run)
+def assert_lost_nothing(scenario, run, kept):
+    assert_has_every_window(scenario, run)
+    assert kept and Archive(run / "base.sqlite", scenario.deployment).reports()[: len(kept)] == kept
+    assert not json.loads((run / "run.json").read_text()).get("restored_ms")
+    assert not (run / "failures.log").exists()
 
-    def disturb():
-        display.show_time_and_results(200_000)
+
+def reports_of(run, scenario):
+    with (archive := Archive(run / "base.sqlite", scenario.deployment)).visit():
+        return archive.reports()
+
+
+@pytest.mark.parametrize("copy", COPIES)
+def test_the_base_goes_on_through_every_kind_of_loss_without_a_restart(tmp_path, copy):
+    scenario, run, old, kept = with_a_late_query(), tmp_path / "run", tmp_path / "old", []
+    live, display = LiveRun(scenario, run, Options(200)), RunDisplay(scenario.deployment, run)
+    path = COPIES[copy](run / "base.sqlite")
+
+    def disturb(lose):
         live.world.base.device.come_to_rest()
-        act()
+        kept[:] = reports_of(run, scenario)
+        lose(path, old, 1)
+        display.show_time_and_results(live.world.agenda.now_ms)
 
-    live.world.agenda.at(160_000_000, back_up, run)
-    live.world.agenda.at(200_000_000, disturb)
+    live.world.agenda.at(160_000_000, keep_a_copy, path, old)
+    for number, lose in enumerate(LOSSES.values()):
+        live.world.agenda.at((200 + 15 * number) * 1_000_000, disturb, lose)
     live.run(display.show_time_and_results)
-    return live
+    assert table(run / "outages.csv") == []
+    assert_lost_nothing(scenario, run, kept)
 
 
-@pytest.mark.parametrize("parts", ["base.sqlite-wal", "base.sqlite-*"])
-def test_a_log_that_is_deleted_is_made_good(tmp_path, parts):
-    scenario, run = with_a_late_query(), tmp_path / "run"
-    live = live_through(lambda: [part.unlink() for part in run.glob(parts)], scenario, run)
-    assert live.failures == 0
-    assert_has_every_window(scenario, run, unexplained=1)
+@pytest.mark.parametrize("copy", COPIES)
+def test_a_run_resumes_by_itself_after_a_loss_in_each_stop(tmp_path, copy):
+    scenario, run, old = with_a_late_query(), tmp_path / "run", tmp_path / "old"
+    live, path = LiveRun(scenario, run, Options(200)), COPIES[copy](run / "base.sqlite")
+    script(live, (160, lambda: keep_a_copy(path, old)), (220, live.stop))
+    kept = reports_of(run, scenario)
+    for at_s, loss in (240, "deleted"), (260, "an old copy copied over it"), (280, "pages garbled"):
+        LOSSES[loss](path, old, 1)
+        script(live := LiveRun(scenario, run, Options(200, resume=True)), (at_s, live.stop))
+    LiveRun(scenario, run, Options(200, resume=True)).run()
+    assert_lost_nothing(scenario, run, kept)
 
 
-@pytest.mark.parametrize("how", ["rm", "cp", "mv"])
-def test_a_log_that_is_left_without_its_store_stops_the_run_and_nothing_is_spoilt(tmp_path, how):
-    scenario, run, left = with_a_late_query(), tmp_path / "run", {}
-    store, log, backup = run / "base.sqlite", run / "base.sqlite-wal", run.with_suffix(".sqlite")
-
-    def act():
-        left.update({log: log.read_bytes()} | ({} if how == "rm" else {store: backup.read_bytes()}))
-        store.unlink() if how == "rm" else {"cp": shutil.copyfile, "mv": shutil.move}[how](backup, store)
-
-    with pytest.raises(UnreadableStore, match="that is gone" if how == "rm" else "belongs to another store"):
-        live_through(act, scenario, run)
-    assert log.read_bytes().startswith(left.pop(log)) and not (run / "failures.log").exists()
-    assert {path: path.read_bytes() for path in run.glob("base.sqlite")} == left
-    for part in run.glob("base.sqlite-*"):
-        part.unlink()
-    assert_ends_with_every_window(scenario, run)
+def test_a_wipe_strikes_a_log_on_a_second_disk_too(tmp_path):
+    scenario, run, far = with_a_late_query(fault("wipe", 250, 260, 0)), tmp_path / "run", tmp_path / "far"
+    LiveRun(scenario, run, Options(200, commit_log=far)).run()
+    reports = reports_of(run, scenario)
+    assert reports and min(report.reported_at for report in reports) > 260_000
+    LOSSES["deleted"](run / "base.sqlite", None, 1)
+    Archive(run / "base.sqlite", scenario.deployment).recover(b"")
+    assert reports_of(run, scenario) == reports and (run / "base.commits").readlink() == far
+    clear(run)
+    assert not list(tmp_path.glob("far*"))
 
 
 class CopiedOver(BaseWithRadio):
@@ -78,18 +95,20 @@ class CopiedOver(BaseWithRadio):
             with closing(sqlite3.connect(backup)) as copy:
                 store._db.backup(copy)
             store.add_recalled(0, 1, np.zeros((0, 3), int), b"")
-            store._db.execute("PRAGMA wal_checkpoint(RESTART)")
+            store._copies.checkpoint()
             store.put_state("shelf", now_ms)
+            (watch := store._copies._store.watch).begin_writing(watch.file)
             subprocess.run(["cp", backup, store._path], check=True)
             store._db.execute("PRAGMA wal_checkpoint(PASSIVE)")
+            watch.end_writing(watch.file)
 
 
 def test_a_run_does_not_finish_on_a_store_that_a_copy_has_spoilt_in_a_checkpoint(tmp_path):
     scenario, run = with_a_late_query(), tmp_path / "run"
-    with pytest.raises(UnreadableStore, match="is damaged"):
-        LiveRun(scenario, run, Options(200, software=Software(base=f"{__name__}:CopiedOver"))).run()
-    restore(run, run.with_suffix(".sqlite"))
-    assert_ends_with_every_window(scenario, run)
+    LiveRun(scenario, run, Options(200, software=Software(base=f"{__name__}:CopiedOver"))).run()
+    assert_has_every_window(scenario, run)
+    with closing(sqlite3.connect(run / "base.sqlite")) as store:
+        assert store.execute("SELECT count(*) FROM recalled").fetchall() == [(1,)]
 
 
 class SwappedWhileStarting(BaseWithRadio):
@@ -102,7 +121,7 @@ class SwappedWhileStarting(BaseWithRadio):
 
 
 @pytest.mark.parametrize("how", ["deleted", "replaced", "replaced once open"])
-def test_a_store_that_is_lost_while_the_base_is_starting_is_made_good(tmp_path, monkeypatch, how):
+def test_the_loss_of_both_copies_while_the_base_is_starting_is_made_good(tmp_path, monkeypatch, how):
     scenario, run, boot = with_a_late_query(fault("crash", 250, 260, 0)), tmp_path / "run", RemoteBase.boot
 
     def boot_on_another_store(base, now_ms):
@@ -116,7 +135,7 @@ def test_a_store_that_is_lost_while_the_base_is_starting_is_made_good(tmp_path, 
     software = Software(base=f"{__name__}:{'SwappedWhileStarting' if 'open' in how else 'BaseWithRadio'}")
     script(live := LiveRun(scenario, run, Options(200, software=software)), (160, lambda: back_up(run)))
     assert live.failures == 0
-    assert_has_every_window(scenario, run, unexplained=1)
+    assert_has_every_window(scenario, run, unexplained="open" not in how)
 
 
 def test_a_backup_that_is_copied_over_it_then_is_not_opened_under_the_old_log(tmp_path, monkeypatch):
@@ -128,33 +147,6 @@ def test_a_backup_that_is_copied_over_it_then_is_not_opened_under_the_old_log(tm
         boot(base, now_ms)
 
     monkeypatch.setattr(RemoteBase, "boot", boot_on_another_store)
-    with pytest.raises(UnreadableStore, match="belongs to another store"):
-        script(LiveRun(scenario, run, Options(200)), (160, lambda: back_up(run)))
-    assert (run / "base.sqlite").read_bytes() == run.with_suffix(".sqlite").read_bytes()
-
-
-def restore_through_sqlite(run):
-    with (
-        closing(sqlite3.connect(run.with_suffix(".sqlite"))) as backup,
-        closing(sqlite3.connect(run / "base.sqlite")) as store,
-    ):
-        backup.backup(store)
-
-
-def test_a_backup_that_sqlite_restores_into_the_running_store_is_made_good(tmp_path):
-    scenario, run = with_a_late_query(), tmp_path / "run"
-    live = LiveRun(scenario, run, Options(200))
-    script(live, (160, lambda: back_up(run)), (260, lambda: restore_through_sqlite(run)))
-    assert live.failures == 0
-    assert_has_every_window(scenario, run, unexplained=1)
-
-
-def test_no_commit_goes_on_top_of_such_a_restore_to_hide_it(tmp_path):
-    (run := tmp_path / "run").mkdir()
-    with closing(Store(run / "base.sqlite", True, 0)) as store:
-        back_up(run)
-        store.put_state("shelf", "confirmed")
-        restore_through_sqlite(run)
-        with pytest.raises(StoreError, match="another program"):
-            store.put_state("shelf", "later")
-        assert store.state("shelf") is None
+    script(LiveRun(scenario, run, Options(200)), (160, lambda: back_up(run)))
+    assert_has_every_window(scenario, run)
+    assert (run / "base.sqlite.replaced").read_bytes() == run.with_suffix(".sqlite").read_bytes()
