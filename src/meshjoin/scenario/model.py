@@ -8,7 +8,7 @@ from __future__ import annotations
 
 import math
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from datetime import datetime, timedelta
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -137,6 +137,13 @@ class Scenario:
     readings: Mapping[int, Trace]
     origin: Origin | None = None
     air: Air = Air()
+
+    def __post_init__(self) -> None:
+        """The base sees only the deployment, so that must carry the origin's calendar."""
+        settings = self.deployment.settings
+        if self.origin and settings.start_unix_ms != self.origin.start_unix_ms:
+            dated = replace(settings, start_unix_ms=self.origin.start_unix_ms)
+            object.__setattr__(self, "deployment", replace(self.deployment, settings=dated))
 
     @property
     def longest_back_ms(self) -> int:
