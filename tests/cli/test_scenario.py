@@ -50,9 +50,11 @@ def test_imported_data_is_checked_by_the_names_that_its_owners_use(tmp_path):
     (tmp_path / "rain.csv").write_text(RAIN)
     sources = [f"--stations={tmp_path}/stations.csv", f"--readings=rain={tmp_path}/rain.csv"]
     unasked = meshjoin("scenario", "import", tmp_path / "out", *sources)
-    assert (unasked.returncode, "--gaps" in unasked.stderr) == (2, True)
-    sources += ["--gaps=drop", "--missing=99999", "--round=pressure"]
-    assert "8 lines could not be used" in meshjoin("scenario", "import", tmp_path / "out", *sources).stdout
+    assert (unasked.returncode, (tmp_path / "out").exists()) == (2, False)
+    assert re.search(r"stations\.csv:6: latitude .* --skip-bad-lines", unasked.stderr)
+    sources += ["--gaps=drop", "--missing=99999", "--round=pressure", "--skip-bad-lines"]
+    summary = meshjoin("scenario", "import", tmp_path / "out", *sources).stdout
+    assert "8 lines could not be used" in summary and "no zone are taken as UTC" in summary
     done = meshjoin("scenario", "check", tmp_path / "out")
     assert done.returncode == 1
     assert "Cannot reach the base: 3 (Island)" in done.stdout

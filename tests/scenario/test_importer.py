@@ -5,47 +5,14 @@ import pyarrow.parquet as pq
 import pytest
 
 from meshjoin.emulator.virtual import simulate
-from meshjoin.scenario.importer.build import import_scenario
-from meshjoin.scenario.importer.sources import Gaps, Sources
+from meshjoin.scenario.importer.sources import Gaps
 from meshjoin.scenario.model import ScenarioError
-from meshjoin.scenario.read import read_scenario
 from meshjoin.scenario.topology import survey
-from meshjoin.scenario.write import write_scenario
 from meshjoin.verify.verdict import verify
+from tests.support.importing import TWO_GAUGES, at_the_mill, imported, measured, said, static, with_column
 from tests.support.surveys import RAIN, STATIONS
 
-ALLOWED = {"may_round": ["pressure"], "gaps": Gaps.DROP, "missing": ["n/a", "99999"]}  # what RAIN needs
-TWO_GAUGES = "station,kind,latitude,longitude\nOffice,base,60,10\nMill,rain,60.002,10\nRidge,rain,60.004,10\n"
-
-
-def at_the_mill(header, *cells):
-    lines = [f"Mill,2026-03-01T14:05:{10 * i:02}Z,{each}" for i, each in enumerate(cells)]
-    return "\n".join([f"station,time,{header}", *lines])
-
-
-def measured(scenario, node=1):
-    """Each column's values, as exact decimals."""
-    columns = scenario.deployment.settings.tables[scenario.deployment.stations[node].kind].columns
-    values = scenario.readings[node].values.T.tolist()
-    return {c.name: [str(Decimal(v).scaleb(-c.scale)) for v in values[i]] for i, c in enumerate(columns)}
-
-
-def with_column(header, *cells):
-    lines = zip(TWO_GAUGES.splitlines(), [header, *cells], strict=True)
-    return "\n".join(map(",".join, lines))
-
-
-def static(scenario, name):
-    return [station.static[name] for station in scenario.deployment.stations]
-
-
-def imported(folder, stations=STATIONS, rain=RAIN, kinds=("rain",), **options):
-    (folder / "stations.csv").write_text(stations)
-    (folder / "rain.csv").write_text(rain)
-    sources = Sources(folder / "stations.csv", dict.fromkeys(kinds, folder / "rain.csv"), **options)
-    scenario, remarks = import_scenario(sources, folder / "out")
-    write_scenario(scenario)
-    return read_scenario(folder / "out"), remarks
+ALLOWED = {"may_round": ["pressure"], "gaps": Gaps.DROP, "missing": ["99999"], "skip_bad_lines": True}
 
 
 def test_stations_get_metres_from_the_base_and_keep_their_names(tmp_path):
@@ -69,9 +36,7 @@ def test_a_table_is_shaped_by_its_data(tmp_path):
     table = scenario.deployment.settings.tables["rain"]
     assert (table.period_ms, table.burst, [column.scale for column in table.columns]) == (10_000, 3, [2, 1])
     assert scenario.readings[1].values[0].tolist() == [25, 10_133]
-    assert (
-        remarks.changes[-1] == f"{tmp_path}/rain.csv: pressure is rounded to 1 decimal places, to fit 16 bits"
-    )
+    assert "rain: pressure is rounded to 1 decimal places, to fit 16 bits" in remarks.changes
 
 
 def test_every_line_that_was_not_used_is_listed(tmp_path):
@@ -84,12 +49,12 @@ def test_every_line_that_was_not_used_is_listed(tmp_path):
 
 def test_there_must_be_a_base(tmp_path):
     with pytest.raises(ScenarioError, match="exactly one usable station of kind base"):
-        imported(tmp_path, stations=STATIONS.replace("base", "relay"))
+        imported(tmp_path, stations=STATIONS.replace("base", "relay"), **ALLOWED)
 
 
 def test_a_file_with_no_usable_reading_says_why(tmp_path):
-    with pytest.raises(ScenarioError, match=r"no usable reading .*rain.csv:2: time must look like"):
-        imported(tmp_path, rain=RAIN.replace("2026-03-01", "1/3/26"))
+    with pytest.raises(ScenarioError, match=r"no usable reading .*rain.csv:\d+: "):
+        imported(tmp_path, rain=RAIN.replace("2026-03-01", "Sunday"), **ALLOWED)
 
 
 def test_a_survey_finds_the_weak_points(tmp_path):
@@ -107,14 +72,17 @@ def test_a_decimal_station_column_is_exact_and_null_where_a_station_has_none(tmp
     assert static(scenario, "altitude") == [Decimal("97.8"), Decimal("100.25"), None]
     assert static(scenario, "bank_m") == [None, None, 3]
     assert static(scenario, "district") == ["NA", "North", None]
-    assert len(remarks.changes) == 2
+    assert said(remarks).count("is NULL where it said") == 2
 
 
-def test_a_stray_word_among_numbers_is_pointed_out(tmp_path):
-    _, remarks = imported(tmp_path, with_column("altitude", "97.8", "about 100", "3"), MM)
-    assert remarks.changes[0].endswith(
-        "csv:3: altitude is text, and compares as text, because of 'about 100'"
-    )
+def test_a_stray_word_among_numbers_is_refused_unless_the_column_is_text(tmp_path):
+    stations = with_column("altitude", "97.8", "about 100", "3")
+    with pytest.raises(
+        ScenarioError, match=r"csv:3: altitude is 'about 100' among numbers.* --text altitude"
+    ):
+        imported(tmp_path, stations, MM)
+    scenario, _ = imported(tmp_path, stations, MM, text=["altitude"])
+    assert static(scenario, "altitude") == ["97.8", "about 100", "3"]
 
 
 @pytest.mark.parametrize("names", [("1.1", "1.10", "1.0001"), ("007", "7", "08"), ("+1", "1", "2")])
@@ -141,11 +109,13 @@ def test_a_marker_is_no_reading_and_costs_no_precision(tmp_path):
         tmp_path, TWO_GAUGES, at_the_mill("mm", "0.25", "-9999", "", "-9999.0", "1.5")
     )
     assert measured(scenario) == {"mm": ["0.25", "1.50"]}
-    assert [change.split(": ")[1].split()[0] for change in remarks.changes] == ["-9999", "-9999.0"]
+    assert "rain: -9999 is taken as no value (cells: 2)" in remarks.changes
 
 
 def test_the_user_may_say_that_a_usual_marker_is_a_value(tmp_path):
-    scenario, _ = imported(tmp_path, TWO_GAUGES, at_the_mill("flow", "-999", "9999", "4"), missing=["9999"])
+    scenario, _ = imported(
+        tmp_path, TWO_GAUGES, at_the_mill("flow", "-999", "9999", "4"), missing=["9999"], usual_markers=False
+    )
     assert measured(scenario) == {"flow": ["-999", "4"]}
 
 
@@ -173,11 +143,13 @@ def test_nothing_is_rounded_or_dropped_unasked(tmp_path, stations, rain, expecte
 
 def test_a_flagged_gap_keeps_the_other_values_of_its_line(tmp_path):
     rain = at_the_mill("mm,hpa", "0.2,990", "0.4,", "0.6,-9999", "0.8,jammed")
-    scenario, remarks = imported(tmp_path, TWO_GAUGES, rain, gaps=Gaps.FLAG)
+    scenario, remarks = imported(tmp_path, TWO_GAUGES, rain, gaps=Gaps.FLAG, skip_bad_lines=True)
     stored = pq.read_table(scenario.folder / "readings/rain.parquet").to_pydict()
     assert (list(map(str, stored["mm"])), stored["hpa"]) == (["0.2", "0.4", "0.6", "0.8"], [990, *[None] * 3])
     assert [c.nullable for c in scenario.deployment.settings.tables["rain"].columns] == [False, True]
-    assert remarks.unused == [f"{tmp_path}/rain.csv:5: hpa must be a number, not 'jammed'"]
+    assert [line.split(". ")[0] for line in remarks.unused] == [
+        f"{tmp_path}/rain.csv:5: hpa must be a number, not 'jammed'"
+    ]
 
 
 def test_kinds_that_share_a_file_each_get_their_own_columns(tmp_path):
@@ -207,7 +179,7 @@ GAPPY = {
 
 def test_a_flagged_gap_is_null_to_every_query(tmp_path):
     lines = [
-        f"{station},2026-03-01T14:05:{10 * n:02}Z,{n + 1},{'' if n == 1 else hpa}"
+        f"{station},2026-03-01T00:15:{10 * n:02}Z,{n + 1},{'' if n == 1 else hpa}"
         for station, hpa in (("Mill", 990), ("Ridge", 1000))
         for n in range(3)
     ]
@@ -228,30 +200,28 @@ def test_a_stray_quote_stops_the_import_before_it_swallows_readings(tmp_path):
 
 
 @pytest.mark.parametrize("time", ["0001-01-01T00:00:00Z", "9999-12-31T23:59:59-01:00"])
-def test_a_date_that_stands_for_unknown_is_set_aside(tmp_path, time):
-    scenario, remarks = imported(tmp_path, TWO_GAUGES, at_the_mill("mm", "1", "2") + f"\nMill,{time},3")
-    assert measured(scenario) == {"mm": ["1", "2"]}
-    assert ["rain.csv:4: time must be in the years" in line for line in remarks.unused] == [True]
+def test_a_date_that_stands_for_unknown_is_refused(tmp_path, time):
+    with pytest.raises(ScenarioError, match=r"rain\.csv:4: time must be in the years"):
+        imported(tmp_path, TWO_GAUGES, at_the_mill("mm", "1", "2") + f"\nMill,{time},3")
 
 
 def test_readings_too_far_apart_for_the_clock_stop_the_import(tmp_path):
-    with pytest.raises(ScenarioError, match=r"rain\.csv:4: this reading is too long before"):
+    with pytest.raises(ScenarioError, match=r"rain\.csv:4: 1970-01-01 00:00 UTC is 20,513 days before"):
         imported(tmp_path, TWO_GAUGES, at_the_mill("mm", "1", "2") + "\nMill,1970-01-01T00:00:00Z,3")
     assert not (tmp_path / "out").exists()
 
 
 @pytest.mark.parametrize(
     "time",
-    ["2026-03-01 14.15", "20260301000500Z", "2026-03-01T14:05.5", "2026-03-01+01:00", "2026-03-01 14-10"],
+    ["2026-03-01 14.15", "2026-03-01T14:05.5", "2026-03-01+01:00", "2026-03-01 14-10"],
 )
-def test_a_time_that_python_would_misread_is_set_aside(tmp_path, time):
-    scenario, remarks = imported(tmp_path, TWO_GAUGES, at_the_mill("mm", "1", "2") + f"\nMill,{time},3")
-    assert measured(scenario) == {"mm": ["1", "2"]}
-    assert ["rain.csv:4: time must look like" in line for line in remarks.unused] == [True]
+def test_a_time_that_python_would_misread_is_refused(tmp_path, time):
+    with pytest.raises(ScenarioError, match=r"rain\.csv:4: time must look like"):
+        imported(tmp_path, TWO_GAUGES, at_the_mill("mm", "1", "2") + f"\nMill,{time},3")
 
 
 @pytest.mark.parametrize(
-    "time", ["20260301T140520Z", "2026-03-01 15:05:20.000+0100", "2026-03-01T14:05:20 Z"]
+    "time", ["20260301T140520Z", "20260301140520Z", "2026-03-01 15:05:20.000+0100", "2026-03-01T14:05:20 Z"]
 )
 def test_the_usual_spellings_of_a_time_are_read(tmp_path, time):
     scenario, _ = imported(tmp_path, TWO_GAUGES, at_the_mill("mm", "1", "2") + f"\nMill,{time},3")
@@ -261,7 +231,7 @@ def test_the_usual_spellings_of_a_time_are_read(tmp_path, time):
 def test_codes_that_would_become_one_number_are_kept_apart(tmp_path):
     scenario, remarks = imported(tmp_path, with_column("reach", "2", "1.1", "1.10"), MM)
     assert sorted(static(scenario, "reach")) == ["1.1", "1.10", "2"]
-    assert "both 1.1 and 1.10" in remarks.changes[0]
+    assert "both 1.1 and 1.10" in said(remarks)
 
 
 @pytest.mark.parametrize("span", ["2026-03-01 10:{}-10:{}", "20260301T10{}-10{}"])

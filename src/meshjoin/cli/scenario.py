@@ -13,7 +13,7 @@ from typer import Argument, Option
 from meshjoin.cli.text import listed
 from meshjoin.deployment import Radio
 from meshjoin.scenario.generate.recipe import PRESETS, Past, Recipe, Shape, Weather, Workload
-from meshjoin.scenario.importer.sources import USUAL_MARKERS, Gaps, Sources
+from meshjoin.scenario.importer.sources import DateOrder, DecimalMark, Gaps, Sources
 from meshjoin.scenario.model import LARGEST_SETTING, Scenario, ScenarioError
 
 app = typer.Typer(no_args_is_help=True, help="Generate, import and check scenarios.")
@@ -99,46 +99,96 @@ def _overridden(recipe: Recipe, given: dict[str, Any]) -> Recipe:
     return replace(changed(recipe), radio=changed(recipe.radio), air=air, hardware=changed(recipe.hardware))
 
 
+def _each(flag: str, metavar: str, text: str) -> Any:
+    return Option(flag, metavar=metavar, help=text, rich_help_panel=_CHOICES, show_default=False)
+
+
+_CHOICES = "When the import stops and asks (each option may be repeated; a COLUMN may be a pattern)"
+_choice, _written = map(_panel, (_CHOICES, "How the files are written"))
+
+
 @app.command("import")
 def import_(
     folder: NewFolder,
     stations: Annotated[Path, Option(help="CSV of station,kind,latitude,longitude, then any other columns.")],
     readings: Annotated[
         list[str],
-        Option(metavar="KIND=FILE", help="CSV of station,time, then the values. One for each kind."),
+        Option(
+            metavar="KIND=PATH", help="A file of readings, or a folder or pattern of them. One for each kind."
+        ),
     ],
     queries: Annotated[Path | None, Option(help="CREATE QUERY statements.")] = None,
     range_m: Annotated[
         float, Option(min=1, max=LARGEST_SETTING, help="How far the radios reach.")
     ] = Radio.range_m,
     warmup_s: Annotated[
-        int, Option(min=0, max=86_400, help="Time for the mesh to form before the first reading.")
+        int, Option(min=0, max=86_400, help="The least time for the mesh to form before the first reading.")
     ] = 900,
-    missing: Annotated[list[str] | None, Option(help="A further marker that stands for no value.")] = None,
-    usual_markers: Annotated[
-        bool, Option(help=f"These stand for no value: {' '.join(USUAL_MARKERS)}")
-    ] = True,
-    # Gains the import of a column that does not fit 16 bits. The gain was not measured. Off, since rounding
-    # changes answers. Turn it on for a column whose last places are noise. See journal/decisions/import.md.
-    may_round: Annotated[
-        list[str] | None, Option("--round", metavar="COLUMN", help="Let this column lose decimal places.")
+    since: Annotated[str | None, Option("--from", metavar="TIME", help="Leave out earlier readings.")] = None,
+    until: Annotated[str | None, Option(metavar="TIME", help="Leave out readings from then on.")] = None,
+    zone: Annotated[
+        str | None, _written("Of times that state none, such as Europe/London or +01:00. By default UTC.")
     ] = None,
-    # Gains the import of readings that lack values. The gain was not measured. Off, since either choice
-    # changes answers, so it is the user's. Make it when the import stops at such a line. See
-    # journal/decisions/import.md.
-    gaps: Annotated[Gaps | None, Option(help="What to do with a reading that lacks some values.")] = None,
+    dates: Annotated[DateOrder | None, _written("The order in a date such as 01/02/2026.")] = None,
+    decimal: Annotated[
+        DecimalMark | None, _written("The decimal mark, if the numbers do not show it.")
+    ] = None,
+    encoding: Annotated[str, _written("If it is not UTF-8, such as cp1252.")] = Sources.encoding,
+    usual_markers: Annotated[bool, _written("NA, NaN, -99.9, -9999 and the like stand for no value.")] = True,
+    # Each of these gains the import of a file that is otherwise refused. All are off, since each changes
+    # answers, so the choice is the user's. Make it when an error names it. See journal/decisions/import.md.
+    missing: Annotated[list[str] | None, _each("--missing", "TEXT", "This stands for no value.")] = None,
+    measured: Annotated[
+        list[str] | None, _each("--measured", "COLUMN", "It has no codes such as -999.")
+    ] = None,
+    keep_flags: Annotated[list[str] | None, _each("--keep-flag", "FLAG", "Trust values so flagged.")] = None,
+    drop_flags: Annotated[list[str] | None, _each("--drop-flag", "FLAG", "Leave such values out.")] = None,
+    summed: Annotated[list[str] | None, _each("--sum", "COLUMN", "Add it up where a time repeats.")] = None,
+    drop_duplicates: Annotated[bool, _each("--drop-duplicates", "", "Keep a repeated value once.")] = False,
+    may_round: Annotated[list[str] | None, _each("--round", "COLUMN", "Let it lose decimal places.")] = None,
+    skipped: Annotated[list[str] | None, _each("--skip-column", "COLUMN", "Leave it out.")] = None,
+    text: Annotated[
+        list[str] | None, _each("--text", "COLUMN", "This column of the stations is text.")
+    ] = None,
+    gaps: Annotated[Gaps | None, _choice("What to do with a reading that lacks some values.")] = None,
+    skip_bad_lines: Annotated[
+        bool, _each("--skip-bad-lines", "", "Leave out what cannot be read, and list it in unused.txt.")
+    ] = False,
 ) -> None:
-    """Make a scenario from your own stations and readings, and say what could not be used."""
+    """Make a scenario from your own stations and readings, or stop at the line that needs a choice."""
     from meshjoin.scenario.importer.build import import_scenario
     from meshjoin.scenario.write import write_scenario
 
     if not all("=" in each for each in readings):
         raise typer.BadParameter("must look like rain=rain.csv", param_hint="--readings")
-    files = {kind: Path(file) for kind, file in (each.split("=", 1) for each in readings)}
-    if len(files) < len(readings):
-        raise typer.BadParameter("takes one file for each kind", param_hint="--readings")
-    markers = [*(missing or ()), *USUAL_MARKERS * usual_markers]
-    sources = Sources(stations, files, queries, range_m, warmup_s, markers, may_round or (), gaps)
+    files = {kind: Path(file).expanduser() for kind, file in (each.split("=", 1) for each in readings)}
+    if len({kind.lower() for kind in files}) < len(readings):
+        raise typer.BadParameter("takes one file, folder or pattern for each kind", param_hint="--readings")
+    sources = Sources(
+        stations,
+        files,
+        queries,
+        range_m,
+        warmup_s,
+        encoding=encoding,
+        zone=zone,
+        dates=dates,
+        decimal=decimal,
+        since=since,
+        until=until,
+        missing=missing or (),
+        usual_markers=usual_markers,
+        keep_flags=keep_flags or (),
+        drop_flags=drop_flags or (),
+        measured=measured or (),
+        may_round=may_round or (),
+        summed=summed or (),
+        skipped=skipped or (),
+        text=text or (),
+        gaps=gaps,
+        drop_duplicates=drop_duplicates,
+        skip_bad_lines=skip_bad_lines,
+    )
     scenario, remarks = import_scenario(sources, folder)
     write_scenario(scenario)
     print(_describe(scenario), *remarks.changes, sep="\n")

@@ -1,31 +1,21 @@
-"""What an import is given, what it says back, and how it reads other people's CSV files.
+"""What an import is given, and what it says back.
 
-Headers come in many spellings, and so does "no value". Both are settled here, so that the rest of the
-import sees one name for each column and can ask whether a cell is missing.
+Every option that may lose or change something is off, and the import stops at the first line that would
+need it, and names it. What each gains is therefore the import of such a file. See
+journal/decisions/import.md.
 """
 
-import re
-from collections.abc import Collection, Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from collections import Counter
+from collections.abc import Callable, Collection, Iterable, Mapping
 from dataclasses import dataclass, field
-from decimal import Decimal
 from enum import StrEnum
-from functools import cached_property
+from fnmatch import fnmatchcase
 from pathlib import Path
 
 from meshjoin.deployment import Radio
 from meshjoin.scenario.model import ScenarioError
-from meshjoin.scenario.rows import Row, read_header, read_rows
 
-USUAL_MARKERS = ("NA", "N/A", "NaN", "NULL", "-", "-999", "-999.9", "-9999", "-9999.9", "-99999", "-32768")
-SPELLINGS = {
-    "station": ("station", "station_id", "site", "site_id", "id", "station_name", "name"),
-    "kind": ("kind", "type"),
-    "latitude": ("latitude", "lat"),
-    "longitude": ("longitude", "lon", "long", "lng"),
-    "time": ("time", "timestamp", "datetime", "date_time"),
-}
-_NUMBER = re.compile(r"[+-]?([0-9]+\.?[0-9]*|\.[0-9]+)([eE][+-]?[0-9]{1,3})?")
+SKIP_ADVICE = "--skip-bad-lines leaves out what cannot be read, and lists it"
 
 
 class Gaps(StrEnum):
@@ -35,74 +25,74 @@ class Gaps(StrEnum):
     DROP = "drop"  # leave the whole reading out
 
 
+class DateOrder(StrEnum):
+    DMY = "dmy"
+    MDY = "mdy"
+    YMD = "ymd"
+
+
+class DecimalMark(StrEnum):
+    POINT = "point"
+    COMMA = "comma"
+
+
 @dataclass(frozen=True)
 class Sources:
-    """`readings` gives each table's CSV file. Times that state no zone are taken as UTC.
-
-    `missing` holds the markers that stand for no value. Only the columns in `may_round` may be rounded.
-    """
+    """`readings` gives each table's file, folder or pattern. The rest are the command's options."""
 
     stations: Path
     readings: Mapping[str, Path]
     queries: Path | None = None
     range_m: float = Radio.range_m
     warmup_s: int = 900
-    missing: Collection[str] = USUAL_MARKERS
+
+    encoding: str = "utf-8-sig"
+    zone: str | None = None
+    dates: DateOrder | None = None
+    decimal: DecimalMark | None = None
+    since: str | None = None
+    until: str | None = None
+
+    missing: Collection[str] = ()
+    usual_markers: bool = True
+    keep_flags: Collection[str] = ()
+    drop_flags: Collection[str] = ()
+
+    # Columns, by name or pattern.
+    measured: Collection[str] = ()
     may_round: Collection[str] = ()
+    summed: Collection[str] = ()
+    skipped: Collection[str] = ()
+    text: Collection[str] = ()
+
     gaps: Gaps | None = None
-
-    @cached_property
-    def _markers(self) -> frozenset[Decimal | str]:
-        return frozenset(map(_comparable, ("", *self.missing)))
-
-    def is_missing(self, cell: str) -> bool:
-        return _comparable(cell) in self._markers
+    drop_duplicates: bool = False
+    skip_bad_lines: bool = False
 
 
-def _comparable(cell: str) -> Decimal | str:
-    """So that -9999.0 equals -9999, and n/a equals N/A."""
-    number = number_in(cell)
-    return cell.lower() if number is None else number
-
-
-def number_in(cell: str) -> Decimal | None:
-    return Decimal(cell) if _NUMBER.fullmatch(cell) else None
+def is_among(name: str, patterns: Iterable[str]) -> bool:
+    return any(fnmatchcase(name.lower(), pattern.lower()) for pattern in patterns)
 
 
 @dataclass
 class Remarks:
+    may_skip: bool
     unused: list[str] = field(default_factory=list)  # a line each, with its file and number
-    changes: list[str] = field(default_factory=list)  # whatever was renamed, rounded or taken as missing
+    _counts: Counter[tuple[str, str]] = field(default_factory=Counter)
 
-    @contextmanager
-    def setting_aside(self) -> Iterator[None]:
-        try:
-            yield
-        except ScenarioError as error:
-            self.unused.append(str(error))
+    @property
+    def changes(self) -> list[str]:
+        """How the files were understood, and whatever was renamed, rounded or taken as missing."""
+        return [f"{text} ({unit}: {n:,})" if unit else text for (text, unit), n in self._counts.items()]
 
+    def note(self, text: str, count: int = 1, unit: str = "") -> None:
+        """The same remark about many files is made once."""
+        if count:
+            self._counts[text, unit] += count
 
-def read_field_rows(path: Path, required: Sequence[str], remarks: Remarks) -> Iterator[Row]:
-    """Rows whose `required` columns have their standard names, and the others names that SQL allows."""
-    names = {header: _identifier(header) for header in read_header(path) if header}
-    by_spelling = {name.lower(): header for header, name in names.items()}
-    if len(by_spelling) < len(names):
-        raise ScenarioError.at(path, 1, "two columns have names that SQL cannot tell apart")
-    for name in required:
-        headers = [by_spelling[spelling] for spelling in SPELLINGS[name] if spelling in by_spelling]
-        if not headers:
-            raise ScenarioError.at(path, 1, f"the header needs one of {', '.join(SPELLINGS[name])}")
-        names[headers[0]] = name
-    remarks.changes += [
-        f"{path}: the column {header!r} is called {name}"
-        for header, name in names.items()
-        if name != header and name not in required
-    ]
-    for row in read_rows(path, ()):
-        yield Row(path, row.line, {name: row.cells[header] for header, name in names.items()})
-
-
-def _identifier(header: str) -> str:
-    """The header `Rain (mm)` becomes Rain_mm."""
-    name = "_".join(re.findall(r"[A-Za-z0-9_]+", header))
-    return name if name and not name[0].isdigit() else f"_{name}"
+    def reject(self, rows: Collection[int], error_of: Callable[[int], ScenarioError]) -> None:
+        """Stops the import at the first of these rows, unless the user has allowed leaving them out."""
+        if len(rows) and not self.may_skip:
+            others = f" Lines like it: {len(rows) - 1:,} more." if len(rows) > 1 else ""
+            raise ScenarioError(f"{error_of(next(iter(rows)))}.{others} {SKIP_ADVICE}")
+        self.unused += [str(error_of(row)) for row in rows]

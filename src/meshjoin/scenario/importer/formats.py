@@ -1,0 +1,119 @@
+"""The files that loggers and agencies write, each described as data.
+
+All are tables of text under a header, which `sheets` finds by its column of times, whatever the separator.
+A format says only what that leaves open. Its patterns are regular expressions.
+"""
+
+import re
+from dataclasses import dataclass
+
+from meshjoin.scenario.importer.sources import DateOrder, DecimalMark
+
+SPELLINGS = {  # of a header, in lower case with _ between its words. The first that a file has is used
+    "station": (
+        *("station", "station_id", "stations_id", "site", "site_id", "site_no", "station_no"),
+        *("station_reference", "stationreference", "id", "station_name", "site_name", "name", "measure"),
+    ),
+    "kind": ("kind", "type"),
+    "latitude": ("latitude", "lat"),
+    "longitude": ("longitude", "lon", "long", "lng"),
+    "time": ("timestamp", "timestamps", "datetime", "date_time", "mess_datum", "time", "date"),
+    "date": ("date",),
+    "zone": ("tz_cd", "tz", "zone", "timezone", "time_zone", "utc_offset"),
+}
+FLAG_COLUMN = r"(?i)(?:(?P<of>.+)_)?(?:cd|flags?|qc|qa|quality|qualifiers?|completeness)(?:_(?:code|flag))?"
+GOOD_FLAGS = (
+    *("", "good", "ok", "valid", "approved", "provisional", "unchecked", "complete"),
+    *("a", "p"),  # the USGS's approved and provisional
+)
+
+
+@dataclass(frozen=True)
+class Format:
+    name: str
+    sign: str  # is found in the head, which is the lines down to the header, and in no other format's
+    lines_under_header: int = 0
+    has_units_line: bool = False  # the first under the header
+    has_ports_line: bool = False  # the file's first, which tells columns of one name apart
+    has_comments: bool = False  # lines that begin with #, between tables that each have their own header
+    station_in_head: str = ""  # its group is the station's name
+    station_in_cell: str = ""  # its groups are the station's name and what is measured
+    pads_station: bool = False  # a station's number has leading zeros in some files and not in others
+    zone_in_head: str = ""
+    zone: str = ""  # if the format has only one
+    zone_since_year: int = 0
+    date_orders: tuple[DateOrder, ...] = ()  # that its program may be set to, whatever parts the fields
+    decimal: DecimalMark | None = None
+    bookkeeping: str = ""  # the headers of columns that hold no measurement
+    noise: str = ""  # in a header: what differs from one logger to the next
+    markers: tuple[str, ...] = ()  # that stand for no value
+
+
+PLAIN = Format("a table", sign="")
+FORMATS = (
+    Format(
+        "Campbell TOA5",
+        sign=r'\A"?TOA5\b',
+        lines_under_header=2,
+        has_units_line=True,
+        station_in_head=r'\A"?TOA5"?[,;\t]"?([^",;\t\r\n]*)',
+        bookkeeping="RECORD",
+        markers=("NAN", "INF", "-INF", "-7999", "7999"),
+    ),
+    Format(
+        "HOBO",
+        sign=r'\A"?Plot Title:|^"?#"?[,;\t]"?Date',
+        station_in_head=r'\A"?Plot Title: *([^"\r\n]*?)[ ,;\t]*["\r\n]',
+        date_orders=tuple(DateOrder),
+        bookkeeping=(
+            r"#|(Coupler (At|De)tached|Host Connected?|Started|Stopped|End Of File|Button (Up|Down)"
+            r"|(Good|Bad) Battery|New Interval)\b.*"
+        ),
+        noise=r"(LGR|SEN) S/N: *[\d-]+|LBL:",
+        markers=("-888.88", "-888.9"),
+    ),
+    Format(
+        "METER ZENTRA",
+        sign=r'^"?# Records:',
+        has_ports_line=True,
+        station_in_head=r'\A"?([^",;\t]+)',
+    ),
+    Format(
+        "USGS RDB",
+        sign=r"^agency_cd\t",
+        lines_under_header=1,
+        has_comments=True,
+        decimal=DecimalMark.POINT,
+        bookkeeping="agency_cd",
+        noise=r"^\d+_(?=\d{5})",  # the number of the series. What is left is the code of the parameter
+        markers=("Ice", "Eqp", "Ssn", "Dis", "Mnt", "Rat", "Bkw", "Fld", "Dry", "Pr", "Tst", "***"),
+    ),
+    Format(
+        "DWD",
+        sign=r"^\s*STATIONS_ID *; *MESS_DATUM *;",
+        pads_station=True,
+        zone="UTC",
+        zone_since_year=2000,  # earlier times are MEZ in some products
+        decimal=DecimalMark.POINT,
+        bookkeeping=r"QN(_\d+)?|eor",  # QN says which checks were run, and nothing of one value
+        markers=("-999",),
+    ),
+    Format(
+        "SCAN",
+        sign=r"^Site Id,Date,Time,.*\.[A-Z]-\d",
+        zone_in_head=r"\(([A-Z]{1,3}ST)\)",
+        noise=r"(?<=\)) +\([a-z ]+\)$",  # the soil for which a probe is calibrated
+        markers=("-99.9",),
+    ),
+    Format(
+        "Environment Agency",
+        sign=r"^(?=.*\bmeasure\b)(?=.*\bdateTime\b).*\bvalue\b",
+        station_in_cell=r"(?:.*/)?(.+?)-(rainfall|level|flow|gw|temperature|wind)-.*",
+        zone="UTC",
+        bookkeeping="qcode",
+    ),
+)
+
+
+def format_of(head: str) -> Format:
+    return next((each for each in FORMATS if re.search(each.sign, head, re.MULTILINE)), PLAIN)

@@ -1,0 +1,102 @@
+"""Which texts are numbers, and which numbers stand for no value.
+
+1,234 is a thousand or one, so a file's other numbers must show its decimal mark. -99.9 is a code among
+rainfall and a measurement among suctions, so a code is taken as one only where it stands apart.
+"""
+
+import re
+from collections.abc import Callable, Collection, Iterable
+from decimal import Decimal
+from functools import lru_cache
+
+from meshjoin.scenario.importer.sheets import Sheet
+from meshjoin.scenario.importer.sources import DecimalMark, Sources, is_among
+from meshjoin.scenario.model import ScenarioError
+
+USUAL_WORDS = ("na", "n/a", "#n/a", "nan", "null", "none", "-", "--", "---")
+USUAL_CODES = re.compile(r"-(99\.99?|9{3,}(\.9+)?|[67]999|32768)")
+DOUBTFUL_CODES = re.compile(
+    r"-99?|-9\.9+|99\.9+|9{3,}(\.9+)?|-?(8{3,}(\.8+)?|[67]999|32767|3276\.[78])|65535|6553\.5"
+)
+APART = 3  # a code stands apart if it is this many times any other value of its sign
+
+_GROUPED = r"[1-9][0-9]{{0,2}}(?:[{group} \u00a0\u202f'][0-9]{{3}})+"
+_NUMBER = rf"[+-]?(?:(?:{_GROUPED}|[0-9]+)(?:{{mark}}[0-9]*)?|{{mark}}[0-9]+)(?:[eE][+-]?[0-9]{{{{1,2}}}})?"
+_NUMBERS = {
+    DecimalMark.POINT: re.compile(_NUMBER.format(group=",", mark=r"\.")),
+    DecimalMark.COMMA: re.compile(_NUMBER.format(group=".", mark=",")),
+}
+
+
+@lru_cache(1 << 17)
+def plain_number(text: str, mark: DecimalMark) -> str | None:
+    """With a decimal point, and nothing between its thousands."""
+    text = text.replace("\u2212", "-")
+    if len(text) > 60 or not _NUMBERS[mark].fullmatch(text):
+        return None
+    sign = "." if mark == DecimalMark.POINT else ","
+    return re.sub(rf"[^0-9eE+\-{sign}]", "", text).replace(",", ".")
+
+
+@lru_cache(1 << 17)
+def number_in(text: str, mark: DecimalMark = DecimalMark.POINT) -> Decimal | None:
+    return None if (plain := plain_number(text, mark)) is None else Decimal(plain)
+
+
+def decimal_mark(
+    sheet: Sheet, texts: Iterable[str], sources: Sources, row_of: Callable[[str], int]
+) -> DecimalMark:
+    """`texts` are those of the sheet that may be numbers."""
+    if known := sheet.format.decimal or sources.decimal:
+        return known
+    proofs: dict[DecimalMark, str] = {}
+    doubts: dict[DecimalMark, str] = {}
+    for text in texts:
+        point, comma = (number_in(text, mark) for mark in DecimalMark)
+        if (point is None) != (comma is None):
+            proofs.setdefault(DecimalMark.POINT if comma is None else DecimalMark.COMMA, text)
+        elif point != comma:
+            doubts.setdefault(DecimalMark.COMMA if "," in text else DecimalMark.POINT, text)
+    if len(proofs) == 1:
+        return min(proofs)
+    if proofs:
+        first, second = sorted(proofs.values(), key=row_of)
+        problem = f"{second} has another decimal mark than {first}, in line {sheet.lines[row_of(first)]}"
+        raise sheet.error(row_of(second), f"{problem}. Write them alike")
+    if doubt := doubts.get(DecimalMark.COMMA) or (sheet.separator == ";" and doubts.get(DecimalMark.POINT)):
+        problem = f"{doubt} may have decimal places or thousands"
+        raise sheet.error(row_of(doubt), f"{problem}. Give --decimal comma or --decimal point")
+    return DecimalMark.POINT
+
+
+class Markers:
+    """Those that the user or the format has named, and the usual words. -9999.0 is -9999, and n/a is N/A."""
+
+    def __init__(self, sheet: Sheet, sources: Sources) -> None:
+        named = [*sources.missing, *(*sheet.format.markers, *USUAL_WORDS) * sources.usual_markers]
+        numbers = {number_in(each) for each in named} | {number_in(each.replace(",", ".")) for each in named}
+        self._words, self._numbers = {each.lower() for each in named}, numbers - {None}
+
+    def include(self, text: str, number: Decimal | None) -> bool:
+        return text.lower() in self._words or number in self._numbers
+
+
+def codes_among(
+    values: Collection[Decimal],
+    name: str,
+    sources: Sources,
+    error_at: Callable[[Decimal, str], ScenarioError],
+) -> list[Decimal]:
+    """Those of a column's values that stand for none. Raises an error about one that may or may not."""
+    if not sources.usual_markers or is_among(name, sources.measured):
+        return []
+    written = {value: f"{value.normalize():f}" for value in values}
+    usual = [value for value, text in written.items() if USUAL_CODES.fullmatch(text)]
+    doubtful = [value for value, text in written.items() if DOUBTFUL_CODES.fullmatch(text)]
+    others = [Decimal(0), *(written.keys() - {*usual, *doubtful})]
+    least, most = APART * min(others), APART * max(others)
+    for value in dict.fromkeys([*usual, *doubtful]):
+        if (value in usual) == (least <= value <= most):
+            problem = f"{name} is {written[value]}, which may be a measurement or a code for none"
+            raise error_at(value, f"{problem}. Give --missing={written[value]}, or else --measured {name}")
+    return usual

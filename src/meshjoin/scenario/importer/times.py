@@ -1,0 +1,265 @@
+"""From a sheet's dates and times to UTC.
+
+Times are sorted by their shape, in which each digit is a 9. A file has few shapes. Each gives a pattern for
+DuckDB's strptime, which does the reading. 01/02/2026 has two patterns, and the file's other dates must
+rule one out, or else the user is asked.
+"""
+
+import re
+from collections.abc import Iterator
+from dataclasses import dataclass
+from datetime import UTC, tzinfo
+from functools import cache
+
+import duckdb
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from meshjoin.scenario.importer import zones
+from meshjoin.scenario.importer.sheets import Cells, Mask, Rows, Sheet
+from meshjoin.scenario.importer.sources import DateOrder, Remarks, Sources
+from meshjoin.scenario.importer.zones import Times, offsets_ms, passes, zone_in, zone_named
+from meshjoin.scenario.model import YEARS, ScenarioError
+
+NO_TIME = np.iinfo(np.int64).min
+_NINES = bytes.maketrans(b"012345678", b"999999999")
+_DATES = {  # a date's shape, and its pattern. \1 is its separator
+    r"9999([-/.])99?\1(?:99?)": r"%Y\1%m\1%d",
+    r"99999999": "%Y%m%d",
+    r"99?([- /])[A-Za-z]{3}\1(?:9999)": r"%d\1%b\1%Y",
+    r"99?([- /])[A-Za-z]{3}\1(?:99)": r"%d\1%b\1%y",
+    r"99? [A-Za-z]{4,9} 9999": "%d %B %Y",
+    r"[A-Za-z]{3} 99?(,?) 9999": r"%b %d\1 %Y",
+    r"[A-Za-z]{4,9} 99?(,?) 9999": r"%B %d\1 %Y",
+}
+_UNORDERED = re.compile(r"99?([-/.])99?\1(9999|99)")
+_CLOCK = re.compile(
+    r"(?P<before>[Tt]|,? +|)(?:(?P<clock>99?:99(?::99)?|999999|9999|99)"
+    r"(?P<fraction>(?<=:99:99|999999)[.,]9+|(?<=9:99:99)[.,]9+)?(?P<half> ?[AaPp][Mm]\b)?"
+    r"(?P<zone> ?[Zz]| [A-Za-z].*|(?<=:99|999)(?<!T99) ?[+-]9+(?::99)?|(?<=[.,9Mm]) ?[+-]99:99)?)?"
+)
+_WORDS = {DateOrder.DMY: "day first", DateOrder.MDY: "month first", DateOrder.YMD: "year first"}
+
+
+@dataclass(frozen=True)
+class _Pattern:
+    strptime: str
+    length: int  # of the part that it reads
+    zone_at: int
+
+
+@cache
+def _pattern(shape: str, order: DateOrder) -> _Pattern | None:
+    """Whatever follows the millisecond is not read."""
+    if date := _UNORDERED.match(shape):
+        fields = {"d": "%d", "m": "%m", "y": "%Y" if date[2] == "9999" else "%y"}
+        pattern = date[1].join(fields[letter] for letter in order)
+    else:
+        found = ((re.match(each, shape), template) for each, template in _DATES.items())
+        date, template = next((each for each in found if each[0]), (None, ""))
+        if not date:
+            return None
+        pattern = date.expand(template)
+    clock = _CLOCK.fullmatch(shape, date.end())
+    if not clock or (clock["clock"] and not clock["before"] and pattern != "%Y%m%d"):
+        return None
+    if not clock["clock"]:
+        return _Pattern(pattern, date.end(), len(shape))
+    colon, count = (
+        (":", clock["clock"].count(":") + 1) if ":" in clock["clock"] else ("", len(clock["clock"]) // 2)
+    )
+    pattern += clock["before"] + colon.join(["%I" if clock["half"] else "%H", "%M", "%S"][:count])
+    length = clock.end("clock")
+    if fraction := clock["fraction"]:
+        pattern += fraction[0] + "%f"
+        length += len(fraction[:4])
+    if clock["half"]:
+        pattern, length = pattern + clock["half"][:-2] + "%p", clock.end("half")
+    return _Pattern(pattern, length, clock.start("zone") if clock["zone"] else len(shape))
+
+
+@cache
+def _engine() -> duckdb.DuckDBPyConnection:
+    return duckdb.connect(config={"threads": 1})
+
+
+def _strptime(stamps: pa.Array, pattern: str) -> Times:
+    """24:00 is the end of its day."""
+    at_24 = pattern.replace("%H", "24").replace("%M", "00").replace("%S", "00")
+    read = f"coalesce(try_strptime(s, '{pattern}'), try_strptime(s, '{at_24}') + INTERVAL 1 DAY)"
+    table = _engine().from_arrow(pa.table({"s": stamps})).project(f"epoch_ms({read})").to_arrow_table()
+    return np.array(table[0].fill_null(NO_TIME))
+
+
+def _by_shape(texts: pa.StringArray) -> Iterator[tuple[str, Rows]]:
+    _, offsets, data = texts.buffers()
+    nines = pa.py_buffer(data.to_pybytes().translate(_NINES))
+    shapes = pa.Array.from_buffers(texts.type, len(texts), [None, offsets, nines]).dictionary_encode()
+    codes = shapes.indices.to_numpy()
+    order = np.argsort(codes, kind="stable")
+    groups = np.split(order, np.flatnonzero(np.diff(codes[order])) + 1)
+    return zip(shapes.dictionary.to_pylist(), groups, strict=False)
+
+
+def _read(texts: pa.StringArray, order: DateOrder) -> tuple[Times, Cells]:
+    """The local time of each text, and its zone."""
+    local, places, parts = np.full(len(texts), NO_TIME), [], []
+    for shape, rows in _by_shape(texts):
+        alike, pattern = texts.take(rows), _pattern(shape, order)
+        if pattern:
+            local[rows] = _strptime(pc.utf8_slice_codeunits(alike, 0, pattern.length), pattern.strptime)
+        places.append(rows)
+        parts.append(pc.utf8_slice_codeunits(alike, pattern.zone_at if pattern else len(shape)))
+    written = Cells.of(pa.chunked_array(parts, texts.type))
+    return local, Cells(written.texts, written.codes[np.argsort(np.concatenate(places))])
+
+
+def _in_its_order(sheet: Sheet, stamps: Cells, sources: Sources, remarks: Remarks) -> tuple[Times, Cells]:
+    unordered = [
+        (found, rows) for shape, rows in _by_shape(stamps.texts) if (found := _UNORDERED.match(shape))
+    ]
+    if not unordered:
+        return _read(stamps.texts, DateOrder.YMD)
+    first, codes = unordered[0][0], np.concatenate([rows for _, rows in unordered])
+    usual = [DateOrder.DMY] if first[1] == "." else list(DateOrder)  # no one writes month.day.year by hand
+    orders = [sources.dates] if sources.dates else sheet.format.date_orders or usual
+    tried = {order: _read(stamps.texts, order) for order in orders}
+    fits = {order: int((local[codes] != NO_TIME).sum()) for order, (local, _) in tried.items()}
+    best, *rivals = [order for order in orders if fits[order] == max(fits.values())]
+    for rival in rivals:
+        if len(rows := np.flatnonzero((tried[best][0] != tried[rival][0])[stamps.codes])):
+            problem = f"{stamps[rows[0]]!r} may have its {_WORDS[best]} or its {_WORDS[rival]}"
+            raise sheet.error(rows[0], f"{problem}. Say which, with --dates {best} or --dates {rival}")
+    remarks.note(f"Dates have their {_WORDS[best]}", unit="files")
+    return tried[best]
+
+
+def time_columns(sheet: Sheet) -> list[int]:
+    """All that say when a reading was taken."""
+    places = [sheet.required("time"), sheet.place_of("date"), sheet.place_of("zone")]
+    return [place for place in places if place is not None]
+
+
+def _stamps(sheet: Sheet) -> Cells:
+    time, date = sheet.columns[sheet.required("time")], sheet.place_of("date")
+    if date is None or pc.any(pc.match_substring_regex(time.texts, r"\d[-/.]\w+[-/.]\d|\d{8}")).as_py():
+        return time
+    if date == sheet.required("time"):
+        return time
+    parts = [each.texts.take(each.codes) for each in (sheet.columns[date], time)]
+    return Cells.of(pc.binary_join_element_wise(*parts, " "))
+
+
+def given_zone(sources: Sources) -> tzinfo | None:
+    if sources.zone and not zone_named(sources.zone):
+        raise ScenarioError(f"--zone must be a zone {zones.EXAMPLES}, not {sources.zone!r}")
+    return zone_named(sources.zone) if sources.zone else None
+
+
+def _zone_of_file(sheet: Sheet) -> str:
+    """If the file or its format states one."""
+    stated = [zone_in(sheet.headers[place]) for place in time_columns(sheet)]
+    if sheet.format.zone_in_head:
+        stated += re.findall(sheet.format.zone_in_head, sheet.above)
+    return next(filter(None, [*stated, sheet.format.zone]), "")
+
+
+def _require_no_zone_in_title(sheet: Sheet) -> None:
+    """A title's zone may as well be that of the download, so it is not taken. But nor is UTC."""
+    for number, line in enumerate(sheet.above.splitlines(), start=1):
+        said = zone_in(line) or "".join(
+            re.findall(r"(?i)time ?zone|(?:local|standard|summer) time", line)[:1]
+        )
+        if said and zone_named(zone_in(line)) != UTC:
+            problem = f"this speaks of a zone ({said}), and the times have none. Give it with --zone"
+            raise ScenarioError.at(sheet.path, number, problem)
+
+
+def _zone_names(sheet: Sheet, written: Cells, local: Times, sources: Sources) -> Cells:
+    """For each row: that of its time, or else of its column, or else of the file. Empty if it has none."""
+    names, codes = written.texts.to_pylist(), written.codes
+    if (place := sheet.place_of("zone")) is not None:
+        column, is_bare = sheet.columns[place], np.array([not name for name in names])[codes]
+        names, codes = names + column.texts.to_pylist(), np.where(is_bare, column.codes + len(names), codes)
+    names = [name or _zone_of_file(sheet) for name in names]
+    if year := sheet.format.zone_since_year:
+        is_early = (local != NO_TIME) & (local < _start_of(year))
+        if is_early.any() and not sources.zone:
+            problem = f"before {year}, {sheet.format.name} times are not always {sheet.format.zone}"
+            raise sheet.error(is_early.argmax(), f"{problem}. Give their zone with --zone")
+        names, codes = [*names, ""], np.where(is_early, len(names), codes)
+    return Cells(pa.array(names, pa.string()), codes)
+
+
+def _start_of(year: int) -> int:
+    return int(np.datetime64(f"{year}-01-01", "ms").astype(np.int64))
+
+
+def read_times(sheet: Sheet, station: Rows, wanted: Mask, sources: Sources, remarks: Remarks) -> Times:
+    """In UTC. NO_TIME for a row that is not wanted, or that was rejected."""
+    stamps = _stamps(sheet)
+    local, written = _in_its_order(sheet, stamps, sources, remarks)
+    local, written = local[stamps.codes], Cells(written.texts, written.codes[stamps.codes])
+    utc, wanted = np.full(len(local), NO_TIME), wanted.copy()
+
+    def reject(rows: Rows, problem: str) -> None:
+        remarks.reject(rows, lambda row: sheet.error(row, problem.format(repr(stamps[row][:80]))))
+        wanted[rows] = False
+
+    reject(np.flatnonzero(wanted & (local == NO_TIME)), "time must look like 2026-03-01T14:05:00Z, not {}")
+    is_far = (local < _start_of(YEARS.start)) | (local >= _start_of(YEARS.stop))
+    reject(np.flatnonzero(wanted & is_far), f"time must be in the years {YEARS[0]} to {YEARS[-1]}, not {{}}")
+    _require_no_spans(sheet, stamps, written, station, wanted)
+    names, before, after = _zone_names(sheet, written, local, sources), utc.copy(), utc.copy()
+    for code, name in names.used(wanted).items():
+        rows = np.flatnonzero(wanted & (names.codes == code))
+        if not name and not sources.zone:
+            _require_no_zone_in_title(sheet)
+        if zone := zone_named(name or sources.zone or "UTC", given_zone(sources)):
+            before[rows], after[rows] = offsets_ms(local[rows], zone)
+            remarks.note(_zone_remark(name, zone, sources), len(rows), "lines")
+        else:
+            shown = repr(name[:80]).replace("{", "{{").replace("}", "}}")
+            reject(rows, f"the zone of {{}} is {shown}, which is not a zone {zones.EXAMPLES}")
+    advice = "If the logger keeps one time all year, give its offset, as with --zone +01:00"
+    reject(np.flatnonzero(wanted & (before < after)), f"the clocks of its zone skipped {{}}. {advice}")
+    is_twice = wanted & (before > after)
+    for each in np.unique(station[is_twice]):
+        own = np.flatnonzero(wanted & (station == each))
+        for rows, later in passes(local[own], is_twice[own]):
+            if later is None:
+                reject(own[rows], f"{{}} came twice in its zone, and the file does not show which. {advice}")
+            else:
+                before[own[later]] = after[own[later]]
+    utc[wanted] = (local - before)[wanted]
+    return utc
+
+
+def _zone_remark(name: str, zone: tzinfo, sources: Sources) -> str:
+    if name:
+        meaning = f"{name}, which is {zone}" if name.isalpha() and zone != UTC else str(zone)
+        return f"Times are in {meaning}, as their file says"
+    if sources.zone:
+        return f"Times that state no zone are in {zone}, as --zone says"
+    return "Times that state no zone are taken as UTC; --zone gives another"
+
+
+def _require_no_spans(sheet: Sheet, stamps: Cells, written: Cells, station: Rows, wanted: Mask) -> None:
+    """10:00-10:15 reads as a time with a zone. But a station has at most two zones, in winter and summer."""
+    western = [code for code, name in written.used(wanted).items() if name.startswith("-")]
+    if len(western) > 2:
+        rows = np.flatnonzero(wanted & written.having(western))
+        stations = np.unique(np.column_stack([station[rows], written.codes[rows]]), axis=0)[:, 0]
+        if (counts := np.bincount(stations)).max() > 2:
+            row = rows[station[rows] == counts.argmax()][0]
+            raise sheet.error(row, f"time must be a moment, but {stamps[row]!r} is a span")
+
+
+def moment_ms(text: str, option: str, sources: Sources) -> int:
+    """A time that the user has given. It is in the zone of --zone, unless it states one."""
+    [local], written = _read(pa.array([text]), DateOrder.YMD)
+    zone = zone_named(written[0] or sources.zone or "UTC")
+    if not (zone and re.match(r"\d{4}", text) and _start_of(YEARS.start) <= local < _start_of(YEARS.stop)):
+        raise ScenarioError(f"{option} must look like 2026-03-01 or 2026-03-01T14:05:00Z, not {text!r}")
+    return int(local - offsets_ms(np.array([local]), zone)[0][0])

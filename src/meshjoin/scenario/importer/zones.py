@@ -1,0 +1,93 @@
+"""Zones as files write them, and the way from a local clock to UTC.
+
+When the clocks go back, an hour of local times happens twice. A station's lines are in order, so the place
+where its times step back tells the two apart. Where nothing tells them apart, nothing is assumed.
+"""
+
+import re
+from collections.abc import Iterator
+from datetime import datetime, timedelta, timezone, tzinfo
+from functools import cache
+from zoneinfo import ZoneInfo, available_timezones
+
+import numpy as np
+from numpy.typing import NDArray
+
+Times = NDArray[np.int64]  # in milliseconds since 1970
+
+DAY_MS = 86_400_000
+EPOCH = datetime(1970, 1, 1)
+_HOURS_EAST = {
+    **{"Z": 0, "UTC": 0, "GMT": 0, "WET": 0, "BST": 1, "WEST": 1, "CET": 1, "MEZ": 1, "CEST": 2, "MESZ": 2},
+    **{"EET": 2, "EEST": 3, "AST": -4, "ADT": -3, "EST": -5, "EDT": -4, "CST": -6, "CDT": -5, "MST": -7},
+    **{"MDT": -6, "PST": -8, "PDT": -7, "AKST": -9, "AKDT": -8, "HST": -10, "AEST": 10, "AEDT": 11},
+    **{"AWST": 8, "NZST": 12, "NZDT": 13, "JST": 9},
+}
+_OFFSET = re.compile(r"(?:UTC|GMT)? ?([+-])(0?\d|1[0-4])(?::?(00|30|45))?")
+_MENTION = re.compile(
+    r"(?<![A-Za-z0-9])(?:(?i:UTC|GMT)(?: ?[+-]\d\d?(?::?\d\d)?)?"
+    r"|(?:Africa|America|Asia|Atlantic|Australia|Europe|Indian|Pacific|US)/[A-Za-z_/]+"
+    rf"|{'|'.join(name for name in _HOURS_EAST if name != 'Z')})(?![A-Za-z0-9])"
+)
+EXAMPLES = "such as Europe/London, +01:00 or UTC"
+
+
+def zone_in(text: str) -> str:
+    """The first that it mentions, or nothing."""
+    return found[0] if (found := _MENTION.search(text)) else ""
+
+
+@cache
+def zone_named(name: str, local: tzinfo | None = None) -> tzinfo | None:
+    """An abbreviation that the `local` zone uses has that meaning: CST is Chinese as well as American."""
+    for moment in (datetime(2025, month, 15, tzinfo=local) for month in (1, 7) if local):
+        if moment.tzname() == name.upper():
+            return timezone(moment.utcoffset() or timedelta(0))
+    if name.upper() in _HOURS_EAST:
+        return timezone(timedelta(hours=_HOURS_EAST[name.upper()]))
+    if offset := _OFFSET.fullmatch(name.upper()):
+        return timezone(int(f"{offset[1]}1") * timedelta(hours=int(offset[2]), minutes=int(offset[3] or 0)))
+    return ZoneInfo(name) if "/" in name and name in _zone_names() else None
+
+
+@cache
+def _zone_names() -> set[str]:
+    return available_timezones()
+
+
+def offsets_ms(local: Times, zone: tzinfo) -> tuple[Times, Times]:
+    """From UTC, before and after any change of the clocks that a time falls in.
+
+    The first is the greater for a time that happened twice, and the less for one that never did."""
+    days, day_of = np.unique(local // DAY_MS, return_inverse=True)
+    dawn = np.array([_offset_ms(day * DAY_MS, zone, 0) for day in days.tolist()], np.int64)
+    dusk = np.array([_offset_ms((day + 1) * DAY_MS - 1, zone, 1) for day in days.tolist()], np.int64)
+    before, after = dawn[day_of], dawn[day_of]
+    changing = np.flatnonzero((dawn != dusk)[day_of])
+    times, time_of = np.unique(local[changing], return_inverse=True)
+    for fold, offsets in enumerate((before, after)):
+        offsets[changing] = np.array([_offset_ms(each, zone, fold) for each in times.tolist()])[time_of]
+    return before, after
+
+
+def _offset_ms(local_ms: int, zone: tzinfo, fold: int) -> int:
+    offset = (EPOCH + timedelta(milliseconds=local_ms)).replace(tzinfo=zone, fold=fold).utcoffset()
+    return (offset or timedelta(0)) // timedelta(milliseconds=1)
+
+
+def passes(local: Times, is_twice: NDArray[np.bool_]) -> Iterator[tuple[Times, Times | None]]:
+    """Of one station's times, in file order. For each repeated hour: its rows, and those of them that came
+    after the change, if that can be told."""
+    order = np.arange(len(local))
+    steps = np.diff(local[~is_twice])
+    if (steps < 0).any() and (steps <= 0).all():  # the newest is first
+        order = order[::-1]
+    doubtful = order[is_twice[order]]
+    for day in np.unique(local[doubtful] // DAY_MS):
+        rows = doubtful[local[doubtful] // DAY_MS == day]
+        steps = np.diff(local[rows])
+        back = np.flatnonzero(
+            steps <= 0 if len(rows) == 2 else steps < 0
+        )  # an hourly logger has 01:00, 01:00
+        is_one_run = np.ptp(rows) == len(rows) - 1
+        yield rows, rows[back[0] + 1 :] if len(back) == 1 and is_one_run else None
