@@ -12,7 +12,6 @@ from copy import deepcopy
 from dataclasses import dataclass
 from itertools import product
 from math import inf
-from pathlib import Path
 
 from hypothesis import HealthCheck, settings
 from hypothesis import strategies as st
@@ -21,6 +20,7 @@ from hypothesis.stateful import RuleBasedStateMachine, initialize, invariant, pr
 from meshjoin.base.catalog import NoSuchQuery
 from meshjoin.store.errors import StoreError
 from meshjoin.store.store import CatalogCopy
+from tests.support.copies import lose_every_copy
 from tests.support.disk import Disk
 from tests.support.mesh import STORM, WARMUP_S, line_of, query
 
@@ -150,8 +150,7 @@ class Operator(RuleBasedStateMachine):
     def restore(self, down_s):
         self.make_room()
         self.mesh.fault("crash", 0, for_s=down_s)
-        for ending in ("-wal", "-shm", ""):
-            Path(f"{self.store_path}{ending}").unlink(missing_ok=True)
+        lose_every_copy(self.mesh.folder)
         data, terms, self.kept = self.backup
         self.store_path.write_bytes(data)
         self.terms = deepcopy(terms)

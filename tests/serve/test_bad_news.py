@@ -2,6 +2,7 @@
 
 import json
 import logging
+import os
 import threading
 from contextlib import closing
 from dataclasses import replace
@@ -13,11 +14,12 @@ from meshjoin.scenario.model import Trace
 from meshjoin.serve.errors import Refused
 from meshjoin.serve.logs import AUDIT_NAME, LOG_NAME, Audit, log, log_to
 from meshjoin.store.errors import UncertainCommit, UnreadableStore
+from meshjoin.store.paths import log_of, remove_log
 from meshjoin.store.store import Store
 from tests.support.browser import browsing, press, tile
 from tests.support.commands import meshjoin
 from tests.support.disk import Disk, files_limited_to
-from tests.support.known_issues import known_issue, promised
+from tests.support.known_issues import promised
 from tests.support.served import WARMUP_S, VirtualMesh, eventually, flood
 from tests.support.stores import damage
 
@@ -193,9 +195,8 @@ def test_a_change_on_a_full_disk_is_answered_with_507_and_can_be_repeated(tmp_pa
         assert [query.name for query in client.queries()] == ["flood", "second"]
 
 
-@known_issue("write-over-is-not-synced")
 def test_a_sync_that_keeps_failing_is_not_answered_with_500(mesh, monkeypatch):
-    """`test_store_file.py` shows that the store then says this."""
+    """`tests/store/test_file.py` shows that the store says this once, and then refuses for sure."""
 
     def put_query(*_):
         raise UncertainCommit("the base's store cannot be written: disk I/O error")
@@ -203,7 +204,7 @@ def test_a_sync_that_keeps_failing_is_not_answered_with_500(mesh, monkeypatch):
     monkeypatch.setattr(Store, "put_query", put_query)
     answer = mesh.http("POST", "/api/v1/queries", json={"sql": flood("second")})
     assert "may yet take effect" in answer.json()["reason"]
-    promised(answer.status_code != 500, answer.text)
+    assert answer.status_code == 503
 
 
 def test_a_full_disk_is_a_refusal_to_a_command_and_no_mistake_of_its_user(tmp_path, command):
@@ -284,15 +285,47 @@ def test_with_no_room_for_the_audit_log_only_a_repeat_is_answered(mesh, method, 
     assert send(has_room=False) == first
 
 
-def test_damage_that_only_a_request_finds_ends_the_service(flooded, monkeypatch):
+def hide_report_2(mesh, *copies):
+    """As a disk would, with no trace in the file's times."""
+    mesh.call(lambda base, _: base.store._copies.checkpoint())
+    mesh.stop_service()
+    for copy in copies:
+        status = copy.stat()
+        damage(copy, "reports_by_query", b"flood\x02\x02", b"flood\x02\x03")
+        os.utime(copy, ns=(status.st_atime_ns, status.st_mtime_ns))
+    mesh.start_service()
+
+
+def test_damage_that_only_a_request_finds_is_mended_before_it_is_answered(flooded):
+    right = flooded.http("GET", "/api/v1/reports?query=flood").json()
+    hide_report_2(flooded, flooded.store_path)
+    assert flooded.http("GET", "/api/v1/reports?query=flood").json() == right
+    assert "rebuilt" in flooded.http("GET", "/api/v1/status").json()["notices"][-1]["text"]
+
+
+def test_but_if_both_copies_have_it_that_ends_the_service(flooded, monkeypatch):
     failures = []
     monkeypatch.setattr(threading, "excepthook", lambda failure: failures.append(failure.exc_value))
-    flooded.call(lambda base, _: base.store._db.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchall())
-    flooded.stop_service()
-    damage(flooded.store_path, "reports_by_query", b"flood\x02\x02", b"flood\x02\x03")  # hides report 2
-    flooded.start_service()
+    remove_log(flooded.store_path)  # so that it is made anew, with every report in its snapshot
+    flooded.call(lambda base, _: base.store.scrub())
+    hide_report_2(flooded, flooded.store_path, log_of(flooded.store_path))
+    flooded.call(
+        lambda base, _: [file.db.execute("PRAGMA shrink_memory") for file in base.store._copies._files]
+    )
     assert "damaged" in flooded.http("GET", "/api/v1/reports?query=flood").json()["reason"]
     assert isinstance(eventually(lambda: failures)[0], UnreadableStore)
+
+
+def test_the_base_is_not_healthy_while_nothing_can_be_committed(tmp_path):
+    with Disk().mounted() as disk, closing(VirtualMesh(tmp_path)) as mesh:
+        assert mesh.http("GET", "/healthz").status_code == 200
+        disk.fill()
+        mesh.advance(60)
+        answer = mesh.http("GET", "/healthz")
+        assert (answer.status_code, answer.json()["status"]) == (503, "unwritable")
+        disk.make_room()
+        mesh.advance(60)
+        assert mesh.http("GET", "/healthz").status_code == 200
 
 
 def test_a_token_that_is_sent_in_a_path_or_a_body_is_in_no_log(mesh, caplog):

@@ -141,6 +141,10 @@ class Copies:
         """Another after each rebuild of the store."""
         return self._store.watch
 
+    @property
+    def _files(self) -> tuple[_File, _File]:
+        return self._store, self._log_file
+
     # Reading
 
     def read(self, read: Callable[[], T]) -> T:
@@ -219,7 +223,7 @@ class Copies:
 
     @contextmanager
     def _writing(self) -> Iterator[None]:
-        for file in self._store, self._log_file:
+        for file in self._files:
             file.watch.begin_writing(file.watch.wal)
         try:
             yield
@@ -227,7 +231,7 @@ class Copies:
             self._statements = None
             with suppress(sqlite3.DatabaseError):
                 self.db.rollback()
-            for file in self._store, self._log_file:
+            for file in self._files:
                 file.watch.end_writing(file.watch.wal)
 
     def _begin(self) -> None:
@@ -325,13 +329,13 @@ class Copies:
                         self._rebuild_store()
             finally:
                 if self.in_transaction:
-                    for file in self._store, self._log_file:
+                    for file in self._files:
                         file.watch.begin_writing(file.watch.wal)
                     self._begin()
 
     def scrub(self) -> None:
         """Reads both copies whole, and mends what it finds. For any thread, and it holds up no commit."""
-        for file in self._store, self._log_file:
+        for file in self._files:
             try:
                 with self.replacing:
                     db = connect_to_read(file.path)
@@ -340,7 +344,7 @@ class Copies:
                     position_of(db) if file is self._store else SqliteLog(db, file.path)
                     require_whole_pages(db)
             except Exception as error:
-                if file in (self._store, self._log_file):
+                if file in self._files:
                     with disk_errors_explained("read"):
                         file.condemn(error)
         self.mend()

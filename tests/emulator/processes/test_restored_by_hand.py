@@ -1,4 +1,4 @@
-"""The real base is killed with its run, a backup takes the place of both its copies, and the run is resumed."""
+"""The real base is killed with its run, a backup replaces both copies of its store, and the run resumes."""
 
 import json
 import multiprocessing

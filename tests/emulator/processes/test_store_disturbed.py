@@ -1,4 +1,4 @@
-"""One copy of the store is lost in a live run, with the operator's display on. It costs nothing but a pause."""
+"""One copy of the store is lost in a live run, with the operator's display on. It costs only a pause."""
 
 import json
 import shutil
