@@ -17,3 +17,10 @@ Two designs were worked through, and not built. To make every replacement wait o
 To merge the old logs in later comes too late, since the nodes have already told the base of the hole. Those logs stay on their machine's disk.
 
 **Independent check.** The wait does not save the last of several either. If two are lost and an empty one joins, it is taken as soon as one of the two is back, though the other follows 10 s later (`test_nor_does_one_that_joins_while_two_reboot_one_after_the_other`, expected to fail). Until then, the run sees exactly what it sees when one of the two has been replaced, so the same two designs apply.
+
+**Mended: the operator names replacements.** Nothing that the run can see tells a replacement from a bystander, so it stopped guessing. A machine at an address where no share has lived
+begins new logs only if Ray was started there with the resource `replaces:ADDRESS`. A resource was chosen over an option of `run`, which is given before anyone knows what will fail, and over a call of the API, which would need a way from the base's process to the fleet.
+Both tests above now pass, and a third shows that no length of waiting changes it.
+
+**Cost.** An unattended replacement at a new address no longer takes over: its nodes stay down, and the run prints the option to give. An empty disk at an address where a share has lived is still taken by itself, after the wait above, so that a machine which was reinstalled needs nobody.
+That is still a guess if a stranger is given a lost machine's address, and the lost one later returns at another.

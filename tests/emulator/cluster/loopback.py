@@ -30,12 +30,12 @@ class Loopback:
     def disk(self, machine: str) -> Path:
         return self._folder / machine
 
-    def start(self, machine: str) -> None:
+    def start(self, machine: str, *options: str) -> None:
         head = ["--head", f"--port={self._port}", "--include-dashboard=false", "--disable-usage-stats"]
         role = [*head, f"--temp-dir={self._folder}"] if machine == HEAD else [f"--address={self.address}"]
         ray = [Path(sys.executable).with_name("ray"), "start", "--block", f"--node-ip-address={machine}"]
         self.running[machine] = process = subprocess.Popen(
-            [*ray, *SMALL, *role],
+            [*ray, *SMALL, *role, *options],
             env=self.env
             | HEALTH_CHECKS
             | {"MESHJOIN_STATE": str(self.disk(machine)), "PYTHONUNBUFFERED": "1"},

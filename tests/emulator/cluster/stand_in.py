@@ -24,6 +24,7 @@ class Handle:
 class StandIn:
     def __init__(self, folder, monkeypatch, *machines):
         self.up, self.frozen = set(machines), set()
+        self._replaced = {}
         self._folder, self._monkeypatch, self._handles, self._waiting = folder, monkeypatch, [], []
         self.util = SimpleNamespace(get_node_ip_address=lambda: "127.0.0.1")
         for module in (fleet, host):
@@ -35,6 +36,10 @@ class StandIn:
 
     def disk(self, machine):
         return self._folder / machine
+
+    def replace(self, lost, by):
+        self._replaced[by] = {f"replaces:{lost}": 1}
+        self.up.add(by)
 
     def cut_power(self, machine):
         self.up.discard(machine)
@@ -51,7 +56,12 @@ class StandIn:
 
     def nodes(self):
         return [
-            {"NodeManagerAddress": machine, "NodeID": machine, "Alive": True, "Resources": {"CPU": 1}}
+            {
+                "NodeManagerAddress": machine,
+                "NodeID": machine,
+                "Alive": True,
+                "Resources": {"CPU": 1, **self._replaced.get(machine, {})},
+            }
             for machine in self.up
         ]
 

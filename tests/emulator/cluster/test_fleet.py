@@ -70,7 +70,7 @@ def test_a_machine_freezes_then_dies_and_returns_then_is_replaced_and_every_prom
         cluster.start(OTHER)
         and_recovers()
         cluster.kill(OTHER)
-        cluster.start(SPARE)
+        cluster.start(SPARE, "--resources", json.dumps({f"replaces:{OTHER}": 1}))
         until_it_says(run, "boot with empty flash")
         and_recovers(SPARE)
         until_it_says(run, "mesh's clock")  # it stood still for the failures, and the summary owns up

@@ -15,7 +15,6 @@ from meshjoin.emulator.processes.driver import LiveRun
 from meshjoin.emulator.processes.host import Spoil, Start
 from tests.emulator.cluster.stand_in import StandIn
 from tests.support.disk import files_limited_to
-from tests.support.known_issues import known_issue, promised
 from tests.support.processes import FAST, RESUME, script
 from tests.support.programs import RECORD
 from tests.support.scenarios import fault, line, saved_s, table
@@ -182,7 +181,10 @@ def test_nor_does_an_empty_machine_that_returns_first(cluster, live, run, empty_
     script(
         live,
         (15, then_heard(live, cut_off)),
-        (25, then_heard(live, cluster.up.add, empty_at)),
+        (
+            25,
+            then_heard(live, partial(cluster.replace, "b") if empty_at == "c" else cluster.up.add, empty_at),
+        ),
         (45, then_heard(live, cluster.up.add, whole_at)),
     )
     assert sorted(outages(run)) == [("crash", "1"), ("wipe", "2")]
@@ -213,13 +215,12 @@ def test_a_machine_whose_share_has_begun_anew_elsewhere_can_replace_another(clus
     script(
         live,
         (15, then_heard(live, lambda: [cluster.cut_power(machine) for machine in "ab"])),
-        (25, then_heard(live, cluster.up.add, "new")),
+        (25, then_heard(live, cluster.replace, "a", "new")),
         (45, then_heard(live, bring_back_the_one_that_was_replaced)),
     )
     assert logged_s(run, 1)[-1] == 91 and logged_s(run, 2)[-1] == 92
 
 
-@known_issue("empty-machine-is-taken-too-soon")
 def test_a_new_machine_that_joins_during_a_reboot_does_not_cost_a_share_its_logs(cluster, live, run):
     script(
         live,
@@ -227,10 +228,9 @@ def test_a_new_machine_that_joins_during_a_reboot_does_not_cost_a_share_its_logs
         (25, then_heard(live, cluster.up.add, "new")),
         (45, then_heard(live, cluster.up.add, "b")),
     )
-    promised(outages(run) == [("crash", "2")], outages(run))
+    assert outages(run) == [("crash", "2")]
 
 
-@known_issue("empty-machine-is-taken-too-soon")
 def test_nor_does_one_that_joins_while_two_reboot_one_after_the_other(cluster, live, run):
     script(
         live,
@@ -240,7 +240,19 @@ def test_nor_does_one_that_joins_while_two_reboot_one_after_the_other(cluster, l
         (55, then_heard(live, cluster.up.add, "b")),
     )
     assert logged_s(run, 1) == saved_s(run, 1)
-    promised(sorted(outages(run)) == [("crash", "1"), ("crash", "2")], outages(run))
+    assert sorted(outages(run)) == [("crash", "1"), ("crash", "2")]
+
+
+def test_nor_one_that_is_not_named_for_it_however_long_it_waits(cluster, live, run, monkeypatch, caplog):
+    monkeypatch.setattr(fleet, "RETURN_WITHIN_S", 0)
+    script(
+        live,
+        (15, then_heard(live, cluster.cut_power, "b")),
+        (25, then_heard(live, cluster.replace, "a", "new")),
+        (45, then_heard(live, cluster.up.add, "b")),
+    )
+    assert outages(run) == [("crash", "2")] and logged_s(run, 2) == saved_s(run, 2)
+    assert "--resources '{\"replaces:" in caplog.text
 
 
 def test_a_wipe_whose_confirmation_is_lost_does_not_take_the_next_lifes_readings(cluster, run, monkeypatch):
@@ -282,7 +294,7 @@ def test_a_broken_disk_is_an_outage_until_another_machine_takes_over(cluster, li
             cluster.up.add("b")
         break_disk(cluster, "b")
 
-    script(live, (25, then_heard(live, fail)), (45, then_heard(live, cluster.up.add, "new")))
+    script(live, (25, then_heard(live, fail)), (45, then_heard(live, cluster.replace, "b", "new")))
     assert (outages(run), live.failures) == ([("wipe", "2")], 0)
     assert logged_s(run, 1) == list(range(1, 100, 10))
     assert logged_s(run, 2) == [52, 62, 72, 82, 92]
@@ -293,7 +305,7 @@ def test_a_replacement_whose_disk_is_broken_does_not_keep_a_share_from_its_own_m
     script(
         live,
         (25, then_heard(live, cluster.cut_power, "b")),
-        (35, then_heard(live, cluster.up.add, "new")),
+        (35, then_heard(live, cluster.replace, "b", "new")),
         (45, then_heard(live, cluster.up.add, "b")),
     )
     assert outages(run) == [("crash", "2")]

@@ -42,7 +42,8 @@ class HostActor:
         if mark is None or not (folder / mark).exists():
             if not may_begin or any(any(state.glob(f"*/{other}")) for other in others):
                 raise FileNotFoundError(
-                    "its disk lacks their logs, and it is not known to replace their machine"
+                    "its disk lacks their logs, and it is not known to replace their machine. If that is "
+                    """gone for good, start Ray here with --resources '{"replaces:ITS ADDRESS": 1}'"""
                 )
             mark = f"{secrets.token_hex(8)}.disk"
             if folder.exists():

@@ -1,16 +1,20 @@
 """Which machine of a Ray cluster runs which nodes.
 
 Nodes are dealt out like cards, so that a storm in one valley loads every machine alike. A share
-belongs to its machine's address, because its logs are on that disk: it waits for the machine to
-return, and moves only to one that has joined, at a new address, since its own last answered.
+belongs to its machine's address, because its logs are on that disk, and it waits for the machine to return.
 But a machine may return at any address, even another's. So a share looks for its logs on all that are free.
-And while fewer have returned than were lost, nothing says whose an empty one is, so none is taken for a time.
+
+To begin new logs is to give the old ones up. A new machine cannot be told from one that joins while the lost
+one reboots, so it is taken only if the operator has named it as the replacement. An empty one at the address
+of a lost one has lost its disk. While fewer have returned than were lost, nothing says whose that was, so
+none is taken for a time.
 """
 
 import secrets
 import time
 from dataclasses import replace
 from pathlib import Path
+from typing import Any
 
 import ray
 
@@ -23,6 +27,7 @@ MACHINE_PATIENCE_FACTOR = 0.25
 RETURN_WITHIN_S = (
     300  # real time for machines that lost power together to boot. Then one may be gone for good
 )
+REPLACES = "replaces:"  # before an address, as one of the resources that Ray is started with
 
 
 class Fleet:
@@ -34,6 +39,7 @@ class Fleet:
         if not self._places:
             raise ClusterError("no machine of the cluster offers a CPU")
         self._hosts: list[RayHost] = []
+        self._homes = {place.address for place in self._places}  # at which a share may have lived
         self._seen, self._look_again_s = frozenset[str](), 0.0
 
     def __len__(self) -> int:
@@ -60,16 +66,17 @@ class Fleet:
         barred = host.bystanders.union(*(other.claimed for other in others))
         in_use = {other.address for other in others if not other.is_lost}
         free = [place for address, place in places.items() if address not in in_use]
-        own = [place for place in free if place.address == host.home or place.address not in barred]
-        own.sort(key=lambda place: place.address != host.home)
-        if self._is_another_to_come(host, free):
-            return [place._replace(may_begin=False) for place in free]
+        self._homes.update(other.home for other in self._hosts)
+        own = [place for place in free if host.home in place.replaces]
+        if not (own or self._is_another_to_come(host, free)):
+            own = [place for place in free if place.address in {host.home} | (self._homes - barred)]
+            own.sort(key=lambda place: place.address != host.home)
         return own + [place._replace(may_begin=False) for place in free if place not in own]
 
     def _is_another_to_come(self, host: RayHost, free: list[Place]) -> bool:
         lost = [other for other in self._hosts if other.is_lost]
         idle = host.bystanders - {other.home for other in lost}
-        returned = [place for place in free if place.address not in idle]
+        returned = [place for place in free if place.address in self._homes - idle]
         return len(returned) < len(lost) and time.monotonic() < host.lost_s + RETURN_WITHIN_S
 
     def marks_beside(self, host: RayHost) -> list[str]:
@@ -83,5 +90,9 @@ class Fleet:
 def _places() -> dict[str, Place]:
     """By address. A machine that was started with no CPUs has asked to be left out."""
     working = (node for node in ray.nodes() if node["Alive"] and node["Resources"].get("CPU"))
-    places = sorted(Place(node["NodeManagerAddress"], node["NodeID"]) for node in working)
+    places = sorted(Place(node["NodeManagerAddress"], node["NodeID"], _replaced_by(node)) for node in working)
     return {place.address: place for place in places}
+
+
+def _replaced_by(node: dict[str, Any]) -> tuple[str, ...]:
+    return tuple(name.removeprefix(REPLACES) for name in node["Resources"] if name.startswith(REPLACES))

@@ -51,6 +51,7 @@ class Place(NamedTuple):
 
     address: str
     ray_node: str
+    replaces: tuple[str, ...] = ()  # the addresses of the machines that the operator has given up for it
     may_begin: bool = True  # or else a share goes there only if it finds its own logs
 
 
@@ -162,7 +163,7 @@ class RayHost:
         disk.sync(self._share.node_folder)
 
     def _open(self, place: Place) -> None:
-        self.address, self._ray_node, self._may_begin = place
+        self.address, self._ray_node, _, self._may_begin = place
         there = NodeAffinitySchedulingStrategy(place.ray_node, soft=False)
         self._actor = _RemoteActor.options(scheduling_strategy=there).remote()
         share = replace(self._share, node_folder=self._folder)
