@@ -16,3 +16,16 @@ def test_time_that_was_lost_in_the_warm_up_is_not_made_up_by_rushing_through_the
     assert reached_s[100] == WARMUP_S
     assert SPEED * 30 <= reached_s[130] - reached_s[100] <= 1.3 * SPEED * 30
     assert reached_s[600] == SPEED * 600
+
+
+def test_the_hours_before_an_imports_first_reading_are_not_waited_for(monkeypatch):
+    real_s = [0.0]
+    monkeypatch.setattr(module.time, "monotonic", lambda: real_s[0])
+    pace = Pace(SPEED, steady_from_ms=14 * 3_600_000)
+    paced_from_ms = 14 * 3_600_000 - 900_000
+    for real_s[0], now_ms in [(50, 3_600_000), (100, paced_from_ms - 1)]:
+        pace.charge("base", 0, now_ms)
+        assert pace.due_us == paced_from_ms * 1000
+    real_s[0] = 101
+    pace.charge("idle", 1, paced_from_ms + SPEED * 1000)
+    assert (pace.due_us, pace.achieved_speed) == ((paced_from_ms + SPEED * 1000) * 1000, SPEED)

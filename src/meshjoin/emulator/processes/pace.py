@@ -13,10 +13,14 @@ STRETCH_MS = 300_000  # long enough to hold several rounds of every query
 KEPT_UP = 0.95  # of the speed that was asked for
 # Once there are results to watch, lost time is made up at only so many times the speed, after a short rush.
 CATCHING_UP, LONGEST_RUSH_S = 1.25, 2
+# An import starts at midnight, up to a day before its first reading. Nobody need wait that long.
+PACED_WARMUP_MS = 900_000
 
 
 class Pace:
     def __init__(self, speed: float, from_ms: int = 0, steady_from_ms: int = 0) -> None:
+        """All but the last PACED_WARMUP_MS before `steady_from_ms` is due at once, and is not counted."""
+        from_ms = max(from_ms, steady_from_ms - PACED_WARMUP_MS)
         self.speed, self._from_ms = speed, from_ms
         self._steady_from_ms = self._allowed_ms = max(steady_from_ms - from_ms, 0.0)
         self._spent_s: dict[Account, float] = dict.fromkeys(get_args(Account), 0.0)
@@ -47,6 +51,8 @@ class Pace:
         """One turn of the loop has ended. Whatever of it was not spent waiting is the medium's work."""
         at_s, now_ms = time.monotonic(), now_ms - self._from_ms
         turn_s, self._charged_at_s = at_s - self._charged_at_s, at_s
+        if now_ms < 0:
+            return
         self._spent_s[account] += waited_s
         self._spent_s["medium"] += turn_s - waited_s
         self._real_s, self._now_ms = self._real_s + turn_s, now_ms
