@@ -2,6 +2,7 @@
 
 import pytest
 
+from meshjoin.scenario.importer import sheets
 from meshjoin.scenario.importer.sources import Gaps
 from meshjoin.scenario.model import ScenarioError
 from tests.support.importing import TWO_GAUGES, at_the_mill, imported, measured, said, times
@@ -145,6 +146,9 @@ def test_a_folder_has_files_for_each_logger(tmp_path):
             {"a": TOA5, "b": TOA5.replace("Mill", "Ridge").replace('"mm"', '"in"')},
             "'in' here, but 'mm'",
         ),
+        ("Mill", {"a": TOA5.replace('"","","Tot","Avg"\r\n', "")}, "a:4: this is a reading"),
+        ("Mill", {"a": "\n".join(sorted(PLAIN.split()))}, "a:1: this looks like a reading"),
+        ("Mill", {"a": "station,time,mm"}, "has no usable reading"),
         ("Mill", {"a": HOBO.replace("01/17", "01/02")}, "a:3: .* --dates"),
         ("Mill", {"a": TOA5, "notes.txt": "Serviced in May"}, r"notes\.txt:1: no line is a header"),
         ("01230000", {"a": RDB.replace("3.62\tP", "3.62\tP:e")}, "a:6: _00065_cd is 'P:e'"),
@@ -161,3 +165,22 @@ def test_a_folder_has_files_for_each_logger(tmp_path):
 def test_files_that_would_be_mixed_up_are_refused(tmp_path, station, files, expected):
     with pytest.raises(ScenarioError, match=expected):
         imported(tmp_path, TWO_GAUGES.replace("Mill", station), files)
+
+
+def test_a_column_that_is_skipped_has_no_role_either(tmp_path):
+    rain = {"Mill.csv": logged("id,zone,mm", "1,upper,5", "2,upper,6")}
+    assert measured(imported(tmp_path, TWO_GAUGES, rain, skipped=["id", "z*"])[0]) == {"mm": ["5", "6"]}
+
+
+def test_a_long_file_is_gathered_in_parts(tmp_path, monkeypatch):
+    monkeypatch.setattr(sheets, "BATCH_ROWS", 2)
+    monkeypatch.setattr(sheets, "CHUNK_BATCHES", 2)
+    scenario, _ = imported(tmp_path, TWO_GAUGES, {"Mill.csv": logged("mm", *"31415926")})
+    assert measured(scenario) == {"mm": list("31415926")}
+
+
+def test_a_files_name_may_spell_its_accents_apart(tmp_path):
+    scenario, _ = imported(
+        tmp_path, TWO_GAUGES.replace("Mill", "Mühle"), {"Mu\u0308hle.csv": logged("mm", 1, 2)}
+    )
+    assert measured(scenario) == {"mm": ["1", "2"]}

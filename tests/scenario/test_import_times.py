@@ -102,6 +102,7 @@ def test_the_hour_that_repeats_keeps_both_sets_of_readings(tmp_path, clocks, in_
         (at("2026-03-29 00:30 IST", "2026-03-29 01:30 IST"), None, r"csv:2: the zone .* is 'IST'"),
         ("All times are EST\n" + at("2026-03-29", "2026-03-30"), None, r"csv:1: .* \(EST\).* --zone"),
         (at("2026-03-29", "2026-03-30"), "Europe/Lundon", "--zone must be a zone"),
+        (at("2026-03-29", "2026-03-30"), "CET", "--zone must be a zone"),
         (at("2026-02-28", "2026-02-29"), None, r"csv:3: time must look like"),
     ],
 )

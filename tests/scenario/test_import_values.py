@@ -7,6 +7,7 @@ import pytest
 from meshjoin.scenario.importer.sources import DecimalMark, Gaps
 from meshjoin.scenario.model import ScenarioError
 from tests.support.importing import TWO_GAUGES, at_the_mill, imported, measured, said, static, with_column
+from tests.support.known_issues import known_issue, promised
 
 
 def with_semicolons(*cells):
@@ -138,3 +139,13 @@ def test_what_cannot_be_read_is_refused_with_its_line_and_nothing_is_written(
     with pytest.raises(ScenarioError, match=expected):
         imported(tmp_path, stations, rain)
     assert not (tmp_path / "out").exists()
+
+
+@known_issue("season-counter-refused")
+def test_a_running_total_may_outgrow_16_bits(tmp_path):
+    try:
+        scenario, _ = imported(tmp_path, TWO_GAUGES, at_the_mill("total", "3276.6", "3276.8"))
+    except ScenarioError as error:
+        promised("16 bits" not in str(error), error)
+        raise
+    assert measured(scenario) == {"total": ["3276.6", "3276.8"]}

@@ -8,7 +8,7 @@
 
 **Fix.** A time must first match a strict pattern. One that does not is listed with its reason, as any line that cannot be understood.
 
-**Test.** `tests/scenario/test_importer.py::test_a_time_that_python_would_misread_is_set_aside`, and the one after it
+**Test.** `tests/scenario/test_importer.py::test_a_time_that_python_would_misread_is_refused`, and the one after it
 
 **Cost.** Dates by the week's number, and other separators than `T` or a space, are no longer read.
 

@@ -21,7 +21,9 @@ SPELLINGS = {  # of a header, in lower case with _ between its words. The first 
     "date": ("date",),
     "zone": ("tz_cd", "tz", "zone", "timezone", "time_zone", "utc_offset"),
 }
-FLAG_COLUMN = r"(?i)(?:(?P<of>.+)_)?(?:cd|flags?|qc|qa|quality|qualifiers?|completeness)(?:_(?:code|flag))?"
+FLAG_COLUMN = (
+    r"(?i)(?:(?P<of>.+)_)?(?:cd|flags?|qc|qa|quality|qualifiers?|completeness|status)(?:_(?:code|flag))?"
+)
 GOOD_FLAGS = (
     *("", "good", "ok", "valid", "approved", "provisional", "unchecked", "complete"),
     *("a", "p"),  # the USGS's approved and provisional
@@ -58,7 +60,7 @@ FORMATS = (
         has_units_line=True,
         station_in_head=r'\A"?TOA5"?[,;\t]"?([^",;\t\r\n]*)',
         bookkeeping="RECORD",
-        markers=("NAN", "INF", "-INF", "-7999", "7999"),
+        markers=("NAN", "INF", "-INF"),
     ),
     Format(
         "HOBO",

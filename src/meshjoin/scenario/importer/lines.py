@@ -5,6 +5,7 @@ the format or the user says that it holds no measurement.
 """
 
 import re
+import unicodedata
 from collections.abc import Mapping
 from dataclasses import dataclass
 
@@ -45,7 +46,7 @@ class LineReader:
         self._table, self._sources, self._remarks = table, sources, remarks
         sharing = {kind for kind, path in sources.readings.items() if path == sources.readings[table]}
         self._nodes = {
-            name: node if kinds[name] == table else _ANOTHER_TABLES
+            _composed(name): node if kinds[name] == table else _ANOTHER_TABLES
             for name, node in nodes.items()
             if kinds[name] in sharing
         }
@@ -96,8 +97,8 @@ class LineReader:
         return of_row
 
     def _station_named(self, sheet: Sheet, text: str) -> int:
-        if text in self._nodes:
-            return self._nodes[text]
+        if _composed(text) in self._nodes:
+            return self._nodes[_composed(text)]
         if sheet.format.pads_station:
             return self._unpadded.get(text.lstrip("0"), _UNKNOWN)
         if sheet.format.station_in_cell and (parts := re.fullmatch(sheet.format.station_in_cell, text)):
@@ -114,7 +115,7 @@ class LineReader:
         names = list(
             dict.fromkeys([*map(str.strip, inner), sheet.path.stem, sheet.path.absolute().parent.name])
         )
-        known = [name for name in names if name in self._nodes]
+        known = [name for name in dict.fromkeys(map(_composed, names)) if name in self._nodes]
         if len(known) == 1:
             return self._nodes[known[0]]
         if known:
@@ -212,6 +213,11 @@ class LineReader:
             if flag:
                 fate = "left out" if flag.lower() in dropped else "kept"
                 self._note(f"values whose {name} is {flag} are {fate}", int(rows.sum()), "lines")
+
+
+def _composed(name: str) -> str:
+    """A Mac writes the ü of a file's name as two characters."""
+    return unicodedata.normalize("NFC", name)
 
 
 def _flag_column(name: str, texts: Mapping[int, str]) -> re.Match[str] | None:

@@ -13,7 +13,7 @@ from meshjoin.scenario.importer.sheets import Sheet
 from meshjoin.scenario.importer.sources import DecimalMark, Sources, is_among
 from meshjoin.scenario.model import ScenarioError
 
-USUAL_WORDS = ("na", "n/a", "#n/a", "nan", "null", "none", "-", "--", "---")
+USUAL_WORDS = ("na", "n/a", "#n/a", "nan", "null", "-", "--", "---")
 USUAL_CODES = re.compile(r"-(99\.99?|9{3,}(\.9+)?|[67]999|32768)")
 DOUBTFUL_CODES = re.compile(
     r"-99?|-9\.9+|99\.9+|9{3,}(\.9+)?|-?(8{3,}(\.8+)?|[67]999|32767|3276\.[78])|65535|6553\.5"

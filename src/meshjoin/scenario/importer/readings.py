@@ -67,7 +67,7 @@ def _gathered(table: str, kinds: Mapping[str, str], sources: Sources, remarks: R
     parts = [
         (file, lines)
         for file, path in enumerate(paths)
-        for sheet in read_sheets(path, sources.encoding, "time")
+        for sheet in read_sheets(path, "time", sources)
         if (lines := reader.read(sheet))
     ]
 

@@ -6,12 +6,13 @@ thousands of texts, so all that follows looks at each text once.
 
 import csv
 import re
+from array import array
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from dataclasses import dataclass
 from itertools import chain, islice
 from pathlib import Path
-from typing import TextIO
+from typing import Any, TextIO
 
 import numpy as np
 import pyarrow as pa
@@ -19,14 +20,18 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from meshjoin.scenario.importer.formats import SPELLINGS, Format, format_of
+from meshjoin.scenario.importer.sources import Sources, is_among
 from meshjoin.scenario.importer.zones import zone_in
 from meshjoin.scenario.model import ScenarioError
 
 SEPARATORS = ",;\t|"
 MOST_HEAD_LINES = 10_000  # an RDB file lists each of its sites above the header
 BATCH_ROWS = 500  # few enough to be freed before the garbage collector has to look at them
+CHUNK_BATCHES = 2_000
 UNDECODED = "\ufffd"
 ENCODING_ADVICE = "name its encoding, as with --encoding cp1252 or --encoding utf-16"
+_DATE = re.compile(r"\s*\d+[-/.]\w+[-/.]\d")
+_LAST_IS_A_NUMBER = re.compile(r'[,;\t|][ "]*-?[\d.,]+[ "]*$')
 
 Rows = NDArray[np.int64]
 Mask = NDArray[np.bool_]
@@ -45,6 +50,9 @@ class Cells:
 
     def __getitem__(self, row: int) -> str:
         return str(self.texts[self.codes[row]].as_py())
+
+    def is_filled(self) -> Mask:
+        return pc.not_equal(self.texts, "").to_numpy(False)[self.codes]
 
     def used(self, rows: Mask) -> dict[int, str]:
         """The texts of those rows, by their codes."""
@@ -70,13 +78,14 @@ class Sheet:
     under: list[list[str]]
     columns: list[Cells]
     lines: Rows
+    skipped: Collection[str]  # columns that the user wants left out
 
     def error(self, row: int | None, problem: str) -> ScenarioError:
         """With no row, it is about the header."""
         return ScenarioError.at(self.path, self.header_line if row is None else int(self.lines[row]), problem)
 
     def place_of(self, role: str) -> int | None:
-        return _place_of(role, self.headers)
+        return _place_of(role, ["" if is_among(identifier(h), self.skipped) else h for h in self.headers])
 
     def required(self, role: str) -> int:
         if (place := self.place_of(role)) is None:
@@ -113,19 +122,21 @@ def _place_of(role: str, headers: Sequence[str]) -> int | None:
     return next((names.index(spelling) for spelling in SPELLINGS[role] if spelling in names), None)
 
 
-def read_sheets(path: Path, encoding: str, key: str) -> Iterator[Sheet]:
+def read_sheets(path: Path, key: str, sources: Sources) -> Iterator[Sheet]:
     """The header is the first line that has a column in the role `key`.
 
-    A byte that is not text in this encoding matters only in a name or a value, and is refused there."""
+    A byte that is not text in the encoding matters only in a name or a value, and is refused there."""
     try:
-        with path.open(encoding=encoding, errors="replace", newline="") as file:
-            yield from _sheets(path, file, key)
+        "a".encode(sources.encoding)
+    except (LookupError, UnicodeError):
+        raise ScenarioError(f"--encoding must be one such as cp1252, not {sources.encoding!r}") from None
+    try:
+        with path.open(encoding=sources.encoding, errors="replace", newline="") as file:
+            yield from _sheets(path, file, key, sources.skipped)
     except OSError as error:
         raise ScenarioError.at(path, None, f"cannot be read: {error.strerror}") from None
-    except (LookupError, UnicodeError) as error:
-        if type(error) in (KeyError, IndexError):
-            raise
-        raise ScenarioError.at(path, None, f"cannot be read as {encoding}: {error}") from None
+    except UnicodeError as error:
+        raise ScenarioError.at(path, None, f"is not {sources.encoding} text: {error}") from None
 
 
 def _head(path: Path, file: TextIO, key: str) -> tuple[list[str], str]:
@@ -149,50 +160,67 @@ def _head(path: Path, file: TextIO, key: str) -> tuple[list[str], str]:
 
 def _is_header(cells: Sequence[str], key: str) -> bool:
     """A title such as `Date,2026-03-01` is not."""
-    words = [cell for cell in cells if re.search(r"[^\W\d]", cell) and not re.match(r"\s*\d+[-/.:]\d", cell)]
+    words = [cell for cell in cells if re.search(r"[^\W\d]", cell) and not _DATE.match(cell)]
     return len(words) > 1 and _place_of(key, cells) is not None
 
 
-def _sheets(path: Path, file: TextIO, key: str) -> Iterator[Sheet]:
+class _Columns:
+    """Gathers rows. Their cells soon become codes, since the text of a season would fill the memory."""
+
+    def __init__(self, width: int) -> None:
+        self.rows: list[list[str]] = []
+        self._batches: list[pa.Array] = []
+        self._chunks: list[list[pa.DictionaryArray]] = [[] for _ in range(width)]
+
+    def flush(self, is_last: bool = False) -> None:
+        self._batches.append(pa.array(self.rows, pa.list_(pa.string())).flatten())
+        self.rows.clear()
+        if is_last or len(self._batches) == CHUNK_BATCHES:
+            cells, self._batches = pc.utf8_trim_whitespace(pa.concat_arrays(self._batches)), []
+            for place, chunks in enumerate(self._chunks):
+                chunks.append(cells.take(np.arange(place, len(cells), len(self._chunks))).dictionary_encode())
+
+    def finished(self) -> list[Cells]:
+        self.flush(is_last=True)
+        whole = [
+            pa.concat_arrays(pa.chunked_array(each).unify_dictionaries().chunks) for each in self._chunks
+        ]
+        return [Cells(each.dictionary, each.indices.to_numpy()) for each in whole]
+
+
+def _sheets(path: Path, file: TextIO, key: str, skipped: Collection[str]) -> Iterator[Sheet]:
     head, separator = _head(path, file, key)
     form, above = format_of("".join(head)), "".join(head[:-1])
-    reader = csv.reader(
-        chain(head[-1:], file),
-        delimiter=separator,
-        strict=True,
-        skipinitialspace=True,
-        quoting=csv.QUOTE_NONE if form.has_comments else csv.QUOTE_MINIMAL,
-    )
-    offset = before = len(head) - 1  # `before` is the last line that has been read
+    quoting: Any = csv.QUOTE_NONE if form.has_comments else csv.QUOTE_MINIMAL
+    text = chain(head[-1:], file)
+    reader = csv.reader(text, delimiter=separator, strict=True, skipinitialspace=True, quoting=quoting)
+    offset = last = len(head) - 1  # `last` is the last line that has been read
     try:
-        header: list[str] | None = next(reader)
-        while header:
-            header_line, width, first = reader.line_num + offset, len(header), header[0]
-            headers, under = [each.strip() for each in header], list(islice(reader, form.lines_under_header))
-            batches, batch, lines, before = [], [], [], reader.line_num + offset
-            written, header = header, None
+        following: list[str] | None = next(reader)
+        while header := following:
+            header_line, width, first, following = reader.line_num + offset, len(header), header[0], None
+            under = list(islice(reader, form.lines_under_header))
+            columns, lines, last = _Columns(width), array("q"), reader.line_num + offset
+            rows = columns.rows
             for record in reader:
-                line, before = before + 1, reader.line_num + offset
-                if len(record) != width or record[0] == first or line != before:  # all else is a plain row
+                line, last = last + 1, reader.line_num + offset
+                if len(record) != width or record[0] == first or line != last:  # all else is a plain row
                     if not any(map(str.strip, record)) or (form.has_comments and record[0].startswith("#")):
                         continue
-                    if record == written or (form.has_comments and record[0] == first):
-                        header = record
+                    if record == header or (form.has_comments and record[0] == first):
+                        following = record
                         break
-                    record = _fitted(path, range(line, before + 1), record, width, separator)
-                batch.append(record)
+                    record = _fitted(path, range(line, last + 1), record, width, separator)
+                rows.append(record)
                 lines.append(line)
-                if len(batch) == BATCH_ROWS:
-                    batches.append(pa.array(batch, pa.list_(pa.string())).flatten())
-                    batch = []
-            cells = pa.concat_arrays([*batches, pa.array(batch, pa.list_(pa.string())).flatten()])
-            columns = [Cells.of(cells.take(np.arange(place, len(cells), width))) for place in range(width)]
-            rows = np.array(lines, np.int64)
-            yield _checked(Sheet(path, form, separator, above, header_line, headers, under, columns, rows))
+                if len(rows) == BATCH_ROWS:
+                    columns.flush()
+            headers = [each.strip() for each in header]
+            parts = header_line, headers, under, columns.finished(), np.array(lines, np.int64), skipped
+            yield _checked(Sheet(path, form, separator, above, *parts))
     except csv.Error as error:
-        raise ScenarioError.at(
-            path, before + 1, f"a quote is not closed where its cell ends ({error})"
-        ) from None
+        problem = f"a quote is not closed where its cell ends ({error})"
+        raise ScenarioError.at(path, last + 1, problem) from None
 
 
 def _fitted(path: Path, lines: range, record: list[str], width: int, separator: str) -> list[str]:
@@ -210,15 +238,26 @@ def _fitted(path: Path, lines: range, record: list[str], width: int, separator: 
 
 def filled_rows(sheet: Sheet) -> Mask:
     """A spreadsheet leaves lines of nothing but separators."""
-    filled = [pc.not_equal(each.texts, "").to_numpy(False)[each.codes] for each in sheet.columns]
-    return np.logical_or.reduce(filled)
+    return np.logical_or.reduce([cells.is_filled() for cells in sheet.columns])
 
 
 def _checked(sheet: Sheet) -> Sheet:
+    """No value may hide in a column without a name, or in a line that was taken for part of the header."""
     for place, (header, cells) in enumerate(zip(sheet.headers, sheet.columns, strict=True)):
-        if not header and len(
-            rows := np.flatnonzero(pc.not_equal(cells.texts, "").to_numpy(False)[cells.codes])
-        ):
+        if not header and len(rows := np.flatnonzero(cells.is_filled())):
             hint = "" if place else " (pandas leaves its index out if given index=False)"
             raise sheet.error(rows[0], f"{cells[rows[0]][:80]!r} stands in a column that has no name{hint}")
+    for line, record in enumerate(sheet.under, start=sheet.header_line + 1):
+        if any(map(_DATE.match, record)):
+            problem = f"this is a reading, where {sheet.format.name} has a further line of its header"
+            raise ScenarioError.at(sheet.path, line, problem)
+    for line, text in enumerate(sheet.above.splitlines(), start=1):
+        record = text.replace('"', "").split(sheet.separator)
+        if (
+            len(record) == len(sheet.headers)
+            and any(map(_DATE.match, record))
+            and _LAST_IS_A_NUMBER.search(text)
+        ):
+            problem = f"this looks like a reading, but the header comes only in line {sheet.header_line}"
+            raise ScenarioError.at(sheet.path, line, problem)
     return sheet

@@ -32,7 +32,7 @@ class StationList:
 
 
 def usable_stations(sources: Sources, remarks: Remarks) -> StationList:
-    sheet, *others = read_sheets(sources.stations, sources.encoding, "latitude")
+    sheet, *others = read_sheets(sources.stations, "latitude", sources)
     if others:
         raise others[0].error(None, "the header comes a second time")
     kinds = {kind.lower(): kind for kind in (*RESERVED_KINDS, *sources.readings)}
@@ -125,7 +125,9 @@ def _column(listed: StationList, name: str, sources: Sources, remarks: Remarks) 
     """A marker counts as missing only among numbers, since NA may well be a district."""
     rows, written = listed.rows, [row.cells[name] for row in listed.rows]
     as_text = [cell or None for cell in written]
-    numbers = [number_in(cell, listed.mark) for cell in written]
+    numbers = [
+        None if "e" in cell.lower() else number_in(cell, listed.mark) for cell in written
+    ]  # 1E5 is a code
     is_known = [bool(c) and not listed.markers.include(c, n) for c, n in zip(written, numbers, strict=True)]
     words = [at for at, number in enumerate(numbers) if number is None and is_known[at]]
     if is_among(name, sources.text) or 2 * len(words) > sum(is_known):

@@ -115,24 +115,32 @@ def _read(texts: pa.StringArray, order: DateOrder) -> tuple[Times, Cells]:
     return local, Cells(written.texts, written.codes[np.argsort(np.concatenate(places))])
 
 
-def _in_its_order(sheet: Sheet, stamps: Cells, sources: Sources, remarks: Remarks) -> tuple[Times, Cells]:
-    unordered = [
-        (found, rows) for shape, rows in _by_shape(stamps.texts) if (found := _UNORDERED.match(shape))
+def _date_order(sheet: Sheet, stamps: Cells, sources: Sources, remarks: Remarks) -> DateOrder:
+    """That in which the most of its days exist."""
+    parts = [
+        pc.utf8_slice_codeunits(stamps.texts.take(rows), 0, date.end())
+        for shape, rows in _by_shape(stamps.texts)
+        if (date := _UNORDERED.match(shape))
     ]
-    if not unordered:
-        return _read(stamps.texts, DateOrder.YMD)
-    first, codes = unordered[0][0], np.concatenate([rows for _, rows in unordered])
-    usual = [DateOrder.DMY] if first[1] == "." else list(DateOrder)  # no one writes month.day.year by hand
+    if not parts:
+        return DateOrder.YMD
+    days = pa.concat_arrays(parts).unique()
+    usual = [DateOrder.DMY] if "." in days[0].as_py() else list(DateOrder)  # dots go with the day first
     orders = [sources.dates] if sources.dates else sheet.format.date_orders or usual
-    tried = {order: _read(stamps.texts, order) for order in orders}
-    fits = {order: int((local[codes] != NO_TIME).sum()) for order, (local, _) in tried.items()}
+    tried = {order: _read(days, order)[0] for order in orders}
+    fits = {order: int((local != NO_TIME).sum()) for order, local in tried.items()}
     best, *rivals = [order for order in orders if fits[order] == max(fits.values())]
     for rival in rivals:
-        if len(rows := np.flatnonzero((tried[best][0] != tried[rival][0])[stamps.codes])):
-            problem = f"{stamps[rows[0]]!r} may have its {_WORDS[best]} or its {_WORDS[rival]}"
-            raise sheet.error(rows[0], f"{problem}. Say which, with --dates {best} or --dates {rival}")
+        if (differs := tried[best] != tried[rival]).any():
+            row = (
+                pc.starts_with(stamps.texts, days[differs.argmax()].as_py())
+                .to_numpy(False)[stamps.codes]
+                .argmax()
+            )
+            problem = f"{stamps[row]!r} may have its {_WORDS[best]} or its {_WORDS[rival]}"
+            raise sheet.error(row, f"{problem}. Say which, with --dates {best} or --dates {rival}")
     remarks.note(f"Dates have their {_WORDS[best]}", unit="files")
-    return tried[best]
+    return best
 
 
 def time_columns(sheet: Sheet) -> list[int]:
@@ -152,7 +160,10 @@ def _stamps(sheet: Sheet) -> Cells:
 
 
 def given_zone(sources: Sources) -> tzinfo | None:
-    if sources.zone and not zone_named(sources.zone):
+    """CET is refused, since people say it both of winter time and of the zone that has a summer time."""
+    if sources.zone and (
+        not zone_named(sources.zone) or sources.zone.upper() in ("WET", "CET", "MEZ", "EET")
+    ):
         raise ScenarioError(f"--zone must be a zone {zones.EXAMPLES}, not {sources.zone!r}")
     return zone_named(sources.zone) if sources.zone else None
 
@@ -199,7 +210,7 @@ def _start_of(year: int) -> int:
 def read_times(sheet: Sheet, station: Rows, wanted: Mask, sources: Sources, remarks: Remarks) -> Times:
     """In UTC. NO_TIME for a row that is not wanted, or that was rejected."""
     stamps = _stamps(sheet)
-    local, written = _in_its_order(sheet, stamps, sources, remarks)
+    local, written = _read(stamps.texts, _date_order(sheet, stamps, sources, remarks))
     local, written = local[stamps.codes], Cells(written.texts, written.codes[stamps.codes])
     utc, wanted = np.full(len(local), NO_TIME), wanted.copy()
 
