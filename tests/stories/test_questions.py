@@ -5,6 +5,7 @@ import pytest
 from meshjoin.base.past.questions import PATIENCE_MS, Asked
 from meshjoin.base.repair.needs import Need
 from meshjoin.base.results.windows import Windows
+from meshjoin.deployment import Hardware
 from tests.support.known_issues import promised
 from tests.support.mesh import FLASH_FLOOD, line_of, summary
 
@@ -78,3 +79,32 @@ def test_a_base_that_has_never_heard_anyone_ends_a_question_and_calls_its_source
     assert mesh.run_to(565) and past.get(number).missing == [(1, "unreachable")]
     assert {cause for _, missing in mesh.story_of(300) for cause in missing.values()} == {"unreachable"}
     mesh.keeps_every_promise()
+
+
+@pytest.mark.parametrize("fault", [None, "pause", "crash"])
+def test_readings_that_live_queries_stored_still_count_when_the_log_has_long_wrapped(fault):
+    mesh = line_of("base", "rain rain", seconds=9_000, hardware=Hardware(flash_bytes=8_192))
+    mesh.running(summary("all", "SELECT node, ts, mm FROM rain"))
+    if fault:
+        mesh.run_to(1_000).fault(fault, 2, for_s=100)
+    mesh.run_to(2_000).fault("crash", 0, for_s=10)
+    past = mesh.run_to(9_000).base.past
+    asked = Asked("SELECT node, count(*) AS n FROM rain GROUP BY node ORDER BY node", 300_000, 3_000_000)
+    question = past.ask(mesh.simulation.now_ms, asked)
+    assert question.cost.oldest_logged_ms > asked.to_ms and question.cost.readings_to_fetch == 0
+    mesh.run_until(lambda: past.get(question.id).ended_ms)
+    answer, rows = past.get(question.id), mesh.archive.answer_to(question.id).to_pylist()
+    assert [row["n"] for row in rows] == [270, 260 if fault else 270]
+    assert (answer.missing, answer.excluded) == ([(2, "hole")] * bool(fault), [])
+    assert answer.gaps == [(2, 991_404, 1_100_000)] * (fault == "crash")
+
+
+def test_a_question_keeps_what_the_base_has_of_a_source_that_is_cut_off():
+    mesh = line_of("base", "rain rain", seconds=1_500).running(summary("all", "SELECT node, ts FROM rain"))
+    mesh.run_to(615).fault("sleep", 2)
+    past = mesh.run_to(1_000).base.past
+    asked = Asked("SELECT count(*) AS n FROM rain", 300_000, 900_000, patience_ms=60_000)
+    number = past.ask(mesh.simulation.now_ms, asked).id
+    mesh.run_until(lambda: past.get(number).ended_ms, within_s=600)
+    assert mesh.archive.answer_to(number).to_pylist() == [{"n": 60 + 30, "provisional": True}]
+    assert (past.get(number).excluded, past.get(number).gaps) == ([], [(2, 600_000, 900_000)])

@@ -7,8 +7,6 @@ Memory holds all the evidence from a floor on, and perhaps one older span, recal
 No window is judged in the time between.
 """
 
-import json
-import zlib
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import cache
@@ -20,6 +18,7 @@ import numpy as np
 from meshjoin.base.evidence.ledger import Ledger, Span
 from meshjoin.base.evidence.news import News
 from meshjoin.base.evidence.omissions import Omissions
+from meshjoin.base.evidence.records import packed, unpacked
 from meshjoin.base.evidence.rounds import BlocksOf, Coverage, Round, Rounds, counted
 from meshjoin.base.evidence.views import SpanView, View, Voucher, with_peaks
 from meshjoin.base.results.publisher import Evidence
@@ -158,8 +157,7 @@ class Dossier:
         """Once it has been committed, say so with `mark_saved`."""
         rows = np.array(self._new_readings, np.int64).reshape(-1, 2 + self._deployment.width)
         ends_ms = [span.end_ms for _, span in self._new_spans] + [batch.end_ms for batch in self._new_batches]
-        record = json.dumps([self._new_spans, [batch.as_json() for batch in self._new_batches]]).encode()
-        records = ((max(ends_ms), zlib.compress(record, 1)),) if ends_ms else ()
+        records = ((max(ends_ms), packed(self._new_spans, self._new_batches)),) if ends_ms else ()
         starts_ms = [span.start_ms for _, span in self._new_spans] + [b.start_ms for b in self._new_batches]
         readings = Readings(rows[:, 0], rows[:, 1], rows[:, 2:])
         return Evidence(readings, records, self.ledger.floor_ms, min(starts_ms, default=0))
@@ -237,7 +235,7 @@ class Dossier:
         for station, ts, *values in chain.from_iterable(chain(chunks, [self._new_readings])):
             if ts < end_ms:
                 self.ledger.add_readings(station, [(ts, tuple(values))])
-        saved = map(_unpacked, self._store.evidence_since(start_ms, end_ms))
+        saved = map(unpacked, self._store.evidence_since(start_ms, end_ms))
         for spans, batches in chain(saved, [(self._new_spans, self._new_batches)]):
             for station, span in spans:
                 if span.start_ms < end_ms:
@@ -246,14 +244,6 @@ class Dossier:
                 if start_ms < coverage.end_ms <= end_ms:
                     self._rounds.add(coverage.upgraded(self._blocks_of))
         self._views.clear()
-
-
-def _unpacked(record: bytes) -> tuple[list[tuple[int, Span]], list[Coverage]]:
-    spans, batches = json.loads(zlib.decompress(record))
-    return [
-        (station, Span(start_ms, end_ms, tuple(map(tuple, unseen)), *marks))
-        for station, (start_ms, end_ms, unseen, *marks) in spans
-    ], [Coverage.of_json(batch) for batch in batches]
 
 
 def _folded(join: Join, parts: Sequence[Partials]) -> Partials:

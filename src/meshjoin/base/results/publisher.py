@@ -14,6 +14,7 @@ The failure belongs to that one statement: its revisions, and the other windows,
 from collections.abc import Callable, Hashable, Mapping, Sequence
 from concurrent.futures import Future, wait
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 
@@ -60,6 +61,14 @@ class Statement:
         return self.lane if self.previous else self.entry.query.name.lower()
 
 
+class Proof(NamedTuple):
+    """A record that is kept for good, for questions about the past, and the span of which it speaks."""
+
+    first_ms: int
+    last_ms: int
+    record: bytes
+
+
 @dataclass(frozen=True)
 class Evidence:
     """What has been learnt since the last `submit` that succeeded."""
@@ -68,6 +77,7 @@ class Evidence:
     records: tuple[tuple[int, bytes], ...]  # (last_ms, whatever a restart needs): see `Store.evidence_since`
     floor_ms: int  # records whose `last_ms` is below this are let go
     first_ms: int = 0  # the records say nothing of any earlier time
+    kept: Proof | None = None  # of the records that are let go
 
 
 @dataclass
@@ -103,6 +113,8 @@ class Publisher:
             if len(evidence.readings.ts):
                 store.add_readings(np.column_stack(evidence.readings).astype(np.int64))
             store.add_evidence(evidence.records, evidence.floor_ms, evidence.first_ms)
+            if kept := evidence.kept:
+                store.add_recalled(kept.first_ms, kept.last_ms, np.empty(0, np.int64), kept.record)
         upto_chunk = store.last_chunk
         self._jobs |= {each: _Job(self._start(each), now_ms, upto_chunk) for each in statements}
         newest = {each.queue: each.entry.record.id for each in statements}

@@ -20,6 +20,7 @@ import numpy as np
 
 from meshjoin.base.catalog import Catalog, Entry
 from meshjoin.base.evidence.dossier import Dossier
+from meshjoin.base.evidence.records import letting_go
 from meshjoin.base.repair.needs import (
     LAST_CHANCE_SHARE,
     MANY_SOURCES,
@@ -381,7 +382,8 @@ class Windows:
         evidence = self.dossier.unsaved()
         if statements or evidence.records:
             floor_ms = min(evidence.floor_ms, self._shelf.first_ms - KEPT_MS)
-            self._publisher.submit(now_ms, statements, replace(evidence, floor_ms=floor_ms))
+            floor_ms, kept = letting_go(self._store, evidence, floor_ms)
+            self._publisher.submit(now_ms, statements, replace(evidence, floor_ms=floor_ms, kept=kept))
             self.dossier.mark_saved()
 
     def _with_few_failed(self, windows: Iterable[Window]) -> Iterator[Window]:

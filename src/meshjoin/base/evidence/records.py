@@ -1,0 +1,60 @@
+"""Evidence as the store keeps it: spans of the ledger and batches, in records.
+
+Batches matter only while a window may need them. But readings are kept for good, and a summary of the past
+can count them only with the proof that they are all that their source took. So when records are let go their
+spans stay, joined up: a source that was heard in every round then takes one.
+"""
+
+import json
+import zlib
+from collections.abc import Iterable, Sequence
+from itertools import chain
+
+from meshjoin.base.evidence.ledger import Span
+from meshjoin.base.evidence.rounds import Coverage
+from meshjoin.base.results.publisher import Evidence, Proof
+from meshjoin.store.store import Store
+
+LEAST_LET_GO_MS = 600_000  # of records at once, so that their spans join up
+MOST_LET_GO_MS = 1_800_000  # so that days of them, kept for a source that was away, never hold up the loop
+
+
+def packed(spans: Sequence[tuple[int, Span]], batches: Iterable[Coverage]) -> bytes:
+    return zlib.compress(json.dumps([spans, [batch.as_json() for batch in batches]]).encode(), 1)
+
+
+def unpacked(record: bytes) -> tuple[list[tuple[int, Span]], list[Coverage]]:
+    spans, batches = json.loads(zlib.decompress(record))
+    return _spans(spans), [Coverage.of_json(batch) for batch in batches]
+
+
+def letting_go(store: Store, evidence: Evidence, floor_ms: int) -> tuple[int, Proof | None]:
+    """The floor to commit with this evidence, no higher than that one, and what stays of all below it."""
+    oldest_ms = store.oldest_evidence_ms()
+    if floor_ms < oldest_ms + LEAST_LET_GO_MS:
+        return 0, None
+    floor_ms = min(floor_ms, oldest_ms + MOST_LET_GO_MS)
+    new = (record for last_ms, record in evidence.records if last_ms < floor_ms)
+    each = (json.loads(zlib.decompress(record))[0] for record in chain(store.evidence_before(floor_ms), new))
+    if not (spans := _joined_up(_spans(chain.from_iterable(each)))):
+        return floor_ms, None
+    first_ms, last_ms = min(span.start_ms for _, span in spans), max(span.end_ms for _, span in spans)
+    return floor_ms, Proof(first_ms, last_ms, packed(spans, []))
+
+
+def _spans(listed: Iterable[list]) -> list[tuple[int, Span]]:
+    return [
+        (station, Span(start_ms, end_ms, tuple(map(tuple, unseen)), *marks))
+        for station, (start_ms, end_ms, unseen, *marks) in listed
+    ]
+
+
+def _joined_up(spans: list[tuple[int, Span]]) -> list[tuple[int, Span]]:
+    joined: list[tuple[int, Span]] = []
+    for station, span in sorted(spans, key=lambda each: (each[0], each[1][2:], each[1].start_ms)):
+        before = joined[-1][1] if joined and joined[-1][0] == station else None
+        if before and before[2:] == span[2:] and span.start_ms <= before.end_ms:
+            joined[-1] = station, before._replace(end_ms=max(before.end_ms, span.end_ms))
+        else:
+            joined.append((station, span))
+    return joined
