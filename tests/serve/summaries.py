@@ -1,9 +1,12 @@
 """Puts a summary's reports into a served base's store, with the readings chosen by the test."""
 
+from dataclasses import replace
+
 import numpy as np
 
 from meshjoin.base.results.publisher import Evidence, Publisher, Statement
 from meshjoin.query.boxes import Readings
+from meshjoin.store.tables import Gap
 from tests.support.publishing import published
 
 PEAKS = """CREATE QUERY peaks AS
@@ -23,7 +26,8 @@ class Peaks:
         self._entry = mesh.call(self._admit)
         self._start_ms = mesh.now_ms // 30_000 * 30_000 - 30_000
 
-    def publish(self, is_complete):
+    def publish(self, is_complete, has_gap=False):
+        """With a gap, the first five seconds of the second gauge are lacking, and not all of it."""
         first, second = (self._mesh.deployment.index_of[node] for node in self.gauges)
         rows = np.array([(first, 1_000, 90), (first, 11_000, 65), (second, 2_000, 10)][: 2 + is_complete])
         held = Readings(rows[:, 0], rows[:, 1] + self._start_ms, rows[:, 2:])
@@ -31,6 +35,9 @@ class Peaks:
         statement = Statement(
             self._entry, self._start_ms, self._latest, missing, tuple(missing), (), False, held
         )
+        if has_gap:
+            gap = Gap(self.gauges[1], self._start_ms, self._start_ms + 5_000)
+            statement = replace(statement, excluded=(), gaps=(gap,))
         evidence = Evidence(Readings(*(column[:0] for column in held)), (), 0)
         [self._latest] = self._mesh.call(
             lambda base, now_ms: published(

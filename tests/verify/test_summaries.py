@@ -3,8 +3,10 @@
 from dataclasses import replace
 from decimal import Decimal
 
+import pyarrow.parquet as pq
 import pytest
 
+from meshjoin.verify.verdict import verify
 from meshjoin.verify.violation import Promise
 from tests.support.handmade import FAR_PROBE, GAUGE, PROBE, Entry
 
@@ -191,6 +193,98 @@ def test_a_node_with_a_hole_stays_named_but_not_excluded(totals):
     without_the_far_probe(totals, [(*ONE, PROVISIONAL)], until_ms=None, kind="crash")
     totals.entries.append(Entry(150_000, 230_000, [(*BOTH, PROVISIONAL)], [FAR_PROBE]))
     assert totals.holds()
+
+
+def with_a_gap(run, start_ms, end_ms, readings, kind="crash", is_named=True):
+    """The far probe samples at 159, 169 and 179 s, and is down for a moment soon after the window starts."""
+    run.suffer(kind, FAR_PROBE, 160_000, 161_000)
+    for entry in (run.window(120_000), run.window(150_000)):
+        entry.missing = [FAR_PROBE] * is_named
+    entry.rows = [(readings, Decimal(97 * readings), 97 / 7, PROVISIONAL if is_named else FIRM)]
+    entry.overrides = {"gaps": [{"node": FAR_PROBE, "start": start_ms, "end": end_ms}]}
+    return run
+
+
+@pytest.mark.parametrize(
+    ("start_ms", "end_ms", "readings"),
+    [
+        (159_001, 161_000, 6),
+        (159_000, 161_000, 5),
+        (159_001, 169_000, 6),
+        (159_001, 169_001, 5),
+        (0, 165_000, 5),
+    ],
+)
+def test_a_gap_takes_the_readings_from_its_start_until_just_before_its_end(
+    totals, start_ms, end_ms, readings
+):
+    assert with_a_gap(totals, start_ms, end_ms, readings).holds()
+    totals.window(150_000).rows = [(11 - readings, Decimal(97 * (11 - readings)), 97 / 7, PROVISIONAL)]
+    assert totals.breaks(Promise.EXACT, "false or repeated")
+
+
+def test_a_node_with_a_gap_is_named(totals):
+    with_a_gap(totals, 159_001, 161_000, 6, is_named=False)
+    assert totals.breaks(Promise.NEVER_PARTIAL, f"has gaps of {FAR_PROBE} without naming")
+
+
+def test_a_row_that_a_gap_changes_is_provisional(totals):
+    with_a_gap(totals, 159_000, 161_000, 5).window(150_000).rows = [(5, Decimal(485), 97 / 7, FIRM)]
+    assert totals.breaks(Promise.EXACT, "not provisional, and not true")
+
+
+def test_a_pause_puts_no_reading_in_doubt(totals):
+    with_a_gap(totals, 159_000, 161_000, 5, kind="pause")
+    assert totals.breaks(Promise.NOT_LOST, f"leaves out sound readings of {FAR_PROBE}")
+
+
+def test_a_listing_has_no_gaps(run):
+    run.window(150_000).overrides = {"gaps": [{"node": PROBE, "start": 150_000, "end": 151_000}]}
+    assert run.breaks(Promise.NEVER_PARTIAL, "is of a listing, and has gaps")
+
+
+@pytest.mark.parametrize(("boot_ms", "is_near"), [(107_000, True), (106_999, False)])
+def test_only_readings_within_a_minute_and_a_period_of_a_reboot_may_stay_left_out(totals, boot_ms, is_near):
+    """The last is at 179 s, and the slack is 2 s. The pause is only a reason to name the probe."""
+    with_a_gap(totals, 150_000, 180_000, 3, kind="pause").schedule("crash", FAR_PROBE, 100_000, boot_ms)
+    assert totals.holds() if is_near else totals.breaks(Promise.NOT_LOST, "leaves out sound readings")
+
+
+@pytest.mark.parametrize("how", ["excluded", "gaps"])
+def test_the_first_report_of_a_long_window_keeps_a_node_whose_reboot_is_long_past(run, how):
+    """It is put right a second later, which is too late."""
+    run.asking("SELECT count(*) FROM soil", [], is_summary=True)
+    (query,) = run.scenario.queries
+    sql = query.sql.replace(
+        "TUMBLING (SIZE 30 SECONDS)", "HOPPING (SIZE 840 SECONDS, ADVANCE BY 120 SECONDS)"
+    )
+    run.scenario = replace(run.scenario, queries=(replace(query, sql=sql),))
+    run.suffer("crash", FAR_PROBE, 160_000, 161_000)
+
+    def report(at_ms, readings, **left_out):
+        overrides = {"window_end": 960_000} | left_out
+        return Entry(120_000, at_ms, [(readings, PROVISIONAL)], [FAR_PROBE], overrides)
+
+    def gaps(start_ms, end_ms):
+        return [{"node": FAR_PROBE, "start": start_ms, "end": end_ms}]
+
+    run.entries = [report(971_000, 168, gaps=gaps(159_001, 161_000))]
+    assert run.holds()
+    run.entries += [report(970_000, 84, **{how: [FAR_PROBE] if how == "excluded" else gaps(0, 960_000)})]
+    assert run.breaks(Promise.NOT_LOST, f"revision 0: still leaves out sound readings of {FAR_PROBE}")
+    if how == "excluded":  # as a release with no gaps had to
+        run.entries.pop(0)
+        run.write()
+        pq.write_table(pq.read_table(path := run.folder / "reports.parquet").drop_columns("gaps"), path)
+        assert verify(run.scenario, run.folder).ok
+
+
+@pytest.mark.parametrize(("start_ms", "readings"), [(150_000, 3), (160_000, 4)])
+def test_no_word_is_needed_of_a_gap_at_the_end_but_it_is_of_what_comes_before(totals, start_ms, readings):
+    """The last word of the far probe left it at 154 s."""
+    first = without_the_far_probe(totals, [(readings, Decimal(97 * readings), 97 / 7, PROVISIONAL)])
+    first.overrides = {"gaps": [{"node": FAR_PROBE, "start": start_ms, "end": 180_000}]}
+    assert totals.holds() if readings == 3 else totals.breaks(Promise.OVER_THE_AIR, "vouches for an answer")
 
 
 def deafen(run, node):

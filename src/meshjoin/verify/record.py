@@ -115,6 +115,7 @@ class Record:
     admissions: list[Admission]
     history: list[Submission] | None  # oldest first; None if the run folder has none
     reports: list[Report]  # in order of publication
+    has_gaps: bool  # otherwise it is of a release that could only leave out whole nodes
     saved: pa.Table
     peaks_bytes: Mapping[int, tuple[int, int]]  # RAM, then flash
     owed_again_ms: Mapping[
@@ -188,6 +189,7 @@ def read_record(folder: Path) -> Record:
         admissions=admissions,
         history=history,
         reports=_read_reports(folder / "reports.parquet"),
+        has_gaps="gaps" in pq.read_schema(folder / "reports.parquet").names,
         saved=_read_parquet(folder / "saved.parquet", ["node", "ts"]),
         peaks_bytes={
             row.integer("node"): (row.integer("peak_ram_bytes"), row.integer("peak_flash_bytes"))

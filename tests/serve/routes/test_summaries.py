@@ -7,6 +7,7 @@ import json
 import pyarrow.parquet as pq
 import pytest
 
+from meshjoin.cli.text import clock
 from tests.serve.summaries import Peaks
 from tests.support.commands import meshjoin
 
@@ -63,3 +64,24 @@ def test_the_command_says_that_a_revision_replaces_the_answer(peaks, flooded, mo
     )
     assert doubted.split()[:2] == ["NULL", "NULL"]
     assert second.endswith("complete, 2 rows  (revision 1 replaces the answer)")
+
+
+def test_a_gap_reaches_the_stream_the_downloads_and_the_command(flooded, client, monkeypatch):
+    peaks = Peaks(flooded)
+    number = peaks.publish(is_complete=False, has_gap=True)
+    report = next(client.watch("peaks"))
+    node, start_ms = peaks.gauges[1], report.window_start_ms
+    gap = {"node": node, "start_ms": start_ms, "end_ms": start_ms + 5_000}
+    gap |= {"start": "2026-03-01T22:05:00Z", "end": "2026-03-01T22:05:05Z"}
+    assert (report.excluded, report.model_dump(mode="json")["gaps"], report.provisional_rows) == (
+        [],
+        [gap],
+        1,
+    )
+    table = pq.read_table(io.BytesIO(client.download(number, "parquet")))
+    assert json.loads(table.schema.metadata[b"report"])["gaps"] == [gap]
+    lacking = json.loads(client.download(number, "geojson"))["features"][0]["properties"]
+    assert (lacking["missing_node"], lacking["excluded"], lacking["gaps"]) == (node, False, [gap])
+    monkeypatch.setenv("MESHJOIN_TOKEN", flooded.access.viewer_token)
+    said = meshjoin("query", "watch", "peaks", "--after", "0", "--count", "1", "--run", flooded.access.url)
+    assert f"leaving out {node} from {clock(start_ms)} to {clock(start_ms + 5_000)}" in said.stdout
