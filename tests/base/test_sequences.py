@@ -150,6 +150,7 @@ class Operator(RuleBasedStateMachine):
     def restore(self, down_s):
         self.make_room()
         self.mesh.fault("crash", 0, for_s=down_s)
+        self.mesh.run_until(lambda: self.mesh.simulation.base is None)
         lose_every_copy(self.mesh.folder)
         data, terms, self.kept = self.backup
         self.store_path.write_bytes(data)

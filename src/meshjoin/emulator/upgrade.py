@@ -1,4 +1,7 @@
-"""Opens a run folder that any release has left: its records, and to resume it, its store and flash too."""
+"""Opens a run folder that any release has left: its records, and to resume it, its flash too.
+
+Its store is upgraded as it is recovered, since it may first have to be rebuilt: see `store.recovery`.
+"""
 
 from contextlib import closing
 from pathlib import Path
@@ -6,12 +9,11 @@ from pathlib import Path
 from meshjoin.emulator.flash_migrations import upgrade_flash
 from meshjoin.emulator.migrations import upgrade_folder
 from meshjoin.emulator.processes.run_log import noted_fingerprint
-from meshjoin.emulator.run_folder import NODES_NAME, STORE_NAME, facts_of, is_a_run
+from meshjoin.emulator.run_folder import NODES_NAME, facts_of, is_a_run
 from meshjoin.folder_lock import FolderLock
 from meshjoin.scenario.fingerprint import require_scenario
 from meshjoin.scenario.kept import read_as_kept
 from meshjoin.scenario.model import Scenario
-from meshjoin.store.migrations import upgrade_store
 
 
 def scenario_of(run: Path, folder: Path) -> Scenario:
@@ -28,7 +30,6 @@ def scenario_to_resume(run: Path, folder: Path) -> Scenario:
     scenario = scenario_of(run, folder)
     settings = scenario.deployment.settings
     with closing(FolderLock(run)):
-        upgrade_store(run / STORE_NAME)
         for station in scenario.deployment.stations:
             if (path := run / NODES_NAME / f"{station.node}.flash").exists():
                 upgrade_flash(path, settings.hardware.flash_bytes, settings.tables.get(station.kind))

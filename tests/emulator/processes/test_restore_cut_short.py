@@ -118,9 +118,9 @@ class StuckWithNothingToDo(BaseWithRadio):
     def on_timer(self, now_ms, battery_mj):
         super().on_timer(now_ms, battery_mj)
         if now_ms > 380_000 and not self.has_failed:
-            self.store.failure, self.has_failed = "a change was refused", True
+            self.store._copies.failure, self.has_failed = "a change was refused", True
         elif 400_000 < now_ms < 700_000:
-            self.store.failure = "another was"
+            self.store._copies.failure = "another was"
 
 
 def test_but_a_write_that_failed_once_does_not_keep_it_from_ending(tmp_path):
