@@ -11,7 +11,7 @@ from itertools import islice
 from random import Random
 
 from tests.outside.api import RETRY_S, Api
-from tests.outside.record import MISTAKEN, Event, Pen
+from tests.outside.record import FIRST_LIMIT_MM, LIMITS, MISTAKEN, Event, Pen
 
 NEXT_VERBS = {
     "dropped": ("add",),
@@ -94,6 +94,25 @@ class Watcher:
                 self._pen.note("report", client=self._name, only=self._query, report=report)
             if over.is_set():
                 return
+
+
+def limits_text(most_mm: float) -> str:
+    return f"kind,most\nrain,{most_mm}\n"
+
+
+def change_the_table(
+    api: Api, pen: Pen, readers: list[str], random: Random, from_ms: int, until_ms: int
+) -> None:
+    most_mm = FIRST_LIMIT_MM
+    while (from_ms := from_ms + random.randint(RESTING_MS[0], RUNNING_MS[1])) < until_ms:
+        most_mm = random.choice([mm for mm in (0.5, 2.5, 5.0, 12.5) if mm != most_mm])
+        sent_ms = api.wait_until(from_ms)
+        answer = api.send("PUT", f"/tables/{LIMITS}", json={"text": limits_text(most_mm)})
+        after = [look_up(api, name) for name in readers]
+        pen.note(
+            "table", most_mm=most_mm, sent_ms=sent_ms, answered_ms=api.later_ms(),
+            status=answer.status_code, answer=answer.json(), after=after,
+        )  # fmt: skip
 
 
 def look_up(api: Api, name: str) -> Event:

@@ -6,6 +6,7 @@ emulator's `run/saved.parquet`: a client cannot tell which readings a sum should
 
     outage   a fault. It began between `start_ms[0]` and `start_ms[1]`, and ended within `end_ms`
     order    a change to a query: when it was sent and answered, the answer, and the query afterwards
+    table    a load of the lookup table: when it was sent and answered, the answer, and its readers afterwards
     report   an event of the stream, and which `client` got it
     listed   a page of the archive, as the client that downloads rows got it
     rows     a digest of a report's rows, each time that they were downloaded
@@ -33,6 +34,7 @@ Event = dict[str, Any]
 Row = tuple[Any, ...]
 
 EVENTS_NAME = "record.jsonl"
+LIMITS, FIRST_LIMIT_MM = "limits", 8.5  # the lookup table that is changed, and its one value at the start
 MISTAKEN = "mistaken"  # the query that is submitted only to be refused, and is listed as such
 
 

@@ -20,7 +20,7 @@ from random import Random
 
 from tests.outside import clients
 from tests.outside.api import RETRY_S, Api
-from tests.outside.record import Event, Pen
+from tests.outside.record import FIRST_LIMIT_MM, LIMITS, Event, Pen
 from tests.outside.saboteur import Saboteur
 
 MESHJOIN = (sys.executable, "-m", "meshjoin.cli.main")
@@ -39,6 +39,14 @@ SUMMARIES = (
     (f"SELECT count(DISTINCT s.node) AS probes {PAIRS} WHERE r.mm > 8 AND s.saturation >= 90", 45),
     ("SELECT node, max(mm) AS peak FROM rain GROUP BY node ORDER BY peak DESC, node LIMIT 3", 30),
 )
+_LIMITED = f"FROM rain JOIN {LIMITS} USING (kind)"
+READERS = {  # of the table that is changed. The nodes hold the first two's threshold, and not the last's
+    "over": f"SELECT node, count(*) AS n {_LIMITED} WHERE mm > most GROUP BY node "
+    "WINDOW HOPPING (SIZE 5 MINUTES, ADVANCE BY 1 MINUTE)",
+    "over_now": f"SELECT count(*) AS n {_LIMITED} WHERE mm > most WINDOW TUMBLING (SIZE 30 SECONDS)",
+    "wettest": f"SELECT node, most {_LIMITED} GROUP BY node, most HAVING max(mm) > most "
+    "WINDOW TUMBLING (SIZE 4 MINUTES)",
+}
 
 
 @dataclass(frozen=True)
@@ -52,6 +60,7 @@ class Trial:
     weather: str = "storm"
     long_stop: bool = True  # a SIGSTOP that outlasts the clock's patience, which takes 20 real seconds
     summaries: bool = False  # as standing queries, and among the operators' texts
+    tables: bool = False  # a lookup table that keeps changing, and its READERS
     wipe_base: bool = False
     base_back_s: tuple[int, ...] = ()  # a rollback of the base's store for each
 
@@ -93,6 +102,11 @@ def _generate(trial: Trial, folder: Path) -> list[str]:
     ]
     with (folder / "scenario" / "queries.sql").open("a") as file:
         file.writelines(f"\n{text};\n" for text in summaries)
+    if trial.tables:
+        (tables := folder / "scenario" / "tables").mkdir(exist_ok=True)
+        (tables / f"{LIMITS}.csv").write_text(clients.limits_text(FIRST_LIMIT_MM))
+        with (folder / "scenario" / "queries.sql").open("a") as file:
+            file.writelines(f"\nCREATE QUERY {name} AS {text};\n" for name, text in READERS.items())
     listings = [text.strip() for text in (folder / "spare" / "queries.sql").read_text().split(";")[:-1]]
     return listings + summaries
 
@@ -143,6 +157,8 @@ def _play(trial: Trial, api: Api, pen: Pen, folder: Path, pid: int, texts: list[
         partial(clients.ponder, api, pen, texts, dice("ponder"), over),
         partial(clients.browse, api, pen, dice("browse"), over),
     ]
+    if trial.tables:
+        jobs.append(partial(clients.change_the_table, api, pen, list(READERS), dice("table"), *shifts_ms))
     _together(jobs, [over, api.given_up])
 
 

@@ -6,12 +6,12 @@ request was sent and the moment when it was answered.
 
 import math
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from meshjoin.scenario.model import Scenario, ScheduledQuery
 from meshjoin.verify.question import Question, understand
 from tests.outside.outages import INSTALL_MS, Outage
-from tests.outside.record import Event, Record
+from tests.outside.record import FIRST_LIMIT_MM, LIMITS, Event, Record
 
 STATE_AFTER = {
     "add": "running",
@@ -24,7 +24,7 @@ STATE_AFTER = {
 
 @dataclass(eq=False)
 class Term:
-    """One text's time in office. Replacing or resuming a query begins a new one."""
+    """One text's time in office. Replacing or resuming a query begins a new one, and so does a new table."""
 
     sql: str
     question: Question
@@ -64,7 +64,11 @@ class Terms:
         orders = record.events["order"]
         for order in orders:
             self._follow(order)
+        loads = record.events.get("table", [])
+        for load in loads:
+            self._follow_load(load)
         expected = first | {o["name"]: o["after"] for o in orders if o["status"] < 300}
+        expected |= {query["name"]: query for load in loads for query in load["after"]}
         for name, query in expected.items():
             if _gist(query) != _gist(ended := last.get(name, {})):
                 self.breaches.append(f"{name} was confirmed as {_gist(query)}, and ended as {_gist(ended)}")
@@ -100,8 +104,36 @@ class Terms:
                 term.stopped_ms = min(term.stopped_ms, after["dropped_ms"])
                 term.is_dropped |= verb == "drop"
 
-    def _begin(self, name: str, sql: str, query: Event, sent_ms: int, answered_ms: int) -> Term:
+    def _follow_load(self, load: Event) -> None:
+        """It applies from the first window that ends two minutes later. Nobody else changes its readers."""
+        if load["status"] >= 300:
+            self.breaches.append(f"a proper table got {load['status']}: {load['answer']}")
+            return
+        for query in load["after"]:
+            *_, old = (term for term in self.all if term.question.name == query["name"])
+            new = self._begin(
+                query["name"], old.sql, query, load["sent_ms"], load["answered_ms"], load["most_mm"]
+            )
+            earliest_ms = query["submitted_ms"] + INSTALL_MS - old.question.size_ms
+            new.from_ms = max(old.from_ms, earliest_ms + -earliest_ms % old.question.advance_ms)
+            old.give_way_to(new)
+            if (stated_ms := load["answer"]["first_windows_ms"].get(query["name"])) != new.from_ms:
+                self.breaches.append(
+                    f"{query['name']} is said to use a table from {stated_ms}, not {new.from_ms}"
+                )
+
+    def _begin(
+        self,
+        name: str,
+        sql: str,
+        query: Event,
+        sent_ms: int,
+        answered_ms: int,
+        most_mm: float = FIRST_LIMIT_MM,
+    ) -> Term:
         question = understand(ScheduledQuery(name, sql), self._settings)
+        table = f"(SELECT 'rain' AS kind, {most_mm}::DECIMAL(18,3) AS most)"
+        question = replace(question, select=question.select.replace(f"JOIN {LIMITS} ", f"JOIN {table} "))
         if (query["sql"].strip(" \n;"), query["state"]) != (sql.strip(" \n;"), "running"):
             self.breaches.append(f"{question.name} is not running the text that was sent")
         self._in_time(question.name, query["submitted_ms"], sent_ms, answered_ms)

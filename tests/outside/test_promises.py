@@ -2,6 +2,7 @@
 
 import copy
 from dataclasses import replace
+from itertools import pairwise
 from types import SimpleNamespace
 
 import httpx
@@ -9,7 +10,7 @@ import pytest
 
 from tests.outside.checker import Check, Promise
 from tests.outside.clients import look_up
-from tests.outside.record import Record
+from tests.outside.record import FIRST_LIMIT_MM, Record
 from tests.outside.recorder import Trial, record
 
 SMALL = Trial(seed=1, nodes=24, speed=40, queries=4, operators=2, long_stop=False)
@@ -34,6 +35,29 @@ def test_so_too_with_summaries_and_a_base_that_is_rolled_back(tmp_path):
     for slow in (with_no_lost_rows_fetched(honest), *with_streams_behind(honest)):
         assert Check(slow).breaches == {}
         assert_each_is_noticed(slow, {spoil_reports_that_were_later_lost: Promise.EXACT})
+
+
+def test_so_too_while_a_table_keeps_changing(tmp_path):
+    record(replace(SMALL, operators=0, tables=True), tmp_path)
+    honest = Record.load(tmp_path)
+    assert Check(honest).breaches == {} and len(honest.events["table"]) > 3
+    doctors = {ignore_the_tables: Promise.EXACT, take_up_each_table_a_window_late: Promise.IN_ORDER}
+    assert_each_is_noticed(honest, doctors | {misstate_the_first_window: Promise.QUERIES_KEPT})
+
+
+def ignore_the_tables(record):
+    for load in record.events["table"]:
+        load["most_mm"] = FIRST_LIMIT_MM
+
+
+def take_up_each_table_a_window_late(record):
+    firsts = [report for report in record.reports if report["query"] == "over" and not report["revision"]]
+    for later, earlier in pairwise(firsts[::-1]):
+        later["query_id"] = earlier["query_id"]
+
+
+def misstate_the_first_window(record):
+    record.events["table"][0]["answer"]["first_windows_ms"]["over"] += 60_000
 
 
 def with_no_lost_rows_fetched(honest):

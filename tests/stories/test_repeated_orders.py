@@ -52,7 +52,7 @@ def test_after_a_rollback_each_window_has_the_table_that_was_confirmed_for_it(st
     load(mesh.run_to(600), "100")
     mesh.run_to(struck_s).fault("rollback", 0, for_s=10)
     mesh.run_to(1500)
-    assert counts(mesh) == {start_s: 3 if start_s < 720 else 0 for start_s in range(360, 1440, 30)}
+    assert counts(mesh) == {start_s: 3 if start_s < 690 else 0 for start_s in range(360, 1440, 30)}
     assert [(table.loaded_ms, table.lookup) for table in mesh.archive.table_versions()] == [
         (240_000, limit_of("1.5")),
         (600_000, limit_of("100")),

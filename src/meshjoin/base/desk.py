@@ -188,10 +188,10 @@ class Desk(CatalogApi):
         return objections(self._workload, mesh, lasting, self._strategy, self._knowledge.wear(), ending)
 
     def _begin(self, now_ms: int, entry: Entry, decision: Decision | None) -> Unfinished:
-        queries = {each.record.id: each.query for each in (*self.beside(entry.record.name), entry)}
+        queries = {each.plan_id: each.query for each in (*self.beside(entry.record.name), entry)}
         snapshot = replace(self._knowledge.snapshot(now_ms), queries=queries)
         is_running = entry in self.catalog.running
         ending = [each.query for each in self.leaving(now_ms, entry.record.name)]
         wear, mesh = self._knowledge.wear(), self._judged_mesh()
-        study = Study(snapshot, entry.record.id, decision, self.enforces_season, is_running, wear, ending)
+        study = Study(snapshot, entry.plan_id, decision, self.enforces_season, is_running, wear, ending)
         return partial(self._explainer.finish, replace(study, judged_quality=mesh.quality if mesh else None))

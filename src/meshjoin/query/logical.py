@@ -18,6 +18,7 @@ from enum import IntEnum
 from hashlib import blake2s
 
 from meshjoin.query.model import Derived, Expr
+from meshjoin.query.windowing import Windowing
 
 PARTIALS_TABLE = "partials"
 
@@ -115,6 +116,10 @@ class Query:
     over_partials: str | None
     notes: tuple[str, ...]
     fidelity: Fidelity
+
+    @property
+    def windows(self) -> Windowing:
+        return Windowing(self.size_ms, self.advance_ms)
 
 
 def partials_columns(result: Flags | Totals) -> tuple[str, ...]:

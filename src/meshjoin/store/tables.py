@@ -23,7 +23,8 @@ from meshjoin.store.migrations import OLDEST_VERSION, SCHEMA_VERSION
 SCHEMA = """
 CREATE TABLE queries (
     id INTEGER PRIMARY KEY, name TEXT, sql TEXT, admitted INT, reason TEXT, warning TEXT,
-    submitted_ms INT, dropped_ms INT, paused INT, overridden TEXT, tables_version INT);
+    submitted_ms INT, dropped_ms INT, paused INT, overridden TEXT, tables_version INT,
+    renews INT, plan_id INT);
 CREATE TABLE lookups (version INTEGER PRIMARY KEY, name TEXT, loaded_ms INT, data TEXT);
 CREATE TABLE reports (
     report INTEGER PRIMARY KEY, query_id INT, query TEXT COLLATE NOCASE, window_start INT, window_end INT,
@@ -72,6 +73,8 @@ class QueryRecord(NamedTuple):
     paused: bool = False  # dropped, but meant to be resumed
     overridden: str | None = None  # the objection over which an operator had it admitted
     tables_version: int = 0  # the newest `TableVersion` that it sees
+    renews: int | None = None  # the submission that it continues over a new table. 0 in an earlier release's
+    plan_id: int | None = None  # an earlier one with the very same blocks, whose evidence it shares
 
     @property
     def state(self) -> str:

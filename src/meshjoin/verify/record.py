@@ -8,7 +8,7 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -83,6 +83,7 @@ class Submission(NamedTuple):
     overridden: str | None = None  # the objection over which an operator had it admitted
     tables_version: int = 0  # the newest entry of tables.json that it sees
     paused: bool = False
+    renews: int | None = 0  # the submission that it continues over a new table. 0 in an earlier release's
 
 
 @dataclass(frozen=True, eq=False)
@@ -122,9 +123,14 @@ class Record:
     ]  # by query id: the windows that its readers lacked at a wipe
     outlived_wipe: frozenset[int | None]  # the ids of the queries that owe their windows, even if dropped
 
+    @cached_property
+    def tables(self) -> list[dict[str, Any]]:
+        """The entries of tables.json: each table that an operator loaded, oldest first."""
+        return read_json(path) if (path := self.folder / "tables.json").exists() else []
+
     def lookups(self, version: int) -> dict[str, Lookup]:
         """The tables that operators had loaded by then, by their names in lower case."""
-        loaded = (entry for entry in read_json(self.folder / "tables.json") if entry["version"] <= version)
+        loaded = (entry for entry in self.tables if entry["version"] <= version)
         return {entry["name"].lower(): Lookup.of_json(entry["lookup"]) for entry in loaded}
 
     def rows(self, query: str) -> list[pa.Table]:

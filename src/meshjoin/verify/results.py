@@ -9,7 +9,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from meshjoin.scenario.model import Scenario
-from meshjoin.verify import failures, naming, summaries, windows
+from meshjoin.verify import failures, naming, summaries, tables, windows
 from meshjoin.verify.outages import Outages
 from meshjoin.verify.question import NotAQuestion
 from meshjoin.verify.record import Frames, Record, Report
@@ -48,6 +48,7 @@ class ResultCheck:
             yield from windows.check_deadlines(version, settings, self._outages)
             self._use_tables(version.tables_version)
             try:
+                yield from tables.check_tables(version, record)
                 yield from self._check_answers(self._truth.meaning_of(version.question), version)
             except NotAQuestion as error:
                 detail = f"{version.question.name} was admitted, but has no true answer: {error}"

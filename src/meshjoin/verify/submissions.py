@@ -15,14 +15,14 @@ from string import whitespace
 
 from meshjoin.scenario.model import Scenario, ScheduledQuery
 from meshjoin.verify.outages import Outages
-from meshjoin.verify.question import NotAQuestion, Question, understand
+from meshjoin.verify.question import SETTLING_MS, NotAQuestion, Question, understand
 from meshjoin.verify.record import Record, Report, Submission
 from meshjoin.verify.violation import Promise, Violation, seconds
 
 
 @dataclass(frozen=True)
 class Version:
-    """One admitted text of a query. Replacing or resuming the query begins another.
+    """One admitted text of a query. Replacing or resuming the query begins another, and so does a new table.
 
     It must report `question.owed_starts_ms`. Around a second replacement in quick succession, either of
     two versions may take a window, so each may report a little more than it must.
@@ -37,6 +37,7 @@ class Version:
     again_starts_ms: frozenset[int] = (
         frozenset()
     )  # also owed: a wipe took them before a reader had them whole
+    submission: Submission | None = None  # if an operator could have loaded tables
 
 
 class History:
@@ -71,7 +72,10 @@ class History:
         waiting, admitted = sorted(self._scenario.queries, key=lambda query: query.submit_ms), []
         for submission in submissions:
             alike = [query for query in waiting if _same_text(query.sql, submission.sql)]
-            scheduled = next((q for q in alike if not self._is_operators(submission, q, submissions)), None)
+            own = (
+                q for q in alike if not (submission.renews or self._is_operators(submission, q, submissions))
+            )
+            scheduled = next(own, None)
             if scheduled:
                 waiting.remove(scheduled)
             if submission.admitted and scheduled:
@@ -113,10 +117,13 @@ class History:
     def _add_versions(self, submissions: Sequence[Submission], reports: Sequence[Report]) -> None:
         """`submissions` are those of one name, oldest first."""
         answered_ms = -1  # the last start that an earlier version reported
-        for number, submission in enumerate(submissions):
+        texts = self._by_text(submissions)
+        wholes = [_as_one(parts) for parts in texts]
+        for number, part in ((n, part) for n, parts in enumerate(texts) for part in range(len(parts))):
+            submission = texts[number][part]
             mine = [report for report in reports if _answers(report, submission)]
             try:
-                version = self._version(submission, _replacements(submissions[number:]), mine)
+                version = self._version(texts[number], part, _replacements(wholes[number:]), mine)
             except NotAQuestion as error:
                 detail = f"{submission.name} was admitted, but has no true answer: {error}"
                 self._complain(Promise.EXACT, detail)
@@ -131,25 +138,53 @@ class History:
             )
             answered_ms = max([answered_ms, *(report.window_start for report in mine)])
 
-    def _version(self, submission: Submission, later: Sequence[Submission], reports: list[Report]) -> Version:
-        question = self._asked(submission, submission.dropped_ms)
+    def _by_text(self, submissions: Sequence[Submission]) -> list[list[Submission]]:
+        """Each that was submitted, followed by those that continue it over new tables."""
+        texts: dict[object, list[Submission]] = {}
+        for number, each in enumerate(submissions):
+            if not each.renews:
+                texts[each.id or -number] = [each]
+            elif (parts := texts.get(each.renews)) and _continues(parts[-1], each):
+                parts.append(each)
+            else:
+                self._complain(Promise.IN_ORDER, f"{each.name}: continues a text that was not running")
+        return list(texts.values())
+
+    def _version(
+        self, parts: Sequence[Submission], part: int, later: Sequence[Submission], reports: list[Report]
+    ) -> Version:
+        submission, whole = parts[part], _as_one(parts)
+        question = self._asked(whole, whole.dropped_ms)
         owed = allowed = question.owed_starts_ms
         if later:
             # It stands in until a replacement takes over, unless the name is stopped before that.
             firsts_ms = [self._asked(each, None).owed_starts_ms.start for each in later]
             owed = _before(self._asked(submission, later[-1].dropped_ms).owed_starts_ms, min(firsts_ms))
             allowed = max(owed, _before(allowed, firsts_ms[0]), key=len)
+        if part:
+            owed, allowed = (_taken_by(submission, question, each) for each in (owed, allowed))
+        for renewal in parts[part + 1 : part + 2]:
+            owed, allowed = (e[: len(e) - len(_taken_by(renewal, question, e))] for e in (owed, allowed))
         again_ms = frozenset[int]()
         if self._outages.base_remembers_from_ms:
             again_ms = frozenset(ms for ms in self._owed_again_ms.get(submission.id, ()) if ms in allowed)
             new = [report for report in reports if report.window_start not in again_ms]
-            owed, allowed = self._after_the_wipe(question, owed, allowed, [submission, *later][-1], new)
+            owed, allowed = self._after_the_wipe(question, owed, allowed, [whole, *later][-1], new)
         until_ms = self._scenario.deployment.settings.finish_ms
         tables_version = submission.tables_version if self._operated else 0
         is_scheduled = any(_same_text(query.sql, submission.sql) for query in self._scenario.queries)
         must_fit = is_scheduled and submission.name not in self._scenario.may_refuse
         question = replace(question, owed_starts_ms=owed)
-        return Version(question, allowed, reports, until_ms, tables_version, must_fit, again_ms)
+        return Version(
+            question,
+            allowed,
+            reports,
+            until_ms,
+            tables_version,
+            must_fit,
+            again_ms,
+            submission if self._operated else None,
+        )
 
     def _after_the_wipe(
         self, question: Question, owed: range, allowed: range, last: Submission, reports: list[Report]
@@ -210,6 +245,20 @@ def _dropped_with(queries: Sequence[ScheduledQuery], submission: Submission) -> 
     drops_ms = [query.drop_ms for query in queries if (query.drop_ms or 0) > submission.submitted_ms]
     ends_ms = [ms for ms in (*drops_ms, submission.dropped_ms) if ms is not None]
     return submission._replace(dropped_ms=min(ends_ms, default=None))
+
+
+def _continues(earlier: Submission, renewal: Submission) -> bool:
+    return earlier.sql == renewal.sql and _runs_at(earlier, renewal.submitted_ms)
+
+
+def _as_one(parts: Sequence[Submission]) -> Submission:
+    """From the submission of a text to the end of the last that continues it."""
+    return parts[-1]._replace(submitted_ms=parts[0].submitted_ms)
+
+
+def _taken_by(renewal: Submission, question: Question, starts_ms: range) -> range:
+    """A new table applies to the windows that end two minutes or more after it was loaded."""
+    return _from(starts_ms, lambda ms: ms + question.size_ms >= renewal.submitted_ms + SETTLING_MS)
 
 
 def _replacements(submissions: Sequence[Submission]) -> list[Submission]:

@@ -38,10 +38,10 @@ def publish(base, entry, start_ms, tenths, previous=None):
 def test_a_change_applies_from_the_stated_window_and_never_to_an_earlier_one(base):
     first = publish(base, owed(base, 120_000), 120_000, [50, 70])
     change = base.api.load_table(170_000, "Thresholds", LOWER)
-    assert change.first_windows_ms == {"warnings": 300_000}
+    assert change.first_windows_ms == {"warnings": 270_000}
     base.restart()
     revision = publish(base, base.catalog.entry(first.query_id), 120_000, [50, 70, 60, 80], previous=first)
-    before, after = (publish(base, owed(base, start_ms), start_ms, [50]) for start_ms in (270_000, 300_000))
+    before, after = (publish(base, owed(base, start_ms), start_ms, [50]) for start_ms in (240_000, 270_000))
     assert [base.rows(report) for report in (first, revision, before, after)] == [
         [(1, 6.5)],
         [(1, 6.5)],
@@ -69,7 +69,7 @@ def test_a_load_that_finds_the_disk_full_changes_nothing(base, disk):
         base.api.load_table(10_000, "thresholds", LOWER)
     disk.make_room()
     assert (base.catalog.records, base.catalog.tables_version, len(base.catalog.owing)) == (records, 0, 2)
-    assert base.api.load_table(10_000, "thresholds", LOWER).first_windows_ms == {"warnings": 150_000}
+    assert base.api.load_table(10_000, "thresholds", LOWER).first_windows_ms == {"warnings": 120_000}
 
 
 def test_later_and_resumed_queries_see_the_newest_tables(base):
@@ -88,10 +88,10 @@ def test_a_change_applies_to_a_text_that_reports_until_its_successor_begins(base
     for select, minutes in zip(successors, (7, 9), strict=False):
         sql = f"CREATE QUERY warnings AS {select} WINDOW TUMBLING (SIZE {minutes} MINUTES)"
         assert base.api.replace(100_000, sql).admitted
-    starts_ms = (270_000, 300_000, 390_000, 420_000, 540_000)
+    starts_ms = (240_000, 270_000, 390_000, 420_000, 540_000)
     texts = [owed(base, start_ms).record.sql for start_ms in starts_ms]
     change = base.api.load_table(170_000, "thresholds", LOWER)
-    assert change.first_windows_ms == {"warnings": 300_000}
+    assert change.first_windows_ms == {"warnings": 270_000}
     for _ in range(2):
         records = [owed(base, start_ms).record for start_ms in starts_ms]
         assert [record.sql for record in records] == texts
@@ -171,3 +171,27 @@ def test_a_query_that_expects_words_lets_the_type_change(tmp_path, on):
     base.submit(f"SELECT node FROM rain r JOIN thresholds t ON {on} WHERE mm > warning_mm", name="warnings")
     assert base.api.load_table(0, "thresholds", WORDY, ["catchment"]).reason is None
     assert base.rows(publish(base, owed(base, 120_000), 120_000, [70])) == [(1,)]
+
+
+@pytest.mark.parametrize(
+    ("window", "loaded_s", "first_s"),
+    [
+        ("TUMBLING (SIZE 20 MINUTES)", 100, 1_200),  # its own first
+        ("TUMBLING (SIZE 20 MINUTES)", 2_280, 1_200),
+        ("TUMBLING (SIZE 20 MINUTES)", 2_281, 2_400),
+        ("HOPPING (SIZE 30 MINUTES, ADVANCE BY 1 MINUTE)", 2_000, 360),
+    ],
+)
+def test_a_change_applies_to_the_first_window_that_ends_two_minutes_later(
+    tmp_path, window, loaded_s, first_s
+):
+    base = Base(tmp_path / "base.sqlite")
+    base.submit(WARNINGS, "warnings", window)
+    windows = base.catalog.running[0].query.windows
+    starts_ms = range(windows.first_from(120_000), 3_600_000 - windows.size_ms + 1, windows.advance_ms)
+    for _ in range(2):
+        change = base.api.load_table(1000 * loaded_s, "thresholds", LOWER)
+        assert change.first_windows_ms == {"warnings": 1000 * first_s}
+        is_new = [bool(owed(base, start_ms).record.tables_version) for start_ms in starts_ms]
+        assert is_new == [start_ms >= 1000 * first_s for start_ms in starts_ms]
+        base.restart()

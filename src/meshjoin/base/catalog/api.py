@@ -78,9 +78,10 @@ class CatalogApi:
     def load_table(
         self, now_ms: int, name: str, lookup: Lookup, retyped: Collection[str] = ()
     ) -> TableChange:
-        """Adds a lookup table or a new version of one, and replaces each running query that reads it by the
-        same text over the new version. If any of them is refused, so is the table. One that runs by an
-        override keeps it: the operator has asked for nothing new of that query.
+        """Adds a lookup table or a new version of one, and renews each running query that reads it: the same
+        text goes on over the new version, from its first window that ends two minutes or more from now. If
+        any of them is refused, so is the table. One that runs by an override keeps it: the operator has
+        asked for nothing new of that query.
 
         Only the columns in `retyped` may change their types.
 
@@ -93,11 +94,12 @@ class CatalogApi:
             return TableChange(0, {}, reason)
         table = self.catalog.next_version(now_ms, name, lookup)
         running, entries, first_windows_ms = self.catalog.running, list[Entry](), dict[str, int]()
-        records: dict[int, QueryRecord] = {}  # by id
+        records: list[QueryRecord] = []
         for query in self.catalog.running:
             for old in self._texts_to_renew(now_ms, query, name):
-                record = self.record_of(old.record.sql, now_ms)
-                record = record._replace(id=record.id + len(entries), tables_version=table.version)
+                record = _renewal(old.record, now_ms)._replace(
+                    id=self.catalog.next_id + len(entries), tables_version=table.version
+                )
                 running = [each for each in running if each.record.name != record.name]
                 renewed = first_windows_ms.keys() - {record.name}  # whose old texts run on beside the new
                 others = [*running, *(each for each in self.catalog.running if each.record.name in renewed)]
@@ -105,13 +107,13 @@ class CatalogApi:
                 if not entry:
                     reason = f"{record.name} could not run with this table: {decision.reason}"
                     return TableChange(0, {}, reason)
-                for ended in self._making_way_for(entry, [*self.catalog.owing, *entries]):
-                    records[ended.id] = ended_by(records.get(ended.id, ended), ended.dropped_ms or 0)
-                records[record.id] = _decided(record, decision)
+                if entry.query.blocks == old.query.blocks:  # as when only HAVING reads the threshold
+                    record = record._replace(plan_id=old.plan_id)
+                records += [_handing_over(now_ms, old, entry), _decided(record, decision)]
                 first_windows_ms.setdefault(record.name, entry.next_start_ms)
                 entries.append(entry)
                 running.append(entry)
-        self.catalog.commit(now_ms, list(records.values()), entries, table)
+        self.catalog.commit(now_ms, records, entries, table)
         return TableChange(table.version, first_windows_ms)
 
     def readers_of(self, now_ms: int, table: str) -> list[str]:
@@ -124,7 +126,7 @@ class CatalogApi:
         has made way for it: then it runs on, with a warning, as for objections that are not sure. An override
         stands."""
         record, query = entry.record, entry.query
-        first_end_ms = self.catalog.first_start_ms(record.submitted_ms, query.advance_ms) + query.size_ms
+        first_end_ms = query.windows.end_of(self.catalog.first_start_ms(record, query.windows))
         has_replaced = any(
             old.admitted and old.id < record.id and record.submitted_ms < (old.dropped_ms or 0)
             for old in self.catalog.named(record.name)
@@ -190,10 +192,8 @@ class CatalogApi:
                 table.version,
                 table.loaded_ms,
             ):
-                advance_ms = self.catalog.entry(record.id).query.advance_ms
-                first_windows_ms.setdefault(
-                    record.name, self.catalog.first_start_ms(table.loaded_ms, advance_ms)
-                )
+                windows = self.catalog.entry(record.id).query.windows
+                first_windows_ms.setdefault(record.name, self.catalog.first_start_ms(record, windows))
         return TableChange(table.version, first_windows_ms)
 
     def _texts_to_renew(self, now_ms: int, query: Entry, table: str) -> list[Entry]:
@@ -204,7 +204,8 @@ class CatalogApi:
             each
             for each in catalog.owing
             if each.record.name == query.record.name
-            if each is query or catalog.owes(each, catalog.first_start_ms(now_ms, each.query.advance_ms))
+            if each is query
+            or catalog.owes(each, catalog.first_start_ms(_renewal(each.record, now_ms), each.query.windows))
         )
         return list(dropwhile(lambda each: table.lower() not in each.answerer.tables, texts))
 
@@ -214,8 +215,8 @@ class CatalogApi:
         ended = []
         for old in earlier:
             if old.record.name.lower() == new.record.name.lower():
-                last_start_ms = (new.next_start_ms - 1) // old.query.advance_ms * old.query.advance_ms
-                ended.append(ended_by(old.record, last_start_ms + old.query.size_ms))
+                windows = old.query.windows
+                ended.append(ended_by(old.record, windows.end_of(windows.last_before(new.next_start_ms))))
         return ended
 
     def _end(self, now_ms: int, latest: QueryRecord, end_ms: int, paused: bool) -> None:
@@ -235,6 +236,18 @@ class CatalogApi:
 
 def is_same_text(one: str, other: str) -> bool:
     return one.strip(AROUND_A_STATEMENT) == other.strip(AROUND_A_STATEMENT)
+
+
+def _renewal(old: QueryRecord, now_ms: int) -> QueryRecord:
+    """It ends where the old one would have."""
+    return old._replace(submitted_ms=now_ms, renews=old.renews or old.id, plan_id=None)
+
+
+def _handing_over(now_ms: int, old: Entry, renewal: Entry) -> QueryRecord:
+    """It ends with its last window, but never before the renewal comes: that would read as a pause."""
+    windows, has_windows_left = old.query.windows, old.next_start_ms < renewal.next_start_ms
+    last_end_ms = windows.end_of(windows.last_before(renewal.next_start_ms)) if has_windows_left else 0
+    return ended_by(old.record, max(last_end_ms, now_ms + 1))
 
 
 def _decided(record: QueryRecord, decision: Decision) -> QueryRecord:

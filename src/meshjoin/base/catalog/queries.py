@@ -23,10 +23,12 @@ from meshjoin.query.logical import Query
 from meshjoin.query.model import QueryError
 from meshjoin.query.pushdown.driver import as_refusals, plan_query
 from meshjoin.query.sandbox.process import allowance
+from meshjoin.query.windowing import Windowing
 from meshjoin.store.store import CatalogCopy, QueryRecord, Store, TableVersion
 
 INSTALL_MS = 120_000
-"""A query owes no window that starts sooner than this after it was submitted."""
+"""A query owes no window that starts sooner than this after it was submitted. A changed table applies to
+none that ends sooner than this after it was loaded."""
 
 PLANNING_S = 8.0
 """Of the sandbox's processor time, for planning and pricing one query."""
@@ -53,8 +55,13 @@ class Entry:
         """Of the next window to report."""
         at = bisect_right(self.unsettled_ms, start_ms)
         return min(
-            [max(start_ms + self.query.advance_ms, self.unbroken_from_ms), *self.unsettled_ms[at : at + 1]]
+            [max(self.query.windows.after(start_ms), self.unbroken_from_ms), *self.unsettled_ms[at : at + 1]]
         )
+
+    @property
+    def plan_id(self) -> int:
+        """Under which the mesh runs its blocks, and their evidence is kept."""
+        return self.record.plan_id or self.record.id
 
     def is_unsettled(self, start_ms: int) -> bool:
         return bisect_left(self.unsettled_ms, start_ms) < bisect_right(self.unsettled_ms, start_ms)
@@ -202,9 +209,12 @@ class Catalog:
         newest = self._deployment_at(self.tables_version)
         return with_tables(newest, [table], table.version) if table else newest
 
-    def first_start_ms(self, submitted_ms: int, advance_ms: int) -> int:
-        return (
-            -(-max(self._deployment.settings.warmup_ms, submitted_ms + INSTALL_MS) // advance_ms) * advance_ms
+    def first_start_ms(self, record: QueryRecord, windows: Windowing) -> int:
+        """A text that goes on with a new table takes over the windows that are under way."""
+        submitted_ms = (self._records[record.renews] if record.renews else record).submitted_ms
+        owed_from_ms = max(self._deployment.settings.warmup_ms, submitted_ms + INSTALL_MS)
+        return max(
+            windows.first_from(owed_from_ms), windows.first_ending_from(record.submitted_ms + INSTALL_MS)
         )
 
     def named(self, name: str) -> list[QueryRecord]:
@@ -216,7 +226,7 @@ class Catalog:
         return max(self.named(name), key=lambda record: (record.admitted, record.id), default=None)
 
     def owes(self, entry: Entry, start_ms: int) -> bool:
-        record, end_ms = entry.record, start_ms + entry.query.size_ms
+        record, end_ms = entry.record, entry.query.windows.end_of(start_ms)
         is_dropped = record.dropped_ms is not None and (
             record.dropped_ms < end_ms
             or (self._went_with_the_wipe(record) and not entry.is_unsettled(start_ms))
@@ -265,12 +275,12 @@ class Catalog:
         return self._deployments[tables_version]
 
     def _entry_of(self, record: QueryRecord, query: Query, deployment: Deployment) -> Entry:
-        wipe, from_ms = self._wipe, self.first_start_ms(record.submitted_ms, query.advance_ms)
+        wipe, from_ms = self._wipe, self.first_start_ms(record, query.windows)
         if record.id in wipe.reported_ms:
-            from_ms = wipe.reported_ms[record.id] + query.advance_ms
+            from_ms = query.windows.after(wipe.reported_ms[record.id])
         entry = Entry(record, query, from_ms, deployment, from_ms, wipe.unsettled_ms.get(record.id, ()))
         reported_ms = self._store.last_window_start(record.id)
-        entry.next_start_ms = entry.start_after(-query.advance_ms if reported_ms is None else reported_ms)
+        entry.next_start_ms = entry.start_after(-1 if reported_ms is None else reported_ms)
         return entry
 
     def _went_with_the_wipe(self, record: QueryRecord) -> bool:

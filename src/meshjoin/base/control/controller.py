@@ -66,7 +66,7 @@ class Controller:
 
     @property
     def queries(self) -> dict[int, Query]:
-        return {entry.record.id: entry.query for entry in self._catalog.owing}
+        return {entry.plan_id: entry.query for entry in self._catalog.owing}
 
     @property
     def round_ms(self) -> int:
@@ -89,7 +89,7 @@ class Controller:
     @property
     def is_out_of_date(self) -> bool:
         """Whether the queries have changed since the latest snapshot."""
-        return self._planned_for != [entry.record.id for entry in self._catalog.owing]
+        return self._planned_for != list(self.queries)
 
     def is_silent(self, end_ms: int) -> bool:
         """Whether nobody has anything to send in that round, as between the ends of long summaries."""

@@ -242,6 +242,7 @@ class Archive:
         nodes = np.array([station.node for station in self._deployment.stations])
         sql = "SELECT query_id, window_start, window_end FROM reports WHERE revision = 0 ORDER BY report"
         windows, counts = self._select(sql, []), np.zeros(3, int)
+        plan_ids = {record.id: record.plan_id or record.id for record in self.queries()}
         by_time = np.argsort(saved.ts, kind="stable")
         times_ms = saved.ts[by_time]
         for query_id, start_ms, end_ms in Random(0).sample(windows, min(len(windows), SAMPLED_WINDOWS)):
@@ -251,7 +252,7 @@ class Archive:
             by_fragment = then["plan"].astype(np.int64) << 16 | then["fragment"]
             for at, join in enumerate(self.answerer(query_id).joins):
                 if len(join.block.tables) == 2:
-                    own = then[np.isin(by_fragment, list(fragments[query_id, at]))]
+                    own = then[np.isin(by_fragment, list(fragments[plan_ids[query_id], at]))]
                     stations = nodes.searchsorted(own["left"]), nodes.searchsorted(own["right"])
                     counts += count_pairs(join, readings, stations)
             if counts[2] > SAMPLED_MATCHES:

@@ -117,7 +117,7 @@ class Examiner:
         """None if a revision would have to name a source that may be within reach."""
         query, stations = window.entry.query, self._deployment.stations
         span, joins = (window.start_ms, window.end_ms), self._joins(window)
-        keys = list(keyed_blocks(window.entry.record.id, query))
+        keys = list(keyed_blocks(window.entry.plan_id, query))
         named, was_down, is_lost, no_reading = np.zeros((4, len(stations)), bool)
         # A summary may have to leave out whoever it names, which it cannot do inside a partial sum.
         may_name = ~self._dossier.merged(keys[0], *span) if query.over_partials and query.is_summary else True
@@ -198,7 +198,7 @@ class Examiner:
     def _joins(self, window: Window) -> list[tuple[Join, View]]:
         return [
             (self._workload.join(block), self._dossier.view(key, window.start_ms, window.end_ms))
-            for key, block in keyed_blocks(window.entry.record.id, window.entry.query).items()
+            for key, block in keyed_blocks(window.entry.plan_id, window.entry.query).items()
         ]
 
 

@@ -47,7 +47,7 @@ class Statement:
 
     @property
     def end_ms(self) -> int:
-        return self.start_ms + self.entry.query.size_ms
+        return self.entry.query.windows.end_of(self.start_ms)
 
     @property
     def lane(self) -> tuple[int, bool]:
