@@ -5,6 +5,7 @@ import shutil
 import sqlite3
 import subprocess
 from contextlib import closing
+from dataclasses import replace
 
 import numpy as np
 import pytest
@@ -27,6 +28,12 @@ from tests.support.processes import script
 from tests.support.scenarios import fault, table
 
 
+def with_time_to_finish(*faults):
+    """The loss of one copy earns no extra time, and the last window must not race the end of the run."""
+    scenario = with_a_late_query(*faults)
+    return replace(scenario, deployment=scenario.deployment.lasting_until(1_000_000))
+
+
 def assert_lost_nothing(scenario, run, kept):
     assert_has_every_window(scenario, run)
     assert kept and Archive(run / "base.sqlite", scenario.deployment).reports()[: len(kept)] == kept
@@ -41,7 +48,7 @@ def reports_of(run, scenario):
 
 @pytest.mark.parametrize("copy", COPIES)
 def test_the_base_goes_on_through_every_kind_of_loss_without_a_restart(tmp_path, copy):
-    scenario, run, old, kept = with_a_late_query(), tmp_path / "run", tmp_path / "old", []
+    scenario, run, old, kept = with_time_to_finish(), tmp_path / "run", tmp_path / "old", []
     live, display = LiveRun(scenario, run, Options(200)), RunDisplay(scenario.deployment, run)
     path = COPIES[copy](run / "base.sqlite")
 
@@ -61,7 +68,7 @@ def test_the_base_goes_on_through_every_kind_of_loss_without_a_restart(tmp_path,
 
 @pytest.mark.parametrize("copy", COPIES)
 def test_a_run_resumes_by_itself_after_a_loss_in_each_stop(tmp_path, copy):
-    scenario, run, old = with_a_late_query(), tmp_path / "run", tmp_path / "old"
+    scenario, run, old = with_time_to_finish(), tmp_path / "run", tmp_path / "old"
     live, path = LiveRun(scenario, run, Options(200)), COPIES[copy](run / "base.sqlite")
     script(live, (160, lambda: keep_a_copy(path, old)), (220, live.stop))
     kept = reports_of(run, scenario)
@@ -73,7 +80,7 @@ def test_a_run_resumes_by_itself_after_a_loss_in_each_stop(tmp_path, copy):
 
 
 def test_a_wipe_strikes_a_log_on_a_second_disk_too(tmp_path):
-    scenario, run, far = with_a_late_query(fault("wipe", 250, 260, 0)), tmp_path / "run", tmp_path / "far"
+    scenario, run, far = with_time_to_finish(fault("wipe", 250, 260, 0)), tmp_path / "run", tmp_path / "far"
     LiveRun(scenario, run, Options(200, commit_log=far)).run()
     reports = reports_of(run, scenario)
     assert reports and min(report.reported_at for report in reports) > 260_000
@@ -104,7 +111,7 @@ class CopiedOver(BaseWithRadio):
 
 
 def test_a_run_does_not_finish_on_a_store_that_a_copy_has_spoilt_in_a_checkpoint(tmp_path):
-    scenario, run = with_a_late_query(), tmp_path / "run"
+    scenario, run = with_time_to_finish(), tmp_path / "run"
     LiveRun(scenario, run, Options(200, software=Software(base=f"{__name__}:CopiedOver"))).run()
     assert_has_every_window(scenario, run)
     with closing(sqlite3.connect(run / "base.sqlite")) as store:
@@ -122,7 +129,7 @@ class SwappedWhileStarting(BaseWithRadio):
 
 @pytest.mark.parametrize("how", ["deleted", "replaced", "replaced once open"])
 def test_the_loss_of_both_copies_while_the_base_is_starting_is_made_good(tmp_path, monkeypatch, how):
-    scenario, run, boot = with_a_late_query(fault("crash", 250, 260, 0)), tmp_path / "run", RemoteBase.boot
+    scenario, run, boot = with_time_to_finish(fault("crash", 250, 260, 0)), tmp_path / "run", RemoteBase.boot
 
     def boot_on_another_store(base, now_ms):
         if now_ms == 260_000 and how != "replaced once open":
@@ -139,7 +146,7 @@ def test_the_loss_of_both_copies_while_the_base_is_starting_is_made_good(tmp_pat
 
 
 def test_a_backup_that_is_copied_over_it_then_is_not_opened_under_the_old_log(tmp_path, monkeypatch):
-    scenario, run, boot = with_a_late_query(fault("crash", 250, 260, 0)), tmp_path / "run", RemoteBase.boot
+    scenario, run, boot = with_time_to_finish(fault("crash", 250, 260, 0)), tmp_path / "run", RemoteBase.boot
 
     def boot_on_another_store(base, now_ms):
         if now_ms == 260_000:

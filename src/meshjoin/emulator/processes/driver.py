@@ -54,7 +54,6 @@ from meshjoin.folder_lock import FolderLock
 from meshjoin.scenario.fingerprint import fingerprint
 from meshjoin.scenario.model import Fault, Scenario
 from meshjoin.store.errors import UnreadableStore
-from meshjoin.store.paths import log_of
 from meshjoin.store.recovery import place_log
 
 WATCH_HOSTS_EVERY_S = 0.02
@@ -89,7 +88,7 @@ class Options:
 
 
 def _take_over(out: Path, scenario: Scenario, options: Options) -> tuple[FolderLock, RunLog]:
-    """Whatever forbids resuming is found before anything is changed, but for a copy that has to be rebuilt."""
+    """Whatever forbids resuming is found before anything is changed, unless a copy has to be rebuilt."""
     lock, store_path, node_folder = FolderLock(out), out / STORE_NAME, out / NODES_NAME
     archive = resolve_name(options.software.archive)(store_path, scenario.deployment)
 
@@ -102,7 +101,7 @@ def _take_over(out: Path, scenario: Scenario, options: Options) -> tuple[FolderL
     try:
         found = None
         with suppress(UnreadableStore):
-            found = archive.progress() if log_of(store_path).exists() else None  # which it might displace
+            found = archive.progress()
         run_log = found and log_that_fits(found)
         if options.commit_log:
             place_log(store_path, options.commit_log, key_of(out))
@@ -127,6 +126,7 @@ class LiveRun:
         if options.commit_log and not options.resume:
             place_log(folder.store_path, options.commit_log, b"")
         self._log = earlier_log or RunLog(out, scenario)
+        self._log.claim(scenario)
         self.world = World(scenario, folder, options.seed)
         self._past = self._log.restore(self.world) if options.resume else Past()
         self._switchboard = Switchboard(options.machines.medium_address, secrets.token_bytes(32))

@@ -65,7 +65,17 @@ class RunLog:
         self.legs: list[tuple[int, ...]] = []
         """As it found them: see `losses`."""
         self.numbers: NumberClock | None = None
-        self._claim(scenario, written_ms)
+        self._check(scenario, written_ms)
+
+    def claim(self, scenario: Scenario) -> None:
+        """Before anything is restored or written."""
+        os.truncate(self._path, self._whole_bytes)
+        if not self._whole_bytes:
+            self._add({"scenario": fingerprint(scenario)})
+            self._spool.flush()
+        self._mark_path.touch()
+        self._sync()
+        disk.sync(self._mark_path, self._path.parent)
 
     def restore(self, world: World) -> Past:
         """Put a new world where the log ends."""
@@ -155,7 +165,7 @@ class RunLog:
         self._path.unlink()
         self._mark_path.unlink()
 
-    def _claim(self, scenario: Scenario, written_ms: Mapping[Path, int]) -> None:
+    def _check(self, scenario: Scenario, written_ms: Mapping[Path, int]) -> None:
         self._path.touch()
         end = whole_bytes(self._path, not self._path.with_name(KEY_NAME).exists())  # the key comes later
         if end:
@@ -169,13 +179,7 @@ class RunLog:
                     f"{self._path} ends at {end_ms // 1000} s, but {path} was written at {at_ms // 1000} s. "
                     f"{CLOCK_WOULD_GO_BACK}"
                 )
-        os.truncate(self._path, end)
-        if not end:
-            self._add({"scenario": fingerprint(scenario)})
-            self._spool.flush()
-        self._mark_path.touch()
-        self._sync()
-        disk.sync(self._mark_path, self._path.parent)
+        self._whole_bytes = end
 
     def _tick(self) -> None:
         self._world.folder.write_ahead()
