@@ -9,6 +9,7 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 
+import httpx
 import pytest
 from playwright.sync_api import expect
 
@@ -16,7 +17,7 @@ from meshjoin.serve.access import LOOPBACK, reserve_port
 from meshjoin.serve.client import Client
 from meshjoin.serve.errors import ApiError
 from tests.support.browser import browsing
-from tests.support.known_issues import known_issue, promised
+from tests.support.known_issues import promised
 from tests.support.served import PATIENCE_S, eventually, live_mesh
 
 NOBODY = 65_534
@@ -148,7 +149,6 @@ def test_a_client_of_the_folder_sends_only_tokens_that_end_with_the_run_and_carr
         assert elsewhere.temporary_operator_token not in str(sent)
 
 
-@known_issue("port-can-be-taken")
 def test_a_script_with_a_lasting_token_does_not_give_it_to_whoever_has_the_port(mesh):
     with socket.create_server((LOOPBACK, 0)) as thief, ThreadPoolExecutor(1) as script:
         thief.settimeout(PATIENCE_S)
@@ -157,4 +157,22 @@ def test_a_script_with_a_lasting_token_does_not_give_it_to_whoever_has_the_port(
             with thief.accept()[0] as connection:
                 heard = connection.recv(4096).decode()
             thief.close()
-    promised(mesh.access.operator_token not in heard, heard)
+    assert mesh.access.operator_token not in heard
+
+
+def test_what_a_script_answers_to_a_stranger_s_nonce_opens_nothing_and_the_script_carries_on(mesh, tmp_path):
+    """The stranger has even noted the nonce of the run that has stopped."""
+    heard, token, old_nonce = [], mesh.access.operator_token, mesh.access.nonce
+
+    def stranger(request):
+        heard.append(request.headers["Authorization"].removeprefix("Bearer "))
+        return httpx.Response(401, headers={"WWW-Authenticate": f'Bearer nonce="{old_nonce}"'})
+
+    mesh.access.save(tmp_path)
+    with Client(mesh.access.url, token) as script:
+        assert script.queries()
+        with httpx.Client(transport=httpx.MockTransport(stranger), auth=script._http.auth) as fooled:
+            fooled.get(mesh.access.url)
+        resume_service(mesh, tmp_path)
+        assert {mesh.http("GET", "/api/v1/identity", each).status_code for each in heard} == {401}
+        assert script.pause("flood").state == "paused"

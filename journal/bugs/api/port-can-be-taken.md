@@ -19,3 +19,8 @@ that token. So did `meshjoin status`. Now each role also has a temporary token, 
 any other for one and forgets the other, and a client that is given the run's folder reads the current one from it
 (`test_a_console_that_outlives_its_run_gives_away_no_token_that_works_again` and the two after it). The lasting tokens still work after a resumption, as promised, so a script
 that sends one to a stopped run's port still gives it away.
+
+**Second fix.** `Client` and the command line now prove a lasting token instead of sending it. Each leg of a run has a nonce, which a 401 gives out, and the base
+accepts HMAC(token, nonce) as it does a temporary token. A stranger on the port can ask for the proof of any nonce, but cannot tell the next leg's. It costs one more request for each client and leg.
+Having the base prove itself first was rejected: each new connection would need it, and httpx does not say when it opens one. What is left: a program that
+sends a bearer token by itself cannot be protected by the base, and a stranger who can relay to a base that is running elsewhere gets a proof that is good for that leg. Only TLS ends those.

@@ -25,6 +25,7 @@ from meshjoin.serve import schemas
 from meshjoin.serve.access import Access
 from meshjoin.serve.errors import ApiError, Failed, NotFound, Refused, Unreachable
 from meshjoin.serve.questions import Answer, Asking, Question, QuestionPreview
+from meshjoin.serve.signing import Proving
 from meshjoin.serve.values import from_json
 
 T = TypeVar("T")
@@ -46,10 +47,14 @@ class Client:
         self._url = url.rstrip("/")
         self._reader, self._is_named = reader or secrets.token_hex(8), bool(reader)
         self._leave: Callable[[], object] | None = None
-        headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+        headers = {"Content-Type": "application/json"}
         try:
             self._http = httpx.Client(
-                base_url=f"{self._url}/api/v1", headers=headers, timeout=ANSWER_S, trust_env=False
+                base_url=f"{self._url}/api/v1",
+                headers=headers,
+                auth=Proving(token),
+                timeout=ANSWER_S,
+                trust_env=False,
             )
         except (httpx.InvalidURL, UnicodeError):
             raise ApiError(f"{url} is not an address, or the token is not one") from None
@@ -67,6 +72,7 @@ class Client:
             return request
 
         client = cls(access.url, access.temporary_operator_token, reader)
+        client._http.headers["Authorization"] = f"Bearer {access.temporary_operator_token}"
         client._http.auth = signed
         return client
 
