@@ -109,6 +109,7 @@ def _take_over(out: Path, scenario: Scenario, options: Options) -> tuple[FolderL
         if (recovered := archive.progress()) != found or not run_log:
             run_log = log_that_fits(recovered)
         require_home(node_folder, scenario.deployment.settings.hardware.flash_bytes)
+        run_log.claim(scenario)
         return lock, run_log
     except Exception:
         lock.close()
@@ -126,7 +127,6 @@ class LiveRun:
         if options.commit_log and not options.resume:
             place_log(folder.store_path, options.commit_log, b"")
         self._log = earlier_log or RunLog(out, scenario)
-        self._log.claim(scenario)
         self.world = World(scenario, folder, options.seed)
         self._past = self._log.restore(self.world) if options.resume else Past()
         self._switchboard = Switchboard(options.machines.medium_address, secrets.token_bytes(32))

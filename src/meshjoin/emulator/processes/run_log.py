@@ -68,7 +68,7 @@ class RunLog:
         self._check(scenario, written_ms)
 
     def claim(self, scenario: Scenario) -> None:
-        """Before anything is restored or written."""
+        """Before a log that was found is restored: until now it has only been read."""
         os.truncate(self._path, self._whole_bytes)
         if not self._whole_bytes:
             self._add({"scenario": fingerprint(scenario)})
@@ -180,6 +180,8 @@ class RunLog:
                     f"{CLOCK_WOULD_GO_BACK}"
                 )
         self._whole_bytes = end
+        if not end:
+            self.claim(scenario)
 
     def _tick(self) -> None:
         self._world.folder.write_ahead()
