@@ -1,0 +1,205 @@
+"""A gateway's program: a `Radio` that takes its orders from a wire, and tells a base what it has heard.
+
+It keeps the tree's root going whether a base is there or not, so the mesh cannot tell that one restarts.
+What the rounds bring waits here until a base has committed it. That only saves asking the nodes again:
+their logs remain the truth, so a gateway may lose its buffer, and may tell the same thing twice.
+Like a node's program, it does no I/O and reads no clock.
+"""
+
+from collections import deque
+from collections.abc import Callable
+from contextlib import suppress
+from random import Random
+from typing import NamedTuple
+
+from meshjoin.deployment import BASE, Settings
+from meshjoin.gateway import messages as g
+from meshjoin.gateway.interface import Arrival
+from meshjoin.gateway.radio import Radio
+from meshjoin.net.dissemination import plan_room_bytes
+from meshjoin.net.ports import NEVER, Outbox
+from meshjoin.net.timing import usual_shape
+from meshjoin.node import fragments
+from meshjoin.node.waves import pack
+from meshjoin.wire import codec
+from meshjoin.wire import messages as m
+from meshjoin.wire.bits import Malformed
+from meshjoin.wire.frame import Frame
+
+BUFFER_BYTES = 1 << 18  # a serial line at 115,200 bit/s carries it in 25 s. The oldest packets go first
+ORDER_LIFE_MS = 5_000  # either side of the gateway's clock. By then the base has other plans for the air
+STATE_EVERY_MS = 100  # at least, since an emulated mesh's clock reaches the base by it
+LINKS_EVERY_MS = 1_000  # at most
+MOST_AWAITED = 8
+MOST_SURVEY_FRAMES = 20_000  # so that they fit one message
+_HEARD_BYTES = 23  # on the wire, besides its packet
+
+
+class Kept(NamedTuple):
+    """All that a gateway needs to survive a power cut."""
+
+    epoch: int = 0
+    plan: bytes = b""
+
+
+class GatewayProgram:
+    def __init__(
+        self, settings: Settings, key: bytes, now_ms: int, seed: int, kept: Kept, keep: Callable[[Kept], None]
+    ) -> None:
+        """`keep` returns once that is durable."""
+        self.outbox = Outbox()
+        self.boot = Random(f"boot/{seed}").getrandbits(64)
+        self.kept, self._keep = kept, keep
+        self.stale_orders = 0
+        self._settings, self._shape = settings, usual_shape(settings)
+        self._radio = Radio(settings, key, self.outbox, now_ms, seed, kept.plan, lambda: None)
+        self._buffer, self._buffer_bytes, self._number = deque[g.Heard](), 0, 0
+        self._orders = deque[g.Flood | g.Send]()  # from a base whose clock is ahead
+        self._unsent: list[g.Message] | None = None  # while there is a session
+        self._told: dict[type, g.Message] = {}
+        self._state_at_ms = self._links_at_ms = NEVER
+        self.wake_at_ms = now_ms
+
+    @property
+    def rejected_frames(self) -> int:
+        return self._radio.rejected_frames
+
+    def on_welcome(self, now_ms: int, epoch: int) -> bool:
+        """Returns whether the session may go on. A base that has been superseded is not obeyed."""
+        if epoch < self.kept.epoch:
+            return False
+        self._note(self.kept._replace(epoch=epoch))
+        self._unsent, self._told = list(self._buffer), {}
+        self._orders.clear()
+        self._state_at_ms = self._links_at_ms = now_ms
+        self._rearm()
+        return True
+
+    def on_goodbye(self) -> None:
+        self._unsent, self._state_at_ms = None, NEVER
+
+    def on_message(self, now_ms: int, message: g.Message) -> None:
+        match message:
+            case g.Progress(committed=committed):
+                while self._buffer and self._buffer[0].number <= committed:
+                    self._forget_oldest()
+            case g.Publish(plan) if len(plan) <= plan_room_bytes(self._settings.hardware.flash_bytes):
+                with suppress(Malformed):
+                    loaded = fragments.load(plan, self._settings)
+                    self._note(self.kept._replace(plan=plan))
+                    self._radio.publish(now_ms, loaded, plan)
+            case g.Flood() | g.Send() if abs(message.at_ms - now_ms) > ORDER_LIFE_MS:
+                self.stale_orders += 1
+            case g.Flood() | g.Send():
+                self._orders.append(message)
+        self._obey(now_ms)
+        self._rearm()
+
+    def take_messages(self, now_ms: int) -> list[g.Message]:
+        """For the base. `State` comes last, so that no round seems to be in before its batches are."""
+        if self._unsent is None or not (self._unsent or self._state_at_ms <= now_ms):
+            return []
+        state = self._state(now_ms)
+        told = self._told.get(g.State)
+        has_changed = not told or told[1:3] != state[1:3]  # whether it is soliciting, or fetching
+        if has_changed or self._links_at_ms <= now_ms:
+            self._links_at_ms = now_ms + LINKS_EVERY_MS
+            self._tell_if_new(g.Links(*self._radio.hello()[1:]))
+            self._tell_if_new(g.Holds(self._radio.log))
+            if not state.is_soliciting:
+                self._tell_if_new(g.Surveyed(tuple(self._radio.survey_frames[:MOST_SURVEY_FRAMES])))
+        self._tell_if_new(state)
+        messages, self._unsent, self._state_at_ms = self._unsent, [], now_ms + STATE_EVERY_MS
+        self._rearm()
+        return messages
+
+    def on_timer(self, now_ms: int, battery_mj: float) -> None:
+        self._radio.on_timer(now_ms)
+        self._obey(now_ms)
+        self._rearm()
+
+    def on_frame(self, now_ms: int, frame: Frame) -> None:
+        if arrival := self._radio.on_frame(now_ms, frame):
+            heard = g.Heard(now_ms, 0, frame.src, b"")
+            if packet := self._packet(now_ms, arrival):
+                heard = self._buffered(heard._replace(packet=packet))
+            self._tell(heard)
+        self._rearm()
+
+    def on_sent(self, now_ms: int, dst: int, acked: bool) -> None:
+        for broken in self._radio.on_sent(now_ms, dst, acked):
+            self._tell(g.Unreached(now_ms, broken.neighbour, broken.probed))
+        self._rearm()
+
+    def _packet(self, now_ms: int, arrival: Arrival) -> bytes:
+        """As a relay would pass it on. A batch is packed, so that a base needs no other to read it."""
+        facts, plan = list(arrival.facts), self._radio.plan
+        if arrival.reply:
+            return codec.encode(arrival.reply, now_ms)
+        if arrival.is_detour:
+            return codec.encode(m.Detour(0, 0, facts), now_ms)
+        if arrival.batch and plan:
+            facts.append(pack(arrival.batch, plan))
+        return codec.encode(m.Upward(0, facts), now_ms) if facts else b""
+
+    def _buffered(self, heard: g.Heard) -> g.Heard:
+        self._number += 1
+        self._buffer.append(heard := heard._replace(number=self._number))
+        self._buffer_bytes += _HEARD_BYTES + len(heard.packet)
+        while self._buffer_bytes > BUFFER_BYTES:
+            self._forget_oldest()
+        return heard
+
+    def _forget_oldest(self) -> None:
+        self._buffer_bytes -= _HEARD_BYTES + len(self._buffer.popleft().packet)
+
+    def _obey(self, now_ms: int) -> None:
+        """No order goes on the air before its own time, since nodes read its stamp as one of the past."""
+        while self._orders and (order := self._orders[0]).at_ms <= now_ms:
+            self._orders.popleft()
+            packets = order.packets if isinstance(order, g.Flood) else [order.packet]
+            with suppress(Malformed):
+                match order, [codec.decode(packet, order.at_ms, self._shape) for packet in packets]:
+                    case g.Send(neighbour=node), [m.Dispatch() as dispatch] if node != BASE:
+                        self._radio.send(now_ms, node, dispatch)
+                    case g.Flood(), [m.Beacon(flood=flood), *rest]:
+                        pages = [page for page in rest if isinstance(page, m.FloodedRequest)]
+                        self._radio.flood(now_ms, flood, pages)
+
+    def _state(self, now_ms: int) -> g.State:
+        radio, awaited = self._radio, list[tuple[int, int]]()
+        end_ms = now_ms - 2 * radio.timing.longest_round_ms
+        while len(awaited) < MOST_AWAITED and (end_ms := radio.next_end_ms(end_ms)) != NEVER:
+            awaited.append((end_ms, radio.due_ms(end_ms) or 0))
+        return g.State(
+            now_ms,
+            radio.is_soliciting or now_ms < radio.timing.surveyed_ms,
+            radio.is_fetching,
+            radio.last_heard_ms,
+            radio.last_frame_ms,
+            radio.batch_frame_ms,
+            radio.flood_s,
+            radio.heard_flood.stamp_s,
+            radio.heard_flood.is_harsh,
+            radio.rejected_frames % (1 << 32),
+            radio.repeated_frames % (1 << 32),
+            tuple(awaited),
+        )
+
+    def _note(self, kept: Kept) -> None:
+        if kept != self.kept:
+            self._keep(kept)
+            self.kept = kept
+
+    def _tell(self, message: g.Message) -> None:
+        if self._unsent is not None:
+            self._unsent.append(message)
+
+    def _tell_if_new(self, message: g.Message) -> None:
+        if self._told.get(type(message)) != message:
+            self._told[type(message)] = message
+            self._tell(message)
+
+    def _rearm(self) -> None:
+        order_ms = self._orders[0].at_ms if self._orders else NEVER
+        self.wake_at_ms = min(self._radio.wake_at_ms, self._state_at_ms, order_ms)

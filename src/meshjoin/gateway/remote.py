@@ -1,0 +1,171 @@
+"""A gateway at the end of a wire, as the base sees it: what it has last said, and what is to be said to it.
+
+While there is no session it looks like a radio that hears nothing, and orders are lost as if on the air.
+The base copes with that already. It does no I/O and reads no clock.
+"""
+
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from typing import Protocol
+
+from meshjoin.deployment import BASE, Settings
+from meshjoin.gateway import messages as g
+from meshjoin.gateway.interface import FETCHING_MS, Arrival, flood_after
+from meshjoin.net.dissemination import NO_PLAN
+from meshjoin.net.timing import Timing, usual_shape
+from meshjoin.node.fragments import Fragments, load
+from meshjoin.wire import codec
+from meshjoin.wire import messages as m
+from meshjoin.wire.bits import Malformed
+
+DIALLING_MS = 10_000  # that a base which has just started waits for its gateway, before it takes it for deaf
+NEWS_MS = 5_000  # what a gateway heard longer ago says nothing of the mesh's health now
+_LASTING = (m.Logged, m.Bounded, m.Hole, m.Packed, m.Confirm, m.Hello, m.Unplaced)
+
+
+class Listener(Protocol):
+    def on_arrival(self, now_ms: int, neighbour: int, arrival: Arrival) -> None: ...
+
+    def on_unreached(self, now_ms: int, broken: m.Broken) -> None: ...
+
+
+class RemoteGateway:
+    """A `Gateway`."""
+
+    def __init__(
+        self, settings: Settings, now_ms: int, log: bytes, on_later_life: Callable[[], None]
+    ) -> None:
+        self.timing, self._shape, self._settings = Timing.of(settings), usual_shape(settings), settings
+        self.log, self._on_later_life = log, on_later_life
+        self.last_heard_ms = self.last_frame_ms = self._started_ms = self._met_ms = now_ms
+        self.batch_frame_ms = self.rejected_frames = self.repeated_frames = 0
+        self.heard_flood = m.Flood(0)
+        self.survey_frames: list[tuple[int, int]] = []
+        self.state: g.State | None = None
+        """The latest of this session."""
+        self._links = g.Links(False, ())
+        self._is_dialling, self._has_published, self._flood_s = True, False, 0
+        self._boot: int | None = None
+        self._counted: tuple[int, int] | None = None  # its rejected and repeated frames, as last told
+        self._taken = self._committed = 0  # numbers of that boot
+        self._hello_ms = 0  # only what was heard until then can come a second time
+        self._unsent: list[g.Message] | None = None  # while there is a session
+
+    # What the base's loop does
+
+    def on_hello(self, now_ms: int, hello: g.Hello) -> None:
+        if hello.boot != self._boot:
+            self._counted = None if self._boot is None else (0, 0)
+            self._boot, self._taken, self._committed, self._met_ms = hello.boot, 0, 0, now_ms
+        self._hello_ms = hello.at_ms
+        self.state, self._unsent = None, [g.Publish(self.log)] if self._has_published else []
+        self.tell_progress(now_ms)
+
+    def on_goodbye(self) -> None:
+        self.state = self._unsent = None
+
+    def on_message(self, now_ms: int, message: g.Message, base: Listener) -> None:
+        match message:
+            case g.Heard(at_ms, number, neighbour, packet) if number > self._taken or at_ms > self._hello_ms:
+                self._taken = number or self._taken
+                try:
+                    arrival = self._arrival(now_ms, at_ms, packet)
+                except Malformed:
+                    self.rejected_frames += 1
+                else:
+                    if arrival.facts or now_ms - at_ms <= NEWS_MS:
+                        base.on_arrival(now_ms, neighbour, arrival)
+            case g.Unreached(at_ms, neighbour, probed) if now_ms - at_ms <= NEWS_MS:
+                base.on_unreached(now_ms, m.Broken(BASE, neighbour, probed))
+            case g.State():
+                self._take_state(now_ms, message)
+            case g.Links():
+                self._links = message
+            case g.Surveyed(frames):
+                self.survey_frames = list(frames)
+            case g.Holds(plan) if not self._has_published and not self.log.startswith(plan):
+                with suppress(Malformed):
+                    load(plan, self._settings)
+                    self.log = plan
+                    self._on_later_life()
+
+    def note_saved(self, now_ms: int, has_saved_all: bool) -> None:
+        """Whether the store holds all the evidence that has been taken."""
+        if has_saved_all and self._committed != self._taken:
+            self._committed = self._taken
+            self.tell_progress(now_ms)
+
+    def tell_progress(self, now_ms: int) -> None:
+        self._tell(g.Progress(now_ms, self._committed))
+
+    def take_messages(self, now_ms: int) -> list[g.Message]:
+        self._is_dialling &= now_ms - self._started_ms < DIALLING_MS
+        if not self._unsent:
+            return []
+        messages, self._unsent = self._unsent, []
+        return messages
+
+    # What the base does
+
+    @property
+    def is_soliciting(self) -> bool:
+        if self.state:
+            return self.state.is_soliciting
+        return self._is_dialling or self._unsent is not None
+
+    def is_catching_up(self, now_ms: int) -> bool:
+        """No plan is made before the gateway has said which one the mesh runs."""
+        state = self.state
+        return not state or state.is_soliciting or (state.is_fetching and now_ms - self._met_ms < FETCHING_MS)
+
+    def hello(self) -> m.Hello:
+        return m.Hello(BASE, *self._links)
+
+    def due_ms(self, end_ms: int) -> int | None:
+        return dict(self.state.awaited).get(end_ms) if self.state else None
+
+    def publish(self, now_ms: int, plan: Fragments, log: bytes) -> None:
+        self.log, self._has_published = log, True
+        self._tell(g.Publish(log))
+
+    def next_flood(self, now_ms: int, is_harsh: bool, is_thorough: bool = True) -> m.Flood:
+        return flood_after(self._flood_s, now_ms, is_harsh, is_thorough)
+
+    def flood(self, now_ms: int, flood: m.Flood, pages: Sequence[m.FloodedRequest] = ()) -> None:
+        self._flood_s = flood.stamp_s
+        parts: list[m.Message] = [m.Beacon(0, flood, NO_PLAN), *pages]
+        self._tell(g.Flood(now_ms, tuple(codec.encode(part, now_ms) for part in parts)))
+
+    def send(self, now_ms: int, node: int, dispatch: m.Dispatch) -> None:
+        self._tell(g.Send(now_ms, node, codec.encode(dispatch, now_ms)))
+
+    def _arrival(self, now_ms: int, at_ms: int, packet: bytes) -> Arrival:
+        """Its times are read against the gateway's stamp, so it means the same however long it has waited."""
+        if not packet:
+            return Arrival([])
+        if at_ms > now_ms + NEWS_MS:
+            raise Malformed("a stamp from the future")
+        message = codec.decode(packet, at_ms, self._shape)
+        if not isinstance(message, m.Upward | m.Detour | m.Reply):
+            raise Malformed("a packet that holds no facts")
+        if now_ms - at_ms > NEWS_MS:
+            return Arrival([fact for fact in message.facts if isinstance(fact, _LASTING)])
+        reply = message if isinstance(message, m.Reply) else None
+        return Arrival(message.facts, None, reply, isinstance(message, m.Detour))
+
+    def _take_state(self, now_ms: int, state: g.State) -> None:
+        self.state, self._is_dialling = state, False
+        self.last_heard_ms = min(max(self.last_heard_ms, state.last_heard_ms), now_ms)
+        self.last_frame_ms = min(max(self.last_frame_ms, state.last_frame_ms), now_ms)
+        self.batch_frame_ms = min(max(self.batch_frame_ms, state.batch_frame_ms), now_ms)
+        latest_s = (now_ms + NEWS_MS) // 1000  # a stamp far ahead would silence every flood until then
+        self._flood_s = max(self._flood_s, min(state.flood_s, latest_s))
+        self.heard_flood = m.Flood(state.heard_flood_s, state.is_harsh)
+        counted = state.rejected_frames, state.repeated_frames
+        before, self._counted = self._counted or counted, counted
+        self.rejected_frames += max(counted[0] - before[0], 0)
+        self.repeated_frames += max(counted[1] - before[1], 0)
+
+    def _tell(self, message: g.Message) -> None:
+        if self._unsent is not None:
+            self._unsent.append(message)
