@@ -8,6 +8,7 @@ last decimal place: 8.5 in a DECIMAL(5,1) column is 85.
 import math
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
+from datetime import UTC, datetime, timedelta
 from decimal import Decimal
 from functools import cached_property
 from typing import Any, Literal
@@ -116,6 +117,12 @@ class Settings:
     @property
     def finish_ms(self) -> int:
         return self.duration_ms + self.drain_ms
+
+    def time_of(self, time_ms: int) -> datetime | None:
+        """In UTC, if the mesh has a calendar."""
+        if self.start_unix_ms is None:
+            return None
+        return datetime.fromtimestamp(0, UTC) + timedelta(milliseconds=self.start_unix_ms + time_ms)
 
     def age_ms(self, now_ms: int) -> int:
         return max(now_ms - self.switched_on_ms, 0)

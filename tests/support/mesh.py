@@ -8,6 +8,7 @@ import numpy as np
 
 from meshjoin.base.results.archive import Archive
 from meshjoin.deployment import Column, Deployment, Hardware, Radio, Settings, Station, Table
+from meshjoin.emulator.board import MESHJOIN, Software
 from meshjoin.emulator.virtual import Simulation
 from meshjoin.lab.listener import listen
 from meshjoin.query.join import Join
@@ -90,6 +91,7 @@ class Mesh:
             if s.kind in DRY
         }
         self._noise, self._air, self._links, self._faults = 0, Air(), None, ()
+        self._software = MESHJOIN
 
     def bursting(self, from_s: float, until_s: float) -> "Mesh":
         """In that span the gauges sample at their declared burst."""
@@ -142,6 +144,10 @@ class Mesh:
         self._links = {link: delivers for link, delivers in (mapped | changed).items() if delivers}
         return self
 
+    def with_software(self, software: Software) -> "Mesh":
+        self._software = software
+        return self
+
     def switched_on_late(self, *nodes: int, at_s: float) -> "Mesh":
         self._faults += (Fault(0, round(1000 * at_s), "crash", nodes),)
         return self
@@ -161,7 +167,7 @@ class Mesh:
             traces,
             air=self._air,
         )
-        self.simulation = Simulation(self.scenario, self.folder, strategy, seed)
+        self.simulation = Simulation(self.scenario, self.folder, strategy, seed, self._software)
         self.archive = Archive(self.simulation.store_path, self.deployment)
         self.measure(**DRY)
         return self.run_to(until_s)

@@ -69,6 +69,8 @@ class Desk(CatalogApi):
         self._has_survey, self._judged_on_the_map = has_survey, set[Query]()
         self._is_judging_each, self._spells = False, Spells.NONE
         self._is_wearing = False
+        self.host_warnings: Callable[[], list[str]] = list
+        """Of what only the base's own process can see, such as its wires."""
 
     def begin_planning(
         self, texts: Sequence[str], is_to_run: bool, table: TableVersion | None = None
@@ -145,7 +147,8 @@ class Desk(CatalogApi):
             self._judged_on_the_map.clear()
 
     def status(self, now_ms: int) -> dict[str, Any]:
-        return describe_mesh(self._workload.deployment, self._knowledge.overview(now_ms))
+        status = describe_mesh(self._workload.deployment, self._knowledge.overview(now_ms))
+        return status | {"warnings": [*self.host_warnings(), *status["warnings"]]}
 
     def close(self) -> None:
         self._explainer.close()

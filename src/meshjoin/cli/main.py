@@ -19,6 +19,7 @@ from meshjoin.cli import (
     review,
     run,
     scenario,
+    service,
     soak,
     status,
     swarm,
@@ -43,6 +44,9 @@ EXIT_CODES: dict[type[Exception], int] = {
 
 app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
 app.add_typer(scenario.app, name="scenario")
+app.command()(service.init)
+app.command()(service.serve)
+app.command()(service.emulate)
 app.command()(run.run)
 app.command()(run.simulate)
 app.add_typer(query.app, name="query")

@@ -10,6 +10,14 @@ from meshjoin.scenario.model import Fault
 
 T = TypeVar("T")
 
+# The base's loop lets go of the interpreter at every array and datagram. While a service computes, it then
+# waits this long to get it back: by default, 5 ms each time.
+THREAD_SWITCH_S = 0.0001
+
+
+class NoEmulator(Exception):
+    """The mesh is reached only through gateways."""
+
 
 class Emulator(Protocol):
     """A request that makes no sense raises ValueError."""
@@ -40,7 +48,8 @@ class Host(Protocol):
     def now_ms(self) -> int: ...
 
     @property
-    def emulator(self) -> Emulator: ...
+    def emulator(self) -> Emulator:
+        """Raises NoEmulator."""
 
     def call(self, function: Callable[[Base, int], T]) -> T:
         """Runs `function(base, now_ms)` on the base's loop, which does nothing else meanwhile."""

@@ -27,6 +27,7 @@ class Results:
     def __init__(self, archive: Archive, deployment: Deployment, origin: Origin | None, run_id: str) -> None:
         self.archive, self.origin, self.run_id = archive, origin, run_id
         self._deployment = deployment
+        self.time_of = origin.time_of if origin else deployment.settings.time_of
         self._encoded: dict[int, str] = {}
         self.matches = lru_cache(CACHED_QUERIES)(self._find_matches)
         self.table = lru_cache(CACHED_TABLES)(self._build_table)
@@ -40,7 +41,7 @@ class Results:
         return schemas.Report.model_validate(
             report._asdict()
             | {f"{name}_ms": time_ms for name, time_ms in times.items()}
-            | {name: self.origin and self.origin.time_of(time_ms) for name, time_ms in times.items()}
+            | {name: self.time_of(time_ms) for name, time_ms in times.items()}
             | {
                 "id": f"{self.run_id}-{report.report}",
                 "status": report.status,
@@ -54,7 +55,7 @@ class Results:
         )
 
     def describe_gaps(self, gaps: Iterable[Gap]) -> list[schemas.Gap]:
-        time_of = self.origin.time_of if self.origin else lambda _: None
+        time_of = self.time_of
         return [
             schemas.Gap(**gap._asdict(), start=time_of(gap.start_ms), end=time_of(gap.end_ms)) for gap in gaps
         ]
@@ -103,14 +104,14 @@ class Results:
 
     def _real_columns(self, query_id: int, table: pa.Table) -> dict[str, pa.Array]:
         """A real time for each `ts` in the select list, and coordinates for each `node`."""
-        if self.origin is None:
+        if (start := self.time_of(0)) is None:
             return {}
-        columns, start_ms = {}, round(self.origin.start.timestamp() * 1000)
+        columns, start_ms = {}, round(start.timestamp() * 1000)
         for name in self.archive.answerer(query_id).columns_showing("ts"):
             is_time = pc.and_(pc.greater(table[name], -TS_LIMIT_MS), pc.less(table[name], TS_LIMIT_MS))
             times_ms = pc.if_else(is_time, pc.add(table[name], start_ms), None)
             columns[f"{name}_utc"] = times_ms.cast(pa.timestamp("ms", "UTC"))
-        for name in self.node_columns(query_id):
+        for name in self.node_columns(query_id) if self.origin else ():
             nodes = table[name].combine_chunks().dictionary_encode()
             places = [
                 self.position(node) if self.is_node(node) else None for node in nodes.dictionary.to_pylist()

@@ -28,14 +28,21 @@ export async function connect() {
 
 export async function refresh() {
   const signal = AbortSignal.timeout(PATIENCE_MS);
-  const [status, queries, matches, emulated] = await Promise.all(
-    ["/status", "/queries", "/matches", "/emulator"].map((path) => get(path, signal)),
-  );
+  const [status, queries, matches, emulated] = await Promise.all([
+    ...["/status", "/queries", "/matches"].map((path) => get(path, signal)),
+    observeEmulator(signal),
+  ]);
   // A run goes on for longer while a restore is being made good.
   if (status.now_ms >= state.deployment.finish_ms) state.deployment = await get("/deployment", signal);
   for (const { latest } of queries) if (latest) remember(latest, true);
   const nodes = new Map(status.nodes.map((node) => [node.node, node]));
   update({ status, nodes, queries, matches, emulated, connected: true, isSignedOut: false });
+}
+
+// A base that runs by itself has none, and is asked only once.
+async function observeEmulator(signal) {
+  if (state.status && !state.emulated) return null;
+  return get("/emulator", signal).catch((error) => (error.status === 404 ? null : Promise.reject(error)));
 }
 
 async function keepPolling() {

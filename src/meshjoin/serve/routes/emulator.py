@@ -9,7 +9,8 @@ from meshjoin.deployment import BASE
 from meshjoin.serve.routes.needs import OPERATOR, Served, problems
 from meshjoin.serve.schemas import Emulated, Fault, FaultOrder, Healed, Storm, StormOrder
 
-router = APIRouter(prefix="/emulator", tags=["emulator"])
+ABSENT = problems(http_404="This base reaches its mesh through gateways, and has no emulator.")
+router = APIRouter(prefix="/emulator", tags=["emulator"], responses=ABSENT)
 
 UNFIT = problems(http_409="This deployment has no such node, table or column, or the value does not fit.")
 LEAVE_THE_API_UP = ("sleep", "partition")

@@ -22,11 +22,11 @@ def get_identity(backend: Served, role: Annotated[Role, ANY_TOKEN]) -> Identity:
 @router.get("/deployment", response_model=Deployment)
 def get_deployment(backend: Served) -> Response:
     """It never changes during a run, but that `finish_ms` moves on while a restore is made good."""
-    settings, origin = backend.host.deployment.settings, backend.results.origin
+    settings = backend.host.deployment.settings
     deployment = Deployment(
         name=settings.name,
         run_id=backend.access.run_id,
-        start=origin.start if origin else None,
+        start=backend.results.time_of(0),
         warmup_ms=settings.warmup_ms,
         duration_ms=settings.duration_ms,
         finish_ms=settings.finish_ms,

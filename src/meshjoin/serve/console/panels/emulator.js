@@ -20,6 +20,7 @@ export function aimedArea() {
 }
 
 export function emulatorBar() {
+  if (!state.emulated) return [];
   const { faults } = state.emulated;
   const struck = new Set(faults.flatMap(({ nodes }) => nodes)).size;
   const choose = (action) => {

@@ -105,6 +105,7 @@ function hottest() {
 }
 
 function memory() {
+  if (!state.emulated) return null;
   const { ram_bytes } = state.deployment;
   const fullest = state.emulated.memory.reduce((a, b) => (b.peak_ram_bytes > a.peak_ram_bytes ? b : a));
   return h(

@@ -1,0 +1,191 @@
+"""`meshjoin init`, `serve` and `emulate`: make a deployment, run its base, and stand in for its mesh."""
+
+from __future__ import annotations
+
+import logging
+import re
+import sys
+from contextlib import closing
+from datetime import UTC, datetime
+from enum import StrEnum
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+from typer import Argument, Option
+
+from meshjoin.cli.run import INTERRUPTED, Mqtt, ScenarioFolder, _broker, _stopped_by_signals
+from meshjoin.deployment import Column, Radio, Table
+from meshjoin.serve.access import ACCESS_NAME, LOOPBACK
+
+if TYPE_CHECKING:
+    from meshjoin.scenario.model import Scenario
+
+USUAL_PERIOD_S = 10
+COLUMN_DIGITS = 5  # all that a node's 16 bits can fill
+NOTICEABLE_LAG_MS = 2_000
+_COLUMN = re.compile(r"(\w+)\.(\w+):([0-4])", re.ASCII)
+_PERIOD = re.compile(r"(\w+):([1-9][0-9]{0,5})", re.ASCII)
+
+Deployed = Annotated[Path, Argument(metavar="DIR", help="The deployment's folder.")]
+Port = Annotated[
+    int | None, Option(min=1, max=65_535, help="For the console and the API.", show_default="8470")
+]
+
+
+class ClockKind(StrEnum):
+    WALL = "wall"
+    EMULATED = "emulated"
+
+
+def init(
+    folder: Deployed,
+    scenario: Annotated[
+        Path | None, Option(help="Take the nodes, tables and queries of this scenario.")
+    ] = None,
+    stations: Annotated[
+        Path | None, Option(help="Or a CSV file with station, kind, latitude and longitude.")
+    ] = None,
+    column: Annotated[
+        list[str] | None,
+        Option(metavar="KIND.NAME:PLACES", help="What stations of a kind measure, such as rain.mm:1."),
+    ] = None,
+    period: Annotated[
+        list[str] | None,
+        Option(metavar="KIND:SECONDS", help="How often they do.", show_default=f"{USUAL_PERIOD_S} s"),
+    ] = None,
+    range_m: Annotated[float, Option("--range", min=1, help="The radios', in metres.")] = Radio.range_m,
+    # Gains hours of mesh time in minutes. Off, since a gateway then sets the base's clock, and reports have
+    # dates that have yet to come. Turn it on for tests and drills. See journal/decisions/service.md.
+    clock: Annotated[
+        ClockKind, Option(help="An emulated one lets `emulate` run at any speed.")
+    ] = ClockKind.WALL,
+    port: Port = None,
+    gateway_port: Annotated[
+        int | None, Option(min=1, max=65_535, help="For gateways.", show_default="8471")
+    ] = None,
+) -> None:
+    """Make a deployment: its key, tokens, store and systemd unit."""
+    from meshjoin.service.config import API_PORT, GATEWAY_PORT, Api, Config, Gateways
+    from meshjoin.service.folder import UNIT_NAME, Folder
+
+    now = datetime.now(UTC).replace(microsecond=0)
+    start = now.replace(hour=0, minute=0, second=0)
+    if scenario and not (stations or column or period) and range_m == Radio.range_m:
+        from meshjoin.scenario.read import read_scenario
+
+        source = read_scenario(scenario)
+    elif stations and column and not scenario:
+        source = _of_stations(stations, folder, _tables(column, period or []), range_m, start)
+    else:
+        raise typer.BadParameter("give either --scenario alone, or --stations with at least one --column")
+    if clock == ClockKind.EMULATED:
+        now = start = source.origin.start if source.origin else start
+    listening = {"api": Api(port=port or API_PORT), "gateways": Gateways(port=gateway_port or GATEWAY_PORT)}
+    config = Config.model_validate({"start": start, "commissioned": now, "clock": clock.value, **listening})
+    made = Folder.create(folder, source, config)
+    print(f"Made {folder}, with {len(source.deployment.stations) - 1} nodes and {len(made.queries)} queries.")
+    taken = {query.name for query in made.queries}
+    if scheduled := [query.name for query in source.queries if query.name not in taken]:
+        print(f"Left out, since they have a schedule: {', '.join(scheduled)}.")
+    print(f"Run its base  meshjoin serve {folder}")
+    print(f"Or for good   systemctl enable --now {folder.resolve() / UNIT_NAME}")
+    if scenario:
+        print(f"Emulate nodes meshjoin emulate {scenario} --base {folder}")
+
+
+def serve(folder: Deployed, mqtt: Mqtt = None) -> None:
+    """Run a deployment's base, with its console and API, until it is stopped."""
+    from meshjoin.service.folder import Folder
+    from meshjoin.service.main import Service
+
+    broker, deployed = _broker(mqtt), Folder.open(folder)
+    _log_to_terminal()
+    with closing(Service(deployed, broker)) as service, _stopped_by_signals(service.stop):
+        access, gateways = service.access, deployed.config.gateways
+        console = (
+            access.console_url if sys.stdout.isatty() else f"{access.url}, with a token from {ACCESS_NAME}"
+        )
+        print(f"Console  {console}\nCommands meshjoin status --run {folder}")
+        print("Gateways", ", ".join([f"{gateways.host}:{gateways.port}", *gateways.serial]), flush=True)
+        if deployed.config.clock == ClockKind.EMULATED:
+            print(
+                "The clock is emulated, so the base starts once `meshjoin emulate` has dialled.", flush=True
+            )
+        service.run()
+
+
+def emulate(
+    scenario: ScenarioFolder,
+    base: Annotated[
+        Path, Option(metavar="DIR", help="The deployment, whose key and token the mesh is given.")
+    ],
+    out: Annotated[Path | None, Option(help="For the nodes' flash.", show_default="DIR/emulator")] = None,
+    speed: Annotated[float, Option(min=0.01, max=1e6, help="Times real time, on an emulated clock.")] = 1,
+    host: Annotated[str, Option(help="The machine that the base runs on.")] = LOOPBACK,
+    serial: Annotated[str | None, Option(metavar="DEVICE", help="Reach the base by a serial port.")] = None,
+) -> None:
+    """Run a scenario's nodes as processes, behind a gateway that dials a deployment's base."""
+    from meshjoin.emulator.gateways.driver import Emulation
+    from meshjoin.gateway.sessions import over_serial, over_tls
+    from meshjoin.scenario.read import read_scenario
+    from meshjoin.service.credentials import Credentials
+    from meshjoin.service.folder import Folder
+
+    deployed = Folder.open(base)
+    if speed != 1 and deployed.config.clock == ClockKind.WALL:
+        problem = f"{base} is on the wall clock: make one with `meshjoin init --clock emulated`"
+        raise typer.BadParameter(problem, param_hint="--speed")
+    certificate, port = Credentials.load(deployed.credentials_path).certificate, deployed.config.gateways.port
+    wire = over_serial(serial) if serial else over_tls(host, port, certificate)
+    emulation = Emulation(read_scenario(scenario), deployed, out or base / "emulator", wire, speed)
+    settings = emulation.field.settings
+    first, last = (
+        f"{settings.time_of(ms):%Y-%m-%d %H:%M:%S} UTC"
+        for ms in (settings.switched_on_ms, settings.finish_ms)
+    )
+    if emulation.is_over:
+        raise FileExistsError(f"{scenario} ended at {last}. To play it again, choose another --out")
+    print(f"Playing {scenario} from {first} until {last}. Ctrl-C stops its nodes.", flush=True)
+    _log_to_terminal()
+    with _stopped_by_signals(emulation.stop):
+        emulation.run()
+    if emulation.most_behind_ms > NOTICEABLE_LAG_MS:
+        print(f"The medium fell up to {emulation.most_behind_ms / 1000:.0f} s behind the wall clock.")
+    raise typer.Exit(INTERRUPTED if not emulation.is_over else 1 if emulation.failures else 0)
+
+
+def _of_stations(
+    path: Path, folder: Path, tables: dict[str, Table], range_m: float, start: datetime
+) -> Scenario:
+    from meshjoin.service.stations import scenario_of
+
+    scenario, changes = scenario_of(path, folder.resolve().name, tables, range_m, start)
+    for change in changes:
+        print(change)
+    return scenario
+
+
+def _tables(columns: list[str], periods: list[str]) -> dict[str, Table]:
+    measured: dict[str, list[Column]] = {}
+    for text in columns:
+        if not (found := _COLUMN.fullmatch(text)):
+            raise typer.BadParameter(f"{text!r} should look like rain.mm:1", param_hint="--column")
+        if found[2].lower() in (each.name.lower() for each in measured.setdefault(found[1], [])):
+            raise typer.BadParameter(f"{found[1]}.{found[2]} is given twice", param_hint="--column")
+        measured[found[1]].append(Column(found[2], COLUMN_DIGITS, int(found[3])))
+    period_s = dict.fromkeys(measured, USUAL_PERIOD_S)
+    for text in periods:
+        if not (found := _PERIOD.fullmatch(text)) or found[1] not in measured:
+            problem = f"{text!r} should look like rain:60, for a kind that has a --column"
+            raise typer.BadParameter(problem, param_hint="--period")
+        period_s[found[1]] = int(found[2])
+    return {kind: Table(kind, 1000 * period_s[kind], 1, tuple(each)) for kind, each in measured.items()}
+
+
+def _log_to_terminal() -> None:
+    handler = logging.StreamHandler()
+    handler.setFormatter(logging.Formatter("%(asctime)s %(message)s", "%H:%M:%S"))
+    logger = logging.getLogger("meshjoin")
+    logger.addHandler(handler)
+    logger.setLevel(logging.INFO)

@@ -1,0 +1,1 @@
+"""Node processes and the medium behind a gateway, for a base that runs by itself."""

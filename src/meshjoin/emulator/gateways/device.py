@@ -1,0 +1,118 @@
+"""A gateway as a `Device`: its program runs in the medium's process, and dials a base over a real wire."""
+
+import logging
+import secrets
+from collections.abc import Callable
+from queue import SimpleQueue
+from typing import Any
+
+from meshjoin.deployment import Values
+from meshjoin.emulator.agenda import Agenda
+from meshjoin.emulator.board import Firmware, Usage
+from meshjoin.emulator.mote import Mote, Reading
+from meshjoin.gateway import messages as g
+from meshjoin.gateway.program import GatewayProgram, Kept
+from meshjoin.gateway.sessions import Session
+from meshjoin.scenario.model import Fault
+
+log = logging.getLogger(__name__)
+
+
+class GatewayDevice:
+    def __init__(
+        self,
+        mote: Mote,
+        agenda: Agenda,
+        firmware: Firmware,
+        token: str,
+        kept: Kept,
+        keep: Callable[[Kept], None],
+    ) -> None:
+        self.inbox: SimpleQueue[Any] = SimpleQueue()
+        """For its wires."""
+        self.base_ms: int | None = None
+        """What the base's clock showed last, while there is a session."""
+        self._mote, self._agenda, self._firmware, self._token = mote, agenda, firmware, token.encode()
+        self._kept, self._keep = kept, keep
+        self._program: GatewayProgram | None = None
+        self._session: Session | None = None
+
+    def hello(self, session: int) -> g.Hello | None:
+        """On the wires' thread."""
+        if not ((program := self._program) and self._mote.running):
+            return None
+        node, now_ms = self._mote.node, self._agenda.now_ms
+        return g.Hello(g.VERSION, session, node, program.boot, program.kept.epoch, now_ms, self._token)
+
+    def attend(self) -> None:
+        """Takes in what has come over the wire."""
+        now_ms = self._agenda.now_ms
+        for _ in range(self.inbox.qsize()):
+            match self.inbox.get():
+                case BaseException() as error:
+                    raise error
+                case (session, g.Welcome(epoch=epoch)):
+                    self._meet(session, epoch)
+                case (session, g.Goodbye(reason)) if session is self._session:
+                    self._hang_up(reason.decode())
+                case (session, message) if session is self._session and self._program:
+                    if isinstance(message, g.Progress):
+                        self.base_ms = message.at_ms
+                    self._program.on_message(now_ms, message)
+            self._collect()
+
+    def boot(self, now_ms: int) -> None:
+        settings, key = self._firmware.settings, self._firmware.key
+        self._program = GatewayProgram(settings, key, now_ms, secrets.randbits(63), self._kept, self._note)
+        self._collect()
+
+    def call(self, method: str, now_ms: int, *args: Any) -> None:
+        getattr(self._program, method)(now_ms, *args)
+        self._collect()
+
+    def sample(self, now_ms: int, values: Values | None) -> None:
+        raise AssertionError("a gateway has no sensor")
+
+    def cut_power(self, while_writing: Reading | None) -> None:
+        self._hang_up("the gateway has lost power")
+        self._program = None
+
+    def spoil_flash(self, fault: Fault) -> None:
+        self._note(Kept())
+
+    def freeze(self, frozen: bool) -> None:
+        if frozen:
+            self._hang_up("the gateway is paused")
+
+    def come_to_rest(self) -> bool:
+        return True
+
+    def usage(self) -> Usage:
+        return Usage(rejected_frames=self._program.rejected_frames if self._program else 0)
+
+    def _meet(self, session: Session, epoch: int) -> None:
+        if not (self._program and self._mote.running):
+            session.end("the gateway is down")
+        elif not self._program.on_welcome(self._agenda.now_ms, epoch):
+            session.end("the gateway has obeyed a base that started later")
+        else:
+            log.info("The gateway is connected to the base.")
+            self._session, self.base_ms = session, self._agenda.now_ms
+
+    def _hang_up(self, reason: str) -> None:
+        if self._session and self._program:
+            log.warning("The session with the base has ended: %s.", reason)
+            self._session.end(reason)
+            self._program.on_goodbye()
+        self._session = self.base_ms = None
+
+    def _note(self, kept: Kept) -> None:
+        self._keep(kept)
+        self._kept = kept
+
+    def _collect(self) -> None:
+        if (program := self._program) and self._mote.running:
+            if self._session:
+                self._session.send(program.take_messages(self._agenda.now_ms))
+            self._mote.take_effects(self._agenda.now_us, program.outbox, program.wake_at_ms)
+            program.outbox.clear()

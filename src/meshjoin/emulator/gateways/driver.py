@@ -1,0 +1,208 @@
+"""Runs a scenario's nodes, each in its own process, behind a gateway that dials a deployment's base.
+
+On the wall clock it waits for nobody: a node that is slow answers late, and a base that is slow or away
+misses things. An emulated clock may run at any speed. It then waits for the nodes, and for a base that is
+connected, so that speed alone makes nothing late. It never waits for a base that is away.
+"""
+
+import math
+import secrets
+import time
+from collections.abc import Callable
+from contextlib import ExitStack, closing
+from pathlib import Path
+from typing import Self
+
+from pydantic import BaseModel, ValidationError
+
+from meshjoin import disk
+from meshjoin.deployment import BASE
+from meshjoin.emulator.board import MESHJOIN, Firmware
+from meshjoin.emulator.gateways.device import GatewayDevice
+from meshjoin.emulator.gateways.field import GatewayField, played_on, require_same_mesh
+from meshjoin.emulator.mote import BROWN_OUT_MS
+from meshjoin.emulator.processes.host import LOOPBACK, Died, LocalHost, Share, Spoilt
+from meshjoin.emulator.processes.pace import Pace
+from meshjoin.emulator.processes.remote import Context, RemoteDevice
+from meshjoin.emulator.processes.switchboard import Switchboard
+from meshjoin.emulator.run_folder import NODES_NAME
+from meshjoin.folder_lock import FolderLock
+from meshjoin.gateway.program import STATE_EVERY_MS, Kept
+from meshjoin.gateway.sessions import Open, Wires
+from meshjoin.net.ports import NEVER
+from meshjoin.net.timing import next_multiple
+from meshjoin.scenario.model import Scenario
+from meshjoin.service.clock import WallClock
+from meshjoin.service.credentials import Credentials
+from meshjoin.service.folder import Folder
+from meshjoin.store.tables import mark_of
+
+NOTES_NAME = "emulation.json"
+NOTE_EVERY_MS = 30_000
+AHEAD_OF_BASE_MS = 3 * STATE_EVERY_MS  # that an emulated clock may run
+BOOT_MS, BOOT_MS_PER_NODE = 2_000, 5  # for the processes to start, before the survey does
+LONGEST_GRID_MS = 60_000
+PATIENCE_S = 20.0  # the silence after which a node's process counts as paused
+LAST_ANSWERS_S = 3.0
+WATCH_HOST_EVERY_S = 0.02
+SHORTEST_SLEEP_S, LONGEST_SLEEP_S = 0.001, 0.005  # an order from the base waits no longer
+
+
+class Notes(BaseModel):
+    """All that outlives the emulator's process, besides the nodes' flash."""
+
+    mesh: str
+    switched_on_ms: int
+    until_ms: int = 0  # no program has seen a later time
+    spent_mj: dict[int, float] = {}
+    spoilt: list[tuple[int, int, str, int]] = []
+    epoch: int = 0
+    plan: str = ""
+
+    @classmethod
+    def load(cls, path: Path) -> Self:
+        try:
+            return cls.model_validate_json(path.read_bytes())
+        except ValidationError:
+            raise OSError(f"{path} is damaged") from None
+
+
+class Emulation:
+    """In a folder that holds an earlier one, it carries on. To the mesh, every node has then lost power."""
+
+    def __init__(self, scenario: Scenario, deployed: Folder, out: Path, wire: Open, speed: float) -> None:
+        require_same_mesh(scenario, deployed.deployment)
+        self._out, self._wire, self._speed, self._key = out, wire, speed, deployed.key
+        self._token = Credentials.load(deployed.credentials_path).token
+        start_unix_ms = deployed.deployment.settings.start_unix_ms or 0
+        self._wall = WallClock(start_unix_ms) if deployed.config.clock == "wall" else None
+        out.mkdir(parents=True, exist_ok=True)
+        self._lock = FolderLock(out)
+        self._notes = self._first_notes(scenario)
+        deployment = deployed.switched_on_at(self._notes.switched_on_ms)
+        self.field = GatewayField(played_on(scenario, deployment), out)
+        # A node may have logged a reading a little ahead of the clock, as its power failed.
+        first_ms = self._wall.now_ms() + BROWN_OUT_MS if self._wall else self._notes.until_ms
+        self.field.agenda.now_us = first_ms * 1000
+        self.field.spoilt_flashes += self._notes.spoilt
+        self.field.batteries.restore(self._notes.spent_mj, self.field.batteries.meter)
+        self.most_behind_ms = 0
+        """That the medium has been of the wall clock."""
+        self._devices: dict[int, RemoteDevice] = {}
+        self._give_up_at_s, self._watch_at_s = math.inf, 0.0
+
+    @property
+    def failures(self) -> int:
+        """How often a node's program has raised an exception."""
+        return sum(device.failures for device in self._devices.values())
+
+    @property
+    def is_over(self) -> bool:
+        return self.field.agenda.now_ms >= self.field.settings.finish_ms
+
+    def stop(self) -> None:
+        """Safe in a signal handler."""
+        self._give_up_at_s = min(self._give_up_at_s, time.monotonic() + LAST_ANSWERS_S)
+
+    def run(self) -> None:
+        """To the scenario's end, or until `stop`. However that goes, no process is left."""
+        field, notes = self.field, self._notes
+        firmware = Firmware(
+            MESHJOIN, field.settings, self._key, secrets.randbits(63), field.scenario.longest_back_ms
+        )
+        with ExitStack() as held:
+            held.callback(self._lock.close)
+            self._switchboard = held.enter_context(
+                closing(Switchboard((LOOPBACK, 0), secrets.token_bytes(32)))
+            )
+            stations = {node: mote.station for node, mote in field.motes.items() if node != BASE}
+            share = Share(stations, firmware, self._out / NODES_NAME, self._switchboard.rendezvous)
+            self._host = held.enter_context(closing(LocalHost(share)))
+            context = Context(field, self._switchboard, self._wait_until)
+            self._devices = {
+                n: RemoteDevice(field.motes[n], self._host, context, PATIENCE_S) for n in stations
+            }
+            kept = Kept(notes.epoch, bytes.fromhex(notes.plan))
+            self._gateway = GatewayDevice(
+                field.motes[BASE], field.agenda, firmware, self._token, kept, self._keep
+            )
+            self._note_time(field.agenda.now_ms)
+            field.start(lambda mote: self._devices.get(mote.node) or self._gateway)
+            self._wait_until(self._all_settled)
+            held.enter_context(closing(wires := Wires(self._gateway.inbox)))
+            wires.dial(self._wire, self._gateway.hello)
+            self._keep_pace()
+            self._wait_until(self._all_settled)
+
+    def _first_notes(self, scenario: Scenario) -> Notes:
+        path, mesh = self._out / NOTES_NAME, mark_of(self._key).hex()
+        if path.exists():
+            if (notes := Notes.load(path)).mesh != mesh:
+                raise FileExistsError(f"{self._out} holds the nodes of another deployment")
+            return notes
+        if any(entry.name != NOTES_NAME + disk.DRAFT_SUFFIX for entry in self._out.iterdir()):
+            raise FileExistsError(f"{self._out} is not an emulator's folder: choose a new one")
+        if not self._wall:
+            return Notes(mesh=mesh, switched_on_ms=0)
+        deployment = scenario.deployment  # sensors that sample on a grid stay on it, which saves bits
+        grid_ms = math.lcm(1000, *(table.period_ms for table in deployment.settings.tables.values()))
+        ready_ms = self._wall.now_ms() + BOOT_MS + BOOT_MS_PER_NODE * len(deployment.stations)
+        return Notes(mesh=mesh, switched_on_ms=next_multiple(ready_ms, min(grid_ms, LONGEST_GRID_MS)))
+
+    def _keep_pace(self) -> None:
+        agenda, finish_us = self.field.agenda, self.field.settings.finish_ms * 1000
+        pace = Pace(self._speed, agenda.now_ms)
+        while agenda.now_us < finish_us and self._give_up_at_s == math.inf:
+            self._gateway.attend()
+            due_us = min(self._wall.now_ms() * 1000 if self._wall else pace.due_us, finish_us)
+            if self._wall:
+                self.most_behind_ms = max(self.most_behind_ms, due_us // 1000 - agenda.now_ms)
+            while agenda.step(min(due_us, self._horizon_us())):
+                pass
+            wait_s = 0.0 if agenda.now_us < due_us else ((agenda.next_us or 0) - due_us) / 1e6 / self._speed
+            pace.charge(
+                "idle", self._attend(min(max(wait_s, SHORTEST_SLEEP_S), LONGEST_SLEEP_S)), agenda.now_ms
+            )
+
+    def _horizon_us(self) -> int:
+        if self._wall:
+            return NEVER
+        base_ms = self._gateway.base_ms
+        return min(
+            self._switchboard.horizon_us, NEVER if base_ms is None else (base_ms + AHEAD_OF_BASE_MS) * 1000
+        )
+
+    def _attend(self, timeout_s: float) -> float:
+        """Returns how long it waited."""
+        waited_s = self._switchboard.listen(timeout_s)
+        if (now_s := time.monotonic()) >= self._watch_at_s:
+            self._watch_at_s = now_s + WATCH_HOST_EVERY_S
+            for notice in self._host.notices():
+                if isinstance(notice, Died):
+                    self._devices[notice.node].died(notice)
+                elif isinstance(notice, Spoilt):
+                    self.field.spoilt_flashes.append(notice[:])
+        return waited_s
+
+    def _wait_until(self, done: Callable[[], bool]) -> None:
+        while not done() and time.monotonic() < self._give_up_at_s:
+            self._attend(WATCH_HOST_EVERY_S)
+
+    def _all_settled(self) -> bool:
+        return all(device.settled for device in self._devices.values())
+
+    def _keep(self, kept: Kept) -> None:
+        self._notes.epoch, self._notes.plan = kept.epoch, kept.plan.hex()
+        self._write_notes()
+
+    def _note_time(self, now_ms: int) -> None:
+        self._notes.until_ms = now_ms + NOTE_EVERY_MS + BROWN_OUT_MS
+        self._write_notes()
+        self.field.agenda.at((now_ms + NOTE_EVERY_MS) * 1000, self._note_time, now_ms + NOTE_EVERY_MS)
+
+    def _write_notes(self) -> None:
+        self._notes.spent_mj, self._notes.spoilt = self.field.batteries.spent_mj(), self.field.spoilt_flashes
+        data = self._notes.model_dump_json().encode()
+        disk.once_there_is_room(
+            lambda: disk.put(self._out / NOTES_NAME, data), lambda _: time.sleep(disk.RETRY_EVERY_S)
+        )

@@ -1,0 +1,1 @@
+"""A base that runs for ever: its folder, its clock and its loop."""

@@ -1,0 +1,72 @@
+"""service.toml: a deployment's dates, and where its base listens."""
+
+import json
+import tomllib
+from pathlib import Path
+from typing import Annotated, Literal, Self
+
+from pydantic import AwareDatetime, BaseModel, ConfigDict, Field, ValidationError, model_validator
+
+from meshjoin.scenario.model import ScenarioError
+from meshjoin.scenario.rows import read_text
+from meshjoin.serve.access import LOOPBACK
+
+API_PORT, GATEWAY_PORT = 8470, 8471
+
+Port = Annotated[int, Field(ge=1, le=65_535)]
+
+
+class _Section(BaseModel):
+    model_config = ConfigDict(extra="forbid", frozen=True)
+
+
+class Api(_Section):
+    port: Port = API_PORT
+
+
+class Gateways(_Section):
+    host: str = LOOPBACK
+    port: Port = GATEWAY_PORT
+    serial: tuple[str, ...] = ()
+
+
+class Config(_Section):
+    version: Literal[1] = 1  # of the folder
+    start: AwareDatetime
+    commissioned: AwareDatetime
+    clock: Literal["wall", "emulated"] = "wall"
+    api: Api = Api()
+    gateways: Gateways = Gateways()
+
+    @model_validator(mode="after")
+    def _is_in_order(self) -> Self:
+        if self.commissioned < self.start:
+            raise ValueError("commissioned must not be before start")
+        return self
+
+    @classmethod
+    def load(cls, path: Path) -> Self:
+        try:
+            return cls.model_validate(tomllib.loads(read_text(path)))
+        except tomllib.TOMLDecodeError as error:
+            raise ScenarioError.at(path, None, str(error)) from None
+        except ValidationError as error:
+            first = error.errors()[0]
+            where = "".join(f"{key}: " for key in [".".join(map(str, first["loc"]))] if key)
+            raise ScenarioError.at(path, None, where + first["msg"].lower()) from None
+
+    def as_toml(self) -> str:
+        return f"""\
+version = {self.version}
+start = {self.start.isoformat()}  # when ts is 0. Windows count from here, and it can never change
+commissioned = {self.commissioned.isoformat()}  # the survey begins, batteries are new, and a season starts
+clock = "{self.clock}"
+
+[api]
+port = {self.api.port}
+
+[gateways]
+host = {json.dumps(self.gateways.host)}  # "0.0.0.0" lets gateways on other machines dial in
+port = {self.gateways.port}
+serial = {json.dumps(self.gateways.serial)}  # such as ["/dev/ttyUSB0"]
+"""

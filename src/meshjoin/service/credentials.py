@@ -1,0 +1,67 @@
+"""What lets a gateway and its base know each other: the base's certificate, and the gateway's token."""
+
+import secrets
+import ssl
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import Annotated, Self
+
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.x509.oid import NameOID
+from pydantic import BaseModel, Field, ValidationError
+
+from meshjoin import disk
+
+# It is pinned, and replaced by hand. An expiry would only cut the mesh off on some wet night.
+VALID_FROM, VALID_UNTIL = datetime(2000, 1, 1, tzinfo=UTC), datetime(9999, 12, 31, tzinfo=UTC)
+
+
+class Credentials(BaseModel):
+    """One gateway's."""
+
+    node: int
+    token: Annotated[str, Field(min_length=16)]
+    certificate: str
+
+    @classmethod
+    def new(cls, node: int, certificate: str) -> Self:
+        return cls(node=node, token=secrets.token_hex(16), certificate=certificate)
+
+    @classmethod
+    def load(cls, path: Path) -> Self:
+        try:
+            return cls.model_validate_json(path.read_bytes())
+        except ValidationError:
+            raise OSError(f"{path} is damaged: it should hold a node, a token and a certificate") from None
+
+    def save(self, path: Path) -> None:
+        disk.put(path, f"{self.model_dump_json(indent=1)}\n".encode(), mode=0o600)
+
+    def admit(self, node: int, token: bytes) -> bool:
+        return secrets.compare_digest(token, self.token.encode()) and node == self.node
+
+
+def make_certificate(path: Path) -> str:
+    """Writes a new key, with its self-signed certificate. Returns the certificate."""
+    key = ec.generate_private_key(ec.SECP256R1())
+    name = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, "meshjoin base")])
+    builder = x509.CertificateBuilder(
+        name, name, key.public_key(), x509.random_serial_number(), VALID_FROM, VALID_UNTIL
+    )
+    pem = serialization.Encoding.PEM
+    certificate = builder.sign(key, hashes.SHA256()).public_bytes(pem)
+    secret = key.private_bytes(pem, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())
+    disk.put(path, secret + certificate, mode=0o600)
+    return certificate.decode()
+
+
+def server_tls(path: Path) -> ssl.SSLContext:
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    tls.minimum_version = ssl.TLSVersion.TLSv1_2
+    try:
+        tls.load_cert_chain(path)
+    except OSError as error:
+        raise OSError(f"{path} should hold a key and its certificate: {error}") from None
+    return tls

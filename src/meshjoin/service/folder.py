@@ -1,0 +1,144 @@
+"""A deployment's folder: all that `meshjoin serve` needs, as `meshjoin init` makes it.
+
+`service.toml` is written last, so a folder that has one is whole. Stored readings mean nothing without the
+list of nodes, the tables and the calendar that they were taken with. So the store keeps a mark of those, and
+no base starts on a folder in which they have been edited.
+"""
+
+import secrets
+import shutil
+from contextlib import closing
+from dataclasses import replace
+from datetime import datetime
+from hashlib import sha256
+from pathlib import Path
+from typing import Self
+
+from meshjoin import disk
+from meshjoin.deployment import BASE, Deployment
+from meshjoin.scenario.kept import keep_tables, read_as_kept, table_files
+from meshjoin.scenario.model import LARGEST_SETTING, Air, Origin, Scenario, ScenarioError, Trace
+from meshjoin.scenario.write import write_scenario
+from meshjoin.serve.access import LOOPBACK, Access
+from meshjoin.service.config import Config
+from meshjoin.service.credentials import Credentials, make_certificate
+from meshjoin.service.systemd import unit_for
+from meshjoin.store.store import Store
+
+CONFIG_NAME, UNIT_NAME, STORE_NAME, KEY_NAME = "service.toml", "meshjoin.service", "base.sqlite", "mesh.key"
+FOR_EVER_MS = 1000 * LARGEST_SETTING  # 31 years, which the engine's times span
+KEY_BYTES = 16
+_MARKS = "deployment"
+
+
+class Folder:
+    def __init__(self, path: Path, config: Config) -> None:
+        self.path, self.config = path, config
+        self.store_path, self.tls_path = path / STORE_NAME, path / "gateways" / "tls.pem"
+        self.credentials_path = path / "gateways" / f"{BASE}.json"
+        self._described = described = read_as_kept(path / "deployment", path)
+        self.queries = described.queries
+        """That a base submits, unless its store has heard of them."""
+        self.origin: Origin | None = described.origin and replace(described.origin, start=config.start)
+        self.deployment = self.switched_on_at(_unix_ms(config.commissioned) - _unix_ms(config.start))
+
+    @classmethod
+    def open(cls, path: Path) -> Self:
+        if not (path / CONFIG_NAME).is_file():
+            raise FileNotFoundError(f"{path} has no {CONFIG_NAME}: make a deployment with `meshjoin init`")
+        return cls(path, Config.load(path / CONFIG_NAME))
+
+    @classmethod
+    def create(cls, path: Path, scenario: Scenario, config: Config) -> Self:
+        """Takes from the scenario only what a real base could know. On failure, nothing is left."""
+        if path.exists() and (not path.is_dir() or any(path.iterdir())):
+            raise FileExistsError(f"{path} already exists: choose a new folder, or an empty one")
+        path.mkdir(mode=0o700, parents=True, exist_ok=True)
+        try:
+            write_scenario(_as_known(scenario, path / "deployment"))
+            folder = cls(path, config)
+            folder._furnish()
+        except BaseException:
+            for entry in path.iterdir():
+                shutil.rmtree(entry) if entry.is_dir() else entry.unlink()
+            raise
+        return folder
+
+    @property
+    def key(self) -> bytes:
+        path = self.path / KEY_NAME
+        try:
+            key = bytes.fromhex(path.read_text())
+        except ValueError:
+            key = b""
+        if len(key) != KEY_BYTES:
+            raise OSError(f"{path} is damaged: it should hold the mesh's key, in {2 * KEY_BYTES} hex digits")
+        return key
+
+    def switched_on_at(self, at_ms: int) -> Deployment:
+        """With that date for the survey, and no end."""
+        deployment = self._described.deployment
+        settings = replace(
+            deployment.settings,
+            start_unix_ms=_unix_ms(self.config.start),
+            switched_on_ms=at_ms,
+            warmup_ms=at_ms + deployment.settings.warmup_ms,
+            duration_ms=FOR_EVER_MS,
+        )
+        return replace(deployment, settings=settings)
+
+    def open_store(self) -> Store:
+        """Only if it was filled for this very deployment. An empty one is marked as such."""
+        store, marks = Store(self.store_path, True, 0, self.key), self._marks()
+        try:
+            if (stored := store.state(_MARKS)) is None:
+                store.put_state(_MARKS, marks)
+            elif edited := sorted(name for name in marks | stored if marks.get(name) != stored.get(name)):
+                problem = f"{edited[0]} has changed, and what is stored would be misread. Put it back"
+                raise ScenarioError.at(self.path, None, problem)
+        except BaseException:
+            store.close()
+            raise
+        return store
+
+    def _marks(self) -> dict[str, str]:
+        described, settings = self.path / "deployment", self.deployment.settings
+        files = [described / "nodes.csv", *table_files(described)]
+        marks = {str(file.relative_to(self.path)): sha256(file.read_bytes()).hexdigest() for file in files}
+        tables = [
+            (name, table.period_ms, [(each.name, each.scale, each.nullable) for each in table.columns])
+            for name, table in settings.tables.items()
+        ]
+        return marks | {
+            "a table in deployment/scenario.toml": repr(tables),
+            f"start in {CONFIG_NAME}": str(settings.start_unix_ms),
+        }
+
+    def _furnish(self) -> None:
+        disk.put(self.path / KEY_NAME, f"{secrets.token_hex(KEY_BYTES)}\n".encode(), mode=0o600)
+        keep_tables(self.path, self._described)
+        self.tls_path.parent.mkdir(mode=0o700)
+        Credentials.new(BASE, make_certificate(self.tls_path)).save(self.credentials_path)
+        Access.new(LOOPBACK, self.config.api.port).save(self.path)
+        disk.put(self.path / UNIT_NAME, unit_for(self.path, self.deployment.settings.name).encode())
+        with closing(self.open_store()):
+            disk.sync(*(self.path / "deployment").rglob("*"), self.path / "deployment")
+        disk.put(self.path / CONFIG_NAME, self.config.as_toml().encode())
+
+
+def _as_known(scenario: Scenario, folder: Path) -> Scenario:
+    """With no readings, faults or true links, and only the queries that run from start to finish."""
+    return replace(
+        scenario,
+        folder=folder,
+        queries=tuple(each for each in scenario.queries if not each.submit_ms and each.drop_ms is None),
+        may_refuse=frozenset(),
+        faults=(),
+        links=None,
+        readings={node: Trace(each.ts[:0], each.values[:0]) for node, each in scenario.readings.items()},
+        air=Air(),
+    )
+
+
+def _unix_ms(time: datetime) -> int:
+    return round(time.timestamp() * 1000)

@@ -1,0 +1,84 @@
+"""Runs a deployment's base: its loop on this thread, and its wires and its API beside that."""
+
+import multiprocessing
+import socket
+import sys
+import threading
+import time
+from collections.abc import Callable
+from contextlib import ExitStack, closing
+
+from meshjoin.folder_lock import FolderLock
+from meshjoin.gateway.sessions import Wires, over_serial
+from meshjoin.serve.access import LOOPBACK, Access, reserve_port
+from meshjoin.serve.broker import Broker
+from meshjoin.serve.host import THREAD_SWITCH_S
+from meshjoin.serve.service import serve
+from meshjoin.service.credentials import server_tls
+from meshjoin.service.folder import Folder
+from meshjoin.service.loop import Loop
+
+WINDING_UP_S = 5.0  # for the API to save its cursors
+
+
+class Service:
+    """Whatever forbids it to run is found as it is made. Close it in any case."""
+
+    def __init__(self, folder: Folder, broker: Broker | None = None) -> None:
+        self._folder, self._broker = folder, broker
+        config = folder.config
+        with ExitStack() as held:
+            held.enter_context(closing(FolderLock(folder.path)))
+            held.enter_context(reserve_port(LOOPBACK, config.api.port))
+            self._listener = held.enter_context(_listen(config.gateways.host, config.gateways.port))
+            self._tls, self._loop = server_tls(folder.tls_path), Loop(folder)
+            self.access = Access.load(folder.path).resumed(LOOPBACK, config.api.port)
+            self.access.save(folder.path)
+            self.close: Callable[[], None] = held.pop_all().close
+
+    def stop(self) -> None:
+        """Safe in a signal handler."""
+        self._loop.stop()
+
+    def run(self) -> None:
+        """Until `stop`. If any part fails, this raises, so that no part is ever quietly missing."""
+        sys.setswitchinterval(THREAD_SWITCH_S)
+        loop = self._loop
+        with closing(Wires(loop.inbox)) as wires:
+            wires.listen(self._listener, self._tls, loop.judge)
+            for device in self._folder.config.gateways.serial:
+                wires.attend(over_serial(device), loop.judge)
+            if not loop.start():
+                return
+            try:
+                self._serve()
+            finally:
+                loop.close()
+                for child in multiprocessing.active_children():  # nobody waits for its plan any more
+                    child.kill()
+
+    def _serve(self) -> None:
+        loop, stop = self._loop, threading.Event()
+
+        def serve_api() -> None:
+            try:
+                serve(loop, self.access, self._folder.origin, self._broker, stop)
+            except BaseException as error:
+                loop.inbox.put(error)
+
+        api = threading.Thread(target=serve_api, name="api", daemon=True)
+        api.start()
+        try:
+            loop.run_until(lambda: loop.is_stopping)
+        finally:
+            stop.set()
+        give_up_s = time.monotonic() + WINDING_UP_S
+        loop.run_until(lambda: not api.is_alive() or time.monotonic() > give_up_s)
+
+
+def _listen(host: str, port: int) -> socket.socket:
+    try:
+        return socket.create_server((host, port), family=socket.AF_INET6 if ":" in host else socket.AF_INET)
+    except (OSError, TypeError) as error:  # the latter for a name that cannot be encoded
+        cause = str(error).partition(" (while")[0]
+        raise OSError(f"cannot listen for gateways on {host}:{port}: {cause}") from None

@@ -1,0 +1,150 @@
+"""`meshjoin init`, and what keeps a base from starting on a folder."""
+
+import stat
+import time
+from contextlib import closing
+
+import pytest
+from typer.testing import CliRunner
+
+from meshjoin.cli.main import app
+from meshjoin.emulator.gateways.driver import Emulation
+from meshjoin.gateway import messages as g
+from meshjoin.scenario.model import ScenarioError
+from meshjoin.service.clock import WallClock
+from meshjoin.service.credentials import Credentials
+from meshjoin.service.folder import Folder
+from meshjoin.service.loop import Loop
+from meshjoin.service.main import Service
+from tests.support.deployments import ports, showers
+
+STATIONS = """station,kind,latitude,longitude,river
+Depot,base,54.0,-2.0,
+Mill,Rain,54.001,-2.0,Tarrow
+Weir,level,54.002,-2.0,Tarrow
+"""
+COLUMNS = "--column", "rain.mm:1", "--column", "level.metres:2"
+
+
+def typed(*arguments):
+    result = CliRunner().invoke(app, list(map(str, arguments)), env={"COLUMNS": "200"})
+    return result.exit_code, result.output + str(result.exception)
+
+
+@pytest.fixture
+def folder(tmp_path):
+    assert typed("init", tmp_path / "base", "--scenario", showers(tmp_path / "s", 1).folder, *ports())[0] == 0
+    return tmp_path / "base"
+
+
+def edit(path, old, new):
+    assert old in path.read_text()
+    path.write_text(path.read_text().replace(old, new, 1))
+
+
+def test_a_list_of_stations_is_enough(tmp_path):
+    (stations := tmp_path / "stations.csv").write_text(STATIONS)
+    assert typed("init", tmp_path / "base", "--stations", stations, *COLUMNS, "--period", "level:60")[0] == 0
+    made = Folder.open(tmp_path / "base")
+    places = [(each.kind, each.y, each.static["station"]) for each in made.deployment.stations]
+    assert places == [("base", 0, "Depot"), ("rain", 111, "Mill"), ("level", 222, "Weir")]
+    level, settings = made.deployment.settings.tables["level"], made.deployment.settings
+    assert (level.period_ms, level.columns[0].scale, made.origin.latitude) == (60_000, 2, 54)
+    assert settings.start_unix_ms % 86_400_000 == 0
+    assert 0 <= WallClock(settings.start_unix_ms).now_ms() - settings.switched_on_ms < 600_000
+
+
+@pytest.mark.parametrize(
+    ("text", "options", "complaint"),
+    [
+        (STATIONS, COLUMNS[:2], "stations.csv:4: no --column was given for the kind 'level'"),
+        (STATIONS.replace("54.001", "north"), COLUMNS, "stations.csv:3"),
+        (STATIONS, (*COLUMNS, "--column", "rain.ts:0"), "cannot be the name of a measured column"),
+        (STATIONS, (*COLUMNS, "--column", "rain.MM:2"), "is given twice"),
+        (STATIONS, ("--column", "mm"), "should look like rain.mm:1"),
+        (STATIONS, (*COLUMNS, "--period", "snow:5"), "should look like rain:60"),
+        (STATIONS, (), "at least one --column"),
+    ],
+)
+def test_a_mistake_is_named_and_leaves_nothing(tmp_path, text, options, complaint):
+    (stations := tmp_path / "stations.csv").write_text(text)
+    exit_code, output = typed("init", tmp_path / "base", "--stations", stations, *options)
+    assert exit_code and complaint in output and list(tmp_path.glob("base/*")) == []
+
+
+def test_a_deployment_is_never_made_over_another(folder):
+    key = Folder.open(folder).key
+    assert "already exists" in typed("init", folder, "--scenario", folder.parent / "s")[1]
+    assert Folder.open(folder).key == key
+
+
+def test_its_secrets_are_its_owners_alone_and_it_knows_nothing_of_the_weather(folder):
+    for name in (".", "mesh.key", "api.json", "gateways/0.json", "gateways/tls.pem"):
+        assert stat.S_IMODE((folder / name).stat().st_mode) & 0o077 == 0
+    assert not any(len(trace.ts) for trace in Folder.open(folder)._described.readings.values())
+    assert f'"serve" "{folder}"\nRestart=always' in (folder / "meshjoin.service").read_text()
+
+
+@pytest.mark.parametrize(
+    ("name", "old", "new"),
+    [
+        ("deployment/nodes.csv", "2,relay,180,10\n", ""),
+        ("deployment/scenario.toml", "DECIMAL(5,1)", "DECIMAL(5,2)"),
+        ("service.toml", "start = 20", "start = 19"),
+    ],
+)
+def test_no_base_starts_on_an_edit_that_would_change_what_stored_readings_mean(folder, name, old, new):
+    edit(folder / name, old, new)
+    with pytest.raises(ScenarioError, match=f"{name} has changed"):
+        Service(Folder.open(folder))
+
+
+def test_the_seasons_length_and_date_may_be_edited(folder):
+    edit(folder / "deployment/scenario.toml", "season_days = 180", "season_days = 120")
+    edit(folder / "service.toml", "commissioned = 20", "commissioned = 21")
+    Service(Folder.open(folder)).close()
+
+
+def test_a_misspelt_setting_is_an_error(folder):
+    edit(folder / "service.toml", "serial =", "seriall =")
+    with pytest.raises(ScenarioError, match=r"service\.toml: gateways\.seriall"):
+        Folder.open(folder)
+
+
+def test_only_one_base_runs_on_a_folder(folder):
+    with closing(Service(Folder.open(folder))), pytest.raises(BlockingIOError):
+        Service(Folder.open(folder))
+
+
+def test_a_machine_whose_clock_is_before_the_deployments_past_does_not_serve(folder, monkeypatch):
+    monkeypatch.setattr(time, "time_ns", lambda: 0)
+    with pytest.raises(OSError, match="behind the deployment's past"):
+        Service(Folder.open(folder))
+
+
+def test_the_wall_clock_stands_still_when_the_machines_is_set_back(monkeypatch):
+    clock, shown = WallClock(1_000), []
+    for unix_ms in (5_000, 3_000, 6_000):
+        monkeypatch.setattr(time, "time_ns", lambda ms=unix_ms: ms * 1_000_000)
+        shown.append(clock.now_ms())
+    assert shown == [4_000, 4_000, 5_000]
+
+
+def test_a_gateway_needs_its_token_and_a_base_must_be_the_latest(folder):
+    earlier, later = Loop(opened := Folder.open(folder)), Loop(opened)
+    hello = g.Hello(g.VERSION, 9, 0, 1, 0, 0, Credentials.load(opened.credentials_path).token.encode())
+    assert isinstance(welcome := later.judge(hello), g.Welcome)
+    for wrong in ({"token": b""}, {"token": hello.token[:-1]}, {"node": 1}, {"version": 2}):
+        assert isinstance(later.judge(hello._replace(**wrong)), g.Goodbye)
+    assert earlier.judge(hello._replace(epoch=welcome.epoch)) == (b"it has obeyed a base that started later",)
+
+
+def test_an_emulator_takes_only_the_deployments_own_mesh_and_clock(folder):
+    assert "is on the wall clock" in typed("emulate", folder.parent / "s", "--base", folder, "--speed", 5)[1]
+    scenario = showers(folder.parent / "other", 1)
+    with pytest.raises(FileExistsError, match="is not an emulator's folder"):
+        Emulation(scenario, Folder.open(folder), scenario.folder, None, 1)
+    edit(scenario.folder / "nodes.csv", "2,relay,180,10", "2,relay,180,99")
+    assert (
+        "its nodes are not those of the deployment" in typed("emulate", scenario.folder, "--base", folder)[1]
+    )

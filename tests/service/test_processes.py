@@ -1,0 +1,126 @@
+"""`serve` and `emulate` as real processes, seen through a client."""
+
+import signal
+from datetime import UTC, datetime, timedelta
+
+import pytest
+
+from meshjoin.serve.client import Client
+from meshjoin.serve.errors import ApiError
+from meshjoin.service.config import Api, Config, Gateways
+from meshjoin.service.folder import Folder
+from tests.support.cable import Cable
+from tests.support.commands import meshjoin
+from tests.support.deployments import PATIENCE_S, commands, free_port, once, ports, showers
+from tests.support.mesh import TOTAL, WARMUP_S
+from tests.support.processes import pid_of
+
+
+def true_pairs(scenario, start_ms, end_ms):
+    def passing(node, least):
+        trace = scenario.readings[node]
+        return trace.ts[(trace.values[:, 0] >= least) & (start_ms <= trace.ts) & (trace.ts < end_ms)].tolist()
+
+    return sorted((r, probe, s) for r in passing(3, 81) for probe in (4, 5) for s in passing(probe, 950))
+
+
+class Record:
+    """All that a client has been sent, by one that never goes back."""
+
+    def __init__(self, client):
+        self.client, self.reports, self.pairs = client, [], {}
+
+    def catch_up(self):
+        for report in self.client.reports(after=self.reports[-1].report if self.reports else 0):
+            if report.query == "flash_flood":
+                rows = [
+                    (r["rain_ts"], r["probe"], r["soil_ts"])
+                    for r in self.client.rows(report.report, "report")
+                ]
+                self.pairs.setdefault(report.window_start_ms, []).extend(rows)
+            self.reports.append(report)
+        return self
+
+    def wait_for_a_new_window(self):
+        now_ms = once(self.client.status).now_ms
+        once(lambda: max(self.catch_up().pairs, default=0) >= now_ms)
+
+    def last_words(self, query):
+        return {report.window_start_ms: report for report in self.reports if report.query == query}
+
+
+def test_a_base_that_is_killed_stops_neither_gateway_nor_nodes_and_loses_nothing(tmp_path):
+    scenario, folder = showers(tmp_path / "scenario"), tmp_path / "base"
+    assert (
+        meshjoin("init", folder, "--scenario", scenario.folder, "--clock", "emulated", *ports()).returncode
+        == 0
+    )
+    with commands(tmp_path / "log") as start, Client.for_run(folder) as client:
+        base, record = start("serve", folder), Record(client)
+        mesh = start("emulate", scenario.folder, "--base", folder, "--speed", 40)
+        record.wait_for_a_new_window()
+        pids = [pid_of(folder / "emulator", node) for node in range(1, 6)]
+        assert client.submit(TOTAL).admitted
+        for how, exit_code in [(signal.SIGKILL, -signal.SIGKILL)] * 2 + [(signal.SIGTERM, 0)]:
+            base.send_signal(how)
+            assert base.wait(PATIENCE_S) == exit_code
+            base = start("serve", folder)
+            record.wait_for_a_new_window()
+        until_ms = max(record.pairs)
+
+        def is_all_complete():
+            words = record.catch_up().last_words("flash_flood")
+            return all(report.status == "complete" for ms, report in words.items() if ms <= until_ms)
+
+        once(lambda: is_all_complete() and record.last_words("total"))
+        assert mesh.poll() is None and pids == [pid_of(folder / "emulator", node) for node in range(1, 6)]
+        assert list(client.reports())[: len(record.reports)] == record.reports, "nothing is lost or changed"
+    firsts = [r.window_start_ms for r in record.reports if (r.query, r.revision) == ("flash_flood", 0)]
+    assert firsts == list(range(firsts[0], firsts[-1] + 1, 30_000)) and firsts[0] >= 1000 * WARMUP_S
+    for start_ms in range(firsts[0], until_ms + 1, 30_000):
+        assert sorted(record.pairs[start_ms]) == true_pairs(scenario, start_ms, start_ms + 30_000)
+    assert sum(map(len, record.pairs.values())) > 20
+    assert "Traceback" not in (tmp_path / "log").read_text()
+
+
+def test_an_emulator_that_is_killed_carries_on_with_its_nodes_logs(tmp_path):
+    scenario, folder = showers(tmp_path / "scenario"), tmp_path / "base"
+    assert (
+        meshjoin("init", folder, "--scenario", scenario.folder, "--clock", "emulated", *ports()).returncode
+        == 0
+    )
+    emulate = "emulate", scenario.folder, "--base", folder, "--speed", 40
+    with commands(tmp_path / "log") as start, Client.for_run(folder) as client:
+        base, mesh, record = start("serve", folder), start(*emulate), Record(client)
+        record.wait_for_a_new_window()
+        mesh.kill()
+        mesh.wait()
+        stopped_ms, mesh = client.status().now_ms, start(*emulate)
+
+        def complete_since():
+            words = record.catch_up().last_words("flash_flood")
+            return [ms for ms, report in words.items() if ms > stopped_ms and report.status == "complete"]
+
+        start_ms = once(complete_since)[0]
+        assert sorted(record.pairs[start_ms]) == true_pairs(scenario, start_ms, start_ms + 30_000)
+        mesh.terminate()
+        assert mesh.wait(PATIENCE_S) == 130 and base.poll() is None
+
+
+def test_a_mesh_on_a_serial_port_is_commissioned_on_the_wall_clock_in_its_calendars_second_year(tmp_path):
+    scenario, cable, now = showers(tmp_path / "scenario"), Cable(tmp_path), datetime.now(UTC)
+    start_date = now.replace(hour=0, minute=0, second=0, microsecond=0) - timedelta(days=400)
+    gateways = Gateways(port=free_port(), serial=cable.ends[:1])
+    config = Config(start=start_date, commissioned=now, api=Api(port=free_port()), gateways=gateways)
+    folder = Folder.create(tmp_path / "base", scenario, config).path
+    with commands(tmp_path / "log") as start, Client.for_run(folder) as client:
+        start("serve", folder)
+        assert once(client.status).warnings == ["no gateway is connected, so nothing is heard from the mesh"]
+        start("emulate", scenario.folder, "--base", folder, "--serial", cable.ends[1])
+        once(lambda: all(node.parent is not None for node in client.status().nodes))
+        status = client.status()
+        assert now < client.deployment().start + timedelta(milliseconds=status.now_ms) < datetime.now(UTC)
+        assert status.days_left > 700 and status.notices == []
+        with pytest.raises(ApiError, match="has no emulator"):
+            client.inject("crash", [1])
+    cable.unplug()

@@ -1,0 +1,77 @@
+"""A deployment on disk, and its base and its emulated mesh as real processes."""
+
+import os
+import signal
+import socket
+import subprocess
+import sys
+import time
+from contextlib import contextmanager, suppress
+from random import SystemRandom
+
+import numpy as np
+
+from meshjoin.scenario.model import Scenario, ScheduledQuery, Trace
+from meshjoin.scenario.write import write_scenario
+from meshjoin.serve.errors import Unreachable
+from tests.support.mesh import FLASH_FLOOD, PERIOD_MS, deployment_of
+
+PATIENCE_S = 240
+
+
+def showers(folder, hours=4):
+    """A gauge, node 3, and two probes behind two relays. About half of their readings pass FLASH_FLOOD."""
+    deployment = deployment_of("base", "relay relay", "rain soil soil", seconds=3600 * hours)
+    readings = {}
+    for node, threshold in {3: 80, 4: 950, 5: 950}.items():
+        ts = np.arange(701 * node, deployment.settings.finish_ms, PERIOD_MS)
+        values = threshold + np.random.default_rng(node).integers(-9, 10, (len(ts), 1))
+        readings[node] = Trace(ts, values.astype(np.int16))
+    queries = (ScheduledQuery("flash_flood", FLASH_FLOOD),)
+    write_scenario(scenario := Scenario(folder, deployment, 1, frozenset(), queries, (), None, readings))
+    return scenario
+
+
+def free_port():
+    """Below those that the kernel hands out, so that it stays free while a base is down."""
+    while True:
+        with (
+            suppress(OSError),
+            socket.create_server(("127.0.0.1", SystemRandom().randrange(10_000, 32_000))) as bound,
+        ):
+            return bound.getsockname()[1]
+
+
+def ports():
+    return "--port", free_port(), "--gateway-port", free_port()
+
+
+@contextmanager
+def commands(log_path):
+    """Gives what starts one. All are ended with the block, and what they have written is shown."""
+    started = []
+
+    def start(*arguments):
+        command = [sys.executable, "-m", "meshjoin.cli.main", *map(str, arguments)]
+        with log_path.open("a") as log:
+            started.append(subprocess.Popen(command, stdout=log, stderr=log, start_new_session=True))
+        return started[-1]
+
+    try:
+        yield start
+    finally:
+        for process in (process for process in started if process.poll() is None):
+            os.killpg(process.pid, signal.SIGKILL)
+            process.wait()
+        print(log_path.read_text())
+
+
+def once(condition):
+    """Returns its first true value. The base may be away meanwhile."""
+    give_up_s = time.monotonic() + PATIENCE_S
+    while True:
+        with suppress(Unreachable):
+            if value := condition():
+                return value
+        assert time.monotonic() < give_up_s, "it never happened"
+        time.sleep(0.05)
