@@ -10,6 +10,7 @@ Add one for each release. Never make one again: only what a release really wrote
 import json
 import os
 import shutil
+import socket
 import subprocess
 import sys
 import tarfile
@@ -121,6 +122,11 @@ class Served:
         paths = [f"/reports/{report['report']}/rows" for report in served["reports"]]
         paths += [f"/questions/{each['id']}/rows" for each in served["questions"] if each["rows"]]
         return served | {"rows": {path: self.get(path)["rows"] for path in paths}}
+
+
+def unused_port():
+    with socket.create_server(("127.0.0.1", 0)) as taken:
+        return str(taken.getsockname()[1])
 
 
 def unpack(commit, folder):

@@ -3,7 +3,6 @@
 import json
 import lzma
 import re
-import socket
 from contextlib import closing
 from itertools import count
 from pathlib import Path
@@ -16,7 +15,7 @@ from meshjoin.emulator.migrations import FOLDER_VERSION
 from meshjoin.emulator.upgrade import scenario_of, scenario_to_resume
 from meshjoin.node.log import Log, saved_times
 from tests.support.commands import meshjoin
-from tests.support.releases import FIXTURES, Served, unpack
+from tests.support.releases import FIXTURES, Served, unpack, unused_port
 
 COMMITS = sorted(path.name.partition(".")[0] for path in FIXTURES.iterdir())
 each_release = pytest.mark.parametrize("commit", COMMITS)
@@ -33,11 +32,6 @@ def has_all_of(now, then):
     if isinstance(then, list):
         return len(now) == len(then) and all(map(has_all_of, now, then))
     return now == then
-
-
-def unused_port():
-    with socket.create_server(("127.0.0.1", 0)) as taken:
-        return str(taken.getsockname()[1])
 
 
 def assert_verifies(folder, run):

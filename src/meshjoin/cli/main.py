@@ -12,6 +12,7 @@ import typer
 
 from meshjoin import __version__
 from meshjoin.cli import (
+    backup,
     bench,
     explain,
     fault,
@@ -50,6 +51,8 @@ app.add_typer(table.app, name="table")
 app.command()(explain.explain)
 app.command()(status.status)
 app.command()(fault.fault)
+app.command()(backup.backup)
+app.command()(backup.restore)
 app.command()(verify.verify)
 app.command()(review.report)
 app.command()(review.trace)

@@ -48,6 +48,7 @@ from meshjoin.emulator.processes.service import Service
 from meshjoin.emulator.processes.switchboard import Switchboard
 from meshjoin.emulator.processes.whereabouts import require_home
 from meshjoin.emulator.run_folder import NODES_NAME, STORE_NAME, RunFolder, Summary, key_of, stopped_run
+from meshjoin.emulator.standstill import stand_still_if_asked
 from meshjoin.emulator.world import RESUME_AFTER_MS, World
 from meshjoin.folder_lock import FolderLock
 from meshjoin.scenario.fingerprint import fingerprint
@@ -108,6 +109,7 @@ class LiveRun:
         speed = max(options.speed, stopped_run(out)["speed"]) if options.resume else options.speed
         lock, earlier_log = _take_over(out, scenario, options.software) if options.resume else (None, None)
         facts = {"strategy": str(options.strategy), "seed": options.seed, "speed": speed}
+        facts["scenario"] = os.path.relpath(scenario.folder.resolve(), out.resolve())
         folder = RunFolder(out, scenario.deployment, options.software, lock, **facts)
         self._log = earlier_log or RunLog(out, scenario)
         self.world = World(scenario, folder, options.seed)
@@ -314,6 +316,8 @@ class LiveRun:
                 self.world.folder.insist(disk.require_room, self.world.folder.path)
                 if progress and not self.world.base.is_store_disturbed():
                     disk.if_there_is_room(partial(progress, agenda.now_ms))
+                if stand_still_if_asked(self.world.folder.path, lambda: self._give_up_at_s is not None):
+                    switchboard.forgive()
                 progress_at_s = time.monotonic() + PROGRESS_EVERY_S
             awaited: Account = "idle"
             timeout_s = WATCH_HOSTS_EVERY_S

@@ -1,0 +1,95 @@
+"""The file that holds a backup: a ZIP archive, with a list of what it should hold.
+
+ZIP has a checksum for each member, and its directory at the end, so damage and a cut both show. The list
+shows a member that has gone. A file has its name only once it has been synced and read back.
+"""
+
+import json
+import os
+import zlib
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path, PurePosixPath
+from tempfile import NamedTemporaryFile
+from typing import IO
+from zipfile import ZIP_DEFLATED, BadZipFile, ZipFile
+
+from meshjoin import disk
+
+VERSION = 1
+LIST_NAME = "meshjoin-backup.json"
+BLOCK_BYTES = 1 << 16
+_ERASED = bytes(BLOCK_BYTES)
+_DAMAGE = BadZipFile, zlib.error, EOFError, KeyError, ValueError, TypeError, RuntimeError, OverflowError
+
+
+class Writer:
+    def __init__(self, archive: ZipFile) -> None:
+        self._archive = archive
+        self.modes: dict[str, int] = {}
+
+    def add(self, name: str, source: IO[bytes], size_bytes: int | None = None) -> None:
+        """All of an open file, or as much as it had when its size was taken."""
+        status = os.fstat(source.fileno())
+        left = status.st_size if size_bytes is None else size_bytes
+        with self._archive.open(name, "w", force_zip64=True) as member:
+            while block := source.read(min(left, BLOCK_BYTES)):
+                left -= member.write(block)
+        self.modes[name] = status.st_mode & 0o777
+
+
+@contextmanager
+def writing(path: Path) -> Iterator[Writer]:
+    """Only its owner may read it, since it holds the key and the tokens."""
+    if os.path.lexists(path):
+        raise FileExistsError(f"{path} already exists, and a backup replaces nothing: choose another name")
+    with NamedTemporaryFile(dir=path.parent, prefix=f".{path.name}.") as draft:
+        with ZipFile(draft, "w", ZIP_DEFLATED, compresslevel=1) as archive:
+            yield (writer := Writer(archive))
+            archive.writestr(LIST_NAME, json.dumps({"version": VERSION, "modes": writer.modes}))
+        draft.flush()
+        os.fsync(draft.fileno())
+        with _opened(Path(draft.name)) as (archive, _):
+            if name := archive.testzip():
+                raise BadZipFile(f"{name} does not read back as it was written")
+        os.replace(draft.name, path)
+        Path(draft.name).touch()  # for the context to remove
+    disk.sync(path.parent)
+
+
+def extract(path: Path, folder: Path) -> None:
+    """Raises OSError, and may then leave some of the files."""
+    with _opened(path) as (archive, modes):
+        for name, mode in modes.items():
+            (target := folder / name).parent.mkdir(parents=True, exist_ok=True)
+            descriptor = os.open(target, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode & 0o777)
+            with open(descriptor, "wb") as file, archive.open(name) as member:
+                while block := member.read(BLOCK_BYTES):
+                    if block == _ERASED:  # as most of a young flash is
+                        file.seek(BLOCK_BYTES, os.SEEK_CUR)
+                    else:
+                        file.write(block)
+                file.truncate()
+    disk.sync(*folder.rglob("*"))
+
+
+@contextmanager
+def _opened(path: Path) -> Iterator[tuple[ZipFile, dict[str, int]]]:
+    try:
+        with ZipFile(path) as archive:
+            if any(member.header_offset < 0 for member in archive.infolist()):
+                raise BadZipFile("its beginning is missing, or its directory is damaged")
+            if LIST_NAME not in (names := set(archive.namelist())):
+                raise BadZipFile(f"it lacks {LIST_NAME}")
+            listed = json.loads(archive.read(LIST_NAME))
+            if listed["version"] > VERSION:
+                raise OSError(f"{path} is a backup of version {listed['version']}: install a newer meshjoin")
+            for name in listed["modes"]:
+                if name not in names:
+                    raise BadZipFile(f"it lacks {name}")
+                if PurePosixPath(name).is_absolute() or ".." in PurePosixPath(name).parts:
+                    raise BadZipFile(f"{name} lies outside its folder")
+            yield archive, listed["modes"]
+    except _DAMAGE as error:
+        cause = "it is cut short, or is no backup" if str(error) == "File is not a zip file" else error
+        raise OSError(f"{path} cannot be restored from: {cause}") from None

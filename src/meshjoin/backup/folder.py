@@ -1,0 +1,115 @@
+"""What of a base's folder goes into a backup, and in which order, so that the parts agree.
+
+The store is read in one transaction. The clients' cursors are taken before that begins, so none is ahead of
+it. A run's folder also holds the whole emulated world, so its clock stands still while the nodes' flash is
+copied. What comes back is then what a kill at that moment would have left.
+"""
+
+import json
+import os
+import re
+import shutil
+from contextlib import ExitStack, closing, suppress
+from pathlib import Path
+from tempfile import TemporaryDirectory
+
+from meshjoin import disk
+from meshjoin.backup.file import Writer, extract, writing
+from meshjoin.emulator.migrations import FACTS_NAME, FOLDER_VERSION, LOG_NAME, version_of
+from meshjoin.emulator.run_folder import KEY_NAME, STORE_NAME, facts_of, is_a_run, key_of
+from meshjoin.emulator.standstill import standing_still
+from meshjoin.emulator.upgrade import scenario_of
+from meshjoin.folder_lock import FolderLock
+from meshjoin.store.snapshot import Contents, Snapshot
+
+SERVICE_NAME, SCENARIO_NAME, DRAFT_NAME = "service.toml", "scenario", "restore.draft"
+SCENARIO_FILES = "*.toml", "*.csv", "*.sql", "readings/*", "history/*", "tables/*"
+LEFT_OUT = re.compile(r"(base\..*|emulator|scenario)(/.*)?|.*\.(pid|new)")
+"""The store, which is read through SQLite, and its copies; the emulated nodes of a deployment, which are not
+the base's; a run's scenario, which is taken from wherever it lies; and what is of use only for a moment."""
+REBUILT_FROM_THE_LOG = "frames.parquet", "saved.parquet"
+
+
+def back_up(folder: Path, path: Path, scenario: Path | None = None) -> Contents:
+    """Raises OSError or UnreadableStore, and then leaves no file."""
+    facts = facts_of(folder)
+    if not (is_a_run(facts) or (folder / SERVICE_NAME).is_file()):
+        raise FileNotFoundError(f"{folder} is not the folder of a run or of a deployment")
+    if path.resolve().is_relative_to(folder.resolve()):
+        raise OSError(f"{path} would be lost together with {folder}: put the backup outside it")
+    if not (folder / KEY_NAME).exists():
+        raise FileNotFoundError(f"{folder} has no {KEY_NAME}, without which a backup could not be used")
+    with writing(path) as writer, ExitStack() as stack:
+        if is_a_run(facts):
+            _add_scenario(writer, _scenario_folder(folder, scenario))
+        with standing_still(folder):
+            growing = []
+            for name in _names_in(folder):
+                with suppress(FileNotFoundError):  # a log that has just been rotated
+                    if name == LOG_NAME:
+                        file = stack.enter_context((folder / name).open("rb"))
+                        growing.append((name, file, os.fstat(file.fileno()).st_size))
+                    else:
+                        with (folder / name).open("rb") as file:
+                            writer.add(name, file)
+            snapshot = stack.enter_context(closing(Snapshot(folder / STORE_NAME, key_of(folder))))
+        for each in growing:
+            writer.add(*each)
+        copy = (
+            Path(stack.enter_context(TemporaryDirectory(dir=path.parent, prefix=f".{path.name}.")))
+            / STORE_NAME
+        )
+        contents = snapshot.copy_to(copy)
+        with copy.open("rb") as file:
+            writer.add(STORE_NAME, file)
+    return contents
+
+
+def restore(path: Path, folder: Path) -> bool:
+    """Returns whether it is a run's folder. Raises OSError, and then leaves the folder as it was."""
+    is_new = not folder.exists()
+    if not is_new and not (folder.is_dir() and all(each.name == DRAFT_NAME for each in folder.iterdir())):
+        raise FileExistsError(f"{folder} is not empty, and a restore replaces nothing: choose a new folder")
+    folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+    with closing(FolderLock(folder)):
+        shutil.rmtree(draft := folder / DRAFT_NAME, ignore_errors=True)
+        try:
+            extract(path, draft)
+            if is_run := is_a_run(facts := facts_of(draft)):
+                disk.put(
+                    draft / FACTS_NAME, json.dumps(facts | {"scenario": SCENARIO_NAME}, indent=2).encode()
+                )
+        except BaseException:
+            shutil.rmtree(folder if is_new else draft, ignore_errors=True)
+            raise
+        for each in sorted(draft.iterdir(), key=lambda each: each.name in (FACTS_NAME, SERVICE_NAME)):
+            disk.sync(folder)  # those two mark a folder as whole, so they come last
+            each.rename(folder / each.name)
+        draft.rmdir()
+        disk.sync(folder, folder.parent)
+    return is_run
+
+
+def _names_in(folder: Path) -> list[str]:
+    names = (path.relative_to(folder).as_posix() for path in folder.rglob("*") if path.is_file())
+    unwanted = REBUILT_FROM_THE_LOG if (folder / LOG_NAME).exists() else ()
+    return sorted(name for name in names if not (LEFT_OUT.fullmatch(name) or name in unwanted))
+
+
+def _scenario_folder(run: Path, given: Path | None) -> Path:
+    """It is held against the run's fingerprint, unless that would first upgrade the folder."""
+    facts = facts_of(run)
+    folder = given or run / str(facts.get("scenario", ""))
+    if not (folder / "scenario.toml").exists():
+        raise FileNotFoundError(
+            f"the scenario of {run} belongs in its backup: say where it is with --scenario"
+        )
+    if version_of(facts) == FOLDER_VERSION:
+        scenario_of(run, folder)
+    return folder
+
+
+def _add_scenario(writer: Writer, folder: Path) -> None:
+    for path in sorted(path for pattern in SCENARIO_FILES for path in folder.glob(pattern) if path.is_file()):
+        with path.open("rb") as file:
+            writer.add(f"{SCENARIO_NAME}/{path.relative_to(folder).as_posix()}", file)

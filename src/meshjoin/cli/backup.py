@@ -1,0 +1,41 @@
+"""`meshjoin backup` and `meshjoin restore`: a base's folder to one file, and back."""
+
+from pathlib import Path
+from shlex import quote
+from typing import Annotated
+
+from typer import Argument, Option
+
+
+def backup(
+    folder: Annotated[
+        Path, Argument(help="The folder of a run or of a deployment. Its base may be running.")
+    ],
+    file: Annotated[Path, Argument(help="The backup to write, such as monday.zip. Best on another disk.")],
+    scenario: Annotated[
+        Path | None, Option(help="A run's scenario folder.", show_default="the one that it names")
+    ] = None,
+) -> None:
+    """Copy all that a base needs into one file: its store, key and tokens, and its mesh's description."""
+    from meshjoin.backup.folder import back_up
+
+    contents = back_up(folder, file, scenario)
+    print(
+        f"Wrote {file}: {contents.reports:,} reports, {file.stat().st_size / 1e6:,.1f} MB. "
+        "It holds the mesh's key and the tokens, so keep it private."
+    )
+
+
+def restore(
+    file: Annotated[Path, Argument(help="A file that `meshjoin backup` wrote.")],
+    folder: Annotated[Path, Argument(help="A new or empty folder.")],
+) -> None:
+    """Make a base's folder again from a backup, on this machine or another."""
+    from meshjoin.backup import folder as folders
+    from meshjoin.emulator.run_folder import is_finished
+
+    is_run, where = folders.restore(file, folder), quote(str(folder))
+    print(f"Restored {folder}.")
+    if not is_finished(folder):
+        start = f"run {where}/{folders.SCENARIO_NAME} --out {where} --resume" if is_run else f"serve {where}"
+        print(f"Once the old base has stopped for good, carry on with: meshjoin {start}")

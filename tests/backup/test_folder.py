@@ -1,0 +1,202 @@
+import json
+import shutil
+import sqlite3
+import stat
+import zipfile
+from contextlib import closing
+
+import pytest
+
+from meshjoin.backup.file import LIST_NAME
+from meshjoin.backup.folder import back_up, restore
+from meshjoin.emulator.upgrade import scenario_of
+from meshjoin.folder_lock import FolderLock
+from meshjoin.store.errors import UnreadableStore
+from meshjoin.store.store import Store
+from tests.support.commands import meshjoin
+from tests.support.releases import KILLED_MS, Served, unpack, unused_port
+from tests.support.scenarios import table
+
+
+@pytest.fixture
+def stopped(tmp_path):
+    """A run of the release 26dd028, as a kill left it."""
+    unpack("26dd028", tmp_path)
+    return tmp_path / "killed"
+
+
+@pytest.fixture
+def backup(stopped, tmp_path):
+    back_up(stopped, path := tmp_path / "backup.zip", tmp_path / "scenario")
+    return path
+
+
+def files_in(folder):
+    return {
+        path.relative_to(folder).as_posix(): path.read_bytes() for path in folder.rglob("*") if path.is_file()
+    }
+
+
+def test_a_running_base_is_backed_up_and_goes_on_elsewhere_with_every_promise_kept(tmp_path):
+    unpack("26dd028", here := tmp_path / "here")
+    (there := tmp_path / "there").mkdir()
+    with Served(here, "killed", "--resume", "--speed", "5", "--port", unused_port()) as run:
+        run.wait(KILLED_MS + 30_000)
+        run.call("PUT", "/tables/limits", text="catchment,most\n1,3.5\n2,4\n")
+        before, token = run.everything(), json.loads((run.out / "api.json").read_text())["viewer_token"]
+        made = meshjoin("backup", run.out, there / "monday.zip")
+        assert made.returncode == 0, made.stderr
+        run.wait(run.get("/status")["now_ms"] + 5_000)
+    shutil.rmtree(here)
+
+    restored = meshjoin("restore", there / "monday.zip", there / "run")
+    assert f"run {there}/run/scenario --out {there}/run --resume" in restored.stdout, restored.stderr
+    (there / "scenario").symlink_to(there / "run" / "scenario")
+    with Served(there, "run", "--resume", "--speed", "30", "--keep-serving", "--port", unused_port()) as run:
+        run.until(lambda: json.loads((run.out / "run.json").read_text())["finished"])
+        after = run.until(run.everything)
+        assert run.call("GET", "/identity", token)["role"] == "viewer"
+    assert after["reports"][: len(before["reports"])] == before["reports"]
+    assert {path: after["rows"][path] for path in before["rows"]} == before["rows"]
+    assert (after["tables"], after["questions"]) == (before["tables"], before["questions"])
+    assert [row["kind"] for row in table(there / "run" / "outages.csv")] == ["crash", "crash"]
+    verified = meshjoin("verify", there / "scenario", there / "run")
+    assert verified.returncode == 0, verified.stdout
+
+
+def test_a_backup_before_an_upgrade_upgrades_nothing_and_keeps_its_secrets(stopped, backup, tmp_path):
+    restore(backup, restored := tmp_path / "restored")
+    for folder in stopped, restored:
+        assert "version" not in json.loads((folder / "run.json").read_text())
+        with closing(sqlite3.connect(folder / "base.sqlite")) as db:
+            assert db.execute("PRAGMA user_version").fetchone() == (4,)
+    then, now = files_in(stopped), files_in(restored)
+    kept = "mesh.key", "api.json", "audit.jsonl", "resume.log", "nodes/1.flash"
+    assert [now[name] for name in kept] == [then[name] for name in kept]
+    assert files_in(restored / "scenario") == files_in(tmp_path / "scenario")
+    for secret in backup, restored / "mesh.key", restored / "api.json":
+        assert stat.S_IMODE(secret.stat().st_mode) == 0o600
+
+
+def test_a_finished_run_comes_back_with_its_records(stopped, tmp_path):
+    back_up(tmp_path / "finished", tmp_path / "backup.zip")
+    shutil.rmtree(tmp_path / "scenario")
+    restore(tmp_path / "backup.zip", tmp_path / "restored")
+    assert meshjoin("report", tmp_path / "restored").returncode == 0
+
+
+def test_a_deployments_folder_is_backed_up_as_it_serves(tmp_path):
+    texts = {"service.toml": "", "mesh.key": "00", "gateways/0.json": "{}", "deployment/nodes.csv": "node"}
+    for name, text in (texts | {"emulator/1.flash": "not the base's"}).items():
+        (path := tmp_path / "served" / name).parent.mkdir(parents=True, exist_ok=True)
+        path.write_text(text)
+    with (
+        closing(FolderLock(folder := tmp_path / "served")),
+        closing(Store(folder / "base.sqlite", True, 0, b"\0")) as store,
+    ):
+        store.put_state("said", "before")
+        back_up(folder, tmp_path / "backup.zip")
+        store.put_state("said", "after")
+    restore(tmp_path / "backup.zip", restored := tmp_path / "restored")
+    assert files_in(restored).keys() == {*texts, "base.sqlite"}
+    with closing(Store(restored / "base.sqlite", True, 0, b"\0")) as store:
+        assert store.state("said") == "before"
+
+
+def remove_store(run):
+    for path in run.glob("base.sqlite*"):
+        path.unlink()
+
+
+def empty_store(run):
+    remove_store(run)
+    (run / "base.sqlite").touch()
+
+
+def change_a_report(run):
+    with closing(sqlite3.connect(run / "base.sqlite")) as db, db:
+        db.execute("UPDATE reports SET rows = rows + 1 WHERE report = (SELECT min(report) FROM reports)")
+
+
+def edit_the_scenario(run):
+    scenario_of(run, run.parent / "scenario")
+    (run.parent / "scenario" / "queries.sql").write_text("")
+
+
+@pytest.mark.parametrize(
+    ("spoil", "cause"),
+    [
+        (remove_store, "is missing"),
+        (empty_store, "is empty"),
+        (change_a_report, "is damaged"),
+        (lambda run: (run / "mesh.key").unlink(), "has no mesh.key"),
+        (lambda run: (run / "mesh.key").write_text("00"), "not the store of the mesh"),
+        (lambda run: (run / "run.json").unlink(), "not the folder of a run"),
+        (edit_the_scenario, "another scenario"),
+    ],
+)
+def test_no_backup_is_made_that_could_not_be_used(stopped, tmp_path, spoil, cause):
+    spoil(stopped)
+    (elsewhere := tmp_path / "elsewhere").mkdir()
+    with pytest.raises((OSError, UnreadableStore), match=cause):
+        back_up(stopped, elsewhere / "backup.zip", tmp_path / "scenario")
+    assert not any(elsewhere.iterdir())
+
+
+def test_the_command_then_fails(stopped, tmp_path):
+    remove_store(stopped)
+    made = meshjoin("backup", stopped, tmp_path / "backup.zip", "--scenario", tmp_path / "scenario")
+    assert (made.returncode, made.stdout) == (2, "") and "base.sqlite is missing" in made.stderr
+
+
+def test_neither_command_replaces_anything(stopped, backup, tmp_path):
+    before = files_in(tmp_path)
+    with pytest.raises(FileExistsError, match="already exists"):
+        back_up(stopped, backup, tmp_path / "scenario")
+    with pytest.raises(OSError, match="outside it"):
+        back_up(stopped, stopped / "backup.zip", tmp_path / "scenario")
+    with pytest.raises(FileExistsError, match="not empty"):
+        restore(backup, stopped)
+    assert files_in(tmp_path) == before
+
+
+def test_a_backup_that_is_cut_or_has_any_bit_flipped_is_refused_or_gives_the_same_files(backup, tmp_path):
+    restore(backup, tmp_path / "whole")
+    data, whole, refusals = backup.read_bytes(), files_in(tmp_path / "whole"), 0
+    places = [*range(0, len(data), len(data) // 40), *range(len(data) - 3_000, len(data), 13)]
+    flipped = [data[:at] + bytes([data[at] ^ 1 << at % 8]) + data[at + 1 :] for at in places]
+    for spoilt in [b"", data[:1_000], data[:-1], data[100:], *flipped]:
+        backup.write_bytes(spoilt)
+        try:
+            restore(backup, folder := tmp_path / "restored")
+        except OSError as error:
+            assert f"{backup} cannot be restored from: " in str(error) and not folder.exists()
+            refusals += 1
+        else:
+            assert files_in(folder) == whole
+            shutil.rmtree(folder)
+    assert refusals > 100
+
+
+@pytest.mark.parametrize(
+    ("change", "cause"),
+    [
+        (lambda members, _: members.pop("mesh.key"), "it lacks mesh.key"),
+        (
+            lambda members, listed: (members.update({"../x": b""}), listed["modes"].update({"../x": 0})),
+            "outside",
+        ),
+        (lambda _, listed: listed.update(version=2), "install a newer meshjoin"),
+    ],
+)
+def test_so_is_one_that_is_not_as_its_list_says(backup, tmp_path, change, cause):
+    with zipfile.ZipFile(backup) as archive:
+        members = {name: archive.read(name) for name in archive.namelist()}
+    change(members, listed := json.loads(members[LIST_NAME]))
+    with zipfile.ZipFile(backup, "w") as archive:
+        for name, data in (members | {LIST_NAME: json.dumps(listed)}).items():
+            archive.writestr(name, data)
+    (folder := tmp_path / "restored").mkdir()
+    with pytest.raises(OSError, match=cause):
+        restore(backup, folder)
+    assert not any(folder.iterdir())
