@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping, Sequence
 from functools import lru_cache
+from itertools import product
 from typing import NamedTuple
 
 from meshjoin.net.dissemination import plan_room_bytes
@@ -16,6 +17,7 @@ from meshjoin.query.model import TRUE, Expr, Time
 from meshjoin.wire import plan as wire
 from meshjoin.wire.plan import Code, Column, Directory, Fragment, Mode, Peak, Record, Selection
 
+_RESULT_OF = {Mode.BAND: Matches, Mode.MATCHES: Matches, Mode.FLAGS: Flags, Mode.TOTALS: Totals}
 _encoded = lru_cache(maxsize=256, typed=True)(wire.encode)
 """A column takes milliseconds to code, and admission writes the whole plan afresh for each query."""
 
@@ -80,6 +82,20 @@ def served_by(
             for numbers in (writer.ship_tables(each.block), (writer.fragment(each),)):
                 serves |= {key: numbers} if set(numbers) <= set(running) else {}
     return serves
+
+
+def has_fragment(workload: Workload, placement: Placement, log: bytes) -> bool:
+    """Whether a plan has ever run this block in this mode and window, however else it was placed."""
+    block, writer, known = placement.block, _Writer(workload, log), len(wire.decode(log).fragments)
+    if writer.log != log:  # it is of other sources
+        return False
+    if placement.mode == Mode.FILTER and max(writer.ship_tables(block)) < known:
+        return True
+    if placement.mode != Mode.FILTER and not isinstance(block.result, _RESULT_OF[placement.mode]):
+        return False
+    ways = product((wire.NO_LEAD, *range(len(block.tables))), (False, True), (False, True))
+    variants = (placement._replace(lead=lead, by_source=by, is_unfiltered=raw) for lead, by, raw in ways)
+    return any(writer.fragment(each) < known for each in variants)
 
 
 def plan_bytes(workload: Workload, placed: Mapping[BlockKey, Placement], round_ms: int) -> int:

@@ -6,6 +6,7 @@ import pytest
 
 from meshjoin.base.catalog import queries
 from meshjoin.base.evidence.rounds import Coverage
+from meshjoin.base.evidence.upgrade import OLD_PLAN
 from meshjoin.base.results.archive import Archive
 from meshjoin.planner.compiler import compile_plan, served_by
 from meshjoin.planner.placement import place
@@ -16,7 +17,6 @@ from meshjoin.query.model import QueryError
 from meshjoin.query.pushdown.driver import plan_query
 from meshjoin.query.sandbox import session
 from meshjoin.query.sandbox.process import CRASHED, QueryFailed
-from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import FLASH_FLOOD, summary
 from tests.support.offline import Offline, as_tuples, workload_of
 
@@ -88,6 +88,9 @@ def upgraded(folder, monkeypatch, select, before, after):
     with monkeypatch.context() as old_version:
         old_version.setattr(Coverage, "as_json", without_digests)
         base.save()
+    queries_then = {1: base.catalog.entry(1).query}
+    placed = place(base.workload, queries_then, Strategy.PATH, 60_000)
+    base.store.put_state(OLD_PLAN, compile_plan(base.workload, placed, 60_000, (), b"").log)
     restart_as(after, base, monkeypatch)
     return base
 
@@ -107,10 +110,17 @@ def test_but_not_for_a_block_of_another_kind(tmp_path, monkeypatch):
     assert_fetched_and_right(upgraded(tmp_path, monkeypatch, SUM, as_it_is, unsummarised))
 
 
-@known_issue("upgrade-keeps-an-old-error")
-def test_nor_for_one_with_other_conditions(tmp_path, monkeypatch):
-    base = upgraded(tmp_path, monkeypatch, SUM, too_narrow, as_it_is)
-    promised(set(lacking := base.step()) == set(base.sources), lacking)
+@pytest.mark.parametrize("select", [SUM, LISTING])
+def test_nor_for_one_with_other_conditions(tmp_path, monkeypatch, select):
+    assert_fetched_and_right(upgraded(tmp_path, monkeypatch, select, too_narrow, as_it_is))
+
+
+def test_the_verdict_is_kept_though_the_plan_and_the_version_change_again(tmp_path, monkeypatch):
+    base = upgraded(tmp_path, monkeypatch, SUM, as_it_is, as_it_is)
+    stored = list(base.store.evidence_since(0))
+    restart_as(unsummarised, base, monkeypatch)
+    restart_as(as_it_is, base, monkeypatch)
+    assert set(base.step()) == {3} and list(base.store.evidence_since(0)) == stored
 
 
 @pytest.mark.parametrize(("before", "after"), [(as_it_is, unsummarised), (too_narrow, as_it_is)])

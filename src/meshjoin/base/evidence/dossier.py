@@ -11,7 +11,6 @@ import json
 import zlib
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from functools import cache
 from itertools import chain
 from typing import NamedTuple, Protocol
 
@@ -20,7 +19,7 @@ import numpy as np
 from meshjoin.base.evidence.ledger import Ledger, Span
 from meshjoin.base.evidence.news import News
 from meshjoin.base.evidence.omissions import Omissions
-from meshjoin.base.evidence.rounds import BlocksOf, Coverage, Round, Rounds, counted
+from meshjoin.base.evidence.rounds import Coverage, Round, Rounds, counted
 from meshjoin.base.evidence.views import SpanView, View, Voucher, with_peaks
 from meshjoin.base.results.publisher import Evidence
 from meshjoin.deployment import Deployment
@@ -56,10 +55,7 @@ class Saved(Protocol):
 
 
 class Dossier:
-    def __init__(
-        self, deployment: Deployment, store: Saved, floor_ms: int, blocks_of: BlocksOf = lambda _: {}
-    ) -> None:
-        self._blocks_of = cache(blocks_of)
+    def __init__(self, deployment: Deployment, store: Saved, floor_ms: int) -> None:
         self._deployment, self._store, self._size = deployment, store, len(deployment.stations)
         self._new_readings: list[tuple[int, ...]] = []
         self._new_spans: list[tuple[int, Span]] = []
@@ -244,7 +240,7 @@ class Dossier:
                     self.ledger.narrow(station, span._replace(end_ms=min(span.end_ms, end_ms)))
             for coverage in batches:
                 if start_ms < coverage.end_ms <= end_ms:
-                    self._rounds.add(coverage.upgraded(self._blocks_of))
+                    self._rounds.add(coverage)
         self._views.clear()
 
 

@@ -7,7 +7,7 @@ numbers as they arrive, so nothing here depends on a plan.
 """
 
 from bisect import bisect_right, insort
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
@@ -15,14 +15,10 @@ import numpy as np
 
 from meshjoin.net.timing import LONGEST_ROUND_MS
 from meshjoin.planner.placement import BlockKey
-from meshjoin.query.logical import Block, Flags, Matches, Partials, Totals
+from meshjoin.query.logical import Partials
 from meshjoin.wire.band import Band
 from meshjoin.wire.batch import Readings
 from meshjoin.wire.plan import Mode, due_windows
-
-RESULT_OF = {Mode.BAND: Matches, Mode.MATCHES: Matches, Mode.FLAGS: Flags, Mode.TOTALS: Totals}
-
-BlocksOf = Callable[[int], Mapping[BlockKey, Block]]  # a query, by its id
 
 
 class Coverage(NamedTuple):
@@ -48,24 +44,6 @@ class Coverage(NamedTuple):
         blocks = {key: (Mode(mode), size_ms) for key, (mode, size_ms) in blocks}
         results = {output: dict(partials) for output, partials in results}
         return cls(start_ms, end_ms, blocks, covered, unread, dict(bands), dict(peaks), results)
-
-    def upgraded(self, blocks_of: BlocksOf) -> "Coverage":
-        """Earlier versions stored keys with no digest. To void them would take back old answers, whose
-        readings are in no log now. So they count, if the query has as many blocks, of the same kinds."""
-        ran: dict[int, list[tuple[BlockKey, Mode]]] = {}
-        for key, (mode, _) in sorted(self.blocks.items()):
-            if not key[2:]:
-                ran.setdefault(key[0], []).append((key, mode))
-        keys: dict[BlockKey, BlockKey] = {}
-        for query_id, old in ran.items():
-            if len(blocks := blocks_of(query_id)) == len(old):
-                for (old_key, mode), (key, block) in zip(old, blocks.items(), strict=True):
-                    if mode == Mode.FILTER or isinstance(block.result, RESULT_OF[mode]):
-                        keys[old_key] = key
-        return self._replace(
-            blocks={keys.get(key, key): how for key, how in self.blocks.items()},
-            results={(keys.get(key, key), ms): rows for (key, ms), rows in self.results.items()},
-        )
 
 
 @dataclass(eq=False)

@@ -20,6 +20,7 @@ import numpy as np
 
 from meshjoin.base.catalog import Catalog, Entry
 from meshjoin.base.evidence.dossier import Dossier
+from meshjoin.base.evidence.upgrade import give_evidence_its_digests
 from meshjoin.base.repair.needs import (
     LAST_CHANCE_SHARE,
     MANY_SOURCES,
@@ -36,10 +37,7 @@ from meshjoin.base.results.shelf import Shelf
 from meshjoin.deployment import Deployment
 from meshjoin.net.ports import NEVER
 from meshjoin.node.log import horizon_ms, most_records_per_period
-from meshjoin.planner.placement import BlockKey, keyed_blocks
 from meshjoin.planner.workload import Workload
-from meshjoin.query.logical import Block
-from meshjoin.query.model import QueryError
 from meshjoin.store.store import Report, Store, StoreError
 
 HORIZON_MS = 24 * 3_600_000
@@ -80,7 +78,8 @@ class Windows:
         self._judged_to_ms = 0  # the start of the last open window that has had its turn
         self._answering: dict[Statement, Window] = {}
         self._seen_version, self._was_cut_off = 0, np.zeros(len(self._deployment.stations), bool)
-        self.dossier = Dossier(self._deployment, store, self._floor_ms(now_ms), self._blocks_of)
+        give_evidence_its_digests(store, catalog, workload)
+        self.dossier = Dossier(self._deployment, store, self._floor_ms(now_ms))
         self._examiner = Examiner(workload, self.dossier)
 
     @property
@@ -201,11 +200,6 @@ class Windows:
         self._open |= windows
         self._unrevised |= windows
         self._reopened = set(windows)
-
-    def _blocks_of(self, query_id: int) -> dict[BlockKey, Block]:
-        with suppress(QueryError):  # a text that has long been dropped must not keep the base from starting
-            return keyed_blocks(query_id, self._catalog.entry(query_id).query)
-        return {}
 
     def _window_of(self, report: Report) -> Window:
         return Window(self._catalog.entry(report.query_id), report.window_start, report.window_end, report)

@@ -1,0 +1,65 @@
+"""The one step of a store's upgrade that takes the planner: to say which blocks its oldest evidence is for.
+
+Version 2 named a block by its query and place alone, and a text may be planned differently now. To void that
+evidence would take back answers whose readings are in no log any more. To trust it would keep an old error.
+So it is stored again under a block's present key, if the mesh's plan of that time has the block's very
+fragment. Under its old key it vouches for nothing.
+"""
+
+import json
+import zlib
+from contextlib import suppress
+from functools import cache
+
+from meshjoin.base.catalog import Catalog
+from meshjoin.base.evidence.rounds import Coverage
+from meshjoin.planner.compiler import has_fragment
+from meshjoin.planner.placement import BlockKey, Placement, keyed_blocks, peaks
+from meshjoin.planner.workload import Workload
+from meshjoin.query.model import QueryError
+from meshjoin.store.store import Store
+from meshjoin.wire.plan import Mode
+
+OLD_PLAN = "plan before digests"
+
+
+def give_evidence_its_digests(store: Store, catalog: Catalog, workload: Workload) -> None:
+    """Once, and in one commit."""
+    if not (log := store.state(OLD_PLAN)):
+        return
+    deployment = workload.deployment
+
+    @cache
+    def key_of(
+        old: tuple, mode: Mode, window_ms: int, round_ms: int, thinned: frozenset[str]
+    ) -> BlockKey | None:
+        with suppress(QueryError, LookupError):  # a text that has long been dropped must not stop an upgrade
+            query = catalog.entry(old[0]).query
+            key, block = list(keyed_blocks(old[0], query).items())[old[1]]
+            placement, tables = Placement(block, mode, window_ms=window_ms), list(deployment.settings.tables)
+            may_thin = {
+                tables[peak.table] for peak in peaks(workload, {old[0]: query}, {key: placement}, round_ms)
+            }
+            if thinned & set(block.tables) <= may_thin and has_fragment(workload, placement, log):
+                return key
+        return None
+
+    def with_digests(batch: Coverage) -> Coverage:
+        thinned = frozenset(deployment.stations[station].kind for station in batch.peaks)
+        round_ms = batch.end_ms - batch.start_ms
+        keys = {old: key_of(old, *how, round_ms, thinned) for old, how in batch.blocks.items() if not old[2:]}
+        return batch._replace(
+            blocks={key: batch.blocks[old] for old, key in keys.items() if key},
+            results={(key, ms): rows for (old, ms), rows in batch.results.items() if (key := keys.get(old))},
+        )
+
+    with store.transaction():
+        for record in list(store.evidence_since(0)):
+            batches = (
+                with_digests(Coverage.of_json(each)) for each in json.loads(zlib.decompress(record))[1]
+            )
+            if kept := [batch for batch in batches if batch.blocks]:
+                data = zlib.compress(json.dumps([[], [batch.as_json() for batch in kept]]).encode(), 1)
+                last_ms, first_ms = max(each.end_ms for each in kept), min(each.start_ms for each in kept)
+                store.add_evidence([(last_ms, data)], floor_ms=0, first_ms=first_ms)
+        store.put_state(OLD_PLAN, b"")
