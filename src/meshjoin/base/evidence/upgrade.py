@@ -6,12 +6,11 @@ So it is stored again under a block's present key, if the mesh's plan of that ti
 fragment. Under its old key it vouches for nothing.
 """
 
-import json
-import zlib
 from contextlib import suppress
 from functools import cache
 
 from meshjoin.base.catalog import Catalog
+from meshjoin.base.evidence.records import packed, unpacked
 from meshjoin.base.evidence.rounds import Coverage
 from meshjoin.planner.compiler import has_fragment
 from meshjoin.planner.placement import BlockKey, Placement, keyed_blocks, peaks
@@ -55,11 +54,7 @@ def give_evidence_its_digests(store: Store, catalog: Catalog, workload: Workload
 
     with store.transaction():
         for record in list(store.evidence_since(0)):
-            batches = (
-                with_digests(Coverage.of_json(each)) for each in json.loads(zlib.decompress(record))[1]
-            )
-            if kept := [batch for batch in batches if batch.blocks]:
-                data = zlib.compress(json.dumps([[], [batch.as_json() for batch in kept]]).encode(), 1)
+            if kept := [batch for batch in map(with_digests, unpacked(record)[1]) if batch.blocks]:
                 last_ms, first_ms = max(each.end_ms for each in kept), min(each.start_ms for each in kept)
-                store.add_evidence([(last_ms, data)], floor_ms=0, first_ms=first_ms)
+                store.add_evidence([(last_ms, packed([], kept))], floor_ms=0, first_ms=first_ms)
         store.put_state(OLD_PLAN, b"")
