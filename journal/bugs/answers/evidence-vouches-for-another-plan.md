@@ -20,3 +20,20 @@ A revision then names the sources whose logs no longer hold the window, and a su
 
 **Still open** (`upgrade-keeps-an-old-error`). If a version with no digests gave a text other conditions, in a block of the same kind, its evidence still counts. That is so for the rare SQL that it answered wrongly: the windows that are open across the upgrade can keep that error.
 Not tried: to compare each block with the stored plan of the mesh, once, at the first start, and keep the verdict.
+
+**Mended, by what had not been tried.** The store's migration sets the mesh's plan aside if any evidence lacks digests. At its next start the base compiles each block as the evidence says that it ran, and looks for that very fragment in the old plan (`base/evidence/upgrade.py`).
+What matches is stored again under the block's present key, in one commit, and the old keys vouch for nothing. So the code that judged old evidence at every load has gone. It could not be a plain migration, since it takes the planner and the deployment.
+The plan must be set aside first: it only grows, so after one start it would hold the new fragments too, and approve of everything.
+
+The fear was that everyday texts compile differently now, and would be voided. On stores that `fc189c9` wrote, none was:
+
+| store | blocks | batches' entries, kept of all | took |
+|---|---|---|---|
+| the fixture in `tests/upgrade` | 5 | 219 of 219 | 0.9 s |
+| `hydrology` | 18 | 22,824 of 22,824 | 2.0 s |
+| `totals` | 2 | 308 of 308 | 0.8 s |
+
+`test_nor_for_one_with_other_conditions` now passes, for a sum and a listing. Its set-up gained the plan that a real old store has.
+
+**What it cannot see.** The plan does not say which query a fragment ran for. So old evidence still counts if another query ran the very fragment that this text has now, or shipped the whole table.
+A store that `26dd028` has already resumed has the new fragments in its plan, and gains nothing. A fragment that was dropped when the plan outgrew the flash is not found, so those open windows are fetched again.
