@@ -50,7 +50,7 @@ def test_no_row_of_a_misread_summary_is_called_certain():
     query = plan("SELECT zone IN [1, NULL] AS upper, sum(mm) FROM rain GROUP BY ALL")
     answerer = Answerer(query, DEPLOYMENT)
     answer = answerer.answer(random_readings(Random(0)))
-    assert len(answer) and all(answerer.provisional(answer, excluded=[7]))
+    assert len(answer) and all(answerer.provisional(answer, left_out=[7]))
 
 
 def test_a_name_with_a_kelvin_sign_is_not_the_name_with_a_k():
