@@ -96,7 +96,7 @@ def test_a_copy_that_is_lost_under_the_running_base_is_rebuilt(path, undisturbed
         work(store, 10)
         assert contents(path) == undisturbed
         [notice] = store.notices()
-        assert notice.text.startswith(f"{lost} was") and "has been rebuilt" in notice.text
+        assert notice.text.startswith(f"{lost.name} was") and "has been rebuilt" in notice.text
     assert_each_copy_is_enough(path, undisturbed)
 
 

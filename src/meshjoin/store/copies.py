@@ -363,7 +363,7 @@ class Copies:
         with self.replacing:
             draft.put_in_place()
             self._open_store(old.path)
-        self._note(f"{old.path} {old.damage}, and has been rebuilt from its commit log")
+        self._note(f"{old.path.name} {old.damage}, and has been rebuilt from its commit log")
 
     def _rebuild_log(self) -> None:
         old, store = self._log_file, self._store
@@ -373,7 +373,7 @@ class Copies:
         with self.replacing:
             draft.put_in_place()
             self._open_log(path)
-        self._note(f"{old.path} {old.damage}, and has been rebuilt from the store")
+        self._note(f"{old.path.name} {old.damage}, and has been rebuilt from the store")
 
     def _open_store(self, path: Path) -> None:
         """The old connection goes with its last cursor. As its file has moved, that touches no other."""

@@ -212,7 +212,7 @@ def _mend_store(store: _Copy, log: _Copy, durable: bool, news: list[str]) -> Non
                 replay(db, entries)
             if len(entries) > 1:
                 news.append(
-                    f"{store.path} was an old copy, and has been brought up to date from its commit log"
+                    f"{store.path.name} was an old copy, and has been brought up to date from its commit log"
                 )
             return
         except Exception as error:
@@ -220,7 +220,7 @@ def _mend_store(store: _Copy, log: _Copy, durable: bool, news: list[str]) -> Non
     draft = Draft(store.path, size_of(log.db), durable).of_store(log.log)
     if store.position != log.position:
         paths.set_aside(store.path)
-        news.append(f"{store.path} was {store.trouble}, and has been rebuilt from its commit log")
+        news.append(f"{store.path.name} was {store.trouble}, and has been rebuilt from its commit log")
     draft.put_in_place()
 
 
@@ -229,7 +229,7 @@ def _mend_log(store: _Copy, log: _Copy, durable: bool, news: list[str]) -> None:
     draft = Draft(log.path, size_of(store.db), durable).of_log(store.db, store.position)
     if log.position != store.position and (log.position or log.damage or store.position.number):
         paths.set_aside(log.path)
-        news.append(f"{log.path} was {log.trouble}, and has been rebuilt from the store")
+        news.append(f"{log.path.name} was {log.trouble}, and has been rebuilt from the store")
     draft.put_in_place()
 
 

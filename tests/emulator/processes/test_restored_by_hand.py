@@ -20,6 +20,7 @@ from meshjoin.base.results.archive import Archive
 from meshjoin.base.with_radio import BaseWithRadio
 from meshjoin.emulator.backups import Backups
 from meshjoin.emulator.board import Software
+from meshjoin.emulator.flash_migrations import LABEL
 from meshjoin.emulator.processes.driver import LiveRun, Options
 from meshjoin.emulator.processes.service import Service
 from meshjoin.scenario.model import ScheduledQuery
@@ -268,7 +269,7 @@ def test_a_log_that_is_put_back_while_its_nodes_wipe_lasts_is_not_wiped(tmp_path
     flash, copy = run / "nodes" / "1.flash", tmp_path / "1.flash"
     live = LiveRun(scenario, run, Options(200))
     script(live, (245, lambda: shutil.copy(flash, copy)), (255, live.stop))
-    assert any(copy.read_bytes()) and not any(flash.read_bytes())
+    assert any(copy.read_bytes().removesuffix(LABEL)) and not any(flash.read_bytes().removesuffix(LABEL))
     shutil.copy(copy, flash)
     live = LiveRun(scenario, run, Options(200, resume=True))
     script(live, (270, live.stop))

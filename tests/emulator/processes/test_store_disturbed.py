@@ -24,7 +24,7 @@ from tests.emulator.processes.test_restored_by_hand import (
     with_a_late_query,
 )
 from tests.support.copies import COPIES, LOSSES, keep_a_copy
-from tests.support.processes import script
+from tests.support.processes import eventually, script
 from tests.support.scenarios import fault, table
 
 
@@ -47,7 +47,7 @@ def reports_of(run, scenario):
 
 
 @pytest.mark.parametrize("copy", COPIES)
-def test_the_base_goes_on_through_every_kind_of_loss_without_a_restart(tmp_path, copy):
+def test_the_base_goes_on_through_every_kind_of_loss_without_a_restart(tmp_path, capfd, copy):
     scenario, run, old, kept = with_time_to_finish(), tmp_path / "run", tmp_path / "old", []
     live, display = LiveRun(scenario, run, Options(200)), RunDisplay(scenario.deployment, run)
     path = COPIES[copy](run / "base.sqlite")
@@ -55,8 +55,10 @@ def test_the_base_goes_on_through_every_kind_of_loss_without_a_restart(tmp_path,
     def disturb(lose):
         live.world.base.device.come_to_rest()
         kept[:] = reports_of(run, scenario)
+        capfd.readouterr()
         lose(path, old, 1)
         display.show_time_and_results(live.world.agenda.now_ms)
+        eventually(lambda: "has been rebuilt" in capfd.readouterr().err)
 
     live.world.agenda.at(160_000_000, keep_a_copy, path, old)
     for number, lose in enumerate(LOSSES.values()):
