@@ -8,7 +8,7 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -83,6 +83,7 @@ class Submission(NamedTuple):
     overridden: str | None = None  # the objection over which an operator had it admitted
     tables_version: int = 0  # the newest entry of tables.json that it sees
     paused: bool = False
+    renews: int | None = 0  # the submission that it continues over a new table. 0 in an earlier release's
 
 
 @dataclass(frozen=True, eq=False)
@@ -115,6 +116,7 @@ class Record:
     admissions: list[Admission]
     history: list[Submission] | None  # oldest first; None if the run folder has none
     reports: list[Report]  # in order of publication
+    has_gaps: bool  # otherwise it is of a release that could only leave out whole nodes
     saved: pa.Table
     peaks_bytes: Mapping[int, tuple[int, int]]  # RAM, then flash
     owed_again_ms: Mapping[
@@ -122,9 +124,14 @@ class Record:
     ]  # by query id: the windows that its readers lacked at a wipe
     outlived_wipe: frozenset[int | None]  # the ids of the queries that owe their windows, even if dropped
 
+    @cached_property
+    def tables(self) -> list[dict[str, Any]]:
+        """The entries of tables.json: each table that an operator loaded, oldest first."""
+        return read_json(path) if (path := self.folder / "tables.json").exists() else []
+
     def lookups(self, version: int) -> dict[str, Lookup]:
         """The tables that operators had loaded by then, by their names in lower case."""
-        loaded = (entry for entry in read_json(self.folder / "tables.json") if entry["version"] <= version)
+        loaded = (entry for entry in self.tables if entry["version"] <= version)
         return {entry["name"].lower(): Lookup.of_json(entry["lookup"]) for entry in loaded}
 
     def rows(self, query: str) -> list[pa.Table]:
@@ -188,6 +195,7 @@ def read_record(folder: Path) -> Record:
         admissions=admissions,
         history=history,
         reports=_read_reports(folder / "reports.parquet"),
+        has_gaps="gaps" in pq.read_schema(folder / "reports.parquet").names,
         saved=_read_parquet(folder / "saved.parquet", ["node", "ts"]),
         peaks_bytes={
             row.integer("node"): (row.integer("peak_ram_bytes"), row.integer("peak_flash_bytes"))
