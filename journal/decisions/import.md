@@ -25,3 +25,5 @@ truth value on every node. It does not: a column that is declared `nullable` kee
 Rounding is likewise allowed column by column, with `--round`.
 A line with no value at all is simply a skipped sample, and a column that a kind never measures is no part of its
 table, so most files need neither option.
+
+Zones, flags, codes and loggers' formats came later: see [reading field files](field-files.md).

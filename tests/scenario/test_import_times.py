@@ -100,7 +100,11 @@ def test_the_hour_that_repeats_keeps_both_sets_of_readings(tmp_path, clocks, in_
         (at("2026-10-25 00:30", "2026-10-25 01:30"), "Europe/London", r"csv:3: .* came twice"),
         (at("2026-03-29 00:30", "2026-03-29 01:30"), "Europe/London", r"csv:3: .* skipped .* --zone \+01:00"),
         (at("2026-03-29 00:30 IST", "2026-03-29 01:30 IST"), None, r"csv:2: the zone .* is 'IST'"),
-        ("All times are EST\n" + at("2026-03-29", "2026-03-30"), None, r"csv:1: .* \(EST\).* --zone"),
+        (
+            "Saved at 10:00 UTC. All times are EST\n" + at("2026-03-29", "2026-03-30"),
+            None,
+            r"csv:1: .* \(EST\).* --zone",
+        ),
         (at("2026-03-29", "2026-03-30"), "Europe/Lundon", "--zone must be a zone"),
         (at("2026-03-29", "2026-03-30"), "CET", "--zone must be a zone"),
         (at("2026-02-28", "2026-02-29"), None, r"csv:3: time must look like"),

@@ -123,6 +123,7 @@ def test_stations_may_have_decimal_commas(tmp_path):
         (TWO_GAUGES, at_the_mill("mm", "1", "0,4"), r"rain.csv:3: 4 cells for 3 columns"),
         (TWO_GAUGES, at_the_mill("mm", "1", "2", "<0.1"), r"rain.csv:4: mm must be a number, not '<0.1'"),
         (TWO_GAUGES, at_the_mill("mm,note", "1,", "2,leaves"), r"rain.csv:3: .* --skip-column note"),
+        (TWO_GAUGES, at_the_mill("mm,flag", "1,", "2,P"), r"rain.csv:3: flag is 'P'"),
         (TWO_GAUGES, TIPS.replace("Mill", "Mil", 1), r"rain.csv:2: 'Mil' is not a station"),
         (TWO_GAUGES + "Mill,rain,61,11", TIPS, r"stations.csv:5: station 'Mill' is listed twice"),
         (TWO_GAUGES + "Mast,wind,60,10", TIPS, r"stations.csv:5: no readings were given for the kind 'wind'"),

@@ -24,10 +24,7 @@ SPELLINGS = {  # of a header, in lower case with _ between its words. The first 
 FLAG_COLUMN = (
     r"(?i)(?:(?P<of>.+)_)?(?:cd|flags?|qc|qa|quality|qualifiers?|completeness|status)(?:_(?:code|flag))?"
 )
-GOOD_FLAGS = (
-    *("", "good", "ok", "valid", "approved", "provisional", "unchecked", "complete"),
-    *("a", "p"),  # the USGS's approved and provisional
-)
+GOOD_FLAGS = ("", "good", "ok", "valid", "approved", "provisional", "unchecked", "complete")
 
 
 @dataclass(frozen=True)
@@ -49,6 +46,7 @@ class Format:
     bookkeeping: str = ""  # the headers of columns that hold no measurement
     noise: str = ""  # in a header: what differs from one logger to the next
     markers: tuple[str, ...] = ()  # that stand for no value
+    good_flags: tuple[str, ...] = ()  # in lower case
 
 
 PLAIN = Format("a table", sign="")
@@ -87,6 +85,7 @@ FORMATS = (
         has_comments=True,
         decimal=DecimalMark.POINT,
         bookkeeping="agency_cd",
+        good_flags=("a", "p"),  # approved and provisional
         noise=r"^\d+_(?=\d{5})",  # the number of the series. What is left is the code of the parameter
         markers=("Ice", "Eqp", "Ssn", "Dis", "Mnt", "Rat", "Bkw", "Fld", "Dry", "Pr", "Tst", "***"),
     ),

@@ -207,7 +207,7 @@ class LineReader:
             if flag.lower() in dropped:
                 for codes in concerned:
                     codes[rows] = NO_VALUE
-            elif flag.lower() not in {*kept, *GOOD_FLAGS}:
+            elif flag.lower() not in {*kept, *GOOD_FLAGS, *sheet.format.good_flags}:
                 choices = f"--drop-flag {flag!r} leaves such values out, and --keep-flag {flag!r} trusts them"
                 raise sheet.error(rows.argmax(), f"{name} is {flag!r} (lines: {rows.sum():,}). {choices}")
             if flag:

@@ -179,10 +179,7 @@ def _zone_of_file(sheet: Sheet) -> str:
 def _require_no_zone_in_title(sheet: Sheet) -> None:
     """A title's zone may as well be that of the download, so it is not taken. But nor is UTC."""
     for number, line in enumerate(sheet.above.splitlines(), start=1):
-        said = zone_in(line) or "".join(
-            re.findall(r"(?i)time ?zone|(?:local|standard|summer) time", line)[:1]
-        )
-        if said and zone_named(zone_in(line)) != UTC:
+        if said := zones.other_zone_in(line):
             problem = f"this speaks of a zone ({said}), and the times have none. Give it with --zone"
             raise ScenarioError.at(sheet.path, number, problem)
 

@@ -6,7 +6,7 @@ where its times step back tells the two apart. Where nothing tells them apart, n
 
 import re
 from collections.abc import Iterator
-from datetime import datetime, timedelta, timezone, tzinfo
+from datetime import UTC, datetime, timedelta, timezone, tzinfo
 from functools import cache
 from zoneinfo import ZoneInfo, available_timezones
 
@@ -35,6 +35,13 @@ EXAMPLES = "such as Europe/London, +01:00 or UTC"
 def zone_in(text: str) -> str:
     """The first that it mentions, or nothing."""
     return found[0] if (found := _MENTION.search(text)) else ""
+
+
+def other_zone_in(text: str) -> str:
+    """The first that is not UTC, or words that speak of a zone and name none."""
+    if mentions := _MENTION.findall(text):
+        return next((each for each in mentions if zone_named(each) != UTC), "")
+    return found[0] if (found := re.search(r"(?i)time ?zone|(?:local|standard|summer) time", text)) else ""
 
 
 @cache
