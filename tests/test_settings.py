@@ -1,5 +1,6 @@
 """The suite's own settings: no test can hang for ever, and none is excused once its bug has gone."""
 
+import re
 import subprocess
 import sys
 
@@ -21,3 +22,14 @@ def test_a_test_that_hangs_is_ended_and_fails(tmp_path, pytestconfig):
 
 def test_an_expected_failure_that_passes_fails(tmp_path, pytestconfig):
     assert "XPASS(strict)" in outcome_of(MENDED, tmp_path, pytestconfig).stdout
+
+
+def test_no_test_module_imports_another(pytestconfig):
+    """But for the tests of restores, among themselves."""
+    imports = [
+        f"{path.name}: {line}"
+        for path in (pytestconfig.rootpath / "tests").rglob("*.py")
+        for line in path.read_text().splitlines()
+        if re.match(r"\s*(from|import) tests\b.*[. ]test_(?!restore)", line)
+    ]
+    assert not imports, "what tests share belongs in tests/support/"
