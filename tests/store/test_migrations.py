@@ -1,6 +1,8 @@
 import json
 import re
 import sqlite3
+import subprocess
+import sys
 from contextlib import closing
 from pathlib import Path
 
@@ -74,6 +76,29 @@ def test_a_last_step_that_fails_undoes_all_the_steps(oldest, tmp_path, monkeypat
     with pytest.raises(StoreError, match="no_such_table"):
         opened(oldest)
     assert dump_of(oldest) == before
+
+
+KILLED_AT_THE_END = """
+import os, sys
+from pathlib import Path
+from meshjoin.store import migrations
+
+def die(db):
+    db.execute("INSERT INTO state VALUES ('more than the cache holds', randomblob(8000000))")
+    os.kill(os.getpid(), 9)
+
+migrations.count_commit = die
+migrations.upgrade_store(Path(sys.argv[1]))
+"""
+
+
+def test_so_does_a_kill(oldest):
+    before = dump_of(oldest)
+    assert subprocess.run([sys.executable, "-c", KILLED_AT_THE_END, oldest]).returncode == -9
+    assert Path(f"{oldest}-wal").stat().st_size > 1_000_000
+    assert dump_of(oldest) == before
+    with opened(oldest) as store:
+        assert len(store.open_reports(0)) == 3
 
 
 def test_a_migration_does_not_take_damage_for_the_truth(oldest, tmp_path, monkeypatch):
