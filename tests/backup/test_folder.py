@@ -10,10 +10,11 @@ import pytest
 from meshjoin.backup.file import LIST_NAME
 from meshjoin.backup.folder import back_up, restore
 from meshjoin.emulator.upgrade import scenario_of
-from meshjoin.folder_lock import FolderLock
+from meshjoin.serve.client import Client
 from meshjoin.store.errors import UnreadableStore
-from meshjoin.store.store import Store
 from tests.support.commands import meshjoin
+from tests.support.deployments import commands, once, ports, showers
+from tests.support.mesh import TOTAL
 from tests.support.releases import KILLED_MS, Served, unpack, unused_port
 from tests.support.scenarios import table
 
@@ -85,22 +86,37 @@ def test_a_finished_run_comes_back_with_its_records(stopped, tmp_path):
     assert meshjoin("report", tmp_path / "restored").returncode == 0
 
 
-def test_a_deployments_folder_is_backed_up_as_it_serves(tmp_path):
-    texts = {"service.toml": "", "mesh.key": "00", "gateways/0.json": "{}", "deployment/nodes.csv": "node"}
-    for name, text in (texts | {"emulator/1.flash": "not the base's"}).items():
-        (path := tmp_path / "served" / name).parent.mkdir(parents=True, exist_ok=True)
-        path.write_text(text)
-    with (
-        closing(FolderLock(folder := tmp_path / "served")),
-        closing(Store(folder / "base.sqlite", True, 0, b"\0")) as store,
-    ):
-        store.put_state("said", "before")
-        back_up(folder, tmp_path / "backup.zip")
-        store.put_state("said", "after")
-    restore(tmp_path / "backup.zip", restored := tmp_path / "restored")
-    assert files_in(restored).keys() == {*texts, "base.sqlite"}
-    with closing(Store(restored / "base.sqlite", True, 0, b"\0")) as store:
-        assert store.state("said") == "before"
+def test_a_deployment_goes_on_in_another_folder_while_its_nodes_live_on(tmp_path):
+    def reported_after(client, time_ms):
+        return once(lambda: [each for each in client.reports() if each.window_start_ms >= time_ms])
+
+    scenario, old, new = showers(tmp_path / "scenario"), tmp_path / "old", tmp_path / "new"
+    made = meshjoin("init", old, "--scenario", scenario.folder, "--clock", "emulated", *ports())
+    assert made.returncode == 0, made.stderr
+    with commands(tmp_path / "log") as start:
+        base = start("serve", old)
+        start("emulate", scenario.folder, "--base", old, "--speed", 40)
+        with Client.for_run(old) as client:
+            before = reported_after(client, 0)
+            assert client.submit(TOTAL).admitted
+            back_up(old, tmp_path / "backup.zip")
+            last = reported_after(client, client.status().now_ms + 60_000)[-1]
+        base.kill()
+        base.wait()
+        restore(tmp_path / "backup.zip", new)
+        assert not (new / "emulator").exists() and str(new) in (new / "meshjoin.service").read_text()
+        start("serve", new)
+        with Client.for_run(new) as client:
+            reported_after(client, last.window_end_ms)
+            assert {query.name for query in client.queries()} == {"flash_flood", "total"}
+            assert list(client.reports())[: len(before)] == before
+            owed_ms = set(range(before[0].window_start_ms, last.window_end_ms, 30_000))
+
+            def complete_ms():
+                reports = (each for each in client.reports() if each.query == "flash_flood")
+                return {each.window_start_ms for each in reports if each.status == "complete"}
+
+            once(lambda: owed_ms <= complete_ms())
 
 
 def remove_store(run):

@@ -20,9 +20,11 @@ from meshjoin.emulator.run_folder import KEY_NAME, STORE_NAME, facts_of, is_a_ru
 from meshjoin.emulator.standstill import standing_still
 from meshjoin.emulator.upgrade import scenario_of
 from meshjoin.folder_lock import FolderLock
+from meshjoin.service.folder import CONFIG_NAME, UNIT_NAME
+from meshjoin.service.systemd import unit_for
 from meshjoin.store.snapshot import Contents, Snapshot
 
-SERVICE_NAME, SCENARIO_NAME, DRAFT_NAME = "service.toml", "scenario", "restore.draft"
+SCENARIO_NAME, DRAFT_NAME = "scenario", "restore.draft"
 SCENARIO_FILES = "*.toml", "*.csv", "*.sql", "readings/*", "history/*", "tables/*"
 LEFT_OUT = re.compile(r"(base\..*|emulator|scenario)(/.*)?|.*\.(pid|new)")
 """The store, which is read through SQLite, and its copies; the emulated nodes of a deployment, which are not
@@ -33,7 +35,7 @@ REBUILT_FROM_THE_LOG = "frames.parquet", "saved.parquet"
 def back_up(folder: Path, path: Path, scenario: Path | None = None) -> Contents:
     """Raises OSError or UnreadableStore, and then leaves no file."""
     facts = facts_of(folder)
-    if not (is_a_run(facts) or (folder / SERVICE_NAME).is_file()):
+    if not (is_a_run(facts) or (folder / CONFIG_NAME).is_file()):
         raise FileNotFoundError(f"{folder} is not the folder of a run or of a deployment")
     if path.resolve().is_relative_to(folder.resolve()):
         raise OSError(f"{path} would be lost together with {folder}: put the backup outside it")
@@ -79,10 +81,12 @@ def restore(path: Path, folder: Path) -> bool:
                 disk.put(
                     draft / FACTS_NAME, json.dumps(facts | {"scenario": SCENARIO_NAME}, indent=2).encode()
                 )
+            else:  # the old unit would start the old folder
+                disk.put(draft / UNIT_NAME, unit_for(folder, folder.resolve().name).encode())
         except BaseException:
             shutil.rmtree(folder if is_new else draft, ignore_errors=True)
             raise
-        for each in sorted(draft.iterdir(), key=lambda each: each.name in (FACTS_NAME, SERVICE_NAME)):
+        for each in sorted(draft.iterdir(), key=lambda each: each.name in (FACTS_NAME, CONFIG_NAME)):
             disk.sync(folder)  # those two mark a folder as whole, so they come last
             each.rename(folder / each.name)
         draft.rmdir()

@@ -8,6 +8,7 @@ All the steps are one transaction, so a kill leaves the store as it was. The che
 first step, or damage would be taken for the truth, and are made anew after the last. So no step minds them.
 """
 
+import logging
 import sqlite3
 import zlib
 from collections.abc import Iterator
@@ -30,6 +31,8 @@ from meshjoin.versions import steps_beside
 STEPS = steps_beside(__file__)
 OLDEST_VERSION, SCHEMA_VERSION = min(STEPS) - 1, max(STEPS)
 FIRST_WITH_CHECKSUMS = 4
+
+logger = logging.getLogger(__name__)
 
 
 def is_older(path: Path) -> bool:
@@ -59,6 +62,9 @@ def migrate(db: sqlite3.Connection) -> None:
     with db:
         db.execute("BEGIN IMMEDIATE")
         version = _version_of(db)  # again, now that nobody else can change it
+        logger.warning(
+            "Upgrading the store from version %d to %d. This reads all of it.", version, SCHEMA_VERSION
+        )
         (require_whole_pages if version >= FIRST_WITH_CHECKSUMS else require_sound_pages)(db)
         for step in (step for number, step in STEPS.items() if number > version):
             if step.suffix == ".py":
