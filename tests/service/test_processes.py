@@ -1,5 +1,6 @@
 """`serve` and `emulate` as real processes, seen through a client."""
 
+import os
 import signal
 from datetime import UTC, datetime, timedelta
 
@@ -61,9 +62,11 @@ def test_a_base_that_is_killed_stops_neither_gateway_nor_nodes_and_loses_nothing
         record.wait_for_a_new_window()
         pids = [pid_of(folder / "emulator", node) for node in range(1, 6)]
         assert client.submit(TOTAL).admitted
-        for how, exit_code in [(signal.SIGKILL, -signal.SIGKILL)] * 2 + [(signal.SIGTERM, 0)]:
+        for how, lost in [(signal.SIGKILL, None), (signal.SIGKILL, "base.sqlite"), (signal.SIGTERM, None)]:
             base.send_signal(how)
-            assert base.wait(PATIENCE_S) == exit_code
+            assert base.wait(PATIENCE_S) == (0 if how == signal.SIGTERM else -how)
+            for path in folder.glob(f"{lost}*") if lost else ():
+                path.unlink()
             base = start("serve", folder)
             record.wait_for_a_new_window()
         until_ms = max(record.pairs)
@@ -75,6 +78,8 @@ def test_a_base_that_is_killed_stops_neither_gateway_nor_nodes_and_loses_nothing
         once(lambda: is_all_complete() and record.last_words("total"))
         assert mesh.poll() is None and pids == [pid_of(folder / "emulator", node) for node in range(1, 6)]
         assert list(client.reports())[: len(record.reports)] == record.reports, "nothing is lost or changed"
+        os.killpg(base.pid, signal.SIGINT)  # as a terminal does
+        assert base.wait(PATIENCE_S) == 0
     firsts = [r.window_start_ms for r in record.reports if (r.query, r.revision) == ("flash_flood", 0)]
     assert firsts == list(range(firsts[0], firsts[-1] + 1, 30_000)) and firsts[0] >= 1000 * WARMUP_S
     for start_ms in range(firsts[0], until_ms + 1, 30_000):
@@ -124,3 +129,21 @@ def test_a_mesh_on_a_serial_port_is_commissioned_on_the_wall_clock_in_its_calend
         with pytest.raises(ApiError, match="has no emulator"):
             client.inject("crash", [1])
     cable.unplug()
+
+
+def test_a_backup_of_a_running_deployment_serves_the_same_reports_and_carries_on(tmp_path):
+    scenario, folder, again = showers(tmp_path / "scenario"), tmp_path / "base", tmp_path / "again"
+    meshjoin("init", folder, "--scenario", scenario.folder, "--clock", "emulated", *ports())
+    with commands(tmp_path / "log") as start, Client.for_run(folder) as client:
+        base, record = start("serve", folder, "--commit-log", tmp_path / "second-disk"), Record(client)
+        start("emulate", scenario.folder, "--base", folder, "--speed", 40)
+        record.wait_for_a_new_window()
+        assert meshjoin("backup", folder, tmp_path / "backup.zip").returncode == 0
+        base.kill()
+        assert meshjoin("restore", tmp_path / "backup.zip", again).returncode == 0
+        start("serve", again)
+        with Client.for_run(again) as restored:
+            (later := Record(restored)).wait_for_a_new_window()
+    assert later.reports[: len(record.reports)] == record.reports and (tmp_path / "second-disk").exists()
+    firsts = [report.window_start_ms for report in later.reports if report.revision == 0]
+    assert firsts == list(range(firsts[0], firsts[-1] + 1, 30_000))

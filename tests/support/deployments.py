@@ -7,13 +7,19 @@ import subprocess
 import sys
 import time
 from contextlib import contextmanager, suppress
+from ipaddress import ip_address
 from random import SystemRandom
 
 import numpy as np
+from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.hashes import SHA256
+from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 
 from meshjoin.scenario.model import Scenario, ScheduledQuery, Trace
 from meshjoin.scenario.write import write_scenario
 from meshjoin.serve.errors import Unreachable
+from meshjoin.service.credentials import VALID_FROM, VALID_UNTIL
 from tests.support.mesh import FLASH_FLOOD, PERIOD_MS, deployment_of
 
 PATIENCE_S = 240
@@ -30,6 +36,18 @@ def showers(folder, hours=4):
     queries = (ScheduledQuery("flash_flood", FLASH_FLOOD),)
     write_scenario(scenario := Scenario(folder, deployment, 1, frozenset(), queries, (), None, readings))
     return scenario
+
+
+def certify(address, certificate_path, key_path):
+    key, name, pem = (
+        ec.generate_private_key(ec.SECP256R1()),
+        x509.Name.from_rfc4514_string("CN=site"),
+        Encoding.PEM,
+    )
+    builder = x509.CertificateBuilder(name, name, key.public_key(), 1, VALID_FROM, VALID_UNTIL)
+    builder = builder.add_extension(x509.SubjectAlternativeName([x509.IPAddress(ip_address(address))]), False)
+    certificate_path.write_bytes(builder.sign(key, SHA256()).public_bytes(pem))
+    key_path.write_bytes(key.private_bytes(pem, PrivateFormat.PKCS8, NoEncryption()))
 
 
 def free_port():

@@ -9,7 +9,6 @@ from meshjoin.gateway import messages as g
 from meshjoin.gateway.program import GatewayProgram, Kept
 from meshjoin.gateway.remote import RemoteGateway
 from meshjoin.net.ports import NEVER, Outbox
-from meshjoin.service.loop import has_saved_all
 
 WIRED = replace(MESHJOIN, base=f"{__name__}:Wired")
 
@@ -81,7 +80,7 @@ class Wired:
                 self.gateway.on_message(now_ms, g.decode(data))
         if self.base:
             self.base.step(now_ms)
-            self.remote.note_saved(now_ms, has_saved_all(self.base))
+            self.remote.note_saved(now_ms, self.base.has_saved_all)
         self._go_on(now_ms)
 
     def on_frame(self, now_ms, frame):

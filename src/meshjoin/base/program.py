@@ -123,6 +123,11 @@ class Base:
         """It waits for a store that takes no commits."""
         return self.orders.is_restoring or self.store.failure is not None
 
+    @property
+    def has_saved_all(self) -> bool:
+        """Of the evidence that has arrived. Before it has a plan, it only sets batches aside."""
+        return bool(self.controller.editions) and self.windows.dossier.is_saved
+
     def submit(self, now_ms: int, sql: str, submitted_ms: int | None = None) -> Decision | None:
         return self.orders.submit(now_ms, sql, submitted_ms)
 

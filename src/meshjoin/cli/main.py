@@ -25,6 +25,7 @@ from meshjoin.cli import (
     status,
     swarm,
     table,
+    user,
     verify,
 )
 from meshjoin.lab.spread import keep_working_folder_off_import_path, use_one_thread_for_arrays
@@ -52,6 +53,7 @@ app.command()(run.run)
 app.command()(run.simulate)
 app.add_typer(query.app, name="query")
 app.add_typer(table.app, name="table")
+app.add_typer(user.app, name="user")
 app.command()(explain.explain)
 app.command()(status.status)
 app.command()(fault.fault)

@@ -58,7 +58,7 @@ Speed = Annotated[
 CommitLog = Annotated[
     Path | None,
     Option(
-        metavar="FILE", help="Keep the store's second copy there: on another disk.", show_default="in the run"
+        metavar="FILE", help="Keep the store's second copy there: on another disk.", show_default="beside it"
     ),
 ]
 # Gains reports for those who follow a broker. The gain was not measured. Off, since it needs a broker's
@@ -98,7 +98,7 @@ def simulate(
     loaded = _prepare(scenario, out, force)
     stops: list[bool] = []
     started_s = time.monotonic()
-    with _stopped_by_signals(lambda: stops.append(True)), RunDisplay(loaded.deployment, out) as display:
+    with stopped_by_signals(lambda: stops.append(True)), RunDisplay(loaded.deployment, out) as display:
 
         def progress(now_ms: int) -> None:
             display.show_time(now_ms)
@@ -145,7 +145,7 @@ def run(
     from meshjoin.emulator.run_folder import is_finished
     from meshjoin.scenario.kept import keep_tables
 
-    broker, access = _broker(mqtt), None
+    broker, access = broker_at(mqtt), None
     if resume:
         if force or cluster:
             raise typer.BadParameter("it goes with neither --force nor --cluster", param_hint="--resume")
@@ -196,7 +196,7 @@ def run(
             sum_up(summary)
             print(f"The console stays at {access.console_url} until you press Ctrl-C.", flush=True)
 
-        with _stopped_by_signals(live.stop), display:
+        with stopped_by_signals(live.stop), display:
             summary = live.run(show, linger if keep_serving else None)
     if not shown:
         sum_up(summary)
@@ -224,7 +224,7 @@ def _send_backlog(broker: Broker, scenario: Scenario, out: Path) -> bool:
         publisher = Publisher(broker, Results(archive, deployment, scenario.origin, run_id), out)
         if publisher.backlog:
             log_to(out)
-            with _stopped_by_signals(stop.set):
+            with stopped_by_signals(stop.set):
                 print(f"Waiting for the MQTT broker to take {publisher.backlog:,} reports.", flush=True)
                 publisher.finish(stop)
     if unsent := publisher.backlog:
@@ -282,7 +282,7 @@ def _own_up(live: LiveRun) -> None:
         print(f"Programs failed, which is a bug. Restarts: {live.failures}. See {FAILURES_NAME} in the run.")
 
 
-def _broker(url: str | None) -> Broker | None:
+def broker_at(url: str | None) -> Broker | None:
     try:
         return Broker.parse(url) if url else None
     except ValueError as error:
@@ -302,7 +302,7 @@ def _prepare(folder: Path, out: Path, force: bool, resume: bool = False) -> Scen
 
 
 @contextmanager
-def _stopped_by_signals(stop: Callable[[], None]) -> Iterator[None]:
+def stopped_by_signals(stop: Callable[[], None]) -> Iterator[None]:
     """Ask a run to stop between events, instead of breaking into one. Under nohup, SIGHUP stays ignored."""
     heeded = [n for n in STOP_SIGNALS if n != signal.SIGHUP or signal.getsignal(n) != signal.SIG_IGN]
     before = {number: signal.signal(number, lambda *_: stop()) for number in heeded}

@@ -14,7 +14,8 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 from typer import Argument, Option
 
-from meshjoin.cli.run import INTERRUPTED, Mqtt, ScenarioFolder, _broker, _stopped_by_signals
+from meshjoin.cli.run import INTERRUPTED, CommitLog, Mqtt, ScenarioFolder, broker_at, stopped_by_signals
+from meshjoin.cli.text import clock
 from meshjoin.deployment import Column, Radio, Table
 from meshjoin.serve.access import ACCESS_NAME, LOOPBACK
 
@@ -57,8 +58,8 @@ def init(
     range_m: Annotated[float, Option("--range", min=1, help="The radios', in metres.")] = Radio.range_m,
     # Gains hours of mesh time in minutes. Off, since a gateway then sets the base's clock, and reports have
     # dates that have yet to come. Turn it on for tests and drills. See journal/decisions/service.md.
-    clock: Annotated[
-        ClockKind, Option(help="An emulated one lets `emulate` run at any speed.")
+    kind: Annotated[
+        ClockKind, Option("--clock", help="An emulated one lets `emulate` run at any speed.")
     ] = ClockKind.WALL,
     port: Port = None,
     gateway_port: Annotated[
@@ -79,10 +80,10 @@ def init(
         source = _of_stations(stations, folder, _tables(column, period or []), range_m, start)
     else:
         raise typer.BadParameter("give either --scenario alone, or --stations with at least one --column")
-    if clock == ClockKind.EMULATED:
+    if kind == ClockKind.EMULATED:
         now = start = source.origin.start if source.origin else start
     listening = {"api": Api(port=port or API_PORT), "gateways": Gateways(port=gateway_port or GATEWAY_PORT)}
-    config = Config.model_validate({"start": start, "commissioned": now, "clock": clock.value, **listening})
+    config = Config.model_validate({"start": start, "commissioned": now, "clock": kind.value, **listening})
     made = Folder.create(folder, source, config)
     print(f"Made {folder}, with {len(source.deployment.stations) - 1} nodes and {len(made.queries)} queries.")
     taken = {query.name for query in made.queries}
@@ -94,19 +95,21 @@ def init(
         print(f"Emulate nodes meshjoin emulate {scenario} --base {folder}")
 
 
-def serve(folder: Deployed, mqtt: Mqtt = None) -> None:
+def serve(folder: Deployed, commit_log: CommitLog = None, mqtt: Mqtt = None) -> None:
     """Run a deployment's base, with its console and API, until it is stopped."""
     from meshjoin.service.folder import Folder
     from meshjoin.service.main import Service
 
-    broker, deployed = _broker(mqtt), Folder.open(folder)
+    broker, deployed = broker_at(mqtt), Folder.open(folder)
     _log_to_terminal()
-    with closing(Service(deployed, broker)) as service, _stopped_by_signals(service.stop):
+    with closing(Service(deployed, broker, commit_log)) as service, stopped_by_signals(service.stop):
         access, gateways = service.access, deployed.config.gateways
         console = (
             access.console_url if sys.stdout.isatty() else f"{access.url}, with a token from {ACCESS_NAME}"
         )
         print(f"Console  {console}\nCommands meshjoin status --run {folder}")
+        if https := deployed.config.https:
+            print(f"HTTPS    {https.host}:{https.port}")
         print("Gateways", ", ".join([f"{gateways.host}:{gateways.port}", *gateways.serial]), flush=True)
         if deployed.config.clock == ClockKind.EMULATED:
             print(
@@ -140,15 +143,12 @@ def emulate(
     wire = over_serial(serial) if serial else over_tls(host, port, certificate)
     emulation = Emulation(read_scenario(scenario), deployed, out or base / "emulator", wire, speed)
     settings = emulation.field.settings
-    first, last = (
-        f"{settings.time_of(ms):%Y-%m-%d %H:%M:%S} UTC"
-        for ms in (settings.switched_on_ms, settings.finish_ms)
-    )
+    first, last = (clock(ms, deployed.config.start) for ms in (settings.switched_on_ms, settings.finish_ms))
     if emulation.is_over:
         raise FileExistsError(f"{scenario} ended at {last}. To play it again, choose another --out")
     print(f"Playing {scenario} from {first} until {last}. Ctrl-C stops its nodes.", flush=True)
     _log_to_terminal()
-    with _stopped_by_signals(emulation.stop):
+    with stopped_by_signals(emulation.stop):
         emulation.run()
     if emulation.most_behind_ms > NOTICEABLE_LAG_MS:
         print(f"The medium fell up to {emulation.most_behind_ms / 1000:.0f} s behind the wall clock.")

@@ -13,7 +13,7 @@ HOTTEST_SHOWN = 3
 def status(run: Run = None, as_json: Json = False) -> None:
     """Show the mesh's health. Exits 1 for an unreachable node, a dead sensor or a warning."""
     with connect(run) as mesh:
-        now = mesh.status()
+        now, start = mesh.status(), None if as_json else mesh.deployment().start
     unreachable = [node.node for node in now.nodes if node.state == "unreachable"]
     blind = [node.node for node in now.nodes if node.sensor == "no readings"]
     if as_json:
@@ -22,7 +22,7 @@ def status(run: Run = None, as_json: Json = False) -> None:
         states = Counter(node.state for node in now.nodes).most_common()
         hottest = sorted(now.nodes, key=lambda node: -node.radio_mw)[:HOTTEST_SHOWN]
         rounds = f"rounds of {now.round_ms / 1000:g} s" if now.commissioned else "still surveying its links"
-        print(f"Clock    {clock(now.now_ms)}, strategy {now.strategy}, {rounds}")
+        print(f"Clock    {clock(now.now_ms, start)}, strategy {now.strategy}, {rounds}")
         print("Nodes   ", ", ".join(f"{count} {state}" for state, count in states))
         print(f"Cut off  {listed(unreachable) or 'none'}")
         sensors = Counter(node.sensor for node in now.nodes if node.sensor in ("ok", "unknown"))

@@ -1,6 +1,7 @@
 """How every command writes JSON, tables, lists and times."""
 
 from collections.abc import Iterable, Sequence
+from datetime import UTC, datetime, timedelta
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
@@ -43,6 +44,9 @@ def gap_text(gap: "Gap") -> str:
     return f"{gap.node} from {clock(gap.start_ms)} to {clock(gap.end_ms)}"
 
 
-def clock(time_ms: int) -> str:
+def clock(time_ms: int, start: datetime | None = None) -> str:
+    """With the date, given when the mesh's calendar starts."""
+    if start:
+        return f"{start.astimezone(UTC) + timedelta(milliseconds=time_ms):%Y-%m-%d %H:%M:%S} UTC"
     minutes, seconds = divmod(time_ms // 1000, 60)
     return f"{minutes // 60}:{minutes % 60:02}:{seconds:02}"

@@ -20,6 +20,7 @@ from typing import Any
 
 import serial
 
+from meshjoin.doorway import Visitor, keep_door
 from meshjoin.gateway import messages as g
 from meshjoin.gateway.framing import COUNTS, Deframer, framed
 from meshjoin.wire.bits import Malformed
@@ -135,7 +136,6 @@ class Wires:
         self._loop = asyncio.new_event_loop()
         self._thread = threading.Thread(target=self._loop.run_forever, name="wires", daemon=True)
         self._tasks: set[asyncio.Task[None]] = set()
-        self._strangers: dict[asyncio.Task[Any] | None, None] = {}
         self._complaint = ""
         self._thread.start()
 
@@ -155,7 +155,7 @@ class Wires:
 
     def listen(self, listener: socket.socket, tls: ssl.SSLContext, judge: Judge) -> None:
         """At a base. The socket is closed with the wires."""
-        self._start(self._accept(listener, tls, judge))
+        self._start(keep_door(listener, tls, MOST_STRANGERS, lambda visitor: self._receive(visitor, judge)))
 
     def close(self) -> None:
         async def wind_up() -> None:
@@ -198,45 +198,18 @@ class Wires:
                         raise ConnectionRefusedError(f"the base says that {_text(reply)}")
             await self._converse(wire, reply)
 
-    async def _accept(self, listener: socket.socket, tls: ssl.SSLContext, judge: Judge) -> None:
-        with listener:
-            listener.setblocking(False)
-            while True:
-                try:
-                    connection, _ = await self._loop.sock_accept(listener)
-                except OSError:  # as when there are no files left
-                    await asyncio.sleep(REDIAL_S)
-                else:
-                    self._start(self._receive(connection, tls, judge))
-                    await asyncio.sleep(0)
-
-    async def _receive(self, connection: socket.socket, tls: ssl.SSLContext, judge: Judge) -> None:
-        task, strangers, reader = asyncio.current_task(), self._strangers, asyncio.StreamReader()
-        if len(strangers) >= MOST_STRANGERS and (oldest := next(iter(strangers))):
-            del strangers[oldest]
-            oldest.cancel()
-        strangers[task] = None
-
+    async def _receive(self, visitor: Visitor, judge: Judge) -> None:
         def known(hello: g.Hello) -> g.Welcome | g.Goodbye:
             if isinstance(verdict := judge(hello), g.Welcome):
-                strangers.pop(task, None)
+                visitor.let_in()
             return verdict
 
+        reader = asyncio.StreamReader()
+        transport = await visitor.secured(lambda: asyncio.StreamReaderProtocol(reader))
         try:
-            with suppress(OSError):
-                connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-                transport, _ = await self._loop.connect_accepted_socket(
-                    lambda: asyncio.StreamReaderProtocol(reader),
-                    connection,
-                    ssl=tls,
-                    ssl_handshake_timeout=SILENCE_S,
-                )
-                try:
-                    await self._answer(Wire(reader, transport), known, SILENCE_S)
-                finally:
-                    transport.abort()
+            await self._answer(Wire(reader, transport), known, SILENCE_S)
         finally:
-            strangers.pop(task, None)
+            transport.abort()
 
     async def _answer(self, wire: Wire, judge: Judge, patience_s: float | None) -> None:
         """A gateway that speaks outside a session gets an empty goodbye, and so learns of a restart."""

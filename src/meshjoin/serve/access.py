@@ -18,7 +18,7 @@ from dataclasses import asdict, dataclass, field
 from enum import StrEnum
 from functools import cached_property
 from pathlib import Path
-from typing import Self
+from typing import NamedTuple, Self
 
 from meshjoin import disk
 
@@ -29,6 +29,14 @@ LOOPBACK = "127.0.0.1"
 class Role(StrEnum):
     VIEWER = "viewer"  # may only read
     OPERATOR = "operator"
+
+
+class Holder(NamedTuple):
+    """Of a token."""
+
+    role: Role
+    temporary_token: str
+    user: str | None = None  # for the tokens in the folder
 
 
 def _new_token() -> str:
@@ -73,7 +81,7 @@ class Access:
 
     def without_tokens(self, text: str) -> str:
         """For a log. A client may have put one where it does not belong."""
-        for token in self._roles:
+        for token in self._holders():
             text = text.replace(token, "[token]")
         return text
 
@@ -82,13 +90,19 @@ class Access:
         """Anyone may know it, but nobody can tell that of the next resumption."""
         return proof(self.temporary_operator_token, "nonce")
 
-    @cached_property
-    def _roles(self) -> dict[str, Role]:
+    def _holders(self) -> Mapping[str, Holder]:
         """By all that is accepted as a token."""
+        return self._own_holders
+
+    @cached_property
+    def _own_holders(self) -> dict[str, Holder]:
         lasting = {self.operator_token: Role.OPERATOR, self.viewer_token: Role.VIEWER}
         roles = lasting | {self.temporary_token(role): role for role in Role}
         return {
-            form: role for each, role in roles.items() if each for form in (each, proof(each, self.nonce))
+            form: Holder(role, self.temporary_token(role))
+            for each, role in roles.items()
+            if each
+            for form in (each, proof(each, self.nonce))
         }
 
     @property
@@ -103,12 +117,15 @@ class Access:
     def temporary_token(self, role: Role) -> str:
         return self.temporary_operator_token if role == Role.OPERATOR else self.temporary_viewer_token
 
-    def role_in(self, headers: Mapping[str, str]) -> Role | None:
+    def holder_in(self, headers: Mapping[str, str]) -> Holder | None:
         scheme, _, token = headers.get("authorization", "").partition(" ")
-        for known, role in self._roles.items():
+        for known, holder in self._holders().items():
             if scheme.lower() == "bearer" and secrets.compare_digest(token.encode(), known.encode()):
-                return role
+                return holder
         return None
+
+    def role_in(self, headers: Mapping[str, str]) -> Role | None:
+        return holder.role if (holder := self.holder_in(headers)) else None
 
 
 def reserve_port(host: str, port: int) -> socket.socket:

@@ -8,6 +8,7 @@ with Client.for_run("runs/tonight") as mesh:
 
 import json
 import os
+import re
 import secrets
 import time
 import weakref
@@ -22,7 +23,7 @@ from pydantic import TypeAdapter
 
 from meshjoin.query.statements import NAME
 from meshjoin.serve import schemas
-from meshjoin.serve.access import Access
+from meshjoin.serve.access import Access, Role
 from meshjoin.serve.errors import ApiError, Failed, NotFound, Refused, Unreachable
 from meshjoin.serve.questions import Answer, Asking, Question, QuestionPreview
 from meshjoin.serve.signing import Proving
@@ -55,6 +56,7 @@ class Client:
                 auth=Proving(token),
                 timeout=ANSWER_S,
                 trust_env=False,
+                verify=not url.startswith("https:") or httpx.create_ssl_context(),  # heeds SSL_CERT_FILE
             )
         except (httpx.InvalidURL, UnicodeError):
             raise ApiError(f"{url} is not an address, or the token is not one") from None
@@ -233,6 +235,17 @@ class Client:
             yield from (dict(zip(page.columns, row, strict=True)) for row in page.rows)
             offset = page.next_offset
 
+    def users(self) -> list[schemas.User]:
+        return self._get(list[schemas.User], "/users")
+
+    def add_user(self, name: str, role: Role) -> schemas.UserWithToken:
+        return self._send(schemas.UserWithToken, "POST", "/users", name=name, role=role)
+
+    def remove_user(self, name: str) -> schemas.User:
+        if not re.fullmatch(schemas.USER_NAME, name):  # it could lead to another endpoint
+            raise NotFound(f"there is no user {name!r}")
+        return self._send(schemas.User, "DELETE", f"/users/{name}")
+
     def emulated(self) -> schemas.Emulated:
         return self._get(schemas.Emulated, "/emulator")
 
@@ -273,6 +286,10 @@ class Client:
         try:
             return self._checked(self._http.request(method, path, **options)).content
         except (httpx.TransportError, OverflowError, UnicodeError) as error:  # no such port or host
+            if "CERTIFICATE_VERIFY_FAILED" in str(error):
+                raise ApiError(
+                    f"{self._url} is not trusted: {error}. Name its CA in $SSL_CERT_FILE"
+                ) from error
             raise Unreachable(self._url) from error
 
     def _place(self, query: str, after: int) -> dict[str, Any]:

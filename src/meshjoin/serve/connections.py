@@ -8,14 +8,17 @@ answer can crowd out only its own kind, a newcomer always gets in, and the base 
 import asyncio
 import resource
 import socket
+import ssl
+from collections.abc import Callable
 from functools import partial
-from typing import Any, cast
+from typing import Any, NamedTuple, cast
 
 import uvicorn
 from starlette.datastructures import Headers
 from starlette.types import ASGIApp
 from uvicorn.protocols.http.h11_impl import H11Protocol
 
+from meshjoin.doorway import Visitor, keep_door
 from meshjoin.serve.access import Access, Role
 
 SHARES = {None: 1 / 8, Role.VIEWER: 1 / 4, Role.OPERATOR: 1 / 8}  # of the files that the process may open
@@ -24,11 +27,19 @@ MOST_UNREAD_BYTES = 64 << 20  # in each share
 UNSENT_BYTES = 65_536  # in the kernel: with megabytes there, a slow reader would seem to have stopped
 ACCEPTED_AT_ONCE = 16  # so few that each is read before the next ones can push it out
 FIRST_BYTES_S = 5  # the kernel keeps a connection to itself until it speaks, or for this long
+MOST_HANDSHAKES = 64
+
+
+class Https(NamedTuple):
+    listener: socket.socket
+    tls: ssl.SSLContext
 
 
 class Server(uvicorn.Server):
-    def __init__(self, app: ASGIApp, access: Access) -> None:
+    def __init__(self, app: ASGIApp, access: Access, https: Https | None = None) -> None:
+        self._https, self._door = https, list[asyncio.Task[None]]()
         protocol: Any = partial(_Connection, _Pool(access))
+        self._protocol: Callable[..., asyncio.Protocol] = protocol
         super().__init__(
             uvicorn.Config(
                 app,
@@ -48,9 +59,24 @@ class Server(uvicorn.Server):
             listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, FIRST_BYTES_S)
             listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, UNSENT_BYTES)
             listener.listen(socket.SOMAXCONN)  # asyncio takes `backlog` for the kernel's queue as well
+        if self._https:
+            self._https.listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, UNSENT_BYTES)
+            self._door.append(asyncio.create_task(keep_door(*self._https, MOST_HANDSHAKES, self._receive)))
+
+    async def on_tick(self, counter: int) -> bool:
+        for door in (door for door in self._door if door.done()):
+            door.result()
+        return await super().on_tick(counter)
+
+    async def _receive(self, visitor: Visitor) -> None:
+        """After its handshake, a connection is in the pool like any other."""
+        state = {"config": self.config, "server_state": self.server_state, "app_state": self.lifespan.state}
+        await visitor.secured(partial(self._protocol, **state))
 
     async def shutdown(self, sockets: list[socket.socket] | None = None) -> None:
         """As when the base is killed. No status would be true of a change that may yet be made."""
+        for door in self._door:
+            door.cancel()
         for server in self.servers:
             server.close()
         for connection in list(self.server_state.connections):

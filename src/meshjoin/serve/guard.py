@@ -39,6 +39,10 @@ is_unaudited = ContextVar("is_unaudited", default=False)
 """Of the request in hand. It must then leave the store as it is."""
 
 
+class _Revoked(Exception):
+    """Ends a stream or a download whose user has been removed."""
+
+
 def problem(status: int, reason: str, headers: dict[str, str] | None = None) -> Response:
     """Escaped to ASCII, because a reason may quote text that is not valid Unicode."""
     return Response(json.dumps({"reason": reason}), status, headers, "application/json")
@@ -52,10 +56,13 @@ class Guard:
         if scope["type"] != "http":
             return await self._app(scope, receive, send)
         request, started_s = Request(scope, receive), time.monotonic()
-        role = request.state.role = self._access.role_in(request.headers)
+        holder = request.state.holder = self._access.holder_in(request.headers)
+        role, user = (holder.role, holder.user) if holder else (None, None)
+        request.state.role = role
         facts: dict[str, Any] = {
             "request": secrets.token_hex(4),
             "role": role,
+            **({"user": user} if user else {}),
             "client": request.client and self._access.without_tokens(request.client.host),
             "method": request.method,
             "path": self._access.without_tokens(scope["path"]),
@@ -85,6 +92,8 @@ class Guard:
                 if changes:
                     outcome = {"status": status, **getattr(request.state, "audited", {})}
                     await run_in_threadpool(self._audit.record, "answered", **facts, **outcome)
+            elif user and self._access.holder_in(request.headers) != holder:
+                raise _Revoked
             await send(message)
 
         if body is None:
@@ -97,7 +106,11 @@ class Guard:
             return await problem(400, "a token belongs in the Authorization header alone")(
                 scope, receive, answer
             )
-        return await self._app(scope, _replaying(body, receive), answer)
+        try:
+            await self._app(scope, _replaying(body, receive), answer)
+        except* _Revoked:
+            log("revoked", **facts)
+        return None
 
 
 async def _bounded_body(request: Request) -> bytes | None:

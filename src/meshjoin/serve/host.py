@@ -1,12 +1,16 @@
 """What the service needs of the process that it lives in, beside the base's loop."""
 
+from __future__ import annotations
+
 from collections.abc import Callable, Mapping
 from pathlib import Path
-from typing import Protocol, TypeVar
+from typing import TYPE_CHECKING, Protocol, TypeVar
 
-from meshjoin.base.program import Base
 from meshjoin.deployment import Deployment
 from meshjoin.scenario.model import Fault
+
+if TYPE_CHECKING:
+    from meshjoin.base.program import Base
 
 T = TypeVar("T")
 

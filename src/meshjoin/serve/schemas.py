@@ -46,9 +46,26 @@ class Health(BaseModel):
     now_ms: int
 
 
+USER_NAME = "[A-Za-z0-9][A-Za-z0-9_.@-]*"
+
+
 class Identity(BaseModel):
     role: Role
     temporary_token: str
+    user: str | None = Field(None, description="None for the tokens in api.json.")
+
+
+class NewUser(BaseModel):
+    name: str = Field(pattern=f"^{USER_NAME}$", max_length=64)
+    role: Role
+
+
+class User(NewUser):
+    added: datetime
+
+
+class UserWithToken(User):
+    token: str = Field(description="It is shown only this once.")
 
 
 class Station(BaseModel):

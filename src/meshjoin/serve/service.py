@@ -11,14 +11,16 @@ from concurrent.futures import FIRST_COMPLETED, Future, wait
 
 from meshjoin.scenario.model import Origin
 from meshjoin.serve.access import Access, take_port
-from meshjoin.serve.app import build_app
+from meshjoin.serve.app import ANY_PROBLEM, build_app
 from meshjoin.serve.backend import Backend
 from meshjoin.serve.broker import Broker
-from meshjoin.serve.connections import Server
+from meshjoin.serve.connections import Https, Server
 from meshjoin.serve.host import Host
 from meshjoin.serve.logs import Audit, log, log_to
 from meshjoin.serve.metrics import Metrics
 from meshjoin.serve.mqtt import Publisher
+from meshjoin.serve.routes import users
+from meshjoin.serve.users import AccessWithUsers
 
 
 def serve(
@@ -27,6 +29,7 @@ def serve(
     origin: Origin | None,
     broker: Broker | None,
     stop: threading.Event | None = None,
+    https: Https | None = None,
 ) -> None:
     """Until `stop` is set. If any part fails, this raises, so that no part is ever quietly missing."""
     stop, run_folder = stop or threading.Event(), host.store_path.parent
@@ -35,7 +38,10 @@ def serve(
     backend.tally.catch_up()
     publisher = Publisher(broker, backend.results, run_folder) if broker else None
     app = build_app(backend, Metrics(backend, publisher), Audit(run_folder))
-    server = Server(app, access)
+    if isinstance(access, AccessWithUsers):
+        host.look(lambda base, _: access.load_users(base.store))
+        app.include_router(users.router, prefix="/api/v1", responses=ANY_PROBLEM)
+    server = Server(app, access, https)
     listener = take_port(access.host, access.port)
     listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     log("serving", url=access.url, now_ms=host.now_ms, last_report=backend.tally.last_report)

@@ -11,7 +11,7 @@ from meshjoin.scenario.model import ScenarioError
 from meshjoin.scenario.rows import read_text
 from meshjoin.serve.access import LOOPBACK
 
-API_PORT, GATEWAY_PORT = 8470, 8471
+API_PORT, GATEWAY_PORT, HTTPS_PORT = 8470, 8471, 8443
 
 Port = Annotated[int, Field(ge=1, le=65_535)]
 
@@ -22,6 +22,13 @@ class _Section(BaseModel):
 
 class Api(_Section):
     port: Port = API_PORT
+
+
+class Https(_Section):
+    certificate: str
+    key: str
+    host: str = "0.0.0.0"
+    port: Port = HTTPS_PORT
 
 
 class Gateways(_Section):
@@ -36,6 +43,7 @@ class Config(_Section):
     commissioned: AwareDatetime
     clock: Literal["wall", "emulated"] = "wall"
     api: Api = Api()
+    https: Https | None = None
     gateways: Gateways = Gateways()
 
     @model_validator(mode="after")
@@ -62,8 +70,14 @@ start = {self.start.isoformat()}  # when ts is 0. Windows count from here, and i
 commissioned = {self.commissioned.isoformat()}  # the survey begins, batteries are new, and a season starts
 clock = "{self.clock}"
 
-[api]
+[api]  # plain HTTP, on the loopback address alone
 port = {self.api.port}
+
+# [https]  # for other machines
+# certificate = "chain.pem"
+# key = "key.pem"
+# host = "0.0.0.0"
+# port = {HTTPS_PORT}
 
 [gateways]
 host = {json.dumps(self.gateways.host)}  # "0.0.0.0" lets gateways on other machines dial in

@@ -57,11 +57,13 @@ def make_certificate(path: Path) -> str:
     return certificate.decode()
 
 
-def server_tls(path: Path) -> ssl.SSLContext:
+def server_tls(path: Path, key_path: Path | None = None) -> ssl.SSLContext:
+    """By default the key is in the certificate's file. Nobody is there to type a password for it."""
     tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     tls.minimum_version = ssl.TLSVersion.TLSv1_2
     try:
-        tls.load_cert_chain(path)
+        tls.load_cert_chain(path, key_path, password="")
     except OSError as error:
-        raise OSError(f"{path} should hold a key and its certificate: {error}") from None
+        files = f"{path} and {key_path}" if key_path else path
+        raise OSError(f"{files} should hold a certificate and its key, with no password: {error}") from None
     return tls

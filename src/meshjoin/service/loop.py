@@ -40,11 +40,6 @@ class _Call(NamedTuple):
     outcome: Future[Any]
 
 
-def has_saved_all(base: Base) -> bool:
-    """Of the evidence that has arrived. Before it has a plan, a base only sets batches aside."""
-    return bool(base.controller.editions) and base.windows.dossier.is_saved
-
-
 class Loop:
     """The API's `Host`."""
 
@@ -190,7 +185,7 @@ class Loop:
         return []
 
     def _speak(self) -> None:
-        self._gateway.note_saved(self.now_ms, has_saved_all(self._base))
+        self._gateway.note_saved(self.now_ms, self._base.has_saved_all)
         if self._is_emulated and self._told_ms != self.now_ms:  # the emulator waits for that
             self._told_ms = self.now_ms
             self._gateway.tell_progress(self.now_ms)

@@ -7,16 +7,20 @@ import threading
 import time
 from collections.abc import Callable
 from contextlib import ExitStack, closing
+from pathlib import Path
 
 from meshjoin.folder_lock import FolderLock
 from meshjoin.gateway.sessions import Wires, over_serial
 from meshjoin.serve.access import LOOPBACK, Access, reserve_port
 from meshjoin.serve.broker import Broker
+from meshjoin.serve.connections import Https
 from meshjoin.serve.host import THREAD_SWITCH_S
 from meshjoin.serve.service import serve
+from meshjoin.serve.users import AccessWithUsers
 from meshjoin.service.credentials import server_tls
 from meshjoin.service.folder import Folder
 from meshjoin.service.loop import Loop
+from meshjoin.store.recovery import place_log
 
 WINDING_UP_S = 5.0  # for the API to save its cursors
 
@@ -24,13 +28,19 @@ WINDING_UP_S = 5.0  # for the API to save its cursors
 class Service:
     """Whatever forbids it to run is found as it is made. Close it in any case."""
 
-    def __init__(self, folder: Folder, broker: Broker | None = None) -> None:
+    def __init__(self, folder: Folder, broker: Broker | None = None, commit_log: Path | None = None) -> None:
         self._folder, self._broker = folder, broker
         config = folder.config
         with ExitStack() as held:
             held.enter_context(closing(FolderLock(folder.path)))
+            if commit_log:
+                place_log(folder.store_path, commit_log, folder.key)
             held.enter_context(reserve_port(LOOPBACK, config.api.port))
             self._listener = held.enter_context(_listen(config.gateways.host, config.gateways.port))
+            self._https = None
+            if https := config.https:
+                tls = server_tls(folder.path / https.certificate, folder.path / https.key)
+                self._https = Https(held.enter_context(_listen(https.host, https.port)), tls)
             self._tls, self._loop = server_tls(folder.tls_path), Loop(folder)
             self.access = Access.load(folder.path).resumed(LOOPBACK, config.api.port)
             self.access.save(folder.path)
@@ -62,7 +72,9 @@ class Service:
 
         def serve_api() -> None:
             try:
-                serve(loop, self.access, self._folder.origin, self._broker, stop)
+                serve(
+                    loop, AccessWithUsers(self.access), self._folder.origin, self._broker, stop, self._https
+                )
             except BaseException as error:
                 loop.inbox.put(error)
 
@@ -81,4 +93,4 @@ def _listen(host: str, port: int) -> socket.socket:
         return socket.create_server((host, port), family=socket.AF_INET6 if ":" in host else socket.AF_INET)
     except (OSError, TypeError) as error:  # the latter for a name that cannot be encoded
         cause = str(error).partition(" (while")[0]
-        raise OSError(f"cannot listen for gateways on {host}:{port}: {cause}") from None
+        raise OSError(f"cannot listen on {host}:{port}: {cause}") from None

@@ -391,11 +391,11 @@ def _start_notice(now_ms: int, written_ms: int | None) -> str:
         return (
             f"the base started at {now_ms // 1000:,} s with no queries or reports in its store. "
             "If it has run before, its reports are lost. Its lookup tables, queries and "
-            "questions about the past are put back from the run folder"
+            "questions about the past are put back only by `meshjoin run`"
         )
     return (
         f"the base started at {now_ms // 1000:,} s, and its store holds no report or change of query after "
         f"{written_ms // 1000:,} s. If the store was restored from a backup, those of the "
         f"{now_ms // 1000 - written_ms // 1000:,} s between are lost: those windows are reported again, and "
-        "lookup tables, queries and questions about the past are put back from the run folder"
+        "lookup tables, queries and questions about the past are put back only by `meshjoin run`"
     )

@@ -19,12 +19,9 @@ from typing import Any, TypeVar
 
 from meshjoin.deployment import Deployment, Table, value_range
 from meshjoin.scenario.model import DEFAULT_BACK_MS, Fault
+from meshjoin.serve.host import THREAD_SWITCH_S
 
 T = TypeVar("T")
-
-# The base's loop lets go of the interpreter at every array and datagram. While a service computes, it then
-# waits this long to get it back: by default, 5 ms each time.
-THREAD_SWITCH_S = 0.0001
 
 Request = tuple[int, str, tuple[Any, ...]]
 """A ticket, what is asked of the emulator, and its arguments."""

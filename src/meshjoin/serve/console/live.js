@@ -14,7 +14,8 @@ const rest = () => new Promise((resolve) => setTimeout(resolve, POLL_MS));
 
 export async function connect() {
   const { role, temporary_token } = await get("/identity");
-  token.set(temporary_token); // whoever takes the port after the run will be sent it
+  // Whoever takes the port after the run will be sent it. With TLS nobody can, and it outlasts a restart.
+  if (location.protocol !== "https:") token.set(temporary_token);
   const [deployment, [last]] = await Promise.all(["/deployment", "/latest?limit=1"].map((path) => get(path)));
   update({ role, deployment, stations: new Map(deployment.stations.map((s) => [s.node, s])) });
   await refresh();

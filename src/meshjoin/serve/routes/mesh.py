@@ -1,12 +1,9 @@
 """The deployment, and the state of its mesh as the base knows it."""
 
-from typing import Annotated
+from fastapi import APIRouter, Request, Response
 
-from fastapi import APIRouter, Response
-
-from meshjoin.serve.access import Role
 from meshjoin.serve.backend import Backend
-from meshjoin.serve.routes.needs import ANY_TOKEN, Served, exact
+from meshjoin.serve.routes.needs import Served, exact
 from meshjoin.serve.schemas import Deployment, Identity, Station, Status
 from meshjoin.serve.values import plain
 
@@ -14,9 +11,9 @@ router = APIRouter(tags=["mesh"])
 
 
 @router.get("/identity")
-def get_identity(backend: Served, role: Annotated[Role, ANY_TOKEN]) -> Identity:
+def get_identity(request: Request) -> Identity:
     """What this token may do, and one that may do the same until the run is stopped."""
-    return Identity(role=role, temporary_token=backend.access.temporary_token(role))
+    return Identity(**request.state.holder._asdict())
 
 
 @router.get("/deployment", response_model=Deployment)

@@ -1,0 +1,56 @@
+"""Takes TLS connections from anyone, with a bound on those that have yet to be let in.
+
+When too many are waiting, the oldest is closed. So silence or rubbish can crowd out only its own kind, and a
+newcomer always gets its turn.
+"""
+
+import asyncio
+import socket
+import ssl
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from typing import Any
+
+HANDSHAKE_S = 5.0
+RETRY_S = 0.5
+
+Visit = Callable[["Visitor"], Awaitable[None]]
+
+
+class Visitor:
+    def __init__(self, connection: socket.socket, tls: ssl.SSLContext, let_in: Callable[[], object]) -> None:
+        self._connection, self._tls, self.let_in = connection, tls, let_in
+
+    async def secured(self, protocol: Callable[[], asyncio.BaseProtocol]) -> asyncio.Transport:
+        """After the handshake. Raises OSError."""
+        self._connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        transport, _ = await asyncio.get_running_loop().connect_accepted_socket(
+            protocol, self._connection, ssl=self._tls, ssl_handshake_timeout=HANDSHAKE_S
+        )
+        return transport
+
+
+async def keep_door(listener: socket.socket, tls: ssl.SSLContext, most_waiting: int, visit: Visit) -> None:
+    """Until it is cancelled, which ends every visit and closes the listener."""
+    waiting: dict[socket.socket, asyncio.Task[Any]] = {}
+
+    async def receive(connection: socket.socket) -> None:
+        try:
+            with suppress(OSError):
+                await visit(Visitor(connection, tls, lambda: waiting.pop(connection, None)))
+        finally:
+            waiting.pop(connection, None)
+
+    with listener:
+        listener.setblocking(False)
+        async with asyncio.TaskGroup() as visits:
+            while True:
+                try:
+                    connection, _ = await asyncio.get_running_loop().sock_accept(listener)
+                except OSError:  # as when there are no files left
+                    await asyncio.sleep(RETRY_S)
+                    continue
+                if len(waiting) >= most_waiting:
+                    waiting.pop(next(iter(waiting))).cancel()
+                waiting[connection] = visits.create_task(receive(connection))
+                await asyncio.sleep(0)
