@@ -1,5 +1,7 @@
 """A base that reaches its mesh over a wire, in virtual time."""
 
+from types import SimpleNamespace
+
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
@@ -8,6 +10,7 @@ from meshjoin.gateway import messages as g
 from meshjoin.gateway import program
 from meshjoin.gateway.program import ORDER_LIFE_MS, GatewayProgram, Kept
 from meshjoin.gateway.remote import RemoteGateway
+from meshjoin.wire import codec
 from meshjoin.wire import messages as m
 from tests.support.basin import SETTINGS, compiled
 from tests.support.channel import KEY
@@ -109,6 +112,15 @@ def test_a_base_that_has_lost_its_plan_learns_it_from_the_gateway():
     assert (remote.log, noted) == (stored, [])
     remote.on_message(NOW_MS, g.Holds(later), None)
     assert (remote.log, noted) == (later, [True])
+
+
+@pytest.mark.parametrize(("waited_ms", "is_news"), [(20_000, True), (40_000, False)])
+def test_word_of_health_outlasts_a_busy_base_but_not_an_outage_and_evidence_outlasts_both(waited_ms, is_news):
+    facts, taken = [m.Hole(3, 30_000, 60_000, False), m.Alive(4)], []
+    base = SimpleNamespace(on_arrival=lambda now_ms, neighbour, arrival: taken.extend(arrival.facts))
+    heard = g.Heard(NOW_MS, 1, 1, codec.encode(m.Detour(0, 0, facts), NOW_MS))
+    RemoteGateway(SETTINGS, NOW_MS, b"", lambda: None).on_message(NOW_MS + waited_ms, heard, base)
+    assert taken == facts[: 1 + is_news]
 
 
 def connected(kept=Kept(), keep=lambda kept: None):  # noqa: B008

@@ -122,14 +122,6 @@ def test_a_machine_whose_clock_is_before_the_deployments_past_does_not_serve(fol
         Service(Folder.open(folder))
 
 
-def test_the_wall_clock_stands_still_when_the_machines_is_set_back(monkeypatch):
-    clock, shown = WallClock(1_000), []
-    for unix_ms in (5_000, 3_000, 6_000):
-        monkeypatch.setattr(time, "time_ns", lambda ms=unix_ms: ms * 1_000_000)
-        shown.append(clock.now_ms())
-    assert shown == [4_000, 4_000, 5_000]
-
-
 def test_a_gateway_needs_its_token_and_a_base_must_be_the_latest(folder):
     earlier, later = Loop(opened := Folder.open(folder)), Loop(opened)
     hello = g.Hello(g.VERSION, 9, 0, 1, 0, 0, Credentials.load(opened.credentials_path).token.encode())

@@ -12,14 +12,15 @@ from meshjoin.deployment import BASE, Settings
 from meshjoin.gateway import messages as g
 from meshjoin.gateway.interface import FETCHING_MS, Arrival, flood_after
 from meshjoin.net.dissemination import NO_PLAN
-from meshjoin.net.timing import Timing, usual_shape
+from meshjoin.net.timing import PACKET_LIFE_MS, Timing, usual_shape
 from meshjoin.node.fragments import Fragments, load
 from meshjoin.wire import codec
 from meshjoin.wire import messages as m
 from meshjoin.wire.bits import Malformed
 
 DIALLING_MS = 10_000  # that a base which has just started waits for its gateway, before it takes it for deaf
-NEWS_MS = 5_000  # what a gateway heard longer ago says nothing of the mesh's health now
+NEWS_MS = PACKET_LIFE_MS  # what was heard longer ago says nothing of the mesh's health now
+AHEAD_MS = 5_000  # that a stamp may be of the base's clock
 _LASTING = (m.Logged, m.Bounded, m.Hole, m.Packed, m.Confirm, m.Hello, m.Unplaced)
 
 
@@ -143,7 +144,7 @@ class RemoteGateway:
         """Its times are read against the gateway's stamp, so it means the same however long it has waited."""
         if not packet:
             return Arrival([])
-        if at_ms > now_ms + NEWS_MS:
+        if at_ms > now_ms + AHEAD_MS:
             raise Malformed("a stamp from the future")
         message = codec.decode(packet, at_ms, self._shape)
         if not isinstance(message, m.Upward | m.Detour | m.Reply):
@@ -158,7 +159,7 @@ class RemoteGateway:
         self.last_heard_ms = min(max(self.last_heard_ms, state.last_heard_ms), now_ms)
         self.last_frame_ms = min(max(self.last_frame_ms, state.last_frame_ms), now_ms)
         self.batch_frame_ms = min(max(self.batch_frame_ms, state.batch_frame_ms), now_ms)
-        latest_s = (now_ms + NEWS_MS) // 1000  # a stamp far ahead would silence every flood until then
+        latest_s = (now_ms + AHEAD_MS) // 1000  # a stamp far ahead would silence every flood until then
         self._flood_s = max(self._flood_s, min(state.flood_s, latest_s))
         self.heard_flood = m.Flood(state.heard_flood_s, state.is_harsh)
         counted = state.rejected_frames, state.repeated_frames

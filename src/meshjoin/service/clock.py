@@ -3,8 +3,15 @@
 import time
 from typing import Protocol
 
+from meshjoin.wire.frame import CLOCK_SKEW_MS
+
+LEAP_MS = 10_000
+
 
 class Clock(Protocol):
+    @property
+    def warnings(self) -> list[str]: ...
+
     def now_ms(self) -> int: ...
 
     def note_stamp(self, at_ms: int) -> None:
@@ -14,30 +21,46 @@ class Clock(Protocol):
 
 
 class WallClock:
-    """If the machine's clock is set back, this one stands still until that has caught up."""
+    """It follows the machine's clock through small corrections, standing still if that is set back.
+
+    A leap may be a mistake, and reports on windows that have yet to come could never be taken back. So it
+    then counts the seconds by itself, until the machine's clock is back or a gateway bears that out."""
 
     def __init__(self, start_unix_ms: int) -> None:
-        self._start_unix_ms, self._now_ms = start_unix_ms, 0
+        self._start_unix_ms, self._now_ms, self._doubted_ms = start_unix_ms, 0, 0
+        self._lead_ms = self.machine_ms() - _uptime_ms()  # as last believed
+
+    @property
+    def warnings(self) -> list[str]:
+        if not self._doubted_ms:
+            return []
+        leap = f"{abs(self._doubted_ms) / 1000:,.0f} s {'forward' if self._doubted_ms > 0 else 'back'}"
+        return [f"this machine's clock has leapt {leap}, which is ignored until a gateway bears it out"]
 
     def now_ms(self) -> int:
-        self._now_ms = max(self._now_ms, self.true_ms())
+        uptime_ms = _uptime_ms()
+        leap_ms = self.machine_ms() - uptime_ms - self._lead_ms
+        self._doubted_ms = leap_ms if abs(leap_ms) > LEAP_MS else 0
+        self._lead_ms += leap_ms - self._doubted_ms
+        self._now_ms = max(self._now_ms, uptime_ms + self._lead_ms)
         return self._now_ms
 
-    def true_ms(self) -> int:
+    def machine_ms(self) -> int:
         return time.time_ns() // 1_000_000 - self._start_unix_ms
 
     def note_stamp(self, at_ms: int) -> None:
-        """No gateway can move it."""
+        if abs(at_ms - self.machine_ms()) <= CLOCK_SKEW_MS:
+            self._lead_ms = self.machine_ms() - _uptime_ms()
 
     def seconds_until(self, time_ms: int) -> float:
-        return max(time_ms - self.true_ms(), 0) / 1000
+        return max(time_ms - self.now_ms(), 0) / 1000
 
 
 class EmulatedClock:
     """That of an emulator, which may run at any speed. It moves only when a gateway speaks."""
 
     def __init__(self) -> None:
-        self._now_ms = 0
+        self._now_ms, self.warnings = 0, list[str]()
 
     def now_ms(self) -> int:
         return self._now_ms
@@ -47,3 +70,8 @@ class EmulatedClock:
 
     def seconds_until(self, time_ms: int) -> float:
         return 0 if time_ms <= self._now_ms else float("inf")
+
+
+def _uptime_ms() -> int:
+    """It goes on while the machine is suspended."""
+    return time.clock_gettime_ns(time.CLOCK_BOOTTIME) // 1_000_000

@@ -65,8 +65,8 @@ class Loop:
             with suppress(StoreError):
                 store.put_state(EPOCH, self._epoch)
         self.now_ms = self._clock.now_ms()
-        if isinstance(self._clock, WallClock) and self._clock.true_ms() < self._reported_ms:
-            behind_s = (self._reported_ms - self._clock.true_ms()) / 1000
+        if isinstance(self._clock, WallClock) and self._clock.machine_ms() < self._reported_ms:
+            behind_s = (self._reported_ms - self._clock.machine_ms()) / 1000
             raise OSError(f"this machine's clock is {behind_s:,.0f} s behind the deployment's past: set it")
 
     @property
@@ -119,7 +119,7 @@ class Loop:
             return self._gateway
 
         self._base = base = Base(self.deployment, folder.key, self.store_path, "auto", now_ms, connect)
-        base.desk.host_warnings = self._warnings
+        base.desk.host_warnings = lambda: self._clock.warnings + self._warnings()
         known = {record.name.lower() for record in base.store.queries()}
         for query in folder.queries:
             if query.name.lower() not in known:

@@ -1,0 +1,51 @@
+import time
+
+import pytest
+
+from meshjoin.service.clock import WallClock
+
+YEAR_MS = 365 * 86_400_000
+
+
+class Machine:
+    unix_ms, uptime_ms = 500_000, 77
+
+    def wait(self, for_ms, leap_ms=0):
+        self.unix_ms, self.uptime_ms = self.unix_ms + for_ms + leap_ms, self.uptime_ms + for_ms
+
+
+@pytest.fixture
+def machine(monkeypatch):
+    machine = Machine()
+    monkeypatch.setattr(time, "time_ns", lambda: machine.unix_ms * 1_000_000)
+    monkeypatch.setattr(time, "clock_gettime_ns", lambda _: machine.uptime_ms * 1_000_000)
+    return machine
+
+
+def test_it_follows_small_corrections_and_never_goes_back(machine):
+    clock, shown = WallClock(400_000), []
+    for leap_ms in (0, 3_000, -5_000, 0, 0, 0, 0):
+        machine.wait(1_000, leap_ms)
+        shown.append(clock.now_ms() // 1000)
+    assert shown == [101, 105, 105, 105, 105, 105, 105] and clock.warnings == []
+    machine.wait(1_000)
+    assert clock.now_ms() == 106_000
+
+
+@pytest.mark.parametrize("leap_ms", [YEAR_MS, -60_000])
+def test_a_leap_that_no_gateway_bears_out_changes_nothing(machine, leap_ms):
+    clock = WallClock(400_000)
+    machine.wait(1_000, leap_ms)
+    clock.note_stamp(101_000)
+    assert clock.now_ms() == 101_000 and "has leapt" in clock.warnings[0]
+    machine.wait(1_000, -leap_ms)
+    assert clock.now_ms() == 102_000 and clock.warnings == []
+
+
+def test_it_takes_two_to_move_it(machine):
+    clock = WallClock(400_000)
+    clock.note_stamp(YEAR_MS)
+    assert clock.now_ms() == 100_000
+    machine.wait(1_000, 3_600_000)
+    clock.note_stamp(3_700_500)
+    assert clock.now_ms() == 3_701_000 and clock.warnings == []
