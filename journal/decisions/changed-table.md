@@ -29,8 +29,15 @@ and five places read "ended before its successor came" as a pause. It ends no so
 **Measured** in a storm, with a window that advances by 5 minutes, and a threshold lowered so that 1% of the
 readings pass. The delay of the first report under the new table; the usual one is 4 to 9 s.
 
-| nodes | window | the threshold is read by | delay |
-|---|---|---|---|
-| 200 | 1 h | `HAVING` | 3.6 s |
-| 200 | 1 h | `WHERE`, flags or counts | 11.8 s |
-| 900 | 1 h | `WHERE`, flags | 44.4 s |
+| nodes | window | the threshold is read by | asked when the window ends | fetched ahead |
+|---|---|---|---|---|
+| 200 | 1 h | `HAVING` | 3.6 s | nothing to fetch |
+| 200 | 1 h | `WHERE`, flags or counts | 11.8 s | |
+| 900 | 1 h | `WHERE`, flags | 44.4 s | |
+| 900 | 3 h | `WHERE`, flags | 66 sources named late at 59.4 s, whole at 87.2 s | 21.4 s |
+
+I had guessed that the slow path alone would do, since a source answers with only what passes. It did not at
+three hours. So `results/forerun.py` asks for the uncovered span as backlog, from the load on. It stops at the
+last pane's edge before the new blocks have spread: a source works out the pane in progress from its log
+anyway, and to ask for that would turn a tumbling summary, which needs no fetch at all, into raw readings.
+Each load above came just two minutes before a window's end, which is the worst case.

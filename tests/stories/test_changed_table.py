@@ -106,3 +106,11 @@ def test_the_verifier_holds_a_run_to_the_rule(file, entry, change, complaint):
     (mesh.folder / file).write_text(json.dumps(entries))
     violations = verify(mesh.scenario, mesh.folder, operated=True).violations
     assert any(complaint in violation.detail for violation in violations), violations
+
+
+@pytest.mark.parametrize("select", [SELECTS["flags"], f"SELECT node, ts {OVER}"])
+def test_what_stayed_at_home_is_fetched_before_the_window_ends(select):
+    mesh = after_a_shower(select, "HOPPING (SIZE 15 MINUTES, ADVANCE BY 5 MINUTES)")
+    assert load(mesh, 1_000, 6) == 300_000 and not mesh.has_reached_base(2, 640, 700)
+    assert mesh.run_to(1_150).has_reached_base(2, 640, 700)
+    assert mesh.verdict(operated=True).violations == () and set(alarms(mesh)[1_200]) == {2}

@@ -33,6 +33,7 @@ from meshjoin.base.repair.needs import (
     oldest_run,
 )
 from meshjoin.base.results.examiner import Examiner, Standing, Window
+from meshjoin.base.results.forerun import Forerun
 from meshjoin.base.results.publisher import Publisher, Statement
 from meshjoin.base.results.shelf import Shelf
 from meshjoin.deployment import Deployment
@@ -82,6 +83,7 @@ class Windows:
         give_evidence_its_digests(store, catalog, workload)
         self.dossier = Dossier(self._deployment, store, self._floor_ms(now_ms))
         self._examiner = Examiner(workload, self.dossier)
+        self._forerun = Forerun(catalog, self._examiner)
 
     @property
     def incomplete_windows(self) -> int:
@@ -94,7 +96,7 @@ class Windows:
 
     @property
     def has_backlog(self) -> bool:
-        return bool(self._open or self._shelf.spans)
+        return bool(self._open or self._shelf.spans or self._forerun.entries)
 
     @property
     def is_answering(self) -> bool:
@@ -123,10 +125,10 @@ class Windows:
         self._catalog.retire(now_ms)
         self._live = {entry: self._live.get(entry, []) for entry in self._catalog.owing}
         for entry, windows in self._live.items():
-            size_ms = entry.query.size_ms
+            end_of = entry.query.windows.end_of
             start_ms = entry.start_after(windows[-1].start_ms) if windows else entry.next_start_ms
-            while start_ms + size_ms <= end_ms and self._catalog.owes(entry, start_ms):
-                windows.append(Window(entry, start_ms, start_ms + size_ms))
+            while end_of(start_ms) <= end_ms and self._catalog.owes(entry, start_ms):
+                windows.append(Window(entry, start_ms, end_of(start_ms)))
                 start_ms = entry.start_after(start_ms)
         self._note_ageing(now_ms)
         self._change_shelf(now_ms, standing)
@@ -265,7 +267,7 @@ class Windows:
         is_slice_done = all(self._is_stuck(w, standing) for w in self._reopened if w in self._open)
         if is_slice_done and standing.reachable[list(self._shelf.spans)].any():
             self._change_shelf(now_ms, standing)
-        return self._backlog(standing)
+        return self._forerun.needs(now_ms, standing) | self._backlog(standing)
 
     def revise(self, now_ms: int, standing: Standing) -> None:
         """Only so many at a time, because the loop also serves the radio and the deadlines."""

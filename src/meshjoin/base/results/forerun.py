@@ -1,0 +1,50 @@
+"""Fetches ahead what a window that is under way lacks, once a new table has changed its blocks.
+
+No round has vouched for those blocks before they reached the nodes, so all of that span must come from the
+logs. For a long window on a large mesh that takes more than the minute after its end. So it is asked for as
+soon as it is known how far it reaches, with the air that is left over. This only saves time: the window is
+still proved when it ends, from whatever has arrived. See journal/decisions/changed-table.md.
+"""
+
+from meshjoin.base.catalog import INSTALL_MS, Catalog, Entry
+from meshjoin.base.repair.needs import Needs, gathered
+from meshjoin.base.results.examiner import Examiner, Standing, Window
+from meshjoin.planner.placement import pane_ms
+from meshjoin.query.logical import Matches
+
+SPREAD_MS = INSTALL_MS // 2  # after a load, by when its blocks have nearly always reached the nodes
+
+
+class Forerun:
+    def __init__(self, catalog: Catalog, examiner: Examiner) -> None:
+        self._catalog, self._examiner = catalog, examiner
+        self._begun: dict[Entry, Window] = {}  # the part of its first window that no round will cover
+
+    @property
+    def entries(self) -> list[Entry]:
+        """Those that have taken over a window under way, and have yet to report it."""
+        return [
+            entry
+            for entry in self._catalog.owing
+            if entry.record.renews
+            and entry.next_start_ms == entry.unbroken_from_ms < entry.record.submitted_ms
+        ]
+
+    def needs(self, now_ms: int, standing: Standing) -> Needs:
+        """Only of sources within reach. The others are sought when the window ends."""
+        earlier, self._begun = self._begun, {}
+        for entry in self.entries:
+            start_ms, until_ms = entry.next_start_ms, _uncovered_until_ms(entry)
+            if start_ms < until_ms <= now_ms < entry.query.windows.end_of(start_ms):
+                window = self._begun[entry] = earlier.get(entry) or Window(entry, start_ms, until_ms)
+                if self._examiner.has_news(window, window.involved):
+                    self._examiner.find_needs(window, standing)
+        each = (need for window in self._begun.values() for need in window.needs.items())
+        return gathered((station, need) for station, need in each if standing.reachable[station])
+
+
+def _uncovered_until_ms(entry: Entry) -> int:
+    """A source works out its summary of a pane from its log, when the pane ends."""
+    spread_ms, query = entry.record.submitted_ms + SPREAD_MS, entry.query
+    is_by_pane = all(len(b.tables) == 1 and not isinstance(b.result, Matches) for b in query.blocks)
+    return spread_ms - spread_ms % pane_ms(query) if is_by_pane else spread_ms
