@@ -2,8 +2,11 @@
 
 from __future__ import annotations
 
+import re
 import sys
 from collections.abc import Callable, Iterator
+from contextlib import suppress
+from difflib import unified_diff
 from itertools import islice
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -14,7 +17,7 @@ from typer import Argument, Option
 from meshjoin.cli.once import once
 from meshjoin.cli.remote import Json, Run, connect
 from meshjoin.cli.text import clock, gap_text, listed, print_json, print_rows, print_table
-from meshjoin.query.statements import Statement, split_statements
+from meshjoin.query.statements import Statement, split_statements, version_of
 from meshjoin.scenario.rows import read_text
 from meshjoin.serve.errors import ApiError, Failed, NotFound, Refused, Unreachable
 
@@ -26,6 +29,8 @@ app = typer.Typer(no_args_is_help=True, help="Manage the queries of a running me
 app.command()(once)
 
 WATCH_PATIENCE_S = 60.0
+VERSION_LINE = re.compile(r"^-- (\w+), version (\w+)\s*$", re.MULTILINE)
+EARLIER_TEXT = "  (of an earlier text)"
 
 Name = Annotated[str, Argument(help="The query's name.")]
 Source = Annotated[
@@ -44,14 +49,40 @@ OverrideEnergy = Annotated[
 def add(source: Source, override: OverrideEnergy = False, run: Run = None, as_json: Json = False) -> None:
     """Submit queries. One that is refused does not stop the others, but the exit code is then 1."""
     with connect(run) as mesh:
-        _decide_each(source, override, lambda each: mesh.submit(each.sql, override), as_json)
+        _decide_each(read_statements(source), override, lambda each: mesh.submit(each.sql, override), as_json)
 
 
 @app.command()
-def replace(source: Source, override: OverrideEnergy = False, run: Run = None, as_json: Json = False) -> None:
-    """Give running queries a new text. The old one runs until the new one is admitted and starts."""
+def show(name: Name, run: Run = None, as_json: Json = False) -> None:
+    """Print a query's text, to be edited. Its first line lets `replace` notice a colleague's change."""
     with connect(run) as mesh:
-        _decide_each(source, override, lambda each: mesh.replace(each.name, each.sql, override), as_json)
+        query = mesh.query(name)
+    _confirm(
+        query, f"-- {query.name}, version {query.version}\n{query.sql.rstrip().removesuffix(';')};", as_json
+    )
+
+
+@app.command()
+def replace(
+    source: Source,
+    version: Annotated[
+        str | None,
+        Option(help="Of the text that you edited, or * for any.", show_default="the one that `show` wrote"),
+    ] = None,
+    override: OverrideEnergy = False,
+    run: Run = None,
+    as_json: Json = False,
+) -> None:
+    """Give queries a new text. The old one runs until the new one starts, and a paused query stays paused."""
+    text = _read_source(source)
+    edited = {name.lower(): its_version for name, its_version in VERSION_LINE.findall(text)}
+    with connect(run) as mesh:
+
+        def replace_one(each: Statement) -> Decision:
+            known = version or edited.get(each.name.lower()) or _agreed_to(mesh, each)
+            return mesh.replace(each.name, each.sql, override, known)
+
+        _decide_each(_statements_in(text), override, replace_one, as_json)
 
 
 @app.command("list")
@@ -112,13 +143,18 @@ def watch(
             if as_json:
                 print_json(report.model_dump() | ({"data": added} if rows else {}))
                 continue
-            print(f"#{report.report}  {report.query}  {_describe(report)}")
+            outdated = EARLIER_TEXT * _is_outdated(mesh, report)
+            print(f"#{report.report}  {report.query}  {_describe(report)}{outdated}")
             if added:
                 print_rows(list(added[0]), (row.values() for row in added), indent="    ")
             sys.stdout.flush()
 
 
 def read_statements(source: str) -> list[Statement]:
+    return _statements_in(_read_source(source))
+
+
+def _read_source(source: str) -> str:
     if source == "-":
         try:
             text = sys.stdin.buffer.read().decode("utf-8-sig")
@@ -128,15 +164,36 @@ def read_statements(source: str) -> list[Statement]:
         text = source
     else:
         text = read_text(Path(source))
+    return text
+
+
+def _statements_in(text: str) -> list[Statement]:
     if not (statements := split_statements(text)):
         raise typer.BadParameter("it holds no statement", param_hint="SQL")
     return statements
 
 
-def _decide_each(source: str, override: bool, decide: Callable[[Statement], Decision], as_json: bool) -> None:
-    from meshjoin.serve.schemas import Decision
+def _agreed_to(mesh: Client, new: Statement) -> str | None:
+    """The version that a person at a terminal has seen, and is willing to lose. A script is not asked."""
+    if not (sys.stdin.isatty() and sys.stdout.isatty()):
+        return None
+    if (query := mesh.query(new.name)).version != version_of(new.sql):
+        print(_changes(query.sql, new.sql))
+        if not typer.confirm(f"Replace the present text of {query.name}?"):
+            raise Refused("it was left as it is")
+    return query.version
 
-    statements, all_admitted = read_statements(source), True
+
+def _changes(old: str, new: str) -> str:
+    return "\n".join(unified_diff(old.splitlines(), new.splitlines(), "before", "after", lineterm=""))
+
+
+def _decide_each(
+    statements: list[Statement], override: bool, decide: Callable[[Statement], Decision], as_json: bool
+) -> None:
+    from meshjoin.serve.schemas import Decision, Replacement
+
+    all_admitted = True
     if override and len(statements) > 1:
         raise typer.BadParameter("an override is for one query at a time", param_hint="--override-energy")
     for statement in statements:
@@ -150,6 +207,10 @@ def _decide_each(source: str, override: bool, decide: Callable[[Statement], Deci
             decision = Decision(query=statement.name, admitted=False, reason=str(refusal), warning=None)
         all_admitted &= decision.admitted
         admitted = f"Admitted {decision.query}.{_caveat(decision)}"
+        if isinstance(decision, Replacement):
+            admitted += " It stays paused." * (decision.state == "paused")
+            if decision.replaced_sql and not as_json:
+                print(_changes(decision.replaced_sql, statement.sql), file=sys.stderr)
         refused = f"Refused {decision.query}, the statement at line {statement.line}: {decision.reason}"
         _confirm(decision, admitted if decision.admitted else refused, as_json)
     raise typer.Exit(0 if all_admitted else 1)
@@ -169,6 +230,13 @@ def _watched(
         except NotFound:
             lost = f"{report.query}  {_describe(report)}"
             print(f"The base lost #{report.report} before its rows were read: {lost}", file=sys.stderr)
+
+
+def _is_outdated(mesh: Client, report: Report) -> bool:
+    """Whether its query has another text by now."""
+    with suppress(ApiError):  # the report itself must not be held up
+        return mesh.query(report.query).version != report.version
+    return False
 
 
 def _is_kept(mesh: Client, number: int) -> bool:
@@ -194,7 +262,7 @@ def _state(query: Query) -> str:
 def _newest(query: Query) -> str:
     if query.reason or not query.latest:
         return query.reason or "no data yet"
-    return _describe(query.latest) + "  (of the text before)" * (query.latest.query_id != query.query_id)
+    return _describe(query.latest) + EARLIER_TEXT * (query.latest.version != query.version)
 
 
 def _confirm(answer: object, text: str, as_json: bool) -> None:

@@ -7,7 +7,9 @@ an ordinary character here, and is left for the parser to complain about.
 
 import re
 from collections.abc import Callable, Iterator
+from hashlib import blake2s
 from itertools import islice
+from string import whitespace
 from typing import NamedTuple
 
 NAME = re.compile(r"[A-Za-z_][A-Za-z0-9_]{0,63}")  # a query's name is also the name of a file
@@ -40,6 +42,11 @@ def split_statements(text: str) -> list[Statement]:
         line, counted = line + text.count("\n", counted, start), start
         statements.append(Statement(_name(words) or f"statement_{line}", text[start:end], line))
     return statements
+
+
+def version_of(sql: str) -> str:
+    """Names a text. Two have the same if they differ only in the space and semicolons around them."""
+    return blake2s(sql.strip(whitespace + ";").encode(errors="replace"), digest_size=6).hexdigest()
 
 
 def statement_name(sql: str) -> str | None:

@@ -14,10 +14,12 @@ from typing import Any, TypeVar
 
 from fastapi import HTTPException
 
+from meshjoin.base.catalog.queries import first_start_ms
 from meshjoin.base.desk import Planning, Unfinished
 from meshjoin.base.program import Base
 from meshjoin.base.results.archive import Archive
-from meshjoin.query.statements import NAME
+from meshjoin.query.statements import NAME, version_of
+from meshjoin.query.windowing import Windowing
 from meshjoin.scenario.model import Origin
 from meshjoin.serve import schemas
 from meshjoin.serve.access import Access, Role
@@ -252,11 +254,17 @@ class Backend:
             | {
                 "query_id": record.id,
                 "state": record.state,
+                "version": version_of(record.sql),
+                "first_window_end_ms": parsed and self._first_end_ms(record, parsed.windows),
                 "size_ms": parsed and parsed.size_ms,
                 "advance_ms": parsed and parsed.advance_ms,
                 "latest": newest and self.results.describe(newest),
             }
         )
+
+    def _first_end_ms(self, record: QueryRecord, windows: Windowing) -> int:
+        submitted = self.archive.query(record.renews) if record.renews else record
+        return windows.end_of(first_start_ms(self.host.deployment.settings, windows, submitted.submitted_ms))
 
     def _ask_status(self) -> schemas.Status:
         windows = self.tally.windows()

@@ -21,7 +21,7 @@ from typing import Any, Self, TypeVar
 import httpx
 from pydantic import TypeAdapter
 
-from meshjoin.query.statements import NAME
+from meshjoin.query.statements import NAME, version_of
 from meshjoin.serve import schemas
 from meshjoin.serve.access import Access, Role
 from meshjoin.serve.errors import ApiError, Failed, NotFound, Refused, Unreachable
@@ -37,7 +37,14 @@ RECONNECT_S = 0.25
 LEAVE_S = 1.0
 SAY_EVERY_S = 1.0
 PATIENCE_S = 120.0
-ERRORS: dict[int, type[ApiError]] = {404: NotFound, 409: Refused, 500: Failed, 503: Failed, 507: Refused}
+ERRORS: dict[int, type[ApiError]] = {
+    404: NotFound,
+    409: Refused,
+    412: Refused,
+    500: Failed,
+    503: Failed,
+    507: Refused,
+}
 
 
 class Client:
@@ -48,6 +55,7 @@ class Client:
         self._url = url.rstrip("/")
         self._reader, self._is_named = reader or secrets.token_hex(8), bool(reader)
         self._leave: Callable[[], object] | None = None
+        self._versions: dict[str, str] = {}  # by name: of the text that it last read or sent
         headers = {"Content-Type": "application/json"}
         try:
             self._http = httpx.Client(
@@ -93,16 +101,31 @@ class Client:
         return self._get(schemas.Status, "/status")
 
     def queries(self) -> list[schemas.Query]:
-        return self._get(list[schemas.Query], "/queries")
+        return [self._seen(query) for query in self._get(list[schemas.Query], "/queries")]
 
     def query(self, name: str) -> schemas.Query:
-        return self._get(schemas.Query, _query_path(name))
+        return self._seen(self._get(schemas.Query, _query_path(name)))
 
     def submit(self, sql: str, override_energy: bool = False) -> schemas.Decision:
-        return self._send(schemas.Decision, "POST", "/queries", sql=sql, **_override(override_energy))
+        decision = self._send(schemas.Decision, "POST", "/queries", sql=sql, **_override(override_energy))
+        self._versions[decision.query.lower()] = version_of(sql)
+        return decision
 
-    def replace(self, name: str, sql: str, override_energy: bool = False) -> schemas.Decision:
-        return self._send(schemas.Decision, "PUT", _query_path(name), sql=sql, **_override(override_energy))
+    def replace(
+        self, name: str, sql: str, override_energy: bool = False, version: str | None = None
+    ) -> schemas.Replacement:
+        """Raises `Refused` unless the query's text is still that `version`. By default that is the last one
+        that this client has read or sent, if there is any. With "*", it may be any. A paused query is
+        refused too, unless a version is given here: it then stays paused."""
+        if version is None and (seen := self._versions.get(name.lower())):
+            version = seen if self._get(schemas.Query, _query_path(name)).state == "running" else None
+        headers = {"If-Match": "*" if version == "*" else json.dumps(version)} if version is not None else {}
+        body = json.dumps({"sql": sql, **_override(override_energy)})
+        answer = self._parsed(
+            schemas.Replacement, self._request("PUT", _query_path(name), content=body, headers=headers)
+        )
+        self._versions[name.lower()] = answer.version
+        return answer
 
     def drop(self, name: str) -> schemas.Query:
         return self._send(schemas.Query, "DELETE", _query_path(name))
@@ -268,6 +291,10 @@ class Client:
     ) -> schemas.Storm:
         order = {"x": x, "y": y, "radius_m": radius_m, "duration_s": duration_s, "values": values}
         return self._send(schemas.Storm, "POST", "/emulator/storms", **order)
+
+    def _seen(self, query: schemas.Query) -> schemas.Query:
+        self._versions[query.name.lower()] = query.version
+        return query
 
     def _get(self, kind: type[T], path: str, **parameters: Any) -> T:
         return self._parsed(kind, self._request("GET", path, params=parameters))

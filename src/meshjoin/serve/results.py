@@ -13,6 +13,7 @@ import pyarrow.compute as pc
 from meshjoin.base.results.archive import Archive
 from meshjoin.deployment import Deployment
 from meshjoin.query.model import TS_LIMIT_MS
+from meshjoin.query.statements import version_of
 from meshjoin.scenario.model import Origin
 from meshjoin.serve import schemas
 from meshjoin.store import store
@@ -30,6 +31,7 @@ class Results:
         self.time_of = origin.time_of if origin else deployment.settings.time_of
         self._encoded: dict[int, str] = {}
         self.matches = lru_cache(CACHED_QUERIES)(self._find_matches)
+        self._version = lru_cache(CACHED_REPORTS)(lambda query_id: version_of(archive.query(query_id).sql))
         self.table = lru_cache(CACHED_TABLES)(self._build_table)
 
     def describe(self, report: store.Report) -> schemas.Report:
@@ -44,6 +46,7 @@ class Results:
             | {name: self.time_of(time_ms) for name, time_ms in times.items()}
             | {
                 "id": f"{self.run_id}-{report.report}",
+                "version": self._version(report.query_id),
                 "status": report.status,
                 "kind": "summary" if report.is_summary else "listing",
                 "provisional_rows": report.provisional_rows or 0,

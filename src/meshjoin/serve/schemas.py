@@ -167,6 +167,7 @@ class Report(BaseModel):
     query_id: int = Field(
         description="Changes when it is replaced, resumed or given a new table. Never used again."
     )
+    version: str = Field(description="Of the text that it answers, which may no longer be the query's.")
     window_start_ms: int
     window_end_ms: int
     reported_at_ms: int
@@ -235,9 +236,16 @@ class Decision(BaseModel):
     can_override: bool = Field(default=False, description="It was refused for energy alone.")
 
 
+class Replacement(Decision):
+    state: Literal["running", "paused"] = Field(description="As it was before.")
+    version: str = Field(description="Of the new text.")
+    replaced_sql: str | None = Field(description="The text that the query had before this one.")
+
+
 class Query(BaseModel):
     name: str
     query_id: int
+    version: str = Field(description="Of its text. Send it as `If-Match` to replace that text and no other.")
     sql: str
     state: QueryState
     reason: str | None
@@ -247,8 +255,9 @@ class Query(BaseModel):
     dropped_ms: int | None
     size_ms: int | None
     advance_ms: int | None
+    first_window_end_ms: int | None = Field(description="Of this text. No report of it comes sooner.")
     latest: Report | None = Field(
-        description="The last word on its newest window, perhaps of a text that it replaces."
+        description="The last word on its newest window, perhaps of an earlier text: see its `version`."
     )
 
 

@@ -71,8 +71,8 @@ def test_an_earlier_text_gives_the_newest_window_only_if_it_ran_on(flooded, clie
     eventually(client.matches)
     if is_dropped:
         client.drop("flood")
-    for mm in (30, 40):
-        client.replace("flood", flood(mm=mm))
+    client.submit(flood(mm=30)) if is_dropped else client.replace("flood", flood(mm=30))
+    client.replace("flood", flood(mm=40))
 
     def shown():
         has_rows = ("window_rows", "flood") in scrape(flooded)

@@ -16,7 +16,7 @@ from meshjoin.base.catalog.queries import Catalog, Entry, ended_by
 from meshjoin.base.catalog.tables import TableChange, lookup_named, undeclared_change
 from meshjoin.deployment import Lookup
 from meshjoin.query.model import QueryError
-from meshjoin.query.statements import statement_name
+from meshjoin.query.statements import statement_name, version_of
 from meshjoin.store.store import QueryRecord, TableVersion
 
 AROUND_A_STATEMENT = whitespace + ";"
@@ -24,6 +24,10 @@ AROUND_A_STATEMENT = whitespace + ";"
 
 class NoSuchQuery(LookupError):
     """No query of that name is in a state that allows what was asked."""
+
+
+class Superseded(Exception):
+    """The text that was to be replaced is no longer the query's."""
 
 
 class CatalogApi:
@@ -59,8 +63,37 @@ class CatalogApi:
         self.catalog.commit(now_ms, [*ended, _decided(record, decision)], [entry] if entry else [])
         return decision
 
-    def replace(self, now_ms: int, sql: str, override_energy: bool = False) -> Decision:
-        return self.submit(now_ms, sql, replace=True, override_energy=override_energy)
+    def replace(
+        self, now_ms: int, sql: str, override_energy: bool = False, versions: Collection[str] | None = None
+    ) -> Decision:
+        """Changes a query's text, and never starts it. Raises Superseded unless its present text is one of
+        `versions`, or is the new one already.
+
+        A paused query stays paused. A caller that names no version may take that for a restart, as it once
+        was, and is refused."""
+        record = self.record_of(sql, now_ms)
+        known = self.admitted(record.name)
+        if known.state == "dropped":
+            raise NoSuchQuery(f"{known.name} was dropped: submit the text to start it again")
+        is_same = is_same_text(known.sql, sql)
+        if not (versions is None or is_same or version_of(known.sql) in versions):
+            raise Superseded(
+                f"{known.name} has been given another text since you read it, and nothing has changed: "
+                f"read version {version_of(known.sql)}, and make your change to that"
+            )
+        if known.state == "running":
+            return self.submit(now_ms, sql, replace=True, override_energy=override_energy)
+        if versions is None:
+            raise NoSuchQuery(
+                f"{known.name} is paused: resume it first, or give its version to keep it paused"
+            )
+        if not is_same:
+            entry, decision = self._judge(record, self.beside(record.name), override_energy)
+            if not entry:
+                return decision
+            paused = _decided(record, decision)._replace(dropped_ms=now_ms, paused=True)
+            self.catalog.commit(now_ms, [paused])
+        return decision_on(self.admitted(record.name))
 
     def drop(self, now_ms: int, name: str, dropped_ms: int | None = None) -> None:
         """Windows that have already ended are still reported and revised."""

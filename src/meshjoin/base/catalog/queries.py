@@ -13,7 +13,7 @@ from typing import NamedTuple
 from weakref import WeakValueDictionary
 
 from meshjoin.base.catalog.tables import with_tables
-from meshjoin.deployment import Deployment, Lookup
+from meshjoin.deployment import Deployment, Lookup, Settings
 from meshjoin.query.algebra import conjunction, fields
 from meshjoin.query.answers.answerer import Answerer
 from meshjoin.query.answers.cost import Cost, cost_of
@@ -212,10 +212,8 @@ class Catalog:
     def first_start_ms(self, record: QueryRecord, windows: Windowing) -> int:
         """A text that goes on with a new table takes over the windows that are under way."""
         submitted_ms = (self._records[record.renews] if record.renews else record).submitted_ms
-        owed_from_ms = max(self._deployment.settings.warmup_ms, submitted_ms + INSTALL_MS)
-        return max(
-            windows.first_from(owed_from_ms), windows.first_ending_from(record.submitted_ms + INSTALL_MS)
-        )
+        owed_ms = first_start_ms(self._deployment.settings, windows, submitted_ms)
+        return max(owed_ms, windows.first_ending_from(record.submitted_ms + INSTALL_MS))
 
     def named(self, name: str) -> list[QueryRecord]:
         """All that were ever submitted under this name, oldest first. Names differ by more than case."""
@@ -296,6 +294,10 @@ class Catalog:
 
     def _may_owe(self, entry: Entry) -> bool:
         return entry.record.dropped_ms is None or self.owes(entry, entry.next_start_ms)
+
+
+def first_start_ms(settings: Settings, windows: Windowing, submitted_ms: int) -> int:
+    return windows.first_from(max(settings.warmup_ms, submitted_ms + INSTALL_MS))
 
 
 def ended_by(record: QueryRecord, end_ms: int) -> QueryRecord:

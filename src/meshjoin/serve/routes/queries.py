@@ -1,21 +1,24 @@
 """Submit, explain, pause, resume, replace and drop queries. A change is durable before it is confirmed."""
 
+import re
 from typing import Annotated
 
-from fastapi import APIRouter, Depends, HTTPException, Path, Request
+from fastapi import APIRouter, Depends, Header, HTTPException, Path, Request, Response
 
 from meshjoin.base import catalog
 from meshjoin.base.program import Base
-from meshjoin.query.statements import NAME, statement_name
+from meshjoin.query.statements import NAME, statement_name, version_of
 from meshjoin.serve.backend import text
 from meshjoin.serve.routes.needs import OPERATOR, Served, problems
-from meshjoin.serve.schemas import Decision, Explanation, Override, Query, Sql, Submission
+from meshjoin.serve.schemas import Decision, Explanation, Override, Query, Replacement, Sql, Submission
+from meshjoin.store.store import QueryRecord
 
 router = APIRouter(tags=["queries"])
 
 REFUSED = problems(http_409="Refused, and nothing has changed. The reason names the budget or the mistake.")
 UNKNOWN = problems(http_404="No query has this name.")
 WRONG_STATE = UNKNOWN | problems(http_409="The query is not in a state that allows this.")
+SUPERSEDED = problems(http_412="Its text is no longer that of `If-Match`, and nothing has changed.")
 HOW_TO_OVERRIDE = ". An operator can override this: `override_energy` in the API, or --override-energy"
 
 
@@ -27,6 +30,7 @@ def _named(backend: Served, name: Annotated[str, Path(pattern=f"^{NAME.pattern}$
 
 
 Named = Annotated[Query, Depends(_named)]
+IfMatch = Annotated[str | None, Header(description="The `version` of the text that was edited.")]
 
 
 @router.get("/queries")
@@ -52,7 +56,8 @@ def preview_query(backend: Served, body: Sql) -> Explanation:
 
 
 @router.get("/queries/{name}", responses=UNKNOWN)
-def get_query(query: Named) -> Query:
+def get_query(query: Named, response: Response) -> Query:
+    response.headers["ETag"] = f'"{query.version}"'
     return query
 
 
@@ -66,16 +71,31 @@ def explain_query(backend: Served, query: Named) -> Explanation:
     return backend.explain(query)
 
 
-@router.put("/queries/{name}", dependencies=[OPERATOR], responses=UNKNOWN | REFUSED)
-def replace_query(request: Request, backend: Served, query: Named, body: Submission) -> Decision:
-    """The old text runs until the first window of the new one, and for good if that is refused."""
+@router.put("/queries/{name}", dependencies=[OPERATOR], responses=UNKNOWN | REFUSED | SUPERSEDED)
+def replace_query(
+    request: Request, backend: Served, query: Named, body: Submission, if_match: IfMatch = None
+) -> Replacement:
+    """The old text runs until the first window of the new one, and for good if that is refused.
+
+    It never starts a query. A dropped one is refused. A paused one needs `If-Match`, and stays paused."""
     if (statement_name(body.sql) or "").lower() != query.name.lower():
         raise HTTPException(409, f"the new text must begin CREATE QUERY {query.name}")
-    decision = backend.change(
-        lambda base, now_ms: base.desk.replace(now_ms, body.sql, body.override_energy),
-        text(body.sql, is_to_run=True),
+    versions = None if if_match in (None, "*") else re.findall(r"\w+", if_match or "")
+
+    def replace(base: Base, now_ms: int) -> tuple[catalog.Decision, list[QueryRecord]]:
+        decision = base.desk.replace(now_ms, body.sql, body.override_energy, versions)
+        return decision, [record for record in base.catalog.named(query.name) if record.admitted]
+
+    try:
+        decision, texts = backend.change(replace, text(body.sql, is_to_run=True))
+    except catalog.Superseded as error:
+        raise HTTPException(412, str(error)) from None
+    return Replacement(
+        **_admitted(request, decision).model_dump(),
+        state="paused" if texts[-1].paused else "running",
+        version=version_of(body.sql),
+        replaced_sql=next((t.sql for t in texts[::-1] if version_of(t.sql) != version_of(body.sql)), None),
     )
-    return _admitted(request, decision)
 
 
 @router.delete("/queries/{name}", dependencies=[OPERATOR], responses=WRONG_STATE)
