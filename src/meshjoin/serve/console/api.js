@@ -18,11 +18,16 @@ export const token = {
   set: (value) => sessionStorage.setItem("token", value),
 };
 
-async function request(method, path, { body, ...options } = {}) {
-  const headers = { Authorization: `Bearer ${token.get()}`, "Content-Type": "application/json" };
+// The API names a field as `body.radius_m: Input should be…`, which is for programmers.
+const FIELD = /(?:body|query|path)\.(?:[^:;]*\.)?([a-z]\w*?)(?:_m|_s)?(?:\.\d+)?: (?:Input|String|List)\b/g;
+const inWords = (reason) => reason.replace(FIELD, (_, name) => `The ${name === "sql" ? "text" : name}`);
+
+async function request(method, path, { body, headers: more, ...options } = {}) {
+  const headers = { Authorization: `Bearer ${token.get()}`, "Content-Type": "application/json", ...more };
   const response = await fetch(ROOT + path, { method, headers, ...options, body: JSON.stringify(body) });
-  if (!response.ok) throw new ApiError(response.status, (await response.json()).reason);
-  return response;
+  if (response.ok) return response;
+  const { reason } = await response.json();
+  throw new ApiError(response.status, response.status === 422 ? inWords(reason) : reason);
 }
 
 const digits = (number) => number.replace(/e.*|\D/gi, "").replace(/^0+|0+$/g, "");
@@ -37,7 +42,8 @@ function exactly(source) {
 
 export const get = async (path, signal = AbortSignal.timeout(ANSWER_MS)) =>
   JSON.parse((await (await request("GET", path, { signal })).text()).replace(TEXT_OR_LONG_NUMBER, exactly));
-export const send = async (method, path, body) => (await request(method, path, { body })).json();
+export const send = async (method, path, body, headers) =>
+  (await request(method, path, { body, headers, signal: AbortSignal.timeout(ANSWER_MS) })).json();
 
 export async function download(report, format) {
   const response = await request("GET", `/reports/${report}/download?format=${format}`);

@@ -22,6 +22,13 @@ export function clock(timeMs) {
   return days ? `${days}d ${time}` : time;
 }
 
+// With its date, unless it is within half a day of now.
+export function moment(timeMs) {
+  const { start } = state.deployment;
+  if (!start || Math.abs(timeMs - state.status.now_ms) < 43_200_000) return clock(timeMs);
+  return `${clock(timeMs)} on ${new Date(timeMs + Date.parse(start)).toISOString().slice(0, 10)}`;
+}
+
 export const span = (report) => `${clock(report.window_start_ms)} – ${clock(report.window_end_ms)}`;
 
 export function nodeName(node) {

@@ -2,11 +2,12 @@
 
 import { token } from "./api.js";
 import { patch } from "./dom.js";
+import { drafts } from "./drafts.js";
 import { connect } from "./live.js";
 import { startMap } from "./map/canvas.js";
 import { overlay } from "./map/overlay.js";
 import { buildScene } from "./map/scene.js";
-import { editorPanel } from "./panels/editor.js";
+import { edit, editorPanel } from "./panels/editor.js";
 import { emulatorBar } from "./panels/emulator.js";
 import { banner, header } from "./panels/header.js";
 import { healthPanel } from "./panels/health.js";
@@ -42,8 +43,14 @@ async function start() {
     patch(byId("map-overlay"), overlay(scene));
     if (onlyMap) return;
     byId("console").classList.toggle("offline", !state.connected);
+    const shown = byId("panel").firstChild?.dataset.key;
     for (const [id, view] of Object.entries(views)) patch(byId(id), view());
+    drafts.noteOpen(state.editor?.key);
+    // On a phone the panel lies far from the list in which it is opened.
+    const { key } = byId("panel").firstChild.dataset;
+    if (key !== shown && (state.editor || state.selected)) byId("panel").scrollIntoView();
   });
+  if (drafts.wasOpen()) edit(drafts.wasOpen());
   update();
 }
 

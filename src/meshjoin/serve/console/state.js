@@ -23,7 +23,7 @@ export const state = {
   explanation: null, // of the selected query
   pinned: null, // one of its windows: { key, offset }. Otherwise the newest is followed.
   opened: null, // that window: { number, offset, report, page, revisions, nodes }
-  editor: null, // { sql, replacing, explanation, busy }
+  editor: null, // { key, original, sql, replacing, version, explanation, problem, busy }
   hovered: null, // a node's id
   picked: null,
   dismissed: new Set(), // the texts of notices

@@ -44,6 +44,12 @@ export function windowsOf(name) {
   return [...(byQuery.get(name)?.values() ?? [])].sort((a, b) => a.window_start_ms - b.window_start_ms);
 }
 
+// A text that has been replaced goes on reporting until its successor's first window.
+export function isOutdated(report) {
+  const query = state.queries.find(({ name }) => name === report.query);
+  return Boolean(query) && query.version !== report.version;
+}
+
 export const isSummary = (report) => report.kind === "summary";
 
 export function verdictOf(report) {
@@ -77,8 +83,10 @@ export function presentOf(query) {
   if (!report) return unknown("No data yet");
   const verdict = { ...verdictOf(report), report };
   const isWithin = (spanMs) => now_ms <= report.window_end_ms + spanMs + deadline_ms;
-  if (report.query_id === query.query_id) return isWithin(query.advance_ms) ? verdict : unknown("No recent data");
+  const isOwn = report.version === query.version && report.window_end_ms >= query.first_window_end_ms;
+  if (isOwn) return isWithin(query.advance_ms) ? verdict : unknown("No recent data");
   // An earlier text may still raise the alarm, but it cannot give the all clear for this one.
   const isFresh = isWithin(Math.min(query.advance_ms, report.window_end_ms - report.window_start_ms));
-  return isFresh && verdict.kind !== "clear" ? verdict : unknown("No data yet");
+  if (!isFresh || verdict.kind === "clear") return unknown("No data yet");
+  return isOutdated(report) ? { ...verdict, text: `${verdict.text} · earlier text` } : verdict;
 }

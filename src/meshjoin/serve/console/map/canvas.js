@@ -25,13 +25,28 @@ export function startMap(canvas) {
   };
 }
 
+// One finger scrolls the page, unless the map fills it. Two move and zoom the map.
 function listen(canvas) {
   let draggedPx = 0;
+  let grip = null;
+  for (const kind of ["touchend", "touchcancel"]) canvas.addEventListener(kind, () => (grip = null));
+  const pinch = (event) => {
+    if (event.targetTouches.length !== 2) return;
+    if (event.cancelable) event.preventDefault();
+    const [before, now] = [grip, (grip = gripOf(event.targetTouches, canvas))];
+    draggedPx = Infinity;
+    if (!before) return;
+    view.pan(now.x - before.x, now.y - before.y);
+    view.zoom(now.spanPx / before.spanPx, now.x, now.y);
+    updateMap();
+  };
+  for (const kind of ["touchstart", "touchmove"]) canvas.addEventListener(kind, pinch, { passive: false });
   canvas.onpointerdown = (event) => {
     draggedPx = 0;
     canvas.setPointerCapture(event.pointerId);
   };
   canvas.onpointermove = (event) => {
+    if (event.pointerType === "touch" && (grip || getComputedStyle(canvas).touchAction !== "none")) return;
     if (event.buttons) {
       draggedPx += Math.hypot(event.movementX, event.movementY);
       if (draggedPx > DRAG_PX) view.pan(event.movementX, event.movementY);
@@ -49,6 +64,15 @@ function listen(canvas) {
     event.preventDefault();
     view.zoom(Math.exp(-event.deltaY / 500), event.offsetX, event.offsetY);
     updateMap();
+  };
+}
+
+function gripOf([one, other], canvas) {
+  const { left, top } = canvas.getBoundingClientRect();
+  return {
+    x: (one.clientX + other.clientX) / 2 - left,
+    y: (one.clientY + other.clientY) / 2 - top,
+    spanPx: Math.max(1, Math.hypot(one.clientX - other.clientX, one.clientY - other.clientY)),
   };
 }
 

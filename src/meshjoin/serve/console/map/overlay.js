@@ -86,7 +86,7 @@ function card(station, scene) {
   const node = state.nodes.get(station.node);
   const [x, y] = view.pixelOf(station);
   const beside = (atPx, cardPx, roomPx) =>
-    `${atPx + 16 + cardPx > roomPx ? atPx - 16 - cardPx : atPx + 16}px`;
+    `${Math.max(0, atPx + 16 + cardPx > roomPx ? Math.min(atPx - 16, roomPx) - cardPx : atPx + 16)}px`;
   const style = { left: beside(x, CARD_PX[0], view.width), top: beside(y, CARD_PX[1], view.height) };
   const matches = scene.matches.get(station.node);
   const facts = {

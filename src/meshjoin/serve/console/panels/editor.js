@@ -3,6 +3,7 @@
 
 import { send } from "../api.js";
 import { h } from "../dom.js";
+import { drafts } from "../drafts.js";
 import { refresh } from "../live.js";
 import { select } from "../selection.js";
 import { attempt, state, update } from "../state.js";
@@ -11,46 +12,81 @@ import { notice } from "./parts.js";
 import { planView } from "./plan.js";
 
 const TYPING_PAUSE_MS = 700; // a preview takes the base's time, so not one for each key
+const RETRY_MS = 2_000;
 
 let pause = null;
 
-export function openEditor(sql = Object.values(examplesFor(state.deployment.tables))[0], replacing = null) {
-  update({ editor: { replacing, busy: false } });
-  setText(state.editor, sql, 0);
+// For a new query, or on the text of this one. A draft that was left there comes back.
+export function openEditor(query = null, isReplacing = false) {
+  const key = query ? `${isReplacing ? "replace" : "copy"} ${query.name}` : "new";
+  const sql = query?.sql ?? Object.values(examplesFor(state.deployment.tables))[0];
+  const replacing = isReplacing ? query.name : null;
+  edit(drafts.of(key) ?? { key, original: sql, sql, replacing, version: query?.version });
+}
+
+export function edit(draft) {
+  update({ editor: { ...draft, busy: false } });
+  setText(state.editor, draft.sql, 0);
 }
 
 function setText(editor, sql, waitMs) {
-  Object.assign(editor, { sql, explanation: null });
-  clearTimeout(pause);
-  if (sql.trim()) pause = setTimeout(() => attempt(() => preview(editor, sql)), waitMs);
+  Object.assign(editor, { sql, explanation: null, problem: null });
+  drafts.keep(editor);
+  askLater(editor, waitMs);
   update();
 }
 
+function askLater(editor, waitMs) {
+  clearTimeout(pause);
+  if (editor.sql.trim()) pause = setTimeout(() => preview(editor, editor.sql), waitMs);
+}
+
+// A text that the base has turned away is not sent again. One that it could not answer is.
 async function preview(editor, sql) {
-  const explanation = await send("POST", "/preview", { sql });
-  if (editor.sql === sql) editor.explanation = explanation;
+  const isCurrent = () => state.editor === editor && editor.sql === sql;
+  try {
+    const explanation = await send("POST", "/preview", { sql });
+    if (isCurrent()) Object.assign(editor, { explanation, problem: null });
+  } catch ({ status, message }) {
+    if (!isCurrent()) return;
+    editor.problem = status < 500 ? message : "The base station did not answer. Trying again…";
+    if (!(status < 500)) askLater(editor, RETRY_MS);
+  }
+  update();
+}
+
+function discard(editor) {
+  drafts.drop(editor.key);
+  update({ editor: null });
 }
 
 export const confirmOverride = (reason) =>
   confirm(`${reason}.\n\nAdmit it all the same? The override goes on the record.`);
 
 async function submit(editor, override_energy = false) {
-  const { sql, replacing } = editor;
+  const { sql, replacing, version } = editor;
   editor.busy = true;
   const answer = replacing
-    ? send("PUT", `/queries/${replacing}`, { sql, override_energy })
+    ? send("PUT", `/queries/${replacing}`, { sql, override_energy }, { "If-Match": `"${version}"` })
     : send("POST", "/queries", { sql, override_energy });
-  const { query } = await answer.finally(() => (editor.busy = false));
-  await refresh();
-  select(query);
+  try {
+    const { query } = await answer;
+    drafts.drop(editor.key);
+    await refresh();
+    select(query);
+  } finally {
+    editor.busy = false;
+  }
 }
 
 export function editorPanel(editor) {
   const { explanation, replacing } = editor;
   const { tables } = state.deployment;
   const objection = explanation && objectionTo(explanation, replacing);
+  const query = state.queries.find(({ name }) => name === replacing);
+  const conflict = query && conflictWith(query, editor);
   const example = ([label, sql]) => h("button.chip", { onclick: () => setText(editor, sql, 0) }, label);
-  const disabled = !explanation || Boolean(objection) || editor.busy;
+  const disabled = !explanation || Boolean(objection || conflict) || editor.busy;
   return h(
     ".panel",
     { "data-key": "editor" },
@@ -73,17 +109,41 @@ export function editorPanel(editor) {
             .join(" · "),
         ),
         h(
-          "button.primary",
-          { disabled, onclick: () => attempt(() => submit(editor)) },
-          replacing ? "Replace" : "Submit",
+          ".row",
+          editor.sql !== editor.original && h("button", { onclick: () => discard(editor) }, "Discard"),
+          h(
+            "button.primary",
+            { disabled, onclick: () => attempt(() => submit(editor)) },
+            replacing ? "Replace" : "Submit",
+          ),
         ),
       ),
+      conflict,
+      query?.state === "paused" && notice("nodata", h("b", "It is paused"), "It stays so until it is resumed."),
+      editor.problem && notice("problem", editor.problem),
       explanation
         ? (objection ?? consent(explanation))
-        : editor.sql.trim() && h("p.faint", "Asking the planner…"),
-      explanation?.can_override && !nameProblem(explanation, replacing) && overrideButton(editor),
+        : !editor.problem && editor.sql.trim() && h("p.faint", "Asking the planner…"),
+      explanation?.can_override && !conflict && !nameProblem(explanation, replacing) && overrideButton(editor),
       explanation?.plan && planView(explanation.plan),
     ),
+  );
+}
+
+// What a colleague has done to the query since its text was opened.
+function conflictWith(query, editor) {
+  if (query.state === "dropped") {
+    const asNew = () => edit({ ...editor, original: null, replacing: null });
+    const button = h("button", { onclick: asNew }, "Submit it as a new query");
+    return notice("problem", h("b", "It has been dropped"), h(".row", button));
+  }
+  if (query.version === editor.version || editor.busy) return null;
+  const goOn = () => edit({ ...editor, original: query.sql, version: query.version });
+  return notice(
+    "problem",
+    h("b", "Its text has been changed since you opened it"),
+    h("pre.sql", query.sql),
+    h(".row", h("button", { onclick: goOn }, "I have read it: go on with mine")),
   );
 }
 
@@ -103,11 +163,12 @@ function nameProblem({ query }, replacing) {
   const isSame = (name) => name.toLowerCase() === query.toLowerCase();
   if (replacing && !isSame(replacing))
     return notice("problem", h("b", "The name must stay"), `Call it ${replacing}.`);
-  if (!replacing && state.queries.some((other) => other.state === "running" && isSame(other.name))) {
+  const other = state.queries.find((each) => ["running", "paused"].includes(each.state) && isSame(each.name));
+  if (!replacing && other) {
     return notice(
       "problem",
       h("b", "The name is taken"),
-      `${query} is running. Choose another name, or replace it.`,
+      `${query} is ${other.state}. Choose another name, or replace it.`,
     );
   }
   return null;

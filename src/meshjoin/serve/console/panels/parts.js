@@ -3,7 +3,7 @@
 import { h } from "../dom.js";
 import { clock, nodeName, span } from "../format.js";
 import { isOperator, update } from "../state.js";
-import { isSummary, keyOf, verdictOf } from "../windows.js";
+import { isOutdated, isSummary, keyOf, verdictOf } from "../windows.js";
 
 export const section = (title, ...children) => h("section", h("h3", title), children);
 export const notice = (kind, ...children) => h(`.notice.${kind}`, children);
@@ -24,7 +24,9 @@ export function table(header, rows, classOf = () => "") {
 export const bar = (share, kind = "") =>
   h(".bar", h(`i.${kind}`, { style: { width: `${Math.min(1, share) * 100}%` } }));
 
-export function operatorButton(selector, label, onclick, disabled = false) {
+// The second click of a double click is ignored: by then the button may do the opposite.
+export function operatorButton(selector, label, action, disabled = false) {
+  const onclick = (event) => event.detail > 1 || action();
   const title = isOperator() ? null : "This token is read-only";
   return h(
     `button${selector}`,
@@ -52,8 +54,10 @@ export function timeline(windows, { chosen, choose } = {}) {
     const { kind, text } = verdictOf(report);
     const lastEndMs = windows[index - 1]?.window_end_ms;
     const hasMatches = report.total_rows > 0 && !isSummary(report);
-    const classes = `window.${kind}.${report.revision ? "revised" : ""}.${hasMatches ? "has-rows" : ""}`;
-    const title = `${span(report)}: ${text}${report.revision ? `, revision ${report.revision}` : ""}`;
+    const marks = [report.revision && "revised", hasMatches && "has-rows", isOutdated(report) && "outdated"];
+    const classes = ["window", kind, ...marks.filter(Boolean)].join(".");
+    const remarks = [report.revision && `revision ${report.revision}`, isOutdated(report) && "of an earlier text"];
+    const title = `${span(report)}: ${[text, ...remarks.filter(Boolean)].join(", ")}`;
     const isChosen = Boolean(chosen) && keyOf(report) === keyOf(chosen);
     return [
       lastEndMs < report.window_start_ms &&

@@ -17,6 +17,7 @@ export function planView(plan) {
       figure(number(plan.season_days_with), "days with it"),
       figure(number(plan.season_days_without), "days without"),
     ),
+    h("p.faint", "These are for a whole season of usual weather. The header goes by what the nodes have spent lately."),
     costDays < 0.05 &&
       h("p.faint", "It adds nothing at the weakest node: queries share the readings that they need."),
     section(

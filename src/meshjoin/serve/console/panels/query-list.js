@@ -29,6 +29,7 @@ export function queryList() {
         ["incomplete", "incomplete"],
         ["blind", "no reading"],
         ["clear.revised", "revised"],
+        ["clear.outdated", "earlier text"],
         ["nodata", "no data"],
       ].map(([kind, label]) => h("span", h(`i.window.${kind}`), label)),
     ),

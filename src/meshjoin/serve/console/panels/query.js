@@ -2,7 +2,7 @@
 
 import { send } from "../api.js";
 import { h } from "../dom.js";
-import { clock, seconds } from "../format.js";
+import { clock, moment, seconds } from "../format.js";
 import { refresh } from "../live.js";
 import { pin, select, showTab } from "../selection.js";
 import { attempt, state } from "../state.js";
@@ -42,13 +42,13 @@ function controls(query) {
   const change = (method, suffix) => () =>
     attempt(() => send(method, `/queries/${query.name}${suffix}`).then(refresh));
   if (["dropped", "refused"].includes(query.state))
-    return operatorButton("", "Edit and submit", () => openEditor(query.sql));
+    return operatorButton("", "Edit and submit", () => openEditor(query));
   const drop = () => confirm(`Drop ${query.name}? It will watch no more windows.`) && change("DELETE", "")();
   return [
     query.state === "running"
       ? operatorButton("", "Pause", change("POST", "/pause"))
       : operatorButton("", "Resume", () => attempt(() => resume(query))),
-    operatorButton("", "Replace", () => openEditor(query.sql, query.name)),
+    operatorButton("", "Replace", () => openEditor(query, true)),
     operatorButton(".danger", "Drop", drop),
   ];
 }
@@ -64,9 +64,10 @@ async function resume({ name, sql }) {
 function windowsView(query) {
   const windows = windowsOf(query.name);
   const { kind, text } = presentOf(query);
+  const dueMs = query.first_window_end_ms + state.deployment.deadline_ms;
   const explained =
-    query.state === "running" && !windows.length
-      ? "The first window begins once the mesh has formed, and two minutes after the query was submitted."
+    query.state === "running" && state.status.now_ms < dueMs
+      ? `Its first window ends at ${moment(query.first_window_end_ms)}, and is reported by ${moment(dueMs)}.`
       : "Nothing is known about the present.";
   return [
     kind === "nodata" &&

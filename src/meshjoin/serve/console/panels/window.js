@@ -5,7 +5,7 @@ import { h } from "../dom.js";
 import { cell, clock, count, number, seconds, span } from "../format.js";
 import { PAGE_ROWS, pin } from "../selection.js";
 import { attempt } from "../state.js";
-import { isSummary, verdictOf } from "../windows.js";
+import { isOutdated, isSummary, verdictOf } from "../windows.js";
 import { nodeChip, notice, section, table } from "./parts.js";
 
 const FORMATS = { csv: "CSV", geojson: "GeoJSON", parquet: "Parquet" };
@@ -22,6 +22,8 @@ export function windowView({ report, page, offset, revisions }) {
   return h(
     ".stack",
     { role: "region", "aria-label": "Window" },
+    isOutdated(report) &&
+      notice("nodata", h("b", "Of an earlier text"), "This window does not answer the query as it is written now."),
     verdict(report),
     report.missing.length > 0 && section("Missing nodes", missing(report)),
     leavesOut(report) && section("Left out of this answer", leftOut(report)),

@@ -1,0 +1,16 @@
+// Texts that have been edited and not submitted. They outlive a click elsewhere and a reload, in this tab.
+
+const read = (key) => JSON.parse(sessionStorage.getItem(`draft ${key}`));
+
+export const drafts = {
+  of: read,
+  keep({ key, original, sql, replacing, version }) {
+    if (sql === original) return this.drop(key);
+    sessionStorage.setItem(`draft ${key}`, JSON.stringify({ key, original, sql, replacing, version }));
+  },
+  drop: (key) => sessionStorage.removeItem(`draft ${key}`),
+
+  // The one that was on show when the page was left.
+  noteOpen: (key) => sessionStorage.setItem("open draft", key ?? ""),
+  wasOpen: () => read(sessionStorage.getItem("open draft")),
+};
