@@ -42,13 +42,30 @@ class Problem(BaseModel):
 
 
 class Health(BaseModel):
-    status: Literal["ok", "stalled", "ended"]
+    status: Literal["ok", "stalled", "unwritable", "ended"]
     now_ms: int
+
+
+USER_NAME = "[A-Za-z0-9][A-Za-z0-9_.@-]*"
 
 
 class Identity(BaseModel):
     role: Role
     temporary_token: str
+    user: str | None = Field(None, description="None for the tokens in api.json.")
+
+
+class NewUser(BaseModel):
+    name: str = Field(pattern=f"^{USER_NAME}$", max_length=64)
+    role: Role
+
+
+class User(NewUser):
+    added: datetime
+
+
+class UserWithToken(User):
+    token: str = Field(description="It is shown only this once.")
 
 
 class Station(BaseModel):
