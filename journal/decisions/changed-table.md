@@ -35,9 +35,15 @@ readings pass. The delay of the first report under the new table; the usual one 
 | 200 | 1 h | `WHERE`, flags or counts | 11.8 s | |
 | 900 | 1 h | `WHERE`, flags | 44.4 s | |
 | 900 | 3 h | `WHERE`, flags | 66 sources named late at 59.4 s, whole at 87.2 s | 21.4 s |
+| 900 | 12 h | `WHERE`, flags | | 55 sources named late at 59.4 s, whole at 169 s |
 
-I had guessed that the slow path alone would do, since a source answers with only what passes. It did not at
+I had guessed that the slow path alone would do, since a source with nothing that passes answers in a few bytes. It did not at
 three hours. So `results/forerun.py` asks for the uncovered span as backlog, from the load on. It stops at the
 last pane's edge before the new blocks have spread: a source works out the pane in progress from its log
 anyway, and to ask for that would turn a tumbling summary, which needs no fetch at all, into raw readings.
 Each load above came just two minutes before a window's end, which is the worst case.
+
+**Still open** (`lowered-threshold-is-fetched-late`). A source with any reading outside its band answers with
+all its readings of the span, so at 12 hours, 54 gauges sent about 230,000 readings for 54 flags. The first
+report is then on time but incomplete, and is revised. The cure is a reply that holds only what passes, or a
+digest, which is a change to the wire.

@@ -8,6 +8,7 @@ import pytest
 
 from meshjoin.deployment import Lookup
 from meshjoin.verify.verdict import verify
+from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import Mesh, deployment_of, summary
 
 OVER = "FROM rain JOIN limits USING (kind) WHERE mm > most"
@@ -114,3 +115,17 @@ def test_what_stayed_at_home_is_fetched_before_the_window_ends(select):
     assert load(mesh, 1_000, 6) == 300_000 and not mesh.has_reached_base(2, 640, 700)
     assert mesh.run_to(1_150).has_reached_base(2, 640, 700)
     assert mesh.verdict(operated=True).violations == () and set(alarms(mesh)[1_200]) == {2}
+
+
+@known_issue("lowered-threshold-is-fetched-late")
+def test_the_first_window_is_on_time_however_much_now_passes():
+    """A source with one reading that passes sends all that it took, and the air cannot carry that in time."""
+    deployment = deployment_of("base", "relay", "relay", "rain " * 8, seconds=3_960)
+    mesh = (
+        Mesh(replace(deployment, lookups={"limits": limits(900)})).sampling_every(1_000, "rain").noisy(8_000)
+    )
+    mesh.running(summary("alarm", SELECTS["flags"], "HOPPING (SIZE 1 HOUR, ADVANCE BY 5 MINUTES)"))
+    assert load(mesh, 3_780, 790) == 300_000
+    mesh.run_to(4_320)
+    assert (mesh.reports(300)[-1].status, mesh.reports(300)[-1].total_rows) == ("complete", 8)
+    promised(not mesh.reports(300)[0].missing, mesh.story_of(300))
