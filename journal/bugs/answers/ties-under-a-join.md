@@ -12,8 +12,17 @@
 
 **Cost.** Such queries need a longer `ORDER BY`. Three cases of `tests/query/answers/test_influence.py` are now refused, so they join a subquery instead, and demand the same.
 
-**Tried and failed.** A join with a subquery, or behind several, still has the benefit of the doubt (the file's last test, expected to fail). The text does not say how many rows a subquery has for a reading, and to refuse them all would refuse everyday questions. Each answer is one that SQL allows.
+**At first,** a join with a subquery kept the benefit of the doubt. The text does not say how many rows a subquery has for a reading, and to refuse them all would refuse everyday questions. Each answer is one that SQL allows.
 
 **Independent check.** The new refusal also met texts that had been admitted, so an older run could not resume. It is now made only of new ones (`tests/base/catalog/test_hard_texts.py::test_a_text_that_an_earlier_version_admitted_is_still_loaded`). A bare `node, ts` passed for those of every table, and now means the columns that are shown. A tie among several rows of a lookup table is still let through. A second check found that such a text still blocked a change of its lookup table, and could not be resumed after a pause. Both now go through. So does a join on `b.ts = a.ts - INTERVAL 10 SECONDS`, which has no tie and was refused.
 
 **Weighed, and not built.** The base could answer from the needed readings alone, or end the order with every column that is shown. Either would make all strategies agree. But `meshjoin verify` runs the text as written over all readings, so it would then call more answers false, among them those of `ship-all`. It would first have to allow any of the tied rows.
+
+**Subqueries and lookup tables, later.** The text does say enough, if it is asked the right question: which columns does the order fix? Starting from
+the order's keys, a column that a condition equates with fixed ones is fixed too. A lookup table's own rows then tell whether the shown column follows,
+and one that gives each station a single row, as polygons that do not overlap do, needs only the station. A subquery is asked the same question in turn:
+`GROUP BY`, `DISTINCT ON`, `row_number() = 1` and `LIMIT 1` each give one row for their keys. Anything else, such as `VALUES` or `UNION`, needs its shown columns in the order.
+Twelve everyday forms are still admitted, and eight with a real tie are refused. Each of those is admitted once the order ends with what is shown.
+Since a table's rows now decide, a load that would bring such a tie into a running query is refused.
+
+Ties that no order can settle, in `arg_max` and `ASOF`, are as before: see [verify-blames-a-tie](../verify/verify-blames-a-tie.md).

@@ -195,3 +195,9 @@ def test_a_change_applies_to_the_first_window_that_ends_two_minutes_later(
         is_new = [bool(owed(base, start_ms).record.tables_version) for start_ms in starts_ms]
         assert is_new == [start_ms >= 1000 * first_s for start_ms in starts_ms]
         base.restart()
+
+
+def test_a_table_that_would_leave_a_tie_in_a_running_query_is_refused(base):
+    assert base.submit(f"{WARNINGS} ORDER BY node, ts LIMIT 3", name="first").admitted
+    twice = Lookup(LOWER.columns, ((1, Decimal("1.500")), (1, Decimal("2.500"))))
+    assert "first could not run" in base.api.load_table(0, "thresholds", twice).reason

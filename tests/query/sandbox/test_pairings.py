@@ -1,8 +1,10 @@
 import pytest
 
+from meshjoin.query.answers.answerer import Answerer
 from meshjoin.query.model import QueryError
+from meshjoin.query.pushdown.driver import plan_query
 from tests.query.sandbox.sample import SANDBOX
-from tests.support.known_issues import known_issue, promised
+from tests.support.catchments import BASIN
 
 PAIRS = "FROM rain r JOIN soil s ON ST_DWithin(r.pos, s.pos, 300)"
 SHOWN = f"SELECT r.node, r.ts, mm, s.node AS probe, s.ts AS probe_ts, saturation {PAIRS}"
@@ -62,17 +64,52 @@ def test_an_order_that_settles_all_that_is_shown_is_let_through(select):
     admit(select)
 
 
-@known_issue("ties-under-a-join")
+FIRST_THREE = "ORDER BY r.node, r.ts LIMIT 3"
+BY_CATCHMENT = "s ON s.catchment = r.catchment"
+
+
+def tie_in(rest):
+    sql = f"CREATE QUERY q AS {rest} WINDOW TUMBLING (SIZE 1 MINUTE)"
+    return Answerer(plan_query(sql, BASIN), BASIN).open_tie()
+
+
+@pytest.mark.parametrize(
+    ("shown", "tables"),
+    [
+        ("s.node", PAIRS.replace("soil", "(FROM soil WHERE saturation > 85)")),
+        ("district", "FROM rain r, districts"),
+        ("warning_mm", "FROM rain r JOIN thresholds t ON mm > warning_mm"),
+        ("warning_mm", "FROM rain r JOIN thresholds t ON t.catchment = r.catchment OR mm > 9"),
+        ("saturation", f"FROM rain r JOIN wet {BY_CATCHMENT}"),
+        ("s.node", f"FROM rain r JOIN (SELECT catchment, node FROM soil GROUP BY ALL) {BY_CATCHMENT}"),
+        ("n", "FROM rain r, (VALUES (1), (2)) v(n)"),
+        ("s.ts", f"FROM rain r JOIN (SELECT catchment, ts FROM soil UNION SELECT 1, 2) {BY_CATCHMENT}"),
+    ],
+)
+def test_nor_do_they_settle_those_of_a_joined_subquery_or_of_several_rows_of_a_lookup(shown, tables):
+    select = f"WITH wet AS (FROM soil) SELECT r.node, {shown} {tables} {FIRST_THREE}"
+    assert "every column that is shown" in str(tie_in(select))
+    assert not tie_in(select.replace(" LIMIT", f", {shown} LIMIT"))
+
+
 @pytest.mark.parametrize(
     "rest",
     [
-        "s.node " + PAIRS.replace("soil", "(FROM soil WHERE saturation > 85)"),
-        "district FROM rain r, districts",
+        "warning_mm FROM rain r JOIN thresholds USING (catchment)",
+        "t.* FROM rain r LEFT JOIN thresholds t ON t.catchment = r.catchment AND mm > warning_mm",
+        "warning_mm FROM rain r JOIN (FROM thresholds) USING (catchment)",
+        "district FROM rain r JOIN districts ON ST_Within(pos, geometry)",
+        "n.x FROM rain r JOIN nodes n USING (node)",
+        "mm FROM rain r, districts",
+        "mm - mean FROM rain r, (SELECT avg(mm) AS mean FROM rain)",
+        f"n FROM rain r JOIN (SELECT catchment, max(saturation) AS n FROM soil GROUP BY 1) {BY_CATCHMENT}",
+        "s.node FROM rain r JOIN (SELECT DISTINCT ON (catchment) * FROM soil ORDER BY catchment, node, ts) "
+        + BY_CATCHMENT,
+        "s.node FROM rain r JOIN (FROM soil QUALIFY row_number() OVER (PARTITION BY catchment "
+        f"ORDER BY node, ts) = 1) {BY_CATCHMENT}",
+        "s.node FROM rain r, (FROM soil ORDER BY node, ts LIMIT 1) s",
+        "b.mm FROM rain r JOIN (FROM rain WHERE mm > 1) b USING (node, ts)",
     ],
 )
-def test_nor_do_they_settle_those_of_a_joined_subquery_or_of_several_rows_of_a_lookup(rest):
-    try:
-        admit(f"SELECT r.node, {rest} ORDER BY r.node, r.ts LIMIT 3")
-    except QueryError:
-        return
-    promised(False, "it is admitted")
+def test_but_they_do_if_it_has_one_row_for_each_reading(rest):
+    assert not tie_in(f"SELECT r.node, {rest} {FIRST_THREE}")

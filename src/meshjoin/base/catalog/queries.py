@@ -108,7 +108,7 @@ def plan_and_price(sql: str, deployment: Deployment) -> Planned:
 
 def _flaw_in(answerer: Answerer, deployment: Deployment) -> QueryError | None:
     sandbox, prepared, sql = answerer.sandbox, answerer.prepared, answerer.query.sql
-    if flaw := sandbox.tie_in(prepared, sql) or sandbox.bad_cast_in(prepared, sql):
+    if flaw := answerer.open_tie() or sandbox.bad_cast_in(prepared, sql):
         return flaw
     why = why_uncountable(answerer.tree, deployment)
     return QueryError.at(sql, 0, why) if why else None
@@ -196,13 +196,20 @@ class Catalog:
             planned = plan_and_price(record.sql, deployment)
         if isinstance(planned.outcome, QueryError):
             raise planned.outcome
-        is_known = any(old.admitted and old.sql == record.sql for old in self.named(record.name))
-        if planned.flaw and not is_known:
+        if planned.flaw and not self._has_run_with_a_flaw(record):
             raise planned.flaw
         answerer, cost = planned.outcome
         entry = self._entry_of(record, answerer.query, planned.deployment)
         entry.answerer, entry.cost = answerer, cost
         return entry
+
+    def _has_run_with_a_flaw(self, record: QueryRecord) -> bool:
+        """As an earlier release let it. One that a new table brings, such as a key twice, is not excused."""
+        earlier = [old for old in self.named(record.name) if old.admitted and old.sql == record.sql]
+        if not earlier or earlier[-1].tables_version == record.tables_version:
+            return bool(earlier)
+        entry = self.entry(earlier[-1].id)
+        return bool(_flaw_in(entry.answerer, entry.deployment))
 
     def deployment_with(self, table: TableVersion | None) -> Deployment:
         """With the newest tables, and perhaps one that the catalog does not hold."""

@@ -16,7 +16,7 @@ from meshjoin.query.answers.pair_listing import PairListing
 from meshjoin.query.boxes import Readings
 from meshjoin.query.join import Join
 from meshjoin.query.logical import PARTIALS_TABLE, Fidelity, Matches, Partials, Query
-from meshjoin.query.model import QueryError
+from meshjoin.query.model import QueryError, fold_case
 from meshjoin.query.pushdown.constants import Constants
 from meshjoin.query.sandbox.process import QueryFailed
 from meshjoin.query.sandbox.session import Prepared, Sandbox
@@ -61,6 +61,20 @@ class Answerer:
         if left_out and self.query.fidelity == Fidelity.WHOLE:
             return self._influence.could_change(answer, left_out)
         return [bool(left_out)] * len(answer)
+
+    def open_tie(self) -> QueryError | None:
+        """One that a join leaves open. It would fall to the sizes of the tables, and so to the strategy."""
+        if not self.sandbox.tie_in(self.prepared, self.query.sql):
+            return None
+        constants = Constants(self._deployment, self.sandbox)
+        uses = [constants.of(scope, use) for scope in self.scopes for use in scope.sources if use.sensor]
+        owners = {
+            (fold_case(lookup.table), fold_case(lookup.alias)): fold_case(use.source.alias)
+            for use in uses
+            if use.has_one_row_each
+            for lookup in use.lookups.tables
+        }
+        return self.sandbox.tie_in(self.prepared, self.query.sql, owners)
 
     def columns_showing(self, name: str) -> list[str]:
         """The columns of the answer that are some table's `node`, or a reading's `ts`."""

@@ -10,10 +10,14 @@ other reading may change DuckDB's plan, and so break them another way: see `stea
 
 from collections.abc import Collection, Iterator, Mapping
 from dataclasses import dataclass, field
+from functools import cache
+
+import pyarrow as pa
 
 from meshjoin.query.model import fold_case
 from meshjoin.query.sandbox.calls import is_row_wise
-from meshjoin.query.sandbox.pairings import Pairing, star_table
+from meshjoin.query.sandbox.joined import Opaque, StaticTable
+from meshjoin.query.sandbox.pairings import Joined, Pairing, star_table
 from meshjoin.query.sandbox.tree import Node, Refusal, children, column_name, function_name, walk
 
 _ORDERED_AGGREGATES = {
@@ -35,6 +39,8 @@ class Columns:
     measured: Mapping[str, Collection[str]] = field(
         default_factory=dict
     )  # by table, if joins are looked into
+    tables: Mapping[str, pa.Table] = field(default_factory=dict)  # then also `nodes` and the lookup tables
+    owners: Mapping[tuple[str, str], str] = field(default_factory=dict)  # by name and alias: see `Joined`
 
 
 def check_ordering(query: Node, columns: Columns) -> None:
@@ -48,7 +54,7 @@ def check_ordering(query: Node, columns: Columns) -> None:
             inner = table.get("subquery") or defined.get(fold_case(table.get("table_name", "")), {})
             is_renamed = "column_name_alias" in table or "aliases" in inner
             source = None if is_renamed else next((n for n in walk(inner) if "select_list" in n), None)
-            block = Block(node, columns, Block(source, columns) if source else None)
+            block = Block(node, columns, Block(source, columns, None, defined) if source else None, defined)
             block.check_calls()
             if not any(node is other for other in only_counted):
                 block.check_modifiers()
@@ -57,10 +63,13 @@ def check_ordering(query: Node, columns: Columns) -> None:
 class Block:
     """One SELECT, or one set operation, without the queries inside it. `source` is all its FROM."""
 
-    def __init__(self, query: Node, columns: Columns, source: "Block | None" = None) -> None:
-        self._query, self._source = query, source
-        self._pairing = Pairing.of(query, columns.measured, columns.identifying)
-        self._columns = columns
+    def __init__(
+        self, query: Node, columns: Columns, source: "Block | None" = None, defined: Mapping[str, Node] = {}
+    ) -> None:
+        """`defined` is what WITH has named."""
+        self._query, self._source, self._columns, self._defined = query, source, columns, defined
+        self._pairing = Pairing.of(query, columns.measured, columns.identifying, self._joined)
+        self.owner, self.fixes = "", cache(self._fixes)  # it may itself be `Joined`
         first = next(node for node in _branches(query) if node["type"] == "SELECT_NODE")
         self.outputs: list[Node] = first.get("select_list", [])
         self.groups = [self.resolved(key) for key in query.get("group_expressions", [])]
@@ -138,6 +147,42 @@ class Block:
         loose = (each for output in source._shown_as(column) for each in _loose(output, shapes))
         return any(source._pairing.leaves_open(inner_keys, each) for each in loose)
 
+    def may_have(self, name: str) -> bool:
+        return bool(self._shown_as(_column(name)))
+
+    def _fixes(self, known: frozenset[str], name: str) -> bool:
+        keys = [each for key in sorted(known) for each in self._shown_as(_column(key))]
+        modifiers = {modifier["type"]: modifier for modifier in self._query.get("modifiers", [])}
+        if modifiers.get("LIMIT_MODIFIER", {}).get("limit", {}).get("literal", {}).get("text") == "1":
+            return True
+        ways = [self._shown_as(_column(name)) if name else self.outputs]
+        if on := modifiers.get("DISTINCT_MODIFIER", {}).get("distinct_on_targets"):
+            ways.append(list(map(self.resolved, on)))
+        if numbering := _first_of_each(self._query.get("qualify", {})):
+            ways.append(list(map(self.resolved, numbering.get("partitions", []))))
+        return any(self.settles(keys, values) or self._are_of_fixed_rows(keys, values) for values in ways)
+
+    def _are_of_fixed_rows(self, keys: list[Node], values: list[Node]) -> bool:
+        is_plain = all(value["class"] in ("COLUMN_REF", "STAR") for value in values)
+        return is_plain and all(self._pairing.fixes(keys, value) for value in values)
+
+    def _joined(self, table: Node) -> Joined | None:
+        """None for a sensor table."""
+        name = fold_case(table.get("table_name", ""))
+        common = self._defined.get(name, {})
+        if renamed := table.get("column_name_alias") or common.get("aliases"):
+            return Opaque(list(map(fold_case, renamed)))
+        if inner := next((node for node in walk(table.get("subquery") or common) if "cte_map" in node), None):
+            others = {key: value for key, value in self._defined.items() if key != name}
+            if inner["type"] == "SELECT_NODE":
+                return Block(inner, self._columns, None, others)
+            first = next(node for node in _branches(inner) if node["type"] == "SELECT_NODE")
+            return Opaque([_alias(each) or column_name(each) for each in first["select_list"]])
+        if name in self._columns.tables:
+            owner = self._columns.owners.get((name, fold_case(table.get("alias") or name)), "")
+            return StaticTable(self._columns.tables[name], owner)
+        return None if name else Opaque(())
+
     def _shown_as(self, column: Node) -> list[Node]:
         """The items of the select list that an outer query means by that column, or star."""
         name = column_name(column)
@@ -160,6 +205,18 @@ def counts_rows(window: Node) -> bool:
     return "ROWS" in window["start"] + window["end"]
 
 
+def _column(name: str) -> Node:
+    return {"class": "COLUMN_REF", "type": "COLUMN_REF", "column_names": [name]}
+
+
+def _first_of_each(qualify: Node) -> Node | None:
+    """The window of a `row_number() OVER (...) = 1`."""
+    is_first = (
+        qualify.get("type") == "COMPARE_EQUAL" and qualify["right"].get("literal", {}).get("text") == "1"
+    )
+    return qualify["left"] if is_first and function_name(qualify["left"]) == "row_number" else None
+
+
 def _loose(value: Node, shapes: list[object]) -> Iterator[Node]:
     """The columns and stars in a value, outside any part that is itself a key."""
     if _shape(value) not in shapes and "cte_map" not in value:
@@ -173,7 +230,7 @@ def _ties(what: str, order: str) -> str:
     return (
         f"the result of {what} depends on the order of rows; "
         f"give it {order} that leaves no ties, such as one that ends with node, or with node and ts, "
-        "of each joined table"
+        "of each joined table, or else with every column that is shown"
     )
 
 

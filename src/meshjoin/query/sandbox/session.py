@@ -131,10 +131,17 @@ class Sandbox:
         except QueryFailed as failure:
             raise _placed(listing.select, statement, 0, failure.reason) from None
 
-    def tie_in(self, prepared: Prepared, statement: str) -> QueryError | None:
-        """One that a join leaves open. Earlier versions admitted those, so `prepare` lets them through."""
+    def tie_in(
+        self, prepared: Prepared, statement: str, owners: Mapping[tuple[str, str], str] = {}
+    ) -> QueryError | None:
+        """One that a join leaves open. Earlier versions admitted those, so `prepare` lets them through.
+
+        `owners` has the lookup tables that give each station of a sensor table one row: see `Columns`."""
         try:
-            check_ordering(prepared.tree, replace(self._columns, measured=self._measured))
+            check_ordering(
+                prepared.tree,
+                replace(self._columns, measured=self._measured, tables=self._static, owners=owners),
+            )
         except Refusal as refusal:
             return _placed(prepared.select, statement, refusal.offset_bytes, refusal.problem)
         return None
