@@ -20,9 +20,12 @@ def main(
     speed: float = 12,
     strategy: str = "auto",
     weather: str = "storm",
+    lost_copies: int = 0,
 ) -> None:
     """Record clients while real node processes fail in a storm. Exits 1 if a promise is broken."""
-    verdict = judge(Trial(seed, nodes, speed, strategy=strategy, weather=weather), folder)
+    verdict = judge(
+        Trial(seed, nodes, speed, strategy=strategy, weather=weather, lost_copies=lost_copies), folder
+    )
     print(verdict.text)
     raise typer.Exit(0 if verdict.ok else 1)
 

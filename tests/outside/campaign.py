@@ -20,6 +20,7 @@ TRIALS = (
     replace(HEAVY, seed=43, base_back_s=(7, 130, 600)),
     replace(HEAVY, seed=44, wipe_base=True, base_back_s=(45,)),
     replace(HEAVY, seed=45, strategy="path", weather="front", base_back_s=(20, 300)),
+    replace(HEAVY, seed=46, tables=True, lost_copies=36),
     replace(HEAVY, seed=46, tables=True, base_back_s=(130,)),
 )
 

@@ -325,6 +325,8 @@ class Check:
             fits = node["peak_ram_bytes"] <= self._outages.settings["node"]["ram_bytes"]
             self._demand(fits, Promise.WITHIN_BUDGET, f"node {node['node']} used {node['peak_ram_bytes']}")
         self._demand(not end["failures"], Promise.WITHIN_BUDGET, end["failures"])
+        self.counts.update(f"times that the {loss['copy']} was {loss['kind']}" for loss in events["loss"])
+        self.counts.update("rebuilds of a copy" for loss in events["loss"] if loss["rebuilt"])
         self.counts.update(f"{order['verb']} orders" for order in events["order"])
         self.counts.update(f"{outage['kind']} by {outage['by']}" for outage in events["outage"])
 

@@ -5,6 +5,7 @@ holds report N's rows exactly as they were first downloaded. Beside these, the c
 emulator's `run/saved.parquet`: a client cannot tell which readings a sum should hold at a fault's edge.
 
     outage   a fault. It began between `start_ms[0]` and `start_ms[1]`, and ended within `end_ms`
+    loss     of one copy of the store: which, how, and whether the run said that it rebuilt it
     order    a change to a query: when it was sent and answered, the answer, and the query afterwards
     table    a load of the lookup table: when it was sent and answered, the answer, and its readers afterwards
     report   an event of the stream, and which `client` got it

@@ -20,6 +20,7 @@ from random import Random
 
 from tests.outside import clients
 from tests.outside.api import RETRY_S, Api
+from tests.outside.copies import lose_copies
 from tests.outside.record import FIRST_LIMIT_MM, LIMITS, Event, Pen
 from tests.outside.saboteur import Saboteur
 
@@ -61,6 +62,7 @@ class Trial:
     long_stop: bool = True  # a SIGSTOP that outlasts the clock's patience, which takes 20 real seconds
     summaries: bool = False  # as standing queries, and among the operators' texts
     tables: bool = False  # a lookup table that keeps changing, and its READERS
+    lost_copies: int = 0  # times that the store or its commit log is deleted, replaced or corrupted
     wipe_base: bool = False
     base_back_s: tuple[int, ...] = ()  # a rollback of the base's store for each
 
@@ -134,12 +136,20 @@ def _play(trial: Trial, api: Api, pen: Pen, folder: Path, pid: int, texts: list[
         return clients.Operator(api, pen, name, dice(name).sample(texts, len(texts)), dice(name))
 
     saboteur = Saboteur(api, pen, folder, pid, operator("doomed"), dice("faults"))
-    over = threading.Event()
+    over, copies_are_safe = threading.Event(), threading.Event()
+
+    def harm_the_copies() -> None:
+        try:
+            span_ms = WARMUP_S * 1000, LAST_FAULT_S * 1000
+            lose_copies(api, pen, folder, saboteur, dice("copies"), trial.lost_copies, span_ms)
+        finally:
+            copies_are_safe.set()
 
     def harm_then_heal() -> None:
         saboteur.work(
             WARMUP_S * 1000, LAST_FAULT_S * 1000, trial.long_stop, trial.wipe_base, trial.base_back_s
         )
+        copies_are_safe.wait()
         ends_ms = [api.later_ms(), *(fault["end_ms"] or 0 for fault in api.get("/emulator")["faults"])]
         api.wait_until(max(max(ends_ms) + SETTLE_MS, DURATION_S * 1000 + DRAIN_MS))
         saboteur.kill_the_base()  # so that all is read back from its disk
@@ -148,6 +158,7 @@ def _play(trial: Trial, api: Api, pen: Pen, folder: Path, pid: int, texts: list[
     shifts_ms = WARMUP_S * 1000 // 2, (DURATION_S - 100) * 1000
     jobs: list[Callable[[], None]] = [
         harm_then_heal,
+        harm_the_copies if trial.lost_copies else copies_are_safe.set,
         *(partial(operator(f"desk_{n}").work, *shifts_ms) for n in range(trial.operators)),
         partial(clients.Watcher(api, pen, "steady").work, over),
         partial(clients.Watcher(api, pen, "restless", restless=dice("restless")).work, over),

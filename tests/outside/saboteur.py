@@ -68,8 +68,8 @@ class Saboteur:
         if long_stop:  # last, since the clock then races to catch up
             self._stop(self._relays(), LONG_STOP_S)
 
-    def kill_the_base(self) -> None:
-        self._kill([BASE])
+    def kill_the_base(self, once_frozen: Callable[[], object] | None = None) -> None:
+        self._kill([BASE], once_frozen)
 
     def _area(self) -> list[int]:
         centre = self._places[self._random.choice(self._nodes)]
@@ -112,8 +112,11 @@ class Saboteur:
                 self._api.wait_until(end_ms)
         return start_ms
 
-    def _kill(self, nodes: list[int]) -> None:
+    def _kill(self, nodes: list[int], once_frozen: Callable[[], object] | None = None) -> None:
         before_ms, pids = self._api.now_ms(), self._pids(self._running(nodes))
+        if once_frozen:
+            self._signal(list(pids.values()), signal.SIGSTOP)
+            once_frozen()
         self._signal(list(pids.values()), signal.SIGKILL)
         self._await_successors(pids)
         self._note("crash", "SIGKILL", list(pids), before_ms)

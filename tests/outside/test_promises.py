@@ -45,6 +45,14 @@ def test_so_too_while_a_table_keeps_changing(tmp_path):
     assert_each_is_noticed(honest, doctors | {misstate_the_first_window: Promise.QUERIES_KEPT})
 
 
+def test_so_too_while_the_store_and_its_log_are_lost_in_turn(tmp_path):
+    record(replace(SMALL, lost_copies=6), tmp_path)
+    check = Check(honest := Record.load(tmp_path))
+    assert check.breaches == {} and not honest.lost_reports
+    assert len({(loss["copy"], loss["kind"]) for loss in honest.events["loss"]}) == 6
+    assert check.counts["rebuilds of a copy"] >= 3  # a kill can come before the run has said so
+
+
 def ignore_the_tables(record):
     for load in record.events["table"]:
         load["most_mm"] = FIRST_LIMIT_MM

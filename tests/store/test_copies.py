@@ -21,6 +21,7 @@ from meshjoin.store.errors import DamagedStore, StoreError, StoreInUse, Unreadab
 from meshjoin.store.file import connect_to_read, require_whole_pages
 from meshjoin.store.recovery import place_log
 from meshjoin.store.store import Store
+from meshjoin.store.watch import Watch
 from tests.support.copies import COPIES, LOSSES, garble, keep_a_copy, run, whole
 from tests.support.disk import Disk
 from tests.support.mesh import deployment_of
@@ -165,7 +166,19 @@ def test_a_loss_in_the_midst_of_a_transaction_does_not_fail_it(path, undisturbed
     assert_each_copy_is_enough(path, undisturbed)
 
 
-def test_nor_does_one_in_the_midst_of_a_long_read(path):
+@each_copy
+def test_no_commit_goes_on_top_of_a_restore_that_the_watch_has_missed(path, undisturbed, monkeypatch, copy):
+    """As it does one that comes while the base writes."""
+    monkeypatch.setattr(Watch, "is_disturbed", lambda _: False)
+    with opened(path) as store:
+        old = work_past_an_old_copy(store, COPIES[copy](path), age=2)
+        LOSSES["an old copy restored into it"](COPIES[copy](path), old, 1)
+        work(store, 10)
+        assert contents(path) == undisturbed and store.notices()
+    assert_each_copy_is_enough(path, undisturbed)
+
+
+def test_a_long_read_goes_on_where_a_loss_interrupted_it(path):
     with opened(path) as store:
         work(store, 40)
         first = next(chunks := store.readings_since(0, 1))

@@ -56,6 +56,7 @@ class _File:
     def __init__(self, path: Path, durable: bool) -> None:
         self.path, self.db = path, connect_to_write(path, durable)
         self.watch, self.size_bytes = Watch(path), size_of(self.db)
+        self._data_version = self.db.execute("PRAGMA data_version").fetchall()
         self.damage: str | None = None
         self.is_in_doubt = False  # a commit that has failed may be on the disk all the same
 
@@ -64,6 +65,11 @@ class _File:
         if self.watch.is_disturbed():
             self.damage = "was deleted, replaced or written to"
         return self.damage
+
+    def require_untouched(self) -> None:
+        """By another program's commit, which `Watch` misses if it comes while we write."""
+        if self.db.execute("PRAGMA data_version").fetchall() != self._data_version:
+            raise sqlite3.DatabaseError("another program has written to it")
 
     def condemn(self, error: Exception) -> None:
         """Raises the error, unless it shows that this copy is lost."""
@@ -163,9 +169,15 @@ class Copies:
 
     def read_here(self, read: Callable[[], T]) -> T:
         """On `db`. A file that is only deleted or displaced can still be read there, so it needs no room."""
+
+        def read_untouched() -> T:
+            result = read()
+            self._store.require_untouched()
+            return result
+
         with self._lock:
             try:
-                return self.read(read)
+                return self.read(read_untouched)
             except StoreError:
                 with damage_explained(self._store.path):
                     return read()
@@ -233,11 +245,17 @@ class Copies:
                 self.db.rollback()
             for file in self._files:
                 file.watch.end_writing(file.watch.wal)
+                try:
+                    file.require_untouched()
+                except sqlite3.DatabaseError as error:
+                    with suppress(sqlite3.DatabaseError):
+                        file.condemn(error)
 
     def _begin(self) -> None:
         """Or again, with what the transaction had done before a rebuild."""
         if not self.db.in_transaction:
             self.db.execute("BEGIN IMMEDIATE")
+            self._store.require_untouched()
             for statement in self._statements or ():
                 self.db.execute(*statement)
             self._changes = self.db.total_changes
@@ -277,7 +295,8 @@ class Copies:
     def _append(self, entry: Entry) -> None:
         for is_last_try in False, True:
             try:
-                return self._log.append(entry)
+                self._log.append(entry)
+                return self._log_file.require_untouched()
             except sqlite3.Error as error:
                 self._log_file.is_in_doubt = getattr(error, "sqlite_errorname", "") in AFTER_THE_LAST_FRAME
                 with damage_explained(self._log_file.path):
