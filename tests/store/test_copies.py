@@ -26,7 +26,7 @@ from tests.support.copies import COPIES, LOSSES, garble, keep_a_copy, run, whole
 from tests.support.disk import Disk
 from tests.support.mesh import deployment_of
 from tests.support.served import eventually
-from tests.support.stores import publish
+from tests.support.stores import damage, publish
 
 KEY = b"key"
 DEPLOYMENT = deployment_of("base", "rain")
@@ -230,6 +230,15 @@ def test_no_flipped_bit_of_either_file_is_believed(path, tmp_path, monkeypatch, 
         paths.remove(files[harmed == path])
         with opened(path):
             assert contents(path) == expected, at
+
+
+@pytest.mark.parametrize(("table", "last"), [("reports", Store.last_report), ("readings", Store.last_chunk)])
+def test_a_start_that_does_not_read_it_all_still_goes_on_from_the_right_number(path, table, last):
+    with opened(path) as store:
+        work(store, 3)
+    damage(path, table, b"\x0d\0\0\0\x03", b"\x0d\0\0\0\x02")  # the page's count of rows
+    with closing(Store(path, False, 0)) as store:
+        assert last.fget(store) == 3
 
 
 def open_until_killed(path, step):

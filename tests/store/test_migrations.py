@@ -11,8 +11,9 @@ import pytest
 from meshjoin.store import migrations
 from meshjoin.store.errors import StoreError, UnreadableStore
 from meshjoin.store.file import connect, require_whole_pages
-from meshjoin.store.paths import log_of
+from meshjoin.store.paths import log_of, remove
 from meshjoin.store.store import Store
+from tests.support.copies import COPIES
 
 REPORT = (
     "INSERT INTO reports VALUES (?, ?, ?, ?, ?, ?, 0, '[7]', '[\"late\"]', 1, 1, 0, 0, 0, "
@@ -50,6 +51,7 @@ def add_step(monkeypatch, folder, sql):
     (step := folder / "step.sql").write_text(sql)
     monkeypatch.setattr(migrations, "STEPS", migrations.STEPS | {migrations.SCHEMA_VERSION + 1: step})
     monkeypatch.setattr(migrations, "SCHEMA_VERSION", migrations.SCHEMA_VERSION + 1)
+    monkeypatch.setattr("meshjoin.store.tables.SCHEMA_VERSION", migrations.SCHEMA_VERSION)
 
 
 def test_the_oldest_store_ends_up_with_the_schema_of_a_new_one(oldest, tmp_path):
@@ -109,6 +111,19 @@ def test_a_migration_does_not_take_damage_for_the_truth(oldest, tmp_path, monkey
     add_step(monkeypatch, tmp_path, "CREATE TABLE more (x INT);")
     with pytest.raises(UnreadableStore, match="is damaged"):
         opened(oldest)
+
+
+@pytest.mark.parametrize("lost", [None, *COPIES])
+def test_both_copies_are_upgraded_though_one_was_lost_just_before(oldest, tmp_path, monkeypatch, lost):
+    with opened(oldest) as store:
+        store.put_state("shelf", "only in the tail of the log")
+    if lost:
+        COPIES[lost](oldest).unlink()
+    add_step(monkeypatch, tmp_path, "CREATE TABLE more (x INT);")
+    for _ in "upgraded", "rebuilt from the new log":
+        with opened(oldest) as store:
+            assert store.state("shelf") and "more" in shape_of(oldest)
+        remove(oldest)
 
 
 def test_a_newer_store_is_refused_and_left_as_it_was(tmp_path):

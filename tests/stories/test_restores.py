@@ -11,7 +11,7 @@ from meshjoin.scenario.model import Fault
 from meshjoin.store.errors import UnreadableStore
 from meshjoin.verify.violation import Promise
 from tests.support.admission import PROBES, RAIN, behind_six_gauges
-from tests.support.copies import lose_every_copy
+from tests.support.copies import LOSSES, lose_every_copy
 from tests.support.known_issues import promised
 from tests.support.mesh import FLASH_FLOOD, STORM, Mesh, line_of
 
@@ -57,6 +57,18 @@ def test_a_rollback_does_not_bring_back_the_store_that_a_backup_has_replaced(bac
     mesh.run_to(800).simulation.inject(Fault(800_000, 810_000, "rollback", (0,), back_s * 1000))
     assert_has_every_window(mesh)
     assert [report for report in mesh.reports() if report.reported_at < 800_000] == kept
+
+
+@pytest.mark.parametrize("loss", ["deleted", "an old copy put in its place"])
+def test_nor_one_that_stood_in_for_it_until_the_commit_log_had_rebuilt_it(loss):
+    mesh = in_a_storm()
+    old = backup_of(mesh.run_to(300))
+    kept = mesh.run_to(500).reports()
+    mesh.fault("crash", 0, for_s=10)
+    LOSSES[loss](mesh.run_to(502).folder / "base.sqlite", old, 1)
+    mesh.run_to(600).simulation.inject(Fault(600_000, 610_000, "rollback", (0,), 95_000))
+    assert_has_every_window(mesh)
+    assert mesh.reports()[: len(kept)] == kept
 
 
 def test_a_rollback_to_before_the_backups_were_deleted_is_judged_by_what_it_took():

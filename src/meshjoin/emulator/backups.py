@@ -11,7 +11,7 @@ import os
 import shutil
 import sqlite3
 import struct
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import closing
 from io import BytesIO
 from pathlib import Path
@@ -41,13 +41,17 @@ class Backups:
         self._generation_ms = self._copied_bytes = 0
         self._last_piece = b""
 
-    def update(self, now_ms: int) -> bool:
-        """Record whatever has been committed since the last call. Returns whether there was anything."""
+    def update(self, now_ms: int, is_fit: Callable[[], bool] = lambda: True) -> bool:
+        """Record whatever has been committed since the last call. Returns whether there was anything.
+
+        No generation begins unless the store `is_fit`: one that is about to be rebuilt was never true."""
         if not self._is_whole(self._generation_ms):
             self._identity = None
         with self._open_log() as log:
             identity = log.read(LOG_HEADER.size) or self._stamp_of_store()
             if identity != self._identity or self._is_written_over(log):
+                if not is_fit():
+                    return False
                 self._identity = None  # if this fails, the next call must begin anew
                 self._begin_generation(now_ms)
                 self._identity = identity

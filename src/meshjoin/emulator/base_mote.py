@@ -207,12 +207,15 @@ class BaseMote(Mote):
         for order in orders:
             self.device.call(order.action, self._agenda.now_ms, *order.arguments)
 
+    def _is_store_current(self) -> bool:
+        return self._folder.archive().progress() >= self.losses.seen
+
     def _back_up(self) -> None:
         if not self.powered or self.device.come_to_rest():
             with suppress(
                 sqlite3.OperationalError, UnreadableStore, FileNotFoundError
             ):  # until it is rebuilt
-                if self._folder.insist(self._backups.update, self._agenda.now_ms):
+                if self._folder.insist(self._backups.update, self._agenda.now_ms, self._is_store_current):
                     self._note_progress()
             if self.running and (self.orders or self.losses.seen[1] > self.confirmed.version):
                 self.note_changes()

@@ -77,7 +77,7 @@ def replay(db: sqlite3.Connection, entries: Sequence[Entry]) -> None:
 
 def put_position(db: sqlite3.Connection, position: Position) -> None:
     """Once in a transaction, since it counts the commit."""
-    noted = json.dumps([position, version_of(db), _schema_checksum(db)])
+    noted = json.dumps([position, version_of(db), _outline(db)])
     db.execute("INSERT OR REPLACE INTO state VALUES (?, ?)", [POSITION, noted])
     count_commit(db)
 
@@ -89,9 +89,9 @@ def position_of(db: sqlite3.Connection) -> Position:
     if not (noted := state_of(db, POSITION)):  # it has never had a log
         [(written_ms,)] = db.execute("SELECT coalesce(max(written_ms), 0) FROM clock")
         return Position(written_ms, 0, "")
-    position, version, schema_checksum = noted
-    if version > version_of(db) or (version == version_of(db) and schema_checksum != _schema_checksum(db)):
-        raise sqlite3.DatabaseError("its schema is not the one that was written")
+    position, version, outline = noted
+    if version > version_of(db) or (version == version_of(db) and outline != _outline(db)):
+        raise sqlite3.DatabaseError("its schema, or a last row, is not the one that was written")
     return Position(*position)
 
 
@@ -99,8 +99,10 @@ def version_of(db: sqlite3.Connection) -> int:
     return db.execute("PRAGMA user_version").fetchone()[0]
 
 
-def _schema_checksum(db: sqlite3.Connection) -> int:
-    """SQLite would not notice that damage has changed the name or the type of a column."""
+def _outline(db: sqlite3.Connection) -> list[int]:
+    """What no checksum of a row covers, and a start relies on before it has read the whole store: the names
+    and types of the columns, and the numbers from which reports and chunks go on."""
     ours = "type = 'table' AND name != 'commits' AND name NOT GLOB 'sqlite_*'"
-    made = db.execute(f"SELECT CAST(sql AS BLOB) FROM sqlite_master WHERE {ours} ORDER BY name")
-    return zlib.crc32(b"".join(sql or b"" for (sql,) in made))
+    made = db.execute(f"SELECT CAST(sql AS BLOB) FROM sqlite_master WHERE {ours} ORDER BY name").fetchall()
+    [last] = db.execute("SELECT (SELECT max(report) FROM reports), (SELECT max(chunk) FROM readings)")
+    return [zlib.crc32(b"".join(sql or b"" for (sql,) in made)), *last]

@@ -6,7 +6,9 @@ whatever finds the store finds its log. A link beside the log points back, lest 
 
 import fcntl
 import os
+import time
 import weakref
+from contextlib import suppress
 from pathlib import Path
 
 from meshjoin import disk
@@ -14,6 +16,7 @@ from meshjoin.store.errors import StoreInUse, UnreadableStore
 
 ENDINGS = "", "-wal", "-shm"  # of the files that make up one database
 REPLACED = ".replaced"
+LOCK_TRIES = 40  # a base that has just been killed may take a moment to let go
 
 
 def log_of(store_path: Path) -> Path:
@@ -75,11 +78,13 @@ class WritersLock:
     def __init__(self, store_path: Path) -> None:
         descriptor = os.open(f"{store_path}.lock", os.O_RDONLY | os.O_CREAT, 0o666)
         self._close = weakref.finalize(self, os.close, descriptor)
-        try:
-            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            self.close()
-            raise StoreInUse(f"another base is running on {store_path}") from None
+        for _ in range(LOCK_TRIES):
+            with suppress(BlockingIOError):
+                fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                return
+            time.sleep(disk.RETRY_EVERY_S)
+        self.close()
+        raise StoreInUse(f"another base is running on {store_path}")
 
     def close(self) -> None:
         self._close()
