@@ -8,12 +8,15 @@ import pytest
 
 from meshjoin.base import desk, explanation
 from meshjoin.base.catalog import orders, queries
+from meshjoin.base.results.archive import Archive
 from meshjoin.deployment import Lookup
 from meshjoin.planner.season import Season
 from meshjoin.serve import backend
 from meshjoin.serve.backend import Recent
 from meshjoin.serve.errors import Refused
 from meshjoin.serve.questions import Asking
+from meshjoin.store.paths import log_of
+from tests.support.copies import keep_a_copy
 from tests.support.known_issues import promised
 from tests.support.served import PATIENCE_S, WARMUP_S, eventually, flood
 
@@ -200,17 +203,17 @@ def test_the_health_check_fails_while_the_clock_stands_still(mesh, monkeypatch):
     ],
     ids=["submit", "replace", "drop", "pause", "resume", "load_table", "ask"],
 )
-def test_no_change_is_confirmed_on_a_look_alone(mesh, client, monkeypatch, change):
-    """Only after a `call` does the host keep the catalog where it outlives the store."""
-    look, kept = mesh.call, []
+def test_a_change_outlives_the_store_as_soon_as_it_is_confirmed(mesh, client, tmp_path_factory, change):
+    def catalog_in(path):
+        return Archive(path, mesh.deployment).catalog(0)
 
-    def call(function):
-        result = look(function)
-        kept.append(look(lambda base, _: base.catalog_version))
-        return result
-
-    monkeypatch.setattr(mesh, "look", look)
-    monkeypatch.setattr(mesh, "call", call)
-    before = look(lambda base, _: base.catalog_version)
+    before, elsewhere = catalog_in(mesh.store_path), tmp_path_factory.mktemp("log") / "base.sqlite"
     change(client)
-    assert before < max(kept) == look(lambda base, _: base.catalog_version)
+    keep_a_copy(log_of(mesh.store_path), log_of(elsewhere))
+    Archive(elsewhere, mesh.deployment).recover(b"")
+    confirmed = catalog_in(mesh.store_path)
+    assert before != confirmed == catalog_in(elsewhere)
+    mesh.strike_base("wipe", 2)
+    mesh.advance(3)
+    assert catalog_in(mesh.store_path)[:4] == confirmed[:4]
+    assert len(catalog_in(mesh.store_path).questions) == len(confirmed.questions)

@@ -52,9 +52,6 @@ class ServedSimulation:
     def call(self, function: Callable[[Base, int], T]) -> T:
         return self._loop.submit(lambda: function(self._simulation.base, self.now_ms)).result()
 
-    def look(self, function: Callable[[Base, int], T]) -> T:
-        return self.call(function)
-
     def advance(self, seconds: int) -> None:
         self._loop.submit(self._simulation.run_until, self.now_ms + seconds * 1000).result()
 

@@ -30,7 +30,6 @@ from meshjoin.serve.logs import log
 from meshjoin.serve.results import Results
 from meshjoin.serve.tally import Tally
 from meshjoin.serve.turns import Turns
-from meshjoin.serve.unconfirmed import Unconfirmed
 from meshjoin.store.copies import Copies
 from meshjoin.store.errors import UnreadableStore
 from meshjoin.store.store import Notice, QueryRecord, Report
@@ -79,7 +78,6 @@ class Backend:
         self.archive = Archive(host.store_path, host.deployment)
         self.results = Results(self.archive, host.deployment, origin, access.run_id)
         self.tally = Tally(self.archive)
-        self.unconfirmed = Unconfirmed()
         self.cursors = ClientCursors(host.store_path.parent, host.now_ms)
         self._statuses, self._plans = Recent(STATUS_KEPT_S), Recent(PLAN_KEPT_S, PLAN_REST)
         self._queries, self._matches = Recent(STATUS_KEPT_S), Recent(STATUS_KEPT_S)
@@ -149,7 +147,7 @@ class Backend:
 
     def may_have_lost(self, report: int) -> bool:
         """Whether the number may be from before a wipe or a restored backup."""
-        return report < self.host.look(lambda base, _: base.store.first_number)
+        return report < self.host.call(lambda base, _: base.store.first_number)
 
     def emulated(self) -> schemas.Emulated:
         faults, peaks_bytes = self._statuses.get("emulator", self.host.emulator.observe)
@@ -160,7 +158,7 @@ class Backend:
         return self._plans.get(
             query.query_id,
             lambda: _finished(
-                self.host.look(lambda base, now_ms: base.desk.begin_explaining(now_ms, query.name))
+                self.host.call(lambda base, now_ms: base.desk.begin_explaining(now_ms, query.name))
             ),
         )
 
@@ -182,9 +180,9 @@ class Backend:
                 base.catalog.planned, self._rested_s = {}, 2 * time.monotonic() - began_s
 
         with self._judging:
-            planned = self.host.look(texts)()
+            planned = self.host.call(texts)()
             time.sleep(max(self._rested_s - time.monotonic(), 0))
-            return self.host.look(with_the_plans)
+            return self.host.call(with_the_plans)
 
     def change(self, function: Callable[[Base, int], T], texts: Texts | None = None) -> T:
         """Changes queries on the base's loop, perhaps by judging texts. Whoever reads them next sees it."""
@@ -194,25 +192,19 @@ class Backend:
             if self.has_ended():  # since the guard let it in
                 raise HTTPException(409, HAS_ENDED)
             base.orders.carry_out(now_ms)
-            self.unconfirmed.begin(in_its_turn, base)
             base.store.refusal = refusal
             try:
                 return function(base, now_ms)
             finally:
                 base.store.refusal = None
 
-        while planning := self.host.look(lambda base, _: base.orders.being_planned()):
+        while planning := self.host.call(lambda base, _: base.orders.being_planned()):
             wait(planning)
             if not self.host.call(lambda base, now_ms: base.orders.retry(now_ms)):  # they wait for room
                 break
         try:
-            outcome = self.judge(texts, in_its_turn) if texts else self.host.call(in_its_turn)
-            if texts:
-                self.host.call(lambda *_: None)  # waits until it is safe, while others may be judged
-            self.unconfirmed.end(in_its_turn, is_safe=True)
-            return outcome
+            return self.judge(texts, in_its_turn) if texts else self.host.call(in_its_turn)
         finally:
-            self.unconfirmed.end(in_its_turn, is_safe=False)
             self._queries.forget()
             self._matches.forget()
 
@@ -228,7 +220,7 @@ class Backend:
         """The same queries as of now, each with the last word on its newest window.
 
         That may be of a text that it took over from, but not of one that was dropped or paused before it."""
-        records = self.unconfirmed.queries(self.archive.queries())
+        records = self.archive.queries()
         latest = {record.name.lower(): record for record in records}
         unbroken: dict[str, list[QueryRecord]] = {}
         for record in (record for record in records if record.admitted):
@@ -269,7 +261,7 @@ class Backend:
     def _ask_status(self) -> schemas.Status:
         windows = self.tally.windows()
         return schemas.Status.model_validate(
-            self.host.look(_status_of)
+            self.host.call(_status_of)
             | {
                 "windows": windows.total(),
                 "complete_at_first": windows["complete"],

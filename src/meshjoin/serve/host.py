@@ -57,6 +57,3 @@ class Host(Protocol):
 
     def call(self, function: Callable[[Base, int], T]) -> T:
         """Runs `function(base, now_ms)` on the base's loop, which does nothing else meanwhile."""
-
-    def look(self, function: Callable[[Base, int], T]) -> T:
-        """Likewise, for what confirms no change, and so need not wait until every change is safe."""

@@ -27,7 +27,7 @@ from meshjoin.scenario.model import ScheduledQuery
 from meshjoin.scenario.read import as_it_happened
 from meshjoin.serve.backend import Backend
 from meshjoin.store.errors import UnreadableStore
-from meshjoin.store.paths import remove_log
+from meshjoin.store.paths import remove, remove_log
 from meshjoin.verify.verdict import verify
 from tests.stories.test_restores import unnumbered
 from tests.support.copies import lose_every_copy
@@ -93,8 +93,9 @@ def test_a_backup_beside_a_stale_log_and_a_damaged_store_are_refused_and_nothing
 
 @pytest.mark.parametrize("is_restored", [True, False], ids=["old store", "no store"])
 def test_a_change_that_was_confirmed_just_before_a_kill_is_in_force_after_a_restore(tmp_path, is_restored):
+    """The commit log has it, though the emulator's copy of the catalog may not yet."""
     kill(tmp_path)
-    lose_every_copy(tmp_path)
+    remove(tmp_path / "base.sqlite")
     if is_restored:
         (tmp_path / "backup.sqlite").rename(tmp_path / "base.sqlite")
     LiveRun(SCENARIO, tmp_path, Options(100, resume=True)).run()
@@ -213,7 +214,7 @@ def test_time_in_which_a_restored_store_takes_no_commit_does_not_count(tmp_path,
 def doorman(handle):
     """A service. It notes the times at which the API would take a change, and those at which it would not."""
     while True:
-        has_ended = handle.look(lambda *_: Backend.has_ended(SimpleNamespace(host=handle)))
+        has_ended = handle.call(lambda *_: Backend.has_ended(SimpleNamespace(host=handle)))
         with handle.store_path.with_name("ended" if has_ended else "open").open("a") as file:
             file.write(f"{handle.now_ms}\n")
 

@@ -77,10 +77,6 @@ class EmulatorHandle:
         scaled = {name: _scaled(self._tables[name], columns) for name, columns in values.items()}
         return self._ask("storm", float(x), float(y), float(radius_m), _ms(duration_s), scaled)
 
-    def note_changes(self) -> None:
-        """Returns once the emulator's copy of the catalog has all that the store has."""
-        self._ask("note_changes")
-
     def take_requests(self) -> list[Request]:
         return [self._requests.get() for _ in range(self._requests.qsize())]
 
@@ -126,20 +122,9 @@ class BaseHandle:
         self.now_ms = 0
         self._calls: SimpleQueue[tuple[Callable[[Any, int], Any], Future[Any]]] = SimpleQueue()
         self._failure: BaseException | None = None
-        self._version = self._noted_version = 0  # of the base's catalog
 
     def call(self, function: Callable[[Any, int], T]) -> T:
-        """Run `function(base, now_ms)` on the base's loop. Blocks, and raises what it raises.
-
-        The emulator hears of a change to the catalog first, so that what is confirmed outlives the store."""
-        result = self.look(lambda base, now_ms: self._watching_catalog(function, base, now_ms))
-        if (version := self._version) != self._noted_version:
-            self.emulator.note_changes()
-            self._noted_version = version
-        return result
-
-    def look(self, function: Callable[[Any, int], T]) -> T:
-        """As `call`, for what confirms nothing. It does not wait for the emulator, whose disk may be full."""
+        """Run `function(base, now_ms)` on the base's loop. Blocks, and raises what it raises."""
         future: Future[T] = Future()
         self._calls.put((function, future))
         return future.result()
@@ -158,11 +143,6 @@ class BaseHandle:
                 future.set_result(function(base, self.now_ms))
             except Exception as error:
                 future.set_exception(error)
-
-    def _watching_catalog(self, function: Callable[[Any, int], T], base: Any, now_ms: int) -> T:
-        result = function(base, now_ms)
-        self._version = base.catalog_version
-        return result
 
     def _serve(self, service: Service) -> None:
         try:

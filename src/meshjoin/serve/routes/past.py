@@ -20,9 +20,8 @@ UNKNOWN = problems(http_404="No question has this id.")
 
 
 def _identified(backend: Served, number: Annotated[int, Path(ge=1, le=LARGEST_NUMBER)]) -> Question:
-    stored = backend.host.look(lambda base, _: base.past.get(number))
-    if shown := backend.unconfirmed.questions([stored] if stored else []):
-        return _described(backend, shown[0])
+    if stored := backend.host.call(lambda base, _: base.past.get(number)):
+        return _described(backend, stored)
     raise HTTPException(404, f"there is no question {number}")
 
 
@@ -56,8 +55,8 @@ def ask_question(request: Request, backend: Served, body: Asking) -> Question:
 @router.get("/questions")
 def list_questions(backend: Served) -> list[Question]:
     """The unfinished ones and the latest hundred others, oldest first."""
-    stored = backend.host.look(lambda base, _: base.past.recent())
-    return [_described(backend, question) for question in backend.unconfirmed.questions(stored)]
+    stored = backend.host.call(lambda base, _: base.past.recent())
+    return [_described(backend, question) for question in stored]
 
 
 @router.get("/questions/{number}", responses=UNKNOWN)

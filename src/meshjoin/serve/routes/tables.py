@@ -34,7 +34,7 @@ def list_tables(backend: Served) -> Response:
 
 
 def _newest(backend: Backend) -> list[LookupTable]:
-    versions = backend.unconfirmed.tables(backend.archive.table_versions())
+    versions = backend.archive.table_versions()
     newest = {loaded.name: loaded for loaded in versions}
     lookups = with_tables(backend.host.deployment, versions, versions[-1].version if versions else 0).lookups
     return [
@@ -96,7 +96,7 @@ def load_table(backend: Served, name: Name, body: TableFile) -> TableChange:
 def _parsed(backend: Backend, name: str, body: TableFile) -> Lookup:
     """By the very code that reads a scenario's tables/ folder, so that the two cannot differ."""
     mesh = backend.host.deployment
-    old = backend.host.look(lambda base, _: lookup_named(base.catalog.deployment_with(None), name))
+    old = backend.host.call(lambda base, _: lookup_named(base.catalog.deployment_with(None), name))
     typing = Typing(_how_to_declare, old.type_by_column if old else {}, body.types)
     try:
         with TemporaryDirectory() as folder:
