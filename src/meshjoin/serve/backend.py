@@ -14,10 +14,12 @@ from typing import Any, TypeVar
 
 from fastapi import HTTPException
 
+from meshjoin.base.catalog.queries import first_start_ms
 from meshjoin.base.desk import Planning, Unfinished
 from meshjoin.base.program import Base
 from meshjoin.base.results.archive import Archive
-from meshjoin.query.statements import NAME
+from meshjoin.query.statements import NAME, version_of
+from meshjoin.query.windowing import Windowing
 from meshjoin.scenario.model import Origin
 from meshjoin.serve import schemas
 from meshjoin.serve.access import Access, Role
@@ -28,7 +30,6 @@ from meshjoin.serve.logs import log
 from meshjoin.serve.results import Results
 from meshjoin.serve.tally import Tally
 from meshjoin.serve.turns import Turns
-from meshjoin.serve.unconfirmed import Unconfirmed
 from meshjoin.store.copies import Copies
 from meshjoin.store.errors import UnreadableStore
 from meshjoin.store.store import Notice, QueryRecord, Report
@@ -77,7 +78,6 @@ class Backend:
         self.archive = Archive(host.store_path, host.deployment)
         self.results = Results(self.archive, host.deployment, origin, access.run_id)
         self.tally = Tally(self.archive)
-        self.unconfirmed = Unconfirmed()
         self.cursors = ClientCursors(host.store_path.parent, host.now_ms)
         self._statuses, self._plans = Recent(STATUS_KEPT_S), Recent(PLAN_KEPT_S, PLAN_REST)
         self._queries, self._matches = Recent(STATUS_KEPT_S), Recent(STATUS_KEPT_S)
@@ -147,7 +147,7 @@ class Backend:
 
     def may_have_lost(self, report: int) -> bool:
         """Whether the number may be from before a wipe or a restored backup."""
-        return report < self.host.look(lambda base, _: base.store.first_number)
+        return report < self.host.call(lambda base, _: base.store.first_number)
 
     def emulated(self) -> schemas.Emulated:
         faults, peaks_bytes = self._statuses.get("emulator", self.host.emulator.observe)
@@ -158,7 +158,7 @@ class Backend:
         return self._plans.get(
             query.query_id,
             lambda: _finished(
-                self.host.look(lambda base, now_ms: base.desk.begin_explaining(now_ms, query.name))
+                self.host.call(lambda base, now_ms: base.desk.begin_explaining(now_ms, query.name))
             ),
         )
 
@@ -180,9 +180,9 @@ class Backend:
                 base.catalog.planned, self._rested_s = {}, 2 * time.monotonic() - began_s
 
         with self._judging:
-            planned = self.host.look(texts)()
+            planned = self.host.call(texts)()
             time.sleep(max(self._rested_s - time.monotonic(), 0))
-            return self.host.look(with_the_plans)
+            return self.host.call(with_the_plans)
 
     def change(self, function: Callable[[Base, int], T], texts: Texts | None = None) -> T:
         """Changes queries on the base's loop, perhaps by judging texts. Whoever reads them next sees it."""
@@ -192,25 +192,19 @@ class Backend:
             if self.has_ended():  # since the guard let it in
                 raise HTTPException(409, HAS_ENDED)
             base.orders.carry_out(now_ms)
-            self.unconfirmed.begin(in_its_turn, base)
             base.store.refusal = refusal
             try:
                 return function(base, now_ms)
             finally:
                 base.store.refusal = None
 
-        while planning := self.host.look(lambda base, _: base.orders.being_planned()):
+        while planning := self.host.call(lambda base, _: base.orders.being_planned()):
             wait(planning)
             if not self.host.call(lambda base, now_ms: base.orders.retry(now_ms)):  # they wait for room
                 break
         try:
-            outcome = self.judge(texts, in_its_turn) if texts else self.host.call(in_its_turn)
-            if texts:
-                self.host.call(lambda *_: None)  # waits until it is safe, while others may be judged
-            self.unconfirmed.end(in_its_turn, is_safe=True)
-            return outcome
+            return self.judge(texts, in_its_turn) if texts else self.host.call(in_its_turn)
         finally:
-            self.unconfirmed.end(in_its_turn, is_safe=False)
             self._queries.forget()
             self._matches.forget()
 
@@ -226,7 +220,7 @@ class Backend:
         """The same queries as of now, each with the last word on its newest window.
 
         That may be of a text that it took over from, but not of one that was dropped or paused before it."""
-        records = self.unconfirmed.queries(self.archive.queries())
+        records = self.archive.queries()
         latest = {record.name.lower(): record for record in records}
         unbroken: dict[str, list[QueryRecord]] = {}
         for record in (record for record in records if record.admitted):
@@ -252,16 +246,22 @@ class Backend:
             | {
                 "query_id": record.id,
                 "state": record.state,
+                "version": version_of(record.sql),
+                "first_window_end_ms": parsed and self._first_end_ms(record, parsed.windows),
                 "size_ms": parsed and parsed.size_ms,
                 "advance_ms": parsed and parsed.advance_ms,
                 "latest": newest and self.results.describe(newest),
             }
         )
 
+    def _first_end_ms(self, record: QueryRecord, windows: Windowing) -> int:
+        submitted = self.archive.query(record.renews) if record.renews else record
+        return windows.end_of(first_start_ms(self.host.deployment.settings, windows, submitted.submitted_ms))
+
     def _ask_status(self) -> schemas.Status:
         windows = self.tally.windows()
         return schemas.Status.model_validate(
-            self.host.look(_status_of)
+            self.host.call(_status_of)
             | {
                 "windows": windows.total(),
                 "complete_at_first": windows["complete"],
