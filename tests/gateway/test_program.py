@@ -64,8 +64,12 @@ def test_a_wire_that_is_cut_for_a_while_costs_only_time():
     assert mesh.verdict().violations == () and are_all_complete_at_once(mesh)
 
 
-def test_during_a_long_cut_every_window_is_on_time_and_says_what_it_lacks():
+@pytest.mark.parametrize("does_base_restart", [False, True])
+def test_during_a_long_cut_every_window_is_on_time_and_says_what_it_lacks(does_base_restart):
     mesh = storm()
+    if does_base_restart:
+        mesh.base.kill_base()
+        mesh.base.start_base(340_000)
     mesh.base.cut()
     mesh.run_to(560).base.plug_in(560_000)
     first = [report for report in mesh.run_to(700).reports() if report.revision == 0]

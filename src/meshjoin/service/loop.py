@@ -91,10 +91,6 @@ class Loop:
             raise Stopping
         return call.outcome.result()
 
-    def look(self, function: Callable[[Base, int], T]) -> T:
-        """A change is safe as soon as it is committed, so there is nothing to skip."""
-        return self.call(function)
-
     def stop(self) -> None:
         """Safe in a signal handler."""
         self.is_stopping = True
