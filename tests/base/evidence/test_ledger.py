@@ -1,7 +1,10 @@
 """The ledger, saved and restored, against a model that keeps one entry for every millisecond."""
 
+import weakref
 from functools import reduce
 from pathlib import Path
+from shutil import rmtree
+from tempfile import mkdtemp
 
 from hypothesis import given
 from hypothesis import strategies as st
@@ -35,7 +38,10 @@ def save(dossier, store):
 
 
 def new_store():
-    return Store(Path(":memory:"), durable=False, now_ms=0)
+    """Its folder goes with it."""
+    store = Store(Path(folder := mkdtemp(), "base.sqlite"), durable=False, now_ms=0)
+    weakref.finalize(store, rmtree, folder)
+    return store
 
 
 def by_moment(dossier, start_ms=0, end_ms=END_MS):
