@@ -175,8 +175,7 @@ def test_what_live_queries_brought_in_is_used_even_where_the_logs_have_lost_it(t
         assert recent.cost.readings_to_fetch == 0 and old.to_ms < old.cost.oldest_logged_ms
         recent, old = mesh.answered(client, recent), mesh.answered(client, old)
         assert recent.state == "complete" and rows_of(client, recent) == mesh.truth(recent)
-        # The readings are kept for good, but not the proof that they are all there were.
-        assert old.state == "incomplete" and rows_of(client, old) == mesh.truth(old)
+        assert old.state == "complete" and rows_of(client, old) == mesh.truth(old)
 
 
 def test_a_question_keeps_the_lookup_table_that_it_was_asked_with(mesh, client):
