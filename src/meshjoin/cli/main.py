@@ -5,6 +5,7 @@ Exit codes: 0 all is well, 1 a check failed or the base refused, 2 bad input, 3 
 130 interrupted.
 """
 
+import io
 import sys
 from typing import Annotated
 
@@ -93,6 +94,8 @@ def _require_text(words: list[str]) -> None:
 def main() -> None:
     use_one_thread_for_arrays()
     keep_working_folder_off_import_path()
+    if isinstance(sys.stdout, io.TextIOWrapper):
+        sys.stdout.reconfigure(errors="backslashreplace")  # as stderr does, for what the locale cannot show
     try:
         _require_text(sys.argv[1:])
         app()

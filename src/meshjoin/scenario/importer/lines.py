@@ -6,15 +6,24 @@ the format or the user says that it holds no measurement.
 
 import re
 import unicodedata
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
+from pathlib import Path
 
 import numpy as np
 
 from meshjoin.scenario.importer.formats import FLAG_COLUMN, GOOD_FLAGS, PLAIN
 from meshjoin.scenario.importer.model import NO_VALUE, Codes, Values
 from meshjoin.scenario.importer.numbers import Markers, decimal_mark, number_in
-from meshjoin.scenario.importer.sheets import ENCODING_ADVICE, UNDECODED, Mask, Rows, Sheet, filled_rows
+from meshjoin.scenario.importer.sheets import (
+    ENCODING_ADVICE,
+    UNDECODED,
+    Mask,
+    Rows,
+    Sheet,
+    filled_rows,
+    identifier,
+)
 from meshjoin.scenario.importer.sources import DecimalMark, Remarks, Sources, is_among
 from meshjoin.scenario.importer.times import NO_TIME, moment_ms, read_times, time_columns
 from meshjoin.scenario.importer.zones import Times
@@ -53,6 +62,7 @@ class LineReader:
         self._unpadded = {name.lstrip("0"): node for name, node in self._nodes.items()}
         self._since_ms = moment_ms(sources.since, "--from", sources) if sources.since else NO_TIME
         self._until_ms = moment_ms(sources.until, "--until", sources) if sources.until else -(NO_TIME + 1)
+        self._letters: dict[Values, tuple[list[str], str, Path]] = {}
         self.columns: dict[str, Values] = {}
 
     def read(self, sheet: Sheet) -> Lines | None:
@@ -133,6 +143,14 @@ class LineReader:
         if unit != known:
             raise sheet.error(None, f"{column.name} is {unit!r} here, but {known!r} in {other}")
 
+    def _require_letters(self, sheet: Sheet, column: Values, header: str) -> None:
+        """Its name has only ASCII letters, so `EC (µS)` and `EC (S)` would pass for one column."""
+        lost = re.findall(r"[^\W\x00-\x7f²³]", _composed(re.sub(sheet.format.noise, "", header)).lower())
+        known, other, path = self._letters.setdefault(column, (lost, header, sheet.path))
+        if lost != known:
+            problem = f"{header!r} here and {other!r} in {path} would both be called {column.name}"
+            raise sheet.error(None, f"{problem}. Write them alike, or tell them apart in ASCII letters")
+
     def _names(self, sheet: Sheet) -> dict[int, str]:
         """Of the columns that hold values or their flags."""
         places = set(range(len(sheet.headers))) - {sheet.place_of("station"), *time_columns(sheet)}
@@ -163,10 +181,11 @@ class LineReader:
         if mark == DecimalMark.COMMA:
             self._note("numbers have a decimal comma", unit="files")
         values = {n.lower(): self._numbers(sheet, p, n, texts[p], wanted, mark) for p, n in measured.items()}
+        headers = (identifier(re.sub(sheet.format.noise, "", each)).lower() for each in sheet.headers)
+        every = [*values, *(name for name in headers if is_among(name, self._sources.skipped))]
         for place, found in flags.items():
-            own = (found["of"] or "").lower()
-            if not (own and is_among(own, self._sources.skipped)):
-                concerned = [values[own]] if own in values else list(values.values())
+            flagged = _flagged((found["of"] or "").lower(), every) or values
+            if concerned := [values[name] for name in flagged if name in values]:
                 self._heed_flags(sheet, place, names[place], wanted, concerned)
         return values
 
@@ -176,6 +195,7 @@ class LineReader:
         cells, column, markers = sheet.columns[place], self._column(name), Markers(sheet, self._sources)
         if not column.codes and name != sheet.headers[place]:
             self._note(f"the column {sheet.headers[place]!r} is called {name}")
+        self._require_letters(sheet, column, sheet.headers[place])
         if sheet.format.has_units_line:
             self._require_unit(sheet, column, "".join(sheet.under[0][place : place + 1]))
         codes, words = np.full(len(cells.texts), NO_VALUE, np.int32), []
@@ -218,6 +238,11 @@ class LineReader:
 def _composed(name: str) -> str:
     """A Mac writes the ü of a file's name as two characters."""
     return unicodedata.normalize("NFC", name)
+
+
+def _flagged(own: str, names: Sequence[str]) -> list[str]:
+    """`Rain flag` is about the column `Rain`, or else `Rain (mm)`."""
+    return [own] if own in names else [name for name in names if own and name.startswith(f"{own}_")]
 
 
 def _flag_column(name: str, texts: Mapping[int, str]) -> re.Match[str] | None:

@@ -8,6 +8,7 @@ import re
 from collections.abc import Callable, Collection, Iterable
 from decimal import Decimal
 from functools import lru_cache
+from itertools import pairwise
 
 from meshjoin.scenario.importer.sheets import Sheet
 from meshjoin.scenario.importer.sources import DecimalMark, Sources, is_among
@@ -19,6 +20,7 @@ DOUBTFUL_CODES = re.compile(
     r"-99?|-9\.9+|99\.9+|9{3,}(\.9+)?|-?(8{3,}(\.8+)?|[67]999|32767|3276\.[78])|65535|6553\.5"
 )
 APART = 3  # a code stands apart if it is this many times any other value of its sign
+MOST_CODES, HIGHEST_CODE = 3, -90  # of those that are on no list, in one column
 
 _GROUPED = r"[1-9][0-9]{{0,2}}(?:[{group} \u00a0\u202f'][0-9]{{3}})+"
 _NUMBER = rf"[+-]?(?:(?:{_GROUPED}|[0-9]+)(?:{{mark}}[0-9]*)?|{{mark}}[0-9]+)(?:[eE][+-]?[0-9]{{{{1,2}}}})?"
@@ -81,6 +83,15 @@ class Markers:
         return text.lower() in self._words or number in self._numbers
 
 
+def _far_below(values: Collection[Decimal]) -> list[Decimal]:
+    """No list has every maker's code, such as -127 or -7777. But codes are few, and lie far from the rest."""
+    lowest = sorted(values)[: MOST_CODES + 1]
+    for count, (code, above) in reversed(list(enumerate(pairwise(lowest), start=1))):
+        if code <= HIGHEST_CODE and code < APART * min(above, 0):
+            return lowest[:count]
+    return []
+
+
 def codes_among(
     values: Collection[Decimal],
     name: str,
@@ -93,6 +104,7 @@ def codes_among(
     written = {value: f"{value.normalize():f}" for value in values}
     usual = [value for value, text in written.items() if USUAL_CODES.fullmatch(text)]
     doubtful = [value for value, text in written.items() if DOUBTFUL_CODES.fullmatch(text)]
+    doubtful += _far_below(written.keys() - {*usual, *doubtful})
     others = [Decimal(0), *(written.keys() - {*usual, *doubtful})]
     least, most = APART * min(others), APART * max(others)
     for value in dict.fromkeys([*usual, *doubtful]):

@@ -41,7 +41,9 @@ def one_at_a_time(
     readings: Readings, stations: Sequence[str], sources: Sources, remarks: Remarks
 ) -> Readings:
     """In the order of node and time."""
-    readings = readings.only(np.lexsort((readings.time_ms, readings.node)))
+    as_written = readings.only(np.argsort(readings.node, kind="stable")) if sources.summed else readings
+    order = np.lexsort((as_written.time_ms, as_written.node))
+    readings = as_written.only(order)
     is_first = np.r_[True, (np.diff(readings.node) != 0) | (np.diff(readings.time_ms) != 0)]
     if is_first.all():
         return readings
@@ -51,8 +53,8 @@ def one_at_a_time(
         conflicts = np.flatnonzero(each.codes[each.again] != each.codes[each.first])
         if len(conflicts) and not is_among(each.column.name, sources.summed):
             remarks.reject(conflicts, each.conflict)
-            rest = np.delete(np.arange(len(group)), each.again[conflicts])
-            return one_at_a_time(readings.only(rest), stations, sources, remarks)
+            rest = np.delete(np.arange(len(group)), order[each.again[conflicts]])
+            return one_at_a_time(as_written.only(rest), stations, sources, remarks)
     for each in columns:
         name, codes = each.column.name, np.full(group[-1] + 1, NO_VALUE, np.int32)
         codes[group[each.leads]] = each.codes[each.leads]
@@ -62,6 +64,9 @@ def one_at_a_time(
                 raise each.error(
                     is_elsewhere.argmax(), ". Files that overlap cannot be summed: cut one short"
                 )
+            if (is_apart := order[each.again] - order[each.first] != each.again - each.first).any():
+                problem = "Other times lie between them, as in downloads that overlap"
+                raise each.error(is_apart.argmax(), f". {problem}. Cut one short, or sort the tips by time")
             _add_up(each.column, codes, group[each.again], each.codes[each.again])
             remarks.note(
                 f"{readings.table}: {name} is added up where a time repeats", len(each.again), "lines"

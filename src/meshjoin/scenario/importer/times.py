@@ -149,14 +149,22 @@ def time_columns(sheet: Sheet) -> list[int]:
     return [place for place in places if place is not None]
 
 
-def _stamps(sheet: Sheet) -> Cells:
+def _stamps(sheet: Sheet) -> tuple[Cells, Cells | None]:
+    """And the column of dates, if the times have dates of their own."""
     time, date = sheet.columns[sheet.required("time")], sheet.place_of("date")
-    if date is None or pc.any(pc.match_substring_regex(time.texts, r"\d[-/.]\w+[-/.]\d|\d{8}")).as_py():
-        return time
-    if date == sheet.required("time"):
-        return time
+    if date is None or date == sheet.required("time"):
+        return time, None
+    if pc.any(pc.match_substring_regex(time.texts, r"\d[-/.]\w+[-/.]\d|\d{8}")).as_py():
+        return time, sheet.columns[date]
     parts = [each.texts.take(each.codes) for each in (sheet.columns[date], time)]
-    return Cells.of(pc.binary_join_element_wise(*parts, " "))
+    return Cells.of(pc.binary_join_element_wise(*parts, " ")), None
+
+
+def _contradicted(local: Times, dates: Cells) -> Mask:
+    """As when 10.05.00 has passed for a date. Two days allow for a date in another zone."""
+    days = np.array([_read(dates.texts, order)[0][dates.codes] for order in DateOrder])
+    is_date = days != NO_TIME
+    return is_date.any(0) & ~(is_date & (abs(days // zones.DAY_MS - local // zones.DAY_MS) <= 2)).any(0)
 
 
 def given_zone(sources: Sources) -> tzinfo | None:
@@ -206,7 +214,7 @@ def _start_of(year: int) -> int:
 
 def read_times(sheet: Sheet, station: Rows, wanted: Mask, sources: Sources, remarks: Remarks) -> Times:
     """In UTC. NO_TIME for a row that is not wanted, or that was rejected."""
-    stamps = _stamps(sheet)
+    stamps, dates = _stamps(sheet)
     local, written = _read(stamps.texts, _date_order(sheet, stamps, sources, remarks))
     local, written = local[stamps.codes], Cells(written.texts, written.codes[stamps.codes])
     utc, wanted = np.full(len(local), NO_TIME), wanted.copy()
@@ -218,6 +226,12 @@ def read_times(sheet: Sheet, station: Rows, wanted: Mask, sources: Sources, rema
     reject(np.flatnonzero(wanted & (local == NO_TIME)), "time must look like 2026-03-01T14:05:00Z, not {}")
     is_far = (local < _start_of(YEARS.start)) | (local >= _start_of(YEARS.stop))
     reject(np.flatnonzero(wanted & is_far), f"time must be in the years {YEARS[0]} to {YEARS[-1]}, not {{}}")
+    if dates is not None:
+        advice = "Write a time as 10:05:00, or give --skip-column for the date"
+        reject(np.flatnonzero(wanted & _contradicted(local, dates)), f"{{}} is not on its date. {advice}")
+    has_time = sheet.columns[sheet.required("time")].is_filled()
+    if (wanted & has_time).any():  # else it has a line for each day
+        reject(np.flatnonzero(wanted & ~has_time), "{} has no time of day, as the other lines have")
     _require_no_spans(sheet, stamps, written, station, wanted)
     names, before, after = _zone_names(sheet, written, local, sources), utc.copy(), utc.copy()
     for code, name in names.used(wanted).items():

@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 
 Times = NDArray[np.int64]  # in milliseconds since 1970
 
-DAY_MS = 86_400_000
+HOUR_MS, DAY_MS = 3_600_000, 86_400_000
 EPOCH = datetime(1970, 1, 1)
 _HOURS_EAST = {
     **{"Z": 0, "UTC": 0, "GMT": 0, "WET": 0, "BST": 1, "WEST": 1, "CET": 1, "MEZ": 1, "CEST": 2, "MESZ": 2},
@@ -38,10 +38,11 @@ def zone_in(text: str) -> str:
 
 
 def other_zone_in(text: str) -> str:
-    """The first that is not UTC, or words that speak of a zone and name none."""
-    if mentions := _MENTION.findall(text):
-        return next((each for each in mentions if zone_named(each) != UTC), "")
-    return found[0] if (found := re.search(r"(?i)time ?zone|(?:local|standard|summer) time", text)) else ""
+    """The first that is not UTC, or else words that speak of such a zone."""
+    mentions = _MENTION.findall(text)
+    words = "(?:local|summer) time" if mentions else "time ?zone|(?:local|standard|summer) time"
+    others = [each for each in mentions if zone_named(each) != UTC]
+    return next(iter([*others, *re.findall(words, text, re.IGNORECASE)]), "")
 
 
 @cache
@@ -93,8 +94,8 @@ def passes(local: Times, is_twice: NDArray[np.bool_]) -> Iterator[tuple[Times, T
     for day in np.unique(local[doubtful] // DAY_MS):
         rows = doubtful[local[doubtful] // DAY_MS == day]
         steps = np.diff(local[rows])
-        back = np.flatnonzero(
-            steps <= 0 if len(rows) == 2 else steps < 0
-        )  # an hourly logger has 01:00, 01:00
+        around = local[max(rows.min() - 1, 0) : rows.max() + 2]
+        is_hourly = len(rows) == 2 and not (np.diff(around) % HOUR_MS).any()  # it has 01:00, 01:00
+        back = np.flatnonzero(steps <= 0 if is_hourly else steps < 0)
         is_one_run = np.ptp(rows) == len(rows) - 1
         yield rows, rows[back[0] + 1 :] if len(back) == 1 and is_one_run else None
