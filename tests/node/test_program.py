@@ -14,6 +14,7 @@ from meshjoin.net.transport import Transport
 from meshjoin.wire import codec
 from meshjoin.wire import messages as m
 from meshjoin.wire.frame import BROADCAST
+from meshjoin.wire.seal import overhear
 from tests.support.basin import ROUND_MS, SELECTS, SETTINGS, compiled
 from tests.support.channel import KEY, Air
 from tests.support.messages import NOW_MS, damaged, messages, noise, patiently
@@ -30,8 +31,12 @@ def running(ram_bytes=32_768):
 def tell(air, src, data, random):
     link = Transport(src, air.settings, KEY, Outbox(), Memory(32_768), random)
     dst = random.choice([VICTIM, VICTIM, BROADCAST])
-    for frame in link._frames(air.now_ms, dst, data[:1_800], wants_ack=len(data) % 2 == 0):
-        air.programs[VICTIM].on_frame(air.now_ms, frame)
+    for frame in link.send_once(air.now_ms, dst, data[:1_800]):
+        # Sealed anew, since no honest link asks for the acknowledgement of a broadcast.
+        payload = overhear(KEY, air.now_ms, frame)
+        air.programs[VICTIM].on_frame(
+            air.now_ms, link._seal.close(air.now_ms, dst, payload, len(data) % 2 == 0)
+        )
 
 
 @settings(patiently, max_examples=40)
