@@ -33,7 +33,7 @@ def tell(air, src, data, random):
     dst = random.choice([VICTIM, VICTIM, BROADCAST])
     for frame in link.send_once(air.now_ms, dst, data[:1_800]):
         # Sealed anew, since no honest link asks for the acknowledgement of a broadcast.
-        payload = overhear(KEY, air.now_ms, frame)
+        payload = overhear(KEY, air.now_ms, frame) or b""
         air.programs[VICTIM].on_frame(
             air.now_ms, link._seal.close(air.now_ms, dst, payload, len(data) % 2 == 0)
         )
