@@ -87,7 +87,7 @@ def _far_below(values: Collection[Decimal]) -> list[Decimal]:
     """No list has every maker's code, such as -127 or -7777. But codes are few, and lie far from the rest."""
     lowest = sorted(values)[: MOST_CODES + 1]
     for count, (code, above) in reversed(list(enumerate(pairwise(lowest), start=1))):
-        if code <= HIGHEST_CODE and code < APART * min(above, 0):
+        if code <= HIGHEST_CODE and code < APART * min(above, Decimal(0)):
             return lowest[:count]
     return []
 
