@@ -26,3 +26,7 @@ Twelve everyday forms are still admitted, and eight with a real tie are refused.
 Since a table's rows now decide, a load that would bring such a tie into a running query is refused.
 
 Ties that no order can settle, in `arg_max` and `ASOF`, are as before: see [verify-blames-a-tie](../verify/verify-blames-a-tie.md).
+
+**Independent check.** It found three more: a join behind two layers of `WITH`; outer joins, whose unmatched rows all have the same NULL key; and a
+lookup table's column that is merely called `node`. A lone subquery in `FROM` is now asked like a joined one, which replaced the rule for one layer,
+and an outer join's condition fixes only the side that it may leave out.

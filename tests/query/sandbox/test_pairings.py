@@ -113,3 +113,39 @@ def test_nor_do_they_settle_those_of_a_joined_subquery_or_of_several_rows_of_a_l
 )
 def test_but_they_do_if_it_has_one_row_for_each_reading(rest):
     assert not tie_in(f"SELECT r.node, {rest} {FIRST_THREE}")
+
+
+@pytest.mark.parametrize(
+    "select",
+    [
+        "WITH j AS (SELECT node, ts, district FROM rain, districts), k AS (FROM j WHERE ts > 0) "
+        "FROM k ORDER BY node, ts LIMIT 1",
+        *(
+            f"SELECT r.node, n.x FROM {tables} ORDER BY r.node NULLS FIRST, r.ts LIMIT 1"
+            for tables in (
+                "rain r RIGHT JOIN nodes n ON n.node = r.node AND mm > 5",
+                "rain r FULL JOIN nodes n USING (node)",
+                "nodes n LEFT JOIN rain r USING (node)",
+            )
+        ),
+        "SELECT (SELECT district FROM (SELECT 1 AS node, district FROM districts) d WHERE d.node = r.node "
+        "ORDER BY d.node LIMIT 1) FROM rain r",
+    ],
+)
+def test_a_tie_is_found_behind_layers_outer_joins_and_a_column_that_is_only_called_node(select):
+    assert tie_in(select)
+
+
+@pytest.mark.parametrize(
+    "select",
+    [
+        "SELECT n.x, mm FROM nodes n LEFT JOIN rain r USING (node) ORDER BY n.node, r.ts LIMIT 1",
+        "SELECT n.x, mm FROM rain r FULL JOIN nodes n USING (node) ORDER BY node, ts LIMIT 1",
+        "WITH j AS (SELECT node, sum(mm) AS total, max(warning_mm) AS most FROM rain JOIN thresholds "
+        "USING (catchment) GROUP BY node), k AS (FROM j) FROM k ORDER BY total, node LIMIT 1",
+        "SELECT (SELECT warning_mm FROM thresholds t WHERE t.catchment = r.catchment ORDER BY 1 LIMIT 1) "
+        "FROM rain r",
+    ],
+)
+def test_and_none_is_imagined_there(select):
+    assert not tie_in(select)

@@ -50,24 +50,18 @@ def check_ordering(query: Node, columns: Columns) -> None:
     defined = {fold_case(common["key"]): common["value"] for common in commons}
     for node in walk(query):
         if "cte_map" in node:
-            table = node.get("from_table", {})
-            inner = table.get("subquery") or defined.get(fold_case(table.get("table_name", "")), {})
-            is_renamed = "column_name_alias" in table or "aliases" in inner
-            source = None if is_renamed else next((n for n in walk(inner) if "select_list" in n), None)
-            block = Block(node, columns, Block(source, columns, None, defined) if source else None, defined)
+            block = Block(node, columns, defined)
             block.check_calls()
             if not any(node is other for other in only_counted):
                 block.check_modifiers()
 
 
 class Block:
-    """One SELECT, or one set operation, without the queries inside it. `source` is all its FROM."""
+    """One SELECT, or one set operation, without the queries inside it."""
 
-    def __init__(
-        self, query: Node, columns: Columns, source: "Block | None" = None, defined: Mapping[str, Node] = {}
-    ) -> None:
+    def __init__(self, query: Node, columns: Columns, defined: Mapping[str, Node] = {}) -> None:
         """`defined` is what WITH has named."""
-        self._query, self._source, self._columns, self._defined = query, source, columns, defined
+        self._query, self._columns, self._defined = query, columns, defined
         self._pairing = Pairing.of(query, columns.measured, columns.identifying, self._joined)
         self.owner, self.fixes = "", cache(self._fixes)  # it may itself be `Joined`
         first = next(node for node in _branches(query) if node["type"] == "SELECT_NODE")
@@ -122,7 +116,7 @@ class Block:
         loose = [
             column for value in (self.groups if is_one_group else values) for column in _loose(value, shapes)
         ]
-        if any(self._leaves_open(keys, column) for column in loose):
+        if any(self._pairing.leaves_open(keys, column) for column in loose):
             return all(_shape(value) in shapes for value in values)
         if has_node and ("ts" in names or not self._reads_sensors):
             return True
@@ -136,16 +130,6 @@ class Block:
             return not is_opaque and not _has_aggregate(node) and all(map(is_fixed, children(node)))
 
         return (is_one_group and all(map(is_fixed, self.groups))) or all(map(is_fixed, values))
-
-    def _leaves_open(self, keys: list[Node], column: Node) -> bool:
-        if not (source := self._source):
-            return self._pairing.leaves_open(keys, column)
-        if source._is_grouped or source._query.keys() & {"qualify", "modifiers"}:
-            return False  # it may leave one row for each reading
-        inner_keys = [each for key in keys if column_name(key) for each in source._shown_as(key)]
-        shapes = [_shape(key) for key in inner_keys]
-        loose = (each for output in source._shown_as(column) for each in _loose(output, shapes))
-        return any(source._pairing.leaves_open(inner_keys, each) for each in loose)
 
     def may_have(self, name: str) -> bool:
         return bool(self._shown_as(_column(name)))
@@ -175,7 +159,7 @@ class Block:
         if inner := next((node for node in walk(table.get("subquery") or common) if "cte_map" in node), None):
             others = {key: value for key, value in self._defined.items() if key != name}
             if inner["type"] == "SELECT_NODE":
-                return Block(inner, self._columns, None, others)
+                return Block(inner, self._columns, others)
             first = next(node for node in _branches(inner) if node["type"] == "SELECT_NODE")
             return Opaque([_alias(each) or column_name(each) for each in first["select_list"]])
         if name in self._columns.tables:

@@ -42,9 +42,8 @@ class Pairing:
         other: Callable[[Node], Joined | None],
     ) -> "Pairing":
         measured, others = {}, {}
-        for number, table in enumerate(_multiplying(select.get("from_table", {})) if tables else ()):
-            name = fold_case(table.get("table_name", ""))
-            alias = fold_case(table.get("alias", "")) or name or str(number)
+        for table in _multiplying(select.get("from_table", {})) if tables else ():
+            name, alias = fold_case(table.get("table_name", "")), _alias_of(table)
             if joined := other(table):
                 others[alias] = joined
             elif name in tables and "column_name_alias" not in table:
@@ -53,7 +52,7 @@ class Pairing:
 
     def leaves_open(self, keys: list[Node], column: Node) -> bool:
         """Whether rows that agree in all the keys may differ in that column, or star."""
-        return len(self.measured) + len(self.others) > 1 and self._differs(keys, column)
+        return (len(self.measured) > 1 or bool(self.others)) and self._differs(keys, column)
 
     def fixes(self, keys: list[Node], column: Node) -> bool:
         """The reverse, with no benefit of the doubt."""
@@ -85,11 +84,14 @@ class Pairing:
 
     def _equal_to(self, alias: str) -> Iterator[tuple[str, list[tuple[str, str]]]]:
         """Its columns that a condition equates with something, each with the columns that make that up."""
-        for name in self._shared:
+        joins = [join for join in _joins(self.select["from_table"]) if _binds(join, alias)]
+        for name in {fold_case(name) for join in joins for name in join.get("using_columns", [])}:
             for other in (*self.measured, *self.others):
                 if other != alias and self._may_have(alias, name) and self._may_have(other, name):
                     yield name, [(other, name)]
-        for sides in self._equations:
+        for sides in _equations(
+            [self.select.get("where_clause"), *(join.get("condition") for join in joins)]
+        ):
             for own, equal in (sides, sides[::-1]):
                 if column_name(own := _shifted(own)) and alias in self._owners(own, with_static=True):
                     columns = [part for part in walk(equal) if column_name(part)]
@@ -110,10 +112,10 @@ class Pairing:
         return owners or list(self.measured if with_static else ())
 
     def _speaks_for(self, key: Node, alias: str) -> bool:
-        """A bare name means the column that is shown under it. One also stands for its equal elsewhere."""
+        """A bare name means the column that is shown under it, or all that USING has made one."""
         name = column_name(key)
         table = _table_of(key) or self._shown.get(name, self._shown.get("", ""))
-        return table in ("", alias) or name in self._shared
+        return table in ("", alias) or (name in self._shared and not _table_of(key))
 
     @cached_property
     def _shown(self) -> dict[str, str]:
@@ -128,19 +130,24 @@ class Pairing:
         joins = list(_joins(self.select["from_table"]))
         return {fold_case(name) for join in joins for name in join.get("using_columns", [])}
 
-    @cached_property
-    def _equations(self) -> list[tuple[Node, Node]]:
-        """Those that every row meets, if it has a partner at all."""
-        conditions = [
-            self.select.get("where_clause"),
-            *(j.get("condition") for j in _joins(self.select["from_table"])),
-        ]
-        return [
-            (part["left"], part["right"])
-            for condition in filter(None, conditions)
-            for part in _conjuncts(condition)
-            if part.get("type") in ("COMPARE_EQUAL", "COMPARE_NOT_DISTINCT_FROM")
-        ]
+
+def _equations(conditions: list[Node | None]) -> Iterator[tuple[Node, Node]]:
+    for part in (part for condition in filter(None, conditions) for part in _conjuncts(condition)):
+        if part.get("type") in ("COMPARE_EQUAL", "COMPARE_NOT_DISTINCT_FROM"):
+            yield part["left"], part["right"]
+
+
+def _binds(join: Node, alias: str) -> bool:
+    """Whether its condition holds wherever that table has a row. An outer join keeps some that fail it."""
+    kept = {"LEFT": ["left"], "RIGHT": ["right"], "FULL": ["left", "right"], "OUTER": ["left", "right"]}
+    sides = (join[side] for side in kept.get(join["join_type"], ()))
+    return join["join_type"] != "ANTI" and all(
+        _alias_of(t) != alias for side in sides for t in _multiplying(side)
+    )
+
+
+def _alias_of(table: Node) -> str:
+    return fold_case(table.get("alias") or table.get("table_name") or str(id(table)))
 
 
 def _shifted(side: Node) -> Node:
