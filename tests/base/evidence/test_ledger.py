@@ -6,7 +6,7 @@ from pathlib import Path
 from shutil import rmtree
 from tempfile import mkdtemp
 
-from hypothesis import given
+from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from meshjoin.base.catalog import Catalog
@@ -55,6 +55,7 @@ def truth(start_ms, end_ms):
     return [(ts, (ts * 7 % 5,)) for ts in range(start_ms, end_ms)]
 
 
+@settings(deadline=None)  # each example makes files
 @given(st.lists(spans, max_size=12), stretches)
 def test_each_moment_is_bounded_by_all_that_was_said_of_it_before_and_after_a_restart(said, asked):
     store, model = new_store(), dict.fromkeys(range(*asked), (ANYTHING, False))
@@ -76,6 +77,7 @@ steps = st.one_of(
 )
 
 
+@settings(deadline=None)  # each example makes files
 @given(st.lists(steps, max_size=14))
 def test_wherever_its_floor_moves_it_vouches_only_for_readings_that_it_holds_and_stores_each_once(story):
     store = new_store()
@@ -97,6 +99,7 @@ def test_wherever_its_floor_moves_it_vouches_only_for_readings_that_it_holds_and
     assert len(stored) == len(set(stored))
 
 
+@settings(deadline=None)  # each example makes files
 @given(st.lists(spans | stretches | times, max_size=12), stretches)
 def test_a_view_that_is_kept_up_to_date_shows_what_the_ledger_holds(story, asked):
     dossier = Dossier(DEPLOYMENT, new_store(), 0)
