@@ -65,8 +65,8 @@ class Loop:
             with suppress(StoreError):
                 store.put_state(EPOCH, self._epoch)
         self.now_ms = self._clock.now_ms()
-        if isinstance(self._clock, WallClock) and self._clock.true_ms() < self._reported_ms:
-            behind_s = (self._reported_ms - self._clock.true_ms()) / 1000
+        if isinstance(self._clock, WallClock) and self._clock.machine_ms() < self._reported_ms:
+            behind_s = (self._reported_ms - self._clock.machine_ms()) / 1000
             raise OSError(f"this machine's clock is {behind_s:,.0f} s behind the deployment's past: set it")
 
     @property
@@ -90,10 +90,6 @@ class Loop:
         if self._is_closed:
             raise Stopping
         return call.outcome.result()
-
-    def look(self, function: Callable[[Base, int], T]) -> T:
-        """A change is safe as soon as it is committed, so there is nothing to skip."""
-        return self.call(function)
 
     def stop(self) -> None:
         """Safe in a signal handler."""
@@ -119,7 +115,7 @@ class Loop:
             return self._gateway
 
         self._base = base = Base(self.deployment, folder.key, self.store_path, "auto", now_ms, connect)
-        base.desk.host_warnings = self._warnings
+        base.desk.host_warnings = lambda: self._clock.warnings + self._warnings()
         known = {record.name.lower() for record in base.store.queries()}
         for query in folder.queries:
             if query.name.lower() not in known:
