@@ -18,6 +18,7 @@ from meshjoin.folder_lock import FolderLock
 from meshjoin.serve.access import Access
 from tests.support.browser import browsing, tile
 from tests.support.commands import meshjoin
+from tests.support.copies import lose_every_copy
 from tests.support.processes import pid_of, status_of
 from tests.support.scenarios import table
 from tests.support.served import LiveMesh, eventually
@@ -138,7 +139,14 @@ def test_a_base_that_is_killed_after_the_run_serves_again_unless_its_store_has_g
                 assert mesh.http("GET", f"/api/v1/{path}").is_success
             assert meshjoin("verify", scenario, tmp_path).returncode == 0
             (tmp_path / "base.sqlite").unlink()
-            assert "base.sqlite" in process.stdout.read() and process.wait() != 0
+            assert mesh.http("GET", "/api/v1/reports").json() == reports
+            os.kill(base := pid_of(tmp_path, 0), signal.SIGSTOP)
+            lose_every_copy(tmp_path)
+            os.kill(base, signal.SIGKILL)
+            assert (
+                "base.sqlite is not the store that the run left" in process.stdout.read()
+                and process.wait() != 0
+            )
         finally:
             process.send_signal(signal.SIGINT)
 
