@@ -55,4 +55,5 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [past](decisions/past.md) | questions about the past, beside the live windows |
 | [replays](decisions/replays.md) | turning replays away when the nonce does not come from the clock |
 | [store](decisions/store.md) | a store that grows all season |
+| [commit-log](decisions/commit-log.md) | a second copy of the store, and how either rebuilds the other |
 | [lost-writes](decisions/lost-writes.md) | a store that fills up, is wiped or is restored |

@@ -147,3 +147,29 @@ def test_a_backup_of_a_running_deployment_serves_the_same_reports_and_carries_on
     assert later.reports[: len(record.reports)] == record.reports and (tmp_path / "second-disk").exists()
     firsts = [report.window_start_ms for report in later.reports if report.revision == 0]
     assert firsts == list(range(firsts[0], firsts[-1] + 1, 30_000))
+
+
+def test_a_log_on_a_second_disk_brings_back_all_that_an_old_backup_lacks(tmp_path):
+    scenario, folder, log = showers(tmp_path / "scenario"), tmp_path / "base", tmp_path / "second-disk"
+    meshjoin("init", folder, "--scenario", scenario.folder, "--clock", "emulated", *ports())
+    with commands(tmp_path / "log") as start, Client.for_run(folder) as client:
+        base, record = start("serve", folder, "--commit-log", log), Record(client)
+        mesh = start("emulate", scenario.folder, "--base", folder, "--speed", 40)
+        record.wait_for_a_new_window()
+        assert meshjoin("backup", folder, tmp_path / "backup.zip").returncode == 0
+        log.unlink()
+        assert client.submit(TOTAL).admitted
+        record.wait_for_a_new_window()
+        names = [query.name for query in client.queries()]
+        base.kill()
+        base.wait(PATIENCE_S)
+        for path in folder.glob(
+            "base.*"
+        ):  # the emulator, which stands for the mesh, keeps its files there too
+            path.unlink()
+        assert meshjoin("restore", tmp_path / "backup.zip", tmp_path / "again").returncode == 0
+        start("serve", again := tmp_path / "again", "--commit-log", log)
+        with Client.for_run(again) as restored:
+            (later := Record(restored)).wait_for_a_new_window()
+            assert [query.name for query in restored.queries()] == names and mesh.poll() is None
+    assert later.reports[: len(record.reports)] == record.reports

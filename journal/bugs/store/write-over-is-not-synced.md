@@ -13,3 +13,6 @@
 **Cost.** One more sync after such an error. A disk whose syncs keep failing gives 500, where it gave 507.
 
 **Tried and failed.** Nothing.
+
+**Later,** with [the commit log](../../decisions/commit-log.md): until the write-over has been synced, nothing more is written. So only the commit in which the disk broke is in doubt, and
+gets 503. Every later one gets 507, truly. That one doubt cannot be removed: whichever write is the last can fail in the same way.

@@ -23,19 +23,16 @@ from meshjoin.store.entries import Entry, Statement, pack, position_of, put_posi
 from meshjoin.store.errors import DamagedStore, StoreError, UncertainCommit
 from meshjoin.store.file import (
     connect_to_read,
-    connect_to_write,
     damage_explained,
-    is_damage,
     keep_checksum,
     require_whole_pages,
-    size_of,
     write_over_failed_commit,
 )
 from meshjoin.store.log import SqliteLog
+from meshjoin.store.open_copy import OpenCopy
 from meshjoin.store.rebuilding import Draft
 from meshjoin.store.recovery import QUICKLY_READ_BYTES, create, disk_errors_explained, recover
 from meshjoin.store.scrubber import start_scrubber
-from meshjoin.store.watch import Watch
 
 CHECKPOINT_COMMITS, CHECKPOINT_BYTES = 128, 4 << 20  # by us, so that `Watch` knows when the file is written
 SPARE_BYTES = 256 << 10  # enough to retract an entry that the store then has no room for
@@ -48,42 +45,6 @@ AFTER_THE_LAST_FRAME = (
 logger = logging.getLogger(__name__)
 T = TypeVar("T")
 _open: "weakref.WeakValueDictionary[Path, Copies]" = weakref.WeakValueDictionary()
-
-
-class _File:
-    """One copy, open. A new one takes its place after a rebuild."""
-
-    def __init__(self, path: Path, durable: bool) -> None:
-        self.path, self.db = path, connect_to_write(path, durable)
-        self.watch, self.size_bytes = Watch(path), size_of(self.db)
-        self._data_version = self.db.execute("PRAGMA data_version").fetchall()
-        self.damage: str | None = None
-        self.is_in_doubt = False  # a commit that has failed may be on the disk all the same
-
-    @property
-    def trouble(self) -> str | None:
-        if self.watch.is_disturbed():
-            self.damage = "was deleted, replaced or written to"
-        return self.damage
-
-    def require_untouched(self) -> None:
-        """By another program's commit, which `Watch` misses if it comes while we write."""
-        if self.db.execute("PRAGMA data_version").fetchall() != self._data_version:
-            raise sqlite3.DatabaseError("another program has written to it")
-
-    def condemn(self, error: Exception) -> None:
-        """Raises the error, unless it shows that this copy is lost."""
-        if not (self.trouble or is_damage(error)):
-            raise error
-        self.damage = self.damage or f"was damaged ({error.__cause__ or error})"
-
-    def checkpoint(self) -> None:
-        if not self.trouble:
-            self.watch.begin_writing(self.watch.file)
-            with suppress(sqlite3.DatabaseError):  # nothing is lost, and the next commit finds the same
-                self.db.execute("PRAGMA wal_checkpoint(PASSIVE)").fetchall()
-                self.size_bytes = size_of(self.db)
-            self.watch.end_writing(self.watch.file)
 
 
 class Copies:
@@ -148,7 +109,7 @@ class Copies:
         return self._store.watch
 
     @property
-    def _files(self) -> tuple[_File, _File]:
+    def _files(self) -> tuple[OpenCopy, OpenCopy]:
         return self._store, self._log_file
 
     # Reading
@@ -396,12 +357,12 @@ class Copies:
 
     def _open_store(self, path: Path) -> None:
         """The old connection goes with its last cursor. As its file has moved, that touches no other."""
-        store = _File(path, self._durable)
+        store = OpenCopy(path, self._durable)
         keep_checksum(store.db)
         self._store = store
 
     def _open_log(self, path: Path) -> None:
-        file = _File(path, self._durable)
+        file = OpenCopy(path, self._durable)
         self._log, self._log_file = SqliteLog(file.db, path), file
 
     def _note(self, text: str) -> None:
