@@ -9,9 +9,11 @@ import pytest
 
 from meshjoin.backup.file import LIST_NAME
 from meshjoin.backup.folder import back_up, restore
+from meshjoin.emulator.run_folder import key_of
 from meshjoin.emulator.upgrade import scenario_of
 from meshjoin.serve.client import Client
 from meshjoin.store.errors import UnreadableStore
+from meshjoin.store.store import Store
 from tests.support.commands import meshjoin
 from tests.support.deployments import commands, once, ports, showers
 from tests.support.mesh import TOTAL
@@ -143,10 +145,10 @@ def edit_the_scenario(run):
     ("spoil", "cause"),
     [
         (remove_store, "is missing"),
-        (empty_store, "is empty"),
+        (empty_store, "is missing"),
         (change_a_report, "is damaged"),
         (lambda run: (run / "mesh.key").unlink(), "has no mesh.key"),
-        (lambda run: (run / "mesh.key").write_text("00"), "not the store of the mesh"),
+        (lambda run: (run / "mesh.key").write_text("00"), "store of another run"),
         (lambda run: (run / "run.json").unlink(), "not the folder of a run"),
         (edit_the_scenario, "another scenario"),
     ],
@@ -157,6 +159,23 @@ def test_no_backup_is_made_that_could_not_be_used(stopped, tmp_path, spoil, caus
     with pytest.raises((OSError, UnreadableStore), match=cause):
         back_up(stopped, elsewhere / "backup.zip", tmp_path / "scenario")
     assert not any(elsewhere.iterdir())
+
+
+@pytest.mark.parametrize("trouble", ["gone", "old", "damaged"])
+def test_the_commit_log_stands_in_for_a_stopped_store(stopped, tmp_path, trouble):
+    old = {path: path.read_bytes() for path in stopped.glob("base.sqlite*")}
+    with closing(Store(stopped / "base.sqlite", True, 0, key_of(stopped))) as store:
+        store.put_state("said", "last")
+    if trouble == "damaged":
+        change_a_report(stopped)
+    else:
+        remove_store(stopped)
+    for path, data in old.items() if trouble == "old" else ():
+        path.write_bytes(data)
+    assert back_up(stopped, tmp_path / "backup.zip", tmp_path / "scenario") > 50
+    restore(tmp_path / "backup.zip", restored := tmp_path / "restored")
+    with closing(Store(restored / "base.sqlite", True, 0, key_of(restored))) as store:
+        assert store.state("said") == "last"
 
 
 def test_the_command_then_fails(stopped, tmp_path):

@@ -7,15 +7,20 @@ from contextlib import closing
 from itertools import count
 from pathlib import Path
 
+import pyarrow.parquet as pq
 import pytest
 
+from meshjoin.cli.run import _send_backlog
 from meshjoin.emulator.flash import Chip
 from meshjoin.emulator.flash_migrations import LABEL, upgrade_flash
 from meshjoin.emulator.migrations import FOLDER_VERSION
 from meshjoin.emulator.upgrade import scenario_of, scenario_to_resume
 from meshjoin.node.log import Log, saved_times
+from meshjoin.serve import logs
+from meshjoin.serve.broker import Broker
+from meshjoin.serve.mqtt import Publisher
 from tests.support.commands import meshjoin
-from tests.support.releases import FIXTURES, Served, unpack, unused_port
+from tests.support.releases import FIXTURES, KILLED_MS, Served, unpack, unused_port
 
 COMMITS = sorted(path.name.partition(".")[0] for path in FIXTURES.iterdir())
 each_release = pytest.mark.parametrize("commit", COMMITS)
@@ -67,6 +72,29 @@ def test_a_finished_run_verifies_and_has_a_report(tmp_path, commit):
     unpack(commit, tmp_path)
     assert_verifies(tmp_path, "finished")
     assert meshjoin("report", tmp_path / "finished").returncode == 0
+
+
+@each_release
+def test_its_reports_can_still_be_sent_to_a_broker(tmp_path, monkeypatch, capsys, commit):
+    unpack(commit, tmp_path)
+    monkeypatch.setattr(Publisher, "finish", lambda *_: None)
+    monkeypatch.setattr(logs, "log_to", lambda _: None)
+    scenario = scenario_to_resume(run := tmp_path / "finished", tmp_path / "scenario")
+    _send_backlog(Broker.parse(f"mqtt://127.0.0.1:{unused_port()}"), scenario, run)
+    reports = pq.read_metadata(run / "reports.parquet").num_rows
+    assert f"to take {reports} reports" in capsys.readouterr().out
+
+
+@each_release
+def test_a_rollback_to_before_the_upgrade_is_made_good(tmp_path, commit):
+    """It brings back a store, and flash, of the old version."""
+    unpack(commit, tmp_path)
+    with Served(tmp_path, "killed", "--resume", "--port", unused_port()) as run:
+        run.wait(KILLED_MS + 10_000)
+        struck = meshjoin("fault", "rollback", 0, 1, "--back", 500, "--for", 10, "--run", run.out)
+        assert struck.returncode == 0, struck.stderr
+        assert run.process.wait() == 0, (tmp_path / "output.txt").read_text()
+    assert_verifies(tmp_path, "killed")
 
 
 @each_release

@@ -19,7 +19,6 @@ from meshjoin import disk
 VERSION = 1
 LIST_NAME = "meshjoin-backup.json"
 BLOCK_BYTES = 1 << 16
-_ERASED = bytes(BLOCK_BYTES)
 _DAMAGE = BadZipFile, zlib.error, EOFError, KeyError, ValueError, TypeError, RuntimeError, OverflowError
 
 
@@ -65,10 +64,8 @@ def extract(path: Path, folder: Path) -> None:
             descriptor = os.open(target, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode & 0o777)
             with open(descriptor, "wb") as file, archive.open(name) as member:
                 while block := member.read(BLOCK_BYTES):
-                    if block == _ERASED:  # as most of a young flash is
-                        file.seek(BLOCK_BYTES, os.SEEK_CUR)
-                    else:
-                        file.write(block)
+                    written = file.write(block.rstrip(b"\0"))  # most of a young flash is erased
+                    file.seek(len(block) - written, os.SEEK_CUR)
                 file.truncate()
     disk.sync(*folder.rglob("*"))
 

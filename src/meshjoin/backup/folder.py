@@ -22,7 +22,7 @@ from meshjoin.emulator.upgrade import scenario_of
 from meshjoin.folder_lock import FolderLock
 from meshjoin.service.folder import CONFIG_NAME, UNIT_NAME
 from meshjoin.service.systemd import unit_for
-from meshjoin.store.snapshot import Contents, Snapshot
+from meshjoin.store.snapshot import Snapshot
 
 SCENARIO_NAME, DRAFT_NAME = "scenario", "restore.draft"
 SCENARIO_FILES = "*.toml", "*.csv", "*.sql", "readings/*", "history/*", "tables/*"
@@ -32,8 +32,8 @@ the base's; a run's scenario, which is taken from wherever it lies; and what is 
 REBUILT_FROM_THE_LOG = "frames.parquet", "saved.parquet"
 
 
-def back_up(folder: Path, path: Path, scenario: Path | None = None) -> Contents:
-    """Raises OSError or UnreadableStore, and then leaves no file."""
+def back_up(folder: Path, path: Path, scenario: Path | None = None) -> int:
+    """Returns how many reports it holds. Raises OSError or UnreadableStore, and then leaves no file."""
     facts = facts_of(folder)
     if not (is_a_run(facts) or (folder / CONFIG_NAME).is_file()):
         raise FileNotFoundError(f"{folder} is not the folder of a run or of a deployment")
@@ -44,7 +44,7 @@ def back_up(folder: Path, path: Path, scenario: Path | None = None) -> Contents:
     with writing(path) as writer, ExitStack() as stack:
         if is_a_run(facts):
             _add_scenario(writer, _scenario_folder(folder, scenario))
-        with standing_still(folder):
+        with standing_still(folder) as is_stopped:
             growing = []
             for name in _names_in(folder):
                 with suppress(FileNotFoundError):  # a log that has just been rotated
@@ -54,17 +54,17 @@ def back_up(folder: Path, path: Path, scenario: Path | None = None) -> Contents:
                     else:
                         with (folder / name).open("rb") as file:
                             writer.add(name, file)
-            snapshot = stack.enter_context(closing(Snapshot(folder / STORE_NAME, key_of(folder))))
+            snapshot = stack.enter_context(closing(Snapshot(folder / STORE_NAME, key_of(folder), is_stopped)))
         for each in growing:
             writer.add(*each)
         copy = (
             Path(stack.enter_context(TemporaryDirectory(dir=path.parent, prefix=f".{path.name}.")))
             / STORE_NAME
         )
-        contents = snapshot.copy_to(copy)
+        reports = snapshot.copy_to(copy)
         with copy.open("rb") as file:
             writer.add(STORE_NAME, file)
-    return contents
+    return reports
 
 
 def restore(path: Path, folder: Path) -> bool:

@@ -19,9 +19,9 @@ def backup(
     """Copy all that a base needs into one file: its store, key and tokens, and its mesh's description."""
     from meshjoin.backup.folder import back_up
 
-    contents = back_up(folder, file, scenario)
+    reports = back_up(folder, file, scenario)
     print(
-        f"Wrote {file}: {contents.reports:,} reports, {file.stat().st_size / 1e6:,.1f} MB. "
+        f"Wrote {file}: {reports:,} reports, {file.stat().st_size / 1e6:,.1f} MB. "
         "It holds the mesh's key and the tokens, so keep it private."
     )
 

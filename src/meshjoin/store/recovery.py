@@ -38,7 +38,7 @@ logger = logging.getLogger(__name__)
 
 
 @dataclass
-class _Copy:
+class Copy:
     """As it was found."""
 
     path: Path
@@ -81,9 +81,9 @@ def recover(path: Path, key: bytes = b"", durable: bool = True, read_up_to_bytes
         news: list[str] = []
         for _ in range(8):  # each step leaves less to do, unless the disk garbles what it is given
             with ExitStack() as stack:
-                store = _examine(stack, path, read_up_to_bytes, is_log=False)
-                log = _examine(stack, paths.log_of(path), read_up_to_bytes, is_log=True)
-                _require_one_mesh(store, log, key)
+                store = examine(stack, path, read_up_to_bytes, is_log=False)
+                log = examine(stack, paths.log_of(path), read_up_to_bytes, is_log=True)
+                require_one_mesh(store, log, key)
                 if _take_a_step(store, log, durable, news):
                     for text in news:
                         logger.warning("%s.", text)
@@ -106,7 +106,7 @@ def place_log(path: Path, log_path: Path, key: bytes) -> None:
         if log_path.is_dir() or not log_path.parent.is_dir():
             raise UnreadableStore(f"a commit log is a file in a folder that exists, and {log_path} is not")
         with ExitStack() as stack:
-            found = _examine(stack, log_path, 0, is_log=True)
+            found = examine(stack, log_path, 0, is_log=True)
         if log_path.exists() and not (
             found.mesh == mark_of(key) if found.position else paths.was_a_log(log_path)
         ):
@@ -137,14 +137,19 @@ def disk_errors_explained(done: str) -> Iterator[None]:
         raise StoreError(f"the base's store cannot be {done}: {error}") from error
 
 
-def _examine(stack: ExitStack, path: Path, read_up_to_bytes: int, is_log: bool) -> _Copy:
-    copy = _Copy(path)
+def examine(
+    stack: ExitStack, path: Path, read_up_to_bytes: int, is_log: bool, at_one_moment: bool = False
+) -> Copy:
+    """With `at_one_moment`, it stays as it was found for as long as it is open, whoever writes to it."""
+    copy = Copy(path)
     try:
         require_own_log(path)
         if not (path.exists() and path.stat().st_size):
             return copy
         copy.is_in_wal_mode = is_in_wal_mode(path)
         copy.db = db = stack.enter_context(closing(connect_to_read(path)))
+        if at_one_moment:
+            db.execute("BEGIN")
         if not db.execute("SELECT 1 FROM sqlite_master").fetchall():
             return copy
         copy.version = version_of(db)
@@ -161,7 +166,7 @@ def _examine(stack: ExitStack, path: Path, read_up_to_bytes: int, is_log: bool) 
     return copy
 
 
-def _require_one_mesh(store: _Copy, log: _Copy, key: bytes) -> None:
+def require_one_mesh(store: Copy, log: Copy, key: bytes) -> None:
     own = mark_of(key) if key else log.position and log.mesh
     for copy, what in (store, "store"), (log, "commit log"):
         if own and copy.position and copy.mesh not in (own, None):
@@ -171,7 +176,7 @@ def _require_one_mesh(store: _Copy, log: _Copy, key: bytes) -> None:
             )
 
 
-def _take_a_step(store: _Copy, log: _Copy, durable: bool, news: list[str]) -> bool:
+def _take_a_step(store: Copy, log: Copy, durable: bool, news: list[str]) -> bool:
     """Returns whether none was needed. A copy that proves damaged gives way to the other."""
     is_in_step = (store.position, store.version) == (log.position, log.version)
     while store.position or log.position:
@@ -200,7 +205,7 @@ def _take_a_step(store: _Copy, log: _Copy, durable: bool, news: list[str]) -> bo
     return True
 
 
-def _mend_store(store: _Copy, log: _Copy, durable: bool, news: list[str]) -> None:
+def _mend_store(store: Copy, log: Copy, durable: bool, news: list[str]) -> None:
     assert log.log and log.db
     has_schema(log.db, log.path, OLDEST_VERSION)
     entries = log.log.read(store.position) if store.position and store.version == log.version else None
@@ -224,7 +229,7 @@ def _mend_store(store: _Copy, log: _Copy, durable: bool, news: list[str]) -> Non
     draft.put_in_place()
 
 
-def _mend_log(store: _Copy, log: _Copy, durable: bool, news: list[str]) -> None:
+def _mend_log(store: Copy, log: Copy, durable: bool, news: list[str]) -> None:
     assert store.db and store.position
     draft = Draft(log.path, size_of(store.db), durable).of_log(store.db, store.position)
     if log.position != store.position and (log.position or log.damage or store.position.number):
@@ -233,7 +238,7 @@ def _mend_log(store: _Copy, log: _Copy, durable: bool, news: list[str]) -> None:
     draft.put_in_place()
 
 
-def _migrate(store: _Copy) -> None:
+def _migrate(store: Copy) -> None:
     """The log is then of another version, and is made anew."""
     assert store.db
     has_schema(store.db, store.path, OLDEST_VERSION)

@@ -1,57 +1,58 @@
-"""The store as it is at one moment, copied while its base goes on writing."""
+"""The store as it is at one moment, copied while its base goes on writing. Nothing is changed or upgraded.
+
+A running base keeps its store in step with the commit log. Once it has stopped, the store may be lost,
+damaged or an old copy. The log then stands in for it, as it would at the next start.
+"""
 
 import sqlite3
-from contextlib import closing
+from contextlib import ExitStack, closing
 from pathlib import Path
-from typing import NamedTuple
 
-from meshjoin.store.errors import StoreError, UnreadableStore
-from meshjoin.store.file import (
-    connect,
-    damage_explained,
-    require_own_log,
-    require_sound_pages,
-    require_whole_pages,
-)
+from meshjoin.store import paths
+from meshjoin.store.errors import UnreadableStore
+from meshjoin.store.file import connect, require_sound_pages, require_whole_pages, size_of
 from meshjoin.store.migrations import FIRST_WITH_CHECKSUMS, OLDEST_VERSION
-from meshjoin.store.tables import MESH, has_schema, mark_of, state_of
-
-
-class Contents(NamedTuple):
-    reports: int
-    written_ms: int
+from meshjoin.store.rebuilding import Draft
+from meshjoin.store.recovery import Copy, disk_errors_explained, examine, require_one_mesh
+from meshjoin.store.tables import has_schema
 
 
 class Snapshot:
-    """Of any version that can be migrated, so a backup can be taken before an upgrade."""
+    def __init__(self, path: Path, key: bytes, is_stopped: bool) -> None:
+        """Raises UnreadableStore, as for another mesh's, or StoreError."""
+        self._open = ExitStack()
+        with disk_errors_explained("read"):
+            self._store = examine(self._open, path, 0, is_log=False, at_one_moment=True)
+            self._log = log = Copy(paths.log_of(path))
+            if is_stopped and not paths.other_owner(path, log.path):
+                self._log = examine(self._open, log.path, 0, is_log=True, at_one_moment=True)
+        require_one_mesh(self._store, self._log, key)
 
-    def __init__(self, path: Path, key: bytes) -> None:
-        """Raises UnreadableStore, as for one that is missing, empty or another mesh's."""
-        self._path = path
-        if not path.exists():
-            raise UnreadableStore(f"{path} is missing, so there is nothing to back up")
-        require_own_log(path)
-        self._db = db = connect(f"{path.resolve().as_uri()}?mode=ro", uri=True, isolation_level=None)
-        db.execute("BEGIN")
-        if not has_schema(db, path, OLDEST_VERSION):
-            raise UnreadableStore(f"{path} is empty, so there is nothing to back up")
-        with damage_explained(path):
-            if state_of(db, MESH) not in (mark_of(key), None):
-                raise UnreadableStore(f"{path} is not the store of the mesh whose key lies beside it")
-
-    def copy_to(self, path: Path) -> Contents:
-        """And reads all of the copy. Raises UnreadableStore if that finds damage, or StoreError."""
-        try:
-            with damage_explained(self._path), closing(connect(path)) as copy:
-                copy.execute("PRAGMA synchronous = OFF")
-                self._db.backup(copy)
-                self.close()  # while it is open, the base's write-ahead log cannot start afresh
-                [(version,)] = copy.execute("PRAGMA user_version")
-                (require_whole_pages if version >= FIRST_WITH_CHECKSUMS else require_sound_pages)(copy)
-                counts = "SELECT (SELECT count(*) FROM reports), coalesce(max(written_ms), 0) FROM clock"
-                return Contents(*copy.execute(counts).fetchone())
-        except sqlite3.OperationalError as error:
-            raise StoreError(f"{self._path} cannot be copied: {error}") from error
+    def copy_to(self, path: Path) -> int:
+        """And reads all of the copy. Returns its number of reports. Raises as the constructor does."""
+        with disk_errors_explained("copied"):
+            for source in sorted((self._store, self._log), key=lambda copy: copy.rank, reverse=True):
+                try:
+                    if source.position:
+                        return _copy(source, path)
+                except sqlite3.DatabaseError as error:
+                    source.condemn(error)
+        raise UnreadableStore(f"{self._store.path} is {self._store.trouble}, so no backup has been made")
 
     def close(self) -> None:
-        self._db.close()
+        self._open.close()
+
+
+def _copy(source: Copy, path: Path) -> int:
+    assert source.db
+    has_schema(source.db, source.path, OLDEST_VERSION)
+    paths.remove(path)
+    if source.log:
+        Draft(path, size_of(source.db), durable=False).of_store(source.log).put_in_place()
+    with closing(connect(path)) as copy:
+        if not source.log:
+            copy.execute("PRAGMA synchronous = OFF")
+            source.db.backup(copy)
+            source.db.rollback()  # while it reads, the base's -wal cannot start afresh
+            (require_whole_pages if source.version >= FIRST_WITH_CHECKSUMS else require_sound_pages)(copy)
+        return copy.execute("SELECT count(*) FROM reports").fetchone()[0]
