@@ -210,15 +210,13 @@ def run(
 def _send_backlog(broker: Broker, scenario: Scenario, out: Path) -> bool:
     """Of a run that has finished, so that its base no longer can. True if no report is left."""
     from meshjoin.base.results.archive import Archive
-    from meshjoin.emulator.run_folder import STORE_NAME, facts_of, key_of
+    from meshjoin.emulator.run_folder import STORE_NAME, key_of
     from meshjoin.folder_lock import FolderLock
-    from meshjoin.scenario.fingerprint import require_scenario
     from meshjoin.serve.logs import log_to
     from meshjoin.serve.mqtt import Publisher
     from meshjoin.serve.results import Results
 
     with closing(FolderLock(out)):
-        require_scenario(out, facts_of(out).get("fingerprint"), scenario)
         deployment, stop = scenario.deployment, threading.Event()
         archive, run_id = Archive(out / STORE_NAME, deployment), Access.load(out).run_id
         archive.recover(key_of(out))

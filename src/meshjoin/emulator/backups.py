@@ -20,6 +20,7 @@ from typing import BinaryIO
 from meshjoin import disk
 from meshjoin.store import paths
 from meshjoin.store.file import FRAME_HEADER, LOG_HEADER, damage_explained
+from meshjoin.store.migrations import upgrade_store
 
 BACK_UP_EVERY_MS = 1_000  # inside the 2 s by which a fault's edges may be out
 _PIECE = struct.Struct("<qI")  # when, and length; then that many bytes of the log
@@ -97,6 +98,7 @@ class Backups:
             self._log_path.write_bytes(b"".join(piece for _, piece in kept))
             os.truncate(log, sum(_PIECE.size + len(piece) for _, piece in kept))
             self._sync(self._log_path, log)
+            upgrade_store(self._store_path)  # that time may be before an upgrade
         self._sync(self._folder, self._store_path.parent)
         self.update(now_ms)
 
