@@ -1,7 +1,7 @@
 """The base as the world sees it: a mote with a disk instead of flash, and an operator who gives it orders.
 
 An order is kept until the store shows it. The operator also keeps a copy of the catalog, which takes in each
-change before that is confirmed, and within a second each that the base makes of itself. Whenever the base
+change within a second, and all of them before a fault takes both copies of the store. Whenever the base
 starts, it is first given what its store lacks of that copy, however that was lost, and then the orders.
 """
 
@@ -207,12 +207,15 @@ class BaseMote(Mote):
         for order in orders:
             self.device.call(order.action, self._agenda.now_ms, *order.arguments)
 
+    def _is_store_current(self) -> bool:
+        return self._folder.archive().progress() >= self.losses.seen
+
     def _back_up(self) -> None:
         if not self.powered or self.device.come_to_rest():
             with suppress(
                 sqlite3.OperationalError, UnreadableStore, FileNotFoundError
             ):  # until it is rebuilt
-                if self._folder.insist(self._backups.update, self._agenda.now_ms):
+                if self._folder.insist(self._backups.update, self._agenda.now_ms, self._is_store_current):
                     self._note_progress()
             if self.running and (self.orders or self.losses.seen[1] > self.confirmed.version):
                 self.note_changes()
