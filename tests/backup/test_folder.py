@@ -81,6 +81,13 @@ def test_a_backup_before_an_upgrade_upgrades_nothing_and_keeps_its_secrets(stopp
         assert stat.S_IMODE(secret.stat().st_mode) == 0o600
 
 
+def test_a_part_that_is_linked_to_another_disk_goes_along(stopped, tmp_path):
+    (stopped / "nodes").symlink_to((stopped / "nodes").rename(tmp_path / "second disk"))
+    back_up(stopped, tmp_path / "backup.zip", tmp_path / "scenario")
+    restore(tmp_path / "backup.zip", restored := tmp_path / "restored")
+    assert (restored / "nodes" / "1.flash").read_bytes() == (stopped / "nodes" / "1.flash").read_bytes()
+
+
 def test_a_finished_run_comes_back_with_its_records(stopped, tmp_path):
     back_up(tmp_path / "finished", tmp_path / "backup.zip")
     shutil.rmtree(tmp_path / "scenario")

@@ -9,6 +9,7 @@ import json
 import os
 import re
 import shutil
+from collections.abc import Iterator
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -26,7 +27,7 @@ from meshjoin.store.snapshot import Snapshot
 
 SCENARIO_NAME, DRAFT_NAME = "scenario", "restore.draft"
 SCENARIO_FILES = "*.toml", "*.csv", "*.sql", "readings/*", "history/*", "tables/*"
-LEFT_OUT = re.compile(r"(base\..*|emulator|scenario)(/.*)?|.*\.(pid|new)")
+LEFT_OUT = re.compile(r"base\..*|emulator|scenario|.*\.(pid|new)")
 """The store, which is read through SQLite, and its copies; the emulated nodes of a deployment, which are not
 the base's; a run's scenario, which is taken from wherever it lies; and what is of use only for a moment."""
 REBUILT_FROM_THE_LOG = "frames.parquet", "saved.parquet"
@@ -94,10 +95,16 @@ def restore(path: Path, folder: Path) -> bool:
     return is_run
 
 
-def _names_in(folder: Path) -> list[str]:
-    names = (path.relative_to(folder).as_posix() for path in folder.rglob("*") if path.is_file())
+def _names_in(folder: Path, prefix: str = "") -> Iterator[str]:
+    """Unlike `rglob`, it follows a link to a folder, and raises at one that it cannot read."""
     unwanted = REBUILT_FROM_THE_LOG if (folder / LOG_NAME).exists() else ()
-    return sorted(name for name in names if not (LEFT_OUT.fullmatch(name) or name in unwanted))
+    for path in sorted(folder.iterdir()):
+        if LEFT_OUT.fullmatch(name := prefix + path.name) or name in unwanted:
+            continue
+        if path.is_dir():
+            yield from _names_in(path, f"{name}/")
+        elif path.is_file():
+            yield name
 
 
 def _scenario_folder(run: Path, given: Path | None) -> Path:
