@@ -25,6 +25,6 @@ The two sides talk through locks on files that exist anyway. A request file woul
 | its restore | 8.6 s | 4.0 s |
 | to copy and check a made-up store of a million reports, 223 MB | 5.5 s | 5.5 s |
 
-The three backups caused no outage.
+The three backups caused no outage. The last was restored into another folder and resumed for 48 minutes of mesh time, and `verify` found every promise kept, over 4,138 windows.
 
 **Cost.** A backup that is frozen while it copies the flash holds the emulator's clock until it goes on or ends. A deployment is never paused. Every backup is full: there is no incremental form, and no schedule but cron.
