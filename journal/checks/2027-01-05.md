@@ -42,7 +42,7 @@ It now demands that, and the same record was judged again. It also reads `follow
 
 ### Each promise
 
-"Held" means in what was tried here. The [known issues](../../README.md#known-issues) count as broken, even where no record met them.
+"Held" means in what was tried here. The [known issues](../../docs/known-issues.md) count as broken, even where no record met them.
 
 | result | promises | on what evidence |
 |---|---|---|
@@ -315,7 +315,7 @@ had been confirmed for them. After a wipe, a query that needed such a table was 
 submissions. Three faults of the same kind were mended with it: a query that was dropped just after its replacement ran again after a rollback, a paused query could
 no longer be resumed, and one that ran by an override was refused. The proofs are in `tests/stories/test_repeated_orders.py` and, with real processes,
 `tests/serve/test_lost_store.py`. They were written with the fix, which **no independent record has checked yet**. An operator who restores a backup by hand
-cannot backdate a change, so [there the limit remains](../../docs/operating.md#the-bases-disk), and the base's notice says so.
+cannot backdate a change, so there the limit remains, and the base's notice says so.
 
 **Open: reachable sources are named.** Of the 70 saved trials in `tests/lab/` that have fewer than 900 nodes, 12 failed at `77a5c43` and 14 at
 `9386420`. All of them name sources that had a route, and break no other promise. Thirteen of the 14 have bad spells of 1 s. The other, seed 30396,

@@ -56,7 +56,7 @@ The 14 records other than those of `tests/outside` hold 14,508 reports, 874,813 
 | result here | promises | on what evidence |
 |---|---|---|
 | **broken** | P4, P11, P13, P14, P18, P19, P24, P40, and so P1 | above. P13 only for windows reported again. So too P14, but for those two reports. P24 held with a full store, and P40 but for those answers of 500, also for 603 malformed requests |
-| held here, but **broken** by a [known issue](../../README.md#known-issues) that was not tried | P10, P15, P16, P29, P33, P35, P37, P44, P45 | P10 under all seven strategies. P29 for the reports that the store kept. At 900 nodes all 474 first reports that could be judged strictly were fair. What was admitted lasted 193 days or more, in virtual time. `verify`, `report` and the referee agreed on a sound run and three doctored ones. All 36 endpoints gave 401, and a viewer got 403 for every change |
+| held here, but **broken** by a [known issue](../../docs/known-issues.md) that was not tried | P10, P15, P16, P29, P33, P35, P37, P44, P45 | P10 under all seven strategies. P29 for the reports that the store kept. At 900 nodes all 474 first reports that could be judged strictly were fair. What was admitted lasted 193 days or more, in virtual time. `verify`, `report` and the referee agreed on a sound run and three doctored ones. All 36 endpoints gave 401, and a viewer got 403 for every change |
 | held in the records | P2, P3, P6 to P9, P12, P17, P20 to P23, P27, P28, P30, P31, P34, P41 to P43, P50, P52 | P2 in that lost readings are named, not recovered. P3 in that confirmed changes were kept. P12 with 382 reports that list a node with no reading. P34: at most 10,937 bytes. P52: no nonce twice in 442,308 frames |
 | held in probes | P5, P26, P32, P46, P48, P49, P51 | P5 for `--force`, foreign files and a store of another version, not for readings that reached the base. P26 with a query that fails and one that overruns. P32 for two counters, `/healthz`, notices and the console in a browser. P46 with 34 statements |
 | held in part | P25, P36, P38, P39, P47 | P25 by decisions and a count of pairs, not prices. P36 by one storm in virtual time: 535 days against filter-only's 368, with 36% of its energy. P38 on one machine. P39 by range, size, latency, loss and `verify`. P47 by 18,840 forged datagrams, and the scripts of its known bugs |
@@ -146,7 +146,7 @@ The 25 records other than 8057 and those of `tests/outside` hold 26,017 reports,
 |---|---|---|
 | **broken** in a record | P4, P11, P13, P14, P18, P19, P24, P40, and so P1 | above. P14 only for windows reported again. P24 held with a full store, and P40 but for those answers of 500, also for 603 malformed requests |
 | **broken** in a probe | P48, and through it P45 | above. Every confirmed change with a body was in the audit log. All 36 endpoints gave 401, and a viewer got 403 for every change |
-| held here, but **broken** by a [known issue](../../README.md#known-issues) that was not tried | P10, P15, P16, P29, P33, P35, P37, P44 | P10 under all seven strategies, with 15 shapes of SQL and those of `tests/outside`. P29 for the reports that the store kept. At 900 nodes all 874 first reports that could be judged strictly were fair. Refusals for energy and flash gave their figures, and what was admitted lasted 193 days or more (in virtual time). `verify`, `report` and the referee agreed on a sound run and three doctored ones |
+| held here, but **broken** by a [known issue](../../docs/known-issues.md) that was not tried | P10, P15, P16, P29, P33, P35, P37, P44 | P10 under all seven strategies, with 15 shapes of SQL and those of `tests/outside`. P29 for the reports that the store kept. At 900 nodes all 874 first reports that could be judged strictly were fair. Refusals for energy and flash gave their figures, and what was admitted lasted 193 days or more (in virtual time). `verify`, `report` and the referee agreed on a sound run and three doctored ones |
 | held in the records | P2, P3, P6 to P9, P12, P17, P20 to P23, P27, P28, P30, P31, P34, P41 to P43, P50, P52 | P2 in that lost readings are named, not recovered. P3 in that confirmed changes were kept. P9 with the order of rows in 947 reports. P12 in 8057, of whose reports 286 list a node with no reading. P34 with a cloudburst, at most 12,149 bytes. P52: no nonce twice in 961,530 frames, of which 50,000 were opened |
 | held in probes | P5, P26, P32, P46, P49, P51 | P5 for `--force`, foreign files and a store of another version, not for readings that reached the base. P26 with a query that fails and one that overruns. P32 for two counters, `/healthz`, notices and the console in a browser. P46 with 34 statements |
 | held in part | P25, P36, P38, P39, P47 | P25 by decisions and a count of pairs, not prices. P36 by one storm in virtual time: 556 days against filter-only's 359, with 44% of its energy; not the bound or the retries. P38 on one machine. P39 by range, size, latency, loss and `verify`. P47 by 24,968 forged datagrams, and the scripts of its known bugs |
@@ -211,7 +211,7 @@ No recorder or checker was changed. The machine's 32 cores had a load of up to a
 |---|---|---|
 | **broken** in a record | P4, P11, P13, P14, P19, P24, P40, and so P1 | above. P24 held with a full store in 7701, 7703 and 7705, and P40 but for those answers of 500 |
 | **failed by the checker**, for those answers alone | P20, P21 | 35 changes, and 5 that were sent again, in 7717. Every confirmed change showed, and was kept |
-| held here, but **broken** by a [known issue](../../README.md#known-issues) that was not tried | P10, P15, P16, P29, P33, P37, P44, P45 | P10 under `auto` and `region` only. P29 for the reports that the store kept. At 900 nodes all 507 first reports that could be judged strictly were fair. Refusals for flash and the base's time gave their figures |
+| held here, but **broken** by a [known issue](../../docs/known-issues.md) that was not tried | P10, P15, P16, P29, P33, P37, P44, P45 | P10 under `auto` and `region` only. P29 for the reports that the store kept. At 900 nodes all 507 first reports that could be judged strictly were fair. Refusals for flash and the base's time gave their figures |
 | held in the records | P2, P3, P6 to P9, P12, P17, P22, P23, P27, P28, P30, P31, P34, P41 to P43, P46, P48, P50, P52 | P2 in that lost readings are named, not recovered. P3 in that confirmed changes were kept. P9 and P30 without the order of rows. P34 without a cloudburst |
 | held in probes | P5, P49, P51 | `--force` and foreign files; an import and seven tables, read back; exit codes. P5 not for readings that only a lost store held |
 | held in part | P25, P26, P32, P39, P47 | not a plan's figures, a query that overruns, or the console. P39 by the range, size, latency and loss of the frames. P47 by forged datagrams |
@@ -294,7 +294,7 @@ The programs are those of `7c54759`. The machine's 32 cores had a load of 45 to 
 |---|---|---|
 | **broken** in a record | P4, P11, P13, P14, P18, P19, P44, and so P1 | above |
 | **broken** in a script of a known issue | P15, P28, P31 | above. All three held in the records |
-| held here, but **broken** by a [known issue](../../README.md#known-issues) that was not tried | P16, P33, P37, P43, P45 | P16 but for the overwritten readings. At 900 nodes all 470 first reports that could be judged strictly were fair. Refusals for flash, energy and the base's time gave their figures. After a restore with no other fault, a complete count came back complete |
+| held here, but **broken** by a [known issue](../../docs/known-issues.md) that was not tried | P16, P33, P37, P43, P45 | P16 but for the overwritten readings. At 900 nodes all 470 first reports that could be judged strictly were fair. Refusals for flash, energy and the base's time gave their figures. After a restore with no other fault, a complete count came back complete |
 | held in the records | P2, P3, P6 to P10, P12, P17, P20 to P24, P27, P29, P30, P34, P40 to P42, P46, P48, P50, P52 | P2 in that lost readings are named, not recovered. P3 in that confirmed changes were kept. P9 and P30 without the order of rows. P10 under five strategies, not `centroid` or `at-base`. P34 without a cloudburst |
 | held in probes | P5, P49, P51 | `--force` and foreign files; an import and seven tables, read back; exit codes |
 | held in part | P25, P26, P32, P38, P39, P47 | not a plan's figures, a query that overruns, or the console. P38 on one machine. P39 by the range, size, latency and loss of the frames. P47 by forged datagrams, and the scripts of its known bugs |
@@ -329,7 +329,7 @@ process for each node, and each finished. The machine's 32 cores had a load of 1
 | result here | promises | on what evidence |
 |---|---|---|
 | **broken** in a record | P4, P11, P13, P19, and so P1 | above |
-| held here, but **broken** by a [known issue](../../README.md#known-issues) that was not tried | P14 to P16, P28, P33, P37, P43 to P45 | at 900 nodes all 423 first reports that could be judged strictly were fair. Refusals for flash, energy and the base's time gave their figures. `verify` noticed a withheld row, and a seed gave the same run twice |
+| held here, but **broken** by a [known issue](../../docs/known-issues.md) that was not tried | P14 to P16, P28, P33, P37, P43 to P45 | at 900 nodes all 423 first reports that could be judged strictly were fair. Refusals for flash, energy and the base's time gave their figures. `verify` noticed a withheld row, and a seed gave the same run twice |
 | held in the records | P2, P3, P6 to P10, P12, P17, P20 to P24, P27, P29 to P31, P34, P40 to P42, P46, P48, P50, P52 | P2 in that lost readings are named, not recovered. P9 without the order of rows. P10 under `auto` and `region` only. No lagging client met a wipe |
 | held in probes | P5, P49, P51 | as at `87aef5f` |
 | held in part | P25, P26, P32, P39, P47 | as at `87aef5f`, but without the scripts of the known bugs |
@@ -342,7 +342,7 @@ The first three apply only to a record with a wipe of the base, such as 7502, an
 ## 6 January 2027: testers, and attacks on the fixes
 
 Testers who wrote none of the code tried to make the real programs lose data or answer wrongly, each in one part. Every find was repeated, and has a control.
-Each fix then went to another tester. [The journal](../README.md#bugs) has each bug, and the [README](../../README.md#known-issues) those that are open.
+Each fix then went to another tester. [The journal](../README.md#bugs) has each bug, and the [README](../../docs/known-issues.md) those that are open.
 
 | part | finds | the worst |
 |---|---|---|

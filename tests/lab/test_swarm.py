@@ -63,7 +63,7 @@ def test_every_promise_holds_in_a_saved_trial(archive, pytestconfig):
     assert outcome.ok, "\n".join([outcome.summary, *outcome.problems, f"meshjoin swarm --replay {archive}"])
 
 
-@known_issue("late in large trials")
+@known_issue("late-in-large-trials")
 @pytest.mark.parametrize("archive", saved_in("still_failing"))
 def test_a_trial_that_is_still_late_is_no_later_and_breaks_no_other_promise(archive, pytestconfig):
     """These are open bugs, described in journal/bugs/lateness/trial*.md. A mended one moves to

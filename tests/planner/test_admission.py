@@ -36,7 +36,7 @@ def test_a_query_that_would_drain_a_relay_is_refused_and_the_running_one_goes_on
     assert submit(shorter.running(FLASH_FLOOD), EVERYTHING).admitted
 
 
-@known_issue("admission refuses what would have fitted")
+@known_issue("refused-though-it-would-fit")
 def test_a_query_with_which_the_batteries_would_last_the_season_is_admitted():
     judged, forced = (
         mesh_with(DRY_SEASON, CROWD, must_last=must_last, hardware=Hardware(battery_j=12_000))

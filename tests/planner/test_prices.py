@@ -159,7 +159,7 @@ def test_a_new_table_is_judged_beside_the_old_texts_of_all_its_readers(teams):
     assert desk.load_table(240_000, "watch", watching(7)).version, "the same probes, but for one"
 
 
-@known_issue("admission refuses what would have fitted")
+@known_issue("refused-though-it-would-fit")
 def test_a_summary_that_the_air_would_carry_in_time_is_admitted():
     """Unless a mesh must last the season, an objection is only a warning."""
     judged, forced = (

@@ -145,7 +145,7 @@ def test_a_client_that_took_nothing_from_the_answer_misses_no_window_in_a_wipe(t
         )
 
 
-@known_issue("a wipe before a query's first reader")
+@known_issue("wipe-before-the-first-reader")
 @pytest.mark.parametrize("path", ["latest", "status"])
 def test_a_client_that_first_follows_the_reports_after_a_wipe_misses_no_window(tmp_path, path):
     with closing(VirtualMesh(tmp_path / "run")) as mesh, mesh.client() as client:
@@ -219,7 +219,7 @@ def test_the_command_that_watches_one_query_speaks_for_no_other(tmp_path):
     assert Cursors.of_run(mesh.folder).clients.said == {"flood": of_another}
 
 
-@known_issue("a wipe repeats windows for a client that is caught up")
+@known_issue("wipe-repeats-a-window")
 @pytest.mark.parametrize("other_is", ["behind", "silent"])
 def test_a_client_that_is_caught_up_gets_no_window_twice_in_a_wipe(tmp_path, other_is):
     with closing(VirtualMesh(tmp_path / "run")) as mesh, mesh.client() as other, mesh.client() as client:

@@ -191,7 +191,7 @@ def test_windows_that_waited_for_the_broker_reach_it_after_a_wipe(tmp_path):
 
 @pytest.mark.parametrize(
     "says_so",
-    [True, pytest.param(False, marks=known_issue("a subscriber that is away loses rows in a wipe"))],
+    [True, pytest.param(False, marks=known_issue("subscriber-loses-rows-in-a-wipe"))],
 )
 def test_a_subscriber_gets_the_rows_of_reports_that_the_broker_held_for_it_through_a_wipe(tmp_path, says_so):
     """To the base, one that is away is one that fetches no more rows."""

@@ -113,7 +113,7 @@ def test_a_script_that_names_itself_keeps_its_place_from_one_start_to_the_next(m
         assert_each_window_comes_once(script, had)
 
 
-@known_issue("nameless clients share one cursor")
+@known_issue("nameless-clients-share-a-cursor")
 def test_so_does_one_that_gives_no_name(mesh):
     last = mesh.http("GET", "/api/v1/reports").json()[-1]
     assert mesh.http("GET", f"/api/v1/reports?after={last['report']}").json() == []

@@ -157,7 +157,7 @@ def test_a_complete_window_that_a_rollback_took_is_complete_again_once_its_sourc
     assert rolled_back_while("sleep").story_of(300) == [(0, {3: "unreachable"}), complete(rows=9)]
 
 
-@known_issue("a lost store takes back complete windows")
+@known_issue("lost-store-takes-back-complete-windows")
 def test_a_complete_window_stays_complete_though_its_source_and_the_store_both_lose_it():
     story = rolled_back_while("wipe").story_of(300)
     promised(story == [complete(rows=9)], story)
@@ -176,7 +176,7 @@ def test_a_complete_window_stays_complete_if_all_stop_just_after_it_and_the_stor
     assert mesh.reports(300)[-1].status == "complete"
 
 
-@known_issue("a wipe before a query's first reader")
+@known_issue("wipe-before-the-first-reader")
 def test_a_window_that_was_incomplete_at_a_wipe_is_still_revised():
     mesh = line_of("base", "relay", "soil", "rain", seconds=900).running(FLASH_FLOOD)
     mesh.measure(**STORM)

@@ -86,7 +86,7 @@ def test_the_verifier_demands_the_windows_of_a_query_that_outlived_the_wipe():
     assert any("never reported" in violation.detail for violation in violations)
 
 
-@known_issue("a wipe takes what a long silent stream lacks")
+@known_issue("wipe-outruns-a-silent-stream")
 @pytest.mark.parametrize(("bound", "most"), [("MOST_DOUBTED_WINDOWS", 4), ("MOST_DOUBTED_READINGS", 24)])
 def test_a_client_that_has_long_been_silent_misses_no_window(monkeypatch, bound, most):
     monkeypatch.setattr(readers, bound, most)  # which else takes days to reach
@@ -192,7 +192,7 @@ def test_an_hour_of_unread_windows_does_not_all_wait_for_the_mesh_at_once(monkey
     assert max(waiting) < 2 * windows.REPEATED_AT_ONCE
 
 
-@known_issue("a reader that has left is still owed everything")
+@known_issue("departed-reader-is-owed-everything")
 def test_a_reader_that_left_long_ago_does_not_make_a_wipe_fetch_without_bound(monkeypatch):
     monkeypatch.setattr(readers, "MOST_DOUBTED_WINDOWS", 4)  # which else takes days to reach
     mesh = in_a_storm(FLASH_FLOOD, seconds=4_500)

@@ -1,4 +1,4 @@
-"""How a test shows a bug that is still open. The README lists each under "Known issues"."""
+"""How a test shows a bug that is still open. docs/known-issues.md has a row for each name."""
 
 import pytest
 

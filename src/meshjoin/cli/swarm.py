@@ -40,7 +40,8 @@ def swarm(
         Option(exists=True, dir_okay=False, help="Run nothing, and compare two files that --json wrote."),
     ] = None,
     # Gains the lateness that only large meshes show: at fc189c9, in 9 of 70 trials, against none of 300 small
-    # ones. Off, since each takes minutes. Turn it on after any change to the air. See journal/lateness.md.
+    # ones. Off, since each takes minutes. Turn it on after any change to the traffic.
+    # See journal/decisions/lateness.md.
     full_size: Annotated[
         bool,
         Option("--full-size", help="900 nodes, instead of 8 to 80. This also picks among a folder's trials."),
@@ -51,7 +52,8 @@ def swarm(
         bool, Option("--hard", help="As --full-size, but only the seeds that draw several kinds of trouble.")
     ] = False,
     # Gains the inputs that wrong answers have come from. The gain was not measured. Off, so that each seed
-    # keeps its meaning. Turn it on after a change to SQL, rounds or logs. See journal/odd-trials.md.
+    # keeps its meaning. Turn it on after a change to SQL, rounds or logs.
+    # See journal/decisions/odd-trials.md.
     odd: Annotated[
         bool,
         Option("--odd", help="Add uneven sampling, unusual SQL, changes of round length and long absences."),

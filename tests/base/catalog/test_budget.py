@@ -327,7 +327,7 @@ def test_a_union_of_three_parts_that_is_named_three_times_is_not(submit, select)
     assert decision.admitted, decision
 
 
-@known_issue("rows that admission cannot count")
+@known_issue("subquery-rows-are-not-counted")
 def test_a_join_that_reads_a_subquery_with_a_limit_is_priced_by_its_rows(submit):
     select = f"SELECT {COLUMNS} FROM (FROM rain ORDER BY ts, node LIMIT 1000000) r JOIN soil s {NEAR}"
     promised(
@@ -335,7 +335,7 @@ def test_a_join_that_reads_a_subquery_with_a_limit_is_priced_by_its_rows(submit)
     )
 
 
-@known_issue("three clusters that burst at once")
+@known_issue("three-clusters-burst-at-once")
 def test_a_join_whose_rows_would_overflow_if_three_clusters_burst_at_once_is_refused(submit):
     select = f"SELECT r.node, r.ts, s.node, s.ts FROM rain r JOIN soil s {NEAR}"
     stormy = with_burst(villages(3, pairs=5), "rain", 20)
