@@ -129,7 +129,7 @@ def test_word_of_health_outlasts_a_busy_base_but_not_an_outage_and_evidence_outl
 
 def connected(kept=Kept(), keep=lambda kept: None):  # noqa: B008
     gateway = GatewayProgram(SETTINGS, KEY, NOW_MS, 1, kept, keep)
-    assert gateway.on_welcome(NOW_MS, 7)
+    assert gateway.on_welcome(NOW_MS, g.Welcome(0, 7))
     return gateway
 
 
@@ -137,8 +137,8 @@ def test_a_gateway_never_obeys_a_base_that_has_been_superseded_even_after_a_powe
     flash = []
     connected(keep=flash.append)
     again = GatewayProgram(SETTINGS, KEY, NOW_MS, 2, flash[-1], flash.append)
-    assert not again.on_welcome(NOW_MS, 6) and again.take_messages(NOW_MS) == []
-    assert again.on_welcome(NOW_MS, 7)
+    assert not again.on_welcome(NOW_MS, g.Welcome(0, 6)) and again.take_messages(NOW_MS) == []
+    assert again.on_welcome(NOW_MS, g.Welcome(0, 7))
 
 
 def order(at_ms):

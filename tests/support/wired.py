@@ -48,7 +48,7 @@ class Wired:
         self.base = None
 
     def plug_in(self, now_ms):
-        if self.base and self.gateway.on_welcome(now_ms, self._epoch):
+        if self.base and self.gateway.on_welcome(now_ms, g.Welcome(0, self._epoch)):
             self.remote.on_hello(now_ms, g.Hello(g.VERSION, 0, 0, self.gateway.boot, 0, now_ms, b""))
             self._wire = deque()
             self._go_on(now_ms)

@@ -32,6 +32,7 @@ class Hello(NamedTuple):
 class Welcome(NamedTuple):
     session: int
     epoch: int
+    tick_ms: int = 5_000  # the longest that the gateway may go without a `State`
 
 
 class Goodbye(NamedTuple):
@@ -147,7 +148,7 @@ _PACKETS = _Tail(lambda packets: b"".join(len(each).to_bytes(2) + each for each 
 LAYOUTS: dict[Any, tuple[int, str, _Tail | None]] = {
     Ping: (0x00, "", None),
     Hello: (0x01, "BQHQQQ", _BYTES),
-    Welcome: (0x02, "QQ", None),
+    Welcome: (0x02, "QQH", None),
     Goodbye: (0x03, "", _BYTES),
     Heard: (0x10, "QIH", _BYTES),
     Unreached: (0x11, "QH?", None),

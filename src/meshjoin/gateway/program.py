@@ -28,7 +28,6 @@ from meshjoin.wire.frame import Frame
 
 BUFFER_BYTES = 1 << 18  # a serial line at 115,200 bit/s carries it in 25 s. The oldest packets go first
 ORDER_LIFE_MS = 5_000  # either side of the gateway's clock. By then the base has other plans for the air
-STATE_EVERY_MS = 100  # at least, since an emulated mesh's clock reaches the base by it
 LINKS_EVERY_MS = 1_000  # at most
 MOST_AWAITED = 8
 MOST_SURVEY_FRAMES = 20_000  # so that they fit one message
@@ -57,18 +56,19 @@ class GatewayProgram:
         self._orders = deque[g.Flood | g.Send]()  # from a base whose clock is ahead
         self._unsent: list[g.Message] | None = None  # while there is a session
         self._told: dict[type, g.Message] = {}
-        self._state_at_ms = self._links_at_ms = NEVER
+        self._state_at_ms = self._links_at_ms = self._tick_ms = NEVER
         self.wake_at_ms = now_ms
 
     @property
     def rejected_frames(self) -> int:
         return self._radio.rejected_frames
 
-    def on_welcome(self, now_ms: int, epoch: int) -> bool:
+    def on_welcome(self, now_ms: int, welcome: g.Welcome) -> bool:
         """Returns whether the session may go on. A base that has been superseded is not obeyed."""
-        if epoch < self.kept.epoch:
+        if welcome.epoch < self.kept.epoch:
             return False
-        self._note(self.kept._replace(epoch=epoch))
+        self._note(self.kept._replace(epoch=welcome.epoch))
+        self._tick_ms = max(welcome.tick_ms, 1)
         self._unsent, self._told = list(self._buffer), {}
         self._orders.clear()
         self._state_at_ms = self._links_at_ms = now_ms
@@ -97,10 +97,11 @@ class GatewayProgram:
 
     def take_messages(self, now_ms: int) -> list[g.Message]:
         """For the base. `State` comes last, so that no round seems to be in before its batches are."""
-        if self._unsent is None or not (self._unsent or self._state_at_ms <= now_ms):
+        if self._unsent is None:
             return []
-        state = self._state(now_ms)
-        told = self._told.get(g.State)
+        state, told = self._state(now_ms), self._told.get(g.State)
+        if told and told[1:] == state[1:] and not self._unsent and now_ms < self._state_at_ms:
+            return []
         has_changed = not told or told[1:3] != state[1:3]  # whether it is soliciting, or fetching
         if has_changed or self._links_at_ms <= now_ms:
             self._links_at_ms = now_ms + LINKS_EVERY_MS
@@ -109,7 +110,7 @@ class GatewayProgram:
             if not state.is_soliciting:
                 self._tell_if_new(g.Surveyed(tuple(self._radio.survey_frames[:MOST_SURVEY_FRAMES])))
         self._tell_if_new(state)
-        messages, self._unsent, self._state_at_ms = self._unsent, [], now_ms + STATE_EVERY_MS
+        messages, self._unsent, self._state_at_ms = self._unsent, [], now_ms + self._tick_ms
         self._rearm()
         return messages
 

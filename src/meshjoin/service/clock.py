@@ -6,6 +6,7 @@ from typing import Protocol
 from meshjoin.wire.frame import CLOCK_SKEW_MS
 
 LEAP_MS = 10_000
+EMULATED_TICK_MS = 100  # between the stamps by which an emulated clock moves
 
 
 class Clock(Protocol):

@@ -17,7 +17,7 @@ from meshjoin.gateway import messages as g
 from meshjoin.gateway.remote import RemoteGateway
 from meshjoin.gateway.sessions import Session
 from meshjoin.serve.host import NoEmulator
-from meshjoin.service.clock import Clock, EmulatedClock, WallClock
+from meshjoin.service.clock import EMULATED_TICK_MS, Clock, EmulatedClock, WallClock
 from meshjoin.service.credentials import Credentials
 from meshjoin.service.folder import Folder
 from meshjoin.store.store import StoreError
@@ -83,7 +83,8 @@ class Loop:
             return g.Goodbye(b"it has obeyed a base that started later")
         if self._is_emulated and hello.at_ms < max(self.now_ms, self._reported_ms) - CLOCK_SKEW_MS:
             return g.Goodbye(b"its clock is behind the deployment's past")
-        return g.Welcome(hello.session, self._epoch)
+        welcome = g.Welcome(hello.session, self._epoch)
+        return welcome._replace(tick_ms=EMULATED_TICK_MS) if self._is_emulated else welcome
 
     def call(self, function: Callable[[Base, int], T]) -> T:
         self.inbox.put(call := _Call(function, Future()))

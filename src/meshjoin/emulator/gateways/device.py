@@ -51,8 +51,8 @@ class GatewayDevice:
             match self.inbox.get():
                 case BaseException() as error:
                     raise error
-                case (session, g.Welcome(epoch=epoch)):
-                    self._meet(session, epoch)
+                case (session, g.Welcome() as welcome):
+                    self._meet(session, welcome)
                 case (session, g.Goodbye(reason)) if session is self._session:
                     self._hang_up(reason.decode())
                 case (session, message) if session is self._session and self._program:
@@ -90,10 +90,10 @@ class GatewayDevice:
     def usage(self) -> Usage:
         return Usage(rejected_frames=self._program.rejected_frames if self._program else 0)
 
-    def _meet(self, session: Session, epoch: int) -> None:
+    def _meet(self, session: Session, welcome: g.Welcome) -> None:
         if not (self._program and self._mote.running):
             session.end("the gateway is down")
-        elif not self._program.on_welcome(self._agenda.now_ms, epoch):
+        elif not self._program.on_welcome(self._agenda.now_ms, welcome):
             session.end("the gateway has obeyed a base that started later")
         else:
             log.info("The gateway is connected to the base.")

@@ -27,19 +27,19 @@ from meshjoin.emulator.processes.remote import Context, RemoteDevice
 from meshjoin.emulator.processes.switchboard import Switchboard
 from meshjoin.emulator.run_folder import NODES_NAME
 from meshjoin.folder_lock import FolderLock
-from meshjoin.gateway.program import STATE_EVERY_MS, Kept
+from meshjoin.gateway.program import Kept
 from meshjoin.gateway.sessions import Open, Wires
 from meshjoin.net.ports import NEVER
 from meshjoin.net.timing import next_multiple
 from meshjoin.scenario.model import Scenario
-from meshjoin.service.clock import WallClock
+from meshjoin.service.clock import EMULATED_TICK_MS, WallClock
 from meshjoin.service.credentials import Credentials
 from meshjoin.service.folder import Folder
 from meshjoin.store.tables import mark_of
 
 NOTES_NAME = "emulation.json"
 NOTE_EVERY_MS = 30_000
-AHEAD_OF_BASE_MS = 3 * STATE_EVERY_MS  # that an emulated clock may run
+AHEAD_OF_BASE_MS = 3 * EMULATED_TICK_MS  # that an emulated clock may run
 BOOT_MS, BOOT_MS_PER_NODE = 2_000, 5  # for the processes to start, before the survey does
 LONGEST_GRID_MS = 60_000
 PATIENCE_S = 20.0  # the silence after which a node's process counts as paused
