@@ -50,6 +50,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [first-minutes](decisions/first-minutes.md) | how soon and how steadily `make run` shows results |
 | [import](decisions/import.md) | field data that does not fit a node |
 | [verifying-any-query](decisions/verifying-any-query.md) | the truth of summaries, and of queries that change while they run |
+| [gateway](decisions/gateway.md), [service](decisions/service.md) | a base that runs for ever behind a gateway, and what it still lacks |
 | [serving](decisions/serving.md), [console](decisions/console.md) | the API and the console |
 | [backups](decisions/backups.md), [resume](decisions/resume.md) | a base that loses its disk, and a run that is killed |
 | [past](decisions/past.md) | questions about the past, beside the live windows |

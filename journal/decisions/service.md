@@ -1,0 +1,77 @@
+# A base that runs for ever
+
+## The problem
+
+The base existed only inside an emulated run. Its clock was the medium's, which waited for it, so it could not even be late. The survey ran only from time 0, and windows stopped at `duration_ms`.
+On day 181 the season had a negative number of days left, so admission passed everything. Given Unix time, every battery was empty. [gateway.md](gateway.md) has the other half.
+
+## Time
+
+| option | |
+|---|---|
+| `ts` is Unix time | it passes the 2^40 ms that report numbers and the API allow |
+| `ts` is 0 when the mesh is switched on | the survey needs no change. But windows would not fall on the clock, and a deployment could not be made before its nodes are installed |
+| **`ts` is 0 at a midnight, and `switched_on_ms` dates the rest** | one field: the survey, idle drain and seasons count from it |
+
+With the field at 0, saved trials have the same frames. The base need not know when the survey really is: its gateway says that it is soliciting until then.
+A survey that the base calls, at any time and again, would be better for a fleet that changes. It changes the radio protocol, and was not tried.
+
+Seasons follow each other, and admission looks to the end of the present one. So on day 179 nearly anything is admitted, as before. A horizon that always lies 180 days ahead was the alternative,
+but it would refuse in the last months of every battery's planned life.
+
+**A leap of the machine's clock.** A report on a window that has yet to come can never be taken back, and the base would refuse to start once the clock was put right. So a running base ignores a leap of over 10 s,
+and goes by the machine's uptime, until a gateway's stamp agrees with the new time. A gateway alone cannot move it either. A base that *starts* over a day after its store's last time
+does the same, after 10 s for a gateway to dial. So an outage of days with a dead gateway is reported late. A shorter limit would do that to ordinary outages, and a longer one lets a wrong clock stop the base for longer.
+To wait for a gateway for good would keep the API down.
+
+**An emulated clock** is a property of the deployment, so no gateway can talk a real base into it. The base then takes its time from the gateway's stamps, and the emulator stays within 300 ms of a base
+that is connected. Two clocks that merely ran at the same multiple would have made tests fail on a busy machine. It gains an hour of mesh time in 90 s at `--speed 40`.
+
+## The folder
+
+`deployment/` is a scenario with no readings, so there is one reader for nodes, tables and history. Readings are stored by a node's index, so an edit of `nodes.csv` would silently change them.
+The store keeps a hash of each file that bears on that. The scenario's own fingerprint was not used: it covers settings that are safe to edit, and a release that changed it would have stopped every base.
+
+## Users
+
+A user's token is an HMAC of a stored salt, under the owner's token. Storing a hash of each token was the obvious way, but clients send a proof of their token, which the base can check only if it knows the token.
+So the store, which will be replicated, holds no secret. Only the owner manages users, or a removed operator could have added a way back in. Plain HTTP stays on the loopback address, with HTTPS beside it,
+so that commands on the machine need no name from the certificate. `run` has no users: its operator puts back only the catalog after a wipe.
+
+## Measured
+
+All on the wall clock, at speed 1, on 32 cores that others kept at a load of 30 to 120.
+
+Installed from a wheel in an empty folder, the five commands of `docs/gateways.md` ran as written, with 60 nodes and 40 queries. The mesh was switched on 80 s after its base.
+One node's process was then stopped for 20 s, and the base's for 40 s. All 251 windows were complete at once: the median after 2.2 s, and the latest after 21 s.
+
+## What is left, and how
+
+In the order in which it is best done.
+
+**1. The registry, and changes to the fleet.** Nothing of it is built: the base only refuses edited files. Two short cuts were thought through, and both give wrong answers.
+To append a node and say that it had no readings before changes the published rows of any listing that joins `nodes`, since those are made again on demand.
+To retire a node by vouching for its silence is false while it still runs, as the mesh goes on merging its readings into totals. So:
+
+- A table `fleet(version, at_ms, index, node, kind, x, y, static, battery_ms, is_retired)`, only appended to, with versions from the same sequence as lookup tables. A migration fills it from `deployment/`.
+  `Registry.deployment_at(version)` is the one interface. It returns every index that there has ever been, with those that are absent in that version marked so: no sensor, no route, no row in `nodes`.
+  A move or a replacement is a new row for the same index. `Deployment.stations` is then no longer sorted by id, which `archive.py` and `query/answers/cost.py` assume.
+- A change renews every running query, exactly as `load_table` renews a table's readers. That gives the stated window, and old texts keep their deployment.
+- The mesh has one directory and one dictionary of texts (`query/statics.py`). So `Controller.queries` must hold only texts of the newest fleet, and an older one finishes by the slow path, with no filter that was compiled for it.
+- Arrays are sized as the base starts. With the gateway apart, the simplest way to resize them is a restart: commit, close, and make a new `Base` and API in the same process. `parents` and `batteries` in `state` need padding.
+- A new battery needs no renewal: set `battery_ms`, and clear that station's accounts. Until then its gauge corrects the days left, but the drain is shown as 0.
+- The emulator needs nodes that are switched on later, and the verifier the fleet by window, as it has tables.
+
+**2. `run` by the same code.** `run` still has its own base process, with the radio inside it. Start `Service` on an emulated clock from `BaseHost`, and give `World` a `GatewayDevice` for node 0.
+The scenario's orders, `restore`, `prolong` and the number clock then need a channel: keep the present datagram line for those and for `EmulatorHandle`, and have a thread put them into `Loop.inbox`.
+A fault of node 0 must strike both, and the verifier must know `backhaul`. `Emulation` and `LiveRun` then merge, and `emulate` gains the records that `verify` needs, and `meshjoin fault`.
+The work is in the restore tests, which subclass the base and count on the medium waiting for each of its events.
+
+**3. The API in its own processes.** Reports, rows, downloads, streams and MQTT read only the store. Run those in worker processes on a shared port, and have them pass every other path to the base's process, over a Unix socket.
+Cursors and the audit log need one writer, so move them into the store, where a standby needs them too. Admission goes to a process as `explain` does, with a check on the loop that the catalog has not changed meanwhile.
+
+**4. Retention.** Delete below a floor, which is the oldest of the period kept, every window that may still be revised, and every reader's cursor. A listing's rows are made from chunks, so reports go before their chunks.
+`Archive._require_chain` and the checksums must know the floor. A request below it gets 410. Then time the start of a store of 180 days, which has not been done.
+
+**Smaller things.** A restart still calls the roll ([gateway.md](gateway.md)). The wires' thread answers for a base whose loop has hung, so the unit should have a `WatchdogSec`, fed by the loop.
+`init --stations` lacks the importer's options, such as `--encoding`, though some of its messages name them. The systemd unit passes `systemd-analyze verify`, but has never been run. Notices count in seconds from `start`, and not in dates.
