@@ -49,3 +49,11 @@ def test_it_takes_two_to_move_it(machine):
     machine.wait(1_000, 3_600_000)
     clock.note_stamp(3_700_500)
     assert clock.now_ms() == 3_701_000 and clock.warnings == []
+
+
+def test_after_an_absence_of_days_it_goes_on_from_where_it_was_until_a_gateway_tells_the_time(machine):
+    machine.wait(3 * 86_400_000)
+    clock = WallClock(400_000, known_ms=100_000)
+    assert clock.now_ms() == 100_000 and clock.warnings
+    clock.note_stamp(clock.machine_ms())
+    assert clock.now_ms() == clock.machine_ms() and not clock.warnings

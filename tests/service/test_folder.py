@@ -122,6 +122,26 @@ def test_a_machine_whose_clock_is_before_the_deployments_past_does_not_serve(fol
         Service(Folder.open(folder))
 
 
+def test_a_base_that_starts_with_its_clock_a_year_ahead_reports_no_window_that_has_yet_to_come(
+    folder, monkeypatch
+):
+    def one_life():
+        loop = Loop(Folder.open(folder))
+        assert loop.start()
+        with closing(loop):
+            turns = iter(range(3, -1, -1))
+            loop.run_until(lambda: not next(turns))
+            return loop.now_ms, loop._base.store.last_report, loop._base.desk.status(loop.now_ms)["warnings"]
+
+    true_ns, began_ms = time.time_ns, one_life()[0]
+    monkeypatch.setattr("meshjoin.service.loop.DIALLING_MS", 1)
+    monkeypatch.setattr(time, "time_ns", lambda: true_ns() + 365 * 86_400 * 10**9)
+    now_ms, last_report, warnings = one_life()
+    assert now_ms - began_ms < 600_000 and last_report == 0 and "has leapt" in warnings[0]
+    monkeypatch.setattr(time, "time_ns", true_ns)
+    assert "has leapt" not in one_life()[2][0]
+
+
 def test_a_gateway_needs_its_token_and_a_base_must_be_the_latest(folder):
     earlier, later = Loop(opened := Folder.open(folder)), Loop(opened)
     hello = g.Hello(g.VERSION, 9, 0, 1, 0, 0, Credentials.load(opened.credentials_path).token.encode())

@@ -62,7 +62,8 @@ def once(
         preview = mesh.preview_question(asking)
         if preview.cost:
             _say(
-                _cost(preview.cost, from_ms, to_ms) + (f" Warning: {preview.warning}" * bool(preview.warning))
+                _cost(preview.cost, from_ms, to_ms, began)
+                + (f" Warning: {preview.warning}" * bool(preview.warning))
             )
         if dry_run and as_json:
             print_json(preview)
@@ -137,8 +138,8 @@ def _follow(mesh: Client, question: Question) -> Question:
     return question
 
 
-def _cost(cost: QuestionCost, from_ms: int, to_ms: int) -> str:
-    span = f"From {clock(from_ms)} to {clock(to_ms)}"
+def _cost(cost: QuestionCost, from_ms: int, to_ms: int, began: datetime | None) -> str:
+    span = f"From {clock(from_ms, began)} to {clock(to_ms, began)}"
     text = f"{span}, {cost.sources:,} sources took about {cost.readings:,} readings."
     if cost.hottest_node is None:
         text += " None has to be fetched."
@@ -148,7 +149,7 @@ def _cost(cost: QuestionCost, from_ms: int, to_ms: int) -> str:
             f"{cost.radio_j:.3g} J, of which {cost.hottest_j:.2g} J at node {cost.hottest_node}."
         )
     if from_ms < cost.oldest_logged_ms:
-        text += f" The logs reach back only to {clock(cost.oldest_logged_ms)}, so expect holes."
+        text += f" The logs reach back only to {clock(cost.oldest_logged_ms, began)}, so expect holes."
     return text
 
 

@@ -145,7 +145,8 @@ def emulate(
     settings = emulation.field.settings
     first, last = (clock(ms, deployed.config.start) for ms in (settings.switched_on_ms, settings.finish_ms))
     if emulation.is_over:
-        raise FileExistsError(f"{scenario} ended at {last}. To play it again, choose another --out")
+        anew = "choose another --out" if deployed.config.clock == ClockKind.WALL else "make a new deployment"
+        raise FileExistsError(f"{scenario} ended at {last}. To play it again, {anew}")
     print(f"Playing {scenario} from {first} until {last}. Ctrl-C stops its nodes.", flush=True)
     _log_to_terminal()
     with stopped_by_signals(emulation.stop):

@@ -35,6 +35,7 @@ def load(
     except UnicodeDecodeError:
         raise typer.BadParameter("it is not UTF-8 text", param_hint="FILE") from None
     with connect(run) as mesh:
+        began = mesh.deployment().start
         is_geojson = file.suffix.lower() in (".geojson", ".json")
         change = mesh.load_table(name or file.stem, text, "geojson" if is_geojson else "csv", declared)
     if as_json:
@@ -42,7 +43,7 @@ def load(
     print(f"Loaded {change.name}." + f" Warning: {change.warning}." * bool(change.warning))
     print(f"Its columns are {_typed(change.types.items())}.")
     for query, start_ms in change.first_windows_ms.items():
-        print(f"{query} uses it from the window that starts at {clock(start_ms)}.")
+        print(f"{query} uses it from the window that starts at {clock(start_ms, began)}.")
     return None
 
 
@@ -50,11 +51,16 @@ def load(
 def list_(run: Run = None, as_json: Json = False) -> None:
     """List the tables, each with its columns and their types."""
     with connect(run) as mesh:
-        tables = mesh.tables()
+        tables, began = mesh.tables(), mesh.deployment().start
     if as_json:
         return print_json(tables)
     rows = (
-        (each.name, len(each.rows), clock(each.loaded_ms), _typed(zip(each.columns, each.types, strict=True)))
+        (
+            each.name,
+            len(each.rows),
+            clock(each.loaded_ms, began),
+            _typed(zip(each.columns, each.types, strict=True)),
+        )
         for each in tables
     )
     return print_table(("table", "rows", "loaded at", "columns"), rows)

@@ -3,6 +3,7 @@
 import time
 from typing import Protocol
 
+from meshjoin.deployment import DAY_MS
 from meshjoin.wire.frame import CLOCK_SKEW_MS
 
 LEAP_MS = 10_000
@@ -27,9 +28,11 @@ class WallClock:
     A leap may be a mistake, and reports on windows that have yet to come could never be taken back. So it
     then counts the seconds by itself, until the machine's clock is back or a gateway bears that out."""
 
-    def __init__(self, start_unix_ms: int) -> None:
+    def __init__(self, start_unix_ms: int, known_ms: int = 0) -> None:
+        """To start over a day after `known_ms`, the last time that was seen, is a leap too."""
         self._start_unix_ms, self._now_ms, self._doubted_ms = start_unix_ms, 0, 0
-        self._lead_ms = self.machine_ms() - _uptime_ms()  # as last believed
+        is_leap = known_ms and self.machine_ms() - known_ms > DAY_MS
+        self._lead_ms = (known_ms if is_leap else self.machine_ms()) - _uptime_ms()  # as last believed
 
     @property
     def warnings(self) -> list[str]:

@@ -14,13 +14,13 @@ from typing import Any, NamedTuple, NoReturn, TypeVar
 
 from meshjoin.base.program import Base
 from meshjoin.gateway import messages as g
-from meshjoin.gateway.remote import RemoteGateway
+from meshjoin.gateway.remote import DIALLING_MS, RemoteGateway
 from meshjoin.gateway.sessions import Session
 from meshjoin.serve.host import NoEmulator
 from meshjoin.service.clock import EMULATED_TICK_MS, Clock, EmulatedClock, WallClock
 from meshjoin.service.credentials import Credentials
 from meshjoin.service.folder import Folder
-from meshjoin.store.store import StoreError
+from meshjoin.store.store import NUMBERS_PER_MS, StoreError
 from meshjoin.wire.frame import CLOCK_SKEW_MS
 
 T = TypeVar("T")
@@ -54,19 +54,21 @@ class Loop:
         self._folder, self._credentials = folder, Credentials.load(folder.credentials_path)
         self._is_emulated = folder.config.clock == "emulated"
         start_unix_ms = self.deployment.settings.start_unix_ms or 0
-        self._clock: Clock = EmulatedClock() if self._is_emulated else WallClock(start_unix_ms)
         self._session: Session | None = None
         self._told_ms = self._ahead_ms = 0
         with closing(folder.open_store()) as store:
-            self._reported_ms = store.last_reported_ms()
+            self._written_ms = store.written_ms
             # From the calendar, so that it rises even if the store is an old copy.
             self._epoch = max(time.time_ns() // 1_000_000, (store.state(EPOCH) or 0) + 1)
             self._is_first_life = store.state(EPOCH) is None
             with suppress(StoreError):
                 store.put_state(EPOCH, self._epoch)
+        self._clock: Clock = (
+            EmulatedClock() if self._is_emulated else WallClock(start_unix_ms, self._written_ms)
+        )
         self.now_ms = self._clock.now_ms()
-        if isinstance(self._clock, WallClock) and self._clock.machine_ms() < self._reported_ms:
-            behind_s = (self._reported_ms - self._clock.machine_ms()) / 1000
+        if isinstance(self._clock, WallClock) and self._clock.machine_ms() < self._written_ms:
+            behind_s = (self._written_ms - self._clock.machine_ms()) / 1000
             raise OSError(f"this machine's clock is {behind_s:,.0f} s behind the deployment's past: set it")
 
     @property
@@ -81,7 +83,7 @@ class Loop:
             return g.Goodbye(b"its token is wrong")
         if hello.epoch > self._epoch:
             return g.Goodbye(b"it has obeyed a base that started later")
-        if self._is_emulated and hello.at_ms < max(self.now_ms, self._reported_ms) - CLOCK_SKEW_MS:
+        if self._is_emulated and hello.at_ms < max(self.now_ms, self._written_ms) - CLOCK_SKEW_MS:
             return g.Goodbye(b"its clock is behind the deployment's past")
         welcome = g.Welcome(hello.session, self._epoch)
         return welcome._replace(tick_ms=EMULATED_TICK_MS) if self._is_emulated else welcome
@@ -98,8 +100,11 @@ class Loop:
         self.inbox.put(None)
 
     def start(self) -> bool:
-        """False if it was stopped while it waited for an emulator to say what time it is."""
-        first = self.inbox.get() if self._is_emulated else None
+        """False if it was stopped while it waited for a gateway to say what time it is."""
+        first = None
+        if self._is_emulated or self._clock.warnings:
+            with suppress(Empty):
+                first = self.inbox.get(timeout=None if self._is_emulated else DIALLING_MS / 1000)
         if isinstance(first, BaseException):
             raise first
         if self.is_stopping:
@@ -115,7 +120,10 @@ class Loop:
             self._gateway = RemoteGateway(self.deployment.settings, now_ms, plan, on_later_life)
             return self._gateway
 
-        self._base = base = Base(self.deployment, folder.key, self.store_path, "auto", now_ms, connect)
+        # If the store is an old copy, and the doubted time is right, numbers until then have been given out.
+        given_out = NUMBERS_PER_MS * self._clock.machine_ms() if isinstance(self._clock, WallClock) else 0
+        arguments = self.deployment, folder.key, self.store_path, "auto", now_ms, connect
+        self._base = base = Base(*arguments, given_out=given_out)
         base.desk.host_warnings = lambda: self._clock.warnings + self._warnings()
         known = {record.name.lower() for record in base.store.queries()}
         for query in folder.queries:

@@ -85,7 +85,7 @@ class Store:
         self._path, self._now_ms = path, now_ms
         self._unsaved_notices: list[Notice] = []
         self._unsaved_leg = leg
-        if now_ms > (written_ms := self._highest("written_ms", "clock")):
+        if now_ms > (written_ms := self.written_ms):
             self.note_lost(_start_notice(now_ms, written_ms or None))
 
     def close(self) -> None:
@@ -121,6 +121,11 @@ class Store:
         self._unsaved_notices, self._unsaved_leg = self._unsaved_notices[saved:], 0
 
     # Numbers are read from the tables each time, so a transaction that is undone uses none up.
+
+    @property
+    def written_ms(self) -> int:
+        """The latest time that it has seen, or 0."""
+        return self._highest("written_ms", "clock")
 
     @property
     def last_report(self) -> int:
