@@ -1,7 +1,7 @@
 # Journal
 
 One entry for each key decision: the problem and how it showed, what was tried, what failed, and why one
-option was chosen. Figures belong to the commits that the entries name; the README has the present ones.
+option was chosen. Figures belong to the commits that the entries name; the README and docs/ have the present ones.
 This page lists the decisions that stand. One that has been partly replaced says so at its top.
 
 | elsewhere | |
@@ -27,34 +27,41 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [floods](decisions/floods.md) | flooded requests, and roll calls that carry one |
 | [lateness](decisions/lateness.md) | why windows were late, and what fails without each mechanism |
 | [bands](decisions/bands.md) | what keeps readings at home, and what proves a window complete |
+| [gaps](decisions/gaps.md) | what a summary leaves out |
 | [admission](decisions/admission.md) | refusing what would not fit, and only that |
 | [joined-in-mesh](decisions/joined-in-mesh.md) | counting the pairs that a battery node joined |
-| [trust](decisions/trust.md) | and none for a round |
 | [retries](decisions/retries.md) | hop by hop against end to end |
-| [coding](decisions/coding.md) | a minute of readings in three bytes |
+| [coding](decisions/coding.md), [trust](decisions/trust.md) | a minute of readings in three bytes, and none for a round |
 | [routes](decisions/routes.md) | spreading the load over the base's neighbours |
 
-| around it | |
+| queries and data | |
 |---|---|
 | [strict-sql](decisions/strict-sql.md), [query-evaluation](decisions/query-evaluation.md) | the SQL front end, and its three evaluators |
 | [fidelity](decisions/fidelity.md) | checking that sqlglot has read a query as DuckDB does |
 | [pushdown](decisions/pushdown.md) | any SELECT: proving which readings can stay at home |
 | [sandbox](decisions/sandbox.md), [answers](decisions/answers.md) | DuckDB at the base: its limits, its speed, and which rows are in doubt |
 | [beside-the-loop](decisions/beside-the-loop.md) | a slow query must stop neither the radio nor another query |
+| [changed-table](decisions/changed-table.md) | from which window a changed table applies |
+| [past](decisions/past.md) | questions about the past, beside the live windows |
+| [import](decisions/import.md), [field-files](decisions/field-files.md), [calendar](decisions/calendar.md) | field data that does not fit a node; files as they were saved; giving `ts` a date |
+
+| the service and its store | |
+|---|---|
+| [seams](decisions/seams.md) | splitting the base's program |
+| [gateway](decisions/gateway.md), [service](decisions/service.md) | a base that runs for ever, behind a gateway |
+| [serving](decisions/serving.md), [console](decisions/console.md) | the API and the console |
+| [replays](decisions/replays.md) | turning replays away when the nonce does not come from the clock |
+| [store](decisions/store.md), [commit-log](decisions/commit-log.md) | a store that grows all season; its second copy, and how either rebuilds the other |
+| [backup](decisions/backup.md), [migrations](decisions/migrations.md) | one checked file of a running base; versions for all that is stored |
+| [lost-writes](decisions/lost-writes.md), [backups](decisions/backups.md) | a store that fills up, is wiped or is restored; how the emulator does that to it |
+
+| the emulator and the checks | |
+|---|---|
 | [scheduled-mac](decisions/scheduled-mac.md), [mesh-time](decisions/mesh-time.md) | the emulated radio, and time among real processes |
 | [process-memory](decisions/process-memory.md), [cluster](decisions/cluster.md) | 1,000 processes, on one machine and on several |
-| [simulation-speed](decisions/simulation-speed.md) | where the time of a simulation goes |
+| [resume](decisions/resume.md) | a run that is killed |
+| [simulation-speed](decisions/simulation-speed.md), [first-minutes](decisions/first-minutes.md), [test-suite](decisions/test-suite.md) | where the time goes in a simulation, in `make run` and in the tests |
 | [verifier](decisions/verifier.md), [swarm](decisions/swarm.md), [double-counts](decisions/double-counts.md), [one-judge](decisions/one-judge.md), [soak-and-census](decisions/soak-and-census.md) | checking the promises |
-| [odd-trials](decisions/odd-trials.md) | uneven sampling, unusual SQL and long absences in the swarm |
-| [saved-seeds](decisions/saved-seeds.md) | keeping failed seeds safe from changes to the generator |
-| [first-minutes](decisions/first-minutes.md) | how soon and how steadily `make run` shows results |
-| [import](decisions/import.md) | field data that does not fit a node |
 | [verifying-any-query](decisions/verifying-any-query.md) | the truth of summaries, and of queries that change while they run |
-| [gateway](decisions/gateway.md), [service](decisions/service.md) | a base that runs for ever behind a gateway, and what it still lacks |
-| [serving](decisions/serving.md), [console](decisions/console.md) | the API and the console |
-| [backups](decisions/backups.md), [resume](decisions/resume.md) | a base that loses its disk, and a run that is killed |
-| [past](decisions/past.md) | questions about the past, beside the live windows |
-| [replays](decisions/replays.md) | turning replays away when the nonce does not come from the clock |
-| [store](decisions/store.md) | a store that grows all season |
-| [commit-log](decisions/commit-log.md) | a second copy of the store, and how either rebuilds the other |
-| [lost-writes](decisions/lost-writes.md) | a store that fills up, is wiped or is restored |
+| [odd-trials](decisions/odd-trials.md), [saved-seeds](decisions/saved-seeds.md) | unusual trials; keeping failed seeds safe from changes to the generator |
+| [measuring-the-wait](decisions/measuring-the-wait.md) | judging repair by how long windows wait |

@@ -1,6 +1,6 @@
 # A store that fills up, is wiped or is restored
 
-> Partly replaced: the emulator no longer repeats orders, but [puts back the records](../bugs/store/refused-text-runs-after-lost-store.md).
+> Partly replaced: the emulator no longer repeats orders, but [puts back the records](../bugs/store/refused-text-runs-after-lost-store.md). And the loss of one file now loses nothing: see [the commit log](commit-log.md).
 
 **Problem.** An independent check of `80551f9` found three faults that the swarm could not, since it never touched
 the base's disk or its API. A replacement that failed to commit was still in memory, so a query could be confirmed and not

@@ -17,7 +17,7 @@ It also hid what it did: `_standing()` looked like a getter, and changed four ar
 
 The import rules put these in layers, so the seams cannot close again unnoticed.
 
-**Not chosen: top-level folders for repair, health and evidence.** The design had them beside `base/`. But they depend on parts of the base, as repair does on the controller and the round, while the base's program
-imports them. As top-level packages they would have broken the rule that imports point one way. So they stayed under `base/`, where a rule of their own already keeps evidence from seeing health or repair.
+**Not chosen: top-level folders for repair, health and evidence.** The design had them beside `base/`. But repair imports the controller and the round, and evidence the publisher, while the base's program
+imports all three. As top-level packages they would have broken the rule that imports point one way. So the three stayed together under `base/`, where a rule of their own already keeps evidence from seeing health or repair.
 
 **What it gained and cost.** No speed, and no change of behaviour: the frames and reports of saved trials were identical before and after.

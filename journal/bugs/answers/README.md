@@ -30,6 +30,7 @@
 | [passing-failure-is-final](passing-failure-is-final.md) | A window that had an answer was failed for good, because its sandboxes were killed or it was never tried | A query that always overruns spends 15 s on every window in the end, even after it is dropped. |
 | [percentile-is-a-listing](percentile-is-a-listing.md) | A percentile written with `WITHIN GROUP` was taken for a listing, and published a false row for good | A SELECT or a join in parentheses of its own is now a summary, as the verifier always took it to be. |
 | [pivot-after-cross-join](pivot-after-cross-join.md) | A `WHERE` was pushed beneath an `UNPIVOT`, and a complete window had a wrong count | Such a query ships all its readings. |
+| [proof-of-old-readings-is-let-go](proof-of-old-readings-is-let-go.md) | A summary of the past dropped a source whose readings were all stored | None. An older store has lost those proofs for good. |
 | [question-calls-hole-late](question-calls-hole-late.md) | A question about a span with a reboot waited out its patience, and called the hole `late` | None. |
 | [question-reuses-an-old-table](question-reuses-an-old-table.md) | A question that was asked after a table had changed was answered from the old table | A retry that crosses a change of any table makes a second question. |
 | [replayed-wave](replayed-wave.md) | A lost wave that was replayed four rounds later was taken for the present round | With rounds under 7.5 s, a relative wave is dropped after four rounds in a queue, where it used to wait 30 s. |
@@ -40,6 +41,7 @@
 | [star-like-hides-provisional](star-like-hides-provisional.md) | After an item that stands for several columns, a total that lacked a gauge was not provisional | More rows of such queries are provisional while a source is missing. |
 | [static-join-names-strangers](static-join-names-strangers.md) | A join on a condition that no node can test named nodes that are no source | Planning such a query lists its pairs of stations, and the plan gains up to two columns. |
 | [table-change-misses-replaced-text](table-change-misses-replaced-text.md) | A change of a lookup table did not reach a replaced text that was still reporting | Such a successor is judged again even if it does not read the table, and its refusal refuses the table. |
+| [table-changes-its-types](table-changes-its-types.md) | One word in a lookup table's key failed every window | A change of type must be declared, and a query whose cast would fail is refused. |
 | [table-poisons-queries](table-poisons-queries.md) | A table with a nameless column was confirmed, and then broke every new query and killed the base | Such tables are refused. |
 | [tie-changes-firm-row](tie-changes-firm-row.md) | A tie in `arg_max` was broken another way when an unrelated gauge returned, so a row that was not provisional changed | More rows are provisional while a source is missing: all those of `stddev`, of `arg_max` over a join, and the like. |
 | [ties-under-a-join](ties-under-a-join.md) | Under a join, the strategy decided which rows `LIMIT` and `DISTINCT ON` kept | Such queries need a longer `ORDER BY`. |

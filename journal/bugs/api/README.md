@@ -3,6 +3,7 @@
 | entry | what went wrong | what the fix cost |
 |---|---|---|
 | [added-rows-pass-for-the-window](added-rows-pass-for-the-window.md) | A file of a revision's added rows passed for its whole window | `window_status` has two more values, and is now also in Parquet's metadata and at the head of GeoJSON. |
+| [alert-misses-windows](alert-misses-windows.md) | The metric that the guide said to alert on missed half the windows with matches | Alerts must move to the counters. |
 | [broker-drops-a-long-queue](broker-drops-a-long-queue.md) | A consumer that was set up as the guide said lost reports after 12 minutes away | A queue with no limit grows for a consumer that never returns. |
 | [broker-hangs-up-on-a-large-report](broker-hangs-up-on-a-large-report.md) | A broker's refusal of a large report was logged only as a disconnection | A link that breaks twice during one report is logged in the same way. |
 | [broker-refuses-reports](broker-refuses-reports.md) | Reports that the MQTT broker refused were counted as delivered | A broker that speaks only 3.1.1 gets nothing: the log says so, and the backlog grows. |
@@ -33,6 +34,7 @@
 | [proxy-holds-the-stream](proxy-holds-the-stream.md) | Behind nginx a watcher got no report, and said that the base was down | None. |
 | [reader-before-its-query](reader-before-its-query.md) | A client that came before its query did not count as a reader | `clients.cursor` may hold names that no query ever takes. |
 | [repeated-change-answered-otherwise](repeated-change-answered-otherwise.md) | A change that was sent again, because its answer was lost, could be answered falsely | Loading the same table again no longer makes a new version. |
+| [replace-overwrites](replace-overwrites.md) | Replace overwrote a colleague's text, and restarted a stopped query | A dropped query must be submitted, and a paused one resumed. |
 | [replacement-in-other-case-silences-stream](replacement-in-other-case-silences-stream.md) | Replacing `wet` by `Wet` silenced its stream | A name cannot be used again in another case, even after a drop. |
 | [scheduled-query-takes-a-paused-name](scheduled-query-takes-a-paused-name.md) | A scheduled submission took the name of a paused query | Such a submission through the API now leaves a refused record in the history too, as most refusals do. |
 | [service-logs-on-a-bad-disk](service-logs-on-a-bad-disk.md) | A torn line spoils the next audit record, and a full disk floods the terminal | None. |
@@ -41,6 +43,7 @@
 | [stopping-service-answers-500](stopping-service-answers-500.md) | A request under way as the service stopped got a 500 with no reason | None. |
 | [submission-over-a-paused-query](submission-over-a-paused-query.md) | A submission overwrote the text of a paused query | None. |
 | [suspended-watch-gives-up](suspended-watch-gives-up.md) | A watcher that was suspended gave up on waking, without trying again | It gives up one try later. |
+| [tags-can-be-guessed](tags-can-be-guessed.md) | Nothing limited guesses at a 32-bit tag, and the tag did not cover the request for an acknowledgement | A guesser can deafen a receiver, as a jammer can. |
 | [token-in-a-path-is-logged](token-in-a-path-is-logged.md) | A token in a request's path or body was written to the logs | None. |
 | [values-changed-in-delivery](values-changed-in-delivery.md) | Some values did not leave the base as DuckDB gave them | The Python client gives a `Decimal` where a float would be wrong. |
 | [viewer-releases-a-place](viewer-releases-a-place.md) | A viewer could release the place of a client with the operator's token | In `clients.cursor`, a viewer's name begins with `viewer:`. |

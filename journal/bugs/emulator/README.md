@@ -4,7 +4,7 @@
 |---|---|---|
 | [broken-disk-on-one-machine-ends-the-run](broken-disk-on-one-machine-ends-the-run.md) | A broken disk on one machine of a cluster ended the whole run | None. |
 | [draft-in-a-history-blocks-resume](draft-in-a-history-blocks-resume.md) | A kill while the logs came home left a run that failed at every resumption | None. |
-| [empty-machine-is-taken-too-soon](empty-machine-is-taken-too-soon.md) | An empty machine that returned first cost another machine's nodes their logs | If several machines are lost and only some are replaced, their nodes stay down for up to five real minutes. |
+| [empty-machine-is-taken-too-soon](empty-machine-is-taken-too-soon.md) | An empty machine that returned first cost another machine's nodes their logs | A machine at a new address replaces a lost one only if it is named as its replacement. |
 | [extra-time-ends-by-the-clock](extra-time-ends-by-the-clock.md) | The extra time after a restore ended though the store had taken nothing back | On a disk that never mends, such a run does not end by itself. |
 | [failed-flash-sync-ends-the-run](failed-flash-sync-ends-the-run.md) | A disk that failed to sync on one machine ended the whole run | None. |
 | [force-deletes-foreign-folder](force-deletes-foreign-folder.md) | `--force` deleted folders and files that no run had written | Notes that are kept in a run's folder must be moved out before it can be replaced. |
