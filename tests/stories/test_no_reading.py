@@ -3,8 +3,7 @@
 import pyarrow.parquet as pq
 import pytest
 
-from tests.support.known_issues import known_issue, promised
-from tests.support.mesh import FLASH_FLOOD, STORM, columns_of, summary
+from tests.support.mesh import FLASH_FLOOD, STORM, columns_of, query, summary
 
 GAUGE, PROBE, STOPPED = 2, 3, 4
 
@@ -54,11 +53,37 @@ def test_a_dormant_probe_whose_sensor_has_stopped_is_found_out_within_the_hour()
     assert (found[PROBE][0], found[STOPPED][0]) == ("ok", "no readings")
 
 
-@known_issue("long-summary-hides-a-dead-sensor")
 def test_a_stopped_gauge_is_listed_by_a_summary_of_several_rounds():
     heavy = summary("heavy", "SELECT DISTINCT node FROM rain WHERE mm > 8", "TUMBLING (SIZE 60 SECONDS)")
     mesh = columns_of("base", "relay", "rain rain").not_sampling(GAUGE, 300, 9_000).running(heavy)
     assert sensors(mesh.run_to(590))[GAUGE][0] == "no readings"
     mesh.keeps_every_promise()
     [report] = mesh.reports(480)
-    promised(report.no_reading == (GAUGE,), report)
+    assert report.no_reading == (GAUGE,)
+
+
+def test_each_long_window_lists_a_gauge_exactly_if_it_took_no_reading_in_any_of_its_rounds():
+    """The sensor stops in the first round of a minute, and is back in the last round of another."""
+    flags, totals = (
+        "SELECT DISTINCT node FROM rain WHERE mm > 8",
+        "SELECT node, sum(mm) FROM rain GROUP BY node",
+    )
+    mesh = columns_of("base", "relay", "rain rain", seconds=1_560).not_sampling(GAUGE, 615, 1_545)
+    mesh.running(
+        summary("minute", flags, "TUMBLING (SIZE 1 MINUTE)"),
+        summary("five", "SELECT count(*) FROM rain", "TUMBLING (SIZE 5 MINUTES)"),
+        summary("rolling", totals, "HOPPING (SIZE 6 MINUTES, ADVANCE BY 2 MINUTES)"),
+    )
+    assert not mesh.run_to(900).has_reached_base(GAUGE, 240, 900), "all three are worked out at the source"
+    mesh.keeps_every_promise()
+    for report in mesh.reports():
+        is_blind = report.window_start >= 615_000 and report.window_end <= 1_545_000
+        assert (report.status, report.no_reading) == ("complete", (GAUGE,) * is_blind), report
+
+
+def test_a_probe_that_is_woken_in_the_last_round_of_a_join_is_listed_if_its_sensor_has_stopped():
+    flags = query("flags", select="DISTINCT s.node", size_s=60)
+    mesh = columns_of("base", "relay", "rain soil soil").not_sampling(STOPPED, 300, 9_000).running(flags)
+    mesh.run_to(395).measure(**STORM)
+    mesh.keeps_every_promise()
+    assert [(report.rows, report.no_reading) for report in mesh.reports(360)] == [(1, (STOPPED,))]

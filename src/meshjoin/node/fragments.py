@@ -6,6 +6,7 @@ spares the time of working it out again, as an index on flash would.
 
 from collections.abc import Callable, Iterable
 from functools import lru_cache
+from itertools import product
 from typing import Any, NamedTuple
 
 from meshjoin.deployment import Settings, Values
@@ -106,6 +107,7 @@ class Fragments:
         self._own_passed = lru_cache(maxsize=REMEMBERED)(self._try_own)
         self._taking_part = lru_cache(maxsize=REMEMBERED)(self._take_part)
         self.outputs = lru_cache(maxsize=2)(self._outputs)
+        self.long_windows = lru_cache(maxsize=2)(self._long_windows)
         self._tuple_starts_ms = lru_cache(maxsize=4)(self._find_tuple_starts_ms)
         self._operands: dict[int, tuple[int, Readings, Operand]] = {}  # by source: the latest
 
@@ -122,6 +124,7 @@ class Fragments:
         ]
         ends = [sum(map(len, plan.directory.nodes[:table])) for table in range(len(shapes) + 1)]
         spans = [range(ends[table], ends[table + 1]) for table in range(len(shapes))]
+        self._sources_of = [(1 << span.stop) - (1 << span.start) for span in spans]  # by table
 
         @lru_cache
         def statics(columns: tuple[int, ...]) -> list[Row]:
@@ -196,6 +199,13 @@ class Fragments:
 
     def _earliest_ms(self, fragments: Iterable[Fragment], end_ms: int) -> int:
         return min([end_ms - self.round_ms, *(ms for f in fragments for ms in self.windows(f, end_ms)[:1])])
+
+    def _long_windows(self, end_ms: int) -> dict[int, int]:
+        sources: dict[int, int] = {}
+        for fragment in (each for each in self.running.values() if each.window_ms > self.round_ms):
+            for start_ms, table in product(self.windows(fragment, end_ms), fragment.tables):
+                sources[start_ms] = sources.get(start_ms, 0) | self._sources_of[table]
+        return sources
 
     def _outputs(self, end_ms: int) -> list[tuple[Output, int, int]]:
         return [

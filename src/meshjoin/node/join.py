@@ -34,6 +34,9 @@ def start_batch(
     own, readings = 1 << source, plan.thinned(source, since(log, plan.tuple_start_ms(source, end_ms)))
     latest = [values for _, values in since(readings, end_ms - plan.round_ms)]
     batch = Batch(end_ms, covered=own, blank=0 if latest else own)
+    if batch.blank and log:
+        due = plan.long_windows(end_ms).items()
+        batch.read_earlier = {ms: own for ms, among in due if among & own and ms <= log[-1][0]}
     if _must_ship(plan, source, latest, held_band):
         batch.wanted = own
     for ts, values in log:
@@ -57,6 +60,8 @@ def merge(plan: Fragments, batch: Batch, other: Batch) -> None:
     batch.held |= other.held
     batch.wanted |= other.wanted
     batch.tuples |= other.tuples
+    for window_ms, sources in other.read_earlier.items():
+        batch.read_earlier[window_ms] = batch.read_earlier.get(window_ms, 0) | sources
     for output, flags in other.flags.items():
         batch.flags[output] = batch.flags.get(output, 0) | flags
     for output, groups in other.totals.items():

@@ -45,11 +45,14 @@ class Batch:
     tuples: dict[int, Readings | Series] = field(default_factory=dict)  # of the held and the wanted
     flags: dict[Output, int] = field(default_factory=dict)
     totals: dict[Output, Groups] = field(default_factory=dict)
+    read_earlier: dict[int, int] = field(default_factory=dict)
+    """By the start of each window of several rounds that is due: the blank sources that took a reading in it.
+    So a dead sensor is in none of these sets."""
 
     def copy(self) -> "Batch":
         totals = {output: dict(groups) for output, groups in self.totals.items()}
         sets = self.covered, self.blank, self.held, self.wanted
-        return Batch(self.end_ms, *sets, dict(self.tuples), dict(self.flags), totals)
+        return Batch(self.end_ms, *sets, dict(self.tuples), dict(self.flags), totals, dict(self.read_earlier))
 
     def as_context(self) -> "Batch":
         """A copy with only what the next batch can refer to."""
@@ -60,7 +63,7 @@ class Batch:
     @property
     def size_bytes(self) -> int:
         """What it takes of a node's RAM, packed."""
-        size_bytes = 8 + (4 + len(self.flags)) * min(
+        size_bytes = 8 + (4 + len(self.flags) + len(self.read_earlier)) * min(
             2 * self.covered.bit_count(), self.covered.bit_length() // 8 + 1
         )
         for kept in self.tuples.values():
@@ -88,6 +91,9 @@ class Layout(Protocol):
     def tuple_start_ms(self, source: int, end_ms: int) -> int:
         """From when the source's tuple of that round has all its readings."""
 
+    def long_windows(self, end_ms: int) -> dict[int, int]:
+        """By the start of each window of several rounds that is then due: the sources of its tables."""
+
     def outputs(self, end_ms: int) -> list[tuple[Output, int, int]]:
         """For each output of that round: the sources that may stand in it, and its width (0 for flags)."""
 
@@ -113,6 +119,9 @@ def write_batch(
         write_runs(out, covered ^ context.covered, layout.size)
         for change in changes:
             write_subset(out, change, covered)
+    for window_ms, among in layout.long_windows(batch.end_ms).items():
+        if batch.blank & among:
+            write_subset(out, batch.read_earlier.get(window_ms, 0), batch.blank & among)
     follows = before if before and before.end_ms == start_ms else _EMPTY
     for source in sorted(batch.tuples):
         kept = batch.tuples[source]
@@ -145,6 +154,9 @@ def read_batch(source: BitReader, end_ms: int, layout: Layout, before: Batch | N
         batch.blank = read_subset(source, covered) ^ context.blank & covered
         batch.held = read_subset(source, covered) ^ context.held & covered
         batch.wanted = read_subset(source, covered) ^ context.wanted & covered
+    for window_ms, among in layout.long_windows(end_ms).items():
+        if batch.blank & among and (earlier := read_subset(source, batch.blank & among)):
+            batch.read_earlier[window_ms] = earlier
     for number in members(batch.held | batch.wanted):
         is_anchored = Series(source.bits, source.left).anchored
         span_ms = layout.round_ms if is_anchored else end_ms - layout.tuple_start_ms(number, end_ms)

@@ -93,8 +93,12 @@ class Intake:
             if plan.table_of[source] in plan.peaks:
                 peaks[station] = decoded
         blank = [station_of[source] for source in members(batch.blank)]
-        for station in blank:
-            dossier.add_readings(station, start_ms, end_ms, ())
+        blank_from_ms = dict.fromkeys(members(batch.blank), start_ms)
+        for window_ms, among in sorted(plan.long_windows(end_ms).items(), reverse=True):
+            idle = batch.blank & among & ~batch.read_earlier.get(window_ms, 0)
+            blank_from_ms |= dict.fromkeys(members(idle), window_ms)
+        for source, from_ms in blank_from_ms.items():
+            dossier.add_readings(station_of[source], from_ms, end_ms, ())
         quiet = (
             members(batch.covered & ~batch.held & ~batch.wanted)
             if any(f.mode == Mode.BAND for f in ran.values())
