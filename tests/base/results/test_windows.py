@@ -252,6 +252,22 @@ def test_a_source_that_has_lost_part_of_a_window_is_not_asked_for_the_rest_for_e
     assert [(report.missing, report.final) for report in base.reports()] == [([OTHER], True), ([], True)]
 
 
+def test_the_partner_of_a_long_dead_source_is_asked_only_until_what_it_holds_back_cannot_match(tmp_path):
+    """The probe is wet for a while, and answers with a band for the rest, as a node does."""
+    base = Offline(tmp_path, ("rain soil",), FLASH_FLOOD)
+    base.take_log(PROBE, START_MS, 250_000)
+    base.step(cut_off=[GAUGE])
+    base.step(cut_off=[GAUGE], after_ms=log_ms(base) // 2)
+    need = base.step(cut_off=[GAUGE])[PROBE]
+    assert need[:2] == (250_000, END_MS), "before its log wraps"
+    base.intake.take_fact(PROBE, Bounded(PROBE, *need[:2], base.workload.failing_bands(need.joins)[PROBE]))
+    base.step(cut_off=[GAUGE])
+    assert list(base.step(cut_off=[GAUGE])) == [GAUGE]
+    base.take_log(GAUGE)
+    base.step()
+    assert [(r.status, r.total_rows) for r in first_windows(base)] == [("complete", 3), ("complete", 0)]
+
+
 def test_a_sum_that_was_proved_is_judged_again_when_a_larger_copy_takes_the_place_of_its_batch(tmp_path):
     """The copy shares a source with the batch, so only one can count, and the first gauge is left out."""
     base = Offline(tmp_path, ("rain " * 5,), READINGS)

@@ -83,7 +83,7 @@ class Examiner:
                 pairs := find_unsettled(join, view, 1 + standing.is_due + 4 * ~standing.reachable)
             )
             only = frozenset([join])
-            for station in _to_ask(pairs, view, window.is_ageing) if pairs else ():
+            for station in _to_ask(join, pairs, view, window.is_ageing) if pairs else ():
                 if span := view.span_to_ask_for(station):
                     # No band settles a source that has lost part of the window, so it must send its readings.
                     needs.append((station, Need(*span, frozenset() if view.has_lost[station] else only)))
@@ -202,11 +202,18 @@ class Examiner:
         ]
 
 
-def _to_ask(pairs: Unsettled, view: View, with_partners: bool) -> list[int]:
-    """A partner is worth asking only if the source that the pair waits on may yet answer."""
+def _to_ask(join: Join, pairs: Unsettled, view: View, with_partners: bool) -> list[int]:
+    """A partner is worth asking only if the source that the pair waits on may yet answer, and what the
+    partner holds back could match. If its bounds rule that out, it would only ever repeat them."""
     if not with_partners:
         return pairs.wanted.tolist()
     is_open = (pairs.waits_on_left & view.askable[pairs.left]) | (
         pairs.waits_on_right & view.askable[pairs.right]
     )
-    return np.union1d(pairs.wanted, [*pairs.left[is_open], *pairs.right[is_open]]).astype(int).tolist()
+    holding = np.union1d(
+        join.left[join.may_match(view.unseen, view.either, None, view.span)],
+        join.right[join.may_match(view.either, view.unseen, None, view.span)],
+    )
+    return np.union1d(
+        pairs.wanted, np.intersect1d([pairs.left[is_open], pairs.right[is_open]], holding)
+    ).tolist()
