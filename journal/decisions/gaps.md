@@ -32,3 +32,28 @@ A gap that covers the whole window is given as `excluded`, so a client that know
 a broken promise, and a run with no `gaps` column.
 
 **Names.** `Gaps` used to be the unsettled pairs of a block. That is now `Unsettled`, and a gap is only ever a span.
+
+## Long panes
+
+Gaps alone did not keep the promise. A source with a hole sends no batch for that pane, so the base fetched the pane's readings at its end. For one gauge that works: 24 hours took 27 s.
+After a stop of the whole mesh it does not. With 18 gauges, all stopped for 20 s, 40 minutes before the end of the window:
+
+| | first report | it leaves out, in all | last revision |
+|---|---|---|---|
+| tumbling 6 hours, readings fetched | 59.4 s | 244,095 s | 144 s |
+| the same, with subtotals | 8.4 s | 457 s | none |
+| 6 hours by 1 hour, readings fetched | 27.6 s | 457 s | none |
+| the same, with subtotals | 8.0 s | 457 s | none |
+
+That is 240 readings a second, so 300 gauges would need about eight minutes for a pane of an hour.
+
+| option | verdict |
+|---|---|
+| fetch from a rebooted source during the pane, in ever shorter steps | needs no new message, but costs as much energy, knows nothing of pauses, and cannot fetch most of a day in the last hour. Not built |
+| the source sends its own result for each stretch between its holes | chosen: a `Subtotal`, of some 15 bytes, with a `Hole` for each gap (`node/subtotals.py`) |
+
+At the base a subtotal stands for that source in that span, and its readings there are not counted, however they came. Of two that overlap only one counts, and none counts beside a batch that covers its source.
+They are sent only for panes of over five minutes: shorter ones are cheap to fetch, and a reboot in one is less than 600 s old at the deadline.
+
+**Still slow.** A source that is down or cut off at the very end of a long pane sends neither, and is asked for its readings. The report then has a gap of that pane, or excludes it, until they have come.
+A request cannot yet ask for a subtotal.

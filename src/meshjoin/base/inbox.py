@@ -98,6 +98,8 @@ class Inbox:
         match fact:
             case m.Logged() | m.Bounded() | m.Hole():
                 self._take_answer(station, fact)
+            case m.Subtotal(checksum=checksum) if edition := self.controller.editions.get(checksum):
+                self.intake.take_subtotal(station, fact, edition)
             case m.Status(values=values):
                 fits = values and len(values) <= self.deployment.width
                 statistics.note_status(now_ms, station, values if fits else None)

@@ -20,7 +20,7 @@ from meshjoin.wire.bits import Malformed
 
 DIALLING_MS = 10_000  # that a base which has just started waits for its gateway, before it takes it for deaf
 NEWS_MS = 5_000  # what a gateway heard longer ago says nothing of the mesh's health now
-_LASTING = (m.Logged, m.Bounded, m.Hole, m.Packed, m.Confirm, m.Hello, m.Unplaced)
+_LASTING = (m.Logged, m.Bounded, m.Hole, m.Subtotal, m.Packed, m.Confirm, m.Hello, m.Unplaced)
 
 
 class Listener(Protocol):

@@ -17,6 +17,7 @@ from meshjoin.net.transport import Transport
 from meshjoin.node.fragments import Fragments
 from meshjoin.node.join import start_batch
 from meshjoin.node.log import Log, Stretch
+from meshjoin.node.subtotals import subtotals
 from meshjoin.wire import band, series
 from meshjoin.wire.batch import Batch
 from meshjoin.wire.facts import held_bytes
@@ -129,7 +130,11 @@ class Source:
             ):
                 return batch, notes
         request = Request(plan.tuple_start_ms(number, end_ms), end_ms, band.NOTHING)
-        return None, notes + self.answer(now_ms, request)
+        return None, [
+            *notes,
+            *subtotals(plan, number, self.log, end_ms, now_ms),
+            *self.answer(now_ms, request),
+        ]
 
     def presence(self) -> Present | None:
         return Present(self._node, 1 << self._number) if self._plan else None

@@ -28,6 +28,7 @@ from meshjoin.wire.messages import (
     Present,
     Spell,
     Status,
+    Subtotal,
     Unplaced,
 )
 from meshjoin.wire.series import MAX_COLUMNS, Shape
@@ -56,9 +57,10 @@ _KINDS = (
     Spell,
     Placed,
     Present,
+    Subtotal,
 )
 _NUMBERS = {kind: number for number, kind in enumerate(_KINDS)}
-_TIMED = {_NUMBERS[kind] for kind in (Logged, Bounded, Hole, Confirm, Packed, Placed)}
+_TIMED = {_NUMBERS[kind] for kind in (Logged, Bounded, Hole, Confirm, Packed, Placed, Subtotal)}
 
 
 def write_facts(out: BitWriter, facts: list[Fact], now_ms: int) -> None:
@@ -86,8 +88,6 @@ def read_facts(source: BitReader, now_ms: int, shape: Shape) -> list[Fact]:
     reference_ms = None
     while source.flag():
         number = source.take(4)
-        if number >= len(_KINDS):
-            raise Malformed("no such kind of fact")
         heading: tuple = ()
         if number in _TIMED:
             if reference_ms is None:
@@ -113,6 +113,8 @@ def size_bytes(fact: Fact) -> int:
             return 3 + 3 * len(fact.heard) // 2
         case Present():
             return 4 + (fact.sources & ~(fact.sources << 1)).bit_count()
+        case Subtotal():
+            return 3 + sum(2 + value.bit_length() // 4 for value in fact.row)
         case Alive() | Unplaced() | Spell() | Bounded() | Placed():
             return 2
     return 5
@@ -169,7 +171,7 @@ def _heading(fact: Fact) -> tuple:
         (number,)
         if number not in _TIMED
         else (number, *fact[1:4])
-        if type(fact) is Bounded
+        if type(fact) in (Bounded, Subtotal)
         else (number, *fact[1:3])
     )
 
@@ -185,6 +187,8 @@ def _write_heading(out: BitWriter, fact: Fact, reference_ms: int) -> None:
     write_span(out, fact[1], fact[2], reference_ms)  # type: ignore[arg-type, misc]
     if isinstance(fact, Bounded):
         write_band(out, fact.band)
+    elif isinstance(fact, Subtotal):
+        out.put(fact.checksum, 32)
 
 
 def _read_heading(source: BitReader, kind: type, reference_ms: int) -> tuple:
@@ -193,6 +197,8 @@ def _read_heading(source: BitReader, kind: type, reference_ms: int) -> tuple:
     if kind is Placed:
         return (reference_ms - STAMP_STEP_MS * source.within(9, -MOST_SECONDS, MOST_SECONDS),)
     span = read_span(source, reference_ms, kind is Confirm)  # a band may come just after its first round ends
+    if kind is Subtotal:
+        return *span, source.take(32)
     return (*span, read_band(source)) if kind is Bounded else span
 
 
@@ -221,6 +227,11 @@ def _write_body(out: BitWriter, fact: Fact) -> None:
             out.golomb(len(fact.values or ()), 1)
             for value in fact.values or ():
                 out.signed(value, 8)
+        case Subtotal():
+            out.golomb(fact.fragment, 3)
+            out.golomb(len(fact.row), 1)
+            for value in fact.row:
+                out.signed(value, 8)
 
 
 def _read_body(source: BitReader, kind: type, node: int, heading: tuple, shape: Shape) -> Fact:
@@ -244,4 +255,6 @@ def _read_body(source: BitReader, kind: type, node: int, heading: tuple, shape: 
     elif kind is Status:
         columns = source.count(1, MAX_COLUMNS)
         body = (tuple(source.within(8, VALUE_MIN, VALUE_MAX) for _ in range(columns)) or None,)
+    elif kind is Subtotal:
+        body = source.golomb(3), tuple(source.signed(8) for _ in range(source.count(1, MOST_FACTS)))
     return kind(node, *heading, *body)

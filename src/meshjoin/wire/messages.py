@@ -132,6 +132,19 @@ class Packed(NamedTuple):
     data: bytes
 
 
+class Subtotal(NamedTuple):
+    """A source's own result in a fragment of one table, over a part of a window that its log covers.
+
+    The row is as in a batch's totals, `(1,)` for a flag, and empty if no reading passed."""
+
+    node: int
+    start_ms: int
+    end_ms: int
+    checksum: int  # of the plan
+    fragment: int
+    row: tuple[int, ...]
+
+
 Fact = (
     Logged
     | Bounded
@@ -148,6 +161,7 @@ Fact = (
     | Confirm
     | Packed
     | Placed
+    | Subtotal
 )
 
 

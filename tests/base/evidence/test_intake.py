@@ -1,13 +1,14 @@
 import pytest
 
+from meshjoin.base.evidence.omissions import Omissions
 from meshjoin.net.timing import usual_shape
 from meshjoin.wire import series
 from meshjoin.wire.band import everything
 from meshjoin.wire.batch import Batch
 from meshjoin.wire.bits import Malformed
-from meshjoin.wire.messages import Hole, Logged
+from meshjoin.wire.messages import Hole, Logged, Subtotal
 from meshjoin.wire.series import Shape
-from tests.support.mesh import FLAGS, FLASH_FLOOD, TOTAL
+from tests.support.mesh import FLAGS, FLASH_FLOOD, TOTAL, summary
 from tests.support.offline import END_MS, MIDDLE_MS, START_MS, WET, Offline
 
 PAIR = ("rain soil soil",)
@@ -120,3 +121,37 @@ def test_readings_that_the_source_cannot_have_taken_prove_nothing(tmp_path):
     with pytest.raises(Malformed):
         base.intake.take_fact(GAUGE, Logged(GAUGE, START_MS, END_MS, two_columns))
     assert base.dossier.ledger.unseen(GAUGE, START_MS, END_MS)
+
+
+def hourly(folder):
+    base = Offline(
+        folder, ("rain rain",), summary("q", "SELECT sum(mm) FROM rain", "TUMBLING (SIZE 10 MINUTES)")
+    )
+    edition = base.edition()
+
+    def take(start_s, end_s, row, fragment=0):
+        fact = Subtotal(1, 1000 * start_s, 1000 * end_s, edition.plan.checksum, fragment, row)
+        base.intake.take_subtotal(1, fact, edition)
+
+    return base, take
+
+
+def test_subtotals_that_are_repeated_or_overlap_count_once_also_after_a_restart(tmp_path):
+    base, take = hourly(tmp_path)
+    for start_s, end_s in [(600, 700), (600, 700), (650, 800), (800, 1_200)]:
+        take(start_s, end_s, (1, end_s))
+    base.save()
+    base.restart()
+    span, join = (600_000, 1_200_000), base.catalog.owing[0].joins[0]
+    assert base.dossier.partials(base.key(), join, *span, Omissions())() == {1: (2, 1_900)}
+    assert [each[:2] for each in base.dossier.view(base.key(), *span).lacking(1)] == [(700_000, 800_000)]
+
+
+@pytest.mark.parametrize(
+    "fact",
+    [(600, 1_201, ()), (700, 700, ()), (600, 700, (1,)), (600, 700, (1, 2, 3)), (600, 700, (), 1)],
+    ids=str,
+)
+def test_a_subtotal_that_fits_no_window_of_its_fragment_is_refused(tmp_path, fact):
+    with pytest.raises(Malformed):
+        hourly(tmp_path)[1](*fact)

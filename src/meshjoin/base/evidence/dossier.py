@@ -8,7 +8,7 @@ No window is judged in the time between.
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import chain
 from typing import NamedTuple, Protocol
 
@@ -18,8 +18,8 @@ from meshjoin.base.evidence.ledger import Ledger, Span
 from meshjoin.base.evidence.news import News
 from meshjoin.base.evidence.omissions import Omissions
 from meshjoin.base.evidence.records import packed, unpacked
-from meshjoin.base.evidence.rounds import Coverage, Round, Rounds, counted
-from meshjoin.base.evidence.views import SpanView, View, Voucher, with_peaks
+from meshjoin.base.evidence.rounds import Coverage, Round, Rounds, Stretch, counted, counted_stretches
+from meshjoin.base.evidence.views import Spans, SpanView, View, Voucher, outside, with_peaks
 from meshjoin.base.results.publisher import Evidence
 from meshjoin.deployment import Deployment
 from meshjoin.net.ports import NEVER
@@ -43,6 +43,7 @@ class _Pane(NamedTuple):
     start_ms: int
     end_ms: int
     batches: list[Coverage]
+    stretches: list[Stretch]
 
 
 class Saved(Protocol):
@@ -81,7 +82,8 @@ class Dossier:
         self._rounds.add(coverage)
         self._new_batches.append(coverage)
         longest_ms = max((size_ms for _, size_ms in coverage.blocks.values()), default=0)
-        self._touch(list(coverage.covered), coverage.start_ms - longest_ms, coverage.end_ms)
+        stations = [*coverage.covered, *(stretch.station for stretch in coverage.stretches)]
+        self._touch(stations, coverage.start_ms - longest_ms, coverage.end_ms)
 
     def view(self, key: BlockKey, start_ms: int, end_ms: int) -> View:
         rounds = self._rounds.vouching(key, start_ms, end_ms)
@@ -99,7 +101,8 @@ class Dossier:
                 for round_, mode, span in kinds
                 if mode in (None, Mode.BAND)
             ]
-            for pane in self._panes(key, rounds, start_ms, end_ms):
+            panes = self._panes(key, rounds, start_ms, end_ms)
+            for pane in panes:
                 vouchers.append(
                     Voucher(*pane[:2], self._mask(s for b in pane.batches for s in b.covered), {})
                 )
@@ -107,7 +110,10 @@ class Dossier:
             for round_ in rounds:
                 for station, kept in round_.peaks.items():
                     peaks[station] = peaks.get(station, ()) + kept
-            self._views[start_ms, end_ms, kinds] = View(self._span_view(start_ms, end_ms), vouchers, peaks)
+            summed = _by_station(stretch for pane in panes for stretch in pane.stretches)
+            self._views[start_ms, end_ms, kinds] = View(
+                self._span_view(start_ms, end_ms), vouchers, peaks, summed
+            )
         return self._views[start_ms, end_ms, kinds]
 
     def merged(self, key: BlockKey, start_ms: int, end_ms: int) -> np.ndarray:
@@ -132,10 +138,13 @@ class Dossier:
             for station, kept in round_.peaks.items():
                 is_whole = station not in omissions.gaps
                 peaks[station] += (peak for peak in kept if is_whole or first_ms <= peak[0] < last_ms)
+        panes = self._panes(key, rounds, start_ms, end_ms)
+        stretches = [each for pane in panes for each in pane.stretches if each.station not in excluded]
         readings = omissions.kept(with_peaks(readings, peaks, start_ms, end_ms))
-        parts: list[Mapping[int, tuple[int, ...]]] = []
+        readings = outside(readings, _by_station(stretches))
+        parts: list[Partials] = [{each.station: each.row} for each in stretches if each.row]
         is_left_over = np.ones(len(readings.ts), bool)
-        for pane in self._panes(key, rounds, start_ms, end_ms):
+        for pane in panes:
             batch_of = np.full(self._size, -1)
             for number, batch in reversed(list(enumerate(pane.batches))):
                 batch_of[list(batch.covered)] = number
@@ -196,7 +205,8 @@ class Dossier:
                 first_ms, last_ms = round_.span_of(key)
                 for at_ms in range(max(first_ms, start_ms), min(last_ms, end_ms), size_ms):
                     rounds_of.setdefault((at_ms, at_ms + size_ms), []).append(round_)
-        return [_Pane(*span, counted(each, key)) for span, each in rounds_of.items()]
+        batches = {span: counted(each, key) for span, each in rounds_of.items()}
+        return [_Pane(*span, each, counted_stretches(each)) for span, each in batches.items()]
 
     def _span_view(self, start_ms: int, end_ms: int) -> SpanView:
         if (start_ms, end_ms) not in self._spans:
@@ -240,6 +250,13 @@ class Dossier:
                 if start_ms < coverage.end_ms <= end_ms:
                     self._rounds.add(coverage)
         self._views.clear()
+
+
+def _by_station(stretches: Iterable[Stretch]) -> dict[int, Spans]:
+    spans = defaultdict[int, Spans](list)
+    for station, start_ms, end_ms, _ in sorted(stretches):
+        spans[station].append((start_ms, end_ms))
+    return dict(spans)
 
 
 def _folded(join: Join, parts: Sequence[Partials]) -> Partials:

@@ -7,17 +7,17 @@ from typing import NamedTuple
 from meshjoin.base.evidence.chains import Chains, Link
 from meshjoin.base.evidence.dossier import Dossier
 from meshjoin.base.evidence.ledger import Span
-from meshjoin.base.evidence.rounds import Coverage
+from meshjoin.base.evidence.rounds import Coverage, Stretch
 from meshjoin.base.evidence.subscriptions import Subscriptions
 from meshjoin.deployment import Deployment
-from meshjoin.net.timing import usual_shape
+from meshjoin.net.timing import next_multiple, usual_shape
 from meshjoin.node.fragments import Fragments
 from meshjoin.planner.placement import BlockKey
 from meshjoin.wire import series
 from meshjoin.wire.band import NOTHING
 from meshjoin.wire.batch import Batch, Readings, since
 from meshjoin.wire.bits import Malformed
-from meshjoin.wire.messages import Bounded, Hole, Logged
+from meshjoin.wire.messages import Bounded, Hole, Logged, Subtotal
 from meshjoin.wire.plan import Mode
 from meshjoin.wire.series import Series
 from meshjoin.wire.sets import members
@@ -70,6 +70,21 @@ class Intake:
             dossier.narrow(station, Span(start_ms, end_ms, unseen, lost=True, was_down=was_down))
         self._resume(station)
         return readings
+
+    def take_subtotal(self, station: int, fact: Subtotal, edition: Edition) -> None:
+        """Raises Malformed."""
+        plan, fragment = edition.plan, edition.plan.running.get(fact.fragment)
+        if not fragment or fragment.mode < Mode.FLAGS or len(fragment.tables) > 1:
+            raise Malformed("a subtotal of no fragment that has any")
+        end_ms = next_multiple(fact.start_ms, fragment.window_ms)
+        if not fact.start_ms < fact.end_ms <= end_ms or len(fact.row) not in (0, 1 + len(fragment.terms)):
+            raise Malformed("a subtotal that does not fit its fragment")
+        keys = (key for key, numbers in edition.serves.items() if fact.fragment in numbers)
+        blocks = dict.fromkeys(keys, (fragment.mode, fragment.window_ms))
+        stretch = Stretch(station, fact.start_ms, fact.end_ms, fact.row)
+        self._dossier.add_batch(
+            Coverage(end_ms - plan.round_ms, end_ms, blocks, (), (), {}, {}, {}, (stretch,))
+        )
 
     def take_batch(self, now_ms: int, batch: Batch, edition: Edition) -> Taken:
         plan, dossier, end_ms = edition.plan, self._dossier, batch.end_ms

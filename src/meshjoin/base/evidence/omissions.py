@@ -18,15 +18,14 @@ from typing import NamedTuple
 import numpy as np
 
 from meshjoin.base.evidence.proof import Unsettled
-from meshjoin.base.evidence.views import View
+from meshjoin.base.evidence.views import Spans, View, outside
 from meshjoin.deployment import Station
+from meshjoin.net.ports import NEVER
 from meshjoin.planner import boxes as box
 from meshjoin.query.boxes import Boxes, Readings
 from meshjoin.query.join import Join
 from meshjoin.store.tables import Gap
 from meshjoin.wire.band import NOTHING, Band, hull
-
-Spans = list[tuple[int, int]]
 
 
 class Omissions(NamedTuple):
@@ -37,13 +36,7 @@ class Omissions(NamedTuple):
 
     def kept(self, readings: Readings) -> Readings:
         """They must be in the order of their stations."""
-        if not (self.excluded or self.gaps):
-            return readings
-        is_kept = ~np.isin(readings.station, self.excluded)
-        for station, spans in self.gaps.items():
-            own = slice(*readings.station.searchsorted([station, station + 1]))
-            is_kept[own] = np.ravel(spans).searchsorted(readings.ts[own], "right") % 2 == 0
-        return Readings(*(column[is_kept] for column in readings))
+        return outside(readings, {**self.gaps, **{station: [(0, NEVER)] for station in self.excluded}})
 
     def by_node(self, stations: Sequence[Station]) -> tuple[tuple[int, ...], tuple[Gap, ...]]:
         """As a report gives them."""

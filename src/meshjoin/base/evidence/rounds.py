@@ -21,6 +21,15 @@ from meshjoin.wire.batch import Readings
 from meshjoin.wire.plan import Mode, due_windows
 
 
+class Stretch(NamedTuple):
+    """One source's own result over part of a window, in each block of its `Coverage`. Empty with no match."""
+
+    station: int
+    start_ms: int
+    end_ms: int
+    row: tuple[int, ...]
+
+
 class Coverage(NamedTuple):
     """One batch, by station."""
 
@@ -32,18 +41,20 @@ class Coverage(NamedTuple):
     bands: Mapping[int, Band]  # for a block behind bands, all that these quiet sources have said
     peaks: Mapping[int, Readings]  # that came in place of readings
     results: Mapping[tuple[BlockKey, int], Partials]  # by block and the start of the window
+    stretches: tuple[Stretch, ...] = ()  # of sources that a hole has kept out of every batch
 
     def as_json(self) -> list[Any]:
         results = [(output, list(partials.items())) for output, partials in self.results.items()]
         mappings = [list(mapping.items()) for mapping in (self.blocks, self.bands, self.peaks)]
-        return [self.start_ms, self.end_ms, self.covered, self.unread, *mappings, results]
+        return [self.start_ms, self.end_ms, self.covered, self.unread, *mappings, results, *self.stretches]
 
     @classmethod
     def of_json(cls, data: list[Any]) -> "Coverage":
-        start_ms, end_ms, covered, unread, blocks, bands, peaks, results = _tuples(data)
+        start_ms, end_ms, covered, unread, blocks, bands, peaks, results, *rest = _tuples(data)
         blocks = {key: (Mode(mode), size_ms) for key, (mode, size_ms) in blocks}
         results = {output: dict(partials) for output, partials in results}
-        return cls(start_ms, end_ms, blocks, covered, unread, dict(bands), dict(peaks), results)
+        stretches = tuple(map(Stretch._make, rest))
+        return cls(start_ms, end_ms, blocks, covered, unread, dict(bands), dict(peaks), results, stretches)
 
 
 @dataclass(eq=False)
@@ -114,6 +125,17 @@ def counted(rounds: list[Round], key: BlockKey) -> list[Coverage]:
         if batch.blocks[key][0] == Mode.FLAGS or taken.isdisjoint(batch.covered):
             chosen.append(batch)
             taken.update(batch.covered)
+    return chosen
+
+
+def counted_stretches(batches: list[Coverage]) -> list[Stretch]:
+    """Of one pane's counted batches, so that no reading is in two results. In order."""
+    if not (stretches := sorted(stretch for batch in batches for stretch in batch.stretches)):
+        return []
+    covered, chosen = {station for batch in batches for station in batch.covered}, list[Stretch]()
+    for stretch in (stretch for stretch in stretches if stretch.station not in covered):
+        if not chosen or (chosen[-1].station, chosen[-1].end_ms) <= stretch[:2]:
+            chosen.append(stretch)
     return chosen
 
 

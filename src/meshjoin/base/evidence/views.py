@@ -14,6 +14,8 @@ from meshjoin.wire.band import NOTHING, Band
 from meshjoin.wire.batch import Readings as SourceReadings
 from meshjoin.wire.series import Reading
 
+Spans = list[tuple[int, int]]  # in order, and none overlaps another
+
 
 class Voucher(NamedTuple):
     """In this span these sources hold back nothing that matters, or nothing outside their bands."""
@@ -54,8 +56,14 @@ class View:
     """`unseen` bounds the readings that could matter to the block, and that the base does not have."""
 
     def __init__(
-        self, of: SpanView, vouchers: Sequence[Voucher], peaks: Mapping[int, SourceReadings]
+        self,
+        of: SpanView,
+        vouchers: Sequence[Voucher],
+        peaks: Mapping[int, SourceReadings],
+        summed: Mapping[int, Spans] | None = None,
     ) -> None:
+        """`summed` are the spans for which single sources have given their own results."""
+        self._summed = summed or {}
         self.ledger, self.span, self.was_down = of.ledger, of.span, of.was_down
         self.unseen = Boxes(of.unseen.lo.copy(), of.unseen.hi.copy())
         self.askable = of.askable.copy()  # the source could still narrow `unseen`
@@ -77,10 +85,11 @@ class View:
         vouched = np.array(
             [np.logical_or.reduce([nobody, *(v.sources for v in each)]) for *_, each in self._slices]
         )
-        throughout, in_part = np.asarray(vouched.all(axis=0)), vouched.any(axis=0)
+        throughout, in_part = np.asarray(vouched.all(axis=0)), np.asarray(vouched.any(axis=0))
         throughout[[station for voucher in vouchers for station in voucher.bands]] = False
         self.unseen.lo[throughout], self.unseen.hi[throughout] = box.empty((1, 1))
         self.askable[throughout] = self.unheard[throughout] = self.has_lost[throughout] = False
+        in_part[list(self._summed)] = True
         others = np.flatnonzero(in_part & ~throughout & ~is_whole).tolist()
         _summarise(self, others, [self.lacking(station) for station in others])
         self.either = box.hull(self.seen, self.unseen)
@@ -109,6 +118,10 @@ class View:
                 for span in self.ledger.unseen(station, start_ms, end_ms):
                     if narrower := band.meet(span.unseen, voucher.bands[station]):
                         found.append(span._replace(unseen=narrower))
+        for start_ms, end_ms in self._summed.get(station, ()):
+            before = (span._replace(end_ms=min(span.end_ms, start_ms)) for span in found)
+            after = (span._replace(start_ms=max(span.start_ms, end_ms)) for span in found)
+            found = [span for span in (*before, *after) if span.start_ms < span.end_ms]
         return found
 
 
@@ -127,6 +140,17 @@ def _summarise(view: SpanView | View, stations: list[int], lacking: list[list[Sp
             *rows, strict=True
         )
         view.unseen.lo[stations], view.unseen.hi[stations] = box.of_bands(bands, view.unseen.lo.shape[1])
+
+
+def outside(readings: Readings, spans: Mapping[int, Spans]) -> Readings:
+    """Those that lie in no span of their station. They must be in the order of their stations."""
+    if not spans:
+        return readings
+    is_kept = np.ones(len(readings.ts), bool)
+    for station, own_spans in spans.items():
+        own = slice(*readings.station.searchsorted([station, station + 1]))
+        is_kept[own] = np.ravel(own_spans).searchsorted(readings.ts[own], "right") % 2 == 0
+    return Readings(*(column[is_kept] for column in readings))
 
 
 def with_peaks(
