@@ -81,7 +81,7 @@ def check_short_spans(
     for report, until_ms in with_expiry(version.reports, version.revised_until_ms):
         if not (gaps := [gap for gap in report.left_out if gap.node in deployment.index_of]):
             continue
-        # One that should not be named at all is the concern of `check_naming`.
+        # One that should not be named, at first or 600 s after the window, is the concern of `check_naming`.
         from_ms, due_ms = _excusable_span(report, True, deadline_ms, outages)
         watched_ms = max(due_ms, report.reported_at)
         innocent = _unexcused({gap.node for gap in gaps}, report, from_ms, watched_ms, deployment, outages)
@@ -89,7 +89,10 @@ def check_short_spans(
         later = ((at_ms, at_ms) for at_ms in _moments_to_look(report, until_ms, outages))
         for at_ms, to_ms in [(report.reported_at, watched_ms), *later]:
             cut_off = outages.maybe_cut_off(at_ms - CATCH_UP_MS, to_ms)
-            back = ((node, ts) for node, ts in saved if not cut_off[deployment.index_of[node]])
+            back = [(node, ts) for node, ts in saved if not cut_off[deployment.index_of[node]]]
+            if at_ms >= report.window_end + CATCH_UP_MS:
+                window = report.window_start, report.window_end
+                back = [(node, ts) for node, ts in back if outages.has_hole(node, *window, at_ms)]
             if overdue := {node for node, ts in back if not outages.near_doubt(node, ts, at_ms).all()}:
                 yield _overdue(report, "leaves out sound readings of", overdue, at_ms)
                 break
