@@ -100,7 +100,7 @@ def hour_of_storm(*queries, gauges="rain rain"):
 @pytest.mark.parametrize("name", HOURLY)
 def test_a_source_sums_a_long_window_itself_between_its_holes(name):
     mesh = hour_of_storm(HOURLY[name])
-    down_s = 3_605 if name == "rolling" else 3_590  # a source that is down when a pane ends is asked for it
+    down_s = 3_601 if name == "rolling" else 3_590  # a source that is down when a pane ends is asked for it
     mesh.run_to(down_s).fault("crash", SECOND, for_s=3_610 - down_s)
     for at_s, kind in ((4_004, "crash"), (4_304, "pause"), (7_174, "crash")):
         mesh.run_to(at_s).fault(kind, SECOND, for_s=20)
