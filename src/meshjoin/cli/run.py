@@ -53,6 +53,14 @@ Speed = Annotated[
     float | None,
     Option(min=0.01, max=1e6, help="Times real time.", show_default="what suits this machine"),
 ]
+# Gains a store that outlives its disk. Off, since only the operator knows of a second disk: the log then lies
+# beside the store. Turn it on wherever there is one. See journal/decisions/commit-log.md.
+CommitLog = Annotated[
+    Path | None,
+    Option(
+        metavar="FILE", help="Keep the store's second copy there: on another disk.", show_default="beside it"
+    ),
+]
 # Gains reports for those who follow a broker. The gain was not measured. Off, since it needs a broker's
 # address. Turn it on to feed another system. See journal/decisions/serving.md.
 Mqtt = Annotated[
@@ -90,7 +98,7 @@ def simulate(
     loaded = _prepare(scenario, out, force)
     stops: list[bool] = []
     started_s = time.monotonic()
-    with _stopped_by_signals(lambda: stops.append(True)), RunDisplay(loaded.deployment, out) as display:
+    with stopped_by_signals(lambda: stops.append(True)), RunDisplay(loaded.deployment, out) as display:
 
         def progress(now_ms: int) -> None:
             display.show_time(now_ms)
@@ -124,6 +132,7 @@ def run(
     keep_serving: Annotated[
         bool, Option("--keep-serving", help="Go on serving the console after the run, until Ctrl-C.")
     ] = False,
+    commit_log: CommitLog = None,
     mqtt: Mqtt = None,
     cluster: Cluster = None,
     medium_port: MediumPort = 0,
@@ -136,7 +145,7 @@ def run(
     from meshjoin.emulator.run_folder import is_finished
     from meshjoin.scenario.kept import keep_tables
 
-    broker, access = _broker(mqtt), None
+    broker, access = broker_at(mqtt), None
     if resume:
         if force or cluster:
             raise typer.BadParameter("it goes with neither --force nor --cluster", param_hint="--resume")
@@ -155,7 +164,13 @@ def run(
         )
         nodes, seed = len(loaded.deployment.stations), loaded.seed if seed is None else seed
         options = Options(
-            speed or default_speed(nodes), strategy, seed, service, machines=machines, resume=resume
+            speed or default_speed(nodes),
+            strategy,
+            seed,
+            service,
+            machines=machines,
+            resume=resume,
+            commit_log=commit_log,
         )
         live = LiveRun(loaded, out, options)
         access.save(out)
@@ -181,7 +196,7 @@ def run(
             sum_up(summary)
             print(f"The console stays at {access.console_url} until you press Ctrl-C.", flush=True)
 
-        with _stopped_by_signals(live.stop), display:
+        with stopped_by_signals(live.stop), display:
             summary = live.run(show, linger if keep_serving else None)
     if not shown:
         sum_up(summary)
@@ -209,7 +224,7 @@ def _send_backlog(broker: Broker, scenario: Scenario, out: Path) -> bool:
         publisher = Publisher(broker, Results(archive, deployment, scenario.origin, run_id), out)
         if publisher.backlog:
             log_to(out)
-            with _stopped_by_signals(stop.set):
+            with stopped_by_signals(stop.set):
                 print(f"Waiting for the MQTT broker to take {publisher.backlog:,} reports.", flush=True)
                 publisher.finish(stop)
     if unsent := publisher.backlog:
@@ -267,7 +282,7 @@ def _own_up(live: LiveRun) -> None:
         print(f"Programs failed, which is a bug. Restarts: {live.failures}. See {FAILURES_NAME} in the run.")
 
 
-def _broker(url: str | None) -> Broker | None:
+def broker_at(url: str | None) -> Broker | None:
     try:
         return Broker.parse(url) if url else None
     except ValueError as error:
@@ -287,7 +302,7 @@ def _prepare(folder: Path, out: Path, force: bool, resume: bool = False) -> Scen
 
 
 @contextmanager
-def _stopped_by_signals(stop: Callable[[], None]) -> Iterator[None]:
+def stopped_by_signals(stop: Callable[[], None]) -> Iterator[None]:
     """Ask a run to stop between events, instead of breaking into one. Under nohup, SIGHUP stays ignored."""
     heeded = [n for n in STOP_SIGNALS if n != signal.SIGHUP or signal.getsignal(n) != signal.SIG_IGN]
     before = {number: signal.signal(number, lambda *_: stop()) for number in heeded}
