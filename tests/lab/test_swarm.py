@@ -29,7 +29,7 @@ from tests.support.seeds import QUICK_SEEDS, SHORT_SWARM
 
 FULL_SIZE_CORES = 16  # each such seed takes five minutes
 LATE_REPORTS = {  # that name a reachable source; no more are allowed
-    **{"952036-odd": 3, "31333": 1, "120-full": 13, "412-full": 14, "6071-full": 15, "12055-full": 16},
+    **{"952036-odd": 3, "31333": 1, "120-full": 13, "12055-full": 16},
     **{"940002-full": 5, "940003-full": 14, "940012-full": 1, "940036-full": 1},
     **{"940112-full": 2, "940116-full": 2, "940126-full": 13},
 }

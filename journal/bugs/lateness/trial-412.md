@@ -22,3 +22,5 @@ Together with the mend of [120](trial-120.md), the whole trial holds, and the re
 **Cost.** No flood is added, but this one is longer, and its answers have no flow control. Battery life was not measured.
 
 **Tried and failed.** To drop the bare flood, or let it ask, in the last chance alone changes nothing, as it goes out just before. To shorten the pause after it to 8 s leaves 2 of 8 late, as does the mend of 120 alone.
+
+**Since.** The trial has held since [one more bit in some batches](../answers/long-summary-hides-a-dead-sensor.md) changed its traffic, and is in `once_failed/`. That is luck: the cause above is not mended.

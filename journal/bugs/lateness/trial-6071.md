@@ -71,3 +71,5 @@ The whole trial holds at `42876b1` on these faults. Which change to the nodes or
 
 With both, the window to 1380 s holds in 3 of 3 seeds from 1395 s. In real overload it changes little: over three seeds, 741 sources are named against 729 in an incident of trial 940002, and 4 against 14 in one of trial 120.
 With it, whole runs of 6071 and 12055 are on time. But in trial 940003 it [keeps a real jam going](three-mends-for-the-last-seconds.md), and the backlog starves.
+
+**Since.** The trial has held since [one more bit in some batches](../answers/long-summary-hides-a-dead-sensor.md) changed its traffic, and is in `once_failed/`. That is luck: the cause above is not mended.
