@@ -1,5 +1,7 @@
 """A base that reaches its mesh over a wire, in virtual time."""
 
+from types import SimpleNamespace
+
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
@@ -8,6 +10,7 @@ from meshjoin.gateway import messages as g
 from meshjoin.gateway import program
 from meshjoin.gateway.program import ORDER_LIFE_MS, GatewayProgram, Kept
 from meshjoin.gateway.remote import RemoteGateway
+from meshjoin.wire import codec
 from meshjoin.wire import messages as m
 from tests.support.basin import SETTINGS, compiled
 from tests.support.channel import KEY
@@ -61,8 +64,12 @@ def test_a_wire_that_is_cut_for_a_while_costs_only_time():
     assert mesh.verdict().violations == () and are_all_complete_at_once(mesh)
 
 
-def test_during_a_long_cut_every_window_is_on_time_and_says_what_it_lacks():
+@pytest.mark.parametrize("does_base_restart", [False, True])
+def test_during_a_long_cut_every_window_is_on_time_and_says_what_it_lacks(does_base_restart):
     mesh = storm()
+    if does_base_restart:
+        mesh.base.kill_base()
+        mesh.base.start_base(340_000)
     mesh.base.cut()
     mesh.run_to(560).base.plug_in(560_000)
     first = [report for report in mesh.run_to(700).reports() if report.revision == 0]
@@ -109,6 +116,15 @@ def test_a_base_that_has_lost_its_plan_learns_it_from_the_gateway():
     assert (remote.log, noted) == (stored, [])
     remote.on_message(NOW_MS, g.Holds(later), None)
     assert (remote.log, noted) == (later, [True])
+
+
+@pytest.mark.parametrize(("waited_ms", "is_news"), [(20_000, True), (40_000, False)])
+def test_word_of_health_outlasts_a_busy_base_but_not_an_outage_and_evidence_outlasts_both(waited_ms, is_news):
+    facts, taken = [m.Hole(3, 30_000, 60_000, False), m.Alive(4)], []
+    base = SimpleNamespace(on_arrival=lambda now_ms, neighbour, arrival: taken.extend(arrival.facts))
+    heard = g.Heard(NOW_MS, 1, 1, codec.encode(m.Detour(0, 0, facts), NOW_MS))
+    RemoteGateway(SETTINGS, NOW_MS, b"", lambda: None).on_message(NOW_MS + waited_ms, heard, base)
+    assert taken == facts[: 1 + is_news]
 
 
 def connected(kept=Kept(), keep=lambda kept: None):  # noqa: B008
