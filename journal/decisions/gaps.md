@@ -29,7 +29,8 @@ A gap that covers the whole window is given as `excluded`, so a client that know
 **Traffic.** None changes. The base already fetched all that survives of a source with a hole, and then threw it away. `creek-gaps` has the same 19,573 frames.
 
 **The verifier** holds each report to the rule when it is published, as well as whenever a node has been back for 600 s. It skips a node that should not have been named at all, which is already
-a broken promise, and a run with no `gaps` column.
+a broken promise, and a run with no `gaps` column. It makes one complaint for each report:
+with two, the overloaded trial 940003 seemed to go from 494 broken promises to 696 with the very same frames, though no further report was at fault.
 
 **Names.** `Gaps` used to be the unsettled pairs of a block. That is now `Unsettled`, and a gap is only ever a span.
 

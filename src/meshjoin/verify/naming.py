@@ -60,42 +60,52 @@ def _check_still_named(
             return
 
 
-def check_excluded(version: Version, deployment: Deployment, outages: Outages) -> Iterator[Violation]:
-    """A hole keeps a node named, but excluded from a summary only if the hole ends in a reboot."""
-    for report, until_ms in with_expiry(version.reports, version.revised_until_ms):
-        excluded = set(report.excluded).intersection(deployment.index_of)
-        window = report.window_start, report.window_end
-        for at_ms in _moments_to_look(report, until_ms, outages) if excluded else ():
-            cut_off = outages.maybe_cut_off(at_ms - CATCH_UP_MS, at_ms)
-            back = (node for node in excluded if not cut_off[deployment.index_of[node]])
-            if overdue := {node for node in back if not outages.log_in_doubt(node, *window, at_ms)}:
-                yield _overdue(report, "excludes", overdue, at_ms)
-                break
-
-
-def check_short_spans(
+def check_left_out(
     version: Version, record: Record, deployment: Deployment, outages: Outages
 ) -> Iterator[Violation]:
-    """Of a node that has long been reachable, a summary leaves out only what is near a gap in its log."""
-    deadline_ms = deployment.settings.deadline_ms
+    """One complaint for each report of a summary that leaves out too much."""
     for report, until_ms in with_expiry(version.reports, version.revised_until_ms):
-        if not (gaps := [gap for gap in report.left_out if gap.node in deployment.index_of]):
-            continue
-        # One that should not be named, at first or 600 s after the window, is the concern of `check_naming`.
-        from_ms, due_ms = _excusable_span(report, True, deadline_ms, outages)
-        watched_ms = max(due_ms, report.reported_at)
-        innocent = _unexcused({gap.node for gap in gaps}, report, from_ms, watched_ms, deployment, outages)
-        saved = [(gap.node, record.saved_in(gap)) for gap in gaps if gap.node not in innocent]
-        later = ((at_ms, at_ms) for at_ms in _moments_to_look(report, until_ms, outages))
-        for at_ms, to_ms in [(report.reported_at, watched_ms), *later]:
-            cut_off = outages.maybe_cut_off(at_ms - CATCH_UP_MS, to_ms)
-            back = [(node, ts) for node, ts in saved if not cut_off[deployment.index_of[node]]]
-            if at_ms >= report.window_end + CATCH_UP_MS:
-                window = report.window_start, report.window_end
-                back = [(node, ts) for node, ts in back if outages.has_hole(node, *window, at_ms)]
-            if overdue := {node for node, ts in back if not outages.near_doubt(node, ts, at_ms).all()}:
-                yield _overdue(report, "leaves out sound readings of", overdue, at_ms)
-                break
+        found = _check_excluded(report, until_ms, deployment, outages) if report.excluded else None
+        if not found and report.left_out and record.has_gaps:
+            found = _check_short_spans(report, until_ms, record, deployment, outages)
+        if found:
+            yield found
+
+
+def _check_excluded(
+    report: Report, until_ms: int, deployment: Deployment, outages: Outages
+) -> Violation | None:
+    """A hole keeps a node named, but excluded from a summary only if the hole ends in a reboot."""
+    excluded = set(report.excluded).intersection(deployment.index_of)
+    window = report.window_start, report.window_end
+    for at_ms in _moments_to_look(report, until_ms, outages):
+        cut_off = outages.maybe_cut_off(at_ms - CATCH_UP_MS, at_ms)
+        back = (node for node in excluded if not cut_off[deployment.index_of[node]])
+        if overdue := {node for node in back if not outages.log_in_doubt(node, *window, at_ms)}:
+            return _overdue(report, "excludes", overdue, at_ms)
+    return None
+
+
+def _check_short_spans(
+    report: Report, until_ms: int, record: Record, deployment: Deployment, outages: Outages
+) -> Violation | None:
+    """Of a node that has long been reachable, a summary leaves out only what is near a gap in its log.
+
+    One that should not be named at first, or 600 s after the window, is the concern of `check_naming`."""
+    gaps = [gap for gap in report.left_out if gap.node in deployment.index_of]
+    from_ms, due_ms = _excusable_span(report, True, deployment.settings.deadline_ms, outages)
+    watched_ms, window = max(due_ms, report.reported_at), (report.window_start, report.window_end)
+    innocent = _unexcused({gap.node for gap in gaps}, report, from_ms, watched_ms, deployment, outages)
+    saved = [(gap.node, record.saved_in(gap)) for gap in gaps if gap.node not in innocent]
+    later = ((at_ms, at_ms) for at_ms in _moments_to_look(report, until_ms, outages))
+    for at_ms, to_ms in [(report.reported_at, watched_ms), *later]:
+        cut_off = outages.maybe_cut_off(at_ms - CATCH_UP_MS, to_ms)
+        back = [(node, ts) for node, ts in saved if not cut_off[deployment.index_of[node]]]
+        if at_ms >= report.window_end + CATCH_UP_MS:
+            back = [(node, ts) for node, ts in back if outages.has_hole(node, *window, at_ms)]
+        if overdue := {node for node, ts in back if not outages.near_doubt(node, ts, at_ms).all()}:
+            return _overdue(report, "leaves out sound readings of", overdue, at_ms)
+    return None
 
 
 def _moments_to_look(report: Report, until_ms: int, outages: Outages) -> list[int]:

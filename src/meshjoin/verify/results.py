@@ -80,9 +80,7 @@ class ResultCheck:
         rows = pa.concat_tables(files, promote_options="permissive") if files else None
         yield from failures.check_failures(truth, meaning, version, rows)
         if meaning.is_summary:
-            yield from naming.check_excluded(version, self._deployment, self._outages)
-            if self._record.has_gaps:
-                yield from naming.check_short_spans(version, self._record, self._deployment, self._outages)
+            yield from naming.check_left_out(version, self._record, self._deployment, self._outages)
             given = summaries.rows_by_report(rows)
             yield from self._each_window(
                 reports, partial(summaries.check_window, truth, meaning, given, self._word)
