@@ -37,6 +37,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | around it | |
 |---|---|
 | [strict-sql](decisions/strict-sql.md), [query-evaluation](decisions/query-evaluation.md) | the SQL front end, and its three evaluators |
+| [gaps](decisions/gaps.md) | what a summary leaves out of a source that rebooted or is cut off |
 | [fidelity](decisions/fidelity.md) | checking that sqlglot has read a query as DuckDB does |
 | [pushdown](decisions/pushdown.md) | any SELECT: proving which readings can stay at home |
 | [sandbox](decisions/sandbox.md), [answers](decisions/answers.md) | DuckDB at the base: its limits, its speed, and which rows are in doubt |

@@ -2,6 +2,7 @@
 
 | entry | what went wrong | what the fix cost |
 |---|---|---|
+| [ageing-window-asks-for-ever](ageing-window-asks-for-ever.md) | The partner of a long-dead source was asked for the same span for ever | None. |
 | [bad-window-ends-query](bad-window-ends-query.md) | One window's division by zero ended a query for good | Reports gain `failure`, queries lose `suspended`, and the store's schema is version 3, so an older store is refused, and left as it is. |
 | [chained-aggregate-fails](chained-aggregate-fails.md) | The checks on a query overlooked the column before the dot of a chained call | None. |
 | [corrupt-answer-crashes-base](corrupt-answer-crashes-base.md) | One query's corrupt answer took the base down | One more pass over each answer, inside the sandbox. |
@@ -17,7 +18,7 @@
 | [impossible-cast-fails-every-window](impossible-cast-fails-every-window.md) | `ts = INTERVAL '1 minute 30 seconds'` was admitted, and failed in every window | A new text is bound once more. |
 | [interval-beside-a-window-function](interval-beside-a-window-function.md) | An `INTERVAL` beside a window function that is ordered by `ts` became milliseconds | A text is bound once more for each such interval, and may have at most 40 of them. |
 | [join-by-type](join-by-type.md) | A join of one of DuckDB's internal types was admitted, and returned corrupt values | None. |
-| [long-summary-hides-a-dead-sensor](long-summary-hides-a-dead-sensor.md) | A summary of several rounds never lists a dead sensor in `no_reading` | None. |
+| [long-summary-hides-a-dead-sensor](long-summary-hides-a-dead-sensor.md) | Flags and totals of several rounds never listed a dead sensor in `no_reading` | A bit or a few in a batch that has a blank source as such a window ends. |
 | [lost-write-at-the-oldest-record](lost-write-at-the-oldest-record.md) | A write that the flash confirmed and did not keep can make overwritten readings pass for a pause | The format of the flash changes, but not the size of a record. |
 | [name-with-two-meanings](name-with-two-meanings.md) | A name that DuckDB binds to something else was pushed down, and complete windows were wrong | Such conditions are left to the base. |
 | [nan-constant-crashes-the-base](nan-constant-crashes-the-base.md) | A NaN constant crashed the check of casts | None. |
@@ -30,6 +31,7 @@
 | [passing-failure-is-final](passing-failure-is-final.md) | A window that had an answer was failed for good, because its sandboxes were killed or it was never tried | A query that always overruns spends 15 s on every window in the end, even after it is dropped. |
 | [percentile-is-a-listing](percentile-is-a-listing.md) | A percentile written with `WITHIN GROUP` was taken for a listing, and published a false row for good | A SELECT or a join in parentheses of its own is now a summary, as the verifier always took it to be. |
 | [pivot-after-cross-join](pivot-after-cross-join.md) | A `WHERE` was pushed beneath an `UNPIVOT`, and a complete window had a wrong count | Such a query ships all its readings. |
+| [proof-of-old-readings-is-let-go](proof-of-old-readings-is-let-go.md) | A summary of the past dropped a source whose readings were all stored | One small row in the store every ten minutes. |
 | [question-calls-hole-late](question-calls-hole-late.md) | A question about a span with a reboot waited out its patience, and called the hole `late` | None. |
 | [question-reuses-an-old-table](question-reuses-an-old-table.md) | A question that was asked after a table had changed was answered from the old table | A retry that crosses a change of any table makes a second question. |
 | [replayed-wave](replayed-wave.md) | A lost wave that was replayed four rounds later was taken for the present round | With rounds under 7.5 s, a relative wave is dropped after four rounds in a queue, where it used to wait 30 s. |
