@@ -63,6 +63,7 @@ was then not silent. So that promise is unchecked across a wire that fails: it n
 - **Facts and orders travel in the mesh's own code,** so a change to it needs none here. It does mean that gateway and base must be upgraded together when that code changes: raise `VERSION`.
 - **`State` is a mirror, not a call.** The base asks its gateway a dozen things, and may not wait for any. At first it went every 100 ms, which made 766 bytes a second on `creek`,
   or 2 GB a month. Sent when it changes, and every 5 s, it makes 64, with the same reports and energy. Only an emulated clock asks for the old rate. Neither figure counts pings or TLS.
+  With the 900 nodes of `front` a gateway sends 188 bytes a second, and 5,869 in its busiest: half of what a serial line carries.
 
 ## Wrong guesses
 

@@ -21,7 +21,7 @@ from meshjoin.wire.bits import Malformed
 DIALLING_MS = 10_000  # that a base which has just started waits for its gateway, before it takes it for deaf
 NEWS_MS = PACKET_LIFE_MS  # what was heard longer ago says nothing of the mesh's health now
 AHEAD_MS = 5_000  # that a stamp may be of the base's clock
-_LASTING = (m.Logged, m.Bounded, m.Hole, m.Subtotal, m.Packed, m.Confirm, m.Hello, m.Unplaced)
+_NEWS = (m.Alive, m.Battery, m.Broken, m.Degraded, m.Placed, m.Present, m.Spell, m.Status)
 
 
 class Listener(Protocol):
@@ -150,7 +150,7 @@ class RemoteGateway:
         if not isinstance(message, m.Upward | m.Detour | m.Reply):
             raise Malformed("a packet that holds no facts")
         if now_ms - at_ms > NEWS_MS:
-            return Arrival([fact for fact in message.facts if isinstance(fact, _LASTING)])
+            return Arrival([fact for fact in message.facts if not isinstance(fact, _NEWS)])
         reply = message if isinstance(message, m.Reply) else None
         return Arrival(message.facts, None, reply, isinstance(message, m.Detour))
 
