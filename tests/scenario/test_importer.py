@@ -53,8 +53,8 @@ def test_there_must_be_a_base(tmp_path):
 
 
 def test_a_file_with_no_usable_reading_says_why(tmp_path):
-    with pytest.raises(ScenarioError, match=r"no usable reading .*rain.csv:\d+: "):
-        imported(tmp_path, rain=RAIN.replace("2026-03-01", "Sunday"), **ALLOWED)
+    with pytest.raises(ScenarioError, match=r"no usable reading .*rain.csv:2: time must look like"):
+        imported(tmp_path, TWO_GAUGES, at_the_mill("mm", "1", "2").replace("2026-03-01", "Sunday"), **ALLOWED)
 
 
 def test_a_survey_finds_the_weak_points(tmp_path):
