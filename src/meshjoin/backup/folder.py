@@ -9,6 +9,7 @@ import json
 import os
 import re
 import shutil
+from collections.abc import Iterator
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -22,18 +23,18 @@ from meshjoin.emulator.upgrade import scenario_of
 from meshjoin.folder_lock import FolderLock
 from meshjoin.service.folder import CONFIG_NAME, UNIT_NAME
 from meshjoin.service.systemd import unit_for
-from meshjoin.store.snapshot import Contents, Snapshot
+from meshjoin.store.snapshot import Snapshot
 
 SCENARIO_NAME, DRAFT_NAME = "scenario", "restore.draft"
 SCENARIO_FILES = "*.toml", "*.csv", "*.sql", "readings/*", "history/*", "tables/*"
-LEFT_OUT = re.compile(r"(base\..*|emulator|scenario)(/.*)?|.*\.(pid|new)")
+LEFT_OUT = re.compile(r"base\..*|emulator|scenario|.*\.(pid|new)")
 """The store, which is read through SQLite, and its copies; the emulated nodes of a deployment, which are not
 the base's; a run's scenario, which is taken from wherever it lies; and what is of use only for a moment."""
 REBUILT_FROM_THE_LOG = "frames.parquet", "saved.parquet"
 
 
-def back_up(folder: Path, path: Path, scenario: Path | None = None) -> Contents:
-    """Raises OSError or UnreadableStore, and then leaves no file."""
+def back_up(folder: Path, path: Path, scenario: Path | None = None) -> int:
+    """Returns how many reports it holds. Raises OSError or UnreadableStore, and then leaves no file."""
     facts = facts_of(folder)
     if not (is_a_run(facts) or (folder / CONFIG_NAME).is_file()):
         raise FileNotFoundError(f"{folder} is not the folder of a run or of a deployment")
@@ -44,7 +45,7 @@ def back_up(folder: Path, path: Path, scenario: Path | None = None) -> Contents:
     with writing(path) as writer, ExitStack() as stack:
         if is_a_run(facts):
             _add_scenario(writer, _scenario_folder(folder, scenario))
-        with standing_still(folder):
+        with standing_still(folder) as is_stopped:
             growing = []
             for name in _names_in(folder):
                 with suppress(FileNotFoundError):  # a log that has just been rotated
@@ -54,17 +55,17 @@ def back_up(folder: Path, path: Path, scenario: Path | None = None) -> Contents:
                     else:
                         with (folder / name).open("rb") as file:
                             writer.add(name, file)
-            snapshot = stack.enter_context(closing(Snapshot(folder / STORE_NAME, key_of(folder))))
+            snapshot = stack.enter_context(closing(Snapshot(folder / STORE_NAME, key_of(folder), is_stopped)))
         for each in growing:
             writer.add(*each)
         copy = (
             Path(stack.enter_context(TemporaryDirectory(dir=path.parent, prefix=f".{path.name}.")))
             / STORE_NAME
         )
-        contents = snapshot.copy_to(copy)
+        reports = snapshot.copy_to(copy)
         with copy.open("rb") as file:
             writer.add(STORE_NAME, file)
-    return contents
+    return reports
 
 
 def restore(path: Path, folder: Path) -> bool:
@@ -94,10 +95,16 @@ def restore(path: Path, folder: Path) -> bool:
     return is_run
 
 
-def _names_in(folder: Path) -> list[str]:
-    names = (path.relative_to(folder).as_posix() for path in folder.rglob("*") if path.is_file())
+def _names_in(folder: Path, prefix: str = "") -> Iterator[str]:
+    """Unlike `rglob`, it follows a link to a folder, and raises at one that it cannot read."""
     unwanted = REBUILT_FROM_THE_LOG if (folder / LOG_NAME).exists() else ()
-    return sorted(name for name in names if not (LEFT_OUT.fullmatch(name) or name in unwanted))
+    for path in sorted(folder.iterdir()):
+        if LEFT_OUT.fullmatch(name := prefix + path.name) or name in unwanted:
+            continue
+        if path.is_dir():
+            yield from _names_in(path, f"{name}/")
+        elif path.is_file():
+            yield name
 
 
 def _scenario_folder(run: Path, given: Path | None) -> Path:
