@@ -37,6 +37,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | around it | |
 |---|---|
 | [strict-sql](decisions/strict-sql.md), [query-evaluation](decisions/query-evaluation.md) | the SQL front end, and its three evaluators |
+| [gaps](decisions/gaps.md) | what a summary leaves out of a source that rebooted or is cut off |
 | [fidelity](decisions/fidelity.md) | checking that sqlglot has read a query as DuckDB does |
 | [pushdown](decisions/pushdown.md) | any SELECT: proving which readings can stay at home |
 | [sandbox](decisions/sandbox.md), [answers](decisions/answers.md) | DuckDB at the base: its limits, its speed, and which rows are in doubt |
@@ -50,9 +51,11 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [first-minutes](decisions/first-minutes.md) | how soon and how steadily `make run` shows results |
 | [import](decisions/import.md) | field data that does not fit a node |
 | [verifying-any-query](decisions/verifying-any-query.md) | the truth of summaries, and of queries that change while they run |
+| [gateway](decisions/gateway.md), [service](decisions/service.md) | a base that runs for ever behind a gateway, and what it still lacks |
 | [serving](decisions/serving.md), [console](decisions/console.md) | the API and the console |
 | [backups](decisions/backups.md), [resume](decisions/resume.md) | a base that loses its disk, and a run that is killed |
 | [past](decisions/past.md) | questions about the past, beside the live windows |
 | [replays](decisions/replays.md) | turning replays away when the nonce does not come from the clock |
 | [store](decisions/store.md) | a store that grows all season |
+| [commit-log](decisions/commit-log.md) | a second copy of the store, and how either rebuilds the other |
 | [lost-writes](decisions/lost-writes.md) | a store that fills up, is wiped or is restored |
