@@ -10,7 +10,7 @@ from meshjoin.scenario.model import ScenarioError
 from meshjoin.scenario.topology import survey
 from meshjoin.verify.verdict import verify
 from tests.support.importing import TWO_GAUGES, at_the_mill, imported, measured, said, static, with_column
-from tests.support.surveys import RAIN, STATIONS
+from tests.support.surveys import STATIONS
 
 ALLOWED = {"may_round": ["pressure"], "gaps": Gaps.DROP, "missing": ["99999"], "skip_bad_lines": True}
 
