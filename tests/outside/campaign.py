@@ -28,7 +28,10 @@ TRIALS = (
 def main(folder: Path, jobs: int = 4, add_to_seeds: int = 0) -> None:
     trials = [replace(trial, seed=trial.seed + add_to_seeds) for trial in TRIALS]
     with ProcessPoolExecutor(jobs) as pool:
-        verdicts = [pool.submit(judge, trial, folder / str(trial.seed)) for trial in trials]
+        verdicts = [  # two trials may share a seed, and each needs a record of its own
+            pool.submit(judge, trial, folder / f"{number}-seed-{trial.seed}")
+            for number, trial in enumerate(trials, 1)
+        ]
         for trial, verdict in zip(trials, verdicts, strict=True):
             print(trial, verdict.exception() or verdict.result().text, sep="\n", end="\n\n", flush=True)
     raise typer.Exit(0 if all(not each.exception() and each.result().ok for each in verdicts) else 1)
