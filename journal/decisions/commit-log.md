@@ -67,7 +67,7 @@ CI makes a record with six. `tests/store/test_copies.py` also kills a rebuild be
 - A start that reads only the small tables believed the last report's number. So the position now holds that, the last chunk's, and a checksum of the schema.
 
 **Deleted:** the watch that killed the base, the wait for a reader of a restored store, the stop for a stray `-wal`, `serve/unconfirmed.py`, the handshake behind it, and `Host.look`.
-The price: if *both* copies are lost by hand after a kill, the changes of the last second are not put back.
+The price: if *both* copies are lost by hand after a kill, the changes of the last second are not put back. [An independent check](../checks/2027-01-08-store.md) therefore brought a smaller handshake back.
 
 **Kept, though it was expected to go:** renumbering, the legs, `serve/cursors.py`, `emulator/readers.py` and `emulator/backups.py`. Each serves only the loss of every copy,
 but `wipe` and `rollback` still cause that, and the contract and the API's documents still say what follows.

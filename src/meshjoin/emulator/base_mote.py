@@ -1,7 +1,7 @@
 """The base as the world sees it: a mote with a disk instead of flash, and an operator who gives it orders.
 
 An order is kept until the store shows it. The operator also keeps a copy of the catalog, which takes in each
-change within a second, and all of them before a fault takes both copies of the store. Whenever the base
+change before that is confirmed, and within a second each that the base makes of itself. Whenever the base
 starts, it is first given what its store lacks of that copy, however that was lost, and then the orders.
 """
 

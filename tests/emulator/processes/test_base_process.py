@@ -1,6 +1,7 @@
-"""The base's process, given its events by hand: when it may start, and when its service may answer."""
+"""The base's process, given its events by hand: when its service may answer, and when it may confirm."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
 import pytest
@@ -12,6 +13,7 @@ from meshjoin.emulator.processes.base_process import BaseProcess, BaseSetup
 from meshjoin.emulator.processes.service import BaseHandle, Service
 from tests.support.disk import Disk
 from tests.support.mesh import FLASH_FLOOD, deployment_of
+from tests.support.served import eventually
 
 DEPLOYMENT = deployment_of("base", "soil", "rain")
 KEY = bytes(16)
@@ -58,3 +60,16 @@ def test_a_base_whose_disk_fills_as_it_starts_waits_for_room(tmp_path, monkeypat
         process.respond("close", 10_000)
     assert disk.refusals > 2
     Archive(path, DEPLOYMENT).recover(KEY, is_thorough=True)
+
+
+def test_a_change_is_confirmed_only_once_the_emulator_has_noted_it(tmp_path):
+    handle = BaseHandle(DEPLOYMENT, tmp_path / "base.sqlite", tmp_path)
+    with base_at(handle.store_path) as base, ThreadPoolExecutor() as service:
+        answer = service.submit(handle.call, lambda base, now_ms: base.desk.submit(now_ms, FLASH_FLOOD))
+        requests = eventually(
+            lambda: handle.run_calls(base) or handle.emulator.take_requests() or answer.done()
+        )
+        assert not answer.done()
+        [(ticket, what, _)] = requests
+        handle.emulator.resolve(ticket, None, None)
+        assert what == "note_changes" and answer.result().admitted

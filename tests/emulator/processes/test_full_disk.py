@@ -104,21 +104,31 @@ def test_a_run_that_is_stopped_on_a_full_disk_says_so_and_can_be_resumed(tmp_pat
     assert saved_s(tmp_path, 2) == list(range(2, 100, 10))
 
 
-def changer_on_a_full_disk(handle):
-    """A service. Its store takes changes that the medium's log has no room for. Only then is there room."""
+def reader_behind_a_change(handle):
+    """A service. Its store takes a change that the medium's log has no room for."""
+    changed = threading.Event()
+
+    def change(base, now_ms):
+        base.catalog_version += 1
+        changed.set()
+
     while resource.prlimit(os.getppid(), resource.RLIMIT_FSIZE) == ROOM:
         time.sleep(0.01)
+    (changing := threading.Thread(target=handle.call, args=[change])).start()
+    changed.wait()
     for _ in range(10):
-        handle.call(lambda base, now_ms: setattr(base, "catalog_version", base.catalog_version + 1))
+        handle.call(lambda base, now_ms: None)
+    was_held_back = changing.is_alive()
     limit(os.getppid(), ROOM[0])
+    assert was_held_back
 
 
 def fill_as_a_second_begins(live):
     live.world.agenda.at(20_999_999, limit, 0, 1)
 
 
-def test_the_base_answers_and_takes_changes_while_the_runs_log_has_no_room(tmp_path):
-    service = Service("tests.emulator.processes.test_full_disk:changer_on_a_full_disk")
+def test_the_base_can_be_read_while_a_change_waits_for_the_log(tmp_path):
+    service = Service("tests.emulator.processes.test_full_disk:reader_behind_a_change")
     kill(line(), tmp_path, 45.5, fill_as_a_second_begins, service=service)
     assert not (tmp_path / "failures.log").exists()
 

@@ -92,9 +92,13 @@ def test_a_backup_beside_a_stale_log_and_a_damaged_store_are_refused_and_nothing
 
 
 @pytest.mark.parametrize("is_restored", [True, False], ids=["old store", "no store"])
-def test_a_change_that_was_confirmed_just_before_a_kill_is_in_force_after_a_restore(tmp_path, is_restored):
-    """The commit log has it, though the emulator's copy of the catalog may not yet."""
+@pytest.mark.parametrize("is_log_lost", [True, False], ids=["both copies", "one"])
+def test_a_change_that_was_confirmed_just_before_a_kill_is_in_force_after_a_restore(
+    tmp_path, is_restored, is_log_lost
+):
     kill(tmp_path)
+    if is_log_lost:
+        remove_log(tmp_path / "base.sqlite")
     remove(tmp_path / "base.sqlite")
     if is_restored:
         (tmp_path / "backup.sqlite").rename(tmp_path / "base.sqlite")

@@ -29,9 +29,9 @@ from tests.support.scenarios import fault, table
 
 
 def with_time_to_finish(*faults):
-    """The loss of one copy earns no extra time, and the last window must not race the end of the run."""
+    """The loss of one copy earns no extra time. This is no more than a loss of both at 200 s would earn."""
     scenario = with_a_late_query(*faults)
-    return replace(scenario, deployment=scenario.deployment.lasting_until(1_000_000))
+    return replace(scenario, deployment=scenario.deployment.lasting_until(800_000))
 
 
 def assert_lost_nothing(scenario, run, kept):

@@ -149,6 +149,9 @@ class RemoteBase(RemoteDevice):
             self._context.world.until_healed.append(number)
         return start_ms, end_ms
 
+    def _note_changes(self) -> None:
+        self._context.world.base.note_changes()
+
     def _heal(self) -> object:
         """With the same notice as a fault, so that none ends before it starts."""
         world = self._context.world

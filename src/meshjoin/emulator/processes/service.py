@@ -77,6 +77,10 @@ class EmulatorHandle:
         scaled = {name: _scaled(self._tables[name], columns) for name, columns in values.items()}
         return self._ask("storm", float(x), float(y), float(radius_m), _ms(duration_s), scaled)
 
+    def note_changes(self) -> None:
+        """Returns once the emulator's copy of the catalog has all that the store has."""
+        self._ask("note_changes")
+
     def take_requests(self) -> list[Request]:
         return [self._requests.get() for _ in range(self._requests.qsize())]
 
@@ -124,10 +128,21 @@ class BaseHandle:
         self._failure: BaseException | None = None
 
     def call(self, function: Callable[[Any, int], T]) -> T:
-        """Run `function(base, now_ms)` on the base's loop. Blocks, and raises what it raises."""
-        future: Future[T] = Future()
-        self._calls.put((function, future))
-        return future.result()
+        """Run `function(base, now_ms)` on the base's loop. Blocks, and raises what it raises.
+
+        If it changes the catalog, the emulator hears first, so that what is confirmed outlives both copies
+        of the store. No other call waits for the emulator, whose disk may be full."""
+
+        def watching_catalog(base: Any, now_ms: int) -> tuple[T, bool]:
+            version = base.catalog_version
+            return function(base, now_ms), base.catalog_version != version
+
+        future: Future[tuple[T, bool]] = Future()
+        self._calls.put((watching_catalog, future))
+        result, has_changed = future.result()
+        if has_changed:
+            self.emulator.note_changes()
+        return result
 
     def start(self, service: Service) -> None:
         sys.setswitchinterval(THREAD_SWITCH_S)
