@@ -4,6 +4,7 @@ import sqlite3
 import stat
 import zipfile
 from contextlib import closing
+from datetime import UTC, datetime
 
 import pytest
 
@@ -12,7 +13,10 @@ from meshjoin.backup.folder import back_up, restore
 from meshjoin.emulator.run_folder import key_of
 from meshjoin.emulator.upgrade import scenario_of
 from meshjoin.serve.client import Client
+from meshjoin.service.config import Config
+from meshjoin.service.folder import Folder
 from meshjoin.store.errors import UnreadableStore
+from meshjoin.store.recovery import place_log
 from meshjoin.store.store import Store
 from tests.support.commands import meshjoin
 from tests.support.deployments import commands, once, ports, showers
@@ -126,6 +130,63 @@ def test_a_deployment_goes_on_in_another_folder_while_its_nodes_live_on(tmp_path
                 return {each.window_start_ms for each in reports if each.status == "complete"}
 
             once(lambda: owed_ms <= complete_ms())
+
+
+@pytest.fixture
+def site(tmp_path):
+    config = Config(start=(now := datetime.now(UTC).replace(microsecond=0)), commissioned=now)
+    return Folder.create(tmp_path / "site", showers(tmp_path / "scenario", hours=1), config)
+
+
+def test_a_certificate_that_is_named_after_the_base_goes_along(site, tmp_path):
+    for name in (names := ["base.example.org.pem", "base.key"]):
+        (site.path / name).write_text(name)
+    back_up(site.path, tmp_path / "backup.zip")
+    restore(tmp_path / "backup.zip", new := tmp_path / "new")
+    assert sorted(path.name for path in new.glob("base.*")) == [*names, "base.sqlite"]
+
+
+def test_a_log_whose_disk_is_mounted_inside_the_folder_does_not(site, tmp_path):
+    (site.path / "second").mkdir()
+    place_log(site.store_path, site.path / "second" / "log", site.key)
+    back_up(site.path, tmp_path / "backup.zip")
+    restore(tmp_path / "backup.zip", new := tmp_path / "new")
+    assert not list(new.glob("second/*"))
+
+
+@pytest.fixture
+def far(site, tmp_path):
+    """A log on a second disk, with a commit that `backup.zip` lacks."""
+    place_log(site.store_path, far := tmp_path / "second-disk", site.key)
+    back_up(site.path, tmp_path / "backup.zip")
+    with closing(site.open_store()) as store:
+        store.put_state("said", "last")
+    return far
+
+
+def said_in(folder):
+    with closing(Folder.open(folder).open_store()) as store:
+        return store.state("said")
+
+
+@pytest.mark.parametrize("name", ["site", "new"])
+def test_a_log_that_has_outlived_its_folder_is_taken_up_by_a_restore(site, far, tmp_path, name):
+    shutil.rmtree(site.path)
+    restored = meshjoin("restore", tmp_path / "backup.zip", tmp_path / name)
+    assert said_in(tmp_path / name) == "last" and str(far) in restored.stdout
+
+
+def test_but_not_one_that_its_folder_still_uses(site, far, tmp_path):
+    restore(tmp_path / "backup.zip", tmp_path / "drill")
+    assert (said_in(tmp_path / "drill"), said_in(site.path)) == (None, "last")
+
+
+def test_and_if_its_disk_is_away_the_restore_says_how_to_use_it(site, far, tmp_path):
+    shutil.rmtree(site.path)
+    far.rename(moved := tmp_path / "mounted-elsewhere")
+    assert "--commit-log" in meshjoin("restore", tmp_path / "backup.zip", site.path).stdout
+    place_log(site.store_path, moved, site.key)
+    assert said_in(site.path) == "last"
 
 
 def remove_store(run):

@@ -1,8 +1,9 @@
 """`meshjoin init`, and what keeps a base from starting on a folder."""
 
+import shutil
 import stat
 import time
-from contextlib import closing
+from contextlib import closing, suppress
 
 import pytest
 from typer.testing import CliRunner
@@ -16,7 +17,11 @@ from meshjoin.service.credentials import Credentials
 from meshjoin.service.folder import Folder
 from meshjoin.service.loop import Loop
 from meshjoin.service.main import Service
+from meshjoin.store import paths
+from meshjoin.store.errors import UnreadableStore
+from meshjoin.store.recovery import place_log
 from tests.support.deployments import ports, showers
+from tests.support.known_issues import known_issue, promised
 
 STATIONS = """station,kind,latitude,longitude,river
 Depot,base,54.0,-2.0,
@@ -160,3 +165,30 @@ def test_an_emulator_takes_only_the_deployments_own_mesh_and_clock(folder):
     assert (
         "its nodes are not those of the deployment" in typed("emulate", scenario.folder, "--base", folder)[1]
     )
+
+
+def test_a_base_does_not_begin_anew_because_its_logs_disk_is_not_mounted(folder, tmp_path):
+    site = Folder.open(folder)
+    (mount := tmp_path / "mount").mkdir()
+    place_log(site.store_path, mount / "log", site.key)
+    with closing(site.open_store()) as store:
+        store.put_state("said", "last")
+    paths.remove(site.store_path)
+    away = mount.rename(tmp_path / "away")
+    mount.mkdir()
+    with pytest.raises(FileNotFoundError, match="Mount its disk"):
+        site.open_store()
+    away.replace(mount)
+    with closing(site.open_store()) as store:
+        assert store.state("said") == "last"
+
+
+@known_issue("sibling-store-displaces-the-log")
+def test_the_store_of_a_copy_of_the_folder_that_has_run_later_does_not_displace_the_log(folder, tmp_path):
+    site, drill = Folder.open(folder), Folder.open(shutil.copytree(folder, tmp_path / "drill"))
+    for each, now_ms in (site, 1_000), (drill, 2_000):
+        with closing(each.open_store()) as store, store.transaction(now_ms):
+            store.put_state("said", each.path.name)
+    shutil.copyfile(drill.store_path, site.store_path)
+    with suppress(UnreadableStore), closing(site.open_store()) as store:
+        promised(store.state("said") == folder.name, store.notices())

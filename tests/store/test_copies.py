@@ -18,8 +18,9 @@ from meshjoin.base.results.archive import Archive
 from meshjoin.store import log, paths, recovery, scrubber
 from meshjoin.store.entries import pack, unpack
 from meshjoin.store.errors import DamagedStore, StoreError, StoreInUse, UnreadableStore
-from meshjoin.store.file import connect_to_read, require_whole_pages
+from meshjoin.store.file import _head_of, connect_to_read, require_whole_pages
 from meshjoin.store.recovery import place_log
+from meshjoin.store.snapshot import Snapshot
 from meshjoin.store.store import Store
 from meshjoin.store.watch import Watch
 from tests.support.copies import COPIES, LOSSES, garble, keep_a_copy, run, whole
@@ -434,3 +435,52 @@ def test_a_file_that_is_something_else_is_not_taken_for_the_log(path, far):
         with pytest.raises(UnreadableStore, match="commit log"):
             place_log(path, place, KEY)
     assert letter.read_text() == "Dear all" and paths.log_of(path) == far
+
+
+@pytest.mark.parametrize("loss", ["deleted", "an old copy moved over it"])
+def test_the_loss_of_the_link_to_it_is_mended_like_that_of_the_log(path, far, tmp_path, loss):
+    with opened(path) as store:
+        LOSSES[loss](path.with_suffix(".commits"), keep_a_copy(far, tmp_path / "old"), 1)
+        work(store, 3)
+        expected = contents(path)
+    assert_each_copy_is_enough(path, expected)
+
+
+def test_a_name_in_the_logs_schema_that_is_no_longer_text_is_damage_like_any_other(path, undisturbed):
+    with opened(path) as store:
+        work(store, 40)
+    harmed = paths.log_of(path)
+    harmed.write_bytes(harmed.read_bytes().replace(b"TEXT, data BLOB)", b"TEXT, data\xa0BLOB)"))
+    with opened(path) as store:
+        assert "base.commits was damaged" in store.notices()[0].text
+    assert_each_copy_is_enough(path, undisturbed)
+
+
+def test_a_checkpoint_while_a_backup_looks_at_the_store_is_not_taken_for_damage(path, tmp_path, monkeypatch):
+    def head_after_a_checkpoint(file):
+        monkeypatch.undo()
+        shutil.copytree(later, seen, dirs_exist_ok=True)
+        return _head_of(file)
+
+    with opened(path) as store:
+        work(store, 3)
+        run("cp", "-a", path.parent, seen := tmp_path / "seen")
+        work(store, 9)
+        run("cp", "-a", path.parent, later := tmp_path / "later")
+    monkeypatch.setattr("meshjoin.store.file._head_of", head_after_a_checkpoint)
+    with closing(Snapshot(seen / path.name, KEY, is_stopped=False)) as snapshot:
+        assert snapshot.copy_to(tmp_path / "copy") == 12
+
+
+def test_a_start_without_the_logs_disk_says_how_to_go_on(path, tmp_path, undisturbed):
+    (far := tmp_path / "mount" / "logs").mkdir(parents=True)
+    place_log(path, far / "tonight", KEY)
+    with opened(path) as store:
+        work(store, 40)
+    shutil.rmtree(far.parent)
+    with pytest.raises(StoreError, match=r"delete the link .*base\.commits"):
+        opened(path)
+    paths.link_of(path).unlink()
+    with opened(path):
+        assert contents(path) == undisturbed
+    assert_each_copy_is_enough(path, undisturbed)

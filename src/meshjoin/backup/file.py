@@ -11,7 +11,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path, PurePosixPath
 from tempfile import NamedTemporaryFile
-from typing import IO
+from typing import IO, Any
 from zipfile import ZIP_DEFLATED, BadZipFile, ZipFile
 
 from meshjoin import disk
@@ -26,6 +26,8 @@ class Writer:
     def __init__(self, archive: ZipFile) -> None:
         self._archive = archive
         self.modes: dict[str, int] = {}
+        self.commit_log: str | None = None
+        """Where that was, if it may outlive the folder."""
 
     def add(self, name: str, source: IO[bytes], size_bytes: int | None = None) -> None:
         """All of an open file, or as much as it had when its size was taken."""
@@ -45,7 +47,8 @@ def writing(path: Path) -> Iterator[Writer]:
     with NamedTemporaryFile(dir=path.parent, prefix=f".{path.name}.") as draft:
         with ZipFile(draft, "w", ZIP_DEFLATED, compresslevel=1) as archive:
             yield (writer := Writer(archive))
-            archive.writestr(LIST_NAME, json.dumps({"version": VERSION, "modes": writer.modes}))
+            listed = {"version": VERSION, "modes": writer.modes, "commit_log": writer.commit_log}
+            archive.writestr(LIST_NAME, json.dumps(listed))
         draft.flush()
         os.fsync(draft.fileno())
         with _opened(Path(draft.name)) as (archive, _):
@@ -56,10 +59,11 @@ def writing(path: Path) -> Iterator[Writer]:
     disk.sync(path.parent)
 
 
-def extract(path: Path, folder: Path) -> None:
-    """Raises OSError, and may then leave some of the files."""
-    with _opened(path) as (archive, modes):
-        for name, mode in modes.items():
+def extract(path: Path, folder: Path) -> Path | None:
+    """Returns the writer's `commit_log`. Raises OSError, and may then leave some of the files."""
+    with _opened(path) as (archive, listed):
+        commit_log = Path(where) if (where := listed.get("commit_log")) else None
+        for name, mode in listed["modes"].items():
             (target := folder / name).parent.mkdir(parents=True, exist_ok=True)
             descriptor = os.open(target, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode & 0o777)
             with open(descriptor, "wb") as file, archive.open(name) as member:
@@ -68,10 +72,11 @@ def extract(path: Path, folder: Path) -> None:
                     file.seek(len(block) - written, os.SEEK_CUR)
                 file.truncate()
     disk.sync(*folder.rglob("*"))
+    return commit_log
 
 
 @contextmanager
-def _opened(path: Path) -> Iterator[tuple[ZipFile, dict[str, int]]]:
+def _opened(path: Path) -> Iterator[tuple[ZipFile, dict[str, Any]]]:
     try:
         with ZipFile(path) as archive:
             if any(member.header_offset < 0 for member in archive.infolist()):
@@ -86,7 +91,7 @@ def _opened(path: Path) -> Iterator[tuple[ZipFile, dict[str, int]]]:
                     raise BadZipFile(f"it lacks {name}")
                 if PurePosixPath(name).is_absolute() or ".." in PurePosixPath(name).parts:
                     raise BadZipFile(f"{name} lies outside its folder")
-            yield archive, listed["modes"]
+            yield archive, listed
     except _DAMAGE as error:
         cause = "it is cut short, or is no backup" if str(error) == "File is not a zip file" else error
         raise OSError(f"{path} cannot be restored from: {cause}") from None

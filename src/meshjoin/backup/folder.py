@@ -13,6 +13,7 @@ from collections.abc import Iterator
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 from tempfile import TemporaryDirectory
+from typing import NamedTuple
 
 from meshjoin import disk
 from meshjoin.backup.file import Writer, extract, writing
@@ -23,14 +24,21 @@ from meshjoin.emulator.upgrade import scenario_of
 from meshjoin.folder_lock import FolderLock
 from meshjoin.service.folder import CONFIG_NAME, UNIT_NAME
 from meshjoin.service.systemd import unit_for
+from meshjoin.store import paths
 from meshjoin.store.snapshot import Snapshot
 
 SCENARIO_NAME, DRAFT_NAME = "scenario", "restore.draft"
 SCENARIO_FILES = "*.toml", "*.csv", "*.sql", "readings/*", "history/*", "tables/*"
-LEFT_OUT = re.compile(r"base\..*|emulator|scenario|.*\.(pid|new)")
+LEFT_OUT = re.compile(r"base\.(sqlite|commits|backups).*|emulator|scenario|.*\.(pid|new)")
 """The store, which is read through SQLite, and its copies; the emulated nodes of a deployment, which are not
 the base's; a run's scenario, which is taken from wherever it lies; and what is of use only for a moment."""
 REBUILT_FROM_THE_LOG = "frames.parquet", "saved.parquet"
+
+
+class Restored(NamedTuple):
+    is_run: bool
+    commit_log: Path | None  # on a second disk, unless another folder still uses it
+    is_linked: bool  # as that log is still there
 
 
 def back_up(folder: Path, path: Path, scenario: Path | None = None) -> int:
@@ -42,12 +50,15 @@ def back_up(folder: Path, path: Path, scenario: Path | None = None) -> int:
         raise OSError(f"{path} would be lost together with {folder}: put the backup outside it")
     if not (folder / KEY_NAME).exists():
         raise FileNotFoundError(f"{folder} has no {KEY_NAME}, without which a backup could not be used")
+    log = paths.log_of(folder / STORE_NAME)
     with writing(path) as writer, ExitStack() as stack:
-        if is_a_run(facts):
+        if is_a_run(facts):  # whose world goes back to the backup, so a later log would not fit
             _add_scenario(writer, _scenario_folder(folder, scenario))
+        elif paths.was_a_log(log):
+            writer.commit_log = str(log)
         with standing_still(folder) as is_stopped:
             growing = []
-            for name in _names_in(folder):
+            for name in _names_in(folder, log):
                 with suppress(FileNotFoundError):  # a log that has just been rotated
                     if name == LOG_NAME:
                         file = stack.enter_context((folder / name).open("rb"))
@@ -68,8 +79,10 @@ def back_up(folder: Path, path: Path, scenario: Path | None = None) -> int:
     return reports
 
 
-def restore(path: Path, folder: Path) -> bool:
-    """Returns whether it is a run's folder. Raises OSError, and then leaves the folder as it was."""
+def restore(path: Path, folder: Path) -> Restored:
+    """Raises OSError, and then leaves the folder as it was.
+
+    A deployment's log on a second disk holds all that has been confirmed since, so it is taken up again."""
     is_new = not folder.exists()
     if not is_new and not (folder.is_dir() and all(each.name == DRAFT_NAME for each in folder.iterdir())):
         raise FileExistsError(f"{folder} is not empty, and a restore replaces nothing: choose a new folder")
@@ -77,7 +90,10 @@ def restore(path: Path, folder: Path) -> bool:
     with closing(FolderLock(folder)):
         shutil.rmtree(draft := folder / DRAFT_NAME, ignore_errors=True)
         try:
-            extract(path, draft)
+            if (log := extract(path, draft)) and paths.other_owner(folder / STORE_NAME, log):
+                log = None
+            if log and os.path.isfile(log):
+                paths.link_of(draft / STORE_NAME).symlink_to(log)
             if is_run := is_a_run(facts := facts_of(draft)):
                 disk.put(
                     draft / FACTS_NAME, json.dumps(facts | {"scenario": SCENARIO_NAME}, indent=2).encode()
@@ -92,17 +108,19 @@ def restore(path: Path, folder: Path) -> bool:
             each.rename(folder / each.name)
         draft.rmdir()
         disk.sync(folder, folder.parent)
-    return is_run
+    return Restored(is_run, log, paths.link_of(folder / STORE_NAME).is_symlink())
 
 
-def _names_in(folder: Path, prefix: str = "") -> Iterator[str]:
+def _names_in(folder: Path, log: Path, prefix: str = "") -> Iterator[str]:
     """Unlike `rglob`, it follows a link to a folder, and raises at one that it cannot read."""
-    unwanted = REBUILT_FROM_THE_LOG if (folder / LOG_NAME).exists() else ()
+    unwanted = [*REBUILT_FROM_THE_LOG] if (folder / LOG_NAME).exists() else []
+    if folder.resolve() == log.parent:  # its disk may be mounted inside
+        unwanted += [prefix + each.name for each in paths.files_of_log(log)]
     for path in sorted(folder.iterdir()):
         if LEFT_OUT.fullmatch(name := prefix + path.name) or name in unwanted:
             continue
         if path.is_dir():
-            yield from _names_in(path, f"{name}/")
+            yield from _names_in(path, log, f"{name}/")
         elif path.is_file():
             yield name
 

@@ -34,8 +34,15 @@ def restore(
     from meshjoin.backup import folder as folders
     from meshjoin.emulator.run_folder import is_finished
 
-    is_run, where = folders.restore(file, folder), quote(str(folder))
+    (is_run, log, is_linked), where = folders.restore(file, folder), quote(str(folder))
     print(f"Restored {folder}.")
+    if is_linked:
+        print(f"Its commit log is still at {log}, and will bring it up to date.")
+    elif log:
+        print(
+            f"Its commit log was {log}, which is not here. If that disk has survived, it holds all that "
+            "has been confirmed since: name the file with --commit-log at the very first start."
+        )
     if not is_finished(folder):
         start = f"run {where}/{folders.SCENARIO_NAME} --out {where} --resume" if is_run else f"serve {where}"
         print(f"Once the old base has stopped for good, carry on with: meshjoin {start}")

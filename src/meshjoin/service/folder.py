@@ -23,6 +23,7 @@ from meshjoin.serve.access import LOOPBACK, Access
 from meshjoin.service.config import Config
 from meshjoin.service.credentials import Credentials, make_certificate
 from meshjoin.service.systemd import unit_for
+from meshjoin.store.paths import require_logs_disk
 from meshjoin.store.store import Store
 
 CONFIG_NAME, UNIT_NAME, STORE_NAME, KEY_NAME = "service.toml", "meshjoin.service", "base.sqlite", "mesh.key"
@@ -89,6 +90,7 @@ class Folder:
 
     def open_store(self) -> Store:
         """Only if it was filled for this very deployment. An empty one is marked as such."""
+        require_logs_disk(self.store_path)
         store, marks = Store(self.store_path, True, 0, self.key), self._marks()
         try:
             if (stored := store.state(_MARKS)) is None:

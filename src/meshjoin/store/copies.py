@@ -362,7 +362,7 @@ class Copies:
         self._store = store
 
     def _open_log(self, path: Path) -> None:
-        file = OpenCopy(path, self._durable)
+        file = OpenCopy(path, self._durable, paths.link_of(self._store.path))
         self._log, self._log_file = SqliteLog(file.db, path), file
 
     def _note(self, text: str) -> None:

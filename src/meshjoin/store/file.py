@@ -69,7 +69,18 @@ def write_over_failed_commit(db: sqlite3.Connection, path: Path, *statements: st
 
 
 def require_own_log(path: Path) -> None:
-    """Raises DatabaseError. This process must not have the file open, or it would lose its locks."""
+    """Raises DatabaseError. This process must not have the file open, or it would lose its locks.
+
+    A running base may make a checkpoint between the two readings, so a misfit counts only if it lasts."""
+    before = None
+    while misfit := _misfit_of(path):
+        if misfit == before:
+            raise sqlite3.DatabaseError("its -wal belongs to another store")
+        before = misfit
+
+
+def _misfit_of(path: Path) -> tuple[int, int] | None:
+    """The file's count and its -wal's first, unless they go together."""
     counts = []
     with suppress(FileNotFoundError):  # a reader that closes the file may remove it at any moment
         counts = list(_counts_in(Path(f"{path}-wal")))
@@ -78,11 +89,12 @@ def require_own_log(path: Path) -> None:
     if counts and len(head := _head_of(path)) == _FIRST_PAGE.size:
         _, file_format, count = _FIRST_PAGE.unpack(head)
         if file_format != _WITH_A_WAL or not min(counts) - 1 <= count <= max(counts):
-            raise sqlite3.DatabaseError("its -wal belongs to another store")
+            return count, counts[0]
+    return None
 
 
 def is_in_wal_mode(path: Path) -> bool:
-    """Likewise."""
+    """Called as `require_own_log` is."""
     to_write, to_read, _ = _FIRST_PAGE.unpack(_head_of(path).ljust(_FIRST_PAGE.size, b"\0"))
     if to_write != to_read or to_read not in (1, _WITH_A_WAL):
         raise sqlite3.DatabaseError("file is not a database")
@@ -178,7 +190,7 @@ def is_damage(error: BaseException) -> bool:
     if isinstance(error, sqlite3.OperationalError):
         return getattr(error, "sqlite_errorname", "SQLITE_ERROR") in _OF_DAMAGE
     kinds = sqlite3.DatabaseError, sqlite3.IntegrityError, sqlite3.DataError, zlib.error, DamagedStore
-    return type(error) in kinds
+    return type(error) in (*kinds, UnicodeDecodeError)  # the last for a column's name
 
 
 @contextmanager

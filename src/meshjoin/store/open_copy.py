@@ -11,9 +11,9 @@ from meshjoin.store.watch import Watch
 class OpenCopy:
     """A new one takes its place after a rebuild."""
 
-    def __init__(self, path: Path, durable: bool) -> None:
+    def __init__(self, path: Path, durable: bool, *links: Path) -> None:
         self.path, self.db = path, connect_to_write(path, durable)
-        self.watch, self.size_bytes = Watch(path), size_of(self.db)
+        self.watch, self.size_bytes = Watch(path, *links), size_of(self.db)
         self._data_version = self.db.execute("PRAGMA data_version").fetchall()
         self.damage: str | None = None
         self.is_in_doubt = False  # a commit that has failed may be on the disk all the same

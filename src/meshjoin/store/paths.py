@@ -19,16 +19,21 @@ REPLACED = ".replaced"
 LOCK_TRIES = 40  # a base that has just been killed may take a moment to let go
 
 
+def link_of(store_path: Path) -> Path:
+    """Where the log is looked for: the file, or a link to it."""
+    return store_path.with_suffix(".commits")
+
+
 def log_of(store_path: Path) -> Path:
     """The file itself, wherever that is."""
-    return _link_of(store_path).resolve()
+    return link_of(store_path).resolve()
 
 
 def link_log(store_path: Path, log_path: Path) -> None:
     """From now on the log is that file, and the one before it is deleted. See `recovery.place_log`."""
     _require_unshared(store_path, log_path)
     remove_log(store_path)
-    (link := _link_of(store_path)).unlink(missing_ok=True)
+    (link := link_of(store_path)).unlink(missing_ok=True)
     if link.resolve() != log_path:
         link.symlink_to(log_path)
     disk.sync(link.parent)
@@ -38,15 +43,34 @@ def was_a_log(path: Path) -> bool:
     return _owner_of(path).is_symlink()
 
 
+def files_of_log(log_path: Path) -> list[Path]:
+    return [_owner_of(log_path), *(Path(f"{log_path}{ending}") for ending in ENDINGS)]
+
+
 def claim_log(store_path: Path) -> None:
     """Raises UnreadableStore if the log is that of another folder."""
-    if not _link_of(store_path).is_symlink():
+    if not link_of(store_path).is_symlink():
         return
     _require_unshared(store_path, log_path := log_of(store_path))
     if _owner_of(log_path).resolve() != store_path.resolve():
+        if not log_path.parent.parent.exists():
+            raise _disk_is_away(store_path)
         log_path.parent.mkdir(exist_ok=True)
         _owner_of(log_path).unlink(missing_ok=True)
         _owner_of(log_path).symlink_to(store_path.resolve())
+
+
+def require_logs_disk(store_path: Path) -> None:
+    """Where there must have been a store. If that has gone, an empty one would outrank the absent log."""
+    if link_of(store_path).is_symlink() and not (store_path.exists() or log_of(store_path).exists()):
+        raise _disk_is_away(store_path)
+
+
+def _disk_is_away(store_path: Path) -> OSError:
+    return FileNotFoundError(
+        f"the commit log {log_of(store_path)} is not there. Mount its disk, or to go on without it, "
+        f"delete the link {link_of(store_path)}"
+    )
 
 
 def remove_log(store_path: Path) -> None:
@@ -88,10 +112,6 @@ class WritersLock:
 
     def close(self) -> None:
         self._close()
-
-
-def _link_of(store_path: Path) -> Path:
-    return store_path.with_suffix(".commits")
 
 
 def _owner_of(log_path: Path) -> Path:

@@ -1,6 +1,6 @@
 """Notices that a database has been deleted, replaced or written to by anything but this process.
 
-It takes three calls of `stat`, and opens nothing: to close a handle would drop SQLite's locks on the file.
+It takes a few calls of `stat`, and opens nothing: to close a handle would drop SQLite's locks on the file.
 It cannot see a write that coincides with one of our own, nor a disk that changes bytes by itself.
 Those are found by the checksums.
 """
@@ -15,10 +15,11 @@ Stamp = tuple[
 
 
 class Watch:
-    def __init__(self, path: Path) -> None:
-        """While this process has it open."""
+    def __init__(self, path: Path, *links: Path) -> None:
+        """While this process has it open. It is lost too once a link by which it is found leads elsewhere."""
         self.file, self.wal, index = str(path), f"{path}-wal", f"{path}-shm"
-        self._stamps: dict[str, Stamp] = {name: _stamp(name)[:1] for name in (self.file, self.wal, index)}
+        names = *map(str, links), self.file, self.wal, index
+        self._stamps: dict[str, Stamp] = {name: _stamp(name)[:1] for name in names}
         self.end_writing(self.file)
         self.end_writing(self.wal)
 
