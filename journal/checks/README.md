@@ -6,3 +6,4 @@
 | [trials-of-the-audit](trials-of-the-audit.md) | Of the nine large seeds that were late at `fc189c9`, seven still are | The suite takes several minutes longer. |
 | [2027-01-05](2027-01-05.md), [2027-01-06](2027-01-06.md) | Records of clients under faults, held against each promise, and reviews of changed tests | |
 | [2027-01-08-answers](2027-01-08-answers.md) | Gaps and changed tables held in 213 drawn runs. The importer misread eight kinds of file, and three kinds of tie were admitted | Those files are refused, or read rightly. |
+| [2027-01-08-store](2027-01-08-store.md) | The two copies held through 789 kills and 4,296 flipped bits, but for one. A log on a second disk could be lost or passed over in three ways, and a backup could fail or lack a certificate | A change to a run waits for the emulator's log again. |
