@@ -1,4 +1,4 @@
-"""Holds a record against each promise. docs/checks.md lists them, and says where each is made.
+"""Holds a record against each promise. docs/promise-list.md lists them, and says where each is made.
 
 It shares no code with the engine, and only the oracle for the truth with the verifier. Besides breaches
 it counts how often each promise was put to the test, so that a record in which nothing happened cannot

@@ -183,6 +183,37 @@ def test_a_base_does_not_begin_anew_because_its_logs_disk_is_not_mounted(folder,
         assert store.state("said") == "last"
 
 
+@pytest.mark.parametrize("left", [(), ("base.sqlite",), ("base.sqlite", "base.commits")])
+def test_a_base_that_has_lost_both_copies_starts_empty_only_if_it_is_told_to(folder, left):
+    site = Folder.open(folder)
+    paths.remove_log(site.store_path)
+    paths.remove(site.store_path)
+    for name in left:
+        (folder / name).touch()
+    with pytest.raises(FileNotFoundError, match="--start-empty"):
+        Service(site).close()
+    assert not any(path.stat().st_size for path in folder.glob("base.*"))
+    Service(site, commit_log=folder.parent / "new-log", start_empty=True).close()
+    Service(site).close()
+
+
+def test_being_told_to_start_empty_discards_no_copy_nor_passes_over_one_that_is_away(folder, tmp_path):
+    site, mount = Folder.open(folder), tmp_path / "mount"
+    mount.mkdir()
+    place_log(site.store_path, mount / "log", site.key)
+    with closing(site.open_store()) as store:
+        store.put_state("said", "last")
+    paths.remove(site.store_path)
+    site.store_path.touch()
+    away = mount.rename(tmp_path / "away")
+    with pytest.raises(FileNotFoundError, match="Mount its disk"):
+        Service(site, start_empty=True).close()
+    paths.link_of(site.store_path).unlink()
+    Service(site, commit_log=away / "log", start_empty=True).close()
+    with closing(site.open_store()) as store:
+        assert store.state("said") == "last"
+
+
 @known_issue("sibling-store-displaces-the-log")
 def test_the_store_of_a_copy_of_the_folder_that_has_run_later_does_not_displace_the_log(folder, tmp_path):
     site, drill = Folder.open(folder), Folder.open(shutil.copytree(folder, tmp_path / "drill"))

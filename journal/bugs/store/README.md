@@ -16,6 +16,7 @@
 | [damaged-row-hides-an-old-window](damaged-row-hides-an-old-window.md) | Damage to a report's number or start hid an open window, and a damaged index misled a wipe | None that could be measured: with three days of 40 queries, a restart searches for 1.8 s and the shelf for 0.2 s, as before. |
 | [damaged-store-traceback](damaged-store-traceback.md) | A damaged page of the store gave a traceback | `--resume` reads the whole store once before it starts. |
 | [deleted-backups](deleted-backups.md) | Deleting the store's backups ended the run, or made a rollback empty the store | A rollback soon after such a deletion takes less than its `back_s`, which `outages.csv` does not show. |
+| [deployment-starts-empty](deployment-starts-empty.md) | A deployment that had lost both copies of its store started empty, with its first queries and tables, and said nothing | It needs a backup, or `--start-empty`. |
 | [disk-fills-as-base-starts](disk-fills-as-base-starts.md) | A disk that fills while the base starts counts as a failure of its program | None. |
 | [failed-read-fails-the-watch](failed-read-fails-the-watch.md) | A read that the disk failed counted as a failure of the base's program | A copy over the store goes unnoticed for as long as its first page cannot be read. |
 | [failed-sync-takes-effect](failed-sync-takes-effect.md) | A change that got 507 took effect after a kill | One more page is written after such an error. |

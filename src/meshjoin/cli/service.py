@@ -95,14 +95,22 @@ def init(
         print(f"Emulate nodes meshjoin emulate {scenario} --base {folder}")
 
 
-def serve(folder: Deployed, commit_log: CommitLog = None, mqtt: Mqtt = None) -> None:
+def serve(
+    folder: Deployed,
+    commit_log: CommitLog = None,
+    mqtt: Mqtt = None,
+    start_empty: Annotated[
+        bool, Option("--start-empty", help="Make a new store, if both its copies are lost.")
+    ] = False,
+) -> None:
     """Run a deployment's base, with its console and API, until it is stopped."""
     from meshjoin.service.folder import Folder
     from meshjoin.service.main import Service
 
     broker, deployed = broker_at(mqtt), Folder.open(folder)
     _log_to_terminal()
-    with closing(Service(deployed, broker, commit_log)) as service, stopped_by_signals(service.stop):
+    service = Service(deployed, broker, commit_log, start_empty)
+    with closing(service), stopped_by_signals(service.stop):
         access, gateways = service.access, deployed.config.gateways
         console = (
             access.console_url if sys.stdout.isatty() else f"{access.url}, with a token from {ACCESS_NAME}"

@@ -23,7 +23,7 @@ from meshjoin.serve.access import LOOPBACK, Access
 from meshjoin.service.config import Config
 from meshjoin.service.credentials import Credentials, make_certificate
 from meshjoin.service.systemd import unit_for
-from meshjoin.store.paths import require_logs_disk
+from meshjoin.store.paths import are_both_lost
 from meshjoin.store.store import Store
 
 CONFIG_NAME, UNIT_NAME, STORE_NAME, KEY_NAME = "service.toml", "meshjoin.service", "base.sqlite", "mesh.key"
@@ -88,9 +88,14 @@ class Folder:
         )
         return replace(deployment, settings=settings)
 
-    def open_store(self) -> Store:
+    def open_store(self, may_create: bool = False) -> Store:
         """Only if it was filled for this very deployment. An empty one is marked as such."""
-        require_logs_disk(self.store_path)
+        if are_both_lost(self.store_path) and not may_create:
+            raise FileNotFoundError(
+                f"{self.path} has lost both its store and its commit log. Restore a backup, or name a log "
+                "that has survived with --commit-log. Or give --start-empty, to go on with no reports or "
+                "users, and with the queries and lookup tables that it had at first"
+            )
         store, marks = Store(self.store_path, True, 0, self.key), self._marks()
         try:
             if (stored := store.state(_MARKS)) is None:
@@ -123,7 +128,7 @@ class Folder:
         Credentials.new(BASE, make_certificate(self.tls_path)).save(self.credentials_path)
         Access.new(LOOPBACK, self.config.api.port).save(self.path)
         disk.put(self.path / UNIT_NAME, unit_for(self.path, self.deployment.settings.name).encode())
-        with closing(self.open_store()):
+        with closing(self.open_store(may_create=True)):
             disk.sync(*(self.path / "deployment").rglob("*"), self.path / "deployment")
         disk.put(self.path / CONFIG_NAME, self.config.as_toml().encode())
 

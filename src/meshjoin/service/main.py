@@ -28,11 +28,19 @@ WINDING_UP_S = 5.0  # for the API to save its cursors
 class Service:
     """Whatever forbids it to run is found as it is made. Close it in any case."""
 
-    def __init__(self, folder: Folder, broker: Broker | None = None, commit_log: Path | None = None) -> None:
+    def __init__(
+        self,
+        folder: Folder,
+        broker: Broker | None = None,
+        commit_log: Path | None = None,
+        start_empty: bool = False,
+    ) -> None:
         self._folder, self._broker = folder, broker
         config = folder.config
         with ExitStack() as held:
             held.enter_context(closing(FolderLock(folder.path)))
+            if start_empty:
+                folder.open_store(may_create=True).close()
             if commit_log:
                 place_log(folder.store_path, commit_log, folder.key)
             held.enter_context(reserve_port(LOOPBACK, config.api.port))

@@ -60,10 +60,14 @@ def claim_log(store_path: Path) -> None:
         _owner_of(log_path).symlink_to(store_path.resolve())
 
 
-def require_logs_disk(store_path: Path) -> None:
-    """Where there must have been a store. If that has gone, an empty one would outrank the absent log."""
-    if link_of(store_path).is_symlink() and not (store_path.exists() or log_of(store_path).exists()):
+def are_both_lost(store_path: Path) -> bool:
+    """Raises FileNotFoundError if the log may only be away, since an empty store would outrank it."""
+    log_path = log_of(store_path)
+    if any(path.exists() and path.stat().st_size for path in (store_path, log_path)):
+        return False
+    if link_of(store_path).is_symlink() and not log_path.exists():
         raise _disk_is_away(store_path)
+    return True
 
 
 def _disk_is_away(store_path: Path) -> OSError:
