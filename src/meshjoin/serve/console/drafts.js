@@ -11,6 +11,6 @@ export const drafts = {
   drop: (key) => sessionStorage.removeItem(`draft ${key}`),
 
   // The one that was on show when the page was left.
-  noteOpen: (key) => sessionStorage.setItem("open draft", key ?? ""),
+  noteOpen: (key) => (key ? sessionStorage.setItem("open draft", key) : sessionStorage.removeItem("open draft")),
   wasOpen: () => read(sessionStorage.getItem("open draft")),
 };
