@@ -1,6 +1,6 @@
 """Writes the placed blocks as the query plan that nodes hold, by appending to the one that they have."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from functools import lru_cache
 from itertools import product
 from typing import NamedTuple
@@ -86,16 +86,21 @@ def served_by(
 
 def has_fragment(workload: Workload, placement: Placement, log: bytes) -> bool:
     """Whether a plan has ever run this block in this mode and window, however else it was placed."""
-    block, writer, known = placement.block, _Writer(workload, log), len(wire.decode(log).fragments)
+    writer, known = _Writer(workload, log), len(wire.decode(log).fragments)
     if writer.log != log:  # it is of other sources
         return False
-    if placement.mode == Mode.FILTER and max(writer.ship_tables(block)) < known:
+    if placement.mode == Mode.FILTER and max(writer.ship_tables(placement.block)) < known:
         return True
-    if placement.mode != Mode.FILTER and not isinstance(block.result, _RESULT_OF[placement.mode]):
-        return False
-    ways = product((wire.NO_LEAD, *range(len(block.tables))), (False, True), (False, True))
-    variants = (placement._replace(lead=lead, by_source=by, is_unfiltered=raw) for lead, by, raw in ways)
-    return any(writer.fragment(each) < known for each in variants)
+    return any(number < known for number in writer.variants(placement))
+
+
+def has_stray_fragment(workload: Workload, blocks: Collection[Block], log: bytes) -> bool:
+    """Whether a plan has ever run something that is none of these blocks."""
+    writer, fragments = _Writer(workload, log), wire.decode(log).fragments
+    stray = set(range(len(fragments))).difference(*(writer.ship_tables(block) for block in blocks))
+    for (mode, window_ms), block in product({(each.mode, each.window_ms) for each in fragments}, blocks):
+        stray -= set(writer.variants(Placement(block, mode, window_ms=window_ms)))
+    return bool(stray)
 
 
 def plan_bytes(workload: Workload, placed: Mapping[BlockKey, Placement], round_ms: int) -> int:
@@ -132,6 +137,16 @@ class _Writer:
         true = self._number(Code((), compile_predicate(TRUE, ())))
         tables = (self._tables.index(name) for name in block.tables)
         return tuple(self._number(Fragment(Mode.FILTER, (t,), true, (true,), wire.NO_LEAD)) for t in tables)
+
+    def variants(self, placement: Placement) -> Iterator[int]:
+        """The fragments that could stand for that block, in that mode and window."""
+        block, mode = placement.block, placement.mode
+        if mode == Mode.FILTER or isinstance(block.result, _RESULT_OF[mode]):
+            ways = product((wire.NO_LEAD, *range(len(block.tables))), (False, True), (False, True))
+            for lead, by_source, is_unfiltered in ways:
+                yield self.fragment(
+                    placement._replace(lead=lead, by_source=by_source, is_unfiltered=is_unfiltered)
+                )
 
     def fragment(self, placement: Placement) -> int:
         block, mode = placement.block, placement.mode

@@ -74,7 +74,7 @@ def test_evidence_vouches_only_for_the_block_that_it_was_gathered_for(
     assert base.reports()[: len(confirmed)] == confirmed
 
 
-def upgraded(folder, monkeypatch, select, before, after):
+def upgraded(folder, monkeypatch, select, before, after, also_ran=False):
     """A version with no digests has stored a batch of two of the three gauges."""
     base, as_json = Offline(folder, GAUGES, summary("q", select)), Coverage.as_json
 
@@ -89,6 +89,7 @@ def upgraded(folder, monkeypatch, select, before, after):
         old_version.setattr(Coverage, "as_json", without_digests)
         base.save()
     queries_then = {1: base.catalog.entry(1).query}
+    queries_then |= {2: plan_query(summary("other", select), base.deployment)} if also_ran else {}
     placed = place(base.workload, queries_then, Strategy.PATH, 60_000)
     base.store.put_state(OLD_PLAN, compile_plan(base.workload, placed, 60_000, (), b"").log)
     restart_as(after, base, monkeypatch)
@@ -113,6 +114,14 @@ def test_but_not_for_a_block_of_another_kind(tmp_path, monkeypatch):
 @pytest.mark.parametrize("select", [SUM, LISTING])
 def test_nor_for_one_with_other_conditions(tmp_path, monkeypatch, select):
     assert_fetched_and_right(upgraded(tmp_path, monkeypatch, select, too_narrow, as_it_is))
+
+
+@pytest.mark.parametrize("select", [SUM, LISTING])
+def test_nor_if_the_mesh_also_ran_the_right_fragment_for_another_query_or_release(
+    tmp_path, monkeypatch, select
+):
+    base = upgraded(tmp_path, monkeypatch, select, too_narrow, as_it_is, also_ran=True)
+    assert_fetched_and_right(base)
 
 
 def test_the_verdict_is_kept_though_the_plan_and_the_version_change_again(tmp_path, monkeypatch):

@@ -4,6 +4,9 @@ Version 2 named a block by its query and place alone, and a text may be planned 
 evidence would take back answers whose readings are in no log any more. To trust it would keep an old error.
 So it is stored again under a block's present key, if the mesh's plan of that time has the block's very
 fragment. Under its old key it vouches for nothing.
+
+A plan does not say which query a fragment ran for, so that one may have been another's. But then the text ran
+something else, which no stored text gives today. If the plan has any such fragment, nothing is stored again.
 """
 
 from contextlib import suppress
@@ -12,9 +15,10 @@ from functools import cache
 from meshjoin.base.catalog import Catalog
 from meshjoin.base.evidence.records import packed, unpacked
 from meshjoin.base.evidence.rounds import Coverage
-from meshjoin.planner.compiler import has_fragment
+from meshjoin.planner.compiler import has_fragment, has_stray_fragment
 from meshjoin.planner.placement import BlockKey, Placement, keyed_blocks, peaks
 from meshjoin.planner.workload import Workload
+from meshjoin.query.logical import Block
 from meshjoin.query.model import QueryError
 from meshjoin.store.store import Store
 from meshjoin.wire.plan import Mode
@@ -26,7 +30,14 @@ def give_evidence_its_digests(store: Store, catalog: Catalog, workload: Workload
     """Once, and in one commit."""
     if not (log := store.state(OLD_PLAN)):
         return
-    deployment = workload.deployment
+    deployment, blocks = workload.deployment, list[Block]()
+    for text in (each for each in catalog.records if each.admitted):
+        with suppress(QueryError):
+            blocks += catalog.entry(text.id).query.blocks
+    if has_stray_fragment(workload, blocks, log):
+        with store.transaction():
+            store.put_state(OLD_PLAN, b"")
+        return
 
     @cache
     def key_of(
