@@ -40,10 +40,24 @@ so that commands on the machine need no name from the certificate. `run` has no 
 
 ## Measured
 
-All on the wall clock, at speed 1, on 32 cores that others kept at a load of 30 to 120.
+All on the wall clock, at speed 1, on 32 cores that others kept at a load of 30 to 160. Each is one run.
 
 Installed from a wheel in an empty folder, the five commands of `docs/gateways.md` ran as written, with 60 nodes and 40 queries. The mesh was switched on 80 s after its base.
 One node's process was then stopped for 20 s, and the base's for 40 s. All 251 windows were complete at once: the median after 2.2 s, and the latest after 21 s.
+
+`front` ran for 35 minutes with 900 node processes and 40 queries, into its storm. The base was killed ten times, 97 s apart, and started again after a second. It answered again 4.6 to 5.7 s after each kill.
+One client followed the stream throughout:
+
+| | |
+|---|---|
+| windows | 1,361, each once and in order, and all complete at once |
+| from a window's end until the client had it | 8.8 s at the median, and 19.4 s at most |
+| the rows of `flash_flood`, against its SQL over the scenario's readings | 29,452 in 39 windows, none wrong or missing. The other 39 queries' rows were not checked |
+| the medium behind the wall clock | 5 s at most, which is where the gateway begins to drop orders |
+
+Base and emulator were then both started again on the same folder. Over two minutes, 20 clients paged through rows and 180 asked for the latest report, each with a second's rest.
+The latest of 140 windows came after 9.4 s, so none was delayed. But those requests took 1.2 s at the median and 1.7 s at p99, against a goal of 0.1 s.
+The clients shared one Python process, so some of that is theirs.
 
 ## What is left, and how
 
