@@ -20,8 +20,9 @@ Seasons follow each other, and admission looks to the end of the present one. So
 but it would refuse in the last months of every battery's planned life.
 
 **A leap of the machine's clock.** A report on a window that has yet to come can never be taken back, and the base would refuse to start once the clock was put right. So a running base ignores a leap of over 10 s,
-and goes by the machine's uptime, until a gateway's stamp agrees with the new time. A gateway alone cannot move it either. A base that *starts* over a day after its store's last time
-does the same, after 10 s for a gateway to dial. So an outage of days with a dead gateway is reported late. A shorter limit would do that to ordinary outages, and a longer one lets a wrong clock stop the base for longer.
+and goes by the machine's uptime, until a gateway's stamp agrees with the new time. A gateway alone cannot move it either. A base that *starts* again does the same from its store's last time,
+after 10 s for a gateway to dial, and moves on to the earlier of the gateway's time and the machine's. At first that was only after a day's absence, so that a restart with a dead gateway would be on time.
+But a clock that was an hour ahead then gave wrong reports, and late is better than wrong. The very first start has nothing to go by, and believes the machine.
 To wait for a gateway for good would keep the API down.
 
 **An emulated clock** is a property of the deployment, so no gateway can talk a real base into it. The base then takes its time from the gateway's stamps, and the emulator stays within 300 ms of a base
@@ -36,7 +37,7 @@ The store keeps a hash of each file that bears on that. The scenario's own finge
 
 A user's token is an HMAC of a stored salt, under the owner's token. Storing a hash of each token was the obvious way, but clients send a proof of their token, which the base can check only if it knows the token.
 So the store, which will be replicated, holds no secret. Only the owner manages users, or a removed operator could have added a way back in. Plain HTTP stays on the loopback address, with HTTPS beside it,
-so that commands on the machine need no name from the certificate. `run` has no users: its operator puts back only the catalog after a wipe.
+so that commands on the machine need no name from the certificate. A restored backup once brought back removed users. They are now stored under a random name from a file that no backup holds, so a restore has none. `run` has no users: its operator puts back only the catalog after a wipe.
 
 ## Measured
 

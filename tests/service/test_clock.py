@@ -51,9 +51,18 @@ def test_it_takes_two_to_move_it(machine):
     assert clock.now_ms() == 3_701_000 and clock.warnings == []
 
 
-def test_after_an_absence_of_days_it_goes_on_from_where_it_was_until_a_gateway_tells_the_time(machine):
-    machine.wait(3 * 86_400_000)
+@pytest.mark.parametrize("for_ms", [60_000, 3 * 86_400_000])
+def test_after_an_absence_it_goes_on_from_where_it_was_until_a_gateway_tells_the_time(machine, for_ms):
+    machine.wait(for_ms)
     clock = WallClock(400_000, known_ms=100_000)
     assert clock.now_ms() == 100_000 and clock.warnings
     clock.note_stamp(clock.machine_ms())
     assert clock.now_ms() == clock.machine_ms() and not clock.warnings
+
+
+def test_on_a_machine_that_starts_an_hour_ahead_it_keeps_the_gateways_time(machine):
+    machine.wait(60_000, leap_ms=3_600_000)
+    clock = WallClock(400_000, known_ms=100_000)
+    clock.note_stamp(160_000)
+    machine.wait(1_000)
+    assert clock.now_ms() == 161_000 and clock.warnings

@@ -6,6 +6,7 @@ from datetime import UTC, datetime, timedelta
 
 import pytest
 
+from meshjoin.serve.access import Access, Role
 from meshjoin.serve.client import Client
 from meshjoin.serve.errors import ApiError
 from meshjoin.service.config import Api, Config, Gateways
@@ -139,12 +140,16 @@ def test_a_backup_of_a_running_deployment_serves_the_same_reports_and_carries_on
         base, record = start("serve", folder, "--commit-log", tmp_path / "second-disk"), Record(client)
         start("emulate", scenario.folder, "--base", folder, "--speed", 40)
         record.wait_for_a_new_window()
+        token = client.add_user("ada", Role.OPERATOR).token
         assert meshjoin("backup", folder, tmp_path / "backup.zip").returncode == 0
         base.kill()
         assert meshjoin("restore", tmp_path / "backup.zip", again).returncode == 0
         start("serve", again)
         with Client.for_run(again) as restored:
             (later := Record(restored)).wait_for_a_new_window()
+            assert restored.users() == [], "she may have been removed since the backup"
+            with pytest.raises(ApiError, match="needs a valid token"):
+                Client(Access.load(again).url, token).status()
     assert later.reports[: len(record.reports)] == record.reports and (tmp_path / "second-disk").exists()
     firsts = [report.window_start_ms for report in later.reports if report.revision == 0]
     assert firsts == list(range(firsts[0], firsts[-1] + 1, 30_000))
@@ -157,6 +162,7 @@ def test_a_log_on_a_second_disk_brings_back_all_that_an_old_backup_lacks(tmp_pat
         base, record = start("serve", folder, "--commit-log", log), Record(client)
         mesh = start("emulate", scenario.folder, "--base", folder, "--speed", 40)
         record.wait_for_a_new_window()
+        token = client.add_user("ada", Role.OPERATOR).token
         assert meshjoin("backup", folder, tmp_path / "backup.zip").returncode == 0
         log.unlink()
         assert client.submit(TOTAL).admitted
@@ -172,5 +178,8 @@ def test_a_log_on_a_second_disk_brings_back_all_that_an_old_backup_lacks(tmp_pat
         start("serve", again := tmp_path / "again", "--commit-log", log)
         with Client.for_run(again) as restored:
             (later := Record(restored)).wait_for_a_new_window()
+            assert restored.users() == [], "she may have been removed since the backup"
+            with pytest.raises(ApiError, match="needs a valid token"):
+                Client(Access.load(again).url, token).status()
             assert [query.name for query in restored.queries()] == names and mesh.poll() is None
     assert later.reports[: len(record.reports)] == record.reports

@@ -36,6 +36,10 @@ def restore(
 
     (is_run, log, is_linked), where = folders.restore(file, folder), quote(str(folder))
     print(f"Restored {folder}.")
+    if not is_run:
+        print(
+            "It has no named users, as some may have been removed since. Add them with `meshjoin user add`."
+        )
     if is_linked:
         print(f"Its commit log is still at {log}, and will bring it up to date.")
     elif log:

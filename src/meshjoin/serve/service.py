@@ -39,7 +39,7 @@ def serve(
     publisher = Publisher(broker, backend.results, run_folder) if broker else None
     app = build_app(backend, Metrics(backend, publisher), Audit(run_folder))
     if isinstance(access, AccessWithUsers):
-        host.call(lambda base, _: access.load_users(base.store))
+        host.call(lambda base, _: access.load_users(base.store, run_folder))
         app.include_router(users.router, prefix="/api/v1", responses=ANY_PROBLEM)
     server = Server(app, access, https)
     listener = take_port(access.host, access.port)

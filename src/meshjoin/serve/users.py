@@ -2,21 +2,26 @@
 
 They are in the store, so a change is as safe as any other. The store holds no secret: a user's token is made
 from a random salt that is stored, and the owner's token in `api.json`, which is not.
+
+They are stored under a random name, which is in a file that no backup holds. So a restored deployment has no
+users, since its backup cannot know who has been removed since.
 """
 
 import secrets
 from collections.abc import Mapping, Sequence
 from dataclasses import astuple
 from datetime import UTC, datetime
+from pathlib import Path
 
 from pydantic import TypeAdapter
 
+from meshjoin import disk
 from meshjoin.serve.access import Access, Holder, proof
 from meshjoin.serve.schemas import NewUser, User, UserWithToken
 from meshjoin.store.store import Store
 
 MOST_USERS = 200  # every request is searched for all their tokens
-_STATE = "users"
+USERS_NAME = "users.id"
 
 
 class _Stored(User):
@@ -37,8 +42,11 @@ class AccessWithUsers(Access):
     def users(self) -> Sequence[User]:
         return self._users
 
-    def load_users(self, store: Store) -> None:
-        self._take(_LIST.validate_python(store.state(_STATE) or []))
+    def load_users(self, store: Store, folder: Path) -> None:
+        if not (path := folder / USERS_NAME).exists():
+            disk.put(path, f"{secrets.token_hex(8)}\n".encode())
+        self._state = f"users {path.read_bytes().strip().hex()}"
+        self._take(_LIST.validate_python(store.state(self._state) or []))
 
     def add(self, store: Store, new: NewUser) -> UserWithToken:
         """Raises ValueError, or StoreError."""
@@ -69,7 +77,7 @@ class AccessWithUsers(Access):
         return proof(self.operator_token, f"user {user.salt}")
 
     def _save(self, store: Store, users: list[_Stored]) -> None:
-        store.put_state(_STATE, _LIST.dump_python(users, mode="json"))
+        store.put_state(self._state, _LIST.dump_python(users, mode="json"))
         self._take(users)
 
     def _take(self, users: list[_Stored]) -> None:

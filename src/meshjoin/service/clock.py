@@ -3,7 +3,6 @@
 import time
 from typing import Protocol
 
-from meshjoin.deployment import DAY_MS
 from meshjoin.wire.frame import CLOCK_SKEW_MS
 
 LEAP_MS = 10_000
@@ -29,9 +28,9 @@ class WallClock:
     then counts the seconds by itself, until the machine's clock is back or a gateway bears that out."""
 
     def __init__(self, start_unix_ms: int, known_ms: int = 0) -> None:
-        """To start over a day after `known_ms`, the last time that was seen, is a leap too."""
+        """The way from `known_ms`, the last time that was seen before this start, is a leap too."""
         self._start_unix_ms, self._now_ms, self._doubted_ms = start_unix_ms, 0, 0
-        is_leap = known_ms and self.machine_ms() - known_ms > DAY_MS
+        is_leap = known_ms and self.machine_ms() - known_ms > LEAP_MS
         self._lead_ms = (known_ms if is_leap else self.machine_ms()) - _uptime_ms()  # as last believed
 
     @property
@@ -39,7 +38,7 @@ class WallClock:
         if not self._doubted_ms:
             return []
         leap = f"{abs(self._doubted_ms) / 1000:,.0f} s {'forward' if self._doubted_ms > 0 else 'back'}"
-        return [f"this machine's clock has leapt {leap}, which is ignored until a gateway bears it out"]
+        return [f"this machine's clock has leapt {leap} from the last sure time, and no gateway bears it out"]
 
     def now_ms(self) -> int:
         uptime_ms = _uptime_ms()
@@ -53,8 +52,12 @@ class WallClock:
         return time.time_ns() // 1_000_000 - self._start_unix_ms
 
     def note_stamp(self, at_ms: int) -> None:
-        if abs(at_ms - self.machine_ms()) <= CLOCK_SKEW_MS:
-            self._lead_ms = self.machine_ms() - _uptime_ms()
+        """It is at least the earlier of the two times."""
+        machine_ms, uptime_ms = self.machine_ms(), _uptime_ms()
+        if abs(at_ms - machine_ms) <= CLOCK_SKEW_MS:
+            self._lead_ms = machine_ms - uptime_ms
+        else:
+            self._lead_ms = max(self._lead_ms, min(at_ms, machine_ms) - uptime_ms)
 
     def seconds_until(self, time_ms: int) -> float:
         return max(time_ms - self.now_ms(), 0) / 1000
