@@ -38,6 +38,9 @@ Each fix has a test that was seen to fail without it.
 6. **A backup of a running base could call a sound store damaged:** 23 of 11,835, at this rate of checkpoints. It read the `-wal` and then the file's header, and a checkpoint came between. A misfit now counts only if a second look finds the same: 0 of 6,960.
 7. **A change that was confirmed just before a kill was lost with both copies,** which `26dd028` put back. See the handshake, below.
 
+One test of upgrades failed once, with "this needs a valid token". Until the resumed run had rewritten `api.json`, it asked at the port that the fixture names, 42773, where any other base may be listening.
+That is the cause by reading, and was not reproduced. It now asks only at the port that it gave the run. Its assertions are the same.
+
 A wrong guess: two windows stayed incomplete for good after the emulator was killed. That was taken for a fault of the restore, but they were so before it, and are those in which the nodes had no power.
 
 ## Verdicts on the changed tests

@@ -71,6 +71,7 @@ class Served:
 
     def __init__(self, folder, name, *options, env=None):
         self.out = folder / name
+        self._port = options[options.index("--port") + 1] if "--port" in options else None
         command = [
             sys.executable,
             "-P",
@@ -94,7 +95,8 @@ class Served:
 
     def call(self, method, path, token="operator_token", **body):
         access = json.loads((self.out / "api.json").read_text())
-        url = f"http://127.0.0.1:{access['port']}/api/v1{path}"
+        port = self._port or access["port"]  # until it has started, a fixture names one that is not ours
+        url = f"http://127.0.0.1:{port}/api/v1{path}"
         headers = {"Authorization": f"Bearer {access.get(token, token)}"}
         response = httpx.request(
             method, url, headers=headers, json=body or None, trust_env=False, timeout=120
