@@ -137,6 +137,8 @@ def test_a_base_that_is_killed_after_the_run_serves_again_unless_its_store_has_g
             assert reports and mesh.http("GET", "/api/v1/reports").json() == reports
             for path in ("status", "queries", "matches", "emulator"):
                 assert mesh.http("GET", f"/api/v1/{path}").is_success
+            assert "The run has ended" in meshjoin("query", "watch", "--run", tmp_path).stderr
+            assert meshjoin("query", "watch", "--after=0", "--count=1", "--run", tmp_path).stdout
             assert meshjoin("verify", scenario, tmp_path).returncode == 0
             (tmp_path / "base.sqlite").unlink()
             assert mesh.http("GET", "/api/v1/reports").json() == reports

@@ -156,8 +156,8 @@ def test_after_the_store_is_lost_a_stream_resumes_and_the_operator_is_told(mesh,
 
     notice, *others = client.status().notices
     assert ["plan that this store does not know" in other.text for other in others] in ([], [True])
-    last_write = f"after {kept[-1].reported_at_ms // 1000} s" if kept else "no queries or reports"
-    assert "started at 1,021 s" in notice.text and last_write in notice.text
+    last_write = f"after {kept[-1].reported_at:%Y-%m-%d %H:%M:%S} UTC" if kept else "no queries or reports"
+    assert "started at 2026-03-01 22:17:01 UTC" in notice.text and last_write in notice.text
     eventually(lambda: notice.text in [line.get("text") for line in lines_of(mesh.folder / LOG_NAME)])
     assert notice.text in command(mesh, "status").stdout
     watched = command(mesh, "query", "watch", f"--after={before[-1].report}", "--count=1")

@@ -55,7 +55,7 @@ class Base:
         """One that is not `durable` runs in virtual time: it does all on its loop, and syncs no disk."""
         settings, size = deployment.settings, len(deployment.stations)
         self._deployment, timing = deployment, Timing.of(settings)
-        self.store = store = Store(store_path, durable, now_ms, key, given_out, leg)
+        self.store = store = Store(store_path, durable, now_ms, key, given_out, leg, settings.time_of)
         self.workload = workload = Workload(deployment)
         self.catalog = Catalog(deployment, store)
         self._workers: Workers = OnThreads() if durable else AtOnce()

@@ -138,6 +138,12 @@ def watch(
     with connect(run, reader) as mesh:
         query = mesh.query(name).name if name else ""
         if after is None:
+            if mesh.has_ended():
+                print(
+                    "The run has ended, so no report follows. See its reports with --after 0.",
+                    file=sys.stderr,
+                )
+                return
             after = max((report.report for report in mesh.latest(query)), default=0)
         for report, added in islice(_watched(mesh, query, after, rows), count):
             if as_json:

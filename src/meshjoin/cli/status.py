@@ -27,7 +27,8 @@ def status(run: Run = None, as_json: Json = False) -> None:
         print(f"Cut off  {listed(unreachable) or 'none'}")
         sensors = Counter(node.sensor for node in now.nodes if node.sensor in ("ok", "unknown"))
         dead = f", NO READINGS from {listed(blind)}" if blind else ""
-        print(f"Sensors  {sensors['ok']} ok, {sensors['unknown']} unknown{dead}")
+        why = " (no recent word: a quiet sensor reports only hourly)" if sensors["unknown"] else ""
+        print(f"Sensors  {sensors['ok']} ok, {sensors['unknown']} unknown{why}{dead}")
         print(
             f"Windows  {now.windows:,} reported, {now.complete_at_first:,} complete at once, "
             f"{now.incomplete_windows:,} waiting for a source"

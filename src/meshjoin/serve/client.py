@@ -169,6 +169,13 @@ class Client:
     def report(self, number: int) -> schemas.Report:
         return self._get(schemas.Report, f"/reports/{number}")
 
+    def has_ended(self) -> bool:
+        """Whether the run is over, and only served to be read. A base that is unwell or away has not."""
+        try:
+            return self._get(schemas.Health, f"{self._url}/healthz").status == "ended"
+        except ApiError:
+            return False
+
     def latest(self, query: str = "", limit: int = 1) -> list[schemas.Report]:
         return self._get(list[schemas.Report], "/latest", query=query, limit=limit)
 

@@ -234,7 +234,8 @@ def _mend_log(store: Copy, log: Copy, durable: bool, news: list[str]) -> None:
     draft = Draft(log.path, size_of(store.db), durable).of_log(store.db, store.position)
     if log.position != store.position and (log.position or log.damage or store.position.number):
         paths.set_aside(log.path)
-        news.append(f"{log.path.name} was {log.trouble}, and has been rebuilt from the store")
+        usual = "" if log.position or log.damage else ". That is normal after a restore, or a move of the log"
+        news.append(f"{log.path.name} was {log.trouble}, and has been rebuilt from the store{usual}")
     draft.put_in_place()
 
 

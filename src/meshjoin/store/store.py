@@ -18,6 +18,7 @@ import sqlite3
 import zlib
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
+from datetime import datetime
 from functools import wraps
 from pathlib import Path
 from typing import Any, Concatenate, ParamSpec, TypeVar
@@ -54,6 +55,7 @@ NUMBERS_PER_MS = 1_000  # more than a base can give out, and with times below 2*
 LATEST_MS = 2**62  # no span ends later
 RECENT_QUESTIONS = 100
 
+TimeOf = Callable[[int], datetime | None]
 P = ParamSpec("P")
 T = TypeVar("T")
 
@@ -70,13 +72,21 @@ def _reads(method: Callable[Concatenate["Store", P], T]) -> Callable[Concatenate
 
 class Store:
     def __init__(
-        self, path: Path, durable: bool, now_ms: int, key: bytes = b"", given_out: int = 0, leg: int = 0
+        self,
+        path: Path,
+        durable: bool,
+        now_ms: int,
+        key: bytes = b"",
+        given_out: int = 0,
+        leg: int = 0,
+        time_of: TimeOf = lambda _: None,
     ) -> None:
         """Raises UnreadableStore, StoreInUse, or StoreError if there is no room even to open it.
 
         A new store is marked as that of the mesh which has this key. `given_out` is the highest number
         that may have been used although the mesh's clock does not show it, since that has been set back.
-        `leg` names the part of the run since it was last resumed, and goes in with the first commit."""
+        `leg` names the part of the run since it was last resumed, and goes in with the first commit.
+        `time_of` gives the date of a mesh's time, for notices, if it has a calendar."""
         self._copies = Copies(path, key, durable)
         self.refusal: str | None = None
         """While it is set, every write fails for that reason."""
@@ -86,7 +96,7 @@ class Store:
         self._unsaved_notices: list[Notice] = []
         self._unsaved_leg = leg
         if now_ms > (written_ms := self.written_ms):
-            self.note_lost(_start_notice(now_ms, written_ms or None))
+            self.note_lost(_start_notice(now_ms, written_ms or None, time_of))
 
     def close(self) -> None:
         self._copies.close()
@@ -390,17 +400,20 @@ class Store:
         return self._db.execute(f"SELECT coalesce(max({column}), 0) FROM {table}").fetchone()[0]
 
 
-def _start_notice(now_ms: int, written_ms: int | None) -> str:
+def _start_notice(now_ms: int, written_ms: int | None, time_of: TimeOf) -> str:
     """A restored backup looks just like a long outage, so this says only what is true of both."""
+
+    def when(time_ms: int) -> str:
+        time = time_of(time_ms)
+        return f"{time:%Y-%m-%d %H:%M:%S} UTC" if time else f"{time_ms // 1000:,} s"
+
+    started, by_itself = f"the base started at {when(now_ms)}", "(`meshjoin run` does so by itself)"
     if written_ms is None:
         return (
-            f"the base started at {now_ms // 1000:,} s with no queries or reports in its store. "
-            "If it has run before, its reports are lost. Its lookup tables, queries and "
-            "questions about the past are put back only by `meshjoin run`"
+            f"{started} with no queries or reports in its store. If it has run before, its reports are lost: "
+            f"add its queries and lookup tables again {by_itself}"
         )
     return (
-        f"the base started at {now_ms // 1000:,} s, and its store holds no report or change of query after "
-        f"{written_ms // 1000:,} s. If the store was restored from a backup, those of the "
-        f"{now_ms // 1000 - written_ms // 1000:,} s between are lost: those windows are reported again, and "
-        "lookup tables, queries and questions about the past are put back only by `meshjoin run`"
+        f"{started}, and no report or change of query is stored after {when(written_ms)}. "
+        f"If you restored a backup, repeat any later changes {by_itself}. Later windows are reported again"
     )
