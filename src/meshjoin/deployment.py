@@ -13,6 +13,8 @@ from decimal import Decimal
 from functools import cached_property
 from typing import Any, Literal
 
+from meshjoin.registry import Registry, StaticValue, Station
+
 BASE = 0
 DAY_MS = 86_400_000
 CROWD_US = 4_000_000  # of air for one frame from each node. With less, the usual times leave room enough
@@ -26,8 +28,6 @@ STATIC_PRECISION, STATIC_SCALE = 18, 3  # a decimal in nodes.csv or a lookup tab
 GEOMETRY_COLUMN = "geometry"
 
 Values = tuple[int, ...]
-StaticValue = int | Decimal | str | None
-"""A cell of nodes.csv or of a lookup table. None is NULL, and a column's other cells all have one type."""
 ColumnType = Literal["integer", "decimal", "text"]
 _TYPES: dict[type, ColumnType] = {str: "text", Decimal: "decimal", int: "integer"}
 
@@ -133,17 +133,6 @@ class Settings:
 
 
 @dataclass(frozen=True)
-class Station:
-    """One row of nodes.csv. `kind` is "base", "relay" or the name of the table that it measures."""
-
-    node: int
-    kind: str
-    x: int
-    y: int
-    static: Mapping[str, StaticValue] = field(default_factory=dict)
-
-
-@dataclass(frozen=True)
 class Lookup:
     """A table that does not change, such as thresholds by catchment.
 
@@ -189,7 +178,7 @@ class History:
 
 @dataclass(frozen=True)
 class Deployment:
-    """`stations` is sorted by node id, so the base comes first. Arrays are indexed by that order."""
+    """The base comes first in `stations`. Arrays are indexed by that order: see `registry`."""
 
     settings: Settings
     stations: tuple[Station, ...]
@@ -207,8 +196,12 @@ class Deployment:
             object.__setattr__(self, "settings", replace(self.settings, crowd=crowd))
 
     @cached_property
+    def registry(self) -> Registry:
+        return Registry(self.stations)
+
+    @cached_property
     def index_of(self) -> dict[int, int]:
-        return {station.node: index for index, station in enumerate(self.stations)}
+        return self.registry.index_of
 
     @cached_property
     def width(self) -> int:

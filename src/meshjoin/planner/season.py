@@ -101,11 +101,11 @@ class Season:
         return Profile(join, (passes_left, passes_right), matches, sends, (woken_left, woken_right))
 
     def _load(self, table: str) -> None:
-        history, index_of = self._deployment.history[table], self._deployment.index_of
+        history, registry = self._deployment.history[table], self._deployment.registry
         times, snapshot = np.unique(np.asarray(history.ts), return_inverse=True)
         kept = np.linspace(0, len(times) - 1, len(self._values)).astype(int)
         rows = np.flatnonzero(np.isin(snapshot, kept))
-        stations = np.array([index_of[node] for node in np.asarray(history.node)[rows].tolist()], int)
+        stations = np.array(registry.indices_of(np.asarray(history.node)[rows].tolist()), int)
         values = np.zeros((len(rows), self._deployment.width))
         for column, measured in enumerate(history.columns):
             values[:, column] = np.asarray(measured)[rows]

@@ -133,7 +133,7 @@ class Inquiry:
         causes = np.where(named & view.askable, np.where(standing.severed, "unreachable", "late"), "hole")
         omissions = find_omissions(blocks, named) if is_summary else Omissions()
         excluded, gaps = omissions.by_node(self._entry.deployment.stations)
-        nodes = np.array([station.node for station in self._entry.deployment.stations])
+        nodes = np.array(self._entry.deployment.registry.nodes)
         return Finding(
             partial(self._rows, omissions.kept(view.readings), {*excluded, *(gap.node for gap in gaps)}),
             dict(zip(nodes[named | was_down].tolist(), causes[named | was_down].tolist(), strict=True)),

@@ -236,7 +236,7 @@ class Archive:
             for batch in unpack_batches(data):
                 for query_id, at, number in batch.fragments:
                     fragments[query_id, at].add(batch.checksum << 16 | number)
-        nodes = np.array([station.node for station in self._deployment.stations])
+        indices_of = self._deployment.registry.indices_of
         sql = "SELECT query_id, window_start, window_end FROM reports WHERE revision = 0 ORDER BY report"
         windows, counts = self._select(sql, []), np.zeros(3, int)
         plan_ids = {record.id: record.plan_id or record.id for record in self.queries()}
@@ -250,8 +250,8 @@ class Archive:
             for at, join in enumerate(self.answerer(query_id).joins):
                 if len(join.block.tables) == 2:
                     own = then[np.isin(by_fragment, list(fragments[plan_ids[query_id], at]))]
-                    stations = nodes.searchsorted(own["left"]), nodes.searchsorted(own["right"])
-                    counts += count_pairs(join, readings, stations)
+                    left, right = (np.array(indices_of(own[end].tolist()), int) for end in ("left", "right"))
+                    counts += count_pairs(join, readings, (left, right))
             if counts[2] > SAMPLED_MATCHES:
                 break
         return round(float(counts[1] / counts[0]), 4) if counts[0] else None
@@ -307,7 +307,7 @@ class Archive:
         if answerer.pair_listing:
             readings, _ = self._window(report.window_start, report.window_end, report.upto_chunk)
             stations = answerer.pair_listing.matched_stations(readings)
-            return [self._deployment.stations[station].node for station in stations]
+            return self._deployment.registry.nodes_at(stations)
         rows = self.rows(report, whole_window=True)
         named = {node for name in answerer.columns_showing("node") for node in rows[name].to_pylist()}
         return sorted(named & self._deployment.index_of.keys())

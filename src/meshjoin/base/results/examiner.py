@@ -193,7 +193,7 @@ class Examiner:
         return (standing.given_up_ms >= window.end_ms) | is_silent & is_long
 
     def _named_in(self, report: Report) -> np.ndarray:
-        return np.isin([station.node for station in self._deployment.stations], report.missing)
+        return np.isin(self._deployment.registry.nodes, report.missing)
 
     def _joins(self, window: Window) -> list[tuple[Join, View]]:
         return [

@@ -122,13 +122,13 @@ def _snapshots(deployment: Deployment) -> list[Boxes]:
 
 def _read_snapshots(deployment: Deployment) -> Iterator[Boxes]:
     """A station of which the history says nothing may have measured anything."""
-    nodes = np.array([station.node for station in deployment.stations])
+    registry = deployment.registry
     tables = [np.column_stack([each.ts, each.node, *each.columns]) for each in deployment.history.values()]
     tables = [rows[rows[:, 0].argsort()] for rows in tables if len(rows)]
     for ts in sorted({ts for rows in tables for ts in np.unique(rows[:, 0]).tolist()}):
-        lo, hi = (np.full((len(nodes), deployment.width), end) for end in (VALUE_MIN, VALUE_MAX))
+        lo, hi = (np.full((len(registry.nodes), deployment.width), end) for end in (VALUE_MIN, VALUE_MAX))
         for rows in tables:
             taken = rows[slice(*rows[:, 0].searchsorted([ts, ts + 1]))]
-            where, values = nodes.searchsorted(taken[:, 1]), taken[:, 2:]
+            where, values = registry.indices_of(taken[:, 1].tolist()), taken[:, 2:]
             lo[where, : values.shape[1]] = hi[where, : values.shape[1]] = values
         yield Boxes(lo, hi)

@@ -1,7 +1,7 @@
 """The tables that a query may read, in Arrow's form: `nodes`, the lookup tables and a window's readings.
 
 A sensor table is its readings joined to `nodes`, so its columns come in that order: node, ts, what it
-measures, the columns of nodes.csv, and pos. Its rows are sorted by node and time, so that not even a
+measures, the columns of nodes.csv, and pos. Its rows are sorted by index and time, so that not even a
 tie in an ORDER BY depends on the order in which readings arrived.
 """
 
