@@ -144,7 +144,7 @@ def test_a_base_that_starts_with_its_clock_a_year_ahead_reports_no_window_that_h
     now_ms, last_report, warnings = one_life()
     assert now_ms - began_ms < 600_000 and last_report == 0 and "has leapt" in warnings[0]
     monkeypatch.setattr(time, "time_ns", true_ns)
-    assert "has leapt" not in one_life()[2][0]
+    assert one_life()[0] - began_ms < 600_000
 
 
 def test_a_gateway_needs_its_token_and_a_base_must_be_the_latest(folder):

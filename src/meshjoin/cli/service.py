@@ -112,9 +112,8 @@ def serve(
     service = Service(deployed, broker, commit_log, start_empty)
     with closing(service), stopped_by_signals(service.stop):
         access, gateways = service.access, deployed.config.gateways
-        console = (
-            access.console_url if sys.stdout.isatty() else f"{access.url}, with a token from {ACCESS_NAME}"
-        )
+        without_token = f"{access.url}, with the operator_token or viewer_token from {folder / ACCESS_NAME}"
+        console = access.console_url if sys.stdout.isatty() else without_token
         print(f"Console  {console}\nCommands meshjoin status --run {folder}")
         if https := deployed.config.https:
             print(f"HTTPS    {https.host}:{https.port}")
