@@ -6,7 +6,7 @@ reported, the map stands in: such a link is a last resort, and trying it shows w
 """
 
 from collections.abc import Mapping, Sequence
-from functools import cached_property
+from functools import cached_property, lru_cache
 from itertools import pairwise
 
 import numpy as np
@@ -43,36 +43,37 @@ class Mesh:
     @classmethod
     def mapped(cls, deployment: Deployment) -> "Mesh":
         """From the map and the data sheet alone, for judging queries before anything has been measured."""
-        radio = deployment.settings.radio
-        in_range = lengths_m(deployment) <= radio.range_m
-        np.fill_diagonal(in_range, False)
-        return cls(deployment, in_range * np.float32(max(1 - radio.loss, WEAK)))
+        loss = deployment.settings.radio.loss
+        quality = _table(len(deployment.stations), _in_range(deployment), max(1 - loss, WEAK))
+        np.fill_diagonal(quality, 0)
+        return cls(deployment, quality)
 
     @classmethod
     def surveyed(cls, deployment: Deployment, hellos: Mapping[int, Hello]) -> "Mesh":
         """`hellos` is by station index."""
-        size, length_m = len(deployment.stations), lengths_m(deployment)
-        heard, counted = _counts(deployment, hellos)
+        size, (listed, shares, counted) = len(deployment.stations), _listed(deployment, hellos)
+        near = _in_range(deployment)
+        links = np.sort(np.concatenate([near, listed, _reversed(listed, size)]))
+        links = links[np.diff(links, prepend=-1) > 0]
+        (src, dst), back = np.divmod(links, size), np.searchsorted(links, _reversed(links, size))
+        heard, in_range = np.zeros(len(links), np.float32), np.zeros(len(links), bool)
+        heard[np.searchsorted(links, listed)], in_range[np.searchsorted(links, near)] = shares, True
         solicited = np.isin(np.arange(size), list(hellos)) & ~counted
-        measured = (heard > 0) & counted
-        heard[measured] = _shrink(heard[measured], length_m[measured])
+        measured, (x, y) = (heard > 0) & counted[dst], positions(deployment).astype(np.float32).T
+        heard[measured] = _shrink(heard[measured], np.hypot(x[src] - x[dst], y[src] - y[dst])[measured])
         # An answer to a solicitation has crossed the link both ways. A count says nothing of the way back.
-        answered = heard * solicited * SOLICITED_TRUST
-        quality = np.where(
-            (heard > 0) & (heard.T > 0) & counted & counted[:, None], heard, np.maximum(answered, answered.T)
-        )
-        in_range = length_m <= deployment.settings.radio.range_m
-        is_crowded = in_range.sum(axis=0) > Budget.of(deployment.settings.hardware.ram_bytes).neighbours
-        unknown = ~counted | is_crowded | ((heard > 0).sum(axis=0) >= MOST_LISTED)
-        on_map = in_range & (unknown | unknown[:, None])
-        is_unheard = (heard == 0) & ~unknown  # as a mast is, by those that only hear it
-        is_one_way = (is_unheard | is_unheard.T) & ~in_range & (quality == 0)
-        linked = (heard > 0) | (heard.T > 0) | on_map
-        np.fill_diagonal(linked, False)
-        return cls(
-            deployment,
-            (linked * np.maximum(quality, np.where(is_one_way, WEAK / 2, WEAK))).astype(np.float32),
-        )
+        answered, is_heard = heard * solicited[dst] * SOLICITED_TRUST, heard > 0
+        is_counted = is_heard & is_heard[back] & counted[src] & counted[dst]
+        quality = np.where(is_counted, heard, np.maximum(answered, answered[back]))
+        most = Budget.of(deployment.settings.hardware.ram_bytes).neighbours
+        is_crowded = np.bincount(dst[in_range], minlength=size) > most
+        unknown = ~counted | is_crowded | (np.bincount(dst[is_heard], minlength=size) >= MOST_LISTED)
+        on_map = in_range & (unknown[src] | unknown[dst])
+        is_unheard = (heard == 0) & ~unknown[dst]  # as a mast is, by those that only hear it
+        is_one_way = (is_unheard | is_unheard[back]) & ~in_range & (quality == 0)
+        linked = (is_heard | is_heard[back] | on_map) & (src != dst)
+        quality = linked * np.maximum(quality, np.where(is_one_way, WEAK / 2, WEAK))
+        return cls(deployment, _table(size, links, quality))
 
     @classmethod
     def at_best(cls, deployment: Deployment, hellos: Mapping[int, Hello]) -> "Mesh":
@@ -203,14 +204,43 @@ def depths(parent: np.ndarray) -> np.ndarray:
 
 def _counts(deployment: Deployment, hellos: Mapping[int, Hello]) -> tuple[np.ndarray, np.ndarray]:
     """By [a, b], the share of a's frames that b says it heard. By station, whether it was in the survey."""
-    size = len(deployment.stations)
-    heard, counted = np.zeros((size, size), np.float32), np.zeros(size, bool)
-    for index, hello in hellos.items():
-        counted[index] = hello.surveyed
-        for node, count in hello.heard:
-            if node in deployment.index_of:
-                heard[deployment.index_of[node], index] = count / QUALITY_STEPS
-    return heard, counted
+    links, shares, counted = _listed(deployment, hellos)
+    return _table(len(counted), links, shares), counted
+
+
+def _listed(deployment: Deployment, hellos: Mapping[int, Hello]) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+    """The same, for only the links that the hellos list. The link from a to b is `a * size + b`."""
+    size, index_of = len(deployment.stations), deployment.index_of
+    counts = {
+        index_of[node] * size + index: count
+        for index, hello in hellos.items()
+        for node, count in hello.heard
+        if node in index_of
+    }
+    counted = np.isin(np.arange(size), [index for index, hello in hellos.items() if hello.surveyed])
+    return np.fromiter(counts, int), np.fromiter(counts.values(), float) / QUALITY_STEPS, counted
+
+
+def _in_range(deployment: Deployment) -> np.ndarray:
+    """The links that the map speaks for, with one from each station to itself."""
+    return _within(deployment.settings.radio.range_m, positions(deployment).astype(np.float32).tobytes())
+
+
+@lru_cache(maxsize=4)
+def _within(range_m: float, places: bytes) -> np.ndarray:
+    x, y = np.frombuffer(places, np.float32).reshape(-1, 2).T
+    rows = (np.flatnonzero(np.hypot(x[a] - x, y[a] - y) <= range_m) + a * len(x) for a in range(len(x)))
+    return np.concatenate(list(rows))
+
+
+def _reversed(links: np.ndarray, size: int) -> np.ndarray:
+    return links % size * size + links // size
+
+
+def _table(size: int, links: np.ndarray, values: np.ndarray | float) -> np.ndarray:
+    table = np.zeros(size * size, np.float32)
+    table[links] = values
+    return table.reshape(size, size)
 
 
 def _are_alike(heard: np.ndarray, links: np.ndarray) -> bool:
