@@ -180,6 +180,5 @@ class Field(ABC):
 
     def _tidy_up(self) -> None:
         """Keep memory flat however long the run."""
-        self.medium.timetable.forget_past(self.agenda.now_us)
         self._spill()
         self.agenda.at(self.agenda.now_us + TIDY_UP_MS * 1000, self._tidy_up)

@@ -10,95 +10,120 @@ listening. A frame and its acknowledgement are booked as separate spans, so two 
 whenever their halves are compatible. That lets the base's neighbours receive while the base does.
 """
 
-from collections import defaultdict
-from collections.abc import Iterable
-
 from meshjoin.emulator.links import Links
 from meshjoin.wire.frame import BROADCAST
 
-Span = tuple[int, int]
+_LENGTH_BITS = 32  # of microseconds: no exchange takes an hour
 
 
-class _Bookings(defaultdict[int, list[Span]]):
-    """By node, for those that have any."""
+class _Span:
+    __slots__ = ("end_us", "search", "start_us")
 
-    def among(self, nodes: Iterable[int], now_us: int) -> list[Span]:
-        """All that have not ended, and perhaps some that have. Reading lets the past go."""
-        found = []
-        for node in self.keys() & nodes:
-            spans = self[node]
-            while spans and spans[0][1] <= now_us:
-                del spans[0]
-            if spans:
-                found += spans
-            else:
-                del self[node]
-        return found
+    def __init__(self, start_us: int, end_us: int) -> None:
+        self.start_us, self.end_us = start_us, end_us
+        self.search = 0  # the latest that has met it: a broadcast is booked at all its listeners
+
+
+class _Bookings:
+    """The spans in which one node speaks, or those in which it listens. Some may have ended."""
+
+    __slots__ = ("spans", "until_us")
+
+    def __init__(self) -> None:
+        self.spans: list[_Span] = []
+        self.until_us = 0
+
+    def add(self, span: _Span, now_us: int) -> None:
+        spans = self.spans
+        if self.until_us <= now_us:
+            spans.clear()
+        while spans and spans[0].end_us <= now_us:
+            del spans[0]
+        spans.append(span)
+        if span.end_us > self.until_us:
+            self.until_us = span.end_us
+
+
+class _Air:
+    """At one node: its own bookings, and all those that are in its way."""
+
+    def __init__(self) -> None:
+        self.speaking, self.listening = _Bookings(), _Bookings()
+        self.listeners: list[_Air] = []
+        self.mute_in = [self.speaking, self.listening]
+        self.deaf_in = [self.speaking]
+        self.broadcast_barred_in: list[_Bookings] = []  # worked out at its first
 
 
 class Timetable:
     def __init__(self, links: Links, ack_us: int) -> None:
-        self._links = links
         self._ack_us = ack_us
-        self._speaking, self._listening = _Bookings(list), _Bookings(list)
-        self._reached_by = {src: (src, *listeners) for src, listeners in links.items()}
-        self._audible_at = {node: [node] for node in links}
+        self._searches = 0
+        self._air = {node: _Air() for node in links}
         for src, listeners in links.items():
             for dst in listeners:
-                self._audible_at[dst].append(src)
-        self._rivals: dict[int, tuple[int, ...]] = {}  # by sender: all who could drown its broadcast
+                self._air[src].listeners.append(self._air[dst])
+                self._air[src].mute_in.append(self._air[dst].listening)
+                self._air[dst].deaf_in.append(self._air[src].speaking)
 
     def book(self, src: int, dst: int, airtime_us: int, earliest_us: int, now_us: int) -> int:
-        """Reserve the air, and return when the frame starts."""
+        """Reserve the air, and return when the frame starts. `earliest_us` is not in the past."""
+        sender = self._air[src]
         if dst == BROADCAST:
-            return self._book_broadcast(src, airtime_us, earliest_us, now_us)
-        if dst not in self._links:
-            dst = src  # no such node: the frame still takes its sender's air
-        exchange_us = airtime_us + self._ack_us
-        barred = [(start - airtime_us, end) for start, end in self._in_the_way(src, dst, now_us)]
-        barred += [
-            (start - exchange_us, end - airtime_us) for start, end in self._in_the_way(dst, src, now_us)
-        ]
-        start_us = _first_gap(barred, earliest_us)
-        ack_start_us = start_us + airtime_us
-        self._mark((start_us, ack_start_us), src, (dst,))
-        self._mark((ack_start_us, start_us + exchange_us), dst, (src,))
+            return self._book_broadcast(sender, airtime_us, earliest_us, now_us)
+        receiver = self._air.get(dst, sender)  # if there is no such node, the frame still takes air
+        barred: list[int] = []
+        self._searches += 1
+        self._bar(barred, sender.mute_in, earliest_us, airtime_us)
+        self._bar(barred, receiver.deaf_in, earliest_us, airtime_us)
+        self._searches += 1
+        self._bar(barred, receiver.mute_in, earliest_us + airtime_us, self._ack_us)
+        self._bar(barred, sender.deaf_in, earliest_us + airtime_us, self._ack_us)
+        start_us = earliest_us + _first_gap(barred)
+        frame = _Span(start_us, start_us + airtime_us)
+        ack = _Span(frame.end_us, frame.end_us + self._ack_us)
+        sender.speaking.add(frame, now_us)
+        receiver.listening.add(frame, now_us)
+        receiver.speaking.add(ack, now_us)
+        sender.listening.add(ack, now_us)
         return start_us
 
-    def forget_past(self, now_us: int) -> None:
-        """Booking prunes the lists that it reads. This does so for nodes that never speak."""
-        for bookings in (self._speaking, self._listening):
-            bookings.among(self._links, now_us)
-
-    def _in_the_way(self, speaker: int, listener: int, now_us: int) -> set[Span]:
-        """When the one is mute or the other deaf."""
-        return {
-            *self._listening.among(self._reached_by[speaker], now_us),
-            *self._speaking.among(self._audible_at[listener], now_us),
-            *self._speaking.get(speaker, ()),
-        }
-
-    def _book_broadcast(self, src: int, airtime_us: int, earliest_us: int, now_us: int) -> int:
-        reached = self._reached_by[src]
-        if src not in self._rivals:
-            self._rivals[src] = tuple({rival for node in reached for rival in self._audible_at[node]})
-        busy = {*self._listening.among(reached, now_us), *self._speaking.among(self._rivals[src], now_us)}
-        start_us = _first_gap([(start - airtime_us, end) for start, end in busy], earliest_us)
-        self._mark((start_us, start_us + airtime_us), src, self._links[src])
+    def _book_broadcast(self, sender: _Air, airtime_us: int, earliest_us: int, now_us: int) -> int:
+        if not sender.broadcast_barred_in:
+            rivals = [rival for reached in [sender, *sender.listeners] for rival in reached.deaf_in]
+            sender.broadcast_barred_in = list(dict.fromkeys(sender.mute_in + rivals))
+        barred: list[int] = []
+        self._searches += 1
+        self._bar(barred, sender.broadcast_barred_in, earliest_us, airtime_us)
+        start_us = earliest_us + _first_gap(barred)
+        span = _Span(start_us, start_us + airtime_us)
+        sender.speaking.add(span, now_us)
+        for listener in sender.listeners:
+            listener.listening.add(span, now_us)
         return start_us
 
-    def _mark(self, span: Span, speaker: int, listeners: Iterable[int]) -> None:
-        self._speaking[speaker].append(span)
-        for listener in listeners:
-            self._listening[listener].append(span)
+    def _bar(self, barred: list[int], in_the_way: list[_Bookings], from_us: int, length_us: int) -> None:
+        """Adds the delays with which a span of this length, due at `from_us`, would overlap one of these.
+
+        Each range of delays is one number, its start and then its length, since numbers sort fastest."""
+        search = self._searches
+        for bookings in in_the_way:
+            if bookings.until_us > from_us:
+                for span in bookings.spans:
+                    if span.end_us > from_us and span.search != search:
+                        span.search, first_us = search, span.start_us - length_us
+                        barred.append(((first_us - from_us) << _LENGTH_BITS) + span.end_us - first_us)
 
 
-def _first_gap(barred: list[Span], earliest_us: int) -> int:
-    """The first moment from `earliest_us` on that is strictly inside none of the spans."""
+def _first_gap(barred: list[int]) -> int:
+    """The least delay that is strictly inside none of the ranges."""
     barred.sort()
-    for start, end in barred:
-        if start >= earliest_us:
+    delay_us = 0
+    for each in barred:
+        first_us = each >> _LENGTH_BITS
+        if first_us >= delay_us:
             break
-        if end > earliest_us:
-            earliest_us = end
-    return earliest_us
+        last_us = first_us + (each & (1 << _LENGTH_BITS) - 1)
+        if last_us > delay_us:
+            delay_us = last_us
+    return delay_us
