@@ -11,10 +11,11 @@ from typing import Annotated
 
 import typer
 
-from meshjoin import __version__
+from meshjoin import __version__, compiled
 from meshjoin.cli import (
     backup,
     bench,
+    compile,
     explain,
     fault,
     query,
@@ -66,6 +67,7 @@ app.command()(review.trace)
 app.command()(swarm.swarm)
 app.command()(soak.soak)
 app.command()(bench.bench)
+app.command()(compile.compile)
 
 
 def _print_version(is_asked: bool) -> None:
@@ -94,6 +96,8 @@ def _require_text(words: list[str]) -> None:
 def main() -> None:
     use_one_thread_for_arrays()
     keep_working_folder_off_import_path()
+    if sys.argv[1:2] in (["simulate"], ["swarm"]):
+        compiled.use()
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(errors="backslashreplace")  # as stderr does, for what the locale cannot show
     try:

@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ProcessPoolExecutor, as_completed
 from typing import Any
 
+from meshjoin import compiled
 from meshjoin.emulator.cluster.session import joined
 
 Mapper = Callable[[Callable[[Any], Any], Iterable[Any]], Iterable[Any]]
@@ -33,7 +34,8 @@ def on_local_cores(workers: int | None = None) -> Mapper:
     def mapper(function: Callable[[Any], Any], items: Iterable[Any]) -> Iterator[Any]:
         use_one_thread_for_arrays()
         keep_working_folder_off_import_path()
-        pool = ProcessPoolExecutor(workers, multiprocessing.get_context("spawn"))
+        prepare = compiled.use if compiled.is_in_use() else None
+        pool = ProcessPoolExecutor(workers, multiprocessing.get_context("spawn"), prepare)
         try:
             for future in as_completed([pool.submit(function, item) for item in items]):
                 yield future.result()

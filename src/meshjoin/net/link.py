@@ -12,6 +12,7 @@ from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from itertools import islice
+from typing import Any
 
 from meshjoin.net.neighbours import GOOD_ETX, Neighbours
 from meshjoin.net.pools import Memory
@@ -44,7 +45,7 @@ _ONCE, _TO_ALL = -1, -2
 @dataclass(slots=True, eq=False)
 class _Packet:
     data: bytes
-    about: object
+    about: Any
     tries: int
     expires_ms: int
     in_order: bool

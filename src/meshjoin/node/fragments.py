@@ -5,7 +5,7 @@ spares the time of working it out again, as an index on flash would.
 """
 
 from collections.abc import Callable, Iterable
-from functools import lru_cache
+from functools import lru_cache, partial
 from itertools import product
 from typing import Any, NamedTuple
 
@@ -91,6 +91,10 @@ def _check(plan: records.QueryPlan, shapes: tuple[Shape, ...]) -> None:
         raise ValueError("the plan could not run")
 
 
+def _statics(plan: records.QueryPlan, sources: int, columns: tuple[int, ...]) -> list[Row]:
+    return list(zip([0] * sources, *(plan.columns[column].values for column in columns), strict=True))
+
+
 def _joins_in_mesh(fragment: Fragment) -> bool:
     return fragment.mode >= Mode.MATCHES and len(fragment.tables) == 2
 
@@ -125,12 +129,7 @@ class Fragments:
         ends = [sum(map(len, plan.directory.nodes[:table])) for table in range(len(shapes) + 1)]
         spans = [range(ends[table], ends[table + 1]) for table in range(len(shapes))]
         self._sources_of = [(1 << span.stop) - (1 << span.start) for span in spans]  # by table
-
-        @lru_cache
-        def statics(columns: tuple[int, ...]) -> list[Row]:
-            return list(
-                zip([0] * self.size, *(plan.columns[column].values for column in columns), strict=True)
-            )
+        statics = lru_cache(partial(_statics, plan, self.size))
 
         def function(number: int, is_predicate: bool = True) -> Function:
             columns, program = plan.codes[number]
