@@ -32,7 +32,16 @@ COMPILED = (
 PLAIN = ("*/__init__", "net/ports", "wire/frame", "wire/messages")  # they only declare
 KEPT_BUILDS = 8
 # Sums must round as Python's do, so no multiplication is fused with an addition.
-C_FLAGS = ("-O1", "-w", "-DNDEBUG", "-fPIC", "-fwrapv", "-fvisibility=hidden", "-ffp-contract=off")
+C_FLAGS = (
+    "-O3",
+    "-w",
+    "-DNDEBUG",
+    "-fPIC",
+    "-fno-plt",
+    "-fwrapv",
+    "-fvisibility=hidden",
+    "-ffp-contract=off",
+)
 
 _TRANSLATE = """
 import json, sys
@@ -101,13 +110,32 @@ def with_final_constants(source: bytes) -> bytes:
     return b"".join(lines)
 
 
+def with_paired_extremes(source: bytes) -> bytes:
+    """Turns `min(a, b, c)` into `min(min(a, b), c)`, which mypyc makes into plain comparisons."""
+    insertions = []
+    for call in ast.walk(ast.parse(source)):
+        match call:
+            case ast.Call(ast.Name("min" | "max" as name), [_, *middle, _] as arguments, []) if middle:
+                if not any(isinstance(each, ast.Starred) for each in arguments):
+                    insertions.append((call.lineno, call.col_offset, f"{name}(" * len(middle)))
+                    insertions += [(each.end_lineno or 0, each.end_col_offset or 0, ")") for each in middle]
+    lines = source.splitlines(keepends=True)
+    for number, column, text in sorted(insertions, reverse=True):
+        lines[number - 1] = lines[number - 1][:column] + text.encode() + lines[number - 1][column:]
+    return b"".join(lines)
+
+
 def _translate(texts: dict[str, bytes], scratch: Path) -> None:
     """From a copy, so that a file which is edited meanwhile does not get in."""
     chosen = [name for name in texts if _is_among(name, COMPILED) and not _is_among(name, PLAIN)]
     for name, text in texts.items():
         path = scratch / "meshjoin" / name
         path.parent.mkdir(parents=True, exist_ok=True)
-        path.write_bytes(with_final_constants(text) if name in chosen or _is_among(name, PLAIN) else text)
+        path.write_bytes(
+            with_paired_extremes(with_final_constants(text))
+            if name in chosen or _is_among(name, PLAIN)
+            else text
+        )
     _run(scratch, sys.executable, "-c", _TRANSLATE, *(f"meshjoin/{name}" for name in chosen))
 
 

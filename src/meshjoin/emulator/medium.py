@@ -87,7 +87,7 @@ class Medium:
         self._tx_mj = [radio.awake_s(size) * radio.tx_mw for size in sizes]
         self._rx_mj = [radio.awake_s(size) * radio.rx_mw for size in sizes]
         self.timetable = Timetable(links, ack_us=self._airtime_us[0])
-        self._delivers = loss_in(air, rng).delivers
+        self._loss = loss_in(air, rng)
 
     def hand_over(self, sender: Transceiver, frame: Frame, queued_us: int) -> None:
         """Make one attempt at `frame`, then tell the sender's listener how it went."""
@@ -102,8 +102,10 @@ class Medium:
         ready_us = max(ready_us, sender.trains.get(frame.dst, 0))  # a short frame must not overtake its train
         start_us = self.timetable.book(sender.node, frame.dst, airtime_us, ready_us, agenda.now_us)
         sender.trains[frame.dst] = start_us + airtime_us
-        booking = sender, sender.resets, sender.interruptions, frame, queued_us, start_us
-        agenda.at(start_us + airtime_us, self._finish, *booking)
+        resets, interruptions = sender.resets, sender.interruptions
+        agenda.at(
+            start_us + airtime_us, self._finish, sender, resets, interruptions, frame, queued_us, start_us
+        )
 
     def charge_again(self, logged: LoggedFrame) -> None:
         """For a frame that a resumed run's accounts lack. Every addressee's radio counts as on."""
@@ -145,16 +147,24 @@ class Medium:
         src, links, rx_mj = sender.node, sender.links, self._rx_mj[len(data)]
         sender.spent_mj += self._tx_mj[len(data)]
         heard = []
-        for node in links if dst == BROADCAST else (dst,) if dst in links else ():
-            receiver = self.transceivers[node]
-            if receiver.on and receiver.on_since_us <= start_us:
-                receiver.spent_mj += rx_mj
-                if receiver.partitions == sender.partitions and self._delivers(
-                    src, node, links[node], start_us
-                ):
+        if dst == BROADCAST:
+            for node, pdr in links.items():
+                if self._reaches(sender, self.transceivers[node], pdr, rx_mj, start_us):
                     heard.append(node)
+        elif dst in links and self._reaches(sender, self.transceivers[dst], links[dst], rx_mj, start_us):
+            heard.append(dst)
         self._log.append((queued_us, start_us, src, dst, data, ack, heard, frame.counter, frame.tag))
         return heard
+
+    def _reaches(
+        self, sender: Transceiver, receiver: Transceiver, pdr: float, rx_mj: float, start_us: int
+    ) -> bool:
+        """A radio that is on pays for listening, whether or not it makes the frame out."""
+        if not receiver.on or receiver.on_since_us > start_us:
+            return False
+        receiver.spent_mj += rx_mj
+        is_parted = receiver.partitions != sender.partitions
+        return not is_parted and self._loss.delivers(sender.node, receiver.node, pdr, start_us)
 
     def _report(self, sender: Transceiver, resets: int, dst: int, acked: bool) -> None:
         if sender.resets == resets:

@@ -90,9 +90,9 @@ class Simulation:
     def run_until(self, time_ms: int, or_when: Callable[[], bool] | None = None) -> bool:
         """Run up to `time_ms`. Stop early, and return True, right after an event makes `or_when` hold."""
         self._collect_from_base()
-        step, limit_us = self.world.agenda.step, time_ms * 1000
+        agenda, limit_us = self.world.agenda, time_ms * 1000
         with _rare_collections(), witnessed_by(self.world.folder.found.unsaved):
-            while step(limit_us):
+            while agenda.step(limit_us):
                 if or_when and or_when():
                     return True
         return False
@@ -157,8 +157,9 @@ class _VirtualDevice:
 
     def collect(self) -> None:
         program = self._program
-        self._mote.take_effects(self._agenda.now_us, program.outbox, program.wake_at_ms)
-        program.outbox.clear()
+        outbox: list[Frame] = program.outbox
+        self._mote.take_effects(self._agenda.now_us, outbox, program.wake_at_ms)
+        outbox.clear()
 
     def freeze(self, frozen: bool) -> None:
         """A program that is not called is frozen already."""

@@ -113,6 +113,7 @@ class Fragments:
         self.outputs = lru_cache(maxsize=2)(self._outputs)
         self.long_windows = lru_cache(maxsize=2)(self._long_windows)
         self._tuple_starts_ms = lru_cache(maxsize=4)(self._find_tuple_starts_ms)
+        self._log_starts_ms = lru_cache(maxsize=4)(self._find_log_starts_ms)
         self._operands: dict[int, tuple[int, Readings, Operand]] = {}  # by source: the latest
 
     def _load(self, plan: records.QueryPlan, shapes: tuple[Shape, ...]) -> None:
@@ -182,7 +183,7 @@ class Fragments:
 
     def log_start_ms(self, source: int, end_ms: int) -> int:
         """From when the source's batch of that round vouches for anything."""
-        return self._earliest_ms((r.fragment for r in self.roles(source) if r.fragment.window_ms), end_ms)
+        return self._log_starts_ms(end_ms)[self.table_of[source]]
 
     def tuple_start_ms(self, source: int, end_ms: int) -> int:
         """The start of that round, or of the earliest window in which the source's table is then joined."""
@@ -192,6 +193,10 @@ class Fragments:
         """The end of the last round in which the mesh joins a reading of this table and time."""
         ends_ms = (next_multiple(ts, fragment.window_ms) for fragment in self._joins[self.table_of[source]])
         return next_multiple(max(ends_ms, default=ts + 1) - 1, self.round_ms)
+
+    def _find_log_starts_ms(self, end_ms: int) -> list[int]:
+        windowed = ([role.fragment for role in roles if role.fragment.window_ms] for roles in self._roles)
+        return [self._earliest_ms(fragments, end_ms) for fragments in windowed]
 
     def _find_tuple_starts_ms(self, end_ms: int) -> list[int]:
         return [self._earliest_ms(joins, end_ms) for joins in self._joins]

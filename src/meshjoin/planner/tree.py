@@ -32,6 +32,10 @@ _Change = tuple[int, int, int, float, float, float]
 """Of one node: itself, and its subtree, held set, bits for the base, and its link's cost at either end."""
 
 
+def _as_set(mask: np.ndarray) -> int:
+    return int.from_bytes(np.packbits(mask, bitorder="little").tobytes(), "little")
+
+
 class Tree:
     """A tree with its cost, kept up to date as subtrees are moved."""
 
@@ -51,14 +55,14 @@ class Tree:
         self._frame_bits = frame_bits(deployment.settings.radio)
         battery_j = np.array([deployment.battery_j(station) for station in deployment.stations])
         self._weakness, self._burden_mj = np.median(battery_j) / battery_j, burden_mj
-        self._sure, self._maybe = (
-            sum(1 << n for n in np.flatnonzero(s).tolist()) for s in (load.speaks == 1, load.speaks > 0)
-        )
+        self._sure, self._maybe = _as_set(load.speaks == 1), _as_set(load.speaks > 0)
+        self._holding, self._tuple_bits, self._groups = load.holding, load.tuple_bits, list(load.groups)
         self._link_cost = link_costs(deployment.settings.radio)
-        self._links: dict[tuple[int, int], LinkCost] = {}
+        self._links: list[dict[int, LinkCost]] = [{} for _ in range(size)]
         self._children: list[list[int]] = [[] for _ in range(size)]
         self._subtree, self._held = [1 << node for node in range(size)], [1 << node for node in range(size)]
-        self._base_bits, self._height = load.base_bits.tolist(), [0] * size
+        self._base_bits: list[float] = load.base_bits.tolist()
+        self._height = [0] * size
         self._send, self._hear, self.energy = [0.0] * size, [0.0] * size, [0.0] * size
         for node in np.argsort(-depths(np.array(parent)), kind="stable").tolist():
             outside = ~self._subtree[node]
@@ -75,12 +79,16 @@ class Tree:
                     self._priced(node, above, self._subtree[node], self._held[node], self._base_bits[node]),
                     above,
                 )
+        self._offset: list[float] = []
+        self._slope: list[float] = []
         self._rescale()
 
     @property
     def energy_mj(self) -> np.ndarray:
         """By station, in a round. The base has mains power."""
-        return np.array([0.0, *self.energy[1:]])
+        energy_mj = np.fromiter(self.energy, float, len(self.energy))
+        energy_mj[BASE] = 0
+        return energy_mj
 
     @property
     def score(self) -> float:
@@ -270,12 +278,11 @@ class Tree:
         self._send[node], self._hear[node] = send_mj, hear_mj
 
     def _bits(self, subtree: int, held: int, base_bits: float) -> float:
-        load = self._load
         if held:
-            base_bits += load.tuple_bits * (
-                IDLE_WEIGHT * held.bit_count() + (1 - IDLE_WEIGHT) * (held & load.holding).bit_count()
+            base_bits += self._tuple_bits * (
+                IDLE_WEIGHT * held.bit_count() + (1 - IDLE_WEIGHT) * (held & self._holding).bit_count()
             )
-        for group, group_bits in load.groups:
+        for group, group_bits in self._groups:
             if subtree & group:
                 base_bits += group_bits
         return base_bits
@@ -287,7 +294,7 @@ class Tree:
         bits = self._bits(subtree, held, base_bits) + speaks * WAVE_BITS
         frames = bits / self._frame_bits + 0.4
         frames = frames if frames > 1 else speaks
-        send_frame, send_bit, hear_frame, hear_bit = self._links.get((node, above)) or self._link(node, above)
+        send_frame, send_bit, hear_frame, hear_bit = self._links[node].get(above) or self._link(node, above)
         return (
             node,
             subtree,
@@ -299,7 +306,7 @@ class Tree:
 
     def _link(self, node: int, above: int) -> LinkCost:
         forward, back = float(self._mesh.quality[node, above]), float(self._mesh.quality[above, node])
-        self._links[node, above] = cost = self._link_cost(forward, back)
+        self._links[node][above] = cost = self._link_cost(forward, back)
         return cost
 
     def _rescale(self, softness: float = SOFTNESS) -> None:

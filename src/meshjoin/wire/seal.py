@@ -25,7 +25,39 @@ FRESH_MS, LONGEST_FRESH_MS = 20_000, 60_000  # a frame may wait for the radio, a
 WINDOW_FRAMES = 64
 REBOOT_JUMP = 1 << 16  # a count this far from the sender's latest is from another of its lives
 GUESS_EVERY_MS, GUESSES_AT_ONCE = 1_000, 64  # so a forgery takes 136 years at one receiver, on average
+_WHOLE_WINDOW = (1 << WINDOW_FRAMES) - 1
 _COUNTS, _EPOCH_BITS = 1 << COUNT_BITS, 32 - COUNT_BITS
+
+
+class _Window:
+    """Which frames of one sender have come."""
+
+    __slots__ = ("latest", "newest", "seen", "since", "turn")
+
+    def __init__(self, count: int, epoch: int, since: int) -> None:
+        self.latest, self.seen = count, 0  # the highest count, and a bit for it and each before it
+        self.newest, self.since = epoch, since  # the latest epoch, and the first that is accepted
+        self.turn = 0  # in which the receiver last took a frame of this sender
+
+    def admits(self, count: int, epoch: int) -> bool:
+        """Nothing is changed by a frame that is turned away."""
+        latest, seen, newest, since = self.latest, self.seen, self.newest, self.since
+        behind = (latest - count + _COUNTS // 2) % _COUNTS - _COUNTS // 2
+        if abs(behind) > REBOOT_JUMP or (behind >= 0 and epoch > newest):  # it is from another life
+            latest, seen, behind, since = count, 0, 0, max(epoch, newest)
+        elif behind < 0:
+            latest, seen, behind = count, (seen << min(-behind, WINDOW_FRAMES)) & _WHOLE_WINDOW, 0
+        elif behind >= WINDOW_FRAMES or seen >> behind & 1:
+            return False
+        if epoch < since:
+            return False
+        self.latest, self.seen, self.newest, self.since = (
+            latest,
+            seen | 1 << behind,
+            max(epoch, newest),
+            since,
+        )
+        return True
 
 
 class Seal:
@@ -43,8 +75,8 @@ class Seal:
         self._cipher = _cipher(key)
         self._count = first_count % _COUNTS
         self._senders = senders
-        # By sender, oldest first: latest count, counts seen, latest epoch, and first epoch accepted.
-        self._windows: dict[int, tuple[int, int, int, int]] = {}
+        self._windows: dict[int, _Window] = {}  # by sender
+        self._turns = 0
         self._forgotten_before = booted_ms // EPOCH_MS
         self._deaf_until_ms = 0
 
@@ -76,21 +108,25 @@ class Seal:
 
     def is_new(self, now_ms: int, frame: Frame) -> bool:
         """Whether this genuine frame comes for the first time. Notes that it has come."""
-        count, epoch, windows = frame.counter % _COUNTS, _epoch_of(now_ms, frame), self._windows
-        latest, seen, newest, since = windows.get(frame.src) or (count, 0, epoch, self._forgotten_before)
-        behind = (latest - count + _COUNTS // 2) % _COUNTS - _COUNTS // 2
-        if abs(behind) > REBOOT_JUMP or (behind >= 0 and epoch > newest):  # it is from another life
-            latest, seen, behind, since = count, 0, 0, max(epoch, newest)
-        elif behind < 0:
-            latest, seen, behind = count, (seen << min(-behind, WINDOW_FRAMES)) % (1 << WINDOW_FRAMES), 0
-        if epoch < since or behind >= WINDOW_FRAMES or seen >> behind & 1:
+        count, epoch = frame.counter % _COUNTS, _epoch_of(now_ms, frame)
+        known = self._windows.get(frame.src)
+        window = known or _Window(count, epoch, self._forgotten_before)
+        if not window.admits(count, epoch):
             return False
-        windows.pop(frame.src, None)
-        windows[frame.src] = latest, seen | 1 << behind, max(epoch, newest), since
-        if len(windows) > self._senders:
-            forgotten = windows.pop(next(iter(windows)))[2]
-            self._forgotten_before = max(self._forgotten_before, min(forgotten + 1, now_ms // EPOCH_MS))
+        window.turn = self._turns = self._turns + 1
+        if known is None:
+            self._windows[frame.src] = window
+            if len(self._windows) > self._senders:
+                self._forget_the_oldest(now_ms)
         return True
+
+    def _forget_the_oldest(self, now_ms: int) -> None:
+        oldest, turn = 0, self._turns
+        for sender, window in self._windows.items():
+            if window.turn <= turn:
+                oldest, turn = sender, window.turn
+        forgotten = self._windows.pop(oldest).newest
+        self._forgotten_before = max(self._forgotten_before, min(forgotten + 1, now_ms // EPOCH_MS))
 
 
 def overhear(key: bytes, now_ms: int, frame: Frame) -> bytes | None:

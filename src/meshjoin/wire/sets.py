@@ -6,12 +6,19 @@ a known set is sent as positions within that set.
 
 from meshjoin.wire.bits import BitReader, BitWriter, Malformed
 
+_WORD_BITS = 60  # a set is taken apart in words, which cost far less than long integers
+
 
 def members(sources: int) -> list[int]:
     found = []
     while sources:
-        found.append(highest := sources.bit_length() - 1)
-        sources ^= 1 << highest
+        first = max(sources.bit_length() - _WORD_BITS, 0)
+        word = sources >> first
+        sources ^= word << first
+        while word:
+            highest = word.bit_length() - 1
+            found.append(first + highest)
+            word ^= 1 << highest
     found.reverse()
     return found
 
