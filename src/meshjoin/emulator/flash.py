@@ -54,7 +54,10 @@ class Chip:
     @classmethod
     def in_memory(cls, size_bytes: int, history_ms: int = DEFAULT_BACK_MS) -> "Chip":
         """Anonymous pages take no memory until they are written."""
-        return cls(mmap.mmap(-1, size_bytes, flags=mmap.MAP_PRIVATE), _UndoInMemory(), history_ms)
+        cells = mmap.mmap(-1, size_bytes, flags=mmap.MAP_PRIVATE)
+        with suppress(AttributeError, OSError):  # on a system that has no huge pages
+            cells.madvise(mmap.MADV_NOHUGEPAGE)
+        return cls(cells, _UndoInMemory(), history_ms)
 
     @classmethod
     def in_file(cls, path: Path, size_bytes: int, history_ms: int = DEFAULT_BACK_MS) -> "Chip":

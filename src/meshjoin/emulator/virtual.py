@@ -18,6 +18,7 @@ from meshjoin.emulator.agenda import Agenda
 from meshjoin.emulator.base_mote import BaseMote
 from meshjoin.emulator.board import MESHJOIN, Board, Firmware, Software, Usage, witnessed_by
 from meshjoin.emulator.flash import Chip
+from meshjoin.emulator.huge_pages import gather_heap
 from meshjoin.emulator.mote import Mote, Reading
 from meshjoin.emulator.run_folder import RunFolder, Summary
 from meshjoin.emulator.world import World
@@ -28,6 +29,7 @@ PROGRESS_STEP_MS = 10_000
 # Events make many short-lived tuples and no cycles. At Python's default of 700 allocations between
 # collections, the collector keeps walking the whole mesh for nothing.
 ALLOCATIONS_PER_COLLECTION = 200_000
+LARGE_MESH_NODES, GATHER_HEAP_EVERY_MS = 300, 30_000
 
 
 def simulate(
@@ -70,13 +72,20 @@ class Simulation:
             make, base_seed = resolve_name(software.base), firmware.seed_for(BASE, now_ms)
             return make(deployment, self.key, self.store_path, strategy, now_ms, base_seed, durable=False)
 
+        # All at once, since each chip that lay between two parts of the heap would keep them on small pages.
+        flash_bytes, nodes = deployment.settings.hardware.flash_bytes, self.world.motes.keys() - {BASE}
+        chips = {node: Chip.in_memory(flash_bytes, firmware.history_ms) for node in nodes}
         self.world.start(
             lambda mote: (
                 _VirtualBase(mote, self.world.agenda, self.nodes, boot_base)
                 if mote.node == BASE
-                else _VirtualNode(mote, self.world.agenda, self.nodes, firmware)
+                else _VirtualNode(
+                    mote, self.world.agenda, self.nodes, Board(mote.station, firmware, chips[mote.node])
+                )
             )
         )
+        if len(nodes) >= LARGE_MESH_NODES:
+            self._gather_heap()
 
     @property
     def now_ms(self) -> int:
@@ -126,6 +135,10 @@ class Simulation:
             self.world.motes[BASE].device.cut_power(None)
         with closing(self.world.folder.lock):
             return self.world.finish(**facts)
+
+    def _gather_heap(self) -> None:
+        gather_heap()
+        self.world.agenda.at(1000 * (self.now_ms + GATHER_HEAP_EVERY_MS), self._gather_heap)
 
     def _collect_from_base(self) -> None:
         device = self.world.motes[BASE].device
@@ -184,10 +197,9 @@ class _VirtualDevice:
 
 
 class _VirtualNode(_VirtualDevice):
-    def __init__(self, mote: Mote, agenda: Agenda, programs: dict[int, Any], firmware: Firmware) -> None:
+    def __init__(self, mote: Mote, agenda: Agenda, programs: dict[int, Any], board: Board) -> None:
         super().__init__(mote, agenda, programs)
-        self._chip = Chip.in_memory(firmware.settings.hardware.flash_bytes, firmware.history_ms)
-        self._board = Board(mote.station, firmware, self._chip)
+        self._chip, self._board = board.chip, board
 
     def boot(self, now_ms: int) -> None:
         self._board.boot(now_ms)
