@@ -9,13 +9,17 @@ BIN := $(VENV)/bin
 INSTALLED := $(VENV)/.installed
 REPORT := build/tests.xml
 
-.PHONY: run test test-all pytest durations lint format constraints
+.PHONY: run compiled test test-all pytest durations lint format constraints
 
 run: $(INSTALLED)
 	@mkdir -p runs
 	@demo=$$(mktemp -d runs/demo-$$(date +%Y%m%d-%H%M%S)-XXX) && \
 	$(BIN)/meshjoin scenario new $$demo/scenario --preset demo --nodes $(NODES) && \
 	$(BIN)/meshjoin run $$demo/scenario --out $$demo/run --speed $(SPEED) --keep-serving
+
+# Makes `simulate` and `swarm` faster, until the source next changes. It needs a C compiler.
+compiled: $(INSTALLED)
+	$(BIN)/meshjoin compile
 
 # Lint, types, import rules, the quick tests and a run with real processes.
 test: $(INSTALLED)

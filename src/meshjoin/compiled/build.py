@@ -144,7 +144,7 @@ def _compile(scratch: Path, workers: int | None) -> Path:
     made.mkdir()
     includes = {sysconfig.get_path("include"), *(each for *_, folders in libraries for each in folders)}
     command = *_compiler(), *C_FLAGS, *(f"-I{each}" for each in sorted(includes))
-    linker = shlex.split(sysconfig.get_config_var("LDSHARED"))
+    linker = *_compiler(), *shlex.split(sysconfig.get_config_var("LDSHARED"))[1:]
     files = sorted(
         {f for _, files, _ in libraries for f in files}, key=lambda f: -(scratch / f).stat().st_size
     )
@@ -163,7 +163,7 @@ def _is_among(name: str, patterns: tuple[str, ...]) -> bool:
 
 
 def _compiler() -> list[str]:
-    return shlex.split(sysconfig.get_config_var("CC") or "cc")
+    return shlex.split(os.environ.get("CC") or sysconfig.get_config_var("CC") or "cc")
 
 
 def _run(folder: Path, *command: str) -> None:
