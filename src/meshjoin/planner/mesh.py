@@ -13,7 +13,7 @@ import numpy as np
 from scipy.sparse import csr_matrix
 from scipy.sparse.csgraph import connected_components, dijkstra
 
-from meshjoin.deployment import BASE, Deployment
+from meshjoin.deployment import BASE, MAX_NODE_ID, Deployment
 from meshjoin.net.discovery import MOST_LISTED
 from meshjoin.net.pools import Budget
 from meshjoin.wire.messages import QUALITY_STEPS, Hello
@@ -55,7 +55,8 @@ class Mesh:
         near = _in_range(deployment)
         links = np.sort(np.concatenate([near, listed, _reversed(listed, size)]))
         links = links[np.diff(links, prepend=-1) > 0]
-        (src, dst), back = np.divmod(links, size), np.searchsorted(links, _reversed(links, size))
+        src, dst = np.divmod(links, size)
+        back = np.argsort(dst.astype(np.min_scalar_type(size)), kind="stable")  # each link's reverse
         heard, in_range = np.zeros(len(links), np.float32), np.zeros(len(links), bool)
         heard[np.searchsorted(links, listed)], in_range[np.searchsorted(links, near)] = shares, True
         solicited = np.isin(np.arange(size), list(hellos)) & ~counted
@@ -156,6 +157,12 @@ class Mesh:
         distance, parent = dijkstra(graph, indices=root, return_predecessors=True)
         return distance, np.where(np.isfinite(distance) & (parent >= 0), parent, NO_PARENT)
 
+    def areas(self, is_kept: np.ndarray) -> np.ndarray:
+        """By station: a label that is shared by those which these links join."""
+        kept = np.flatnonzero(is_kept)
+        rows = np.ones(len(kept)), self.dst[kept], np.searchsorted(kept, self._row_starts)
+        return connected_components(csr_matrix(rows, shape=(self.size, self.size)), directed=False)[1]
+
     def priced(self, price: np.ndarray) -> np.ndarray:
         """Link costs, when a joule at each station is worth `price`."""
         return self.tries * (price[self.src] + price[self.dst]) / 2
@@ -177,7 +184,8 @@ def lengths_m(deployment: Deployment) -> np.ndarray:
 
 
 def positions(deployment: Deployment) -> np.ndarray:
-    return np.array([(station.x, station.y) for station in deployment.stations])
+    stations = deployment.stations
+    return np.column_stack([[station.x for station in stations], [station.y for station in stations]])
 
 
 def route(parent: np.ndarray | list[int], station: int) -> list[int]:
@@ -210,15 +218,21 @@ def _counts(deployment: Deployment, hellos: Mapping[int, Hello]) -> tuple[np.nda
 
 def _listed(deployment: Deployment, hellos: Mapping[int, Hello]) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
     """The same, for only the links that the hellos list. The link from a to b is `a * size + b`."""
-    size, index_of = len(deployment.stations), deployment.index_of
-    counts = {
-        index_of[node] * size + index: count
-        for index, hello in hellos.items()
-        for node, count in hello.heard
-        if node in index_of
-    }
+    size, nodes = len(deployment.stations), np.fromiter(deployment.index_of, int)
+    lists = [_as_array(hello.heard) for hello in hellos.values()]
+    (heard, counts), index_of = np.concatenate([_as_array(()), *lists]).T, np.full(MAX_NODE_ID + 1, -1)
+    index_of[nodes] = np.arange(size)
+    src, dst = index_of[heard], np.repeat(np.fromiter(hellos, int), [len(each) for each in lists])
     counted = np.isin(np.arange(size), [index for index, hello in hellos.items() if hello.surveyed])
-    return np.fromiter(counts, int), np.fromiter(counts.values(), float) / QUALITY_STEPS, counted
+    known = np.flatnonzero(src >= 0)
+    order = known[np.argsort((links := src * size + dst)[known])]
+    return links[order], counts[order] / QUALITY_STEPS, counted
+
+
+@lru_cache(maxsize=1 << 14)
+def _as_array(heard: tuple[tuple[int, int], ...]) -> np.ndarray:
+    """Remembered, because each new hello has all the others read again."""
+    return np.array([each for each in dict(heard).items() if 0 <= each[0] <= MAX_NODE_ID], int).reshape(-1, 2)
 
 
 def _in_range(deployment: Deployment) -> np.ndarray:

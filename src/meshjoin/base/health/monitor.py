@@ -4,8 +4,6 @@ from collections.abc import Collection
 from typing import NamedTuple
 
 import numpy as np
-from scipy.sparse import csr_matrix
-from scipy.sparse.csgraph import connected_components
 
 from meshjoin.base.health.air import Air
 from meshjoin.base.health.detector import ALIVE, DOWN, GONE, SUSPECT, Detector, Event
@@ -184,11 +182,7 @@ class Monitor:
         is_usable = np.isfinite(etx)
 
         def areas(among: np.ndarray, links: np.ndarray = is_usable) -> np.ndarray:
-            kept = links & among[mesh.src] & among[mesh.dst]
-            graph = csr_matrix(
-                (np.ones(kept.sum()), (mesh.src[kept], mesh.dst[kept])), shape=(mesh.size, mesh.size)
-            )
-            return connected_components(graph, directed=False)[1]
+            return mesh.areas(links & among[mesh.src] & among[mesh.dst])
 
         is_hopeful = (state != DOWN) & (state != GONE)
         alive, hopeful = areas(state == ALIVE), areas(is_hopeful)

@@ -125,8 +125,6 @@ class RollCall:
         flowing_ms = FLOWING_TRIES * try_ms * (1 + monitor.air.is_harsh)
         is_flowing = now_ms - self.answered_ms < flowing_ms
         has_everyone = not len(silent) and len(monitor.topology.hellos) == stations
-        if now_ms < self._earliest_end_ms and not has_everyone:
-            return None  # without asking who is in reach, which each new hello makes dear
         # If many more are silent than were known to be, their answers may be taking a long way round.
         unexplained = monitor.reach.reachable[silent].sum()
         end_ms = self._latest_end_ms if 4 * unexplained > stations or is_flowing else self._earliest_end_ms

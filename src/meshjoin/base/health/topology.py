@@ -43,6 +43,8 @@ class Topology:
 
     @property
     def mesh(self) -> Mesh:
+        if self._surveyed is None and not self._poorer:
+            self._mesh = self._surveyed = Mesh.surveyed(self._deployment, self.hellos)
         if self._mesh is None:
             self._surveyed = self._surveyed or Mesh.surveyed(self._deployment, self.hellos)
             quality = self._surveyed.quality.copy()

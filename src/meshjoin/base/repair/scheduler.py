@@ -211,7 +211,7 @@ class Scheduler:
     # What they go by
 
     def _within_reach(self, needs: Needs) -> int:
-        return int(self.monitor.reach.reachable[list(needs)].sum()) if needs else 0
+        return int(self.monitor.reach.reachable[list(needs)].sum())
 
     def _is_planless(self, lacking: Lacking) -> bool:
         """Most of the mesh has never had the query plan, and windows are falling due. A tree is then of no
