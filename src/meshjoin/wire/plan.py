@@ -117,7 +117,12 @@ def encode(record: Record) -> bytes:
         case Fragment():
             _write_list(out, [record.mode, record.static, record.lead, record.joint, record.side])
             out.golomb(record.window_ms // 1000, 4)
-            for numbers in (record.tables, record.own, record.keys, sum(record.terms, ())):
+            for numbers in (
+                record.tables,
+                record.own,
+                record.keys,
+                [n for term in record.terms for n in term],
+            ):
                 _write_list(out, numbers)
         case Selection(round_ms, fragments, peaks):
             out.golomb(round_ms // 1000, 6)
