@@ -29,7 +29,7 @@ PROGRESS_STEP_MS = 10_000
 # Events make many short-lived tuples and no cycles. At Python's default of 700 allocations between
 # collections, the collector keeps walking the whole mesh for nothing.
 ALLOCATIONS_PER_COLLECTION = 200_000
-LARGE_MESH_NODES, GATHER_HEAP_EVERY_MS = 300, 30_000
+LARGE_MESH_NODES, GATHER_HEAP_EVERY_MS = 300, 120_000
 
 
 def simulate(
