@@ -144,7 +144,7 @@ def test_a_base_that_starts_with_its_clock_a_year_ahead_reports_no_window_that_h
     now_ms, last_report, warnings = one_life()
     assert now_ms - began_ms < 600_000 and last_report == 0 and "has leapt" in warnings[0]
     monkeypatch.setattr(time, "time_ns", true_ns)
-    assert "has leapt" not in one_life()[2][0]
+    assert one_life()[0] - began_ms < 600_000
 
 
 def test_a_gateway_needs_its_token_and_a_base_must_be_the_latest(folder):
@@ -179,6 +179,37 @@ def test_a_base_does_not_begin_anew_because_its_logs_disk_is_not_mounted(folder,
     with pytest.raises(FileNotFoundError, match="Mount its disk"):
         site.open_store()
     away.replace(mount)
+    with closing(site.open_store()) as store:
+        assert store.state("said") == "last"
+
+
+@pytest.mark.parametrize("left", [(), ("base.sqlite",), ("base.sqlite", "base.commits")])
+def test_a_base_that_has_lost_both_copies_starts_empty_only_if_it_is_told_to(folder, left):
+    site = Folder.open(folder)
+    paths.remove_log(site.store_path)
+    paths.remove(site.store_path)
+    for name in left:
+        (folder / name).touch()
+    with pytest.raises(FileNotFoundError, match="--start-empty"):
+        Service(site).close()
+    assert not any(path.stat().st_size for path in folder.glob("base.*"))
+    Service(site, commit_log=folder.parent / "new-log", start_empty=True).close()
+    Service(site).close()
+
+
+def test_being_told_to_start_empty_discards_no_copy_nor_passes_over_one_that_is_away(folder, tmp_path):
+    site, mount = Folder.open(folder), tmp_path / "mount"
+    mount.mkdir()
+    place_log(site.store_path, mount / "log", site.key)
+    with closing(site.open_store()) as store:
+        store.put_state("said", "last")
+    paths.remove(site.store_path)
+    site.store_path.touch()
+    away = mount.rename(tmp_path / "away")
+    with pytest.raises(FileNotFoundError, match="Mount its disk"):
+        Service(site, start_empty=True).close()
+    paths.link_of(site.store_path).unlink()
+    Service(site, commit_log=away / "log", start_empty=True).close()
     with closing(site.open_store()) as store:
         assert store.state("said") == "last"
 
