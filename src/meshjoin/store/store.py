@@ -407,13 +407,14 @@ def _start_notice(now_ms: int, written_ms: int | None, time_of: TimeOf) -> str:
         time = time_of(time_ms)
         return f"{time:%Y-%m-%d %H:%M:%S} UTC" if time else f"{time_ms // 1000:,} s"
 
-    started, by_itself = f"the base started at {when(now_ms)}", "(`meshjoin run` does so by itself)"
+    started = f"the base started at {when(now_ms)}"
+    what = "queries, lookup tables and questions about the past (`meshjoin run` does so by itself)"
     if written_ms is None:
         return (
-            f"{started} with no queries or reports in its store. If it has run before, its reports are lost: "
-            f"add its queries and lookup tables again {by_itself}"
+            f"{started} with no queries or reports in its store. "
+            f"If it has run before, its reports are lost: put back its {what}"
         )
     return (
         f"{started}, and no report or change of query is stored after {when(written_ms)}. "
-        f"If you restored a backup, repeat any later changes {by_itself}. Later windows are reported again"
+        f"If you restored a backup, repeat any later changes to {what}. Later windows are reported again"
     )
