@@ -59,3 +59,5 @@ column that is merely called `node`. Since `d38cd08e` they are refused, and so a
 | the importer's others | as strict. Three demand a refusal where they demanded a warning |
 | `verify/` | no demand is gone, but for the old rule on tables. It adds short spans, named gaps and the table in force. One complaint for each report changes counts, and no verdict |
 | `tests/outside` | stricter, with four new doctors. `count_a_reading_twice` spoils another report in the same way |
+
+Afterwards: words in brackets in the time's header, such as `Time (МСК)`, now stop an import that has no `--zone`. A zone in a title that is not in English is still missed.

@@ -71,6 +71,8 @@ def test_values_that_go_far_below_zero_by_steps_are_kept(tmp_path):
         ("date;time;mm\n1.7.2026;10.05.00;1\n1.7.2026;10.10.00;2", "2: .* not on its date"),
         ("date,time,mm\n2026-07-01,1970-01-01 10:05,1\n2026-07-01,1970-01-01 10:10,2", "2: .* not on its"),
         (f"Saved at 09:00 UTC. Readings are in local time\n{HEADER}{TIPS}", "1: .* speaks of a zone"),
+        ("Time (МСК),mm\n2026-07-01 10:00,1\n2026-07-01 10:01,2", "1: .* may name a zone"),  # noqa: RUF001
+        ("Pegel\nTime [現地],mm\n2026-07-01 10:00,1\n2026-07-01 10:01,2", "2: .* may name a zone"),
     ],
 )
 def test_a_time_that_the_rest_of_its_file_contradicts_is_refused(tmp_path, rain, complaint):

@@ -192,6 +192,14 @@ def _require_no_zone_in_title(sheet: Sheet) -> None:
             raise ScenarioError.at(sheet.path, number, problem)
 
 
+def _require_no_remark_in_header(sheet: Sheet) -> None:
+    """Words in brackets may name a zone, in any language. The letters of yyyy-mm-dd hh:mm:ss do not."""
+    for header in (sheet.headers[place] for place in time_columns(sheet)):
+        if re.search(r"(?i)[(\[][^)\]]*[^\W\d_ymdhst]", header):
+            problem = f"the header {header!r} may name a zone, and the times have none. Give it with --zone"
+            raise ScenarioError.at(sheet.path, len(sheet.above.splitlines()) + 1, problem)
+
+
 def _zone_names(sheet: Sheet, written: Cells, local: Times, sources: Sources) -> Cells:
     """For each row: that of its time, or else of its column, or else of the file. Empty if it has none."""
     names, codes = written.texts.to_pylist(), written.codes
@@ -238,6 +246,7 @@ def read_times(sheet: Sheet, station: Rows, wanted: Mask, sources: Sources, rema
         rows = np.flatnonzero(wanted & (names.codes == code))
         if not name and not sources.zone:
             _require_no_zone_in_title(sheet)
+            _require_no_remark_in_header(sheet)
         if zone := zone_named(name or sources.zone or "UTC", given_zone(sources)):
             before[rows], after[rows] = offsets_ms(local[rows], zone)
             remarks.note(_zone_remark(name, zone, sources), len(rows), "lines")
