@@ -199,6 +199,10 @@ class Deployment:
     def registry(self) -> Registry:
         return Registry(self.stations)
 
+    def __getstate__(self) -> dict[str, Any]:
+        """A copy, since one thread may pickle it while another fills in a cached property."""
+        return vars(self).copy()
+
     @cached_property
     def index_of(self) -> dict[int, int]:
         return self.registry.index_of

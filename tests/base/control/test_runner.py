@@ -49,6 +49,22 @@ def test_another_process_makes_the_same_plan_even_if_it_is_killed_at_first():
     assert plan and (plan.parent, plan.compiled) == (here.parent, here.compiled)
 
 
+def test_the_base_may_use_the_deployment_while_that_is_being_sent_to_the_planner():
+    class Meanwhile:
+        """Does what the base's loop does, just as the pool's thread is half way through."""
+
+        def __reduce__(self):
+            return dict, ({} if deployment.index_of else None,)
+
+    deployment = replace(DEPLOYMENT, lookups=Meanwhile())
+    runner = Subprocess(deployment)
+    try:
+        runner.start(snapshot_of(TOTAL))
+        assert eventually(lambda: runner.poll(0))
+    finally:
+        runner.close()
+
+
 class Fatal:
     """Ends the process that reads it."""
 
