@@ -42,12 +42,13 @@ class Rehearsal:
             until_ms = max(until_ms, settings.warmup_ms + (STALLING_MINUTES + 2) * MINUTE_MS)
             staller = Staller(simulation, until_ms, Random(f"stalls {self.seed}"))
             self.faults = staller.faults
-        watched = watch(simulation, settings, staller)
+        is_watched = self.stalls or self.target != Target.HANDOVER  # those are found in the log of frames
+        watched = watch(simulation, settings, staller) if is_watched else {}
         simulation.run_until(until_ms)
         simulation.finish()
         if not dice:
             return
-        seen = watched[self.target] or handovers(scenario, read_frames(self.folder, scenario.deployment))
+        seen = watched.get(self.target) or handovers(scenario, read_frames(self.folder, scenario.deployment))
         if recent := [moment for moment in seen if moment.at_ms >= until_ms - MINUTE_MS] or seen:
             fault = fault_at(scenario, dice.choice(recent), dice)
             self.faults.append(fault if self.is_saved else with_random_back(fault))

@@ -51,11 +51,11 @@ class _Pairs:
 
     def __init__(self, program: bytes, statics: tuple[Row, ...], sides: tuple[range, ...]) -> None:
         self._holds, self._statics, self._sides = Predicate(program).holds, statics, sides
-        self._partners: dict[tuple[int, int], int] = {}
+        self._partners: list[dict[int, int]] = [{}, {}]  # by side, then by source
 
     def partners(self, side: int, source: int) -> int:
         """With one table, a source that passes is its own partner."""
-        if (side, source) not in self._partners:
+        if source not in self._partners[side]:
             holds, rows, own = self._holds, self._statics, self._statics[source]
             others = self._sides[1 - side] if len(self._sides) == 2 else (source,)
             found = (
@@ -63,8 +63,8 @@ class _Pairs:
                 if side
                 else (o for o in others if holds(own, rows[o]))
             )
-            self._partners[side, source] = sum(1 << other for other in found)
-        return self._partners[side, source]
+            self._partners[side][source] = sum(1 << other for other in found)
+        return self._partners[side][source]
 
 
 _pairs = lru_cache(maxsize=256)(_Pairs)

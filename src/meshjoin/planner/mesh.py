@@ -16,6 +16,7 @@ from scipy.sparse.csgraph import connected_components, dijkstra
 from meshjoin.deployment import BASE, MAX_NODE_ID, Deployment
 from meshjoin.net.discovery import MOST_LISTED
 from meshjoin.net.pools import Budget
+from meshjoin.planner.energy import LinkCost
 from meshjoin.wire.messages import QUALITY_STEPS, Hello
 
 WEAK = 0.2  # the quality given to a link that only one end, or only the map, speaks for
@@ -166,6 +167,11 @@ class Mesh:
     def priced(self, price: np.ndarray) -> np.ndarray:
         """Link costs, when a joule at each station is worth `price`."""
         return self.tries * (price[self.src] + price[self.dst]) / 2
+
+    @cached_property
+    def link_costs(self) -> list[dict[int, LinkCost]]:
+        """By sender and receiver: those that trees have needed so far. Each round has a new tree."""
+        return [{} for _ in range(self.size)]
 
     @cached_property
     def shortest(self) -> list[int]:

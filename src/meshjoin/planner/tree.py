@@ -58,7 +58,7 @@ class Tree:
         self._sure, self._maybe = _as_set(load.speaks == 1), _as_set(load.speaks > 0)
         self._holding, self._tuple_bits, self._groups = load.holding, load.tuple_bits, list(load.groups)
         self._link_cost = link_costs(deployment.settings.radio)
-        self._links: list[dict[int, LinkCost]] = [{} for _ in range(size)]
+        self._links: list[dict[int, LinkCost]] = mesh.link_costs
         self._children: list[list[int]] = [[] for _ in range(size)]
         self._subtree, self._held = [1 << node for node in range(size)], [1 << node for node in range(size)]
         self._base_bits: list[float] = load.base_bits.tolist()
@@ -156,7 +156,9 @@ class Tree:
             price, below = self._prices(load_mj / 2), members(self._subtree[node] ^ 1 << node)
             is_kept = np.array(self.parent)[mesh.dst] == mesh.src
             cost = mesh.priced(price) + ~is_kept * np.array(self._send)[mesh.dst] / load_mj * DIVERSION_PRICE
-            onward = mesh.tree(BASE, np.where(is_barred | np.isin(mesh.dst, below), np.inf, cost))[1]
+            is_below = np.zeros(mesh.size, bool)
+            is_below[below] = True
+            onward = mesh.tree(BASE, np.where(is_barred | is_below[mesh.dst], np.inf, cost))[1]
             undo, rise_mj = [], 0.0
             for hop in route(onward, node)[-2::-1]:
                 if self.parent[hop] not in (NO_PARENT, onward[hop]):
@@ -196,6 +198,8 @@ class Tree:
             awaiting |= partners[source]
         awaiting &= ~moved
         old_route = route(parent, node)
+        own_held = self._held[node]
+        own_bits = self._bits(moved, own_held, moved_bits)
         level = {above: at for at, above in enumerate(old_route)}
         # Taking the subtree away changes its old route, up to wherever the new one joins that.
         removals: list[_Change] = []
@@ -203,13 +207,13 @@ class Tree:
         additions: dict[int, _Change] = {}  # the new routes run together, and so share most of their changes
         moves = []
         for other in others or self._mesh.usable(USABLE_ETX)[node]:
-            if other == parent[node] or (other in self._shunned and not is_forced) or moved >> other & 1:
+            if other == parent[node] or (other in self._shunned and not is_forced):
                 continue
             branch = [other]
             while branch[-1] not in level and branch[-1] != NO_PARENT:
                 branch.append(parent[branch[-1]])
             meeting = branch.pop()
-            if meeting == NO_PARENT:
+            if meeting in (NO_PARENT, node):  # it has no route, or lies in the subtree
                 continue
             depth = len(branch) + len(old_route) - level[meeting]
             if depth + self._height[node] > self._deepest and depth >= len(old_route) and not is_forced:
@@ -223,11 +227,11 @@ class Tree:
                 removals.append(change)
                 rises.append(rises[-1] + self._rise(at, change[4] - self._send[at] - heard_less[-1]))
                 heard_less.append(self._hear[at] - change[5])
-            changes = [self._priced(node, other, moved, self._held[node], moved_bits)]
+            changes = [self._priced_for(node, other, moved, own_held, moved_bits, own_bits)]
             rise, heard_more = self._rise(node, changes[0][4] - self._send[node]), changes[0][5]
             for at in branch:
                 if at not in additions:
-                    subtree, still_held = self._subtree[at] | moved, self._held[at] | self._held[node]
+                    subtree, still_held = self._subtree[at] | moved, self._held[at] | own_held
                     if awaiting & subtree:
                         outside = ~subtree
                         for source in (*held, *members(self._held[at] & awaiting)):
@@ -288,10 +292,16 @@ class Tree:
         return base_bits
 
     def _priced(self, node: int, above: int, subtree: int, held: int, base_bits: float) -> _Change:
-        if not subtree & self._maybe:
+        return self._priced_for(node, above, subtree, held, base_bits, self._bits(subtree, held, base_bits))
+
+    def _priced_for(
+        self, node: int, above: int, subtree: int, held: int, base_bits: float, bits: float
+    ) -> _Change:
+        is_sure = subtree & self._sure != 0
+        if not is_sure and not subtree & self._maybe:
             return node, subtree, held, base_bits, 0.0, 0.0
-        speaks = 1.0 if subtree & self._sure else IDLE_WEIGHT
-        bits = self._bits(subtree, held, base_bits) + speaks * WAVE_BITS
+        speaks = 1.0 if is_sure else IDLE_WEIGHT
+        bits += speaks * WAVE_BITS
         frames = bits / self._frame_bits + 0.4
         frames = frames if frames > 1 else speaks
         send_frame, send_bit, hear_frame, hear_bit = self._links[node].get(above) or self._link(node, above)
@@ -336,7 +346,7 @@ class Tree:
             heat = offset + slope * energy_mj
             return energy_mj + self._worth_mj * np.where(heat < 0, np.exp(np.minimum(heat, 0)), 1 + heat)
 
-        energy_mj = np.array(self.energy)
+        energy_mj = np.fromiter(self.energy, float, len(self.energy))
         return np.where(
             np.arange(len(energy_mj)) == BASE, 0, (cost(energy_mj + step_mj) - cost(energy_mj)) / step_mj
         )
