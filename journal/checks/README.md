@@ -7,5 +7,5 @@
 | [2027-01-05](2027-01-05.md), [2027-01-06](2027-01-06.md) | Records of clients under faults, held against each promise, and reviews of changed tests | |
 | [2027-01-08-answers](2027-01-08-answers.md) | Gaps and changed tables held in 213 drawn runs. The importer misread eight kinds of file, and three kinds of tie were admitted | Those files are refused, or read rightly. |
 | [2027-01-08-store](2027-01-08-store.md) | The two copies held through 789 kills and 4,296 flipped bits, but for one. A log on a second disk could be lost or passed over in three ways, and a backup could fail or lack a certificate | A change to a run waits for the emulator's log again. |
-| [2027-01-08-promises](2027-01-08-promises.md) | Records of clients under faults, up to 900 nodes and on a deployment, broke promises only where both copies of the store were lost. A probe found that a deployment then started empty | It needs a backup, or `--start-empty`. |
+| [2027-01-08-promises](2027-01-08-promises.md) | Records of clients under faults, up to 900 nodes and on a deployment, broke promises only where both copies of the store were lost. A deployment then started empty, and a base could crash as it started | Such a deployment needs a backup, or `--start-empty`. |
 | [2027-01-08-newcomer](2027-01-08-newcomer.md) | A first result in 2 min 24 s, and eight places where the manual or the output left a newcomer guessing | None. |
