@@ -96,7 +96,7 @@ class Simulation:
         """The base's program, or None while it is crashed. What it is told here takes effect at once."""
         return self.nodes.get(BASE)
 
-    def run_until(self, time_ms: int, or_when: Callable[[], bool] | None = None) -> bool:
+    def run_until(self, time_ms: int, or_when: Callable[[], object] | None = None) -> bool:
         """Run up to `time_ms`. Stop early, and return True, right after an event makes `or_when` hold."""
         self._collect_from_base()
         agenda, limit_us = self.world.agenda, time_ms * 1000

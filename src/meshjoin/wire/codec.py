@@ -75,7 +75,7 @@ def encode(message: m.Message, now_ms: int) -> bytes:
                 out.flag(is_cut_short)
                 write_heard(out, heard or ())
         case m.Beacon(cost, flood, version, tail):
-            for number, order in zip((cost, *flood, *version[:2]), _BEACON_ORDERS, strict=True):
+            for number, order in zip([cost, *flood, *version[:2]], _BEACON_ORDERS, strict=True):
                 out.golomb(number, order)
             out.put(version.checksum, 32)
             return out.to_bytes() + tail
