@@ -200,6 +200,11 @@ class Deployment:
         return Registry(self.stations)
 
     @cached_property
+    def absent(self) -> frozenset[int]:
+        """Those nodes, by id."""
+        return frozenset(station.node for station in self.stations if station.is_absent)
+
+    @cached_property
     def index_of(self) -> dict[int, int]:
         return self.registry.index_of
 

@@ -20,6 +20,8 @@ class Station:
     x: int
     y: int
     static: Mapping[str, StaticValue] = field(default_factory=dict)
+    is_absent: bool = field(default=False, repr=False)
+    """From this version of the fleet: it has been retired, or has yet to be added."""
 
 
 class Registry:

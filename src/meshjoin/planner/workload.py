@@ -43,6 +43,7 @@ class Workload:
             x, y = np.where(right > up, last - x, x), np.where(right > up, last - y, y)
             x, y = np.where(up, x, y), np.where(up, y, x)
         stations, order = self.deployment.stations, np.argsort(distance, kind="stable").tolist()
+        order = [i for i in order if not stations[i].is_absent]
         return [[i for i in order if stations[i].kind == table] for table in self.deployment.settings.tables]
 
     @cached_property

@@ -32,7 +32,7 @@ class Statics:
         texts = {name for row in rows for name, value in row.items() if isinstance(value, str)}
         self.dictionary = tuple(sorted({str(row[name]) for row in rows for name in texts & row.keys()}))
         self.columns = {name: self._encode([row.get(name) for row in rows], name in texts) for name in names}
-        self._kinds = np.array([station.kind for station in stations])
+        self._kinds = np.array(["" if station.is_absent else station.kind for station in stations])
         self._arrays: dict[str, np.ndarray] = {}
         self._bounds: dict[tuple[str, str], tuple[int, int] | None] = {}
 

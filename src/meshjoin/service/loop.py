@@ -12,6 +12,7 @@ from contextlib import closing, suppress
 from queue import Empty, SimpleQueue
 from typing import Any, NamedTuple, NoReturn, TypeVar
 
+from meshjoin.base.catalog.fleet import with_fleet
 from meshjoin.base.program import Base
 from meshjoin.gateway import messages as g
 from meshjoin.gateway.remote import DIALLING_MS, RemoteGateway
@@ -58,6 +59,7 @@ class Loop:
         self._told_ms = self._ahead_ms = 0
         with closing(folder.open_store()) as store:
             self._written_ms = store.written_ms
+            self.deployment = with_fleet(folder.deployment, store.table_versions())
             # From the calendar, so that it rises even if the store is an old copy.
             self._epoch = max(time.time_ns() // 1_000_000, (store.state(EPOCH) or 0) + 1)
             self._is_first_life = store.state(EPOCH) is None
@@ -125,6 +127,8 @@ class Loop:
         arguments = self.deployment, folder.key, self.store_path, "auto", now_ms, connect
         self._base = base = Base(*arguments, given_out=given_out)
         base.desk.host_warnings = lambda: self._clock.warnings + self._warnings()
+        with suppress(StoreError):  # then they go on over the earlier fleet until the next start
+            base.desk.renew_for_the_fleet(now_ms)
         known = {record.name.lower() for record in base.store.queries()}
         for query in folder.queries:
             if query.name.lower() not in known:

@@ -149,6 +149,20 @@ class CatalogApi:
         self.catalog.commit(now_ms, records, entries, table)
         return TableChange(table.version, first_windows_ms)
 
+    def renew_for_the_fleet(self, now_ms: int) -> None:
+        """Every text that is bound to an earlier one goes on over the present one, as over a new table.
+        Nothing is judged again: the nodes are there whether it fits or not. Raises StoreError."""
+        catalog, records, entries = self.catalog, list[QueryRecord](), list[Entry]()
+        for old in (old for old in catalog.owing if not catalog.has_present_fleet(old)):
+            record = _renewal(old.record, now_ms)._replace(
+                id=catalog.next_id + len(entries), tables_version=catalog.tables_version
+            )
+            if old in catalog.running or catalog.owes(old, catalog.first_start_ms(record, old.query.windows)):
+                entries.append(entry := catalog.draft(record))
+                records += [_handing_over(now_ms, old, entry), record]
+        if entries:
+            catalog.commit(now_ms, records, entries)
+
     def readers_of(self, now_ms: int, table: str) -> list[str]:
         """The texts that `load_table` would plan."""
         running = self.catalog.running

@@ -12,6 +12,7 @@ from operator import mul
 from typing import NamedTuple
 from weakref import WeakValueDictionary
 
+from meshjoin.base.catalog.fleet import FLEET
 from meshjoin.base.catalog.tables import with_tables
 from meshjoin.deployment import Deployment, Lookup, Settings
 from meshjoin.query.algebra import conjunction, fields
@@ -165,6 +166,11 @@ class Catalog:
     @property
     def tables_version(self) -> int:
         return self._tables[-1].version if self._tables else 0
+
+    def has_present_fleet(self, entry: Entry) -> bool:
+        """Only then can the mesh run it. Another finishes its windows by requests."""
+        since = entry.record.tables_version
+        return not any(each.name == FLEET and each.version > since for each in self._tables)
 
     def loaded_as(self, name: str, lookup: Lookup) -> TableVersion | None:
         """The newest version of that table, if it is just this. As JSON, since 1 and 1.000 differ in type."""

@@ -66,7 +66,8 @@ class Controller:
 
     @property
     def queries(self) -> dict[int, Query]:
-        return {entry.plan_id: entry.query for entry in self._catalog.owing}
+        catalog = self._catalog
+        return {entry.plan_id: entry.query for entry in catalog.owing if catalog.has_present_fleet(entry)}
 
     @property
     def round_ms(self) -> int:

@@ -141,7 +141,7 @@ class FloodedRequests:
         return named[self._calls[named] >= INSISTENT_FLOODS] if is_met_with_silence else named[:0]
 
     def _numbered(self, stations: Iterable[int]) -> int:
-        return sum(1 << self._number_of[station] for station in stations)
+        return sum(1 << self._number_of[station] for station in stations if station in self._number_of)
 
     def _fewest_pages(
         self, now_ms: int, blank: FloodedRequest, wanted: int, reachable: np.ndarray

@@ -196,9 +196,13 @@ class Examiner:
         return np.isin(self._deployment.registry.nodes, report.missing)
 
     def _joins(self, window: Window) -> list[tuple[Join, View]]:
+        entry = window.entry
+        blocks = keyed_blocks(entry.plan_id, entry.query)
+        is_present = entry.deployment.absent == self._deployment.absent
+        joins = map(self._workload.join, blocks.values()) if is_present else entry.joins
         return [
-            (self._workload.join(block), self._dossier.view(key, window.start_ms, window.end_ms))
-            for key, block in keyed_blocks(window.entry.plan_id, window.entry.query).items()
+            (join, self._dossier.view(key, window.start_ms, window.end_ms))
+            for key, join in zip(blocks, joins, strict=True)
         ]
 
 

@@ -45,8 +45,12 @@ class GatewayField(Field):
 
 
 def require_same_mesh(scenario: Scenario, deployment: Deployment) -> None:
+    """The scenario may have more nodes, which the base ignores until they are added."""
+
     def parts(of: Deployment) -> dict[str, object]:
-        stations = [(each.node, each.kind, each.x, each.y) for each in of.stations]
+        stations = [
+            (each.node, each.kind, each.x, each.y) for each in of.stations if each.node in deployment.index_of
+        ]
         return {"nodes": stations, "tables": list(of.settings.tables.values()), "radios": of.settings.radio}
 
     own, other = parts(scenario.deployment), parts(deployment)
