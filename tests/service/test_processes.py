@@ -2,10 +2,12 @@
 
 import os
 import signal
+from dataclasses import replace
 from datetime import UTC, datetime, timedelta
 
 import pytest
 
+from meshjoin.scenario.write import write_scenario
 from meshjoin.serve.access import Access, Role
 from meshjoin.serve.client import Client
 from meshjoin.serve.errors import ApiError
@@ -183,3 +185,32 @@ def test_a_log_on_a_second_disk_brings_back_all_that_an_old_backup_lacks(tmp_pat
                 Client(Access.load(again).url, token).status()
             assert [query.name for query in restored.queries()] == names and mesh.poll() is None
     assert later.reports[: len(record.reports)] == record.reports
+
+
+def test_a_probe_is_added_and_another_retired_while_everything_runs(tmp_path):
+    scenario, folder = showers(tmp_path / "scenario"), tmp_path / "base"
+    smaller = replace(scenario.deployment, stations=scenario.deployment.stations[:5])
+    write_scenario(replace(scenario, folder=tmp_path / "first", deployment=smaller))
+    meshjoin("init", folder, "--scenario", tmp_path / "first", "--clock", "emulated", *ports())
+    with commands(tmp_path / "log") as start, Client.for_run(folder) as client:
+        base, record = start("serve", folder), Record(client)
+        start("emulate", scenario.folder, "--base", folder, "--speed", 40)
+        record.wait_for_a_new_window()
+        probe = scenario.deployment.stations[5]
+        for change in ("add", "soil", "--x", probe.x, "--y", probe.y), ("retire", 4):
+            assert meshjoin("node", *change, "--run", folder).returncode == 0
+            until_ms = once(client.status).now_ms + 400_000
+            once(lambda: max(record.catch_up().pairs) > until_ms)  # noqa: B023
+        assert [node.node for node in client.status().nodes] == [1, 2, 3, 5] and base.poll() is None
+        with pytest.raises(ApiError, match="never been used"):
+            client.add_node("soil", 0, 0, node=4)
+        (again := Record(client)).catch_up()
+    assert all(again.pairs[ms] == pairs for ms, pairs in record.pairs.items()), "no published row has changed"
+    words = record.last_words("flash_flood")
+    assert list(words) == list(range(min(words), max(words) + 1, 30_000))
+    ids = sorted({report.query_id for report in words.values()})
+    for ms, report in words.items():
+        probes = [{4}, {4, 5}, {5}][ids.index(report.query_id)]
+        true = [pair for pair in true_pairs(scenario, ms, ms + 30_000) if pair[1] in probes]
+        assert sorted(record.pairs[ms]) == true and report.status == "complete"
+    assert len(ids) == 3 and "Traceback" not in (tmp_path / "log").read_text()

@@ -16,7 +16,7 @@ from meshjoin import __version__
 from meshjoin.base.catalog import NoSuchQuery
 from meshjoin.serve.backend import Backend
 from meshjoin.serve.guard import Guard, problem
-from meshjoin.serve.host import NoEmulator
+from meshjoin.serve.host import NoEmulator, Stopping
 from meshjoin.serve.logs import Audit
 from meshjoin.serve.metrics import Metrics
 from meshjoin.serve.routes import emulator, mesh, past, queries, reports, tables
@@ -51,7 +51,15 @@ def build_app(backend: Backend, metrics: Metrics, audit: Audit) -> FastAPI:
         app.include_router(subject.router, prefix="/api/v1", dependencies=[ANY_TOKEN], responses=ANY_PROBLEM)
     app.include_router(_operations(backend, metrics))
     app.include_router(_console())
-    for kind in (HTTPException, RequestValidationError, NoSuchQuery, NoEmulator, StoreError, Exception):
+    for kind in (
+        HTTPException,
+        RequestValidationError,
+        NoSuchQuery,
+        NoEmulator,
+        Stopping,
+        StoreError,
+        Exception,
+    ):
         app.add_exception_handler(kind, _explain_failure)
     app.add_middleware(Guard, backend.access, audit, backend.has_ended)
     return app
@@ -106,6 +114,8 @@ async def _explain_failure(request: Request, error: Exception) -> Response:
     if isinstance(error, RequestValidationError):
         complaints = (f"{'.'.join(map(str, e['loc']))}: {e['msg']}" for e in error.errors()[:MOST_COMPLAINTS])
         return problem(422, "; ".join(complaints))
+    if isinstance(error, Stopping):
+        return problem(503, "the base is stopping or starting again")
     if isinstance(error, NoEmulator):
         return problem(404, str(error))
     if isinstance(error, NoSuchQuery):  # another operator got there first

@@ -258,6 +258,15 @@ class Client:
             yield from (dict(zip(page.columns, row, strict=True)) for row in page.rows)
             offset = page.next_offset
 
+    def add_node(
+        self, kind: str, x: int, y: int, node: int | None = None, static: Mapping[str, str] | None = None
+    ) -> schemas.FleetChange:
+        order = {"kind": kind, "x": x, "y": y, "node": node, "static": static or {}}
+        return self._send(schemas.FleetChange, "POST", "/nodes", **order)
+
+    def retire_node(self, node: int) -> schemas.FleetChange:
+        return self._send(schemas.FleetChange, "DELETE", f"/nodes/{node:d}")
+
     def users(self) -> list[schemas.User]:
         return self._get(list[schemas.User], "/users")
 
@@ -335,6 +344,8 @@ class Client:
     def _checked(self, response: httpx.Response) -> httpx.Response:
         if response.is_success:
             return response
+        if response.status_code == 503:
+            raise Unreachable(self._url)
         try:
             reason = schemas.Problem.model_validate_json(response.read()).reason
         except ValueError:

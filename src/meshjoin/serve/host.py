@@ -19,6 +19,10 @@ T = TypeVar("T")
 THREAD_SWITCH_S = 0.0001
 
 
+class Stopping(Exception):
+    """The base takes no more calls."""
+
+
 class NoEmulator(Exception):
     """The mesh is reached only through gateways."""
 

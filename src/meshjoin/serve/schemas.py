@@ -68,6 +68,18 @@ class UserWithToken(User):
     token: str = Field(description="It is shown only this once.")
 
 
+class NewNode(BaseModel):
+    kind: str = Field(description="A sensor table, or relay.")
+    x: int = Field(ge=-20_000_000, le=20_000_000)
+    y: int = Field(ge=-20_000_000, le=20_000_000)
+    node: int | None = Field(None, description="By default, the id after the highest.")
+    static: dict[str, str] = Field({}, description="As in nodes.csv. Other columns are NULL.")
+
+
+class FleetChange(BaseModel):
+    node: int
+
+
 class Station(BaseModel):
     node: int
     kind: str

@@ -6,8 +6,10 @@ serves the same reports on the same port to the same tokens.
 
 import socket
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, wait
+
+from fastapi import APIRouter
 
 from meshjoin.scenario.model import Origin
 from meshjoin.serve.access import Access, take_port
@@ -30,6 +32,7 @@ def serve(
     broker: Broker | None,
     stop: threading.Event | None = None,
     https: Https | None = None,
+    routers: Sequence[APIRouter] = (),
 ) -> None:
     """Until `stop` is set. If any part fails, this raises, so that no part is ever quietly missing."""
     stop, run_folder = stop or threading.Event(), host.store_path.parent
@@ -40,7 +43,9 @@ def serve(
     app = build_app(backend, Metrics(backend, publisher), Audit(run_folder))
     if isinstance(access, AccessWithUsers):
         host.call(lambda base, _: access.load_users(base.store, run_folder))
-        app.include_router(users.router, prefix="/api/v1", responses=ANY_PROBLEM)
+        routers = [users.router, *routers]
+    for router in routers:
+        app.include_router(router, prefix="/api/v1", responses=ANY_PROBLEM)
     server = Server(app, access, https)
     listener = take_port(access.host, access.port)
     listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)

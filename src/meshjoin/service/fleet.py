@@ -1,4 +1,4 @@
-"""Adds and retires nodes, in the store of a base that is not running. Its next start renews its queries."""
+"""Adds and retires nodes, in the store. A base takes that up only as it starts."""
 
 from collections.abc import Mapping
 from dataclasses import replace

@@ -14,26 +14,26 @@ from typing import Any, NamedTuple, NoReturn, TypeVar
 
 from meshjoin.base.catalog.fleet import with_fleet
 from meshjoin.base.program import Base
+from meshjoin.deployment import Station
 from meshjoin.gateway import messages as g
 from meshjoin.gateway.remote import DIALLING_MS, RemoteGateway
 from meshjoin.gateway.sessions import Session
-from meshjoin.serve.host import NoEmulator
+from meshjoin.serve.host import NoEmulator, Stopping
 from meshjoin.service.clock import EMULATED_TICK_MS, Clock, EmulatedClock, WallClock
 from meshjoin.service.credentials import Credentials
+from meshjoin.service.fleet import Fleet
 from meshjoin.service.folder import Folder
+from meshjoin.store.errors import UncertainCommit
 from meshjoin.store.store import NUMBERS_PER_MS, StoreError
 from meshjoin.wire.frame import CLOCK_SKEW_MS
 
 T = TypeVar("T")
 
 LONGEST_WAIT_S = 0.5  # after which the machine's clock is read again, as it may have been set
+CONFIRMING_S = 5.0  # for the answer to a change of the fleet to go out
 EPOCH = "epoch"
 
 log = logging.getLogger(__name__)
-
-
-class Stopping(Exception):
-    """The base takes no more calls."""
 
 
 class _Call(NamedTuple):
@@ -56,6 +56,8 @@ class Loop:
         self._is_emulated = folder.config.clock == "emulated"
         start_unix_ms = self.deployment.settings.start_unix_ms or 0
         self._session: Session | None = None
+        self.is_outdated, self._restart_at_s = False, float("inf")
+        """The fleet has changed. This base then does nothing more, and another must take its place."""
         self._told_ms = self._ahead_ms = 0
         with closing(folder.open_store()) as store:
             self._written_ms = store.written_ms
@@ -95,6 +97,29 @@ class Loop:
         if self._is_closed:
             raise Stopping
         return call.outcome.result()
+
+    def change_fleet(self, how: Callable[[Fleet], Station]) -> Station:
+        def change(base: Base, now_ms: int) -> Station:
+            try:
+                station = how(Fleet(self._folder.deployment, base.store))
+            except UncertainCommit:
+                self._outdate()
+                raise
+            self._outdate()
+            return station
+
+        return self.call(change)
+
+    def note_confirmed(self) -> None:
+        self._restart_at_s = 0
+        self.inbox.put(None)
+
+    @property
+    def is_done(self) -> bool:
+        return self.is_stopping or time.monotonic() >= self._restart_at_s
+
+    def _outdate(self) -> None:
+        self.is_outdated, self._restart_at_s = True, time.monotonic() + CONFIRMING_S
 
     def stop(self) -> None:
         """Safe in a signal handler."""
@@ -138,14 +163,16 @@ class Loop:
 
     def run_until(self, is_done: Callable[[], bool]) -> None:
         while not is_done():
-            wait_s = min(self._clock.seconds_until(self._base.step_at_ms), LONGEST_WAIT_S)
+            due_s = LONGEST_WAIT_S if self.is_outdated else self._clock.seconds_until(self._base.step_at_ms)
+            wait_s = min(due_s, LONGEST_WAIT_S)
             with suppress(Empty):
                 self._take(self.inbox.get(timeout=wait_s))
             for _ in range(self.inbox.qsize()):  # all that has been heard, before anyone is taken for silent
                 self._take(self.inbox.get())
             self.now_ms = self._clock.now_ms()
-            self._base.step(self.now_ms)
-            self._speak()
+            if not self.is_outdated:
+                self._base.step(self.now_ms)
+                self._speak()
 
     def close(self) -> None:
         self._is_closed = True
@@ -157,6 +184,10 @@ class Loop:
     def _take(self, item: Any) -> None:
         self.now_ms = self._clock.now_ms()
         match item:
+            case _Call(_, outcome) if self.is_outdated:
+                outcome.set_exception(Stopping())
+            case (Session(), _) if self.is_outdated:
+                pass
             case _Call(function, outcome):
                 try:
                     outcome.set_result(function(self._base, self.now_ms))

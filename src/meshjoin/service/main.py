@@ -20,6 +20,7 @@ from meshjoin.serve.users import AccessWithUsers
 from meshjoin.service.credentials import server_tls
 from meshjoin.service.folder import Folder
 from meshjoin.service.loop import Loop
+from meshjoin.service.routes import fleet_router
 from meshjoin.store.recovery import place_log
 
 WINDING_UP_S = 5.0  # for the API to save its cursors
@@ -35,7 +36,7 @@ class Service:
         commit_log: Path | None = None,
         start_empty: bool = False,
     ) -> None:
-        self._folder, self._broker = folder, broker
+        self._folder, self._broker, self._is_stopped = folder, broker, False
         config = folder.config
         with ExitStack() as held:
             held.enter_context(closing(FolderLock(folder.path)))
@@ -56,14 +57,22 @@ class Service:
 
     def stop(self) -> None:
         """Safe in a signal handler."""
+        self._is_stopped = True
         self._loop.stop()
 
     def run(self) -> None:
         """Until `stop`. If any part fails, this raises, so that no part is ever quietly missing."""
         sys.setswitchinterval(THREAD_SWITCH_S)
+        self._live_once()
+        while self._loop.is_outdated and not self._is_stopped:
+            self._loop = Loop(self._folder)
+            if not self._is_stopped:
+                self._live_once()
+
+    def _live_once(self) -> None:
         loop = self._loop
         with closing(Wires(loop.inbox)) as wires:
-            wires.listen(self._listener, self._tls, loop.judge)
+            wires.listen(self._listener.dup(), self._tls, loop.judge)
             for device in self._folder.config.gateways.serial:
                 wires.attend(over_serial(device), loop.judge)
             if not loop.start():
@@ -80,16 +89,16 @@ class Service:
 
         def serve_api() -> None:
             try:
-                serve(
-                    loop, AccessWithUsers(self.access), self._folder.origin, self._broker, stop, self._https
-                )
+                https = self._https and self._https._replace(listener=self._https.listener.dup())
+                access, routers = AccessWithUsers(self.access), [fleet_router(loop)]
+                serve(loop, access, self._folder.origin, self._broker, stop, https, routers)
             except BaseException as error:
                 loop.inbox.put(error)
 
         api = threading.Thread(target=serve_api, name="api", daemon=True)
         api.start()
         try:
-            loop.run_until(lambda: loop.is_stopping)
+            loop.run_until(lambda: loop.is_done)
         finally:
             stop.set()
         give_up_s = time.monotonic() + WINDING_UP_S
