@@ -49,7 +49,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | the service and its store | |
 |---|---|
 | [seams](decisions/seams.md) | splitting the base's program |
-| [gateway](decisions/gateway.md), [service](decisions/service.md) | a base that runs for ever, behind a gateway |
+| [gateway](decisions/gateway.md), [service](decisions/service.md), [fleet](decisions/fleet.md) | a base that runs for ever, behind a gateway |
 | [serving](decisions/serving.md), [console](decisions/console.md) | the API and the console |
 | [replays](decisions/replays.md) | turning replays away when the nonce does not come from the clock |
 | [store](decisions/store.md), [commit-log](decisions/commit-log.md) | a store that grows all season; its second copy, and how either rebuilds the other |

@@ -64,18 +64,8 @@ The clients shared one Python process, so some of that is theirs.
 
 In the order in which it is best done.
 
-**1. The registry, and changes to the fleet.** Only its seam is built, `registry.py`, and the base refuses edited files. Two short cuts were thought through, and both give wrong answers.
-To append a node and say that it had no readings before changes the published rows of any listing that joins `nodes`, since those are made again on demand.
-To retire a node by vouching for its silence is false while it still runs, as the mesh goes on merging its readings into totals. So:
-
-- A table `fleet(version, at_ms, index, node, kind, x, y, static, battery_ms, is_retired)`, only appended to, with versions from the same sequence as lookup tables. A migration fills it from `deployment/`.
-  `Registry.deployment_at(version)` is the one interface. It returns every index that there has ever been, with those that are absent in that version marked so: no sensor, no route, no row in `nodes`.
-  A move or a replacement is a new row for the same index. The engine no longer needs ids in order (`tests/test_registry.py`), but the verifier does.
-- A change renews every running query, exactly as `load_table` renews a table's readers. That gives the stated window, and old texts keep their deployment.
-- The mesh has one directory and one dictionary of texts (`query/statics.py`). So `Controller.queries` must hold only texts of the newest fleet, and an older one finishes by the slow path, with no filter that was compiled for it.
-- Arrays are sized as the base starts. With the gateway apart, the simplest way to resize them is a restart: commit, close, and make a new `Base` and API in the same process. `parents` and `batteries` in `state` need padding.
-- A new battery needs no renewal: set `battery_ms`, and clear that station's accounts. Until then its gauge corrects the days left, but the drain is shown as 0.
-- The emulator needs nodes that are switched on later, and the verifier the fleet by window, as it has tables.
+**1. Changes to the fleet.** Only the seam is merged, `registry.py`, and a base refuses edited files. The engine no longer needs ids in order, though the verifier does.
+[fleet.md](fleet.md) has a first build that adds and retires nodes, what it costs, and what it lacks.
 
 **2. `run` by the same code.** `run` still has its own base process, with the radio inside it. Start `Service` on an emulated clock from `BaseHost`, and give `World` a `GatewayDevice` for node 0.
 The scenario's orders, `restore`, `prolong` and the number clock then need a channel: keep the present datagram line for those and for `EmulatorHandle`, and have a thread put them into `Loop.inbox`.
