@@ -80,3 +80,5 @@ It was changed from the documents alone. Each new rule was shown to fail on a do
 - **Faults:** a power cut or a failing `fsync`; a real second disk; a cut or noisy wire, a serial port and HTTPS; a wrong clock; a wipe of the base, or `serve`, at 900 nodes.
 - **Shapes:** windows of over six minutes, so neither a threshold lowered over hours nor a long pane; strategies other than `auto` and `path`; an upgrade from `fc189c9`; the listed logger formats; the console.
 - **On a deployment** the emulator keeps no records. The saved readings were taken to be the scenario's, less those of nodes that were down, so P17 was not tested there. Round the emulator's kill they were taken from the base's own answer.
+
+The two fixes that this check made, `e225b8cf` and `7af1d393`, were afterwards read by another, who found nothing to change.
