@@ -4,6 +4,7 @@ All of it is a pure function of the plan's bytes, which lie in the node's flash.
 spares the time of working it out again, as an index on flash would.
 """
 
+from collections import defaultdict
 from collections.abc import Callable, Iterable
 from functools import lru_cache, partial
 from itertools import product
@@ -51,7 +52,7 @@ class _Pairs:
 
     def __init__(self, program: bytes, statics: tuple[Row, ...], sides: tuple[range, ...]) -> None:
         self._holds, self._statics, self._sides = Predicate(program).holds, statics, sides
-        self._partners: list[dict[int, int]] = [{}, {}]  # by side, then by source
+        self._partners: dict[int, dict[int, int]] = defaultdict(dict)  # by side, then by source
 
     def partners(self, side: int, source: int) -> int:
         """With one table, a source that passes is its own partner."""
