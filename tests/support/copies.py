@@ -12,16 +12,17 @@ COPIES = {"store": lambda store_path: store_path, "log": log_of}
 RESTORE = "import sqlite3, sys; sqlite3.connect(sys.argv[1]).backup(sqlite3.connect(sys.argv[2]))"
 GARBLE = """
 import os, random, sys
-path, seed, spots, length, is_silent = sys.argv[1], *map(int, sys.argv[2:])
-status, dice = os.stat(path), random.Random(seed)
-with open(path, "r+b") as file:
+seed, spots, length, is_silent = map(int, sys.argv[1:5])
+for file in [open(path, "r+b") for path in sys.argv[5:]]:
+    status, dice = os.stat(file.fileno()), random.Random(seed)
     for _ in range(spots if status.st_size else 0):
         file.seek(at := dice.randrange(status.st_size))
         before = file.read(length)
         file.seek(at)
         file.write(bytes(byte ^ dice.randrange(1, 256) for byte in before))
-if is_silent:
-    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+    file.flush()
+    if is_silent:
+        os.utime(file.fileno(), ns=(status.st_atime_ns, status.st_mtime_ns))
 """
 
 
@@ -29,9 +30,12 @@ def run(*command):
     subprocess.run(list(map(str, command)), check=True)
 
 
-def garble(path, seed, spots, length, is_silent=False):
-    """A silent one leaves no trace in the file's times, as when the disk does it."""
-    run(sys.executable, "-S", "-c", GARBLE, path, seed, spots, length, int(is_silent))
+def garble(path, seed, spots, length, is_silent=False, with_wal=False):
+    """A silent one leaves no trace in the file's times, as when the disk does it.
+
+    Both files are opened before either is struck, since the first blow can have them replaced."""
+    wals = [wal for wal in whole(path)[1:2] if with_wal and Path(wal).exists()]
+    run(sys.executable, "-S", "-c", GARBLE, seed, spots, length, int(is_silent), path, *wals)
 
 
 def whole(path):
@@ -72,9 +76,7 @@ REPLACEMENTS = {
 CORRUPTIONS = {
     "pages garbled": lambda path, old, seed: garble(path, seed, spots=20, length=4096),
     "bytes garbled": lambda path, old, seed: garble(path, seed, spots=200, length=1),
-    "its wal garbled too": lambda path, old, seed: [
-        garble(part, seed, spots=20, length=512) for part in whole(path)[:2] if Path(part).exists()
-    ],
+    "its wal garbled too": lambda path, old, seed: garble(path, seed, spots=20, length=512, with_wal=True),
     "cut short": lambda path, old, seed: run("truncate", "-s", "6000", path),
     "emptied": lambda path, old, seed: run("truncate", "-s", "0", path),
 }
