@@ -15,7 +15,8 @@ import numpy as np
 import pytest
 
 from meshjoin.base.results.archive import Archive
-from meshjoin.store import log, paths, recovery, scrubber
+from meshjoin.store import log, open_copy, paths, recovery, scrubber
+from meshjoin.store.copies import Copies
 from meshjoin.store.entries import pack, unpack
 from meshjoin.store.errors import DamagedStore, StoreError, StoreInUse, UnreadableStore
 from meshjoin.store.file import _head_of, connect_to_read, require_whole_pages
@@ -484,3 +485,38 @@ def test_a_start_without_the_logs_disk_says_how_to_go_on(path, tmp_path, undistu
     with opened(path):
         assert contents(path) == undisturbed
     assert_each_copy_is_enough(path, undisturbed)
+
+
+@each_loss
+def test_a_reader_is_not_misled_by_a_second_loss_just_after_the_rebuild(path, monkeypatch, loss):
+    archive, mend = Archive(path, DEPLOYMENT), Copies._mend_store
+    with opened(path) as store:
+        old = keep_a_copy(path, path.parent.parent / "old")
+        work(store, 30)
+        blows = [LOSSES[loss]]
+        monkeypatch.setattr(
+            Copies, "_mend_store", lambda own: (mend(own), blows and blows.pop()(path, old, 1))
+        )
+        run("rm", *whole(path))
+        assert [report.report for report in archive.reports()] == list(range(1, 31)) and not blows
+
+
+@each_copy
+@pytest.mark.parametrize("moment", ["connect_to_write", "Watch"])
+@pytest.mark.parametrize("loss", ["deleted", "its wal deleted", "an old copy moved over it", "emptied"])
+def test_nor_is_anything_lost_by_one_as_the_rebuilt_copy_is_opened(path, monkeypatch, copy, moment, loss):
+    with opened(path) as store:
+        old = keep_a_copy(lost := COPIES[copy](path), path.parent.parent / "old")
+        work(store, 30)
+        blows, step = [LOSSES[loss]], getattr(open_copy, moment)
+        monkeypatch.setattr(
+            open_copy, moment, lambda *given: (blows and blows.pop()(lost, old, 1), step(*given))[1]
+        )
+        run("rm", *whole(lost))
+        work(store, 3)
+        assert len(Archive(path, DEPLOYMENT).reports()) == 33 and not blows
+        [other] = COPIES.keys() - {copy}
+        run("cp", "-r", path.parent, killed := path.parent.parent / "killed")
+    run("rm", "-f", *whole(COPIES[other](killed / path.name)))
+    with opened(killed / path.name) as store:
+        assert len(Archive(killed / path.name, DEPLOYMENT).reports()) == 33

@@ -19,11 +19,13 @@ from shutil import disk_usage
 from typing import TypeVar
 
 from meshjoin.store import paths
-from meshjoin.store.entries import Entry, Statement, pack, position_of, put_position
+from meshjoin.store.entries import Entry, Position, Statement, pack, position_of, put_position
 from meshjoin.store.errors import DamagedStore, StoreError, UncertainCommit
 from meshjoin.store.file import (
     connect_to_read,
     damage_explained,
+    is_damage,
+    is_missing,
     keep_checksum,
     require_whole_pages,
     write_over_failed_commit,
@@ -35,6 +37,7 @@ from meshjoin.store.recovery import QUICKLY_READ_BYTES, create, disk_errors_expl
 from meshjoin.store.scrubber import start_scrubber
 
 CHECKPOINT_COMMITS, CHECKPOINT_BYTES = 128, 4 << 20  # by us, so that `Watch` knows when the file is written
+MOST_LOSSES = 8  # of one copy, during one read or rebuild. To delete it and put another there is two
 SPARE_BYTES = 256 << 10  # enough to retract an entry that the store then has no room for
 AFTER_THE_LAST_FRAME = (
     "SQLITE_IOERR_FSYNC",
@@ -116,17 +119,20 @@ class Copies:
 
     def read(self, read: Callable[[], T]) -> T:
         """For any thread, on a connection of its own. What a lost store says is never returned."""
-        store = self._store
-        try:
-            result = read()
-            if not store.trouble and store is self._store:
-                return result
-        except Exception as error:
-            if store is self._store:
-                store.condemn(error)
-        self._mend_store()
-        with damage_explained(store.path):
-            return read()
+        for tried in range(MOST_LOSSES):
+            store = self._store
+            try:
+                with damage_explained(store.path):
+                    result = read()
+                if (not store.trouble and store is self._store) or (tried and self._closed.is_set()):
+                    return result
+            except Exception as error:
+                if store is self._store:
+                    if tried and not store.trouble:  # the log had the same damage
+                        raise
+                    store.condemn(error)
+            self._mend_store()
+        raise StoreError(f"{store.path} is lost again as soon as it has been rebuilt")
 
     def read_here(self, read: Callable[[], T]) -> T:
         """On `db`. A file that is only deleted or displaced can still be read there, so it needs no room."""
@@ -339,32 +345,51 @@ class Copies:
 
     def _rebuild_store(self) -> None:
         old = self._store
-        draft = Draft(old.path, old.size_bytes, self._durable).of_store(self._log)
-        with self.replacing:
-            draft.put_in_place()
-            self._open_store(old.path)
+        self._put_in_place(
+            lambda: Draft(old.path, old.size_bytes, self._durable).of_store(self._log),
+            lambda: self._open_store(old.path, self._log.head),
+        )
         self._note(f"{old.path.name} {old.damage}, and has been rebuilt from its commit log")
 
     def _rebuild_log(self) -> None:
         old, store = self._log_file, self._store
         paths.claim_log(store.path)
         path = paths.log_of(store.path)
-        draft = Draft(path, store.size_bytes, self._durable).of_log(store.db, self.position)
-        with self.replacing:
-            draft.put_in_place()
-            self._open_log(path)
+        self._put_in_place(
+            lambda: Draft(path, store.size_bytes, self._durable).of_log(store.db, self.position),
+            lambda: self._open_log(path, self.position),
+        )
         self._note(f"{old.path.name} {old.damage}, and has been rebuilt from the store")
 
-    def _open_store(self, path: Path) -> None:
+    def _put_in_place(self, make: Callable[[], Draft], open_it: Callable[[], None]) -> None:
+        """Until it is open nothing watches it, so it may have been lost again by then."""
+        for tries_left in reversed(range(MOST_LOSSES)):
+            draft = make()
+            with self.replacing:
+                draft.put_in_place()
+                try:
+                    return open_it()
+                except Exception as error:
+                    if not (tries_left and (is_damage(error) or is_missing(error))):
+                        raise
+
+    def _open_store(self, path: Path, expected: Position | None = None) -> None:
         """The old connection goes with its last cursor. As its file has moved, that touches no other."""
         store = OpenCopy(path, self._durable)
+        _require(position_of(store.db), expected)
         keep_checksum(store.db)
         self._store = store
 
-    def _open_log(self, path: Path) -> None:
+    def _open_log(self, path: Path, expected: Position | None = None) -> None:
         file = OpenCopy(path, self._durable, paths.link_of(self._store.path))
-        self._log, self._log_file = SqliteLog(file.db, path), file
+        _require((log := SqliteLog(file.db, path)).head, expected)
+        self._log, self._log_file = log, file
 
     def _note(self, text: str) -> None:
         logger.warning("%s.", text)
         self.news.append(text)
+
+
+def _require(position: Position, expected: Position | None) -> None:
+    if expected and position != expected:
+        raise sqlite3.DatabaseError("an old copy has taken its place")

@@ -193,6 +193,10 @@ def is_damage(error: BaseException) -> bool:
     return type(error) in (*kinds, UnicodeDecodeError)  # the last for a column's name
 
 
+def is_missing(error: BaseException) -> bool:
+    return isinstance(error, FileNotFoundError) or getattr(error, "sqlite_errorname", "") == "SQLITE_CANTOPEN"
+
+
 @contextmanager
 def damage_explained(path: Path) -> Iterator[None]:
     try:

@@ -26,7 +26,7 @@ class Reader:
         self._generation: object = None
 
     def mending(self, read: Callable[[], T]) -> T:
-        """`read` may be called twice."""
+        """`read` may be called several times."""
         if getattr(self._local, "is_reading", False) or not (copies := Copies.of(self._path)):
             return read()
 

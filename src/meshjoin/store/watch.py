@@ -23,6 +23,10 @@ class Watch:
         self.end_writing(self.file)
         self.end_writing(self.wal)
 
+    def began_with(self, inode: int) -> bool:
+        """Whether it watches that file, and found all its parts."""
+        return all(self._stamps.values()) and self._stamps[self.file][0] == inode
+
     def is_disturbed(self) -> bool:
         """For any thread. A disk that fails to answer has shown nothing, and is for SQLite to report."""
         with suppress(OSError):
