@@ -20,6 +20,7 @@ from meshjoin.store.copies import Copies
 from meshjoin.store.entries import pack, unpack
 from meshjoin.store.errors import DamagedStore, StoreError, StoreInUse, UnreadableStore
 from meshjoin.store.file import _head_of, connect_to_read, require_whole_pages
+from meshjoin.store.reader import Reader
 from meshjoin.store.recovery import place_log
 from meshjoin.store.snapshot import Snapshot
 from meshjoin.store.store import Store
@@ -520,3 +521,19 @@ def test_nor_is_anything_lost_by_one_as_the_rebuilt_copy_is_opened(path, monkeyp
     run("rm", "-f", *whole(COPIES[other](killed / path.name)))
     with opened(killed / path.name) as store:
         assert len(Archive(killed / path.name, DEPLOYMENT).reports()) == 33
+
+
+@each_copy
+def test_a_file_that_was_moved_over_a_copy_is_never_opened_with_that_copy_s_index(path, monkeypatch, copy):
+    """SQLite would cut the -shm short, and a thread that was reading it would die of SIGBUS."""
+    with opened(path) as store:
+        old = keep_a_copy(lost := COPIES[copy](path), path.parent.parent / "old")
+        work(store, 30)
+        monkeypatch.setattr(Copies, "mend", lambda _: None)
+        LOSSES["an old copy moved over it"](lost, old, 1)
+        before = os.stat(f"{lost}-shm").st_ctime_ns
+        if copy == "store":
+            with pytest.raises(DamagedStore), Reader(path, lambda: None).snapshot():
+                pass
+        Copies.of(path).scrub()
+        assert os.stat(f"{lost}-shm").st_ctime_ns == before

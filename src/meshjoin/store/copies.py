@@ -117,6 +117,11 @@ class Copies:
 
     # Reading
 
+    def connect(self) -> sqlite3.Connection:
+        """To the store, for another thread to read it."""
+        with self.replacing:
+            return connect_to_read(self._store.path, self._store.inode)
+
     def read(self, read: Callable[[], T]) -> T:
         """For any thread, on a connection of its own. What a lost store says is never returned."""
         for tried in range(MOST_LOSSES):
@@ -324,7 +329,7 @@ class Copies:
         for file in self._files:
             try:
                 with self.replacing:
-                    db = connect_to_read(file.path)
+                    db = connect_to_read(file.path, file.inode)
                 with closing(db):
                     db.execute("BEGIN")
                     position_of(db) if file is self._store else SqliteLog(db, file.path)

@@ -107,9 +107,12 @@ def connect(path: Path | str, **options: Any) -> sqlite3.Connection:
     return db
 
 
-def connect_to_read(path: Path) -> sqlite3.Connection:
-    """It never makes the file, nor changes it by closing. All its files are open once this returns."""
-    return _opened(path, "ro")
+def connect_to_read(path: Path, inode: int | None = None) -> sqlite3.Connection:
+    """It never makes the file, nor changes it by closing. All its files are open once this returns.
+
+    A process that has it open already gives that `inode`. SQLite would take the -shm beside another file for
+    unused, and cut it short under the threads that have it mapped."""
+    return _opened(path, "ro", inode)
 
 
 def connect_to_write(path: Path, durable: bool) -> sqlite3.Connection:
@@ -210,8 +213,10 @@ def damage_explained(path: Path) -> Iterator[None]:
         ) from error
 
 
-def _opened(path: Path, mode: str, **options: Any) -> sqlite3.Connection:
+def _opened(path: Path, mode: str, inode: int | None = None, **options: Any) -> sqlite3.Connection:
     db = connect(f"{path.absolute().as_uri()}?mode={mode}", uri=True, isolation_level=None, **options)
+    if inode is not None and path.stat().st_ino != inode:
+        raise sqlite3.DatabaseError("another file has taken its place")
     try:
         db.execute("SELECT 1 FROM sqlite_master LIMIT 1").fetchall()
     except UnicodeDecodeError:  # of SQLite's own complaint, which quotes the schema

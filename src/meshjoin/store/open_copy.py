@@ -12,10 +12,10 @@ class OpenCopy:
     """A new one takes its place after a rebuild."""
 
     def __init__(self, path: Path, durable: bool, *links: Path) -> None:
-        inode = path.stat().st_ino
+        self.inode = path.stat().st_ino
         self.path, self.db = path, connect_to_write(path, durable)
         self.watch, self.size_bytes = Watch(path, *links), size_of(self.db)
-        if not self.watch.began_with(inode):
+        if not self.watch.began_with(self.inode):
             raise sqlite3.DatabaseError("it was deleted or replaced as it was opened")
         self._data_version = self.db.execute("PRAGMA data_version").fetchall()
         self.damage: str | None = None

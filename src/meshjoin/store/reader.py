@@ -7,7 +7,7 @@ raises UnreadableStore, or is shown an old copy or none, until the base has rebu
 import sqlite3
 import threading
 from collections.abc import Callable, Iterator
-from contextlib import closing, contextmanager, nullcontext
+from contextlib import closing, contextmanager
 from pathlib import Path
 from typing import TypeVar
 
@@ -81,5 +81,4 @@ class Reader:
         return self._local.db
 
     def _connect(self) -> sqlite3.Connection:
-        with copies.replacing if (copies := Copies.of(self._path)) else nullcontext():
-            return connect_to_read(self._path)
+        return copies.connect() if (copies := Copies.of(self._path)) else connect_to_read(self._path)
