@@ -1,5 +1,6 @@
 """`meshjoin init`, and what keeps a base from starting on a folder."""
 
+import re
 import shutil
 import stat
 import time
@@ -144,7 +145,9 @@ def test_a_base_that_starts_with_its_clock_a_year_ahead_reports_no_window_that_h
     now_ms, last_report, warnings = one_life()
     assert now_ms - began_ms < 600_000 and last_report == 0 and "has leapt" in warnings[0]
     monkeypatch.setattr(time, "time_ns", true_ns)
-    assert one_life()[0] - began_ms < 600_000
+    now_ms, _, warnings = one_life()
+    leaps_s = [int(each.replace(",", "")) for each in re.findall(r"has leapt ([\d,]+) s", str(warnings))]
+    assert now_ms - began_ms < 600_000 and all(leap_s < 600 for leap_s in leaps_s)
 
 
 def test_a_gateway_needs_its_token_and_a_base_must_be_the_latest(folder):

@@ -504,7 +504,9 @@ def test_a_reader_is_not_misled_by_a_second_loss_just_after_the_rebuild(path, mo
 
 @each_copy
 @pytest.mark.parametrize("moment", ["connect_to_write", "Watch"])
-@pytest.mark.parametrize("loss", ["deleted", "its wal deleted", "an old copy moved over it", "emptied"])
+@pytest.mark.parametrize(
+    "loss", ["deleted", "its wal deleted", "an old copy moved over it", "emptied", "bytes garbled"]
+)
 def test_nor_is_anything_lost_by_one_as_the_rebuilt_copy_is_opened(path, monkeypatch, copy, moment, loss):
     with opened(path) as store:
         old = keep_a_copy(lost := COPIES[copy](path), path.parent.parent / "old")

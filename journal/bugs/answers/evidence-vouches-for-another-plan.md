@@ -43,5 +43,5 @@ A store that `26dd028` has already resumed has the new fragments in its plan, an
 
 **The first two of those are mended too.** A text that was planned wrongly left its own fragment in the plan, and no stored text compiles to that today. So if the plan has such a stray, no old evidence is kept, and the open
 windows are fetched from the logs. That may cost the innocent queries of such a store time, or a stated gap, and not a right answer. The stores of `hydrology`, `totals`, `creek` and `flags` have no stray, and kept every entry as above.
-A plan from before a wipe has strays, and so has one with a query that was refused after the survey. To pass unseen, a text's wrong fragment and its right one would each have to be another query's.
+A plan from before a wipe has strays, and so has one with a query that was refused after the survey. To pass unseen, a text's wrong fragment and its right one would each have to be another query's. An independent check built such a store, with three texts, and got the wrong answer: that stays open.
 `test_nor_if_the_mesh_also_ran_the_right_fragment_for_another_query_or_release` fails without this.

@@ -51,3 +51,4 @@
 | [wipe-trusts-what-was-sent](wipe-trusts-what-was-sent.md) | A wipe still took windows from a client that was cut off, frozen, slower than another, or yet to read | A watching client makes up to one request a second, and a quiet stream carries a comment every second, not every five. `clients.cursor` has a new form; an old one counts as 0. `run.json` may have `outlived_wipe`. |
 | [wiped-base-never-reports-owed-windows](wiped-base-never-reports-owed-windows.md) | The windows from a wipe of the base until two minutes after it reached nobody | The skipped windows are fetched from the logs, which takes air. |
 | [write-over-is-not-synced](write-over-is-not-synced.md) | After a failed sync, a power cut brought back a refused change, or spoilt the store | One more sync after such an error. |
+| [second-loss-after-a-rebuild](second-loss-after-a-rebuild.md) | A second loss just after a rebuild showed a reader no reports, or killed the base | One more `stat` for each connection. |

@@ -12,13 +12,14 @@ class OpenCopy:
     """A new one takes its place after a rebuild."""
 
     def __init__(self, path: Path, durable: bool, *links: Path) -> None:
-        self.inode = path.stat().st_ino
+        found = path.stat()
+        self.inode = found.st_ino
         self.path, self.db = path, connect_to_write(path, durable)
         self.watch, self.size_bytes = Watch(path, *links), size_of(self.db)
         if not self.watch.began_with(self.inode):
             raise sqlite3.DatabaseError("it was deleted or replaced as it was opened")
         self._data_version = self.db.execute("PRAGMA data_version").fetchall()
-        self.damage: str | None = None
+        self.damage = None if self.watch.began_as(found) else "was written to as it was opened"
         self.is_in_doubt = False  # a commit that has failed may be on the disk all the same
 
     @property

@@ -27,6 +27,10 @@ class Watch:
         """Whether it watches that file, and found all its parts."""
         return all(self._stamps.values()) and self._stamps[self.file][0] == inode
 
+    def began_as(self, found: os.stat_result) -> bool:
+        """Whether the file was still as it had been found, but for the tick of `end_writing`."""
+        return self._stamps[self.file][1:] in {(found.st_size, found.st_mtime_ns - tick) for tick in (0, 1)}
+
     def is_disturbed(self) -> bool:
         """For any thread. A disk that fails to answer has shown nothing, and is for SQLite to report."""
         with suppress(OSError):

@@ -6,7 +6,8 @@ So it is stored again under a block's present key, if the mesh's plan of that ti
 fragment. Under its old key it vouches for nothing.
 
 A plan does not say which query a fragment ran for, so that one may have been another's. But then the text ran
-something else, which no stored text gives today. If the plan has any such fragment, nothing is stored again.
+something else. If the plan has a fragment that no stored text gives today, nothing is stored again. That
+misses only a text whose wrong fragment and right one are both other queries'.
 """
 
 from contextlib import suppress
