@@ -25,6 +25,7 @@ from meshjoin.node.notes import NOTES_WAIT_MS
 from meshjoin.node.replies import Replies
 from meshjoin.node.source import Source
 from meshjoin.node.survey import SavedSurvey
+from meshjoin.node.waves import as_copies
 from meshjoin.wire import codec
 from meshjoin.wire import messages as m
 from meshjoin.wire.bits import Malformed
@@ -127,6 +128,8 @@ class Node:
     def on_sent(self, now_ms: int, dst: int, acked: bool) -> None:
         for message, tries in self._transport.on_sent(now_ms, dst, acked):
             self._on_undelivered(now_ms, dst, message, m.Broken(self._node, dst, tries == PROBE_TRIES))
+        if self._transport.stalled is not None:
+            self._on_stall(now_ms, dst)
         if acked and self._discovery.on_acknowledged(dst):
             self._detours.post(now_ms, [self._hello()])
         if dst == BROADCAST:
@@ -203,7 +206,7 @@ class Node:
             case m.Upward():
                 collection.on_upward(now_ms, message)
             case m.Detour():
-                self._detours.on_detour(now_ms, src, message)
+                self._detours.on_detour(now_ms, src, message._replace(facts=collection.adopt(message.facts)))
             case m.Reply():
                 self._replies.add(now_ms, src, message)
             case m.Dispatch():
@@ -231,9 +234,9 @@ class Node:
             case m.Dispatch(issued_ms):
                 self._replies.add(now_ms, dst, m.Reply(issued_ms, True, [broken]))
             case m.Detour(_, setbacks, facts):
-                self._detours.post(now_ms, facts, setbacks + 1)
+                self._detours.post(now_ms, as_copies(facts), setbacks + 1)
             case m.Reply(facts=facts) | m.Upward(facts=facts):
-                self._detours.post(now_ms, facts)
+                self._detours.post(now_ms, as_copies(facts))
             case m.Poll():
                 has_orphans = self.collection.children.give_up(now_ms, dst)
                 if has_orphans:
@@ -245,6 +248,21 @@ class Node:
             self._detours.post(now_ms, [broken])
             self.collection.on_parent_failure(now_ms)
         self.collection.on_timer(now_ms)
+
+    def _on_stall(self, now_ms: int, dst: int) -> None:
+        """What was on its way to the base takes another neighbour. A parent is still tried, for a verdict."""
+        transport, self._transport.stalled = self._transport, None
+        if not transport.neighbours.stall(now_ms, dst):
+            return
+        is_for_parent = dst == self.collection.parent and any(
+            transport.holds(dst, k) for k in (m.Wave, m.Enrol)
+        )
+        for message in transport.take_back(dst, m.Detour | m.Upward | m.Reply):
+            assert isinstance(message, m.Detour | m.Upward | m.Reply)
+            setbacks = message.setbacks if isinstance(message, m.Detour) else 0
+            self._detours.post(now_ms, as_copies(message.facts), setbacks + 1)
+        if is_for_parent:
+            self.collection.on_parent_stall(now_ms, dst)
 
     def _on_alert(self, now_ms: int, alert: m.Alert) -> None:
         if self._alerts.on_alert(now_ms, alert.node) and alert.node == self.collection.parent:
