@@ -19,10 +19,9 @@ from meshjoin.node.fragments import Fragments
 from meshjoin.node.notes import Notes, can_wait
 from meshjoin.node.round import Event, Round, State
 from meshjoin.node.source import Source
-from meshjoin.node.waves import Context, SentWave, named_until_ms, pack, relative
+from meshjoin.node.waves import Context, SentWave, named_until_ms, pack, relative, unpack
 from meshjoin.wire import codec
-from meshjoin.wire.batch import Batch, read_batch
-from meshjoin.wire.bits import BitReader
+from meshjoin.wire.batch import Batch
 from meshjoin.wire.messages import Enrol, Fact, Packed, Status, Unplaced, Upward, Wave
 
 LATE_START_MS = 3_000  # a source that is woken this soon after a round's end still speaks in it
@@ -53,7 +52,7 @@ class Collection:
         if is_new_era:
             self._transport.withdraw(now_ms, lambda about: isinstance(about, Wave) and bool(about.relative))
             self.round.begin_era(now_ms)
-        self._plan = plan
+        self._plan = self._detours.plan = plan
         self._context.forget()
         self.reschedule(now_ms)
 
@@ -111,11 +110,29 @@ class Collection:
         notes: list[Fact] = [fact for fact in upward.facts if not isinstance(fact, Packed)]
         for packed in (fact for fact in upward.facts if isinstance(fact, Packed)):
             if plan and packed.checksum == plan.checksum and self.round.is_gathering_for(packed.end_ms):
-                self._add(now_ms, read_batch(BitReader.of(packed.data), packed.end_ms, plan, None), hops)
+                self._add(now_ms, unpack(packed, plan), hops)
             else:
                 self.send_up(now_ms, [packed], hops)
         if notes:
             self.note(now_ms, notes, hops)
+
+    def adopt(self, facts: list[Fact]) -> list[Fact]:
+        """Joins in the batches of a detour, if their round is still being gathered. Returns what must go on.
+
+        This is how the mesh mends its own tree, afresh in each round. No loop can form, as a node closes each
+        round once: whoever has passed a batch on can never take it in again."""
+        plan, rest = self._plan, list[Fact]()
+        for fact in facts:
+            is_readable = plan and isinstance(fact, Packed) and fact.checksum == plan.checksum
+            if not (
+                plan and isinstance(fact, Packed) and is_readable and self.round.is_gathering_for(fact.end_ms)
+            ):
+                rest.append(fact)
+            elif left_over := self.round.add(plan, batch := unpack(fact, plan), self._largest_bytes):
+                rest.append(fact if left_over is batch else pack(left_over, plan))
+            else:
+                self.round.apply(Event.DOUBT_ARISES)
+        return rest
 
     def on_nack(self, now_ms: int, src: int, received: int) -> None:
         sent = self.round.sent

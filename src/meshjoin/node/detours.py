@@ -1,8 +1,8 @@
 """Facts to the base by any way that works, as in the Collection Tree Protocol.
 
 Detours follow the gradient, need no plan, and are acknowledged at every hop. When a neighbour fails, the next
-best is tried. Facts that meet on the way share their frames, but batches are never merged here, because one
-may be a copy. A fact that has had too many setbacks is dropped, so that nothing wanders about a district
+best is tried. Facts that meet on the way share their frames, and batches of one round are merged
+and joined, so the longer a queue is, the less it has to carry. A fact that has had too many setbacks is dropped, so that nothing wanders about a district
 that is cut off: the base will ask again. A batch is parked instead.
 """
 
@@ -15,7 +15,9 @@ from meshjoin.net.link import PACKETS_IN_FLIGHT
 from meshjoin.net.ports import NEVER
 from meshjoin.net.timing import ANSWER_TRIES, DETOUR_REST_MS, PACKET_LIFE_MS
 from meshjoin.net.transport import Transport
+from meshjoin.node.fragments import Fragments
 from meshjoin.node.parking import Parking
+from meshjoin.node.waves import merged
 from meshjoin.wire.facts import held_bytes, size_bytes
 from meshjoin.wire.messages import (
     Alive,
@@ -34,6 +36,7 @@ MOST_SETBACKS = 8
 MOST_ANSWER_SETBACKS = 24  # an answer shows that the base was heard a moment ago, so there is a way to it
 TURN_BACK = 3  # setbacks, for a hop that led no nearer the base. A neighbour that fails is one
 PACKET_FRAMES = 6
+MERGED_PACKETS = 2  # that a batch may grow to on its way
 STALLED_TRIES = 5  # for which facts wait behind the detour before them, unless they fill a packet
 RENEWED_TRIES = 60  # after a flood, in which a batch's setbacks may all be from before it
 _Answer = Present | Alive | Status | Hello | Logged | Bounded
@@ -52,6 +55,7 @@ class Detours:
         self.news_held_until_ms = 0
         """In a roll call, a node waits for the answers of those behind it, and sends them all together."""
         self.parking = Parking(transport)
+        self.plan: Fragments | None = None
         self._transport, self._discovery, self._pool = transport, discovery, transport.memory.queue
         self._packet_bytes = min(
             PACKET_FRAMES * (transport.payload_bytes - 2), self._pool.capacity_bytes // 6
@@ -71,6 +75,8 @@ class Detours:
         for fact in facts:
             if isinstance(fact, Present) and setbacks <= MOST_ANSWER_SETBACKS:
                 fact = self._with_those_waiting(fact)
+            elif isinstance(fact, Packed) and setbacks <= MOST_SETBACKS:
+                fact = self._with_a_waiting_batch(fact, setbacks)
             if setbacks > MOST_SETBACKS and isinstance(fact, Packed) and now_ms < self._renewed_until_ms:
                 self.post(now_ms, [fact])
             elif setbacks > (MOST_ANSWER_SETBACKS if isinstance(fact, _Answer) else MOST_SETBACKS):
@@ -167,6 +173,23 @@ class Detours:
                     self._pool.give_back(held_bytes(each.fact))
                     present = merged
         return present
+
+    def _with_a_waiting_batch(self, batch: Packed, setbacks: int) -> Packed:
+        """It takes that one's place in the queue."""
+        memory = self._transport.memory
+        most_bytes = min(MERGED_PACKETS * self._packet_bytes, memory.reassembly.capacity_bytes // 3)
+        for each in self._evidence if self.plan else ():
+            if (
+                not isinstance(other := each.fact, Packed)
+                or each.setbacks // TURN_BACK != setbacks // TURN_BACK
+            ):
+                continue
+            both = self.plan and merged(self.plan, other, batch, memory.tuples)
+            if both and len(both.data) <= max(most_bytes, len(other.data), len(batch.data)):
+                self._evidence.remove(each)
+                self._pool.give_back(held_bytes(other))
+                return both
+        return batch
 
     def _ready_ms(self, now_ms: int) -> int:
         """When the next detour may go."""

@@ -203,7 +203,7 @@ class Node:
             case m.Upward():
                 collection.on_upward(now_ms, message)
             case m.Detour():
-                self._detours.on_detour(now_ms, src, message)
+                self._detours.on_detour(now_ms, src, message._replace(facts=collection.adopt(message.facts)))
             case m.Reply():
                 self._replies.add(now_ms, src, message)
             case m.Dispatch():
