@@ -1,9 +1,9 @@
 """Facts to the base by any way that works, as in the Collection Tree Protocol.
 
 Detours follow the gradient, need no plan, and are acknowledged at every hop. When a neighbour fails, the next
-best is tried. Facts that meet on the way share their frames, and batches of one round are merged
-and joined, so the longer a queue is, the less it has to carry. A fact that has had too many setbacks is dropped, so that nothing wanders about a district
-that is cut off: the base will ask again. A batch is parked instead.
+best is tried. Facts that meet on the way share their frames, and batches of one round are merged and
+joined, so a long queue carries nothing twice. A fact that has had too many setbacks is dropped, so that
+nothing wanders about a district that is cut off: the base will ask again. A batch is parked instead.
 """
 
 from collections import deque
@@ -54,6 +54,8 @@ class Detours:
         self.wake_at_ms = NEVER
         self.news_held_until_ms = 0
         """In a roll call, a node waits for the answers of those behind it, and sends them all together."""
+        self.batches_held_until_ms = 0
+        """The same when a round is run again, unless they fill a packet."""
         self.parking = Parking(transport)
         self.plan: Fragments | None = None
         self._transport, self._discovery, self._pool = transport, discovery, transport.memory.queue
@@ -197,8 +199,10 @@ class Detours:
         if in_flight >= PACKETS_IN_FLIGHT:
             return NEVER
         ready_ms = max(now_ms, self._company_ms, 0 if self._evidence else self.news_held_until_ms)
-        if not in_flight or self._waiting_bytes >= self._packet_bytes:
+        if self._waiting_bytes >= self._packet_bytes:
             return ready_ms
+        if not in_flight:
+            return max(ready_ms, self.batches_held_until_ms)
         return max(ready_ms, self._stalled_ms) if self._transport.is_harsh(now_ms) else NEVER
 
     @property

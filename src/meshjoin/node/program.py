@@ -270,18 +270,26 @@ class Node:
     def _on_flood(self, now_ms: int, flood: m.Flood) -> None:
         """In a roll call the farthest answer first, so that each node sends one packet for all behind it."""
         self._detours.on_flood(now_ms)
-        if not flood.roll_call or now_ms - 1000 * flood.stamp_s >= PACKET_LIFE_MS:
+        if now_ms - 1000 * flood.stamp_s >= PACKET_LIFE_MS:
+            flood = m.Flood(flood.stamp_s)
+        if not (flood.roll_call or self._flooding.has_missed_one):
             return
-        transport, collection = self._transport, self.collection
-        wait_ms = transport.timing.turn_ms(
-            flood.roll_call - transport.neighbours.best(now_ms)[0] // m.COST_STEPS
+        transport, collection, wait_ms = (
+            self._transport,
+            self.collection,
+            self._turn_ms(now_ms, flood.roll_call),
         )
-        self._detours.news_held_until_ms, self._is_call_brief = now_ms + wait_ms, flood.is_brief
+        self._detours.news_held_until_ms = now_ms + wait_ms
+        self._is_call_brief = flood.is_brief or not flood.roll_call
         self._answer_at_ms = now_ms + wait_ms + transport.random.randrange(1000 * flood.hellos_over_s + 1)
         self._owes_hello |= flood.hellos_over_s > 0 or (
             self._discovery.owes_survey and collection.parent is None
         )
         collection.check_parent(now_ms)
+
+    def _turn_ms(self, now_ms: int, farthest_etx: int) -> int:
+        own_etx = self._transport.neighbours.best(now_ms)[0] // m.COST_STEPS
+        return self._transport.timing.turn_ms(farthest_etx - own_etx)
 
     def _hello(self) -> m.Hello:
         return self._survey.recalled_in(self._discovery.hello())
@@ -294,9 +302,14 @@ class Node:
     def _on_page(self, now_ms: int, src: int, page: m.FloodedRequest) -> None:
         if self._flooding.on_heard(now_ms, src, page.cost, page.flood):
             self._on_flood(now_ms, page.flood)
-        if self._flooding.on_page(now_ms, src, page) and self._source:
-            wait_ms = ANSWER_TRIES * self._transport.timing.crowded_ms
-            self._detours.post(now_ms, self._source.answer_page(now_ms, page), wait_ms=wait_ms)
+        if self._flooding.on_page(now_ms, src, page):
+            if page.farthest:
+                self._detours.batches_held_until_ms = now_ms + self._turn_ms(now_ms, page.farthest)
+            if self._source:
+                wait_ms = ANSWER_TRIES * self._transport.timing.crowded_ms
+                self._detours.post(now_ms, self._source.answer_page(now_ms, page), wait_ms=wait_ms)
+                if page.farthest:
+                    self.collection.reschedule(now_ms)
         self._discovery.consider_proving(now_ms, src)
 
     def _compare_plans(self, now_ms: int, neighbour: int) -> None:

@@ -238,6 +238,7 @@ class Flood(NamedTuple):
     roll_call: int = 0  # the highest cost in the mesh, in whole transmissions
     hellos_over_s: int = 0  # if it is set, the answer is a hello, at some time within it
     is_brief: bool = False  # a source says only that it is there, and not what it measures
+    serial: int = 0  # its low bits. A node that has missed the one before says that it is back
 
 
 class Beacon(NamedTuple):
@@ -269,7 +270,9 @@ class Request(NamedTuple):
 
 
 class FloodedRequest(NamedTuple):
-    """One page of a request that takes every working route at once. The answers come by detours."""
+    """One page of a request that takes every working route at once. The answers come by detours.
+
+    With no bands at all, it asks for the batches of the round that is its span."""
 
     cost: int
     flood: Flood
@@ -278,6 +281,7 @@ class FloodedRequest(NamedTuple):
     end_ms: int
     bands: tuple[Band | None, ...]  # by table, or None if none of its sources is named
     sources: int  # a bit for each, by its number in the directory
+    farthest: int = 0  # for batches: the highest cost of those named, in whole transmissions
 
 
 class Order(NamedTuple):

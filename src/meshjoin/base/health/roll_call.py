@@ -62,11 +62,11 @@ class RollCall:
         """The latest calls brought no frame from anyone."""
         return len(self._unheard_ms) == UNHEARD_CALLS
 
-    def is_due(self, now_ms: int, is_air_free: bool, is_stuck: bool = False) -> bool:
-        """Twice the damage cuts a long rest short, and half is enough while many requests are stuck."""
+    def is_due(self, now_ms: int, is_air_free: bool) -> bool:
+        """Twice the damage cuts a long rest short."""
         if self.called_ms is not None:
             return False
-        damage = self._monitor.recent_failures(now_ms) * (1 + is_stuck) / self._wide
+        damage = self._monitor.recent_failures(now_ms) / self._wide
         if now_ms < min(self._rested_ms, self._next_at_ms):
             return damage >= 2 and now_ms - self._ended_ms >= REST_MS and not self._unheard_ms
         is_isolated = self.has_ended_once and self._monitor.reach.reachable.sum() == 1
