@@ -48,7 +48,7 @@ class _Packet:
     tries: int
     expires_ms: int
     in_order: bool
-    gives_way: bool
+    rank: int
     unacknowledged: list[Frame] = field(default_factory=list)  # once it is in flight
 
 
@@ -107,19 +107,19 @@ class Link:
         tries: int = TRIES,
         in_order: bool = False,
         expires_ms: int = NEVER,
-        gives_way: bool = False,
+        rank: int = 0,
     ) -> bool:
         """False if it does not fit. `about` is handed back if the neighbour has to be given up.
-        One that `gives_way` is overtaken by any that does not, until it is in flight. Otherwise only a packet
+        It is overtaken by any of a lower `rank`, until it is in flight. Otherwise only a packet
         `in_order` is sure not to overtake those before it. None is sealed once it expires."""
         fits = len(data) <= longest_packet_bytes(self.payload_bytes)
         if not fits or not self._memory.queue.take(len(data) + _PACKET_BYTES, may_borrow=True):
             return False
         flow = self._flows.setdefault(dst, _Flow())
         at, expires_ms = len(flow.packets), min(now_ms + PACKET_LIFE_MS, expires_ms)
-        while at and flow.packets[at - 1].gives_way > gives_way and not flow.packets[at - 1].unacknowledged:
+        while at and flow.packets[at - 1].rank > rank and not flow.packets[at - 1].unacknowledged:
             at -= 1
-        flow.packets.insert(at, _Packet(data, about, tries, expires_ms, in_order, gives_way))
+        flow.packets.insert(at, _Packet(data, about, tries, expires_ms, in_order, rank))
         if len(flow.packets) == 1 and not flow.with_radio:
             self._go_on(now_ms, dst, flow)
         return True

@@ -15,6 +15,7 @@ from meshjoin.net.link import PACKETS_IN_FLIGHT
 from meshjoin.net.ports import NEVER
 from meshjoin.net.timing import ANSWER_TRIES, DETOUR_REST_MS, PACKET_LIFE_MS
 from meshjoin.net.transport import Transport
+from meshjoin.net.urgency import rank_of_fact
 from meshjoin.node.fragments import Fragments
 from meshjoin.node.parking import Parking
 from meshjoin.node.waves import merged
@@ -132,7 +133,8 @@ class Detours:
                 self._discovery.solicit(now_ms, max(ends_ms, default=0))
             self._is_rested, self.wake_at_ms = True, now_ms + DETOUR_REST_MS
             return
-        self._put_batches_first(now_ms)
+        live_from_ms = transport.timing.live_from_ms(now_ms)
+        self._evidence = deque(sorted(self._evidence, key=lambda each: rank_of_fact(each.fact, live_from_ms)))
         packet, packet_bytes = self._next_packet()
         if 2 * packet_bytes > self._packet_bytes or transport.is_busy(next_hop):  # then the load is spread
             ways = neighbours.nearly_best(now_ms) or [next_hop]
@@ -143,17 +145,6 @@ class Detours:
         self._send(now_ms, next_hop, Detour(cost, setbacks, facts))
         self._stalled_ms = now_ms + STALLED_TRIES * transport.timing.try_ms
         self.on_sent(now_ms)
-
-    def _put_batches_first(self, now_ms: int) -> None:
-        """One stands for many answers. The earliest deadline leads, unless it has passed. Copies go."""
-        waiting, batches = list(self._evidence), dict[Packed, _Waiting]()
-        self._evidence.clear()
-        for each in waiting:
-            if not isinstance(each.fact, Packed) or self.parking.useless_ms(each.fact) <= now_ms:
-                self._evidence.append(each)
-            elif batches.setdefault(each.fact, each) is not each:
-                self._pool.give_back(held_bytes(each.fact))
-        self._evidence.extendleft(batches[b] for b in reversed(sorted(batches, key=lambda b: b.end_ms)))
 
     def _send(self, now_ms: int, next_hop: int, detour: Detour) -> None:
         """What the link refuses goes in halves. A single fact that it refuses has had a setback."""
@@ -180,13 +171,13 @@ class Detours:
         """It takes that one's place in the queue."""
         memory = self._transport.memory
         most_bytes = min(MERGED_PACKETS * self._packet_bytes, memory.reassembly.capacity_bytes // 3)
-        for each in self._evidence if self.plan else ():
+        for each in self._evidence:
             if (
                 not isinstance(other := each.fact, Packed)
                 or each.setbacks // TURN_BACK != setbacks // TURN_BACK
             ):
                 continue
-            both = self.plan and merged(self.plan, other, batch, memory.tuples)
+            both = batch if other == batch else self.plan and merged(self.plan, other, batch, memory.tuples)
             if both and len(both.data) <= max(most_bytes, len(other.data), len(batch.data)):
                 self._evidence.remove(each)
                 self._pool.give_back(held_bytes(other))
