@@ -1,7 +1,7 @@
 """The one order in which every queue is served: the lowest rank first.
 
     what                                                rank
-    a wave, and whatever only steers a link             first
+    whatever only steers a link                         first
     evidence for a window that has no report yet        by its deadline, and a batch before an answer
     news of the mesh's health                           next
     evidence whose deadline has passed, and orders      last
@@ -26,7 +26,7 @@ def rank_of_fact(fact: m.Fact, live_from_ms: int) -> int:
 
 def rank_of(message: m.Message, live_from_ms: int) -> int:
     match message:
-        case m.Detour(facts=facts) | m.Reply(facts=facts):
+        case m.Detour(facts=facts) | m.Upward(facts=facts) | m.Reply(facts=facts):
             return min((rank_of_fact(fact, live_from_ms) for fact in facts), default=NEWS)
         case m.Dispatch(branch=branch):
             return min((r.end_ms for r in _requests(branch) if r.end_ms > live_from_ms), default=LAST)

@@ -263,7 +263,9 @@ class Collection:
 
     def _deliver(self, now_ms: int, parent: int, sent: SentWave, wave: Wave, in_order: bool) -> None:
         data, expires_ms = codec.encode(wave, now_ms), sent.expires_ms if wave.relative else NEVER
-        if not self._transport.send(now_ms, parent, data, wave, in_order=in_order, expires_ms=expires_ms):
+        if not self._transport.send(
+            now_ms, parent, data, wave, in_order=in_order, expires_ms=expires_ms, rank=sent.batch.end_ms
+        ):
             self._detours.post(now_ms, [sent.packed(), *wave.notes])
 
     def send_up(self, now_ms: int, facts: list[Fact], hops: int) -> None:

@@ -80,6 +80,7 @@ class Node:
         self._plea_gap_ms = FIRST_PLEA_MS
         self.collection.health_at_ms = next_multiple(now_ms, HEALTH_MS) - HEALTH_AHEAD_MS
         self._answer_at_ms, self._is_call_brief = NEVER, False
+        self._check_at_ms = NEVER
         self._owes_hello, self._compare_at_ms = False, now_ms
         self._alerts = Alerts(transport)
         self._reserve_told_mj: float | None = None
@@ -141,6 +142,8 @@ class Node:
             self._tell_of_spell(now_ms)
         if self._plead_at_ms <= now_ms:
             self._plead(now_ms)
+        if self._check_at_ms <= now_ms:
+            self._check_parent(now_ms)
         if self._answer_at_ms <= now_ms:
             self._detours.post(now_ms, [self._answer(now_ms)])
             self._answer_at_ms, self._owes_hello = NEVER, False
@@ -174,7 +177,7 @@ class Node:
             self._replies.wake_at_ms, self._detours.wake_at_ms, self.collection.wake_at_ms,
             self.collection.children.wake_at_ms, self._plead_at_ms, self._answer_at_ms,
             self._alerts.wake_at_ms, self.collection.health_at_ms, self._flooding.wake_at_ms,
-            self._plans.serve_at_ms, self._detours.parking.wake_at_ms,
+            self._plans.serve_at_ms, self._detours.parking.wake_at_ms, self._check_at_ms,
         )  # fmt: skip
 
     def _on_message(self, now_ms: int, frame: Frame, message: m.Message) -> None:
@@ -272,6 +275,8 @@ class Node:
         self._detours.on_flood(now_ms)
         if now_ms - 1000 * flood.stamp_s >= PACKET_LIFE_MS:
             flood = m.Flood(flood.stamp_s)
+        if flood.roll_call or flood.is_replay or self._flooding.has_missed_one:
+            self._check_at_ms = now_ms + ANSWER_TRIES * self._transport.timing.crowded_ms
         if not (flood.roll_call or self._flooding.has_missed_one):
             return
         transport, collection, wait_ms = (
@@ -280,12 +285,18 @@ class Node:
             self._turn_ms(now_ms, flood.roll_call),
         )
         self._detours.news_held_until_ms = now_ms + wait_ms
-        self._is_call_brief = flood.is_brief or not flood.roll_call
+        self._is_call_brief = not flood.roll_call
         self._answer_at_ms = now_ms + wait_ms + transport.random.randrange(1000 * flood.hellos_over_s + 1)
         self._owes_hello |= flood.hellos_over_s > 0 or (
             self._discovery.owes_survey and collection.parent is None
         )
-        collection.check_parent(now_ms)
+
+    def _check_parent(self, now_ms: int) -> None:
+        """A moment after a flood. A parent that has passed it on is alive, and has a way to the base."""
+        self._check_at_ms, neighbours = NEVER, self._transport.neighbours
+        known = neighbours.table.get(self.collection.parent)  # type: ignore[arg-type]
+        if self._answer_at_ms != NEVER or not known or known.flood_s < neighbours.flood_s:
+            self.collection.check_parent(now_ms)
 
     def _turn_ms(self, now_ms: int, farthest_etx: int) -> int:
         own_etx = self._transport.neighbours.best(now_ms)[0] // m.COST_STEPS

@@ -154,12 +154,12 @@ def _decode(data: bytes, now_ms: int, shape: Shape) -> m.Message:
             is_cut_short = source.flag()
             return m.Survey(read_heard(source), is_cut_short)
         case m.Beacon:
-            cost, flood_s, is_harsh, is_thorough, roll_call, over_s, is_brief, serial, plan_s, size_bytes = (
+            cost, flood_s, is_harsh, is_thorough, roll_call, over_s, is_replay, serial, plan_s, size_bytes = (
                 source.count(n, 2**32 - 1) for n in _BEACON_ORDERS
             )
             flood, checksum = (
                 m.Flood(
-                    flood_s, bool(is_harsh), bool(is_thorough), roll_call, over_s, bool(is_brief), serial
+                    flood_s, bool(is_harsh), bool(is_thorough), roll_call, over_s, bool(is_replay), serial
                 ),
                 source.take(32),
             )
@@ -189,10 +189,6 @@ def _write_page(out: BitWriter, page: m.FloodedRequest) -> None:
     out.flag(page.flood.is_harsh)
     out.flag(page.flood.is_thorough)
     out.put(page.flood.serial, SERIAL_BITS)
-    if out.flag(page.flood.roll_call > 0):
-        out.golomb(page.flood.roll_call, 4)
-        out.golomb(page.flood.hellos_over_s, 0)
-        out.flag(page.flood.is_brief)
     out.put(page.number, PAGE_BITS)
     write_span(out, page.start_ms, page.end_ms, 1000 * page.flood.stamp_s)
     out.golomb(len(page.bands), 1)
@@ -208,12 +204,6 @@ def _read_page(source: BitReader, now_ms: int) -> m.FloodedRequest:
     cost = source.take(COST_BITS)
     stamp_s = unwrap(source.take(SECONDS_BITS), SECONDS_BITS, (now_ms + CLOCK_SKEW_MS) // 1000)
     flood = m.Flood(stamp_s, source.flag(), source.flag(), serial=source.take(SERIAL_BITS))
-    if source.flag():
-        flood = flood._replace(
-            roll_call=source.count(4, MOST_COUNTED),
-            hellos_over_s=source.count(0, MOST_COUNTED),
-            is_brief=source.flag(),
-        )
     number, span = source.take(PAGE_BITS), read_span(source, 1000 * stamp_s)
     bands = tuple(read_band(source) if source.flag() else None for _ in range(source.count(1, MOST_TABLES)))
     farthest = 0 if bands else source.count(4, MOST_COUNTED)

@@ -96,7 +96,7 @@ class Battery(NamedTuple):
 
 
 class Present(NamedTuple):
-    """These sources, by their numbers in the directory, answer a brief roll call. The node is any of them."""
+    """These sources, by their numbers in the directory, are back in reach. The node is any of them."""
 
     node: int
     sources: int
@@ -237,7 +237,7 @@ class Flood(NamedTuple):
     is_thorough: bool = True  # or a node that has heard it from enough neighbours keeps quiet
     roll_call: int = 0  # the highest cost in the mesh, in whole transmissions
     hellos_over_s: int = 0  # if it is set, the answer is a hello, at some time within it
-    is_brief: bool = False  # a source says only that it is there, and not what it measures
+    is_replay: bool = False  # a node whose parent is gone sends its latest wave another way
     serial: int = 0  # its low bits. A node that has missed the one before says that it is back
 
 

@@ -16,7 +16,7 @@ from functools import reduce
 import numpy as np
 
 from meshjoin.base.control.controller import Controller
-from meshjoin.base.health.detector import DOWN, Event
+from meshjoin.base.health.detector import ALIVE, DOWN, Event
 from meshjoin.base.health.monitor import Monitor
 from meshjoin.base.repair.needs import FEW_SOURCES, Lacking, Needs
 from meshjoin.base.repair.pages import MOST_PAGES, pages_for
@@ -25,6 +25,7 @@ from meshjoin.deployment import BASE
 from meshjoin.gateway.interface import Gateway
 from meshjoin.net.link import longest_packet_bytes
 from meshjoin.net.timing import next_multiple
+from meshjoin.planner.mesh import sums_to_root
 from meshjoin.planner.workload import Workload
 from meshjoin.wire import band, codec
 from meshjoin.wire.messages import Flood, FloodedRequest
@@ -33,7 +34,7 @@ from meshjoin.wire.sets import members
 CROWD = 30  # sources, that are cheaper to call than to reach one by one through a damaged mesh
 HOP_TRIES, PAGE_TRIES, LEAST_HOPS = 4, 30, 12  # for a call to cross the mesh and its answers to come back
 STALLED_TRIES = 40  # without an answer to a source route
-FLOWING_TRIES, FLOWING_SHARE = 40, 0.1  # in which so much of what is lacking comes, while a queue drains
+FLOWING_TRIES = 70  # in which more than a few sources come, while a queue drains
 DEAF_CALLS = 2  # that a source ignores, before it is taken to be cut off
 LONGEST_SPAN_MS = 90_000
 MOST_BYSTANDERS = 16  # that may be made to send their readings for nothing
@@ -68,7 +69,8 @@ class Calls:
         self._called_ms, self._routed_ms = np.full((2, size), -1)
         self._ignored = np.zeros(size, int)  # calls, since it was last heard
         self._listened_ms = 0  # when the latest flood went that has had its time
-        self._serial = 0
+        self._serial = self._replayed_ms = 0
+        self.is_flowing = False
         self._lacked: Needs = {}
         self._came: list[tuple[int, int]] = []  # when so many ceased to be lacking
 
@@ -98,47 +100,70 @@ class Calls:
         was_probed = (detector.state >= DOWN) & self.monitor.topology.is_known
         return self.monitor.reach.cut_off & (was_probed | has_ignored)
 
-    def observe(self, now_ms: int, lacking: Lacking) -> None:
-        """In every step: what has come, and who has ignored the latest call."""
-        detector, urgent = self.monitor.detector, lacking.urgent
+    def is_unechoed(self, now_ms: int) -> bool:
+        return self.is_ready(now_ms) and self.radio.last_heard_ms <= self.sent_ms > 0
+
+    def observe(self, now_ms: int, lacking: Lacking, is_last_chance: bool) -> None:
+        """In every step: whether data keep coming, and who has ignored the latest call.
+
+        The base cannot tell slow from lost. But while a crowd's data keep coming, the rest is queued."""
+        detector, urgent, try_ms = self.monitor.detector, lacking.urgent, self.radio.timing.crowded_ms
         came = sum(s not in urgent or urgent[s].start_ms > need.start_ms for s, need in self._lacked.items())
-        since_ms = now_ms - FLOWING_TRIES * self.radio.timing.crowded_ms * (1 + self.monitor.air.is_harsh)
+        since_ms = now_ms - FLOWING_TRIES * try_ms
         self._came = [each for each in (*self._came, (now_ms, came)) if each[0] > since_ms and each[1]]
         self._routed_ms[list(self._lacked.keys() - urgent.keys())] = -1
         self._lacked = urgent
+        awaited = (detector.state[list(lacking.earliest if is_last_chance else urgent)] == ALIVE).sum()
+        self.is_flowing = awaited > (2 * CROWD if is_last_chance else FEW_SOURCES) and (
+            sum(count for _, count in self._came) > FEW_SOURCES
+            or now_ms - self.radio.batch_frame_ms < FLOWING_TRIES * try_ms // 4
+        )
         self._ignored[detector.heard_ms >= self._called_ms] = 0
-        if self._listened_ms < self.sent_ms and self.is_ready(now_ms) and not self.is_flowing(now_ms):
-            self._listened_ms, named, self._named = self.sent_ms, self._named, []
-            self.note_ignored(self.sent_ms, [s for s in named if detector.heard_ms[s] < self.sent_ms])
-            deaf = [s for s in urgent if self._ignored[s] >= DEAF_CALLS]
-            detector.apply(now_ms, deaf, Event.MISSED)
+        if self._listened_ms < self.sent_ms and self.is_ready(now_ms) and not self.is_flowing:
+            self._listened_ms, named, self._named = self.sent_ms, set(self._named), []
+            called = (s for s in urgent if s in named or detector.state[s] != ALIVE)
+            silent = [s for s in called if detector.heard_ms[s] < self.sent_ms]
+            self.note_ignored(self.sent_ms, silent)
+            detector.apply(now_ms, [s for s in silent if self._ignored[s] >= DEAF_CALLS], Event.MISSED)
             if self.sent_ms >= self.round.end_ms and detector.returned_ms.max() < self.sent_ms:
-                detector.apply(now_ms, [s for s in deaf if self._ignored[s] > DEAF_CALLS], Event.PROBE_FAILED)
+                detector.apply(
+                    now_ms, [s for s in silent if self._ignored[s] > DEAF_CALLS], Event.PROBE_FAILED
+                )
 
-    def is_flowing(self, now_ms: int) -> bool:
-        """The base cannot tell slow from lost. But while a crowd's data keep coming, the rest is queued."""
-        is_long = now_ms - self.radio.batch_frame_ms < FLOWING_TRIES * self.radio.timing.try_ms // 4
-        awaited = int(self.monitor.reach.reachable[list(self._lacked)].sum())
-        came = sum(count for _, count in self._came)
-        return awaited > FEW_SOURCES and (is_long or came > FLOWING_SHARE * awaited)
+    def replay_after_damage(self, now_ms: int) -> None:
+        """Before any window is opened. One failure is left to the nodes around it."""
+        detector, parent = self.monitor.detector, self.controller.parent
+        since_ms = max(now_ms - self.controller.round_ms, self._replayed_ms + self._crossing_ms(2))
+        has_failed = (detector.state != ALIVE) & (detector.suspected_ms > since_ms) & (self._ignored == 0)
+        if (
+            parent
+            and has_failed.sum() > 1
+            and self.is_ready(now_ms)
+            and self._replayed_ms < self.round.end_ms
+        ):
+            is_behind = sums_to_root(np.array(parent), has_failed.astype(int)) > 0
+            is_missing = self.round.due & (self.controller.statistics.spoke_ms < self.round.end_ms)
+            if (is_behind & is_missing & (detector.state == ALIVE)).sum() > 2 * CROWD:
+                self._replay(now_ms)
+
+    def _replay(self, now_ms: int) -> None:
+        self._replayed_ms = now_ms
+        self.radio.flood(now_ms, self.next_flood(now_ms, self.monitor.air.is_harsh)._replace(is_replay=True))
 
     def states(self, now_ms: int, needs: Needs, is_last_chance: bool) -> dict[int, State]:
         monitor, timing, stations = self.monitor, self.radio.timing, np.array(list(needs), int)
-        reach, is_near = monitor.reach, monitor.reach.reachable[stations]
+        is_suspect = monitor.detector.state[stations] != ALIVE
         stalled_ms = STALLED_TRIES * timing.crowded_ms
         stalled_ms += timing.give_up_ms(monitor.air.is_harsh, is_probe=True) * (not is_last_chance)
         routed_ms = self._routed_ms[stations]
-        is_overdue = (routed_ms >= 0) & (now_ms - routed_ms > stalled_ms) | reach.cut_off[stations]
-        missed = is_near & self.round.due[stations]
-        is_damaged = monitor.recent_failures(now_ms) > 0 or (~is_near).sum() > FEW_SOURCES
-        is_crowd = np.where(
-            is_near, (is_near if is_damaged else missed).sum() > CROWD, (~is_near).sum() > CROWD
-        )
-        is_deaf = ~is_near & (self._ignored[stations] >= DEAF_CALLS)
+        is_overdue = (routed_ms >= 0) & (now_ms - routed_ms > stalled_ms) | monitor.reach.cut_off[stations]
+        is_damaged = monitor.recent_failures(now_ms) > 1 or is_suspect.sum() > CROWD
+        is_crowd = (~is_suspect & (is_damaged | self.round.due[stations])).sum() > CROWD
         table = {
             State.CALLED: np.isin(stations, self._named),
-            State.DEAF: is_deaf & (is_crowd | is_overdue),
-            State.IN_CROWD: is_crowd,
+            State.DEAF: is_suspect
+            & ((is_suspect.sum() > CROWD) | is_overdue & (self._ignored[stations] >= DEAF_CALLS)),
+            State.IN_CROWD: is_crowd & ~is_suspect,
             State.OVERDUE: is_overdue,
         }
         states = np.select(list(table.values()), list(table), State.NEW)
@@ -146,18 +171,27 @@ class Calls:
 
     def step(self, now_ms: int, needs: Needs, states: dict[int, State], lacking: Lacking) -> list[int]:
         """Calls, if there is cause and the answers to the last call are in. Returns whom it has named."""
-        if not self.is_ready(now_ms) or self._listened_ms < self.sent_ms or self.is_flowing(now_ms):
+        if not self.is_ready(now_ms) or self._listened_ms < self.sent_ms or self.is_flowing:
             return []
-        is_settled = self.confirmed_cut_off()
-        is_listened_for = self.sent_ms >= max(self.round.end_ms, self.monitor.detector.returned_ms.max())
+        is_settled, round_ = self.confirmed_cut_off(), self.round
+        is_listened_for = self.sent_ms >= round_.end_ms
         is_cause = {
             State.OVERDUE: lambda s: not is_settled[s],
             State.IN_CROWD: lambda s: True,
-            State.DEAF: lambda s: not (is_listened_for or is_settled[s]),
+            State.DEAF: lambda s: (
+                not is_settled[s] and (not is_listened_for or self._ignored[s] < DEAF_CALLS)
+            ),
         }
         if not (causes := [s for s, state in states.items() if state in is_cause and is_cause[state](s)]):
             return []
         hopeful = {s: lacking.earliest.get(s, needs[s]) for s in causes if states[s] != State.DEAF}
+        stranded = [s for s, need in hopeful.items() if round_.due[s] and need.end_ms == round_.end_ms]
+        if (
+            self._replayed_ms < round_.end_ms
+            and len(set(stranded) - round_.covered_in(round_.end_ms)) > CROWD
+        ):
+            self._replay(now_ms)
+            return []
         is_thorough = len(hopeful) > CROWD or bool(self._ignored[list(hopeful)].any())
         flood = self.next_flood(now_ms, self.monitor.air.is_harsh, is_thorough)
         others = {s: needs[s] for s in needs if not self.monitor.reach.reachable[s] and s not in hopeful}
@@ -192,7 +226,7 @@ class Calls:
         end_ms = min((ms for ms, stations in missing.items() if len(stations) > CROWD), default=0)
         if not (end_ms and edition):
             return None
-        stations, most = missing[end_ms], len(missing[end_ms])
+        stations, most = missing[end_ms], max(MOST_BYSTANDERS, len(missing[end_ms]) // 3)
         blank = FloodedRequest(0, flood, 0, end_ms - round_ms, end_ms, (), 0, self._farthest_etx(stations))
         bystanders = self._numbered(np.flatnonzero(self.monitor.reach.reachable).tolist())
         if edition.plan.has_sums(end_ms):
@@ -223,7 +257,7 @@ class Calls:
             blank = blank._replace(bands=tuple(each and band.NOTHING for each in bands))
         wanted = self._numbered(s for s in needs if needs is not others)
         bystanders = self._numbered(np.flatnonzero(self.monitor.reach.reachable).tolist())
-        return blank, wanted, bystanders, max(MOST_BYSTANDERS, wanted.bit_count() // 2)
+        return blank, wanted, bystanders, max(MOST_BYSTANDERS, wanted.bit_count() // 4)
 
     def _farthest_etx(self, stations: list[int]) -> int:
         mesh = self.monitor.reach.mesh

@@ -16,7 +16,7 @@ from meshjoin.base.repair.needs import Lacking, Needs, Rechecks
 from meshjoin.base.repair.scheduler import Scheduler
 from meshjoin.base.repair.standing import Standings
 from meshjoin.base.results.examiner import Standing
-from meshjoin.base.round import Phase, Round
+from meshjoin.base.round import Round
 from meshjoin.deployment import BASE
 from meshjoin.gateway.interface import Gateway
 from meshjoin.planner.workload import Workload
@@ -83,9 +83,8 @@ class Repair:
             self.calls.note_ignored(outcome.called_ms, outcome.silent)
             if outcome.is_isolated:
                 self._standings.note_isolation(outcome.called_ms)
-        is_air_free = self._round.phase == Phase.REPAIRING and self._scheduler.is_air_free(now_ms)
         has_time = urgent_deadline_ms - now_ms > self._deadline_ms // 3
-        if (outcome or has_time) and roll_call.is_due(now_ms, is_air_free):
+        if (outcome or has_time) and roll_call.is_due(now_ms, self.calls.is_unechoed(now_ms)):
             self._begin_roll_call(now_ms)
         elif air.is_news(now_ms) and roll_call.has_ended_once and self.calls.is_ready(now_ms):
             radio.flood(now_ms, self.calls.next_flood(now_ms, air.tell(now_ms)))

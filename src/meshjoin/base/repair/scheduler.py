@@ -72,7 +72,9 @@ class Scheduler:
         """`backlog` is called only when it is its turn. `roll_call_ms` is when one began that is not over."""
         urgency = lacking.urgency(now_ms, self.workload.deployment.settings.deadline_ms)
         self._roll_call_ms, self._called_ms = roll_call_ms, roll_call_ms or self._called_ms
-        self.calls.observe(now_ms, lacking)
+        self.calls.observe(now_ms, lacking, urgency == Urgency.LAST_CHANCE)
+        if roll_call_ms is None:
+            self.calls.replay_after_damage(now_ms)
         if self.downlink.is_draining(now_ms, self.round.end_ms):
             self.round.note_held_up(now_ms)
         if needs := self._up_to_date(self._not_merely_slow(now_ms, lacking, urgency)):
@@ -80,9 +82,6 @@ class Scheduler:
         self._mend(now_ms, lacking)
         is_pressed = self._within_reach(needs) > 0 and urgency >= Urgency.LATE
         self._serve_backlog(now_ms, lacking, backlog, is_pressed)
-
-    def is_air_free(self, now_ms: int) -> bool:
-        return self.calls.is_ready(now_ms) and not (self.calls.is_flowing(now_ms) or self.downlink.is_loaded)
 
     @property
     def would_send_to_a_suspect(self) -> bool:
