@@ -12,6 +12,7 @@ from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from itertools import islice
+from types import UnionType
 
 from meshjoin.net.neighbours import GOOD_ETX, Neighbours
 from meshjoin.net.pools import Memory
@@ -26,6 +27,8 @@ TRIES = 7
 frames, and take 1.3 s."""
 PROBE_TRIES = 11
 """When a verdict rests on the failure: once in a million frames, and 5 s."""
+STALL_TRIES = 5
+"""After which another neighbour is tried, in any air. A change of way needs no verdict."""
 FRAMES_IN_FLIGHT, PACKETS_IN_FLIGHT = 8, 4
 FIRST_PAUSE_MS, LONGEST_PAUSE_MS = 12, 900  # between tries, doubling
 HARSH_PAUSE_MS = 250  # at most, where spells are known to end
@@ -61,6 +64,7 @@ class _Flow:
     failures: int = 0  # since the last acknowledgement
     failing_since_ms: int = 0
     retry_ms: int = NEVER
+    has_stalled: bool = False
 
 
 @dataclass(slots=True)
@@ -93,6 +97,8 @@ class Link:
         self.harsh_until_ms = 0
         self.has_seen_spell = False
         """A good link has come back after a silence for which it would be given up in calm air."""
+        self.stalled: int | None = None
+        """The neighbour that has just been silent for STALL_TRIES. Whoever reads this clears it."""
         self.payload_bytes = payload_bytes
         self._seal, self._mac, self._memory, self._neighbours = seal, mac, memory, neighbours
         self._flows: dict[int, _Flow] = {}
@@ -143,6 +149,14 @@ class Link:
             if is_meant(packet.about):
                 packet.expires_ms = now_ms
 
+    def take_back(self, dst: int, kinds: type | UnionType) -> list[object]:
+        """Stops sending it the packets that are about such things, and returns those. They may have come."""
+        flow = self._flows[dst]
+        taken = [packet for packet in flow.packets if isinstance(packet.about, kinds)]
+        for packet in taken:
+            self._release(flow, packet)
+        return [packet.about for packet in taken]
+
     def is_harsh(self, now_ms: int) -> bool:
         return now_ms < self.harsh_until_ms
 
@@ -184,7 +198,7 @@ class Link:
             self._note_sign_of_life(now_ms, dst)
             # Tries in one bad spell say nothing of the link's quality.
             self._neighbours.on_delivered(dst, min(flow.failures + 1, 4 if is_harsh else TRIES))
-            flow.failures = 0
+            flow.failures, flow.has_stalled = 0, False
             if not packet.unacknowledged:
                 self._release(flow, packet)
         elif not any(other.wants_ack for other in flow.with_radio):
@@ -236,6 +250,8 @@ class Link:
         if not flow.packets:
             return self._go_on(now_ms, dst, flow)
         if is_worth_a_try(flow.packets[0]):
+            if effort >= STALL_TRIES and not flow.has_stalled:
+                self.stalled, flow.has_stalled = dst, True
             longest_ms = HARSH_PAUSE_MS if is_harsh else LONGEST_PAUSE_MS
             flow.retry_ms = now_ms + min(FIRST_PAUSE_MS << max(effort - 1, 0), longest_ms)
             self.wake_at_ms = min(self.wake_at_ms, flow.retry_ms)

@@ -97,7 +97,10 @@ class Collection:
         if isinstance(batch, Batch):
             if not self.round.is_gathering and self.round.end_ms < batch.end_ms <= now_ms:
                 self._open(now_ms, batch.end_ms)
-            self._add(now_ms, batch, 0)
+            if self.round.is_gathering_for(batch.end_ms):
+                self._add(now_ms, batch, 0)
+            elif plan and batch.covered:  # it is late, and may yet meet others that are
+                self._detours.post(now_ms, [wave.packed or pack(batch, plan)])
         elif batch:
             self.send_up(now_ms, [batch], 0)
         if batch and wave.notes:
@@ -177,6 +180,15 @@ class Collection:
             self._detours.post(now_ms, [sent.packed(), *sent.wave.notes])
         self.round.apply(Event.PARENT_FAILS)
 
+    def on_parent_stall(self, now_ms: int, parent: int) -> None:
+        """The wave takes a detour, and the parent is told of the next one instead."""
+        if sent := self.round.sent:
+            self._detours.post(now_ms, [sent.packed(), *sent.wave.notes])
+            self.round.apply(Event.PARENT_FAILS)
+            if self._transport.take_back(parent, Wave):
+                self._context.forget()
+                self._enrolment.repeat(now_ms, parent)
+
     @property
     def _needs_parent(self) -> bool:
         return self.round.state != State.IDLE or self._enrolment.told is not None
@@ -195,7 +207,9 @@ class Collection:
         return min(own_ms, self.children.next_end_ms(after_ms)) if self._plan else NEVER
 
     def _open(self, now_ms: int, end_ms: int) -> None:
-        patience_ms = NACKING_TRIES * self._transport.timing.try_ms + self._transport.give_up_ms(now_ms)
+        patience_ms = NACKING_TRIES * self._transport.timing.try_ms + self._transport.timing.give_up_ms(
+            is_harsh=False
+        )
         self.round.open(end_ms, until_ms=end_ms + self._enrolment.due_ms(now_ms, end_ms) + patience_ms)
         if self._source and self._source.next_end_ms(end_ms - 1) == end_ms:
             own, notes = self._source.end_round(now_ms, end_ms)

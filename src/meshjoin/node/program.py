@@ -128,6 +128,8 @@ class Node:
     def on_sent(self, now_ms: int, dst: int, acked: bool) -> None:
         for message, tries in self._transport.on_sent(now_ms, dst, acked):
             self._on_undelivered(now_ms, dst, message, m.Broken(self._node, dst, tries == PROBE_TRIES))
+        if self._transport.stalled is not None:
+            self._on_stall(now_ms, dst)
         if acked and self._discovery.on_acknowledged(dst):
             self._detours.post(now_ms, [self._hello()])
         if dst == BROADCAST:
@@ -248,6 +250,22 @@ class Node:
             self._detours.post(now_ms, [broken])
             self.collection.on_parent_failure(now_ms)
         self.collection.on_timer(now_ms)
+
+    def _on_stall(self, now_ms: int, dst: int) -> None:
+        """What was on its way to the base takes another neighbour. A parent is still tried, for a verdict."""
+        transport, self._transport.stalled = self._transport, None
+        if not transport.neighbours.stall(now_ms, dst):
+            return
+        is_for_parent = dst == self.collection.parent and any(
+            transport.holds(dst, k) for k in (m.Wave, m.Enrol)
+        )
+        for message in transport.take_back(dst, m.Detour | m.Upward | m.Reply):
+            assert isinstance(message, m.Detour | m.Upward | m.Reply)
+            self._detours.post(
+                now_ms, message.facts, message.setbacks if isinstance(message, m.Detour) else 0
+            )
+        if is_for_parent:
+            self.collection.on_parent_stall(now_ms, dst)
 
     def _on_alert(self, now_ms: int, alert: m.Alert) -> None:
         if self._alerts.on_alert(now_ms, alert.node) and alert.node == self.collection.parent:
