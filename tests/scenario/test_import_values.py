@@ -7,6 +7,7 @@ import pytest
 from meshjoin.scenario.importer.sources import DecimalMark, Gaps
 from meshjoin.scenario.model import ScenarioError
 from tests.support.importing import TWO_GAUGES, at_the_mill, imported, measured, said, static, with_column
+from tests.support.known_issues import known_issue, promised
 
 
 def with_semicolons(*cells):
@@ -122,6 +123,7 @@ def test_stations_may_have_decimal_commas(tmp_path):
         (TWO_GAUGES, at_the_mill("mm", "1", "0,4"), r"rain.csv:3: 4 cells for 3 columns"),
         (TWO_GAUGES, at_the_mill("mm", "1", "2", "<0.1"), r"rain.csv:4: mm must be a number, not '<0.1'"),
         (TWO_GAUGES, at_the_mill("mm,note", "1,", "2,leaves"), r"rain.csv:3: .* --skip-column note"),
+        (TWO_GAUGES, at_the_mill("mm,flag", "1,", "2,P"), r"rain.csv:3: flag is 'P'"),
         (TWO_GAUGES, TIPS.replace("Mill", "Mil", 1), r"rain.csv:2: 'Mil' is not a station"),
         (TWO_GAUGES + "Mill,rain,61,11", TIPS, r"stations.csv:5: station 'Mill' is listed twice"),
         (TWO_GAUGES + "Mast,wind,60,10", TIPS, r"stations.csv:5: no readings were given for the kind 'wind'"),
@@ -138,3 +140,13 @@ def test_what_cannot_be_read_is_refused_with_its_line_and_nothing_is_written(
     with pytest.raises(ScenarioError, match=expected):
         imported(tmp_path, stations, rain)
     assert not (tmp_path / "out").exists()
+
+
+@known_issue("season-counter-refused")
+def test_a_running_total_may_outgrow_16_bits(tmp_path):
+    try:
+        scenario, _ = imported(tmp_path, TWO_GAUGES, at_the_mill("total", "3276.6", "3276.8"))
+    except ScenarioError as error:
+        promised("16 bits" not in str(error), error)
+        raise
+    assert measured(scenario) == {"total": ["3276.6", "3276.8"]}

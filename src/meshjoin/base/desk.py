@@ -69,6 +69,8 @@ class Desk(CatalogApi):
         self._has_survey, self._judged_on_the_map = has_survey, set[Query]()
         self._is_judging_each, self._spells = False, Spells.NONE
         self._is_wearing = False
+        self.host_warnings: Callable[[], list[str]] = list
+        """Of what only the base's own process can see, such as its wires."""
 
     def begin_planning(
         self, texts: Sequence[str], is_to_run: bool, table: TableVersion | None = None
@@ -145,7 +147,8 @@ class Desk(CatalogApi):
             self._judged_on_the_map.clear()
 
     def status(self, now_ms: int) -> dict[str, Any]:
-        return describe_mesh(self._workload.deployment, self._knowledge.overview(now_ms))
+        status = describe_mesh(self._workload.deployment, self._knowledge.overview(now_ms))
+        return status | {"warnings": [*self.host_warnings(), *status["warnings"]]}
 
     def close(self) -> None:
         self._explainer.close()
@@ -188,10 +191,10 @@ class Desk(CatalogApi):
         return objections(self._workload, mesh, lasting, self._strategy, self._knowledge.wear(), ending)
 
     def _begin(self, now_ms: int, entry: Entry, decision: Decision | None) -> Unfinished:
-        queries = {each.record.id: each.query for each in (*self.beside(entry.record.name), entry)}
+        queries = {each.plan_id: each.query for each in (*self.beside(entry.record.name), entry)}
         snapshot = replace(self._knowledge.snapshot(now_ms), queries=queries)
         is_running = entry in self.catalog.running
         ending = [each.query for each in self.leaving(now_ms, entry.record.name)]
         wear, mesh = self._knowledge.wear(), self._judged_mesh()
-        study = Study(snapshot, entry.record.id, decision, self.enforces_season, is_running, wear, ending)
+        study = Study(snapshot, entry.plan_id, decision, self.enforces_season, is_running, wear, ending)
         return partial(self._explainer.finish, replace(study, judged_quality=mesh.quality if mesh else None))

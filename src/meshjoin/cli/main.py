@@ -12,6 +12,7 @@ import typer
 
 from meshjoin import __version__
 from meshjoin.cli import (
+    backup,
     bench,
     explain,
     fault,
@@ -19,6 +20,7 @@ from meshjoin.cli import (
     review,
     run,
     scenario,
+    service,
     soak,
     status,
     swarm,
@@ -43,6 +45,9 @@ EXIT_CODES: dict[type[Exception], int] = {
 
 app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
 app.add_typer(scenario.app, name="scenario")
+app.command()(service.init)
+app.command()(service.serve)
+app.command()(service.emulate)
 app.command()(run.run)
 app.command()(run.simulate)
 app.add_typer(query.app, name="query")
@@ -50,6 +55,8 @@ app.add_typer(table.app, name="table")
 app.command()(explain.explain)
 app.command()(status.status)
 app.command()(fault.fault)
+app.command()(backup.backup)
+app.command()(backup.restore)
 app.command()(verify.verify)
 app.command()(review.report)
 app.command()(review.trace)

@@ -16,6 +16,7 @@ from meshjoin import __version__
 from meshjoin.base.catalog import NoSuchQuery
 from meshjoin.serve.backend import Backend
 from meshjoin.serve.guard import Guard, problem
+from meshjoin.serve.host import NoEmulator
 from meshjoin.serve.logs import Audit
 from meshjoin.serve.metrics import Metrics
 from meshjoin.serve.routes import emulator, mesh, past, queries, reports, tables
@@ -31,6 +32,7 @@ ANY_PROBLEM = NO_TOKEN | problems(
     http_403="The token is read-only, and this needs an operator's.",
     http_413="The request is too large.",
     http_422="The request is malformed.",
+    http_503="The base's disk failed in mid-commit. The change may yet take effect: repeat it.",
     http_507="The base's disk is full, and nothing has changed.",
 )
 
@@ -49,7 +51,7 @@ def build_app(backend: Backend, metrics: Metrics, audit: Audit) -> FastAPI:
         app.include_router(subject.router, prefix="/api/v1", dependencies=[ANY_TOKEN], responses=ANY_PROBLEM)
     app.include_router(_operations(backend, metrics))
     app.include_router(_console())
-    for kind in (HTTPException, RequestValidationError, NoSuchQuery, StoreError, Exception):
+    for kind in (HTTPException, RequestValidationError, NoSuchQuery, NoEmulator, StoreError, Exception):
         app.add_exception_handler(kind, _explain_failure)
     app.add_middleware(Guard, backend.access, audit, backend.has_ended)
     return app
@@ -77,11 +79,12 @@ def _operations(backend: Backend, metrics: Metrics) -> APIRouter:
     router = APIRouter(tags=["operations"])
 
     @router.get(
-        "/healthz", responses={503: {"model": Health, "description": "The base's clock has stopped."}}
+        "/healthz",
+        responses={503: {"model": Health, "description": "The base has stopped, or cannot commit."}},
     )
     async def get_health(response: Response) -> Health:
         health = backend.health()
-        response.status_code = 503 if health.status == "stalled" else 200
+        response.status_code = 200 if health.status in ("ok", "ended") else 503
         return health
 
     text: dict[int | str, dict[str, Any]] = {200: {"content": {"text/plain": {}}}}
@@ -103,13 +106,15 @@ async def _explain_failure(request: Request, error: Exception) -> Response:
     if isinstance(error, RequestValidationError):
         complaints = (f"{'.'.join(map(str, e['loc']))}: {e['msg']}" for e in error.errors()[:MOST_COMPLAINTS])
         return problem(422, "; ".join(complaints))
+    if isinstance(error, NoEmulator):
+        return problem(404, str(error))
     if isinstance(error, NoSuchQuery):  # another operator got there first
         return problem(409, str(error))
     if isinstance(error, UnreadableStore):
         request.app.state.backend.damage = error
-        return problem(500, "the base's store is damaged, and must be restored: the run's output says how")
+        return problem(500, "both copies of the base's store are damaged: the run's output says what to do")
     if isinstance(error, UncertainCommit):
-        return problem(500, f"{error}. The change may yet take effect: repeat it once the disk works")
+        return problem(503, f"{error}. The change may yet take effect: repeat it once the disk works")
     if isinstance(error, StoreError):
         return problem(507, f"{error}. Nothing has changed: try again when there is room")
     return problem(500, "the service failed: its log has the details")

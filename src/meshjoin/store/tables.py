@@ -15,7 +15,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from meshjoin.deployment import Lookup
-from meshjoin.store.errors import UnreadableStore
+from meshjoin.store.errors import DamagedStore, UnreadableStore
 from meshjoin.store.file import require_whole, with_checksum, without_checksum
 from meshjoin.store.migrations import OLDEST_VERSION, SCHEMA_VERSION
 
@@ -23,7 +23,8 @@ from meshjoin.store.migrations import OLDEST_VERSION, SCHEMA_VERSION
 SCHEMA = """
 CREATE TABLE queries (
     id INTEGER PRIMARY KEY, name TEXT, sql TEXT, admitted INT, reason TEXT, warning TEXT,
-    submitted_ms INT, dropped_ms INT, paused INT, overridden TEXT, tables_version INT);
+    submitted_ms INT, dropped_ms INT, paused INT, overridden TEXT, tables_version INT,
+    renews INT, plan_id INT);
 CREATE TABLE lookups (version INTEGER PRIMARY KEY, name TEXT, loaded_ms INT, data TEXT);
 CREATE TABLE reports (
     report INTEGER PRIMARY KEY, query_id INT, query TEXT COLLATE NOCASE, window_start INT, window_end INT,
@@ -72,6 +73,8 @@ class QueryRecord(NamedTuple):
     paused: bool = False  # dropped, but meant to be resumed
     overridden: str | None = None  # the objection over which an operator had it admitted
     tables_version: int = 0  # the newest `TableVersion` that it sees
+    renews: int | None = None  # the submission that it continues over a new table. 0 in an earlier release's
+    plan_id: int | None = None  # an earlier one with the very same blocks, whose evidence it shares
 
     @property
     def state(self) -> str:
@@ -194,7 +197,7 @@ def has_schema(db: sqlite3.Connection, path: Path, oldest: int = SCHEMA_VERSION)
     except sqlite3.OperationalError:
         raise  # says nothing about what the file holds
     except sqlite3.DatabaseError as error:
-        raise UnreadableStore(f"{path} is not a store: {error}") from None
+        raise DamagedStore(f"{path} is not a store: {error}") from None
     if tables and not oldest <= version <= SCHEMA_VERSION:
         advice = "Read it with the meshjoin that wrote it"
         if version > SCHEMA_VERSION:

@@ -9,7 +9,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from meshjoin.scenario.model import Scenario
-from meshjoin.verify import failures, naming, summaries, windows
+from meshjoin.verify import failures, naming, summaries, tables, windows
 from meshjoin.verify.outages import Outages
 from meshjoin.verify.question import NotAQuestion
 from meshjoin.verify.record import Frames, Record, Report
@@ -48,6 +48,7 @@ class ResultCheck:
             yield from windows.check_deadlines(version, settings, self._outages)
             self._use_tables(version.tables_version)
             try:
+                yield from tables.check_tables(version, record)
                 yield from self._check_answers(self._truth.meaning_of(version.question), version)
             except NotAQuestion as error:
                 detail = f"{version.question.name} was admitted, but has no true answer: {error}"
@@ -80,7 +81,8 @@ class ResultCheck:
         yield from failures.check_failures(truth, meaning, version, rows)
         if meaning.is_summary:
             yield from naming.check_excluded(version, self._deployment, self._outages)
-            yield from naming.check_short_spans(version, self._record, self._deployment, self._outages)
+            if self._record.has_gaps:
+                yield from naming.check_short_spans(version, self._record, self._deployment, self._outages)
             given = summaries.rows_by_report(rows)
             yield from self._each_window(
                 reports, partial(summaries.check_window, truth, meaning, given, self._word)

@@ -21,11 +21,10 @@ SPELLINGS = {  # of a header, in lower case with _ between its words. The first 
     "date": ("date",),
     "zone": ("tz_cd", "tz", "zone", "timezone", "time_zone", "utc_offset"),
 }
-FLAG_COLUMN = r"(?i)(?:(?P<of>.+)_)?(?:cd|flags?|qc|qa|quality|qualifiers?|completeness)(?:_(?:code|flag))?"
-GOOD_FLAGS = (
-    *("", "good", "ok", "valid", "approved", "provisional", "unchecked", "complete"),
-    *("a", "p"),  # the USGS's approved and provisional
+FLAG_COLUMN = (
+    r"(?i)(?:(?P<of>.+)_)?(?:cd|flags?|qc|qa|quality|qualifiers?|completeness|status)(?:_(?:code|flag))?"
 )
+GOOD_FLAGS = ("", "good", "ok", "valid", "approved", "provisional", "unchecked", "complete")
 
 
 @dataclass(frozen=True)
@@ -47,6 +46,7 @@ class Format:
     bookkeeping: str = ""  # the headers of columns that hold no measurement
     noise: str = ""  # in a header: what differs from one logger to the next
     markers: tuple[str, ...] = ()  # that stand for no value
+    good_flags: tuple[str, ...] = ()  # in lower case
 
 
 PLAIN = Format("a table", sign="")
@@ -58,7 +58,7 @@ FORMATS = (
         has_units_line=True,
         station_in_head=r'\A"?TOA5"?[,;\t]"?([^",;\t\r\n]*)',
         bookkeeping="RECORD",
-        markers=("NAN", "INF", "-INF", "-7999", "7999"),
+        markers=("NAN", "INF", "-INF"),
     ),
     Format(
         "HOBO",
@@ -85,6 +85,7 @@ FORMATS = (
         has_comments=True,
         decimal=DecimalMark.POINT,
         bookkeeping="agency_cd",
+        good_flags=("a", "p"),  # approved and provisional
         noise=r"^\d+_(?=\d{5})",  # the number of the series. What is left is the code of the parameter
         markers=("Ice", "Eqp", "Ssn", "Dis", "Mnt", "Rat", "Bkw", "Fld", "Dry", "Pr", "Tst", "***"),
     ),
