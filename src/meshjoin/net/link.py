@@ -27,8 +27,8 @@ TRIES = 7
 frames, and take 1.3 s."""
 PROBE_TRIES = 11
 """When a verdict rests on the failure: once in a million frames, and 5 s."""
-STALL_TRIES = 5
-"""After which another neighbour is tried, in any air. A change of way needs no verdict."""
+STALL_MS = 2_000
+"""Of silence, after which another neighbour is tried. A change of way needs no verdict."""
 FRAMES_IN_FLIGHT, PACKETS_IN_FLIGHT = 8, 4
 FIRST_PAUSE_MS, LONGEST_PAUSE_MS = 12, 900  # between tries, doubling
 HARSH_PAUSE_MS = 250  # at most, where spells are known to end
@@ -98,7 +98,7 @@ class Link:
         self.has_seen_spell = False
         """A good link has come back after a silence for which it would be given up in calm air."""
         self.stalled: int | None = None
-        """The neighbour that has just been silent for STALL_TRIES. Whoever reads this clears it."""
+        """The neighbour that has just been silent for STALL_MS. Whoever reads this clears it."""
         self.payload_bytes = payload_bytes
         self._seal, self._mac, self._memory, self._neighbours = seal, mac, memory, neighbours
         self._flows: dict[int, _Flow] = {}
@@ -250,7 +250,7 @@ class Link:
         if not flow.packets:
             return self._go_on(now_ms, dst, flow)
         if is_worth_a_try(flow.packets[0]):
-            if effort >= STALL_TRIES and not flow.has_stalled:
+            if effort >= TRIES and now_ms - flow.failing_since_ms >= STALL_MS and not flow.has_stalled:
                 self.stalled, flow.has_stalled = dst, True
             longest_ms = HARSH_PAUSE_MS if is_harsh else LONGEST_PAUSE_MS
             flow.retry_ms = now_ms + min(FIRST_PAUSE_MS << max(effort - 1, 0), longest_ms)

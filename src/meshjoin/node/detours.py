@@ -15,7 +15,7 @@ from meshjoin.net.link import PACKETS_IN_FLIGHT
 from meshjoin.net.ports import NEVER
 from meshjoin.net.timing import ANSWER_TRIES, DETOUR_REST_MS, PACKET_LIFE_MS
 from meshjoin.net.transport import Transport
-from meshjoin.net.urgency import rank_of_fact
+from meshjoin.net.urgency import LAST, rank_of_fact
 from meshjoin.node.fragments import Fragments
 from meshjoin.node.parking import Parking
 from meshjoin.node.waves import merged
@@ -37,6 +37,7 @@ MOST_SETBACKS = 8
 MOST_ANSWER_SETBACKS = 24  # an answer shows that the base was heard a moment ago, so there is a way to it
 TURN_BACK = 3  # setbacks, for a hop that led no nearer the base. A neighbour that fails is one
 PACKET_FRAMES = 6
+WAVE_SHARE = 0.35  # of a round, for which evidence rests if its deadline has passed
 MERGED_PACKETS = 2  # that a batch may grow to on its way
 STALLED_TRIES = 5  # for which facts wait behind the detour before them, unless they fill a packet
 RENEWED_TRIES = 60  # after a flood, in which a batch's setbacks may all be from before it
@@ -190,6 +191,15 @@ class Detours:
         if in_flight >= PACKETS_IN_FLIGHT:
             return NEVER
         ready_ms = max(now_ms, self._company_ms, 0 if self._evidence else self.news_held_until_ms)
+        timing = self._transport.timing
+        if (
+            self.plan
+            and not self._news
+            and all(rank_of_fact(each.fact, timing.live_from_ms(now_ms)) == LAST for each in self._evidence)
+        ):
+            ready_ms = max(
+                ready_ms, now_ms - now_ms % self.plan.round_ms + int(WAVE_SHARE * self.plan.round_ms)
+            )
         if self._waiting_bytes >= self._packet_bytes:
             return ready_ms
         if not in_flight:

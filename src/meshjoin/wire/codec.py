@@ -188,6 +188,7 @@ def _write_page(out: BitWriter, page: m.FloodedRequest) -> None:
     out.put(page.flood.stamp_s % (1 << SECONDS_BITS), SECONDS_BITS)
     out.flag(page.flood.is_harsh)
     out.flag(page.flood.is_thorough)
+    out.flag(page.flood.is_replay)
     out.put(page.flood.serial, SERIAL_BITS)
     out.put(page.number, PAGE_BITS)
     write_span(out, page.start_ms, page.end_ms, 1000 * page.flood.stamp_s)
@@ -203,7 +204,9 @@ def _write_page(out: BitWriter, page: m.FloodedRequest) -> None:
 def _read_page(source: BitReader, now_ms: int) -> m.FloodedRequest:
     cost = source.take(COST_BITS)
     stamp_s = unwrap(source.take(SECONDS_BITS), SECONDS_BITS, (now_ms + CLOCK_SKEW_MS) // 1000)
-    flood = m.Flood(stamp_s, source.flag(), source.flag(), serial=source.take(SERIAL_BITS))
+    flood = m.Flood(
+        stamp_s, source.flag(), source.flag(), is_replay=source.flag(), serial=source.take(SERIAL_BITS)
+    )
     number, span = source.take(PAGE_BITS), read_span(source, 1000 * stamp_s)
     bands = tuple(read_band(source) if source.flag() else None for _ in range(source.count(1, MOST_TABLES)))
     farthest = 0 if bands else source.count(4, MOST_COUNTED)

@@ -121,14 +121,11 @@ class Calls:
         self._ignored[detector.heard_ms >= self._called_ms] = 0
         if self._listened_ms < self.sent_ms and self.is_ready(now_ms) and not self.is_flowing:
             self._listened_ms, named, self._named = self.sent_ms, set(self._named), []
-            called = (s for s in urgent if s in named or detector.state[s] != ALIVE)
-            silent = [s for s in called if detector.heard_ms[s] < self.sent_ms]
-            self.note_ignored(self.sent_ms, silent)
-            detector.apply(now_ms, [s for s in silent if self._ignored[s] >= DEAF_CALLS], Event.MISSED)
+            self.note_ignored(self.sent_ms, [s for s in named if detector.heard_ms[s] < self.sent_ms])
+            deaf = [s for s in urgent if self._ignored[s] >= DEAF_CALLS]
             if self.sent_ms >= self.round.end_ms and detector.returned_ms.max() < self.sent_ms:
-                detector.apply(
-                    now_ms, [s for s in silent if self._ignored[s] > DEAF_CALLS], Event.PROBE_FAILED
-                )
+                detector.apply(now_ms, deaf, Event.PROBE_FAILED)
+            detector.apply(now_ms, deaf, Event.MISSED)
 
     def replay_after_damage(self, now_ms: int) -> None:
         """Before any window is opened. One failure is left to the nodes around it."""
@@ -144,11 +141,8 @@ class Calls:
             is_behind = sums_to_root(np.array(parent), has_failed.astype(int)) > 0
             is_missing = self.round.due & (self.controller.statistics.spoke_ms < self.round.end_ms)
             if (is_behind & is_missing & (detector.state == ALIVE)).sum() > 2 * CROWD:
-                self._replay(now_ms)
-
-    def _replay(self, now_ms: int) -> None:
-        self._replayed_ms = now_ms
-        self.radio.flood(now_ms, self.next_flood(now_ms, self.monitor.air.is_harsh)._replace(is_replay=True))
+                self._replayed_ms, flood = now_ms, self.next_flood(now_ms, self.monitor.air.is_harsh)
+                self.radio.flood(now_ms, flood._replace(is_replay=True))
 
     def states(self, now_ms: int, needs: Needs, is_last_chance: bool) -> dict[int, State]:
         monitor, timing, stations = self.monitor, self.radio.timing, np.array(list(needs), int)
@@ -159,11 +153,12 @@ class Calls:
         is_overdue = (routed_ms >= 0) & (now_ms - routed_ms > stalled_ms) | monitor.reach.cut_off[stations]
         is_damaged = monitor.recent_failures(now_ms) > 1 or is_suspect.sum() > CROWD
         is_crowd = (~is_suspect & (is_damaged | self.round.due[stations])).sum() > CROWD
+        is_crowd = np.where(is_suspect, is_suspect.sum() > CROWD, is_crowd)
+        is_deaf = is_suspect & (self._ignored[stations] >= np.where(is_crowd, 1, DEAF_CALLS))
         table = {
             State.CALLED: np.isin(stations, self._named),
-            State.DEAF: is_suspect
-            & ((is_suspect.sum() > CROWD) | is_overdue & (self._ignored[stations] >= DEAF_CALLS)),
-            State.IN_CROWD: is_crowd & ~is_suspect,
+            State.DEAF: is_deaf & (is_crowd | is_overdue),
+            State.IN_CROWD: is_crowd,
             State.OVERDUE: is_overdue,
         }
         states = np.select(list(table.values()), list(table), State.NEW)
@@ -173,29 +168,31 @@ class Calls:
         """Calls, if there is cause and the answers to the last call are in. Returns whom it has named."""
         if not self.is_ready(now_ms) or self._listened_ms < self.sent_ms or self.is_flowing:
             return []
-        is_settled, round_ = self.confirmed_cut_off(), self.round
-        is_listened_for = self.sent_ms >= round_.end_ms
+        is_settled, round_, is_alive = (
+            self.confirmed_cut_off(),
+            self.round,
+            self.monitor.detector.state == ALIVE,
+        )
+        is_wave_in = is_alive[list(lacking.urgent.keys() - needs.keys())].sum() <= FEW_SOURCES
         is_cause = {
-            State.OVERDUE: lambda s: not is_settled[s],
-            State.IN_CROWD: lambda s: True,
-            State.DEAF: lambda s: (
-                not is_settled[s] and (not is_listened_for or self._ignored[s] < DEAF_CALLS)
-            ),
+            State.OVERDUE: lambda s: True,
+            State.IN_CROWD: lambda s: is_alive[s] or is_wave_in,
+            State.DEAF: lambda s: self.sent_ms < round_.end_ms and is_wave_in,
         }
-        if not (causes := [s for s, state in states.items() if state in is_cause and is_cause[state](s)]):
+        causes = [
+            s for s, state in states.items() if state in is_cause and is_cause[state](s) and not is_settled[s]
+        ]
+        if not causes:
             return []
         hopeful = {s: lacking.earliest.get(s, needs[s]) for s in causes if states[s] != State.DEAF}
-        stranded = [s for s, need in hopeful.items() if round_.due[s] and need.end_ms == round_.end_ms]
-        if (
-            self._replayed_ms < round_.end_ms
-            and len(set(stranded) - round_.covered_in(round_.end_ms)) > CROWD
-        ):
-            self._replay(now_ms)
-            return []
+        if is_alive[list(hopeful)].sum() > CROWD:
+            hopeful = {s: need for s, need in hopeful.items() if is_alive[s]}
         is_thorough = len(hopeful) > CROWD or bool(self._ignored[list(hopeful)].any())
         flood = self.next_flood(now_ms, self.monitor.air.is_harsh, is_thorough)
+        if self._replayed_ms < round_.end_ms and (is_alive & round_.due)[list(hopeful)].sum() > CROWD:
+            flood, self._replayed_ms = flood._replace(is_replay=True), now_ms
         others = {s: needs[s] for s in needs if not self.monitor.reach.reachable[s] and s not in hopeful}
-        pages = self._pages(flood, hopeful, others)
+        pages = self._pages(flood, hopeful, others or {s: needs[s] for s in causes if s not in hopeful})
         self._until_ms = now_ms + self._crossing_ms(len(pages))
         self._named = [s for s in needs if any(page.sources >> self._number_of[s] & 1 for page in pages)]
         self._routed_ms[self._named] = -1
@@ -210,18 +207,28 @@ class Calls:
         )
         options = (wanted | self._numbered(others), wanted)
         pages = min((pages_for(blank, each, bystanders, most, frame_bytes) for each in options), key=len)
-        if len(pages) > MOST_PAGES:
-            called_ms = self._called_ms[workload.station_of]
-            pages.sort(key=lambda page: called_ms[members(page.sources & wanted)].mean())
-        return [page._replace(number=number) for number, page in enumerate(pages[:MOST_PAGES])]
+        called_ms = self._called_ms[workload.station_of]
+        pages.sort(
+            key=lambda page: (
+                called_ms[members(page.sources & wanted)].sum() / (page.sources & wanted or 1).bit_count()
+            )
+        )
+        return [
+            page._replace(number=number) for number, page in enumerate(pages[: MOST_PAGES if hopeful else 1])
+        ]
 
     def _for_batches(self, flood: Flood, needs: Needs) -> tuple[FloodedRequest, int, int, int] | None:
         """Of the earliest round from which a crowd is missing. A bystander costs little, unless the round has
         sums: the batch that it joins would then overlap one that the base has, and could not count."""
         round_ms, edition, missing = self.controller.round_ms, self.controller.edition, dict[int, list[int]]()
+        is_alive = self.monitor.detector.state == ALIVE
         for station, need in needs.items():
             end_ms = next_multiple(need.end_ms - 1, round_ms)
-            if end_ms <= self.round.end_ms and station not in self.round.covered_in(end_ms):
+            if (
+                is_alive[station]
+                and end_ms <= self.round.end_ms
+                and station not in self.round.covered_in(end_ms)
+            ):
                 missing.setdefault(end_ms, []).append(station)
         end_ms = min((ms for ms, stations in missing.items() if len(stations) > CROWD), default=0)
         if not (end_ms and edition):
@@ -255,9 +262,9 @@ class Calls:
             workload.deployment.settings.radio.payload_bytes
         ):
             blank = blank._replace(bands=tuple(each and band.NOTHING for each in bands))
-        wanted = self._numbered(s for s in needs if needs is not others)
+        wanted = self._numbered(needs)
         bystanders = self._numbered(np.flatnonzero(self.monitor.reach.reachable).tolist())
-        return blank, wanted, bystanders, max(MOST_BYSTANDERS, wanted.bit_count() // 4)
+        return blank, wanted, bystanders, max(MOST_BYSTANDERS, (wanted & bystanders).bit_count() // 4)
 
     def _farthest_etx(self, stations: list[int]) -> int:
         mesh = self.monitor.reach.mesh
