@@ -125,6 +125,10 @@ class Neighbours:
     def has_failed(self, now_ms: int, node: int) -> bool:
         return node in self.table and now_ms < self.table[node].failed_until_ms
 
+    def is_in_doubt(self, node: int) -> bool:
+        """It has been given up, and has acknowledged nothing since."""
+        return node in self.table and self.table[node].failures > 0
+
     def cost_of(self, now_ms: int, node: int) -> int:
         known = self.table[node]
         return max(known.cost, known.raised_cost) if now_ms < known.raised_until_ms else known.cost

@@ -19,7 +19,7 @@ from meshjoin.node.fragments import Fragments
 from meshjoin.node.notes import Notes, can_wait
 from meshjoin.node.round import Event, Round, State
 from meshjoin.node.source import Source
-from meshjoin.node.waves import Context, SentWave, named_until_ms, pack, relative, unpack
+from meshjoin.node.waves import Context, SentWave, as_copies, may_join, named_until_ms, pack, relative, unpack
 from meshjoin.wire import codec
 from meshjoin.wire.batch import Batch
 from meshjoin.wire.messages import Enrol, Fact, Packed, Status, Unplaced, Upward, Wave
@@ -112,7 +112,7 @@ class Collection:
         plan, hops = self._plan, upward.hops + 1
         notes: list[Fact] = [fact for fact in upward.facts if not isinstance(fact, Packed)]
         for packed in (fact for fact in upward.facts if isinstance(fact, Packed)):
-            if plan and packed.checksum == plan.checksum and self.round.is_gathering_for(packed.end_ms):
+            if plan and self._is_awaited(packed):
                 self._add(now_ms, unpack(packed, plan), hops)
             else:
                 self.send_up(now_ms, [packed], hops)
@@ -126,16 +126,18 @@ class Collection:
         round once: whoever has passed a batch on can never take it in again."""
         plan, rest = self._plan, list[Fact]()
         for fact in facts:
-            is_readable = plan and isinstance(fact, Packed) and fact.checksum == plan.checksum
-            if not (
-                plan and isinstance(fact, Packed) and is_readable and self.round.is_gathering_for(fact.end_ms)
-            ):
+            if not (plan and isinstance(fact, Packed) and self._is_awaited(fact)):
                 rest.append(fact)
             elif left_over := self.round.add(plan, batch := unpack(fact, plan), self._largest_bytes):
                 rest.append(fact if left_over is batch else pack(left_over, plan))
             else:
                 self.round.apply(Event.DOUBT_ARISES)
         return rest
+
+    def _is_awaited(self, packed: Packed) -> bool:
+        return bool(
+            self._plan and self.round.is_gathering_for(packed.end_ms) and may_join(packed, self._plan)
+        )
 
     def on_nack(self, now_ms: int, src: int, received: int) -> None:
         sent = self.round.sent
@@ -177,13 +179,13 @@ class Collection:
     def on_parent_failure(self, now_ms: int) -> None:
         self._enrolment.told = None
         if sent := self.round.sent:
-            self._detours.post(now_ms, [sent.packed(), *sent.wave.notes])
+            self._detours.post(now_ms, as_copies([sent.packed(), *sent.wave.notes]))
         self.round.apply(Event.PARENT_FAILS)
 
     def on_parent_stall(self, now_ms: int, parent: int) -> None:
         """The wave takes a detour, and the parent is told of the next one instead."""
         if sent := self.round.sent:
-            self._detours.post(now_ms, [sent.packed(), *sent.wave.notes])
+            self._detours.post(now_ms, as_copies([sent.packed(), *sent.wave.notes]))
             self.round.apply(Event.PARENT_FAILS)
             if self._transport.take_back(parent, Wave):
                 self._context.forget()
@@ -233,7 +235,9 @@ class Collection:
         notes = [note for note in self._notes.take() if not _is_said_by(batch, plan, note)]
         may_be_relative = self._context.may_be_relative(now_ms, batch, plan)
         self._context.keep(batch)
-        if parent is None or self._transport.neighbours.has_failed(now_ms, parent):
+        if parent is None or self._transport.neighbours.is_in_doubt(parent):
+            self._enrolment.told = None
+            self._enrolment.review_soon(now_ms)  # which tries the parent, unless it has only just failed
             self._detours.post(now_ms, [pack(batch, plan, before), *notes] if batch.covered else notes)
             return
         told, next_ms = self._enrolment.expecting(parent, batch.end_ms), self._next_end_ms(now_ms)

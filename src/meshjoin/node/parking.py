@@ -13,6 +13,7 @@ from meshjoin.net.neighbours import SHUNNED_MS
 from meshjoin.net.ports import NEVER
 from meshjoin.net.timing import ANSWER_TRIES, LONGEST_SPELL_MS, PACKET_LIFE_MS
 from meshjoin.net.transport import Transport
+from meshjoin.node.waves import as_copies
 from meshjoin.wire.facts import held_bytes
 from meshjoin.wire.messages import COST_STEPS, NO_ROUTE, Fact, Packed, Solicit
 
@@ -58,7 +59,7 @@ class Parking:
             if known.failures and known.cost + COST_STEPS * (known.etx + 0.5) < next_cost
         )
         behind = tuple(node for *_, node in failed if node not in self.children)
-        for fact in facts if behind else ():
+        for fact in as_copies(facts) if behind else ():
             self.park(now_ms, fact, behind)
         return len(self._parked) > before
 

@@ -25,6 +25,7 @@ from meshjoin.node.notes import NOTES_WAIT_MS
 from meshjoin.node.replies import Replies
 from meshjoin.node.source import Source
 from meshjoin.node.survey import SavedSurvey
+from meshjoin.node.waves import as_copies
 from meshjoin.wire import codec
 from meshjoin.wire import messages as m
 from meshjoin.wire.bits import Malformed
@@ -236,9 +237,9 @@ class Node:
             case m.Dispatch(issued_ms):
                 self._replies.add(now_ms, dst, m.Reply(issued_ms, True, [broken]))
             case m.Detour(_, setbacks, facts):
-                self._detours.post(now_ms, facts, setbacks + 1)
+                self._detours.post(now_ms, as_copies(facts), setbacks + 1)
             case m.Reply(facts=facts) | m.Upward(facts=facts):
-                self._detours.post(now_ms, facts)
+                self._detours.post(now_ms, as_copies(facts))
             case m.Poll():
                 has_orphans = self.collection.children.give_up(now_ms, dst)
                 if has_orphans:
@@ -262,7 +263,7 @@ class Node:
         for message in transport.take_back(dst, m.Detour | m.Upward | m.Reply):
             assert isinstance(message, m.Detour | m.Upward | m.Reply)
             self._detours.post(
-                now_ms, message.facts, message.setbacks if isinstance(message, m.Detour) else 0
+                now_ms, as_copies(message.facts), message.setbacks if isinstance(message, m.Detour) else 0
             )
         if is_for_parent:
             self.collection.on_parent_stall(now_ms, dst)

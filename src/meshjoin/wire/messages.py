@@ -130,6 +130,7 @@ class Packed(NamedTuple):
     end_ms: int
     checksum: int
     data: bytes
+    is_copy: bool = False  # it was sent once before, and that may have arrived too
 
 
 Fact = (

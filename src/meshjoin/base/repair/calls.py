@@ -218,8 +218,8 @@ class Calls:
         ]
 
     def _for_batches(self, flood: Flood, needs: Needs) -> tuple[FloodedRequest, int, int, int] | None:
-        """Of the earliest round from which a crowd is missing. A bystander costs little, unless the round has
-        sums: the batch that it joins would then overlap one that the base has, and could not count."""
+        """Of the earliest round from which a crowd is missing. Not if it has sums: a new batch might overlap
+        one that the base has or will get, and then only one of them could count."""
         round_ms, edition, missing = self.controller.round_ms, self.controller.edition, dict[int, list[int]]()
         is_alive = self.monitor.detector.state == ALIVE
         for station, need in needs.items():
@@ -231,16 +231,11 @@ class Calls:
             ):
                 missing.setdefault(end_ms, []).append(station)
         end_ms = min((ms for ms, stations in missing.items() if len(stations) > CROWD), default=0)
-        if not (end_ms and edition):
+        if not (end_ms and edition) or edition.plan.has_sums(end_ms):
             return None
         stations, most = missing[end_ms], max(MOST_BYSTANDERS, len(missing[end_ms]) // 3)
         blank = FloodedRequest(0, flood, 0, end_ms - round_ms, end_ms, (), 0, self._farthest_etx(stations))
         bystanders = self._numbered(np.flatnonzero(self.monitor.reach.reachable).tolist())
-        if edition.plan.has_sums(end_ms):
-            bystanders, most = self._numbered(self.round.covered_in(end_ms)), 0
-            frame_bytes = self.workload.deployment.settings.radio.payload_bytes
-            if len(pages_for(blank, self._numbered(stations), bystanders, 0, frame_bytes)) > 2 * MOST_PAGES:
-                return None
         return blank, self._numbered(stations), bystanders, most
 
     def _for_readings(
