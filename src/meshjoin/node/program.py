@@ -262,9 +262,8 @@ class Node:
         )
         for message in transport.take_back(dst, m.Detour | m.Upward | m.Reply):
             assert isinstance(message, m.Detour | m.Upward | m.Reply)
-            self._detours.post(
-                now_ms, as_copies(message.facts), message.setbacks if isinstance(message, m.Detour) else 0
-            )
+            setbacks = message.setbacks if isinstance(message, m.Detour) else 0
+            self._detours.post(now_ms, as_copies(message.facts), setbacks + 1)
         if is_for_parent:
             self.collection.on_parent_stall(now_ms, dst)
 
