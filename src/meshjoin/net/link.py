@@ -27,7 +27,7 @@ TRIES = 7
 frames, and take 1.3 s."""
 PROBE_TRIES = 11
 """When a verdict rests on the failure: once in a million frames, and 5 s."""
-STALL_MS = 2_000
+STALL_MS = 4_000
 """Of silence, after which another neighbour is tried. A change of way needs no verdict."""
 FRAMES_IN_FLIGHT, PACKETS_IN_FLIGHT = 8, 4
 FIRST_PAUSE_MS, LONGEST_PAUSE_MS = 12, 900  # between tries, doubling
@@ -272,7 +272,9 @@ class Link:
             return []
         older = [frame for packet in flow.packets for frame in packet.unacknowledged]
         train = self._admit(now_ms, dst, flow, older)
-        if flow.failures <= 1:
+        if self._neighbours.is_in_doubt(dst):  # one frame is enough to find out whether it is back
+            train = [(older + train)[0]]
+        elif flow.failures <= 1:
             train = older + train
         elif not train:  # it may be only the acknowledgements that are lost, so the frames take turns
             train = [older[flow.failures % len(older)]]

@@ -143,7 +143,10 @@ class Detours:
         facts, setbacks = [each.fact for each in packet], packet[0].setbacks
         if setbacks < TURN_BACK and self.parking.keep_copies(now_ms, facts, next_hop):
             setbacks = TURN_BACK  # so that it leaves no other copy
-        self._send(now_ms, next_hop, Detour(cost, setbacks, facts))
+            if self.parking.is_cut_off(now_ms):
+                facts = [fact for fact in facts if not isinstance(fact, Packed)]
+        if facts:
+            self._send(now_ms, next_hop, Detour(cost, setbacks, facts))
         self._stalled_ms = now_ms + STALLED_TRIES * transport.timing.try_ms
         self.on_sent(now_ms)
 

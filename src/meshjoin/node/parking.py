@@ -63,6 +63,12 @@ class Parking:
             self.park(now_ms, fact, behind)
         return len(self._parked) > before
 
+    def is_cut_off(self, now_ms: int) -> bool:
+        """Copies have waited for a whole round, and no flood has found another way to this node meanwhile."""
+        since_ms = min(self._awaited_ms.values(), default=NEVER)
+        is_long = now_ms - since_ms > self._transport.timing.longest_round_ms // 2
+        return is_long and 1000 * self._transport.neighbours.flood_s < since_ms
+
     def on_flood(self) -> list[Fact]:
         return self._take([each for each in self._parked if not each.behind])
 

@@ -154,17 +154,22 @@ class Calls:
         is_damaged = monitor.recent_failures(now_ms) > 1 or is_suspect.sum() > CROWD
         is_crowd = (~is_suspect & (is_damaged | self.round.due[stations])).sum() > CROWD
         is_crowd = np.where(is_suspect, is_suspect.sum() > CROWD, is_crowd)
-        is_deaf = is_suspect & (self._ignored[stations] >= np.where(is_crowd, 1, DEAF_CALLS))
+        ignored, was_down = self._ignored[stations], monitor.detector.found_down_since()[stations]
+        is_hopeful = (ignored < DEAF_CALLS) & (
+            is_last_chance | ~was_down | (ignored == 0) & monitor.reach.cut_off[stations]
+        )
         table = {
             State.CALLED: np.isin(stations, self._named),
-            State.DEAF: is_deaf & (is_crowd | is_overdue),
+            State.DEAF: is_crowd & is_suspect & (ignored > 0),
             State.IN_CROWD: is_crowd,
-            State.OVERDUE: is_overdue,
+            State.OVERDUE: is_overdue & is_hopeful,
         }
         states = np.select(list(table.values()), list(table), State.NEW)
         return dict(zip(needs, map(State, states.tolist()), strict=True))
 
-    def step(self, now_ms: int, needs: Needs, states: dict[int, State], lacking: Lacking) -> list[int]:
+    def step(
+        self, now_ms: int, needs: Needs, states: dict[int, State], lacking: Lacking, is_last_chance: bool
+    ) -> list[int]:
         """Calls, if there is cause and the answers to the last call are in. Returns whom it has named."""
         if not self.is_ready(now_ms) or self._listened_ms < self.sent_ms or self.is_flowing:
             return []
@@ -175,7 +180,9 @@ class Calls:
         )
         is_wave_in = is_alive[list(lacking.urgent.keys() - needs.keys())].sum() <= FEW_SOURCES
         is_cause = {
-            State.OVERDUE: lambda s: True,
+            State.OVERDUE: lambda s: (
+                is_last_chance or 2 * (now_ms - self.sent_ms) >= self.controller.round_ms
+            ),
             State.IN_CROWD: lambda s: is_alive[s] or is_wave_in,
             State.DEAF: lambda s: self.sent_ms < round_.end_ms and is_wave_in,
         }
@@ -187,7 +194,7 @@ class Calls:
         hopeful = {s: lacking.earliest.get(s, needs[s]) for s in causes if states[s] != State.DEAF}
         if is_alive[list(hopeful)].sum() > CROWD:
             hopeful = {s: need for s, need in hopeful.items() if is_alive[s]}
-        is_thorough = len(hopeful) > CROWD or bool(self._ignored[list(hopeful)].any())
+        is_thorough = is_alive[list(hopeful)].sum() > CROWD or bool(self._ignored[list(hopeful)].any())
         flood = self.next_flood(now_ms, self.monitor.air.is_harsh, is_thorough)
         if self._replayed_ms < round_.end_ms and (is_alive & round_.due)[list(hopeful)].sum() > CROWD:
             flood, self._replayed_ms = flood._replace(is_replay=True), now_ms

@@ -121,7 +121,7 @@ class Scheduler:
     def _serve_live_windows(self, now_ms: int, needs: Needs, lacking: Lacking, is_last_chance: bool) -> None:
         is_air_taken = self._is_wave_near(now_ms) or self._is_roll_call_fresh(now_ms)
         states = self.calls.states(now_ms, needs, is_last_chance)
-        if named := self.calls.step(now_ms, needs, states, lacking):
+        if named := self.calls.step(now_ms, needs, states, lacking, is_last_chance):
             self.rechecks.note_try(now_ms, named)
             states |= dict.fromkeys(named, State.CALLED)
         reachable, is_few = self.monitor.reach.reachable, self._within_reach(needs) <= FEW_SOURCES
