@@ -8,6 +8,7 @@ with Client.for_run("runs/tonight") as mesh:
 
 import json
 import os
+import re
 import secrets
 import time
 import weakref
@@ -20,9 +21,9 @@ from typing import Any, Self, TypeVar
 import httpx
 from pydantic import TypeAdapter
 
-from meshjoin.query.statements import NAME
+from meshjoin.query.statements import NAME, version_of
 from meshjoin.serve import schemas
-from meshjoin.serve.access import Access
+from meshjoin.serve.access import Access, Role
 from meshjoin.serve.errors import ApiError, Failed, NotFound, Refused, Unreachable
 from meshjoin.serve.questions import Answer, Asking, Question, QuestionPreview
 from meshjoin.serve.signing import Proving
@@ -36,7 +37,14 @@ RECONNECT_S = 0.25
 LEAVE_S = 1.0
 SAY_EVERY_S = 1.0
 PATIENCE_S = 120.0
-ERRORS: dict[int, type[ApiError]] = {404: NotFound, 409: Refused, 500: Failed, 503: Failed, 507: Refused}
+ERRORS: dict[int, type[ApiError]] = {
+    404: NotFound,
+    409: Refused,
+    412: Refused,
+    500: Failed,
+    503: Failed,
+    507: Refused,
+}
 
 
 class Client:
@@ -47,6 +55,7 @@ class Client:
         self._url = url.rstrip("/")
         self._reader, self._is_named = reader or secrets.token_hex(8), bool(reader)
         self._leave: Callable[[], object] | None = None
+        self._versions: dict[str, str] = {}  # by name: of the text that it last read or sent
         headers = {"Content-Type": "application/json"}
         try:
             self._http = httpx.Client(
@@ -55,6 +64,7 @@ class Client:
                 auth=Proving(token),
                 timeout=ANSWER_S,
                 trust_env=False,
+                verify=not url.startswith("https:") or httpx.create_ssl_context(),  # heeds SSL_CERT_FILE
             )
         except (httpx.InvalidURL, UnicodeError):
             raise ApiError(f"{url} is not an address, or the token is not one") from None
@@ -91,16 +101,31 @@ class Client:
         return self._get(schemas.Status, "/status")
 
     def queries(self) -> list[schemas.Query]:
-        return self._get(list[schemas.Query], "/queries")
+        return [self._seen(query) for query in self._get(list[schemas.Query], "/queries")]
 
     def query(self, name: str) -> schemas.Query:
-        return self._get(schemas.Query, _query_path(name))
+        return self._seen(self._get(schemas.Query, _query_path(name)))
 
     def submit(self, sql: str, override_energy: bool = False) -> schemas.Decision:
-        return self._send(schemas.Decision, "POST", "/queries", sql=sql, **_override(override_energy))
+        decision = self._send(schemas.Decision, "POST", "/queries", sql=sql, **_override(override_energy))
+        self._versions[decision.query.lower()] = version_of(sql)
+        return decision
 
-    def replace(self, name: str, sql: str, override_energy: bool = False) -> schemas.Decision:
-        return self._send(schemas.Decision, "PUT", _query_path(name), sql=sql, **_override(override_energy))
+    def replace(
+        self, name: str, sql: str, override_energy: bool = False, version: str | None = None
+    ) -> schemas.Replacement:
+        """Raises `Refused` unless the query's text is still that `version`. By default that is the last one
+        that this client has read or sent, if there is any. With "*", it may be any. A paused query is
+        refused too, unless a version is given here: it then stays paused."""
+        if version is None and (seen := self._versions.get(name.lower())):
+            version = seen if self._get(schemas.Query, _query_path(name)).state == "running" else None
+        headers = {"If-Match": "*" if version == "*" else json.dumps(version)} if version is not None else {}
+        body = json.dumps({"sql": sql, **_override(override_energy)})
+        answer = self._parsed(
+            schemas.Replacement, self._request("PUT", _query_path(name), content=body, headers=headers)
+        )
+        self._versions[name.lower()] = answer.version
+        return answer
 
     def drop(self, name: str) -> schemas.Query:
         return self._send(schemas.Query, "DELETE", _query_path(name))
@@ -233,6 +258,17 @@ class Client:
             yield from (dict(zip(page.columns, row, strict=True)) for row in page.rows)
             offset = page.next_offset
 
+    def users(self) -> list[schemas.User]:
+        return self._get(list[schemas.User], "/users")
+
+    def add_user(self, name: str, role: Role) -> schemas.UserWithToken:
+        return self._send(schemas.UserWithToken, "POST", "/users", name=name, role=role)
+
+    def remove_user(self, name: str) -> schemas.User:
+        if not re.fullmatch(schemas.USER_NAME, name):  # it could lead to another endpoint
+            raise NotFound(f"there is no user {name!r}")
+        return self._send(schemas.User, "DELETE", f"/users/{name}")
+
     def emulated(self) -> schemas.Emulated:
         return self._get(schemas.Emulated, "/emulator")
 
@@ -256,6 +292,10 @@ class Client:
         order = {"x": x, "y": y, "radius_m": radius_m, "duration_s": duration_s, "values": values}
         return self._send(schemas.Storm, "POST", "/emulator/storms", **order)
 
+    def _seen(self, query: schemas.Query) -> schemas.Query:
+        self._versions[query.name.lower()] = query.version
+        return query
+
     def _get(self, kind: type[T], path: str, **parameters: Any) -> T:
         return self._parsed(kind, self._request("GET", path, params=parameters))
 
@@ -273,6 +313,10 @@ class Client:
         try:
             return self._checked(self._http.request(method, path, **options)).content
         except (httpx.TransportError, OverflowError, UnicodeError) as error:  # no such port or host
+            if "CERTIFICATE_VERIFY_FAILED" in str(error):
+                raise ApiError(
+                    f"{self._url} is not trusted: {error}. Name its CA in $SSL_CERT_FILE"
+                ) from error
             raise Unreachable(self._url) from error
 
     def _place(self, query: str, after: int) -> dict[str, Any]:

@@ -40,11 +40,6 @@ class _Call(NamedTuple):
     outcome: Future[Any]
 
 
-def has_saved_all(base: Base) -> bool:
-    """Of the evidence that has arrived. Before it has a plan, a base only sets batches aside."""
-    return bool(base.controller.editions) and base.windows.dossier.is_saved
-
-
 class Loop:
     """The API's `Host`."""
 
@@ -70,8 +65,8 @@ class Loop:
             with suppress(StoreError):
                 store.put_state(EPOCH, self._epoch)
         self.now_ms = self._clock.now_ms()
-        if isinstance(self._clock, WallClock) and self._clock.true_ms() < self._reported_ms:
-            behind_s = (self._reported_ms - self._clock.true_ms()) / 1000
+        if isinstance(self._clock, WallClock) and self._clock.machine_ms() < self._reported_ms:
+            behind_s = (self._reported_ms - self._clock.machine_ms()) / 1000
             raise OSError(f"this machine's clock is {behind_s:,.0f} s behind the deployment's past: set it")
 
     @property
@@ -95,10 +90,6 @@ class Loop:
         if self._is_closed:
             raise Stopping
         return call.outcome.result()
-
-    def look(self, function: Callable[[Base, int], T]) -> T:
-        """A change is safe as soon as it is committed, so there is nothing to skip."""
-        return self.call(function)
 
     def stop(self) -> None:
         """Safe in a signal handler."""
@@ -124,7 +115,7 @@ class Loop:
             return self._gateway
 
         self._base = base = Base(self.deployment, folder.key, self.store_path, "auto", now_ms, connect)
-        base.desk.host_warnings = self._warnings
+        base.desk.host_warnings = lambda: self._clock.warnings + self._warnings()
         known = {record.name.lower() for record in base.store.queries()}
         for query in folder.queries:
             if query.name.lower() not in known:
@@ -190,7 +181,7 @@ class Loop:
         return []
 
     def _speak(self) -> None:
-        self._gateway.note_saved(self.now_ms, has_saved_all(self._base))
+        self._gateway.note_saved(self.now_ms, self._base.has_saved_all)
         if self._is_emulated and self._told_ms != self.now_ms:  # the emulator waits for that
             self._told_ms = self.now_ms
             self._gateway.tell_progress(self.now_ms)

@@ -13,7 +13,7 @@ from typing import NamedTuple
 from weakref import WeakValueDictionary
 
 from meshjoin.base.catalog.tables import with_tables
-from meshjoin.deployment import Deployment, Lookup
+from meshjoin.deployment import Deployment, Lookup, Settings
 from meshjoin.query.algebra import conjunction, fields
 from meshjoin.query.answers.answerer import Answerer
 from meshjoin.query.answers.cost import Cost, cost_of
@@ -108,7 +108,7 @@ def plan_and_price(sql: str, deployment: Deployment) -> Planned:
 
 def _flaw_in(answerer: Answerer, deployment: Deployment) -> QueryError | None:
     sandbox, prepared, sql = answerer.sandbox, answerer.prepared, answerer.query.sql
-    if flaw := sandbox.tie_in(prepared, sql) or sandbox.bad_cast_in(prepared, sql):
+    if flaw := answerer.open_tie() or sandbox.bad_cast_in(prepared, sql):
         return flaw
     why = why_uncountable(answerer.tree, deployment)
     return QueryError.at(sql, 0, why) if why else None
@@ -196,13 +196,20 @@ class Catalog:
             planned = plan_and_price(record.sql, deployment)
         if isinstance(planned.outcome, QueryError):
             raise planned.outcome
-        is_known = any(old.admitted and old.sql == record.sql for old in self.named(record.name))
-        if planned.flaw and not is_known:
+        if planned.flaw and not self._has_run_with_a_flaw(record):
             raise planned.flaw
         answerer, cost = planned.outcome
         entry = self._entry_of(record, answerer.query, planned.deployment)
         entry.answerer, entry.cost = answerer, cost
         return entry
+
+    def _has_run_with_a_flaw(self, record: QueryRecord) -> bool:
+        """As an earlier release let it. One that a new table brings, such as a key twice, is not excused."""
+        earlier = [old for old in self.named(record.name) if old.admitted and old.sql == record.sql]
+        if not earlier or earlier[-1].tables_version == record.tables_version:
+            return bool(earlier)
+        entry = self.entry(earlier[-1].id)
+        return bool(_flaw_in(entry.answerer, entry.deployment))
 
     def deployment_with(self, table: TableVersion | None) -> Deployment:
         """With the newest tables, and perhaps one that the catalog does not hold."""
@@ -212,10 +219,8 @@ class Catalog:
     def first_start_ms(self, record: QueryRecord, windows: Windowing) -> int:
         """A text that goes on with a new table takes over the windows that are under way."""
         submitted_ms = (self._records[record.renews] if record.renews else record).submitted_ms
-        owed_from_ms = max(self._deployment.settings.warmup_ms, submitted_ms + INSTALL_MS)
-        return max(
-            windows.first_from(owed_from_ms), windows.first_ending_from(record.submitted_ms + INSTALL_MS)
-        )
+        owed_ms = first_start_ms(self._deployment.settings, windows, submitted_ms)
+        return max(owed_ms, windows.first_ending_from(record.submitted_ms + INSTALL_MS))
 
     def named(self, name: str) -> list[QueryRecord]:
         """All that were ever submitted under this name, oldest first. Names differ by more than case."""
@@ -296,6 +301,10 @@ class Catalog:
 
     def _may_owe(self, entry: Entry) -> bool:
         return entry.record.dropped_ms is None or self.owes(entry, entry.next_start_ms)
+
+
+def first_start_ms(settings: Settings, windows: Windowing, submitted_ms: int) -> int:
+    return windows.first_from(max(settings.warmup_ms, submitted_ms + INSTALL_MS))
 
 
 def ended_by(record: QueryRecord, end_ms: int) -> QueryRecord:
