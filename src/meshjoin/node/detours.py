@@ -85,7 +85,7 @@ class Detours:
                 self.post(now_ms, [fact])
             elif setbacks > (MOST_ANSWER_SETBACKS if isinstance(fact, _Answer) else MOST_SETBACKS):
                 self.parking.park(now_ms, fact)
-            elif self._pool.take(held_bytes(fact), may_borrow=isinstance(fact, Present)):
+            elif self._pool.take(held_bytes(fact), may_borrow=isinstance(fact, Present | Packed)):
                 queue = self._news if isinstance(fact, _News) else self._evidence
                 queue.append(_Waiting(fact, setbacks, now_ms + PACKET_LIFE_MS))
                 if not self._is_rested:
@@ -182,9 +182,11 @@ class Detours:
             ):
                 continue
             both = batch if other == batch else self.plan and merged(self.plan, other, batch, memory.tuples)
-            if both and len(both.data) <= max(most_bytes, len(other.data), len(batch.data)):
+            if not both or len(both.data) > max(most_bytes, len(other.data), len(batch.data)):
+                continue
+            if self._pool.take(grown_bytes := max(len(both.data) - len(other.data), 0), may_borrow=True):
                 self._evidence.remove(each)
-                self._pool.give_back(held_bytes(other))
+                self._pool.give_back(held_bytes(other) + grown_bytes)
                 return both
         return batch
 

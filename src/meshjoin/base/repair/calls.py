@@ -194,7 +194,7 @@ class Calls:
         hopeful = {s: lacking.earliest.get(s, needs[s]) for s in causes if states[s] != State.DEAF}
         if is_alive[list(hopeful)].sum() > CROWD:
             hopeful = {s: need for s, need in hopeful.items() if is_alive[s]}
-        is_thorough = is_alive[list(hopeful)].sum() > CROWD or bool(self._ignored[list(hopeful)].any())
+        is_thorough = bool(is_alive[list(hopeful)].sum() > CROWD or self._ignored[list(hopeful)].any())
         flood = self.next_flood(now_ms, self.monitor.air.is_harsh, is_thorough)
         if self._replayed_ms < round_.end_ms and (is_alive & round_.due)[list(hopeful)].sum() > CROWD:
             flood, self._replayed_ms = flood._replace(is_replay=True), now_ms
@@ -271,7 +271,7 @@ class Calls:
     def _farthest_etx(self, stations: list[int]) -> int:
         mesh = self.monitor.reach.mesh
         costs = mesh.tree(BASE, mesh.tries)[0][stations]
-        return min(int(costs[np.isfinite(costs)].max(initial=0)), 2 * mesh.deepest) + 1
+        return min(int(costs[np.isfinite(costs)].max(initial=0)), 2 * int(mesh.deepest)) + 1
 
     def _crossing_ms(self, pages: int) -> int:
         tries = HOP_TRIES * max(self.monitor.reach.mesh.deepest, LEAST_HOPS) + PAGE_TRIES * pages
