@@ -20,6 +20,10 @@ The runner checks the checksums first and renews them last. If it only renewed t
 
 The first version of step 4 forgot the answers' checksums, and its test on a hand-made store passed. That is the case for real fixtures.
 
+A made-up store of version 2 with a million reports, 143 MB, took 24 s on one busy core, and its file grew to 223 MB. A season of 40 queries has 20 million, so expect eight minutes.
+
+Two later finds were both of an old store that turns up after the upgrade. A `rollback` to a moment before it ended the run, and a finished run's reports could not be sent to a broker. Each now upgrades the store, and has a test on the real fixtures.
+
 ## The run folder
 
 A folder is many files, so there is no transaction. The first idea was steps that are safe to repeat, each telling by its contents whether a file had been converted. Every later author would have had to get that right.
@@ -37,6 +41,15 @@ That still breaks when the rules for reading tables change, as they had twice, a
 The three old sets of rules are frozen in one module that only migrations import, and the flag has gone from the reader.
 
 **The log** is MessagePack, which Ray had already brought in. JSON has no bytes and no integer keys. Lists are marked apart from tuples, since restored state is compared with fresh state.
+Most of its growth was every node's accounts, written whole each 10 s. Now only those that changed are written. On 13 minutes of `tarrow` after warm-up, with the same entries encoded each way:
+
+| | MB an hour |
+|---|---|
+| `marshal` | 19.6 |
+| MessagePack alone | 12.8 |
+| and only the accounts that changed | 9.0 |
+
+Of that, 3.5 is accounts, 2.9 saved readings and 2.1 frames. So it still grows, and a resume still reads it all. To end that, the run's two long records would have to be kept in closed parts, and not rebuilt from the log. That was not built.
 
 ## Flash
 

@@ -18,7 +18,7 @@ A revision then names the sources whose logs no longer hold the window, and a su
 
 **Tried and failed.** To let evidence with no digest vouch for nothing. An independent check showed that this is far worse. One dead gauge keeps every later window open, so an upgrade fetched every log, and replaced the published totals of older windows with NULL, for good.
 
-**Still open** (`upgrade-keeps-an-old-error`). If a version with no digests gave a text other conditions, in a block of the same kind, its evidence still counts. That is so for the rare SQL that it answered wrongly: the windows that are open across the upgrade can keep that error.
+**Left open at first** (`upgrade-keeps-an-old-error`). If a version with no digests gave a text other conditions, in a block of the same kind, its evidence still counts. That is so for the rare SQL that it answered wrongly: the windows that are open across the upgrade can keep that error.
 Not tried: to compare each block with the stored plan of the mesh, once, at the first start, and keep the verdict.
 
 **Mended, by what had not been tried.** The store's migration sets the mesh's plan aside if any evidence lacks digests. At its next start the base compiles each block as the evidence says that it ran, and looks for that very fragment in the old plan (`base/evidence/upgrade.py`).
@@ -32,6 +32,9 @@ The fear was that everyday texts compile differently now, and would be voided. O
 | the fixture in `tests/upgrade` | 5 | 219 of 219 | 0.9 s |
 | `hydrology` | 18 | 22,824 of 22,824 | 2.0 s |
 | `totals` | 2 | 308 of 308 | 0.8 s |
+| `creek` | 5 | 1,125 of 1,125 | 0.6 s |
+| `crosscheck` | 3 | 462 of 462 | 0.6 s |
+| `flags` | 4 | 616 of 616 | 0.8 s |
 
 `test_nor_for_one_with_other_conditions` now passes, for a sum and a listing. Its set-up gained the plan that a real old store has.
 

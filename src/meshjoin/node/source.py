@@ -17,6 +17,7 @@ from meshjoin.net.transport import Transport
 from meshjoin.node.fragments import Fragments
 from meshjoin.node.join import start_batch
 from meshjoin.node.log import Log, Stretch
+from meshjoin.node.subtotals import subtotals
 from meshjoin.node.waves import pack
 from meshjoin.wire import band, series
 from meshjoin.wire.batch import Batch, Readings
@@ -117,8 +118,14 @@ class Source:
         if self._unconfirmed_ms is not None:
             notes.append(Confirm(self._node, self._unconfirmed_ms, end_ms))
             self._unconfirmed_ms = None
+        if batch:
+            return batch, notes
         request = Request(plan.tuple_start_ms(number, end_ms), end_ms, band.NOTHING)
-        return batch, notes if batch else notes + self.answer(now_ms, request)
+        return None, [
+            *notes,
+            *subtotals(plan, number, self.log, end_ms, now_ms),
+            *self.answer(now_ms, request),
+        ]
 
     def _batch(
         self, now_ms: int, plan: Fragments, end_ms: int, held: band.Band | None

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from meshjoin.base.health.detector import ALIVE
-from meshjoin.base.repair.calls import CROWD
+from meshjoin.base.repair.needs import CROWD
 from meshjoin.base.repair.pages import pages_for
 from meshjoin.wire import codec
 from meshjoin.wire.messages import Flood, FloodedRequest
