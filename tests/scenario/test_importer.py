@@ -10,7 +10,7 @@ from meshjoin.scenario.model import ScenarioError
 from meshjoin.scenario.topology import survey
 from meshjoin.verify.verdict import verify
 from tests.support.importing import TWO_GAUGES, at_the_mill, imported, measured, said, static, with_column
-from tests.support.surveys import RAIN, STATIONS
+from tests.support.surveys import STATIONS
 
 ALLOWED = {"may_round": ["pressure"], "gaps": Gaps.DROP, "missing": ["99999"], "skip_bad_lines": True}
 
@@ -53,8 +53,8 @@ def test_there_must_be_a_base(tmp_path):
 
 
 def test_a_file_with_no_usable_reading_says_why(tmp_path):
-    with pytest.raises(ScenarioError, match=r"no usable reading .*rain.csv:\d+: "):
-        imported(tmp_path, rain=RAIN.replace("2026-03-01", "Sunday"), **ALLOWED)
+    with pytest.raises(ScenarioError, match=r"no usable reading .*rain.csv:2: time must look like"):
+        imported(tmp_path, TWO_GAUGES, at_the_mill("mm", "1", "2").replace("2026-03-01", "Sunday"), **ALLOWED)
 
 
 def test_a_survey_finds_the_weak_points(tmp_path):
