@@ -13,6 +13,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from itertools import islice
 from types import UnionType
+from typing import Any
 
 from meshjoin.net.neighbours import GOOD_ETX, Neighbours
 from meshjoin.net.pools import Memory
@@ -47,7 +48,7 @@ _ONCE, _TO_ALL = -1, -2
 @dataclass(slots=True, eq=False)
 class _Packet:
     data: bytes
-    about: object
+    about: Any
     tries: int
     expires_ms: int
     in_order: bool

@@ -5,7 +5,7 @@ spares the time of working it out again, as an index on flash would.
 """
 
 from collections.abc import Callable, Iterable
-from functools import lru_cache
+from functools import lru_cache, partial
 from itertools import product
 from typing import Any, NamedTuple
 
@@ -51,11 +51,11 @@ class _Pairs:
 
     def __init__(self, program: bytes, statics: tuple[Row, ...], sides: tuple[range, ...]) -> None:
         self._holds, self._statics, self._sides = Predicate(program).holds, statics, sides
-        self._partners: dict[tuple[int, int], int] = {}
+        self._partners: list[dict[int, int]] = [{}, {}]  # by side, then by source
 
     def partners(self, side: int, source: int) -> int:
         """With one table, a source that passes is its own partner."""
-        if (side, source) not in self._partners:
+        if source not in self._partners[side]:
             holds, rows, own = self._holds, self._statics, self._statics[source]
             others = self._sides[1 - side] if len(self._sides) == 2 else (source,)
             found = (
@@ -63,8 +63,8 @@ class _Pairs:
                 if side
                 else (o for o in others if holds(own, rows[o]))
             )
-            self._partners[side, source] = sum(1 << other for other in found)
-        return self._partners[side, source]
+            self._partners[side][source] = sum(1 << other for other in found)
+        return self._partners[side][source]
 
 
 _pairs = lru_cache(maxsize=256)(_Pairs)
@@ -91,6 +91,10 @@ def _check(plan: records.QueryPlan, shapes: tuple[Shape, ...]) -> None:
         raise ValueError("the plan could not run")
 
 
+def _statics(plan: records.QueryPlan, sources: int, columns: tuple[int, ...]) -> list[Row]:
+    return list(zip([0] * sources, *(plan.columns[column].values for column in columns), strict=True))
+
+
 def _joins_in_mesh(fragment: Fragment) -> bool:
     return fragment.mode >= Mode.MATCHES and len(fragment.tables) == 2
 
@@ -109,6 +113,7 @@ class Fragments:
         self.outputs = lru_cache(maxsize=2)(self._outputs)
         self.long_windows = lru_cache(maxsize=2)(self._long_windows)
         self._tuple_starts_ms = lru_cache(maxsize=4)(self._find_tuple_starts_ms)
+        self._log_starts_ms = lru_cache(maxsize=4)(self._find_log_starts_ms)
         self._operands: dict[int, tuple[int, Readings, Operand]] = {}  # by source: the latest
 
     def _load(self, plan: records.QueryPlan, shapes: tuple[Shape, ...]) -> None:
@@ -125,12 +130,7 @@ class Fragments:
         ends = [sum(map(len, plan.directory.nodes[:table])) for table in range(len(shapes) + 1)]
         spans = [range(ends[table], ends[table + 1]) for table in range(len(shapes))]
         self._sources_of = [(1 << span.stop) - (1 << span.start) for span in spans]  # by table
-
-        @lru_cache
-        def statics(columns: tuple[int, ...]) -> list[Row]:
-            return list(
-                zip([0] * self.size, *(plan.columns[column].values for column in columns), strict=True)
-            )
+        statics = lru_cache(partial(_statics, plan, self.size))
 
         def function(number: int, is_predicate: bool = True) -> Function:
             columns, program = plan.codes[number]
@@ -183,7 +183,7 @@ class Fragments:
 
     def log_start_ms(self, source: int, end_ms: int) -> int:
         """From when the source's batch of that round vouches for anything."""
-        return self._earliest_ms((r.fragment for r in self.roles(source) if r.fragment.window_ms), end_ms)
+        return self._log_starts_ms(end_ms)[self.table_of[source]]
 
     def tuple_start_ms(self, source: int, end_ms: int) -> int:
         """The start of that round, or of the earliest window in which the source's table is then joined."""
@@ -193,6 +193,10 @@ class Fragments:
         """The end of the last round in which the mesh joins a reading of this table and time."""
         ends_ms = (next_multiple(ts, fragment.window_ms) for fragment in self._joins[self.table_of[source]])
         return next_multiple(max(ends_ms, default=ts + 1) - 1, self.round_ms)
+
+    def _find_log_starts_ms(self, end_ms: int) -> list[int]:
+        windowed = ([role.fragment for role in roles if role.fragment.window_ms] for roles in self._roles)
+        return [self._earliest_ms(fragments, end_ms) for fragments in windowed]
 
     def _find_tuple_starts_ms(self, end_ms: int) -> list[int]:
         return [self._earliest_ms(joins, end_ms) for joins in self._joins]
