@@ -82,3 +82,18 @@ It was changed from the documents alone. Each new rule was shown to fail on a do
 - **On a deployment** the emulator keeps no records. The saved readings were taken to be the scenario's, less those of nodes that were down, so P17 was not tested there. Round the emulator's kill they were taken from the base's own answer.
 
 The two fixes that this check made, `e225b8cf` and `7af1d393`, were afterwards read by another, who found nothing to change.
+
+## After the last fix, at `f0bb0062`
+
+Four fresh records, by the same recorders and checkers, while the whole suite ran beside them.
+
+| seed | nodes | befell the base | windows | rows | broken |
+|---|---|---|---|---|---|
+| 9771 | 36 | 6 single copies lost, kills, a full disk, resumes | 899 | 37,457 | none |
+| 9774 | 80 | 12 single copies lost, with changing tables | 1,191 | 150,439 | none |
+| 9773 | 24 | a deployment: 6 single copies lost, and a backup restored | 837 | 31,667 | P4 and P13, for what came after the backup |
+| 9772 | 30 | 5 rollbacks and 3 wipes of both copies | 1,313 | 1,632,996 | P4, P11, P13 and P14 |
+
+No row was false, repeated or silently lacking. The check of 9772 outran its 60 s, and the same record was checked again with more time. Its breaches were recognised by their trigger, but for one.
+The last window of a query, 1,120 to 1,140 s, never came: the query was dropped at 1,143 s, and the base was wiped at 1,172 s, before it had reported that window. The contract allows this, and so does
+docs/emulator.md, and the code is that of `26dd028`. It was not among the known issues, and is now `wipe-ends-a-dropped-query`. It was traced from the record, and not reproduced.
