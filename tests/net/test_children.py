@@ -102,10 +102,10 @@ def test_a_batch_is_never_read_against_any_but_the_one_that_it_was_coded_against
     heard, lost, latest = (
         Batch(n * ROUND_MS, covered) for n, covered in ((1, 0b111), (2, 0b001), (3, 0b001))
     )
-    write_batch(out := BitWriter(), heard, plan, None, is_relative=False)
+    write_batch(out := BitWriter(), heard, plan)
     wave = m.Wave((2, 400), [], m.Packed(0, heard.end_ms, plan.checksum, out.to_bytes()))
     assert children.on_wave(heard.end_ms + 100, heard.end_ms, 1, wave, plan, plan.checksum) == heard
-    write_batch(out := BitWriter(), latest, plan, lost, is_relative=True)
+    write_batch(out := BitWriter(), latest, plan, write_batch(BitWriter(), lost, plan))
     wave = m.Wave(None, [], None, (3, out.bits, out.length))
     assert children.on_wave(latest.end_ms + 100, latest.end_ms, 1, wave, plan, plan.checksum) is None
 

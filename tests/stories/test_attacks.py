@@ -188,7 +188,7 @@ class Insider:
                 batch.totals[output] = {
                     among.bit_length() - 1: tuple(self.value() << 60 * self.flag() for _ in range(width))
                 }
-        write_batch(out := BitWriter(), batch, plan, None, is_relative=False)
+        write_batch(out := BitWriter(), batch, plan)
         return m.Packed(self.number(), end_ms, plan.checksum ^ (random.random() < 0.1), out.to_bytes())
 
     def facts(self, now_ms):

@@ -10,13 +10,14 @@ from itertools import product
 from typing import Any, NamedTuple
 
 from meshjoin.deployment import Settings, Values
+from meshjoin.net.pools import Budget
 from meshjoin.net.timing import next_multiple
 from meshjoin.query.code import Predicate, Program, Row, row_lengths
 from meshjoin.wire import plan as records
 from meshjoin.wire.batch import Output, Readings
 from meshjoin.wire.bits import Malformed
+from meshjoin.wire.model import Shape
 from meshjoin.wire.plan import NO_LEAD, Fragment, Mode
-from meshjoin.wire.series import Shape
 from meshjoin.wire.sets import members
 
 REMEMBERED = 20_000
@@ -96,8 +97,9 @@ def _joins_in_mesh(fragment: Fragment) -> bool:
 
 
 class Fragments:
-    def __init__(self, log: bytes, shapes: tuple[Shape, ...]) -> None:
+    def __init__(self, log: bytes, shapes: tuple[Shape, ...], model_bytes: int) -> None:
         """Raises Malformed."""
+        self.model_bytes = model_bytes
         try:
             _check(plan := records.decode(log), shapes)
             self._load(plan, shapes)
@@ -108,7 +110,7 @@ class Fragments:
         self._taking_part = lru_cache(maxsize=REMEMBERED)(self._take_part)
         self.outputs = lru_cache(maxsize=2)(self._outputs)
         self.long_windows = lru_cache(maxsize=2)(self._long_windows)
-        self._tuple_starts_ms = lru_cache(maxsize=4)(self._find_tuple_starts_ms)
+        self._tuple_starts_ms = lru_cache(maxsize=8)(self._find_tuple_starts_ms)
         self._operands: dict[int, tuple[int, Readings, Operand]] = {}  # by source: the latest
 
     def _load(self, plan: records.QueryPlan, shapes: tuple[Shape, ...]) -> None:
@@ -120,7 +122,8 @@ class Fragments:
         self.peaks = {peak.table: peak for peak in plan.selection.peaks}
         self.running = {number: plan.fragments[number] for number in plan.selection.fragments}
         self._shapes = [
-            Shape(self.peaks[t].pane_ms, 1, True) if t in self.peaks else s for t, s in enumerate(shapes)
+            Shape(peak.pane_ms, 1, peak.pane_ms) if (peak := self.peaks.get(t)) else s
+            for t, s in enumerate(shapes)
         ]
         ends = [sum(map(len, plan.directory.nodes[:table])) for table in range(len(shapes) + 1)]
         spans = [range(ends[table], ends[table + 1]) for table in range(len(shapes))]
@@ -306,4 +309,5 @@ _load = lru_cache(maxsize=8)(Fragments)
 
 def load(log: bytes, settings: Settings) -> Fragments:
     """Raises Malformed."""
-    return _load(log, tuple(Shape(table.period_ms, len(table.columns)) for table in settings.tables.values()))
+    shapes = tuple(Shape(table.period_ms, len(table.columns)) for table in settings.tables.values())
+    return _load(log, shapes, Budget.of(settings.hardware.ram_bytes).model_bytes)

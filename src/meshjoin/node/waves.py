@@ -18,7 +18,7 @@ from dataclasses import dataclass, field
 from meshjoin.net.pools import Pool
 from meshjoin.net.ports import NEVER
 from meshjoin.node.fragments import Fragments
-from meshjoin.wire.batch import Batch, write_batch
+from meshjoin.wire.batch import Batch, LinkState, write_batch
 from meshjoin.wire.bits import BitWriter
 from meshjoin.wire.codec import ROUND_BITS
 from meshjoin.wire.facts import held_bytes
@@ -30,15 +30,13 @@ _SENT_BYTES = 12  # kept with a wave: its promise, its round and its expiry
 _FRAME_BYTES = 5  # and with each of its frames: its number and its counter
 
 
-def pack(batch: Batch, plan: Fragments, before: Batch | None = None) -> Packed:
-    write_batch(out := BitWriter(), batch, plan, before, is_relative=False)
-    return Packed(0, batch.end_ms, plan.checksum, out.to_bytes())
+def pack(batch: Batch, plan: Fragments) -> Packed:
+    return _packed(batch, plan)[0]
 
 
-def relative(batch: Batch, plan: Fragments, before: Batch) -> tuple[int, int, int]:
-    """The round's number, the bits, and how many they are."""
-    write_batch(out := BitWriter(), batch, plan, before, is_relative=True)
-    return batch.end_ms // plan.round_ms, out.bits, out.length
+def _packed(batch: Batch, plan: Fragments) -> tuple[Packed, LinkState]:
+    state = write_batch(out := BitWriter(), batch, plan)
+    return Packed(0, batch.end_ms, plan.checksum, out.to_bytes()), state
 
 
 @dataclass(slots=True)
@@ -63,10 +61,10 @@ class SentWave:
 
 
 class Context:
-    """What the next batch can refer to of the previous one, if there is room to keep that."""
+    """Writes the batches for the parent, and keeps what the next can refer to, if there is room."""
 
     def __init__(self, pool: Pool, longest_round_ms: int, now_ms: int) -> None:
-        self.batch: Batch | None = None
+        self._state: LinkState | None = None
         self._pool, self._size_bytes = pool, 0
         self._oldest_context_ms = (NAMED_ROUNDS + 1) * longest_round_ms  # that a parent would read against
         self._era_ms, self._round_ms = now_ms, 0
@@ -81,23 +79,37 @@ class Context:
     def may_be_relative(self, now_ms: int, batch: Batch, plan: Fragments) -> bool:
         """Whether no parent could read such a wave against any context but this one."""
         return (
-            self.batch is not None
-            and self.batch.end_ms + plan.round_ms == batch.end_ms
+            self._state is not None
+            and self._state.last.end_ms + plan.round_ms == batch.end_ms
             and batch.end_ms % plan.round_ms == 0
             and now_ms < named_until_ms(batch, plan)
             and self._era_ms <= max(now_ms - self._oldest_context_ms, 0)
         )
 
-    def keep(self, batch: Batch) -> None:
-        self.forget()
-        context = batch.as_context()
-        size_bytes = context.size_bytes
-        if 2 * size_bytes <= self._pool.capacity_bytes and self._pool.take(size_bytes):
-            self.batch, self._size_bytes = context, size_bytes
+    def in_full(self, batch: Batch, plan: Fragments) -> Packed:
+        packed, state = _packed(batch, plan)
+        self._keep(state)
+        return packed
+
+    def relative(self, batch: Batch, plan: Fragments) -> tuple[int, int, int]:
+        """The round's number, the bits, and how many they are."""
+        self._keep(write_batch(out := BitWriter(), batch, plan, self._state))
+        return batch.end_ms // plan.round_ms, out.bits, out.length
+
+    def again_in_full(self, sent: SentWave) -> Packed:
+        """A parent that takes this forgets all earlier waves, so the next must rest on it alone."""
+        if sent.wave.relative and self._state and self._state.last.end_ms == sent.batch.end_ms:
+            return self.in_full(sent.batch, sent.plan)
+        return sent.packed()
 
     def forget(self) -> None:
         self._pool.give_back(self._size_bytes)
-        self.batch, self._size_bytes = None, 0
+        self._state, self._size_bytes = None, 0
+
+    def _keep(self, state: LinkState) -> None:
+        self.forget()
+        if 2 * state.size_bytes <= self._pool.capacity_bytes and self._pool.take(state.size_bytes):
+            self._state, self._size_bytes = state, state.size_bytes
 
 
 def named_until_ms(batch: Batch, plan: Fragments) -> int:

@@ -8,25 +8,24 @@ Its meaning, which every merge keeps true:
 
 A join is *due* in the round in which its window ends, and the batch speaks for the whole of that window. So
 a source's tuple has its readings of the round, and before those, back to the start of the earliest due join.
+One that is no longer held may leave out all that came before the round, if the base was sent that then.
 
-On a link, a batch is coded against the one that crossed it in the round before, as in header compression.
-A quiet branch, however large, then takes one byte, and a tuple leaves out the readings that crossed before.
-Readings that only the base will read continue those that the base was sent in the round before, and relays
-pass them on without decoding them.
+On a link, a batch is coded against what has crossed it before, as in header compression. A quiet branch,
+however large, then takes one byte. The readings of all the tuples are one range code, by a model that both
+ends have learnt since the link's last full batch.
 """
 
 from bisect import bisect_left
 from dataclasses import dataclass, field
-from functools import lru_cache
+from functools import cached_property
 from typing import Protocol, cast
 
-from meshjoin.deployment import VALUE_MAX, VALUE_MIN
-from meshjoin.wire import series
 from meshjoin.wire.bits import BitReader, BitWriter, Malformed
-from meshjoin.wire.series import Reading, Series, Shape
+from meshjoin.wire.model import KEPT_ROUNDS, Model, Shape
+from meshjoin.wire.model import Readings as Readings
+from meshjoin.wire.rangecode import CERTAIN, Coder, Decoder, Encoder
 from meshjoin.wire.sets import members, read_runs, read_subset, write_runs, write_subset
 
-Readings = tuple[Reading, ...]
 Output = tuple[int, int]
 """A fragment's number, and the start of one of its windows."""
 Groups = dict[int, tuple[int, ...]]
@@ -42,7 +41,7 @@ class Batch:
     blank: int = 0  # took no reading in the round
     held: int = 0
     wanted: int = 0
-    tuples: dict[int, Readings | Series] = field(default_factory=dict)  # of the held and the wanted
+    tuples: dict[int, Readings] = field(default_factory=dict)  # of the held and the wanted
     flags: dict[Output, int] = field(default_factory=dict)
     totals: dict[Output, Groups] = field(default_factory=dict)
     read_earlier: dict[int, int] = field(default_factory=dict)
@@ -54,11 +53,12 @@ class Batch:
         sets = self.covered, self.blank, self.held, self.wanted
         return Batch(self.end_ms, *sets, dict(self.tuples), dict(self.flags), totals, dict(self.read_earlier))
 
-    def as_context(self) -> "Batch":
-        """A copy with only what the next batch can refer to."""
-        tuples = {source: kept for source, kept in self.tuples.items() if not isinstance(kept, Series)}
-        sets = self.covered, self.blank, self.held, self.wanted
-        return Batch(self.end_ms, *sets, dict(tuples), dict(self.flags), dict(self.totals))
+    def whole_from_ms(self, source: int, layout: "Layout") -> int:
+        """From when the source's tuple is sure to have all its readings."""
+        start_ms = self.end_ms - layout.round_ms
+        if _only_passes(self, source, layout) and self.tuples[source][0][0] >= start_ms:
+            return start_ms
+        return layout.tuple_start_ms(source, self.end_ms)
 
     @property
     def size_bytes(self) -> int:
@@ -66,18 +66,34 @@ class Batch:
         size_bytes = 8 + (4 + len(self.flags) + len(self.read_earlier)) * min(
             2 * self.covered.bit_count(), self.covered.bit_length() // 8 + 1
         )
-        for kept in self.tuples.values():
-            is_coded = isinstance(kept, Series)
-            size_bytes += 2 + (kept.length // 8 + 1 if is_coded else len(kept) * (3 + 2 * len(kept[0][1])))  # type: ignore
+        size_bytes += sum(2 + len(kept) * (3 + 2 * len(kept[0][1])) for kept in self.tuples.values())
         return size_bytes + sum(
             2 + 8 * len(row) for groups in self.totals.values() for row in groups.values()
         )
 
     @property
     def air_bytes(self) -> int:
-        """Roughly what it takes on the air."""
-        bits = sum(map(_air_bits, self.tuples.values()))
+        """Roughly what it takes on the air, in full."""
+        bits = sum(16 + 4 * len(kept) * len(kept[0][1]) for kept in self.tuples.values())
         return bits // 8 + sum(3 * len(row) for groups in self.totals.values() for row in groups.values())
+
+
+@dataclass(frozen=True)
+class LinkState:
+    """What both ends of a link keep of the batches that have crossed it, for the next to refer to."""
+
+    last: Batch  # with only those readings that the next round's tuples begin with
+    model: Model
+    full_ms: int | None
+    """The round of the full batch with which the model began, until the two ends have compared that."""
+
+    @cached_property
+    def size_bytes(self) -> int:
+        return self.last.size_bytes + self.model.size_bytes + 4
+
+
+class OutOfStep(Malformed):
+    """A batch was sent both relative and in full, and the two ends have gone on from different ones."""
 
 
 class Layout(Protocol):
@@ -85,6 +101,8 @@ class Layout(Protocol):
 
     size: int
     round_ms: int
+    table_of: list[int]
+    model_bytes: int  # the most that a link's model may take
 
     def shape_of(self, source: int) -> Shape: ...
 
@@ -98,15 +116,15 @@ class Layout(Protocol):
         """For each output of that round: the sources that may stand in it, and its width (0 for flags)."""
 
 
-_EMPTY = Batch(0)
+_NOTHING = LinkState(Batch(0), Model(), None)
+_IS_CHECKED = 0, CERTAIN * 7 // 8, CERTAIN
+_LIKELY = 0, CERTAIN // 256, CERTAIN
+_UNLIKELY = 0, CERTAIN * 3 // 4, CERTAIN
 
 
-def write_batch(
-    out: BitWriter, batch: Batch, layout: Layout, before: Batch | None, is_relative: bool
-) -> None:
-    """`before` is this sender's previous batch. With `is_relative`, the receiver has it too."""
-    context = before if before and is_relative else _EMPTY
-    covered, start_ms = batch.covered, batch.end_ms - layout.round_ms
+def write_batch(out: BitWriter, batch: Batch, layout: Layout, state: LinkState | None = None) -> LinkState:
+    """Relative to `state`, which is of the round before, or else in full. Returns the next state."""
+    context, covered = (state or _NOTHING).last, batch.covered
     changes = [
         now ^ then & covered
         for now, then in (
@@ -122,16 +140,6 @@ def write_batch(
     for window_ms, among in layout.long_windows(batch.end_ms).items():
         if batch.blank & among:
             write_subset(out, batch.read_earlier.get(window_ms, 0), batch.blank & among)
-    follows = before if before and before.end_ms == start_ms else _EMPTY
-    for source in sorted(batch.tuples):
-        kept = batch.tuples[source]
-        if not isinstance(kept, Series):
-            crossed = context.held & follows.held if batch.held >> source & 1 else follows.wanted
-            if crossed >> source & 1:
-                kept = _continued(kept, layout, source, batch.end_ms, follows)
-            else:
-                kept = _whole(kept, layout, source, batch.end_ms)
-        out.put(*kept)
     if (outputs := layout.outputs(batch.end_ms)) and out.flag(batch.flags or batch.totals):
         last_flags, last_totals = _latest(context.flags), _latest(context.totals)
         for output, among, width in outputs:
@@ -143,11 +151,22 @@ def write_batch(
                 flags = batch.flags.get(output, 0)
                 write_subset(out, flags ^ last_flags.get(output[0], 0) & covered, covered & among)
                 last_flags[output[0]] = flags
+    if not batch.tuples:
+        return _next_state(batch, layout, state, None)
+    model = _code_tuples(encoder := Encoder(), batch, layout, state)
+    encoder.close(out)
+    return _next_state(batch, layout, state, model)
 
 
-def read_batch(source: BitReader, end_ms: int, layout: Layout, before: Batch | None) -> Batch:
-    """`before` is given exactly if the batch is relative to it."""
-    context = before or _EMPTY
+def read_batch(source: BitReader, end_ms: int, layout: Layout, state: LinkState | None) -> Batch:
+    return follow_batch(source, end_ms, layout, state)[0]
+
+
+def follow_batch(
+    source: BitReader, end_ms: int, layout: Layout, state: LinkState | None
+) -> tuple[Batch, LinkState]:
+    """`state` is given exactly if the batch is relative to it. Raises Malformed, or OutOfStep."""
+    context = (state or _NOTHING).last
     batch = Batch(end_ms, context.covered, context.blank, context.held, context.wanted)
     if source.flag():
         batch.covered = covered = context.covered ^ read_runs(source, layout.size)
@@ -157,13 +176,6 @@ def read_batch(source: BitReader, end_ms: int, layout: Layout, before: Batch | N
     for window_ms, among in layout.long_windows(end_ms).items():
         if batch.blank & among and (earlier := read_subset(source, batch.blank & among)):
             batch.read_earlier[window_ms] = earlier
-    for number in members(batch.held | batch.wanted):
-        is_anchored = Series(source.bits, source.left).anchored
-        span_ms = layout.round_ms if is_anchored else end_ms - layout.tuple_start_ms(number, end_ms)
-        batch.tuples[number] = coded = series.read(source, span_ms, layout.shape_of(number))
-        if batch.held >> number & 1:
-            anchor = context.tuples[number] if is_anchored and context.held >> number & 1 else ()
-            batch.tuples[number] = decode_tuple(coded, layout, number, end_ms, cast(Readings, anchor))
     if (outputs := layout.outputs(end_ms)) and source.flag():
         last_flags, last_totals = _latest(context.flags), _latest(context.totals)
         for output, among, width in outputs:
@@ -180,17 +192,12 @@ def read_batch(source: BitReader, end_ms: int, layout: Layout, before: Batch | N
                 last_flags[output[0]] = flags
                 if flags:
                     batch.flags[output] = flags
-    return batch
-
-
-def decode_tuple(coded: Series, layout: Layout, source: int, end_ms: int, before: Readings) -> Readings:
-    """`before` are the source's readings before this round: those of the round before, and any earlier ones
-    that belong in the tuple. Only an anchored series needs them. Raises Malformed."""
-    from_ms, start_ms = layout.tuple_start_ms(source, end_ms), end_ms - layout.round_ms
-    if not coded.anchored:
-        return _decode(coded, from_ms, end_ms, layout.shape_of(source), ())
-    anchor = since(before, start_ms - layout.round_ms)
-    return since(before, from_ms) + _decode(coded, start_ms, end_ms, layout.shape_of(source), anchor)
+    if not batch.held | batch.wanted:
+        return batch, _next_state(batch, layout, state, None)
+    batch.tuples = dict.fromkeys(members(batch.held | batch.wanted), ())
+    model = _code_tuples(decoder := Decoder(source), batch, layout, state)
+    decoder.close()
+    return batch, _next_state(batch, layout, state, model)
 
 
 def since(readings: Readings, start_ms: int) -> Readings:
@@ -199,28 +206,73 @@ def since(readings: Readings, start_ms: int) -> Readings:
     return readings[bisect_left(readings, (start_ms,)) :]
 
 
-def _whole(kept: Readings, layout: Layout, source: int, end_ms: int) -> Series:
-    return _encode(kept, layout.tuple_start_ms(source, end_ms), end_ms, layout.shape_of(source), ())
+def _code_tuples(coder: Coder, batch: Batch, layout: Layout, state: LinkState | None) -> Model:
+    """A decoder fills the batch's tuples in. Returns the model that has learnt them."""
+    model = _agreed_model(coder, batch.end_ms, layout, state) if state else Model()
+    last, start_ms = (state or _NOTHING).last, batch.end_ms - layout.round_ms
+    for source, given in sorted(batch.tuples.items()):
+        from_ms, earlier = layout.tuple_start_ms(source, batch.end_ms), cast(Readings, ())
+        if from_ms < start_ms:
+            fresh, was_wanted = since(given, start_ms), bool(last.wanted >> source & 1)
+            if _only_passes(batch, source, layout) and coder.symbol(
+                _LIKELY if was_wanted else _UNLIKELY,
+                fresh == given
+                or (was_wanted and fresh != () and _reached_back(layout, source, batch.end_ms)),
+            ):
+                from_ms, given = start_ms, fresh
+            elif (crossed := last.tuples.get(source)) and coder.symbol(
+                _LIKELY, fresh != () and given == crossed + fresh
+            ):
+                from_ms, earlier, given = start_ms, crossed, fresh
+        table, shape = layout.table_of[source], layout.shape_of(source)
+        readings = model.code(coder, source, table, shape, (from_ms, batch.end_ms), given)
+        batch.tuples[source] = batch.tuples[source] or earlier + readings
+    return model
 
 
-def _continued(kept: Readings, layout: Layout, source: int, end_ms: int, before: Batch) -> Series:
-    """Only this round's readings, if the tuple that crossed in the round before had the others."""
-    from_ms, start_ms = layout.tuple_start_ms(source, end_ms), before.end_ms
-    fresh, anchor_ms = since(kept, start_ms), start_ms - layout.round_ms
-    # The tuple before may have passed through without being decoded, but a long one has its own anchor.
-    earlier = kept[: len(kept) - len(fresh)] if from_ms <= anchor_ms else before.tuples.get(source, ())
-    anchor = () if isinstance(earlier, Series) else since(earlier, anchor_ms)
-    if anchor and fresh and layout.tuple_start_ms(source, start_ms) <= from_ms:
-        return _encode(fresh, start_ms, end_ms, layout.shape_of(source), anchor)
-    return _whole(kept, layout, source, end_ms)
+def _only_passes(batch: Batch, source: int, layout: Layout) -> bool:
+    """No node will join its tuple, and the base will put that with the source's other readings."""
+    return not batch.held >> source & 1 and not layout.shape_of(source).pane_ms
 
 
-def _air_bits(kept: Readings | Series) -> int:
-    if isinstance(kept, Series):
-        return kept.length
-    if (values := len(kept) * len(kept[0][1]) if kept else 0) <= 16:
-        return 16 + 5 * values
-    return _encode(kept, kept[0][0], kept[-1][0] + 1, Shape(1, 1), ()).length
+def _reached_back(layout: Layout, source: int, end_ms: int) -> bool:
+    """Whether the source's tuple of the round before began no later than this one."""
+    return layout.tuple_start_ms(source, end_ms - layout.round_ms) <= layout.tuple_start_ms(source, end_ms)
+
+
+def _agreed_model(coder: Coder, end_ms: int, layout: Layout, state: LinkState) -> Model:
+    """A sender that was polled has sent one batch in both forms, and cannot know which the receiver took. So
+    the first code to use a model says which full batch that began with. From then on, one or the other end
+    takes no further full batch without the next code saying so, or failing to."""
+    if not coder.symbol(_IS_CHECKED, state.full_ms is not None or not state.model.tracks):
+        if state.full_ms is not None or not state.model.tracks:
+            raise OutOfStep("the sender's model is older")
+        return Model(state.model)
+    age = (end_ms - state.full_ms) // layout.round_ms if state.full_ms is not None else -1
+    if not (said := coder.golomb(0, age if state.model.tracks else 0)):
+        return Model()
+    if said != age:
+        raise OutOfStep("the sender's model began with another batch")
+    return Model(state.model)
+
+
+def _next_state(batch: Batch, layout: Layout, state: LinkState | None, model: Model | None) -> LinkState:
+    """`model` is given if the batch has tuples."""
+    end_ms, next_ms = batch.end_ms, batch.end_ms + layout.round_ms
+    full_ms = end_ms if state is None else None if model else state.full_ms
+    if model is None and (model := (state or _NOTHING).model).tracks:
+        model = Model(model)
+    if model.tracks:
+        model.trim(end_ms - KEPT_ROUNDS * layout.round_ms, layout.model_bytes)
+    tuples = {
+        source: earlier
+        for source, kept in batch.tuples.items()
+        if (from_ms := layout.tuple_start_ms(source, next_ms)) < end_ms
+        and not _only_passes(batch, source, layout)
+        and (earlier := since(kept, from_ms))
+    }
+    sets = batch.covered, batch.blank, batch.held, batch.wanted
+    return LinkState(Batch(end_ms, *sets, tuples, dict(batch.flags), dict(batch.totals)), model, full_ms)
 
 
 def _latest(results: dict) -> dict:
@@ -251,19 +303,3 @@ def _order(position: int, last: int) -> int:
     if not last:
         return 9 if position else 3
     return max(last.bit_length() - NOISY_BITS, 2) if position else 0
-
-
-# A tuple is coded in the same way on each hop of its path, and these are pure functions.
-_encode = lru_cache(maxsize=4_096)(series.encode)
-
-
-@lru_cache(maxsize=4_096)
-def _decode(coded: Series, start_ms: int, end_ms: int, shape: Shape, anchor: Readings) -> Readings:
-    readings = tuple(series.decode(coded, start_ms, end_ms, shape, anchor))
-    if not readings or len(readings[0][1]) != shape.columns:
-        raise Malformed("a tuple does not fit its table")
-    for ts, values in readings:
-        if not (start_ms <= ts < end_ms and VALUE_MIN <= min(values) <= max(values) <= VALUE_MAX):
-            raise Malformed("a reading that its source cannot have taken")
-        start_ms = ts
-    return readings

@@ -29,8 +29,8 @@ from meshjoin.query.boxes import Readings
 from meshjoin.query.join import Join
 from meshjoin.query.logical import Flags, Partials, Totals
 from meshjoin.wire.band import NOTHING
+from meshjoin.wire.model import Reading
 from meshjoin.wire.plan import Mode
-from meshjoin.wire.series import Reading
 
 CACHED_VIEWS = 96
 

@@ -12,7 +12,7 @@ from meshjoin.query.boxes import Boxes, Readings
 from meshjoin.wire import band
 from meshjoin.wire.band import NOTHING, Band
 from meshjoin.wire.batch import Readings as SourceReadings
-from meshjoin.wire.series import Reading
+from meshjoin.wire.model import Reading
 
 Spans = list[tuple[int, int]]  # in order, and none overlaps another
 
