@@ -17,7 +17,7 @@ from meshjoin.wire import plan as records
 from meshjoin.wire.batch import Output, Readings
 from meshjoin.wire.bits import Malformed
 from meshjoin.wire.model import Shape
-from meshjoin.wire.plan import NO_LEAD, Fragment, Mode
+from meshjoin.wire.plan import NO_LEAD, Fragment, Mode, Peak
 from meshjoin.wire.sets import members
 
 REMEMBERED = 20_000
@@ -75,7 +75,7 @@ def _check(plan: records.QueryPlan, shapes: tuple[Shape, ...]) -> None:
     """A plan stays in the flash, so one that could crash a node would do so again at every boot."""
     round_ms, numbers, peaks = plan.selection
     sound = [0 < round_ms <= LONGEST_ROUND_MS, len(plan.directory.nodes) == len(shapes)]
-    sound += [round_ms % peak.pane_ms == 0 and shapes[peak.table].columns == 1 for peak in peaks]
+    sound += [round_ms % pane_ms == 0 and (shapes[t].columns == 1 or not sign) for t, sign, pane_ms in peaks]
     for fragment in (plan.fragments[number] for number in numbers):
         columns, window_ms = [shapes[table].columns for table in fragment.tables], fragment.window_ms
         sound.append(len(columns) in (1, 2) and all(fold < FOLDS for fold, _ in fragment.terms))
@@ -90,6 +90,12 @@ def _check(plan: records.QueryPlan, shapes: tuple[Shape, ...]) -> None:
             sound.append(max(needs[0] - left, needs[1] - right) <= 1 + len(statics))
     if not all(sound):
         raise ValueError("the plan could not run")
+
+
+def _thinned_shape(shape: Shape, peak: Peak | None) -> Shape:
+    if peak is None:
+        return shape
+    return Shape(peak.pane_ms if peak.sign else shape.period_ms, shape.columns, peak.pane_ms)
 
 
 def _joins_in_mesh(fragment: Fragment) -> bool:
@@ -121,10 +127,7 @@ class Fragments:
         self.table_of = [table for table, nodes in enumerate(plan.directory.nodes) for _ in nodes]
         self.peaks = {peak.table: peak for peak in plan.selection.peaks}
         self.running = {number: plan.fragments[number] for number in plan.selection.fragments}
-        self._shapes = [
-            Shape(peak.pane_ms, 1, peak.pane_ms) if (peak := self.peaks.get(t)) else s
-            for t, s in enumerate(shapes)
-        ]
+        self._shapes = [_thinned_shape(shape, self.peaks.get(table)) for table, shape in enumerate(shapes)]
         ends = [sum(map(len, plan.directory.nodes[:table])) for table in range(len(shapes) + 1)]
         spans = [range(ends[table], ends[table + 1]) for table in range(len(shapes))]
         self._sources_of = [(1 << span.stop) - (1 << span.start) for span in spans]  # by table
@@ -269,10 +272,12 @@ class Fragments:
         return tuple(roles), followers
 
     def thinned(self, source: int, readings: Readings) -> Readings:
-        """All that the plan needs of them. A peak stands at the start of its pane."""
+        """All that the plan needs of them. One whose time is not needed stands at the start of its pane."""
         peak, best = self.peaks.get(self.table_of[source]), {}  # type: ignore[var-annotated]
         if not peak:
             return readings
+        if not peak.sign:
+            return tuple((ts - ts % peak.pane_ms, values) for ts, values in readings)
         for ts, values in readings:
             start_ms = ts - ts % peak.pane_ms
             best[start_ms] = (max if peak.sign > 0 else min)(values, best.get(start_ms, values))

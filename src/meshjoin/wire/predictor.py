@@ -17,7 +17,7 @@ _LEAST_GAIN = 6
 _SLOPE_DIVISOR = 3 * _FULL_GAIN**2  # the slope's gain is a third of the square of the level's
 _STEEPEST = (1 << 13) - 1
 _SPREAD_MEMORY = 24
-_PRIOR_WEIGHT = 4  # a spread that is borrowed counts as so many errors
+_PRIOR_WEIGHT = 1  # a spread that is borrowed counts as so many errors
 _SPREAD_BITS = 9  # that are kept of a spread, as in floating point
 _JUMP_SPREADS = 8  # an error beyond this is a step to a new level, and not noise
 

@@ -1,3 +1,5 @@
+from itertools import product
+
 import pytest
 
 from meshjoin.base.evidence.omissions import Omissions
@@ -71,6 +73,29 @@ def test_a_peak_never_enters_the_ledger_where_another_query_would_take_it_for_a_
     assert base.take_batch([GAUGE]).coverage.peaks == {GAUGE: ((START_MS, (90,)), (MIDDLE_MS, (90,)))}
     assert base.dossier.ledger.readings_of(GAUGE, START_MS, END_MS) == []
     assert base.dossier.ledger.unseen(GAUGE, START_MS, END_MS)
+
+
+@pytest.mark.parametrize("size_s", [30, 60])
+@pytest.mark.parametrize("fetched", [(), (START_MS, END_MS), (START_MS + 15_000, END_MS - 15_000)], ids=str)
+def test_readings_that_came_without_times_count_once_however_else_they_came(tmp_path, size_s, fetched):
+    """Every batch comes twice, and the base restarts. Sources are apart, so all pairs are its to join."""
+    base = Offline(tmp_path, PAIR, TOTAL.replace("30 SECONDS", f"{size_s} SECONDS"), sql_30(TOTAL))
+    base.measure(lambda kind, node, ts: WET[kind] + ts // 20_000 % 7)
+    edition = base.edition(round_ms=30_000)
+    for end_ms, node in product((MIDDLE_MS, END_MS), base.sources * 2):
+        assert {ts % 30_000 for ts, _ in base.take_batch([node], edition, end_ms).readings[node]} == {0}
+    assert base.dossier.ledger.readings_of(GAUGE, START_MS, END_MS) == []
+    if fetched:
+        base.take_log(GAUGE, *fetched)
+    base.save()
+    base.restart()
+    assert base.step() == {} and len(base.reports()) == 2 + 60 // size_s
+    assert all(base.rows(report) == base.truth(report) != [] for report in base.reports())
+
+
+def test_times_travel_as_soon_as_one_query_reads_them(tmp_path):
+    base = Offline(tmp_path, PAIR, TOTAL, FLASH_FLOOD)
+    assert base.take_batch([GAUGE]).readings == {GAUGE: base.log(GAUGE, START_MS, END_MS)}
 
 
 def test_a_source_that_took_no_reading_is_known_to_have_none(tmp_path):
