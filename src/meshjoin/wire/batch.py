@@ -30,6 +30,8 @@ Output = tuple[int, int]
 """A fragment's number, and the start of one of its windows."""
 Groups = dict[int, tuple[int, ...]]
 """By the first source of each group: the number of matches, and each term folded over them."""
+Sets = tuple[int, int, int]
+"""Of a batch: blank, held and wanted."""
 
 NOISY_BITS = 4  # a total is taken to change from one window to the next in all but so many of its bits
 
@@ -48,9 +50,13 @@ class Batch:
     """By the start of each window of several rounds that is due: the blank sources that took a reading in it.
     So a dead sensor is in none of these sets."""
 
+    @property
+    def sets(self) -> Sets:
+        return self.blank, self.held, self.wanted
+
     def copy(self) -> "Batch":
         totals = {output: dict(groups) for output, groups in self.totals.items()}
-        sets = self.covered, self.blank, self.held, self.wanted
+        sets = self.covered, *self.sets
         return Batch(self.end_ms, *sets, dict(self.tuples), dict(self.flags), totals, dict(self.read_earlier))
 
     def whole_from_ms(self, source: int, layout: "Layout") -> int:
@@ -63,9 +69,7 @@ class Batch:
     @property
     def size_bytes(self) -> int:
         """What it takes of a node's RAM, packed."""
-        size_bytes = 8 + (4 + len(self.flags) + len(self.read_earlier)) * min(
-            2 * self.covered.bit_count(), self.covered.bit_length() // 8 + 1
-        )
+        size_bytes = 8 + (4 + len(self.flags) + len(self.read_earlier)) * _set_bytes(self.covered)
         size_bytes += sum(2 + len(kept) * (3 + 2 * len(kept[0][1])) for kept in self.tuples.values())
         return size_bytes + sum(
             2 + 8 * len(row) for groups in self.totals.values() for row in groups.values()
@@ -86,10 +90,12 @@ class LinkState:
     model: Model
     full_ms: int | None
     """The round of the full batch with which the model began, until the two ends have compared that."""
+    earlier: Sets | None = None  # of the batch before the last, unless the last went in full
 
     @cached_property
     def size_bytes(self) -> int:
-        return self.last.size_bytes + self.model.size_bytes + 4
+        earlier_bytes = sum(map(_set_bytes, self.earlier or ()))
+        return self.last.size_bytes + self.model.size_bytes + earlier_bytes + 4
 
 
 class OutOfStep(Malformed):
@@ -125,18 +131,7 @@ _UNLIKELY = 0, CERTAIN * 3 // 4, CERTAIN
 def write_batch(out: BitWriter, batch: Batch, layout: Layout, state: LinkState | None = None) -> LinkState:
     """Relative to `state`, which is of the round before, or else in full. Returns the next state."""
     context, covered = (state or _NOTHING).last, batch.covered
-    changes = [
-        now ^ then & covered
-        for now, then in (
-            (batch.blank, context.blank),
-            (batch.held, context.held),
-            (batch.wanted, context.wanted),
-        )
-    ]
-    if out.flag(covered != context.covered or any(changes)):
-        write_runs(out, covered ^ context.covered, layout.size)
-        for change in changes:
-            write_subset(out, change, covered)
+    _write_sets(out, batch, layout, state or _NOTHING)
     for window_ms, among in layout.long_windows(batch.end_ms).items():
         if batch.blank & among:
             write_subset(out, batch.read_earlier.get(window_ms, 0), batch.blank & among)
@@ -167,12 +162,7 @@ def follow_batch(
 ) -> tuple[Batch, LinkState]:
     """`state` is given exactly if the batch is relative to it. Raises Malformed, or OutOfStep."""
     context = (state or _NOTHING).last
-    batch = Batch(end_ms, context.covered, context.blank, context.held, context.wanted)
-    if source.flag():
-        batch.covered = covered = context.covered ^ read_runs(source, layout.size)
-        batch.blank = read_subset(source, covered) ^ context.blank & covered
-        batch.held = read_subset(source, covered) ^ context.held & covered
-        batch.wanted = read_subset(source, covered) ^ context.wanted & covered
+    batch = _read_sets(source, end_ms, layout, state or _NOTHING)
     for window_ms, among in layout.long_windows(end_ms).items():
         if batch.blank & among and (earlier := read_subset(source, batch.blank & among)):
             batch.read_earlier[window_ms] = earlier
@@ -204,6 +194,31 @@ def since(readings: Readings, start_ms: int) -> Readings:
     if not readings or readings[0][0] >= start_ms:
         return readings
     return readings[bisect_left(readings, (start_ms,)) :]
+
+
+def _write_sets(out: BitWriter, batch: Batch, layout: Layout, state: LinkState) -> None:
+    """Where joins are due in every second round, the sets are most like those of two rounds before."""
+    covered, last = batch.covered, state.last
+    if not out.flag((covered, batch.sets) != (last.covered, last.sets)):
+        return
+    write_runs(out, covered ^ last.covered, layout.size)
+    choices = [
+        [now ^ then & covered for now, then in zip(batch.sets, sets, strict=True)]
+        for sets in (last.sets, state.earlier or last.sets)
+    ]
+    counts = [sum(change.bit_count() for change in changes) for changes in choices]
+    for change in choices[out.flag(counts[1] < counts[0])]:
+        write_subset(out, change, covered)
+
+
+def _read_sets(source: BitReader, end_ms: int, layout: Layout, state: LinkState) -> Batch:
+    if not source.flag():
+        return Batch(end_ms, state.last.covered, *state.last.sets)
+    covered = state.last.covered ^ read_runs(source, layout.size)
+    if (sets := state.earlier if source.flag() else state.last.sets) is None:
+        raise OutOfStep("the sender remembers an earlier batch")
+    blank, held, wanted = (read_subset(source, covered) ^ then & covered for then in sets)
+    return Batch(end_ms, covered, blank, held, wanted)
 
 
 def _code_tuples(coder: Coder, batch: Batch, layout: Layout, state: LinkState | None) -> Model:
@@ -271,8 +286,13 @@ def _next_state(batch: Batch, layout: Layout, state: LinkState | None, model: Mo
         and not _only_passes(batch, source, layout)
         and (earlier := since(kept, from_ms))
     }
-    sets = batch.covered, batch.blank, batch.held, batch.wanted
-    return LinkState(Batch(end_ms, *sets, tuples, dict(batch.flags), dict(batch.totals)), model, full_ms)
+    last = Batch(end_ms, batch.covered, *batch.sets, tuples, dict(batch.flags), dict(batch.totals))
+    return LinkState(last, model, full_ms, state.last.sets if state else None)
+
+
+def _set_bytes(sources: int) -> int:
+    """As a list, or as a bit for each."""
+    return min(2 * sources.bit_count(), sources.bit_length() // 8 + 1)
 
 
 def _latest(results: dict) -> dict:
