@@ -123,7 +123,7 @@ class Layout(Protocol):
 
 
 _NOTHING = LinkState(Batch(0), Model(), None)
-_IS_CHECKED = 0, CERTAIN * 7 // 8, CERTAIN
+_IS_CONFIRMED = 0, CERTAIN // 16, CERTAIN
 _LIKELY = 0, CERTAIN // 256, CERTAIN
 _UNLIKELY = 0, CERTAIN * 3 // 4, CERTAIN
 
@@ -223,8 +223,8 @@ def _read_sets(source: BitReader, end_ms: int, layout: Layout, state: LinkState)
 
 def _code_tuples(coder: Coder, batch: Batch, layout: Layout, state: LinkState | None) -> Model:
     """A decoder fills the batch's tuples in. Returns the model that has learnt them."""
-    model = _agreed_model(coder, batch.end_ms, layout, state) if state else Model()
-    last, start_ms = (state or _NOTHING).last, batch.end_ms - layout.round_ms
+    agreed = _agreed(coder, batch.end_ms, layout, state) if state else _NOTHING
+    model, last, start_ms = Model(agreed.model), agreed.last, batch.end_ms - layout.round_ms
     for source, given in sorted(batch.tuples.items()):
         from_ms, earlier = layout.tuple_start_ms(source, batch.end_ms), cast(Readings, ())
         if from_ms < start_ms:
@@ -255,20 +255,21 @@ def _reached_back(layout: Layout, source: int, end_ms: int) -> bool:
     return layout.tuple_start_ms(source, end_ms - layout.round_ms) <= layout.tuple_start_ms(source, end_ms)
 
 
-def _agreed_model(coder: Coder, end_ms: int, layout: Layout, state: LinkState) -> Model:
+def _agreed(coder: Coder, end_ms: int, layout: Layout, state: LinkState) -> LinkState:
     """A sender that was polled has sent one batch in both forms, and cannot know which the receiver took. So
-    the first code to use a model says which full batch that began with. From then on, one or the other end
-    takes no further full batch without the next code saying so, or failing to."""
-    if not coder.symbol(_IS_CHECKED, state.full_ms is not None or not state.model.tracks):
-        if state.full_ms is not None or not state.model.tracks:
-            raise OutOfStep("the sender's model is older")
-        return Model(state.model)
-    age = (end_ms - state.full_ms) // layout.round_ms if state.full_ms is not None else -1
-    if not (said := coder.golomb(0, age if state.model.tracks else 0)):
-        return Model()
+    a code begins by saying what it rests on: nothing; all that has crossed since a certain full batch; or the
+    last code, with no full batch since. By induction, ends that agree on that have the same state."""
+    is_confirmed = state.full_ms is None and bool(state.model.tracks)
+    if coder.symbol(_IS_CONFIRMED, is_confirmed):
+        if not is_confirmed:
+            raise OutOfStep("the sender has learnt from batches before the last full one")
+        return state
+    age = (end_ms - state.full_ms) // layout.round_ms if state.full_ms and state.model.tracks else 0
+    if not (said := coder.golomb(0, age)):
+        return _NOTHING
     if said != age:
-        raise OutOfStep("the sender's model began with another batch")
-    return Model(state.model)
+        raise OutOfStep("the sender has started again from a full batch")
+    return state
 
 
 def _next_state(batch: Batch, layout: Layout, state: LinkState | None, model: Model | None) -> LinkState:
@@ -279,11 +280,16 @@ def _next_state(batch: Batch, layout: Layout, state: LinkState | None, model: Mo
         model = Model(model)
     if model.tracks:
         model.trim(end_ms - KEPT_ROUNDS * layout.round_ms, layout.model_bytes)
+    # One that only passes is kept if it was held a round ago, and so is likely to be held in the next.
+    held_before = state.last.held if state else 0
     tuples = {
         source: earlier
         for source, kept in batch.tuples.items()
         if (from_ms := layout.tuple_start_ms(source, next_ms)) < end_ms
-        and not _only_passes(batch, source, layout)
+        and (
+            not _only_passes(batch, source, layout)
+            or (held_before >> source & 1 and from_ms >= end_ms - layout.round_ms)
+        )
         and (earlier := since(kept, from_ms))
     }
     last = Batch(end_ms, batch.covered, *batch.sets, tuples, dict(batch.flags), dict(batch.totals))
