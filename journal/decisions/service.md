@@ -20,8 +20,9 @@ Seasons follow each other, and admission looks to the end of the present one. So
 but it would refuse in the last months of every battery's planned life.
 
 **A leap of the machine's clock.** A report on a window that has yet to come can never be taken back, and the base would refuse to start once the clock was put right. So a running base ignores a leap of over 10 s,
-and goes by the machine's uptime, until a gateway's stamp agrees with the new time. A gateway alone cannot move it either. A base that *starts* over a day after its store's last time
-does the same, after 10 s for a gateway to dial. So an outage of days with a dead gateway is reported late. A shorter limit would do that to ordinary outages, and a longer one lets a wrong clock stop the base for longer.
+and goes by the machine's uptime, until a gateway's stamp agrees with the new time. A gateway alone cannot move it either. A base that *starts* again does the same from its store's last time,
+after 10 s for a gateway to dial, and moves on to the earlier of the gateway's time and the machine's. At first that was only after a day's absence, so that a restart with a dead gateway would be on time.
+But a clock that was an hour ahead then gave wrong reports, and late is better than wrong. The very first start has nothing to go by, and believes the machine.
 To wait for a gateway for good would keep the API down.
 
 **An emulated clock** is a property of the deployment, so no gateway can talk a real base into it. The base then takes its time from the gateway's stamps, and the emulator stays within 300 ms of a base
@@ -36,26 +37,40 @@ The store keeps a hash of each file that bears on that. The scenario's own finge
 
 A user's token is an HMAC of a stored salt, under the owner's token. Storing a hash of each token was the obvious way, but clients send a proof of their token, which the base can check only if it knows the token.
 So the store, which will be replicated, holds no secret. Only the owner manages users, or a removed operator could have added a way back in. Plain HTTP stays on the loopback address, with HTTPS beside it,
-so that commands on the machine need no name from the certificate. `run` has no users: its operator puts back only the catalog after a wipe.
+so that commands on the machine need no name from the certificate. A restored backup once brought back removed users. They are now stored under a random name from a file that no backup holds, so a restore has none. `run` has no users: its operator puts back only the catalog after a wipe.
 
 ## Measured
 
-All on the wall clock, at speed 1, on 32 cores that others kept at a load of 30 to 120.
+All on the wall clock, at speed 1, on 32 cores that others kept at a load of 30 to 160. Each is one run.
 
 Installed from a wheel in an empty folder, the five commands of `docs/gateways.md` ran as written, with 60 nodes and 40 queries. The mesh was switched on 80 s after its base.
 One node's process was then stopped for 20 s, and the base's for 40 s. All 251 windows were complete at once: the median after 2.2 s, and the latest after 21 s.
+
+`front` ran for 35 minutes with 900 node processes and 40 queries, into its storm. The base was killed ten times, 97 s apart, and started again after a second. It answered again 4.6 to 5.7 s after each kill.
+One client followed the stream throughout:
+
+| | |
+|---|---|
+| windows | 1,361, each once and in order, and all complete at once |
+| from a window's end until the client had it | 8.8 s at the median, and 19.4 s at most |
+| the rows of `flash_flood`, against its SQL over the scenario's readings | 29,452 in 39 windows, none wrong or missing. The other 39 queries' rows were not checked |
+| the medium behind the wall clock | 5 s at most, which is where the gateway begins to drop orders |
+
+Base and emulator were then both started again on the same folder. Over two minutes, 20 clients paged through rows and 180 asked for the latest report, each with a second's rest.
+The latest of 140 windows came after 9.4 s, so none was delayed. But those requests took 1.2 s at the median and 1.7 s at p99, against a goal of 0.1 s.
+The clients shared one Python process, so some of that is theirs.
 
 ## What is left, and how
 
 In the order in which it is best done.
 
-**1. The registry, and changes to the fleet.** Nothing of it is built: the base only refuses edited files. Two short cuts were thought through, and both give wrong answers.
+**1. The registry, and changes to the fleet.** Only its seam is built, `registry.py`, and the base refuses edited files. Two short cuts were thought through, and both give wrong answers.
 To append a node and say that it had no readings before changes the published rows of any listing that joins `nodes`, since those are made again on demand.
 To retire a node by vouching for its silence is false while it still runs, as the mesh goes on merging its readings into totals. So:
 
 - A table `fleet(version, at_ms, index, node, kind, x, y, static, battery_ms, is_retired)`, only appended to, with versions from the same sequence as lookup tables. A migration fills it from `deployment/`.
   `Registry.deployment_at(version)` is the one interface. It returns every index that there has ever been, with those that are absent in that version marked so: no sensor, no route, no row in `nodes`.
-  A move or a replacement is a new row for the same index. `Deployment.stations` is then no longer sorted by id, which `archive.py` and `query/answers/cost.py` assume.
+  A move or a replacement is a new row for the same index. The engine no longer needs ids in order (`tests/test_registry.py`), but the verifier does.
 - A change renews every running query, exactly as `load_table` renews a table's readers. That gives the stated window, and old texts keep their deployment.
 - The mesh has one directory and one dictionary of texts (`query/statics.py`). So `Controller.queries` must hold only texts of the newest fleet, and an older one finishes by the slow path, with no filter that was compiled for it.
 - Arrays are sized as the base starts. With the gateway apart, the simplest way to resize them is a restart: commit, close, and make a new `Base` and API in the same process. `parents` and `batteries` in `state` need padding.

@@ -5,7 +5,7 @@ spares the time of working it out again, as an index on flash would.
 """
 
 from collections.abc import Callable, Iterable
-from functools import lru_cache
+from functools import lru_cache, partial
 from itertools import product
 from typing import Any, NamedTuple
 
@@ -98,6 +98,10 @@ def _thinned_shape(shape: Shape, peak: Peak | None) -> Shape:
     return Shape(peak.pane_ms if peak.sign else shape.period_ms, shape.columns, peak.pane_ms)
 
 
+def _statics(plan: records.QueryPlan, sources: int, columns: tuple[int, ...]) -> list[Row]:
+    return list(zip([0] * sources, *(plan.columns[column].values for column in columns), strict=True))
+
+
 def _joins_in_mesh(fragment: Fragment) -> bool:
     return fragment.mode >= Mode.MATCHES and len(fragment.tables) == 2
 
@@ -117,6 +121,7 @@ class Fragments:
         self.outputs = lru_cache(maxsize=2)(self._outputs)
         self.long_windows = lru_cache(maxsize=2)(self._long_windows)
         self._tuple_starts_ms = lru_cache(maxsize=8)(self._find_tuple_starts_ms)
+        self._log_starts_ms = lru_cache(maxsize=4)(self._find_log_starts_ms)
         self._operands: dict[int, tuple[int, Readings, Operand]] = {}  # by source: the latest
 
     def _load(self, plan: records.QueryPlan, shapes: tuple[Shape, ...]) -> None:
@@ -131,12 +136,7 @@ class Fragments:
         ends = [sum(map(len, plan.directory.nodes[:table])) for table in range(len(shapes) + 1)]
         spans = [range(ends[table], ends[table + 1]) for table in range(len(shapes))]
         self._sources_of = [(1 << span.stop) - (1 << span.start) for span in spans]  # by table
-
-        @lru_cache
-        def statics(columns: tuple[int, ...]) -> list[Row]:
-            return list(
-                zip([0] * self.size, *(plan.columns[column].values for column in columns), strict=True)
-            )
+        statics = lru_cache(partial(_statics, plan, self.size))
 
         def function(number: int, is_predicate: bool = True) -> Function:
             columns, program = plan.codes[number]
@@ -189,7 +189,7 @@ class Fragments:
 
     def log_start_ms(self, source: int, end_ms: int) -> int:
         """From when the source's batch of that round vouches for anything."""
-        return self._earliest_ms((r.fragment for r in self.roles(source) if r.fragment.window_ms), end_ms)
+        return self._log_starts_ms(end_ms)[self.table_of[source]]
 
     def tuple_start_ms(self, source: int, end_ms: int) -> int:
         """The start of that round, or of the earliest window in which the source's table is then joined."""
@@ -199,6 +199,10 @@ class Fragments:
         """The end of the last round in which the mesh joins a reading of this table and time."""
         ends_ms = (next_multiple(ts, fragment.window_ms) for fragment in self._joins[self.table_of[source]])
         return next_multiple(max(ends_ms, default=ts + 1) - 1, self.round_ms)
+
+    def _find_log_starts_ms(self, end_ms: int) -> list[int]:
+        windowed = ([role.fragment for role in roles if role.fragment.window_ms] for roles in self._roles)
+        return [self._earliest_ms(fragments, end_ms) for fragments in windowed]
 
     def _find_tuple_starts_ms(self, end_ms: int) -> list[int]:
         return [self._earliest_ms(joins, end_ms) for joins in self._joins]

@@ -6,14 +6,14 @@ reported, the map stands in: such a link is a last resort, and trying it shows w
 """
 
 from collections.abc import Mapping, Sequence
-from functools import cached_property
+from functools import cached_property, lru_cache
 from itertools import pairwise
 
 import numpy as np
 from scipy.sparse import csr_matrix
 from scipy.sparse.csgraph import connected_components, dijkstra
 
-from meshjoin.deployment import BASE, Deployment
+from meshjoin.deployment import BASE, MAX_NODE_ID, Deployment
 from meshjoin.net.discovery import MOST_LISTED
 from meshjoin.net.pools import Budget
 from meshjoin.wire.messages import QUALITY_STEPS, Hello
@@ -43,36 +43,38 @@ class Mesh:
     @classmethod
     def mapped(cls, deployment: Deployment) -> "Mesh":
         """From the map and the data sheet alone, for judging queries before anything has been measured."""
-        radio = deployment.settings.radio
-        in_range = lengths_m(deployment) <= radio.range_m
-        np.fill_diagonal(in_range, False)
-        return cls(deployment, in_range * np.float32(max(1 - radio.loss, WEAK)))
+        loss = deployment.settings.radio.loss
+        quality = _table(len(deployment.stations), _in_range(deployment), max(1 - loss, WEAK))
+        np.fill_diagonal(quality, 0)
+        return cls(deployment, quality)
 
     @classmethod
     def surveyed(cls, deployment: Deployment, hellos: Mapping[int, Hello]) -> "Mesh":
         """`hellos` is by station index."""
-        size, length_m = len(deployment.stations), lengths_m(deployment)
-        heard, counted = _counts(deployment, hellos)
+        size, (listed, shares, counted) = len(deployment.stations), _listed(deployment, hellos)
+        near = _in_range(deployment)
+        links = np.sort(np.concatenate([near, listed, _reversed(listed, size)]))
+        links = links[np.diff(links, prepend=-1) > 0]
+        src, dst = np.divmod(links, size)
+        back = np.argsort(dst.astype(np.min_scalar_type(size)), kind="stable")  # each link's reverse
+        heard, in_range = np.zeros(len(links), np.float32), np.zeros(len(links), bool)
+        heard[np.searchsorted(links, listed)], in_range[np.searchsorted(links, near)] = shares, True
         solicited = np.isin(np.arange(size), list(hellos)) & ~counted
-        measured = (heard > 0) & counted
-        heard[measured] = _shrink(heard[measured], length_m[measured])
+        measured, (x, y) = (heard > 0) & counted[dst], positions(deployment).astype(np.float32).T
+        heard[measured] = _shrink(heard[measured], np.hypot(x[src] - x[dst], y[src] - y[dst])[measured])
         # An answer to a solicitation has crossed the link both ways. A count says nothing of the way back.
-        answered = heard * solicited * SOLICITED_TRUST
-        quality = np.where(
-            (heard > 0) & (heard.T > 0) & counted & counted[:, None], heard, np.maximum(answered, answered.T)
-        )
-        in_range = length_m <= deployment.settings.radio.range_m
-        is_crowded = in_range.sum(axis=0) > Budget.of(deployment.settings.hardware.ram_bytes).neighbours
-        unknown = ~counted | is_crowded | ((heard > 0).sum(axis=0) >= MOST_LISTED)
-        on_map = in_range & (unknown | unknown[:, None])
-        is_unheard = (heard == 0) & ~unknown  # as a mast is, by those that only hear it
-        is_one_way = (is_unheard | is_unheard.T) & ~in_range & (quality == 0)
-        linked = (heard > 0) | (heard.T > 0) | on_map
-        np.fill_diagonal(linked, False)
-        return cls(
-            deployment,
-            (linked * np.maximum(quality, np.where(is_one_way, WEAK / 2, WEAK))).astype(np.float32),
-        )
+        answered, is_heard = heard * solicited[dst] * SOLICITED_TRUST, heard > 0
+        is_counted = is_heard & is_heard[back] & counted[src] & counted[dst]
+        quality = np.where(is_counted, heard, np.maximum(answered, answered[back]))
+        most = Budget.of(deployment.settings.hardware.ram_bytes).neighbours
+        is_crowded = np.bincount(dst[in_range], minlength=size) > most
+        unknown = ~counted | is_crowded | (np.bincount(dst[is_heard], minlength=size) >= MOST_LISTED)
+        on_map = in_range & (unknown[src] | unknown[dst])
+        is_unheard = (heard == 0) & ~unknown[dst]  # as a mast is, by those that only hear it
+        is_one_way = (is_unheard | is_unheard[back]) & ~in_range & (quality == 0)
+        linked = (is_heard | is_heard[back] | on_map) & (src != dst)
+        quality = linked * np.maximum(quality, np.where(is_one_way, WEAK / 2, WEAK))
+        return cls(deployment, _table(size, links, quality))
 
     @classmethod
     def at_best(cls, deployment: Deployment, hellos: Mapping[int, Hello]) -> "Mesh":
@@ -155,6 +157,12 @@ class Mesh:
         distance, parent = dijkstra(graph, indices=root, return_predecessors=True)
         return distance, np.where(np.isfinite(distance) & (parent >= 0), parent, NO_PARENT)
 
+    def areas(self, is_kept: np.ndarray) -> np.ndarray:
+        """By station: a label that is shared by those which these links join."""
+        kept = np.flatnonzero(is_kept)
+        rows = np.ones(len(kept)), self.dst[kept], np.searchsorted(kept, self._row_starts)
+        return connected_components(csr_matrix(rows, shape=(self.size, self.size)), directed=False)[1]
+
     def priced(self, price: np.ndarray) -> np.ndarray:
         """Link costs, when a joule at each station is worth `price`."""
         return self.tries * (price[self.src] + price[self.dst]) / 2
@@ -176,7 +184,8 @@ def lengths_m(deployment: Deployment) -> np.ndarray:
 
 
 def positions(deployment: Deployment) -> np.ndarray:
-    return np.array([(station.x, station.y) for station in deployment.stations])
+    stations = deployment.stations
+    return np.column_stack([[station.x for station in stations], [station.y for station in stations]])
 
 
 def route(parent: np.ndarray | list[int], station: int) -> list[int]:
@@ -203,14 +212,49 @@ def depths(parent: np.ndarray) -> np.ndarray:
 
 def _counts(deployment: Deployment, hellos: Mapping[int, Hello]) -> tuple[np.ndarray, np.ndarray]:
     """By [a, b], the share of a's frames that b says it heard. By station, whether it was in the survey."""
-    size = len(deployment.stations)
-    heard, counted = np.zeros((size, size), np.float32), np.zeros(size, bool)
-    for index, hello in hellos.items():
-        counted[index] = hello.surveyed
-        for node, count in hello.heard:
-            if node in deployment.index_of:
-                heard[deployment.index_of[node], index] = count / QUALITY_STEPS
-    return heard, counted
+    links, shares, counted = _listed(deployment, hellos)
+    return _table(len(counted), links, shares), counted
+
+
+def _listed(deployment: Deployment, hellos: Mapping[int, Hello]) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+    """The same, for only the links that the hellos list. The link from a to b is `a * size + b`."""
+    size, nodes = len(deployment.stations), np.fromiter(deployment.index_of, int)
+    lists = [_as_array(hello.heard) for hello in hellos.values()]
+    (heard, counts), index_of = np.concatenate([_as_array(()), *lists]).T, np.full(MAX_NODE_ID + 1, -1)
+    index_of[nodes] = np.arange(size)
+    src, dst = index_of[heard], np.repeat(np.fromiter(hellos, int), [len(each) for each in lists])
+    counted = np.isin(np.arange(size), [index for index, hello in hellos.items() if hello.surveyed])
+    known = np.flatnonzero(src >= 0)
+    order = known[np.argsort((links := src * size + dst)[known])]
+    return links[order], counts[order] / QUALITY_STEPS, counted
+
+
+@lru_cache(maxsize=1 << 14)
+def _as_array(heard: tuple[tuple[int, int], ...]) -> np.ndarray:
+    """Remembered, because each new hello has all the others read again."""
+    return np.array([each for each in dict(heard).items() if 0 <= each[0] <= MAX_NODE_ID], int).reshape(-1, 2)
+
+
+def _in_range(deployment: Deployment) -> np.ndarray:
+    """The links that the map speaks for, with one from each station to itself."""
+    return _within(deployment.settings.radio.range_m, positions(deployment).astype(np.float32).tobytes())
+
+
+@lru_cache(maxsize=4)
+def _within(range_m: float, places: bytes) -> np.ndarray:
+    x, y = np.frombuffer(places, np.float32).reshape(-1, 2).T
+    rows = (np.flatnonzero(np.hypot(x[a] - x, y[a] - y) <= range_m) + a * len(x) for a in range(len(x)))
+    return np.concatenate(list(rows))
+
+
+def _reversed(links: np.ndarray, size: int) -> np.ndarray:
+    return links % size * size + links // size
+
+
+def _table(size: int, links: np.ndarray, values: np.ndarray | float) -> np.ndarray:
+    table = np.zeros(size * size, np.float32)
+    table[links] = values
+    return table.reshape(size, size)
 
 
 def _are_alike(heard: np.ndarray, links: np.ndarray) -> bool:
