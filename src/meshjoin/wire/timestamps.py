@@ -125,7 +125,7 @@ def _code_time(coder: Coder, chances: list[int], span: range, beat: Beat, ts: in
         is_lost = 8 * abs(errors[0]) > gap_ms and is_jump(wander.spread, errors[0] * ONE)
         shift_ms, level = divmod(learnt.level, ONE)
         is_calm = not (errors[0] or level or wander.slope or wander.sign or wander.seen == 1)
-        due_ms, wander = due_ms + shift_ms, None if is_calm else learnt._replace(level=level)
+        due_ms, wander = due_ms + shift_ms, None if is_calm else Trend(level, *learnt[1:])
     elif coder.flag(chances, Question.IS_EXACT, ts == due_ms):
         ts, is_lost = due_ms, False
     else:
