@@ -88,7 +88,7 @@ def test_a_model_that_outgrows_its_room_forgets_the_least_recent_sources():
     for source in range(50):
         span = (start_ms := source % 5 * ROUND_MS), start_ms + ROUND_MS
         model.code(Encoder(), source, 0, Shape(PERIOD_MS, 1), span, ((start_ms, (source,)),))
-    model.trim(0, 200)
+    model.make_fit(200)
     assert 150 < model.size_bytes <= 200 and model.tracks.keys() >= set(range(4, 50, 5))
-    model.trim(6 * ROUND_MS, 200)
+    model.forget_before(6 * ROUND_MS)
     assert model.size_bytes == Model().size_bytes

@@ -18,7 +18,7 @@ from dataclasses import dataclass, field
 from meshjoin.net.pools import Pool
 from meshjoin.net.ports import NEVER
 from meshjoin.node.fragments import Fragments
-from meshjoin.wire.batch import Batch, LinkState, write_batch
+from meshjoin.wire.batch import ALL_ROOM, Batch, LinkState, write_batch
 from meshjoin.wire.bits import BitWriter
 from meshjoin.wire.codec import ROUND_BITS
 from meshjoin.wire.facts import held_bytes
@@ -26,16 +26,17 @@ from meshjoin.wire.frame import Frame
 from meshjoin.wire.messages import Packed, Wave
 
 NAMED_ROUNDS = 1 << ROUND_BITS
+_PATIENT_ROUNDS = 8  # without a poll, after which a model may take one more part of its room
 _SENT_BYTES = 12  # kept with a wave: its promise, its round and its expiry
 _FRAME_BYTES = 5  # and with each of its frames: its number and its counter
 
 
 def pack(batch: Batch, plan: Fragments) -> Packed:
-    return _packed(batch, plan)[0]
+    return _packed(batch, plan, ALL_ROOM)[0]
 
 
-def _packed(batch: Batch, plan: Fragments) -> tuple[Packed, LinkState]:
-    state = write_batch(out := BitWriter(), batch, plan)
+def _packed(batch: Batch, plan: Fragments, room: int) -> tuple[Packed, LinkState]:
+    state = write_batch(out := BitWriter(), batch, plan, None, room)
     return Packed(0, batch.end_ms, plan.checksum, out.to_bytes()), state
 
 
@@ -68,6 +69,8 @@ class Context:
         self._pool, self._size_bytes = pool, 0
         self._oldest_context_ms = (NAMED_ROUNDS + 1) * longest_round_ms  # that a parent would read against
         self._era_ms, self._round_ms = now_ms, 0
+        self._room = self._parents_room = ALL_ROOM  # for the latest round's model, and as far as is known
+        self._unpolled_rounds = _PATIENT_ROUNDS
 
     def note_round_length(self, now_ms: int, round_ms: int) -> bool:
         """Returns whether that begins an era."""
@@ -87,28 +90,47 @@ class Context:
         )
 
     def in_full(self, batch: Batch, plan: Fragments) -> Packed:
-        packed, state = _packed(batch, plan)
-        self._keep(state)
-        return packed
+        self._choose_room(plan)
+        return self._start_again(batch, plan)
 
     def relative(self, batch: Batch, plan: Fragments) -> tuple[int, int, int]:
         """The round's number, the bits, and how many they are."""
-        self._keep(write_batch(out := BitWriter(), batch, plan, self._state))
+        self._choose_room(plan)
+        self._keep(write_batch(out := BitWriter(), batch, plan, self._state, self._room))
         return batch.end_ms // plan.round_ms, out.bits, out.length
 
     def again_in_full(self, sent: SentWave) -> Packed:
         """A parent that takes this forgets all earlier waves, so the next must rest on it alone."""
-        if sent.wave.relative and self._state and self._state.last.end_ms == sent.batch.end_ms:
-            return self.in_full(sent.batch, sent.plan)
-        return sent.packed()
+        if not (sent.wave.relative and self._state and self._state.last.end_ms == sent.batch.end_ms):
+            return sent.packed()
+        if 0 < self._unpolled_rounds <= _PATIENT_ROUNDS // 2:  # so soon again: it lacks the room
+            used = self._state.model.size_bytes * ALL_ROOM // max(sent.plan.model_bytes, 1)
+            self._parents_room = min(self._room, used) * 2 // 3
+        self._unpolled_rounds = 0
+        return self._start_again(sent.batch, sent.plan)
 
     def forget(self) -> None:
         self._pool.give_back(self._size_bytes)
         self._state, self._size_bytes = None, 0
 
+    def _choose_room(self, plan: Fragments) -> None:
+        """Once for a round, so that all the full forms of its batch leave the same model."""
+        self._unpolled_rounds += 1
+        if self._unpolled_rounds > 2 * _PATIENT_ROUNDS:
+            self._unpolled_rounds, self._parents_room = _PATIENT_ROUNDS, min(self._parents_room + 1, ALL_ROOM)
+        pool, model_bytes = self._pool, self._state.model.size_bytes if self._state else 0
+        # An eighth is left for the children's contexts to grow, and for what is not the model.
+        free_bytes = pool.capacity_bytes * 7 // 8 - pool.used_bytes + model_bytes
+        self._room = max(0, min(self._parents_room, free_bytes * ALL_ROOM // max(plan.model_bytes, 1)))
+
+    def _start_again(self, batch: Batch, plan: Fragments) -> Packed:
+        packed, state = _packed(batch, plan, self._room)
+        self._keep(state)
+        return packed
+
     def _keep(self, state: LinkState) -> None:
         self.forget()
-        if 2 * state.size_bytes <= self._pool.capacity_bytes and self._pool.take(state.size_bytes):
+        if 2 * state.last.size_bytes <= self._pool.capacity_bytes and self._pool.take(state.size_bytes):
             self._state, self._size_bytes = state, state.size_bytes
 
 

@@ -33,6 +33,7 @@ Groups = dict[int, tuple[int, ...]]
 Sets = tuple[int, int, int]
 """Of a batch: blank, held and wanted."""
 
+ALL_ROOM = 16
 NOISY_BITS = 4  # a total is taken to change from one window to the next in all but so many of its bits
 
 
@@ -123,13 +124,16 @@ class Layout(Protocol):
 
 
 _NOTHING = LinkState(Batch(0), Model(), None)
-_IS_CONFIRMED = 0, CERTAIN // 16, CERTAIN
+_USUALLY = 0, CERTAIN // 16, CERTAIN
 _LIKELY = 0, CERTAIN // 256, CERTAIN
 _UNLIKELY = 0, CERTAIN * 3 // 4, CERTAIN
 
 
-def write_batch(out: BitWriter, batch: Batch, layout: Layout, state: LinkState | None = None) -> LinkState:
-    """Relative to `state`, which is of the round before, or else in full. Returns the next state."""
+def write_batch(
+    out: BitWriter, batch: Batch, layout: Layout, state: LinkState | None = None, room: int = ALL_ROOM
+) -> LinkState:
+    """Relative to `state`, which is of the round before, or else in full. Returns the next state, whose
+    model takes at most so many parts of `layout.model_bytes`."""
     context, covered = (state or _NOTHING).last, batch.covered
     _write_sets(out, batch, layout, state or _NOTHING)
     for window_ms, among in layout.long_windows(batch.end_ms).items():
@@ -148,7 +152,7 @@ def write_batch(out: BitWriter, batch: Batch, layout: Layout, state: LinkState |
                 last_flags[output[0]] = flags
     if not batch.tuples:
         return _next_state(batch, layout, state, None)
-    model = _code_tuples(encoder := Encoder(), batch, layout, state)
+    model = _code_tuples(encoder := Encoder(), batch, layout, state, room)
     encoder.close(out)
     return _next_state(batch, layout, state, model)
 
@@ -185,7 +189,7 @@ def follow_batch(
     if not batch.held | batch.wanted:
         return batch, _next_state(batch, layout, state, None)
     batch.tuples = dict.fromkeys(members(batch.held | batch.wanted), ())
-    model = _code_tuples(decoder := Decoder(source), batch, layout, state)
+    model = _code_tuples(decoder := Decoder(source), batch, layout, state, 0)
     decoder.close()
     return batch, _next_state(batch, layout, state, model)
 
@@ -221,7 +225,7 @@ def _read_sets(source: BitReader, end_ms: int, layout: Layout, state: LinkState)
     return Batch(end_ms, covered, blank, held, wanted)
 
 
-def _code_tuples(coder: Coder, batch: Batch, layout: Layout, state: LinkState | None) -> Model:
+def _code_tuples(coder: Coder, batch: Batch, layout: Layout, state: LinkState | None, room: int) -> Model:
     """A decoder fills the batch's tuples in. Returns the model that has learnt them."""
     agreed = _agreed(coder, batch.end_ms, layout, state) if state else _NOTHING
     model, last, start_ms = Model(agreed.model), agreed.last, batch.end_ms - layout.round_ms
@@ -242,6 +246,8 @@ def _code_tuples(coder: Coder, batch: Batch, layout: Layout, state: LinkState | 
         table, shape = layout.table_of[source], layout.shape_of(source)
         readings = model.code(coder, source, table, shape, (from_ms, batch.end_ms), given)
         batch.tuples[source] = batch.tuples[source] or earlier + readings
+    room = ALL_ROOM if coder.symbol(_USUALLY, room == ALL_ROOM) else coder.uniform(ALL_ROOM, room)
+    model.make_fit(layout.model_bytes * room // ALL_ROOM)
     return model
 
 
@@ -260,7 +266,7 @@ def _agreed(coder: Coder, end_ms: int, layout: Layout, state: LinkState) -> Link
     a code begins by saying what it rests on: nothing; all that has crossed since a certain full batch; or the
     last code, with no full batch since. By induction, ends that agree on that have the same state."""
     is_confirmed = state.full_ms is None and bool(state.model.tracks)
-    if coder.symbol(_IS_CONFIRMED, is_confirmed):
+    if coder.symbol(_USUALLY, is_confirmed):
         if not is_confirmed:
             raise OutOfStep("the sender has learnt from batches before the last full one")
         return state
@@ -276,10 +282,12 @@ def _next_state(batch: Batch, layout: Layout, state: LinkState | None, model: Mo
     """`model` is given if the batch has tuples."""
     end_ms, next_ms = batch.end_ms, batch.end_ms + layout.round_ms
     full_ms = end_ms if state is None else None if model else state.full_ms
-    if model is None and (model := (state or _NOTHING).model).tracks:
-        model = Model(model)
-    if model.tracks:
-        model.trim(end_ms - KEPT_ROUNDS * layout.round_ms, layout.model_bytes)
+    if model is None and (before := (state or _NOTHING).model).tracks:
+        model = Model(before)
+    if model is None:
+        model = _NOTHING.model
+    else:
+        model.forget_before(end_ms - KEPT_ROUNDS * layout.round_ms)
     # One that only passes is kept if it was held a round ago, and so is likely to be held in the next.
     held_before = state.last.held if state else 0
     tuples = {

@@ -84,16 +84,18 @@ class Model:
         self.tracks[source] = self._latest[table] = Track(end_ms, beat, tuple(trends), size_bytes)
         return given or tuple(zip(times, zip(*columns, strict=True), strict=True))
 
-    def trim(self, oldest_ms: int, most_bytes: int) -> None:
-        """Forgets the sources that have long been silent, and then the least recent until the rest fit."""
+    def forget_before(self, oldest_ms: int) -> None:
         self.tracks = {source: track for source, track in self.tracks.items() if track.end_ms >= oldest_ms}
+        if not self.tracks:
+            self._chances, self._latest, self._distances = list(FIRST_CHANCES), {}, {}
+
+    def make_fit(self, most_bytes: int) -> None:
+        """Forgets the least recent sources, and of equally recent ones always the same."""
         if (excess_bytes := self.size_bytes - most_bytes) > 0:
             for source in sorted(self.tracks, key=lambda source: (self.tracks[source].end_ms, source)):
                 excess_bytes -= self.tracks.pop(source).size_bytes
                 if excess_bytes <= 0:
                     break
-        if not self.tracks:
-            self._chances, self._latest, self._distances = list(FIRST_CHANCES), {}, {}
 
     def _begin(self, coder: Coder, table: int, like: Track | None, columns: list[list[int]]) -> list[Trend]:
         trends, distances = [], []
