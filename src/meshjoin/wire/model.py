@@ -12,12 +12,13 @@ from meshjoin.wire.bell import ONE, code_near
 from meshjoin.wire.bits import Malformed
 from meshjoin.wire.predictor import TREND_BYTES, Trend, code_values, learn_spread
 from meshjoin.wire.rangecode import Coder
-from meshjoin.wire.timestamps import FIRST_CHANCES, Beat, code_panes, code_times
+from meshjoin.wire.timestamps import FIRST_CHANCES, WANDER_BYTES, Beat, code_panes, code_times
 
 Reading = tuple[int, Values]
 Readings = tuple[Reading, ...]
 
 KEPT_ROUNDS = 15  # for which a source is remembered after its last tuple
+_LEVEL_BYTES = 2
 _FIRST_DISTANCE = 400 * ONE  # of a value from zero, with nothing to go by
 _NEIGHBOUR_DISTANCE = 24 * ONE  # and from a neighbour's
 
@@ -38,13 +39,40 @@ class Track(NamedTuple):
     trends: tuple[Trend, ...]
     size_bytes: int
 
+    def in_brief(self) -> "Sketch":
+        beat = self.beat and Beat(self.beat.last_ms, self.beat.gap_ms)
+        levels = tuple((trend.level + trend.slope + ONE // 2) // ONE for trend in self.trends)
+        wanders = bool(self.beat and self.beat.wander)
+        spared_bytes = (TREND_BYTES - _LEVEL_BYTES) * len(levels) + WANDER_BYTES * wanders
+        return Sketch(self.end_ms, beat, levels, wanders, self.size_bytes - spared_bytes)
+
+
+class Sketch(NamedTuple):
+    """What is most worth keeping of a track, where there is no room for all of it."""
+
+    end_ms: int
+    beat: Beat | None
+    levels: Values
+    wanders: bool
+    size_bytes: int
+
+    def filled_in(self, like: Track) -> Track:
+        beat, wander = self.beat, like.beat.wander if self.wanders and like.beat else None
+        if beat and wander:
+            beat = Beat(beat.last_ms, beat.gap_ms, wander._replace(level=0, slope=0))
+        trends = (
+            trend._replace(level=level * ONE, slope=0, sign=0)
+            for level, trend in zip(self.levels, like.trends, strict=True)
+        )
+        return Track(self.end_ms, beat, tuple(trends), 0)
+
 
 class Model:
     __slots__ = ("_chances", "_distances", "_latest", "tracks")
 
     def __init__(self, before: "Model | None" = None) -> None:
         """A copy of `before`, which stays as it is."""
-        self.tracks: dict[int, Track] = dict(before.tracks) if before else {}
+        self.tracks: dict[int, Track | Sketch] = dict(before.tracks) if before else {}
         self._chances: list[int] = list(before._chances if before else FIRST_CHANCES)
         # By table: its last track, and how far a new source's first values tend to be from that.
         self._latest: dict[int, Track] = dict(before._latest) if before else {}
@@ -61,6 +89,8 @@ class Model:
     ) -> Readings:
         """All the source's readings of the span, of which there is at least one. A decoder is given none."""
         (start_ms, end_ms), track, like = span, self.tracks.get(source), self._latest.get(table)
+        if isinstance(track, Sketch):
+            track = track.filled_in(self._latest[table])
         times, beat = [ts for ts, _ in given], None
         if shape.pane_ms:
             usual = max(1, (2 * shape.pane_ms + shape.period_ms) // (2 * shape.period_ms))
@@ -90,12 +120,18 @@ class Model:
             self._chances, self._latest, self._distances = list(FIRST_CHANCES), {}, {}
 
     def make_fit(self, most_bytes: int) -> None:
-        """Forgets the least recent sources, and of equally recent ones always the same."""
-        if (excess_bytes := self.size_bytes - most_bytes) > 0:
-            for source in sorted(self.tracks, key=lambda source: (self.tracks[source].end_ms, source)):
-                excess_bytes -= self.tracks.pop(source).size_bytes
-                if excess_bytes <= 0:
-                    break
+        """Tracks become sketches, and then sketches go. Both begin with the least recent."""
+        if (excess_bytes := self.size_bytes - most_bytes) <= 0:
+            return
+        tracks = self.tracks
+        order = sorted(tracks, key=lambda source: (tracks[source].end_ms, source))
+        for source in order:
+            if excess_bytes > 0 and isinstance(track := tracks[source], Track):
+                tracks[source] = sketch = track.in_brief()
+                excess_bytes -= track.size_bytes - sketch.size_bytes
+        for source in order:
+            if excess_bytes > 0:
+                excess_bytes -= tracks.pop(source).size_bytes
 
     def _begin(self, coder: Coder, table: int, like: Track | None, columns: list[list[int]]) -> list[Trend]:
         trends, distances = [], []

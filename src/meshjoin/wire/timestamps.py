@@ -18,7 +18,7 @@ MAX_READINGS = 4_096
 
 _BEAT_BYTES = 2  # the phase, if the period is under a minute
 _GAP_BYTES = 3
-_WANDER_BYTES = TREND_BYTES - 2  # its level is under a millisecond
+WANDER_BYTES = TREND_BYTES - 2  # its level is under a millisecond
 _FIRST_ERROR_ORDER = 8
 _FIRST_GAIN = 16  # a clock is steadier than the weather
 
@@ -55,7 +55,7 @@ class Beat(NamedTuple):
 
     def size_bytes(self, period_ms: int) -> int:
         phase_bytes = _BEAT_BYTES if max(period_ms, self.gap_ms) < 1 << 16 else 2 * _BEAT_BYTES
-        return phase_bytes + _GAP_BYTES * (self.gap_ms != period_ms) + _WANDER_BYTES * bool(self.wander)
+        return phase_bytes + _GAP_BYTES * (self.gap_ms != period_ms) + WANDER_BYTES * bool(self.wander)
 
 
 def code_panes(coder: Coder, chances: list[int], panes: range, usual: int, times: list[int]) -> list[int]:
