@@ -288,16 +288,11 @@ def _next_state(batch: Batch, layout: Layout, state: LinkState | None, model: Mo
         model = _NOTHING.model
     else:
         model.forget_before(end_ms - KEPT_ROUNDS * layout.round_ms)
-    # One that only passes is kept if it was held a round ago, and so is likely to be held in the next.
-    held_before = state.last.held if state else 0
     tuples = {
         source: earlier
         for source, kept in batch.tuples.items()
         if (from_ms := layout.tuple_start_ms(source, next_ms)) < end_ms
-        and (
-            not _only_passes(batch, source, layout)
-            or (held_before >> source & 1 and from_ms >= end_ms - layout.round_ms)
-        )
+        and not _only_passes(batch, source, layout)
         and (earlier := since(kept, from_ms))
     }
     last = Batch(end_ms, batch.covered, *batch.sets, tuples, dict(batch.flags), dict(batch.totals))

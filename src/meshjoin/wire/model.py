@@ -120,18 +120,19 @@ class Model:
             self._chances, self._latest, self._distances = list(FIRST_CHANCES), {}, {}
 
     def make_fit(self, most_bytes: int) -> None:
-        """Tracks become sketches, and then sketches go. Both begin with the least recent."""
-        if (excess_bytes := self.size_bytes - most_bytes) <= 0:
+        """The least recent give way first. A sketch saves nearly as many bits as a track, in half the RAM,
+        so tracks are kept only while the model takes under half its room."""
+        if 2 * (size_bytes := self.size_bytes) <= most_bytes:
             return
         tracks = self.tracks
         order = sorted(tracks, key=lambda source: (tracks[source].end_ms, source))
         for source in order:
-            if excess_bytes > 0 and isinstance(track := tracks[source], Track):
+            if 2 * size_bytes > most_bytes and isinstance(track := tracks[source], Track):
                 tracks[source] = sketch = track.in_brief()
-                excess_bytes -= track.size_bytes - sketch.size_bytes
+                size_bytes -= track.size_bytes - sketch.size_bytes
         for source in order:
-            if excess_bytes > 0:
-                excess_bytes -= tracks.pop(source).size_bytes
+            if size_bytes > most_bytes:
+                size_bytes -= tracks.pop(source).size_bytes
 
     def _begin(self, coder: Coder, table: int, like: Track | None, columns: list[list[int]]) -> list[Trend]:
         trends, distances = [], []
