@@ -6,7 +6,7 @@ import pytest
 
 from meshjoin.deployment import VALUE_MAX, VALUE_MIN
 from meshjoin.node.join import merge
-from meshjoin.wire.batch import Batch, OutOfStep, follow_batch, read_batch, since, write_batch
+from meshjoin.wire.batch import ALL_ROOM, Batch, OutOfStep, follow_batch, read_batch, since, write_batch
 from meshjoin.wire.bits import BitReader, BitWriter, Malformed
 from tests.support.basin import (
     PERIOD_MS,
@@ -51,16 +51,16 @@ def test_round_after_round_a_parent_reads_what_its_child_had_or_knows_that_it_ca
     end_ms, relative, taken = 0, 0, logs(random, 120 * round_ms, round_ms)
     for _ in range(60):
         end_ms += round_ms * random.choice([1] * 9 + [2])
-        share = random.choice([0.9, 0.9, 0.1])
+        share, room = random.choice([0.9, 0.9, 0.1]), random.choice([ALL_ROOM] * 5 + [1, 1, 0])
         readings = {
             n: tuple(reading for reading in log if end_ms - 90_000 <= reading[0] < end_ms)
             for n, log in taken.items()
             if n == 1 or (n < 11 and random.random() < share)
         }
         batch, arrived = batch_of(plan, end_ms, readings), None
-        in_full = write_batch(full := BitWriter(), batch, plan)
+        in_full = write_batch(full := BitWriter(), batch, plan, None, room)
         if before and before.end_ms + round_ms == end_ms:
-            state = write_batch(out := BitWriter(), batch, plan, childs)
+            state = write_batch(out := BitWriter(), batch, plan, childs, room)
             childs = in_full if (is_polled := random.random() < 0.25) else state
             try:
                 if not is_polled or random.random() < 0.5:

@@ -19,7 +19,7 @@ def normal_bits(deviation):
     return log2(2 * pi * e * (deviation**2 + 1 / 12)) / 2
 
 
-def bits_for_each(times, *columns, pane_ms=0):
+def bits_for_each(times, *columns, pane_ms=0, room_bytes=999):
     """Round by round, and read back by a second model."""
     shape, rounds = Shape(PERIOD_MS, len(columns), pane_ms), {}
     for ts, *values in zip(times, *columns, strict=False):
@@ -27,10 +27,12 @@ def bits_for_each(times, *columns, pane_ms=0):
     sender, receiver, encoder = Model(), Model(), Encoder()
     for start_ms, readings in rounds.items():
         sender.code(encoder, 7, 0, shape, (start_ms, start_ms + ROUND_MS), tuple(readings))
+        sender.make_fit(room_bytes)
     encoder.close(out := BitWriter())
     decoder = Decoder(BitReader(out.bits, out.length))
     for start_ms, readings in rounds.items():
         assert receiver.code(decoder, 7, 0, shape, (start_ms, start_ms + ROUND_MS), ()) == tuple(readings)
+        receiver.make_fit(room_bytes)
     assert receiver.tracks == sender.tracks
     return out.length / sum(map(len, rounds.values()))
 
@@ -88,7 +90,13 @@ def test_a_model_that_outgrows_its_room_forgets_the_least_recent_sources():
     for source in range(50):
         span = (start_ms := source % 5 * ROUND_MS), start_ms + ROUND_MS
         model.code(Encoder(), source, 0, Shape(PERIOD_MS, 1), span, ((start_ms, (source,)),))
-    model.make_fit(200)
-    assert 150 < model.size_bytes <= 200 and model.tracks.keys() >= set(range(4, 50, 5))
+    assert 150 < model.make_fit(200) == model.size_bytes <= 200
+    assert model.tracks.keys() >= set(range(4, 50, 5))
     model.forget_before(6 * ROUND_MS)
     assert model.size_bytes == Model().size_bytes
+
+
+@pytest.mark.parametrize("times", ["skips", "jitter", "bursts"])
+def test_a_sketch_is_nearly_as_good_as_a_track(times):
+    run = TIMES[times][0], VALUES["noise"][0], VALUES["a walk"][0]
+    assert bits_for_each(*run, room_bytes=80) < bits_for_each(*run) + 0.5

@@ -35,8 +35,8 @@ class Budget(NamedTuple):
 
     @property
     def model_bytes(self) -> int:
-        """Of one link. The children's together are about as large as the parent's, and sets need room too."""
-        return self.contexts_bytes * 2 // 5
+        """Of one link, with the readings that it keeps. The children's together take more."""
+        return self.contexts_bytes // 4
 
     @classmethod
     def of(cls, ram_bytes: int) -> "Budget":

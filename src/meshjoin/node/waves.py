@@ -104,7 +104,7 @@ class Context:
         if not (sent.wave.relative and self._state and self._state.last.end_ms == sent.batch.end_ms):
             return sent.packed()
         if 0 < self._unpolled_rounds <= _PATIENT_ROUNDS // 2:  # so soon again: it lacks the room
-            used = self._state.model.size_bytes * ALL_ROOM // max(sent.plan.model_bytes, 1)
+            used = self._state.learnt_bytes * ALL_ROOM // max(sent.plan.model_bytes, 1)
             self._parents_room = min(self._room, used) * 2 // 3
         self._unpolled_rounds = 0
         return self._start_again(sent.batch, sent.plan)
@@ -118,9 +118,10 @@ class Context:
         self._unpolled_rounds += 1
         if self._unpolled_rounds > 2 * _PATIENT_ROUNDS:
             self._unpolled_rounds, self._parents_room = _PATIENT_ROUNDS, min(self._parents_room + 1, ALL_ROOM)
-        pool, model_bytes = self._pool, self._state.model.size_bytes if self._state else 0
-        # An eighth is left for the children's contexts to grow, and for what is not the model.
-        free_bytes = pool.capacity_bytes * 7 // 8 - pool.used_bytes + model_bytes
+        pool, state = self._pool, self._state
+        learnt_bytes = state.learnt_bytes if state else 0
+        # An eighth is left for sets, results and the children's contexts to grow.
+        free_bytes = pool.capacity_bytes * 7 // 8 - pool.used_bytes + learnt_bytes
         self._room = max(0, min(self._parents_room, free_bytes * ALL_ROOM // max(plan.model_bytes, 1)))
 
     def _start_again(self, batch: Batch, plan: Fragments) -> Packed:

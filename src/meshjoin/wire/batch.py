@@ -71,7 +71,7 @@ class Batch:
     def size_bytes(self) -> int:
         """What it takes of a node's RAM, packed."""
         size_bytes = 8 + (4 + len(self.flags) + len(self.read_earlier)) * _set_bytes(self.covered)
-        size_bytes += sum(2 + len(kept) * (3 + 2 * len(kept[0][1])) for kept in self.tuples.values())
+        size_bytes += sum(map(_tuple_bytes, self.tuples.values()))
         return size_bytes + sum(
             2 + 8 * len(row) for groups in self.totals.values() for row in groups.values()
         )
@@ -92,6 +92,11 @@ class LinkState:
     full_ms: int | None
     """The round of the full batch with which the model began, until the two ends have compared that."""
     earlier: Sets | None = None  # of the batch before the last, unless the last went in full
+
+    @property
+    def learnt_bytes(self) -> int:
+        """The part that the sender can limit."""
+        return self.model.size_bytes + sum(map(_tuple_bytes, self.last.tuples.values()))
 
     @cached_property
     def size_bytes(self) -> int:
@@ -133,7 +138,7 @@ def write_batch(
     out: BitWriter, batch: Batch, layout: Layout, state: LinkState | None = None, room: int = ALL_ROOM
 ) -> LinkState:
     """Relative to `state`, which is of the round before, or else in full. Returns the next state, whose
-    model takes at most so many parts of `layout.model_bytes`."""
+    model and readings take at most so many parts of `layout.model_bytes`."""
     context, covered = (state or _NOTHING).last, batch.covered
     _write_sets(out, batch, layout, state or _NOTHING)
     for window_ms, among in layout.long_windows(batch.end_ms).items():
@@ -151,10 +156,10 @@ def write_batch(
                 write_subset(out, flags ^ last_flags.get(output[0], 0) & covered, covered & among)
                 last_flags[output[0]] = flags
     if not batch.tuples:
-        return _next_state(batch, layout, state, None)
-    model = _code_tuples(encoder := Encoder(), batch, layout, state, room)
+        return _next_state(batch, layout, state, None, 0)
+    learnt = _code_tuples(encoder := Encoder(), batch, layout, state, room)
     encoder.close(out)
-    return _next_state(batch, layout, state, model)
+    return _next_state(batch, layout, state, *learnt)
 
 
 def read_batch(source: BitReader, end_ms: int, layout: Layout, state: LinkState | None) -> Batch:
@@ -187,11 +192,11 @@ def follow_batch(
                 if flags:
                     batch.flags[output] = flags
     if not batch.held | batch.wanted:
-        return batch, _next_state(batch, layout, state, None)
+        return batch, _next_state(batch, layout, state, None, 0)
     batch.tuples = dict.fromkeys(members(batch.held | batch.wanted), ())
-    model = _code_tuples(decoder := Decoder(source), batch, layout, state, 0)
+    learnt = _code_tuples(decoder := Decoder(source), batch, layout, state, 0)
     decoder.close()
-    return batch, _next_state(batch, layout, state, model)
+    return batch, _next_state(batch, layout, state, *learnt)
 
 
 def since(readings: Readings, start_ms: int) -> Readings:
@@ -225,8 +230,10 @@ def _read_sets(source: BitReader, end_ms: int, layout: Layout, state: LinkState)
     return Batch(end_ms, covered, blank, held, wanted)
 
 
-def _code_tuples(coder: Coder, batch: Batch, layout: Layout, state: LinkState | None, room: int) -> Model:
-    """A decoder fills the batch's tuples in. Returns the model that has learnt them."""
+def _code_tuples(
+    coder: Coder, batch: Batch, layout: Layout, state: LinkState | None, room: int
+) -> tuple[Model, int]:
+    """A decoder fills the batch's tuples in. Returns the model that has learnt them, and its room."""
     agreed = _agreed(coder, batch.end_ms, layout, state) if state else _NOTHING
     model, last, start_ms = Model(agreed.model), agreed.last, batch.end_ms - layout.round_ms
     for source, given in sorted(batch.tuples.items()):
@@ -247,8 +254,7 @@ def _code_tuples(coder: Coder, batch: Batch, layout: Layout, state: LinkState | 
         readings = model.code(coder, source, table, shape, (from_ms, batch.end_ms), given)
         batch.tuples[source] = batch.tuples[source] or earlier + readings
     room = ALL_ROOM if coder.symbol(_USUALLY, room == ALL_ROOM) else coder.uniform(ALL_ROOM, room)
-    model.make_fit(layout.model_bytes * room // ALL_ROOM)
-    return model
+    return model, layout.model_bytes * room // ALL_ROOM
 
 
 def _only_passes(batch: Batch, source: int, layout: Layout) -> bool:
@@ -278,25 +284,29 @@ def _agreed(coder: Coder, end_ms: int, layout: Layout, state: LinkState) -> Link
     return state
 
 
-def _next_state(batch: Batch, layout: Layout, state: LinkState | None, model: Model | None) -> LinkState:
-    """`model` is given if the batch has tuples."""
-    end_ms, next_ms = batch.end_ms, batch.end_ms + layout.round_ms
-    full_ms = end_ms if state is None else None if model else state.full_ms
-    if model is None and (before := (state or _NOTHING).model).tracks:
-        model = Model(before)
-    if model is None:
-        model = _NOTHING.model
-    else:
+def _next_state(
+    batch: Batch, layout: Layout, state: LinkState | None, learnt: Model | None, room_bytes: int
+) -> LinkState:
+    """`learnt` is given if the batch has tuples. The model has the first claim to the room."""
+    end_ms, before = batch.end_ms, state or _NOTHING
+    full_ms = end_ms if state is None else None if learnt else state.full_ms
+    model, tuples = learnt or (Model(before.model) if before.model.tracks else _NOTHING.model), {}
+    if model.tracks:
         model.forget_before(end_ms - KEPT_ROUNDS * layout.round_ms)
-    tuples = {
-        source: earlier
-        for source, kept in batch.tuples.items()
-        if (from_ms := layout.tuple_start_ms(source, next_ms)) < end_ms
-        and not _only_passes(batch, source, layout)
-        and (earlier := since(kept, from_ms))
-    }
+    if learnt:
+        room_bytes -= model.make_fit(room_bytes)
+    for source, kept in sorted(batch.tuples.items()):
+        from_ms = layout.tuple_start_ms(source, end_ms + layout.round_ms)
+        if from_ms < end_ms and not _only_passes(batch, source, layout) and (rest := since(kept, from_ms)):
+            room_bytes -= _tuple_bytes(rest)
+            if room_bytes >= 0:
+                tuples[source] = rest
     last = Batch(end_ms, batch.covered, *batch.sets, tuples, dict(batch.flags), dict(batch.totals))
     return LinkState(last, model, full_ms, state.last.sets if state else None)
+
+
+def _tuple_bytes(kept: Readings) -> int:
+    return 2 + len(kept) * (3 + 2 * len(kept[0][1]))
 
 
 def _set_bytes(sources: int) -> int:

@@ -18,6 +18,7 @@ Reading = tuple[int, Values]
 Readings = tuple[Reading, ...]
 
 KEPT_ROUNDS = 15  # for which a source is remembered after its last tuple
+_SOURCE_BYTES = 3  # its number, and the round of its last tuple
 _LEVEL_BYTES = 2
 _FIRST_DISTANCE = 400 * ONE  # of a value from zero, with nothing to go by
 _NEIGHBOUR_DISTANCE = 24 * ONE  # and from a neighbour's
@@ -35,7 +36,7 @@ class Track(NamedTuple):
     """One source."""
 
     end_ms: int  # of its last tuple
-    beat: Beat | None
+    beat: Beat | None  # its last time counts from `end_ms`, and its gap from the period
     trends: tuple[Trend, ...]
     size_bytes: int
 
@@ -100,7 +101,8 @@ class Model:
         else:
             beats = range(start_ms, end_ms, shape.period_ms)
             if track and track.beat:
-                beat = track.beat.before(start_ms) if track.end_ms > start_ms else track.beat
+                beat = track.beat.shifted(track.end_ms, shape.period_ms)
+                beat = beat.before(start_ms) if track.end_ms > start_ms else beat
             times, beat = code_times(coder, self._chances, beats, beat, like.beat if like else None, times)
         columns = [[values[at] for _, values in given] or [0] * len(times) for at in range(shape.columns)]
         if track:
@@ -110,7 +112,10 @@ class Model:
             trends = self._begin(coder, table, like, columns)
         if not all(min(values) >= VALUE_MIN and max(values) <= VALUE_MAX for values in columns):
             raise Malformed("a value that no sensor can have measured")
-        size_bytes = 2 + TREND_BYTES * shape.columns + (beat.size_bytes(shape.period_ms) if beat else 0)
+        size_bytes = (
+            _SOURCE_BYTES + TREND_BYTES * shape.columns + (beat.size_bytes(shape.period_ms) if beat else 0)
+        )
+        beat = beat and beat.shifted(-end_ms, -shape.period_ms)
         self.tracks[source] = self._latest[table] = Track(end_ms, beat, tuple(trends), size_bytes)
         return given or tuple(zip(times, zip(*columns, strict=True), strict=True))
 
@@ -119,11 +124,11 @@ class Model:
         if not self.tracks:
             self._chances, self._latest, self._distances = list(FIRST_CHANCES), {}, {}
 
-    def make_fit(self, most_bytes: int) -> None:
+    def make_fit(self, most_bytes: int) -> int:
         """The least recent give way first. A sketch saves nearly as many bits as a track, in half the RAM,
-        so tracks are kept only while the model takes under half its room."""
+        so tracks are kept only while the model takes under half its room. Returns what it takes."""
         if 2 * (size_bytes := self.size_bytes) <= most_bytes:
-            return
+            return size_bytes
         tracks = self.tracks
         order = sorted(tracks, key=lambda source: (tracks[source].end_ms, source))
         for source in order:
@@ -133,6 +138,7 @@ class Model:
         for source in order:
             if size_bytes > most_bytes:
                 size_bytes -= tracks.pop(source).size_bytes
+        return size_bytes
 
     def _begin(self, coder: Coder, table: int, like: Track | None, columns: list[list[int]]) -> list[Trend]:
         trends, distances = [], []

@@ -49,6 +49,9 @@ class Beat(NamedTuple):
     def jitter_ms(self) -> int:
         return self.wander.spread // ONE if self.wander else 0
 
+    def shifted(self, time_ms: int, gap_ms: int) -> "Beat":
+        return Beat(self.last_ms + time_ms, self.gap_ms + gap_ms, self.wander)
+
     def before(self, start_ms: int) -> "Beat":
         """For a span that has been coded already."""
         return self._replace(last_ms=start_ms - 1 - (start_ms - 1 - self.last_ms) % self.gap_ms)
