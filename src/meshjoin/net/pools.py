@@ -36,7 +36,7 @@ class Budget(NamedTuple):
     @property
     def model_bytes(self) -> int:
         """Of one link, with the readings that it keeps. The children's together take more."""
-        return self.contexts_bytes // 4
+        return self.contexts_bytes * 2 // 5
 
     @classmethod
     def of(cls, ram_bytes: int) -> "Budget":
