@@ -17,10 +17,11 @@ ends have learnt since the link's last full batch.
 
 from bisect import bisect_left
 from dataclasses import dataclass, field
-from functools import cached_property
+from functools import cached_property, lru_cache
+from itertools import pairwise
 from typing import Protocol, cast
 
-from meshjoin.wire.bits import BitReader, BitWriter, Malformed
+from meshjoin.wire.bits import BitReader, BitWriter, Malformed, golomb_bits, zigzag
 from meshjoin.wire.model import KEPT_ROUNDS, Model, Shape
 from meshjoin.wire.model import Readings as Readings
 from meshjoin.wire.rangecode import CERTAIN, Coder, Decoder, Encoder
@@ -71,7 +72,7 @@ class Batch:
     def size_bytes(self) -> int:
         """What it takes of a node's RAM, packed."""
         size_bytes = 8 + (4 + len(self.flags) + len(self.read_earlier)) * _set_bytes(self.covered)
-        size_bytes += sum(2 + len(kept) * (3 + 2 * len(kept[0][1])) for kept in self.tuples.values())
+        size_bytes += sum(map(_tuple_bytes, self.tuples.values()))
         return size_bytes + sum(
             2 + 8 * len(row) for groups in self.totals.values() for row in groups.values()
         )
@@ -297,6 +298,18 @@ def _next_state(batch: Batch, layout: Layout, state: LinkState | None, model: Mo
     }
     last = Batch(end_ms, batch.covered, *batch.sets, tuples, dict(batch.flags), dict(batch.totals))
     return LinkState(last, model, full_ms, state.last.sets if state else None)
+
+
+@lru_cache(maxsize=4_096)  # a tuple is weighed at each merge on its path
+def _tuple_bytes(kept: Readings) -> int:
+    """Its source, its first time and its first values. Then for the times and each column: the least step, a
+    width, and each step's excess over the least in that width."""
+    bits = 0
+    for numbers in zip(*((ts, *values) for ts, values in kept), strict=True):
+        if steps := [later - earlier for earlier, later in pairwise(numbers)]:
+            least = min(steps)
+            bits += golomb_bits(zigzag(least), 2) + 5 + len(steps) * (max(steps) - least).bit_length()
+    return 5 + 2 * len(kept[0][1]) + (bits + 7) // 8
 
 
 def _set_bytes(sources: int) -> int:
