@@ -7,7 +7,7 @@ raises UnreadableStore, or is shown an old copy or none, until the base has rebu
 import sqlite3
 import threading
 from collections.abc import Callable, Iterator
-from contextlib import closing, contextmanager, nullcontext
+from contextlib import closing, contextmanager
 from pathlib import Path
 from typing import TypeVar
 
@@ -26,7 +26,7 @@ class Reader:
         self._generation: object = None
 
     def mending(self, read: Callable[[], T]) -> T:
-        """`read` may be called twice."""
+        """`read` may be called several times."""
         if getattr(self._local, "is_reading", False) or not (copies := Copies.of(self._path)):
             return read()
 
@@ -81,5 +81,4 @@ class Reader:
         return self._local.db
 
     def _connect(self) -> sqlite3.Connection:
-        with copies.replacing if (copies := Copies.of(self._path)) else nullcontext():
-            return connect_to_read(self._path)
+        return copies.connect() if (copies := Copies.of(self._path)) else connect_to_read(self._path)
