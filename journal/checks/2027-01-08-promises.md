@@ -85,7 +85,7 @@ The two fixes that this check made, `e225b8cf` and `7af1d393`, were afterwards r
 
 ## After the last fix, at `f0bb0062`
 
-Four fresh records, by the same recorders and checkers, while the whole suite ran beside them.
+Four fresh records, by the same recorders and checkers, while the whole suite ran beside them. Only [a button of the console](../bugs/api/submit-becomes-discard.md) has changed since.
 
 | seed | nodes | befell the base | windows | rows | broken |
 |---|---|---|---|---|---|

@@ -64,3 +64,8 @@ A test counts by the mean of its cases, so a new saved trial is slow unasked. A 
 | slow from 1 s, with some new tests unlisted | 45 | 4 min 26 s |
 | the same, with 206 more unlisted, which took 626 of the 1,347 s | 45 to 70 | 6 min 20 s |
 | with those listed | 60 to 70 | 4 min 32 s |
+
+## Timed
+
+`.ci/run` in a clean clone of `f0bb0062` took 11 min 49 s on 32 cores, installing included, for 4,800 tests, with four recorded meshes beside it for the first half.
+At `bde35795` it took 16 min 2 s, while other trials used a quarter to a third of the cores.

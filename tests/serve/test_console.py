@@ -73,6 +73,18 @@ def test_a_storm_night(live, page):
     assert re.fullmatch(r"tonight-.*-r[1-9]\d*-complete.csv", download.value.suggested_filename)
 
 
+def test_typing_does_not_turn_the_button_that_submits_into_the_one_that_discards(live, page):
+    page.goto(live.access.console_url)
+    page.locator("button.query").click()
+    press(page, "Replace")
+    submits = page.locator("[data-key=editor] button.primary").element_handle()
+    discards = page.get_by_role("button", name="Discard")
+    expect(discards).to_have_count(0)
+    page.get_by_label("SQL").fill(flood(mm=12))
+    expect(discards).to_be_visible()
+    assert submits.inner_text() == "Replace"
+
+
 def test_a_query_is_paused_resumed_replaced_and_dropped(live, page):
     page.goto(live.access.console_url)
     page.locator("button.query").click()

@@ -50,3 +50,4 @@
 | [viewer-releases-a-place](viewer-releases-a-place.md) | A viewer could release the place of a client with the operator's token | In `clients.cursor`, a viewer's name begins with `viewer:`. |
 | [watch-hung-up-on-its-reports](watch-hung-up-on-its-reports.md) | A lagging watcher missed a run's last reports | A watcher has two connections for up to a second, and holds the cursor back for that much longer. |
 | [watch-spoke-for-every-query](watch-spoke-for-every-query.md) | `query watch NAME` set a cursor for every query | None. |
+| [submit-becomes-discard](submit-becomes-discard.md) | The first keystroke turned the editor's Replace button into Discard | None. |

@@ -110,7 +110,8 @@ export function editorPanel(editor) {
         ),
         h(
           ".row",
-          editor.sql !== editor.original && h("button", { onclick: () => discard(editor) }, "Discard"),
+          // Only hidden: `patch` goes by position, and would make it of the next button in mid-click.
+          h("button", { hidden: editor.sql === editor.original, onclick: () => discard(editor) }, "Discard"),
           h(
             "button.primary",
             { disabled, onclick: () => attempt(() => submit(editor)) },
