@@ -8,8 +8,9 @@ from types import SimpleNamespace
 import httpx
 import pytest
 
-from tests.outside.checker import Check, Promise
+from tests.outside.checker import NEAR_MS, Check, Promise, _left_out
 from tests.outside.clients import look_up
+from tests.outside.outages import Outages
 from tests.outside.record import FIRST_LIMIT_MM, Record
 from tests.outside.recorder import Trial, record
 
@@ -215,6 +216,26 @@ def drop_holes_whose_partners_were_down_too(record):
 
 def never_revise(record):
     record.reports[:] = [report for report in record.reports if report["revision"] == 0]
+    name_a_whole_node_unless_one_is_wronged(record)
+
+
+def name_a_whole_node_unless_one_is_wronged(record):
+    """Real timing decides whom the first reports name, and a node with a hole may stay named."""
+    outages, answers = Outages(record), Check(record)._answers
+
+    def holed(report):
+        return outages.holed(report["window_start_ms"], report["window_end_ms"], record.end["now_ms"])
+
+    for report in record.reports:
+        if {each["node"] for each in report["missing"]} - holed(report):
+            return
+        for gap in _left_out(report):
+            spans = [gap, *((gap.node, ts - NEAR_MS, ts + NEAR_MS) for ts in answers.saved_in(gap))]
+            if not all(outages.in_doubt(*span) for span in spans):
+                return
+    for report in record.reports:
+        whole = {each["node"] for each in record.end["memory"]} - holed(report)
+        report["missing"] += [{"node": node, "cause": "late"} for node in sorted(whole)[:1]]
 
 
 def forget_a_query(record):

@@ -25,3 +25,4 @@
 | [verify-excuses-any-lost-commits](verify-excuses-any-lost-commits.md) | In a real run `meshjoin verify` excused a base that lost its own commits | A store that is deleted by hand under a running base is still made good, but the verdict then names that one violation, since a base could have done the same to itself. |
 | [verify-passes-a-failed-program](verify-passes-a-failed-program.md) | `verify` and `report` passed a run in which a program had raised an exception | `verify` and `report` print one more line. |
 | [verify-repeats-a-recovery](verify-repeats-a-recovery.md) | `meshjoin verify` said that a battery lasts 80 days, with no query running | In such a run the rate may rest on as little as 90 s. |
+| [doctor-finds-nothing-to-spoil](doctor-finds-nothing-to-spoil.md) | Dropping a record's revisions did not always break a promise, so a test failed by chance | None. |
