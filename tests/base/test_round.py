@@ -4,7 +4,7 @@ from itertools import product
 
 import numpy as np
 
-from meshjoin.base.round import BACKED_UP_ANSWERS, JAMMED_MS, SPARE_MS, Event, Phase, Round
+from meshjoin.base.round import LONGEST_DELAY_MS, SPARE_MS, Event, Phase, Round
 from meshjoin.net.timing import Timing
 from tests.base.health.road import DEPLOYMENT
 
@@ -16,7 +16,7 @@ def after_waves(*delays_ms):
     round_ = Round(Timing.of(DEPLOYMENT.settings), SOURCES)
     round_.begin(0, ROUND_MS, np.ones(SOURCES, bool))
     for delay_ms in delays_ms:
-        round_.note_batch(round_.end_ms + delay_ms, round_.end_ms, SOURCES)
+        round_.note_batch(round_.end_ms + delay_ms, round_.end_ms, range(SOURCES))
         round_.begin(round_.next_end_ms, ROUND_MS, round_.due)
     return round_
 
@@ -64,14 +64,14 @@ def test_a_wave_is_flowing_for_as_long_as_its_batches_keep_coming():
     round_ = after_waves(2_000, 2_000)
     end_ms = round_.end_ms
     assert first_ms(round_, lambda now_ms: not round_.is_wave_flowing(now_ms, end_ms)) == 2_000 + SPARE_MS
-    round_.note_batch(end_ms + 20_000, end_ms - ROUND_MS, sources=5)
+    round_.note_batch(end_ms + 20_000, end_ms - ROUND_MS, range(5))
     assert not round_.is_wave_flowing(end_ms + 21_000, end_ms), "that batch is of the round before"
-    round_.note_batch(end_ms + 20_000, end_ms, sources=5)
+    round_.note_batch(end_ms + 20_000, end_ms, range(5))
     assert round_.is_wave_flowing(end_ms + 21_000, end_ms)
 
 
 def test_batches_that_an_outage_held_up_do_not_excuse_a_wave_that_has_stopped():
-    round_ = after_waves(JAMMED_MS, JAMMED_MS)
+    round_ = after_waves(LONGEST_DELAY_MS, LONGEST_DELAY_MS)
     end_ms = round_.end_ms
     assert first_ms(round_, lambda now_ms: not round_.is_wave_flowing(now_ms, end_ms)) < DEADLINE_MS / 2
     round_.begin(round_.next_end_ms, ROUND_MS, round_.due)
@@ -84,19 +84,6 @@ def test_windows_are_opened_once_and_do_not_wait_for_a_slow_wave():
     assert 0 < opened_ms < patience_ms(round_)
     round_.apply(Event.WAVE_IS_IN)
     assert not round_.is_time_to_open(round_.end_ms + 25_000, DEADLINE_MS)
-
-
-def test_the_air_is_jammed_only_while_many_batches_come_very_late():
-    assert after_waves(JAMMED_MS).is_jammed
-    assert not after_waves(20_000).is_jammed and not after_waves(JAMMED_MS, 2_000).is_jammed
-
-
-def test_answers_that_keep_coming_by_detours_show_that_more_are_queued():
-    round_ = after_waves()
-    round_.note_unrouted(1_000, BACKED_UP_ANSWERS - 1)
-    assert not round_.is_backed_up(1_000)
-    round_.note_unrouted(1_100, 1)
-    assert round_.is_backed_up(1_200) and not round_.is_backed_up(15_000)
 
 
 def test_a_wave_of_summaries_is_given_long_only_while_no_node_has_failed_since_its_round_ended():

@@ -70,7 +70,7 @@ def test_it_learns_from_its_neighbours_that_the_air_is_harsh():
     for is_harsh in (True, False):
         air, base = restarted(PLAN, is_harsh=is_harsh)
         air.run_for(4_000)
-        assert base.radio.heard_flood == m.Flood(70, is_harsh)
+        assert base.radio.heard_flood == m.Flood(70, is_harsh, serial=2)
 
 
 def test_two_floods_in_one_second_have_different_stamps():

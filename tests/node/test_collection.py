@@ -53,7 +53,7 @@ def test_a_late_batch_goes_up_by_itself():
     air.links.discard((6, 3))
     air.run_to(END_MS + 30_000, lambda: air.said(m.Wave, src=3)).links.add((6, 3))
     air.programs[6].collection.on_poll(air.now_ms, 3, packed=True)
-    assert at_base(air.run_for(10_000)) == SOURCES and air.said(m.Upward, src=3)
+    assert at_base(air.run_for(10_000)) == SOURCES and air.said(m.Detour, src=3)
 
 
 @pytest.mark.parametrize("after_ms", [-30_000, -100, 60, 300])

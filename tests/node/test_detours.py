@@ -3,6 +3,8 @@
 import pytest
 
 from meshjoin.node.detours import MOST_SETBACKS, TURN_BACK
+from meshjoin.node.join import start_batch
+from meshjoin.node.waves import pack
 from meshjoin.wire import messages as m
 from meshjoin.wire.sets import members
 from tests.support.basin import ROUND_MS, compiled
@@ -40,9 +42,28 @@ def test_it_turns_back_from_a_dead_end():
     assert way(air) == [(5, 4), (4, 2), (4, 5), (5, 12), (12, 10), (10, 8), (8, 6), (6, 0)]
 
 
-def test_batches_that_meet_share_frames_but_are_not_merged():
+def test_batches_that_meet_are_merged():
     air = without_parents((0, 2, 1), (2, 3), (2, 5)).run_to(END_MS + 10_000)
-    assert covered(air) == [1, 3, 5] and len(air.said(m.Detour, src=2)) < 3
+    assert sum(batch.covered.bit_count() for batch in air.root.batches) == 3 > len(air.root.batches)
+
+
+@pytest.mark.parametrize(("is_copy", "arrivals"), [(False, 1), (True, 2)])
+def test_a_sum_that_may_be_a_copy_joins_no_other_and_no_queue_carries_a_batch_twice(is_copy, arrivals):
+    air = without_parents((0, 2))
+    one, other = (pack(start_batch(air.root.plan, n, ROUND_MS, (), None), air.root.plan) for n in (0, 1))
+    air.programs[2]._detours.post(air.now_ms, [one, other._replace(is_copy=is_copy), one])
+    air.programs[2].wake_at_ms = air.now_ms
+    batches = air.run_for(5_000).root.batches
+    assert len(batches) == arrivals and sum(batch.covered.bit_count() for batch in batches) == 2
+
+
+def test_the_earliest_deadline_goes_first_and_one_that_has_passed_last():
+    air = without_parents((0, 2))
+    ends_ms = passed, later, sooner = [air.now_ms - age_ms for age_ms in (70_000, 10_000, 40_000)]
+    air.programs[2]._detours.post(air.now_ms, [m.Packed(0, end_ms, 1, bytes(200)) for end_ms in ends_ms])
+    air.programs[2].wake_at_ms = air.now_ms
+    sent = [each.message.facts[0].end_ms for each in air.run_for(5_000).said(m.Detour)]
+    assert list(dict.fromkeys(sent)) == [sooner, later, passed]
 
 
 def test_on_an_island_it_is_dropped_in_the_end_and_leaves_nothing_behind():
@@ -71,11 +92,14 @@ def test_a_fact_that_is_about_to_be_dropped_takes_no_other_with_it():
     assert sent == [(MOST_SETBACKS, [m.Broken(4, 8)]), (0, [m.Broken(4, 10)])]
 
 
-def test_the_answers_to_a_brief_roll_call_are_merged_into_sets():
-    air = without_parents((0, 2, 4, 6), (4, 8), (4, 10)).flood(roll_call=6, is_brief=True).run_for(8_000)
+def test_nodes_that_have_missed_a_flood_say_together_that_they_are_back():
+    air = without_parents((0, 2, 4, 6), (4, 8), (4, 10), (0, 12))
+    air.links.discard((0, 2))
+    air.flood().run_for(5_000).links.add((0, 2))
+    air.flood().run_for(4_000)
     sets = [members(fact.sources) for fact in air.root.facts if isinstance(fact, m.Present)]
     assert sorted(air.root.plan.nodes[number] for each in sets for number in each) == [2, 4, 6, 8, 10]
-    assert len(sets) <= 2
+    assert len(sets) < 5
 
 
 def test_such_a_set_does_not_wait_behind_evidence():

@@ -8,7 +8,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from meshjoin.node.join import add_row, merge, start_batch
+from meshjoin.node.join import add_row, may_merge, merge, start_batch
 from meshjoin.query.boxes import Readings
 from meshjoin.wire import band
 from meshjoin.wire.batch import Batch, decode_tuple, read_batch, write_batch
@@ -123,6 +123,23 @@ def test_each_pair_is_joined_exactly_once_on_any_tree(sizes_s, round_ms, names, 
         merge(query.plan, whole, batch)
     assert_joined_exactly_among_its_sources(query, whole, readings)
     assert (whole.covered.bit_count(), whole.held) == (len(readings), 0)
+
+
+@settings(deadline=None, max_examples=300)
+@given(st.sampled_from([("listing",), ("flags",), ("listing", "flags")]), st.randoms(use_true_random=True))
+def test_batches_that_share_sources_merge_into_one_that_has_each_of_them_once(names, random):
+    query, readings, whole = compiled(*names), logs(random, END_MS, ROUND_MS), Batch(END_MS)
+    for _ in range(4):
+        some = {node: log for node, log in readings.items() if random.random() < 0.6}
+        for batch in up_a_random_tree(query.plan, END_MS, some, random, 0.2):
+            merge(query.plan, whole, batch)
+            assert_joined_exactly_among_its_sources(query, whole := over_a_link(query.plan, whole), readings)
+
+
+def test_sums_that_share_a_source_are_never_merged():
+    plan = compiled("totals").plan
+    batch = batch_of(plan, END_MS, weather(Random(1), END_MS))
+    assert not may_merge(plan, batch, batch.copy())
 
 
 def test_the_weather_of_these_tests_gives_every_query_something_to_find():

@@ -71,5 +71,5 @@ def test_a_child_whose_wave_went_by_a_detour_does_not_promise_it_again_at_every_
     mesh.node(3)._transport.neighbours.on_failure(mesh.simulation.now_ms, mesh.parent_of(3))
     mesh.run_to(ROUND_END_S + 29)
     assert any(frame.src == 3 and isinstance(message, Detour) for frame, message in said)
-    assert [type(message) for _, message in said if isinstance(message, Poll | Enrol)] == [Poll, Enrol]
+    assert [type(message) for _, message in said if isinstance(message, Poll | Enrol)] == [Enrol]
     assert mesh.story_of(ROUND_END_S - 30) == [complete(rows=9)]

@@ -29,7 +29,7 @@ def test_its_sources_are_not_all_asked_while_a_flood_fetches_it_through_the_same
     mesh = columns_of("base", *["relay relay"] * 8, *["rain " * 12] * 10).noisy(30)
     mesh.running(listing, seed=seed).measure(rain=9.0)
     mesh.run_to(322).fault("crash", *range(1, 11), for_s=5)
-    mesh.run_to(330).run_until(lambda: mesh.base.repair.flooded.sent_ms > 330_000, within_s=29)
+    mesh.run_to(330).run_until(lambda: mesh.base.repair.calls.sent_ms > 330_000, within_s=29)
     assert len(mesh.run_to(mesh.now_s + 2).base.repair.downlink.awaited()) < len(mesh.nodes_of("rain"))
     assert mesh.run_to(360).story_of(300) == [(3 * 120, {})]
 

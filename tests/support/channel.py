@@ -20,6 +20,7 @@ from meshjoin.wire import codec
 from meshjoin.wire import messages as m
 from meshjoin.wire.batch import Batch, read_batch
 from meshjoin.wire.bits import BitReader, Malformed
+from meshjoin.wire.codec import SERIAL_BITS
 from meshjoin.wire.frame import BROADCAST, Frame
 from meshjoin.wire.seal import sealed_ms
 from tests.support.basin import PERIOD_MS, SETTINGS, STATIONS
@@ -138,7 +139,8 @@ class Air:
         return self.run_to(SURVEYED_MS).flood(roll_call=len(self.chips)).run_for(10_000)
 
     def flood(self, **parts):
-        self.root.flooding.start(self.now_ms, m.Flood(self.now_ms // 1000, **parts))
+        serial = (self.root.flooding.flood.serial + 1) % (1 << SERIAL_BITS)
+        self.root.flooding.start(self.now_ms, m.Flood(self.now_ms // 1000, serial=serial, **parts))
         return self
 
     def publish(self, log, plan=None):

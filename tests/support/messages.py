@@ -47,7 +47,9 @@ def logged(draw):
     return m.Logged(draw(nodes), *span, series.encode(draw(runs(span[0])), *span, SHAPE))
 
 
-packed = st.builds(m.Packed, nodes, seconds_ms, st.integers(0, 2**32 - 1), st.binary(max_size=60))
+packed = st.builds(
+    m.Packed, nodes, seconds_ms, st.integers(0, 2**32 - 1), st.binary(max_size=60), st.booleans()
+)
 notes = st.one_of(
     logged(),
     st.builds(lambda node, span, band: m.Bounded(node, *span, band), nodes, spans, bands),
@@ -109,7 +111,9 @@ MESSAGES = {
     m.Beacon: st.builds(
         m.Beacon,
         small,
-        st.builds(m.Flood, stamps_s, st.booleans(), st.booleans(), small, small, st.booleans()),
+        st.builds(
+            m.Flood, stamps_s, st.booleans(), st.booleans(), small, small, st.booleans(), st.integers(0, 7)
+        ),
         versions,
         st.binary(max_size=30),
     ),

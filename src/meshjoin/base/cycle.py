@@ -50,7 +50,6 @@ class Cycle:
     def step(self, now_ms: int) -> bool:
         """Returns whether there is more to do soon."""
         controller, round_, windows, repair = self.controller, self.round, self.windows, self.repair
-        self.monitor.note_healing(now_ms)
         if repair.call_roll(now_ms, windows.urgent_deadline_ms):
             self.replanning.note_roll_call()
         self.replanning.step(now_ms)

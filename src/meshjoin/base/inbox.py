@@ -74,9 +74,6 @@ class Inbox:
             self.roll_call.crowded_out_ms = now_ms
             if any(isinstance(fact, m.Status | m.Hello | m.Alive | m.Present) for _, fact in facts):
                 self.roll_call.answered_ms = now_ms
-            self.round.note_unrouted(
-                now_ms, sum(isinstance(f, m.Logged | m.Bounded | m.Alive) for _, f in facts)
-            )
         if arrival.reply:
             answering = (station for station, fact in facts if not isinstance(fact, m.Broken))
             heard |= self.downlink.hops_of(arrival.reply.issued_ms, answering)
@@ -140,7 +137,7 @@ class Inbox:
     def _take_batch(self, now_ms: int, batch: Batch, edition: Edition) -> list[int]:
         taken = self.intake.take_batch(now_ms, batch, edition)
         coverage = taken.coverage
-        self.round.note_batch(now_ms, coverage.end_ms, len(coverage.covered))
+        self.round.note_batch(now_ms, coverage.end_ms, coverage.covered)
         modes = {key: mode for key, (mode, _) in coverage.blocks.items()}
         joined = tuple(key for key, mode in modes.items() if mode >= Mode.MATCHES)
         if joined and len(coverage.covered) > 1:

@@ -8,7 +8,7 @@ A source whose batch is still on its way must not be asked. That would double th
 would be later still. So the base measures how long batches take, and waits for that long.
 """
 
-from collections import deque
+from collections.abc import Collection
 from enum import Enum, auto
 
 import numpy as np
@@ -22,11 +22,8 @@ FLOWING_TRIES = 36  # between batches, at most, while a wave is still coming in
 TRICKLING_TRIES = 90  # the same, for a wave that is late with no failure
 USUAL_PERCENTILE = 90
 LONGEST_QUIET_DELAY_MS = 22_000  # that is allowed for a wave of which nothing is coming, whatever is usual
-BACKED_UP_ANSWERS = 8  # within that time, that show the answers to a flood to be still queued in the mesh
-JAMMED_SOURCES, JAMMED_MS = (
-    100,
-    40_000,
-)  # so many, in batches that late, show that the wave has too little air
+LONGEST_DELAY_MS = 40_000  # that is remembered
+COVERED_ROUNDS = 4  # of which it is remembered whose batches have come
 
 
 class Phase(Enum):
@@ -63,8 +60,7 @@ class Round:
         self._came_ms: dict[int, int] = {}  # by the end of a recent round: when its latest batch came
         self._delays_ms: list[list[int]] = [[], [], []]  # one for each source, of the latest three rounds
         self._usual_delay_ms = self._batch_ms = self._opened_ms = self._held_up_ms = 0
-        self._any_batch_ms = 0  # when the latest came, of whichever round
-        self._unrouted: deque[int] = deque(maxlen=BACKED_UP_ANSWERS)  # when the latest came
+        self._covered: dict[int, set[int]] = {}  # by the end of a recent round
 
     @property
     def is_collecting(self) -> bool:
@@ -77,6 +73,9 @@ class Round:
         self.apply(Event.ROUND_ENDS)
         self.end_ms, self.next_end_ms, self.due = end_ms, end_ms + round_ms, due
         self._came_ms = {ms: came_ms for ms, came_ms in self._came_ms.items() if ms >= end_ms - round_ms}
+        self._covered = {
+            ms: each for ms, each in self._covered.items() if ms > end_ms - COVERED_ROUNDS * round_ms
+        }
         self._delays_ms = [*self._delays_ms[1:], []]
         # One slow round is damage, and two are the load. After a silence, the wave may be of any size.
         self._usual_delay_ms = min(
@@ -89,11 +88,16 @@ class Round:
             self.summaries_ms[is_due] = self.end_ms
             self._heavy_round = self.end_ms, self.end_ms + int(COLLECTING_SHARES[1] * time_left_ms)
 
-    def note_batch(self, now_ms: int, end_ms: int, sources: int) -> None:
-        self._delays_ms[-1] += [min(now_ms - end_ms, JAMMED_MS)] * sources
-        self._any_batch_ms = self._came_ms[end_ms] = now_ms
+    def note_batch(self, now_ms: int, end_ms: int, sources: Collection[int]) -> None:
+        self._delays_ms[-1] += [min(now_ms - end_ms, LONGEST_DELAY_MS)] * len(sources)
+        self._came_ms[end_ms] = now_ms
+        self._covered.setdefault(end_ms, set()).update(sources)
         if end_ms == self.end_ms and sources:
             self._batch_ms = now_ms
+
+    def covered_in(self, end_ms: int) -> set[int]:
+        """The stations whose batches of that round have come."""
+        return self._covered.get(end_ms, set())
 
     def note_part_of_batch(self, came_ms: int) -> None:
         """A large batch takes seconds to arrive."""
@@ -102,25 +106,6 @@ class Round:
     def note_held_up(self, now_ms: int) -> None:
         """The wave stands in the queues behind answers that the base has asked for."""
         self._held_up_ms = now_ms
-
-    def note_unrouted(self, now_ms: int, answers: int) -> None:
-        """Answers that came by detours, which no window controls."""
-        self._unrouted += [now_ms] * answers
-
-    def is_backed_up(self, now_ms: int) -> bool:
-        flowing_ms = FLOWING_TRIES * self._timing.crowded_ms
-        return len(self._unrouted) == BACKED_UP_ANSWERS and now_ms - self._unrouted[0] < flowing_ms
-
-    @property
-    def is_jammed(self) -> bool:
-        return self._delays_ms[-1].count(JAMMED_MS) + self._delays_ms[-2].count(JAMMED_MS) // 2 > min(
-            JAMMED_SOURCES, self.due.sum() // 2
-        )
-
-    def is_still_jammed(self, now_ms: int) -> bool:
-        """Late batches are remembered for two rounds. But once none comes, there is no wave to spare."""
-        quiet_ms = now_ms - max(self._batch_ms, self._any_batch_ms)
-        return self.is_jammed and quiet_ms < FLOWING_TRIES * self._timing.crowded_ms
 
     def is_end_near(self, now_ms: int) -> bool:
         """The hush must leave most of a short round for repair."""

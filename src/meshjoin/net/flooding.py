@@ -15,6 +15,7 @@ from meshjoin.net.neighbours import ENOUGH_ECHOES, UNTRIED_ETX
 from meshjoin.net.ports import NEVER
 from meshjoin.net.timing import HARSH_MS
 from meshjoin.net.transport import Transport
+from meshjoin.wire.codec import SERIAL_BITS
 from meshjoin.wire.frame import BROADCAST
 from meshjoin.wire.messages import COST_STEPS, NO_ROUTE, Beacon, Flood, FloodedRequest, Version
 
@@ -28,6 +29,8 @@ _PAGE_BYTES = 16  # of RAM for a page, besides two bytes for each source or the 
 class Flooding:
     def __init__(self, transport: Transport, version: Callable[[], Version]) -> None:
         self.flood = Flood(0)
+        self.has_missed_one = False
+        """The flood before the latest never reached this node, so the base may take it for dead."""
         self.wake_at_ms = NEVER
         self.version = version
         self._transport, self._neighbours = transport, transport.neighbours
@@ -102,6 +105,9 @@ class Flooding:
 
     def _adopt(self, flood: Flood) -> None:
         self._release_pages()
+        self.has_missed_one = (
+            self.flood.stamp_s > 0 and (flood.serial - self.flood.serial) % (1 << SERIAL_BITS) != 1
+        )
         self.flood, self._pages_seen, self.wake_at_ms = flood, 0, NEVER
         self._copies_left, self._told_cost = MOST_COPIES, NO_ROUTE
         self._may_keep_quiet = not flood.is_thorough and self._neighbours.is_crowded

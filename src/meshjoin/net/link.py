@@ -12,6 +12,7 @@ from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from itertools import islice
+from types import UnionType
 from typing import Any
 
 from meshjoin.net.neighbours import GOOD_ETX, Neighbours
@@ -27,6 +28,8 @@ TRIES = 7
 frames, and take 1.3 s."""
 PROBE_TRIES = 11
 """When a verdict rests on the failure: once in a million frames, and 5 s."""
+STALL_MS = 4_000
+"""Of silence, after which another neighbour is tried. A change of way needs no verdict."""
 FRAMES_IN_FLIGHT, PACKETS_IN_FLIGHT = 8, 4
 FIRST_PAUSE_MS, LONGEST_PAUSE_MS = 12, 900  # between tries, doubling
 HARSH_PAUSE_MS = 250  # at most, where spells are known to end
@@ -49,7 +52,7 @@ class _Packet:
     tries: int
     expires_ms: int
     in_order: bool
-    gives_way: bool
+    rank: int
     unacknowledged: list[Frame] = field(default_factory=list)  # once it is in flight
 
 
@@ -62,6 +65,7 @@ class _Flow:
     failures: int = 0  # since the last acknowledgement
     failing_since_ms: int = 0
     retry_ms: int = NEVER
+    has_stalled: bool = False
 
 
 @dataclass(slots=True)
@@ -94,6 +98,8 @@ class Link:
         self.harsh_until_ms = 0
         self.has_seen_spell = False
         """A good link has come back after a silence for which it would be given up in calm air."""
+        self.stalled: int | None = None
+        """The neighbour that has just been silent for STALL_MS. Whoever reads this clears it."""
         self.payload_bytes = payload_bytes
         self._seal, self._mac, self._memory, self._neighbours = seal, mac, memory, neighbours
         self._flows: dict[int, _Flow] = {}
@@ -108,19 +114,19 @@ class Link:
         tries: int = TRIES,
         in_order: bool = False,
         expires_ms: int = NEVER,
-        gives_way: bool = False,
+        rank: int = 0,
     ) -> bool:
         """False if it does not fit. `about` is handed back if the neighbour has to be given up.
-        One that `gives_way` is overtaken by any that does not, until it is in flight. Otherwise only a packet
+        It is overtaken by any of a lower `rank`, until it is in flight. Otherwise only a packet
         `in_order` is sure not to overtake those before it. None is sealed once it expires."""
         fits = len(data) <= longest_packet_bytes(self.payload_bytes)
         if not fits or not self._memory.queue.take(len(data) + _PACKET_BYTES, may_borrow=True):
             return False
         flow = self._flows.setdefault(dst, _Flow())
         at, expires_ms = len(flow.packets), min(now_ms + PACKET_LIFE_MS, expires_ms)
-        while at and flow.packets[at - 1].gives_way > gives_way and not flow.packets[at - 1].unacknowledged:
+        while at and flow.packets[at - 1].rank > rank and not flow.packets[at - 1].unacknowledged:
             at -= 1
-        flow.packets.insert(at, _Packet(data, about, tries, expires_ms, in_order, gives_way))
+        flow.packets.insert(at, _Packet(data, about, tries, expires_ms, in_order, rank))
         if len(flow.packets) == 1 and not flow.with_radio:
             self._go_on(now_ms, dst, flow)
         return True
@@ -143,6 +149,14 @@ class Link:
         for packet in (packet for flow in self._flows.values() for packet in flow.packets):
             if is_meant(packet.about):
                 packet.expires_ms = now_ms
+
+    def take_back(self, dst: int, kinds: type | UnionType) -> list[object]:
+        """Stops sending it the packets that are about such things, and returns those. They may have come."""
+        flow = self._flows[dst]
+        taken = [packet for packet in flow.packets if isinstance(packet.about, kinds)]
+        for packet in taken:
+            self._release(flow, packet)
+        return [packet.about for packet in taken]
 
     def is_harsh(self, now_ms: int) -> bool:
         return now_ms < self.harsh_until_ms
@@ -185,7 +199,7 @@ class Link:
             self._note_sign_of_life(now_ms, dst)
             # Tries in one bad spell say nothing of the link's quality.
             self._neighbours.on_delivered(dst, min(flow.failures + 1, 4 if is_harsh else TRIES))
-            flow.failures = 0
+            flow.failures, flow.has_stalled = 0, False
             if not packet.unacknowledged:
                 self._release(flow, packet)
         elif not any(other.wants_ack for other in flow.with_radio):
@@ -237,6 +251,8 @@ class Link:
         if not flow.packets:
             return self._go_on(now_ms, dst, flow)
         if is_worth_a_try(flow.packets[0]):
+            if effort >= TRIES and now_ms - flow.failing_since_ms >= STALL_MS and not flow.has_stalled:
+                self.stalled, flow.has_stalled = dst, True
             longest_ms = HARSH_PAUSE_MS if is_harsh else LONGEST_PAUSE_MS
             flow.retry_ms = now_ms + min(FIRST_PAUSE_MS << max(effort - 1, 0), longest_ms)
             self.wake_at_ms = min(self.wake_at_ms, flow.retry_ms)
@@ -257,7 +273,9 @@ class Link:
             return []
         older = [frame for packet in flow.packets for frame in packet.unacknowledged]
         train = self._admit(now_ms, dst, flow, older)
-        if flow.failures <= 1:
+        if self._neighbours.is_in_doubt(dst):  # one frame is enough to find out whether it is back
+            train = [(older + train)[0]]
+        elif flow.failures <= 1:
             train = older + train
         elif not train:  # it may be only the acknowledgements that are lost, so the frames take turns
             train = [older[flow.failures % len(older)]]

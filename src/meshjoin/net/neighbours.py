@@ -22,7 +22,7 @@ ECHOING_ETX = 4.5  # over a poorer link, a copy of a flood is not missed
 ENOUGH_ECHOES = 4
 SPELL_TRIES = 7
 ETX_MEMORY = 12  # frames
-SHUNNED_MS = 50_000
+SHUNNED_MS, STALLED_MS = 50_000, 10_000
 SPARE_ETX = 1.0  # that a way may cost above the best, and still share its load
 STALE_ETX = 2.0  # that such a neighbour costs above the best one, at least
 
@@ -36,6 +36,7 @@ class Neighbour:
     raised_cost: int = 0  # that it has shown since, and until when that is believed
     raised_until_ms: int = 0
     failed_until_ms: int = 0
+    stalled_until_ms: int = 0  # it has been silent for a few tries, which is no verdict
     alerted_until_ms: int = 0  # an alert about it has been passed on
     alerts_wanted: int = 0  # copies of that alert yet to be heard, for this node to keep quiet
     failures: int = 0  # since it last acknowledged anything
@@ -43,6 +44,9 @@ class Neighbour:
     @property
     def is_proven(self) -> bool:
         return self.etx <= PROVEN_ETX and self.etx != UNTRIED_ETX
+
+    def is_usable(self, now_ms: int) -> bool:
+        return now_ms >= self.failed_until_ms and now_ms >= self.stalled_until_ms and self.is_proven
 
 
 class Neighbours:
@@ -76,7 +80,8 @@ class Neighbours:
 
     def on_heard(self, now_ms: int, node: int) -> int | None:
         """If it had been given up: how long ago."""
-        known = self.table.get(node)
+        if known := self.table.get(node):
+            known.stalled_until_ms = 0
         if not (known and known.failed_until_ms):
             return None
         failed_ms, known.failed_until_ms = known.failed_until_ms - SHUNNED_MS, 0
@@ -90,6 +95,17 @@ class Neighbours:
     def on_failure(self, now_ms: int, node: int) -> None:
         known = self.entry(node)
         known.failures, known.failed_until_ms = min(known.failures + 1, 8), now_ms + SHUNNED_MS
+
+    def stall(self, now_ms: int, node: int) -> bool:
+        """Avoids the neighbour for a while, if another leads toward the base. Returns whether one does."""
+        known = self.entry(node)
+        known.stalled_until_ms = 0
+        own = self.best(now_ms)[0]
+        known.stalled_until_ms = now_ms + STALLED_MS
+        if (other := self.best(now_ms)[1]) is not None and self.cost_of(now_ms, other) < own:
+            return True
+        known.stalled_until_ms = 0
+        return False
 
     def begin_flood(self, flood_s: int) -> None:
         self.flood_s, self._fresh_cost = flood_s, NO_ROUTE
@@ -109,6 +125,10 @@ class Neighbours:
     def has_failed(self, now_ms: int, node: int) -> bool:
         return node in self.table and now_ms < self.table[node].failed_until_ms
 
+    def is_in_doubt(self, node: int) -> bool:
+        """It has been given up, and has acknowledged nothing since."""
+        return node in self.table and self.table[node].failures > 0
+
     def cost_of(self, now_ms: int, node: int) -> int:
         known = self.table[node]
         return max(known.cost, known.raised_cost) if now_ms < known.raised_until_ms else known.cost
@@ -117,7 +137,7 @@ class Neighbours:
         """This node's cost, and the neighbour that gives it."""
         least, best = (0, None) if self._is_base else (NO_ROUTE, None)
         for node, known in self.table.items():
-            if known.cost < least and now_ms >= known.failed_until_ms and known.is_proven:
+            if known.cost < least and known.is_usable(now_ms):
                 cost = self._cost_by(now_ms, node)
                 if cost < least:
                     least, best = cost, node
@@ -161,8 +181,7 @@ class Neighbours:
         return [
             node
             for node, known in self.table.items()
-            if now_ms >= known.failed_until_ms
-            and known.is_proven
+            if known.is_usable(now_ms)
             and self.cost_of(now_ms, node) + COST_STEPS // 2 < least
             and self._cost_by(now_ms, node) <= least + int(SPARE_ETX * COST_STEPS) < NO_ROUTE
         ]

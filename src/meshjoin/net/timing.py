@@ -55,6 +55,10 @@ class Timing(NamedTuple):
         """A short frame and the frame that answers it."""
         return 2 * self.try_ms
 
+    def live_from_ms(self, now_ms: int) -> int:
+        """A window that ended before this has had its deadline, which is two of the longest rounds."""
+        return now_ms - 2 * self.longest_round_ms
+
     def give_up_ms(self, is_harsh: bool, is_probe: bool = False) -> int:
         """About how long it takes to give a neighbour up."""
         spell_ms = HARSH_SPELL_MS if is_harsh else CALM_SPELL_MS

@@ -8,10 +8,11 @@ from meshjoin.net.neighbours import Neighbours
 from meshjoin.net.pools import Memory
 from meshjoin.net.ports import NEVER, Mac
 from meshjoin.net.timing import Timing, usual_shape
+from meshjoin.net.urgency import rank_of
 from meshjoin.wire import codec
 from meshjoin.wire.bits import Malformed
 from meshjoin.wire.frame import BROADCAST, Frame
-from meshjoin.wire.messages import Beacon, Detour, Enrol, Message, Packed, Reply
+from meshjoin.wire.messages import Beacon, Enrol, Message
 from meshjoin.wire.seal import COUNT_BITS, Seal, sealed_ms
 
 MOST_AHEAD_S = 1 << 30  # that a plan's stamp may be of a clock that was set back. It must fit 32 bits
@@ -47,10 +48,10 @@ class Transport(Link):
     def deliver(
         self, now_ms: int, dst: int, message: Message, tries: int = TRIES, expires_ms: int = NEVER
     ) -> bool:
-        """With acknowledgements. False if there is no room for it. Answers give way to batches."""
+        """With acknowledgements. False if there is no room for it."""
         data, in_order = codec.encode(message, now_ms), isinstance(message, Enrol)
-        gives_way = isinstance(message, Reply | Detour) and Packed not in map(type, message.facts)
-        return self.send(now_ms, dst, data, message, tries, in_order, expires_ms, gives_way)
+        rank = rank_of(message, self.timing.live_from_ms(now_ms))
+        return self.send(now_ms, dst, data, message, tries, in_order, expires_ms, rank)
 
     def decode(self, now_ms: int, frame: Frame, data: bytes) -> Message:
         """The packet that this frame has completed. Raises Malformed."""

@@ -19,10 +19,9 @@ from meshjoin.node.fragments import Fragments
 from meshjoin.node.notes import Notes, can_wait
 from meshjoin.node.round import Event, Round, State
 from meshjoin.node.source import Source
-from meshjoin.node.waves import Context, SentWave, named_until_ms, pack, relative
+from meshjoin.node.waves import Context, SentWave, as_copies, may_join, named_until_ms, pack, relative, unpack
 from meshjoin.wire import codec
-from meshjoin.wire.batch import Batch, read_batch
-from meshjoin.wire.bits import BitReader
+from meshjoin.wire.batch import Batch
 from meshjoin.wire.messages import Enrol, Fact, Packed, Status, Unplaced, Upward, Wave
 
 LATE_START_MS = 3_000  # a source that is woken this soon after a round's end still speaks in it
@@ -53,7 +52,7 @@ class Collection:
         if is_new_era:
             self._transport.withdraw(now_ms, lambda about: isinstance(about, Wave) and bool(about.relative))
             self.round.begin_era(now_ms)
-        self._plan = plan
+        self._plan = self._detours.plan = plan
         self._context.forget()
         self.reschedule(now_ms)
 
@@ -98,7 +97,10 @@ class Collection:
         if isinstance(batch, Batch):
             if not self.round.is_gathering and self.round.end_ms < batch.end_ms <= now_ms:
                 self._open(now_ms, batch.end_ms)
-            self._add(now_ms, batch, 0)
+            if self.round.is_gathering_for(batch.end_ms):
+                self._add(now_ms, batch, 0)
+            elif plan and batch.covered:  # it is late, and may yet meet others that are
+                self._detours.post(now_ms, [wave.packed or pack(batch, plan)])
         elif batch:
             self.send_up(now_ms, [batch], 0)
         if batch and wave.notes:
@@ -110,12 +112,32 @@ class Collection:
         plan, hops = self._plan, upward.hops + 1
         notes: list[Fact] = [fact for fact in upward.facts if not isinstance(fact, Packed)]
         for packed in (fact for fact in upward.facts if isinstance(fact, Packed)):
-            if plan and packed.checksum == plan.checksum and self.round.is_gathering_for(packed.end_ms):
-                self._add(now_ms, read_batch(BitReader.of(packed.data), packed.end_ms, plan, None), hops)
+            if plan and self._is_awaited(packed):
+                self._add(now_ms, unpack(packed, plan), hops)
             else:
                 self.send_up(now_ms, [packed], hops)
         if notes:
             self.note(now_ms, notes, hops)
+
+    def adopt(self, facts: list[Fact]) -> list[Fact]:
+        """Joins in the batches of a detour, if their round is still being gathered. Returns what must go on.
+
+        This is how the mesh mends its own tree, afresh in each round. No loop can form, as a node closes each
+        round once: whoever has passed a batch on can never take it in again."""
+        plan, rest = self._plan, list[Fact]()
+        for fact in facts:
+            if not (plan and isinstance(fact, Packed) and self._is_awaited(fact)):
+                rest.append(fact)
+            elif left_over := self.round.add(plan, batch := unpack(fact, plan), self._largest_bytes):
+                rest.append(fact if left_over is batch else pack(left_over, plan))
+            else:
+                self.round.apply(Event.DOUBT_ARISES)
+        return rest
+
+    def _is_awaited(self, packed: Packed) -> bool:
+        return bool(
+            self._plan and self.round.is_gathering_for(packed.end_ms) and may_join(packed, self._plan)
+        )
 
     def on_nack(self, now_ms: int, src: int, received: int) -> None:
         sent = self.round.sent
@@ -157,8 +179,17 @@ class Collection:
     def on_parent_failure(self, now_ms: int) -> None:
         self._enrolment.told = None
         if sent := self.round.sent:
-            self._detours.post(now_ms, [sent.packed(), *sent.wave.notes])
+            self._detours.post(now_ms, as_copies([sent.packed(), *sent.wave.notes]))
         self.round.apply(Event.PARENT_FAILS)
+
+    def on_parent_stall(self, now_ms: int, parent: int) -> None:
+        """The wave takes a detour, and the parent is told of the next one instead."""
+        if sent := self.round.sent:
+            self._detours.post(now_ms, as_copies([sent.packed(), *sent.wave.notes]))
+            self.round.apply(Event.PARENT_FAILS)
+            if self._transport.take_back(parent, Wave):
+                self._context.forget()
+                self._enrolment.repeat(now_ms, parent)
 
     @property
     def _needs_parent(self) -> bool:
@@ -178,7 +209,9 @@ class Collection:
         return min(own_ms, self.children.next_end_ms(after_ms)) if self._plan else NEVER
 
     def _open(self, now_ms: int, end_ms: int) -> None:
-        patience_ms = NACKING_TRIES * self._transport.timing.try_ms + self._transport.give_up_ms(now_ms)
+        patience_ms = NACKING_TRIES * self._transport.timing.try_ms + self._transport.timing.give_up_ms(
+            is_harsh=False
+        )
         self.round.open(end_ms, until_ms=end_ms + self._enrolment.due_ms(now_ms, end_ms) + patience_ms)
         if self._source and self._source.next_end_ms(end_ms - 1) == end_ms:
             own, notes = self._source.end_round(now_ms, end_ms)
@@ -202,7 +235,9 @@ class Collection:
         notes = [note for note in self._notes.take() if not _is_said_by(batch, plan, note)]
         may_be_relative = self._context.may_be_relative(now_ms, batch, plan)
         self._context.keep(batch)
-        if parent is None or self._transport.neighbours.has_failed(now_ms, parent):
+        if parent is None or self._transport.neighbours.is_in_doubt(parent):
+            self._enrolment.told = None
+            self._enrolment.review_soon(now_ms)  # which tries the parent, unless it has only just failed
             self._detours.post(now_ms, [pack(batch, plan, before), *notes] if batch.covered else notes)
             return
         told, next_ms = self._enrolment.expecting(parent, batch.end_ms), self._next_end_ms(now_ms)
@@ -246,7 +281,9 @@ class Collection:
 
     def _deliver(self, now_ms: int, parent: int, sent: SentWave, wave: Wave, in_order: bool) -> None:
         data, expires_ms = codec.encode(wave, now_ms), sent.expires_ms if wave.relative else NEVER
-        if not self._transport.send(now_ms, parent, data, wave, in_order=in_order, expires_ms=expires_ms):
+        if not self._transport.send(
+            now_ms, parent, data, wave, in_order=in_order, expires_ms=expires_ms, rank=sent.batch.end_ms
+        ):
             self._detours.post(now_ms, [sent.packed(), *wave.notes])
 
     def send_up(self, now_ms: int, facts: list[Fact], hops: int) -> None:

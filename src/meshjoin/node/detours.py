@@ -1,9 +1,9 @@
 """Facts to the base by any way that works, as in the Collection Tree Protocol.
 
 Detours follow the gradient, need no plan, and are acknowledged at every hop. When a neighbour fails, the next
-best is tried. Facts that meet on the way share their frames, but batches are never merged here, because one
-may be a copy. A fact that has had too many setbacks is dropped, so that nothing wanders about a district
-that is cut off: the base will ask again. A batch is parked instead.
+best is tried. Facts that meet on the way share their frames, and batches of one round are merged and
+joined, so a long queue carries nothing twice. A fact that has had too many setbacks is dropped, so that
+nothing wanders about a district that is cut off: the base will ask again. A batch is parked instead.
 """
 
 from collections import deque
@@ -15,7 +15,10 @@ from meshjoin.net.link import PACKETS_IN_FLIGHT
 from meshjoin.net.ports import NEVER
 from meshjoin.net.timing import ANSWER_TRIES, DETOUR_REST_MS, PACKET_LIFE_MS
 from meshjoin.net.transport import Transport
+from meshjoin.net.urgency import LAST, rank_of_fact
+from meshjoin.node.fragments import Fragments
 from meshjoin.node.parking import Parking
+from meshjoin.node.waves import merged
 from meshjoin.wire.facts import held_bytes, size_bytes
 from meshjoin.wire.messages import (
     Alive,
@@ -34,6 +37,8 @@ MOST_SETBACKS = 8
 MOST_ANSWER_SETBACKS = 24  # an answer shows that the base was heard a moment ago, so there is a way to it
 TURN_BACK = 3  # setbacks, for a hop that led no nearer the base. A neighbour that fails is one
 PACKET_FRAMES = 6
+WAVE_SHARE = 0.35  # of a round, for which evidence rests if its deadline has passed
+MERGED_PACKETS = 2  # that a batch may grow to on its way
 STALLED_TRIES = 5  # for which facts wait behind the detour before them, unless they fill a packet
 RENEWED_TRIES = 60  # after a flood, in which a batch's setbacks may all be from before it
 _Answer = Present | Alive | Status | Hello | Logged | Bounded
@@ -51,7 +56,10 @@ class Detours:
         self.wake_at_ms = NEVER
         self.news_held_until_ms = 0
         """In a roll call, a node waits for the answers of those behind it, and sends them all together."""
+        self.batches_held_until_ms = 0
+        """The same when a round is run again, unless they fill a packet."""
         self.parking = Parking(transport)
+        self.plan: Fragments | None = None
         self._transport, self._discovery, self._pool = transport, discovery, transport.memory.queue
         self._packet_bytes = min(
             PACKET_FRAMES * (transport.payload_bytes - 2), self._pool.capacity_bytes // 6
@@ -71,11 +79,13 @@ class Detours:
         for fact in facts:
             if isinstance(fact, Present) and setbacks <= MOST_ANSWER_SETBACKS:
                 fact = self._with_those_waiting(fact)
+            elif isinstance(fact, Packed) and setbacks <= MOST_SETBACKS:
+                fact = self._with_a_waiting_batch(fact, setbacks)
             if setbacks > MOST_SETBACKS and isinstance(fact, Packed) and now_ms < self._renewed_until_ms:
                 self.post(now_ms, [fact])
             elif setbacks > (MOST_ANSWER_SETBACKS if isinstance(fact, _Answer) else MOST_SETBACKS):
                 self.parking.park(now_ms, fact)
-            elif self._pool.take(held_bytes(fact), may_borrow=isinstance(fact, Present)):
+            elif self._pool.take(held_bytes(fact), may_borrow=isinstance(fact, Present | Packed)):
                 queue = self._news if isinstance(fact, _News) else self._evidence
                 queue.append(_Waiting(fact, setbacks, now_ms + PACKET_LIFE_MS))
                 if not self._is_rested:
@@ -124,7 +134,8 @@ class Detours:
                 self._discovery.solicit(now_ms, max(ends_ms, default=0))
             self._is_rested, self.wake_at_ms = True, now_ms + DETOUR_REST_MS
             return
-        self._put_batches_first(now_ms)
+        live_from_ms = transport.timing.live_from_ms(now_ms)
+        self._evidence = deque(sorted(self._evidence, key=lambda each: rank_of_fact(each.fact, live_from_ms)))
         packet, packet_bytes = self._next_packet()
         if 2 * packet_bytes > self._packet_bytes or transport.is_busy(next_hop):  # then the load is spread
             ways = neighbours.nearly_best(now_ms) or [next_hop]
@@ -132,20 +143,12 @@ class Detours:
         facts, setbacks = [each.fact for each in packet], packet[0].setbacks
         if setbacks < TURN_BACK and self.parking.keep_copies(now_ms, facts, next_hop):
             setbacks = TURN_BACK  # so that it leaves no other copy
-        self._send(now_ms, next_hop, Detour(cost, setbacks, facts))
+            if self.parking.is_cut_off(now_ms):
+                facts = [fact for fact in facts if not isinstance(fact, Packed)]
+        if facts:
+            self._send(now_ms, next_hop, Detour(cost, setbacks, facts))
         self._stalled_ms = now_ms + STALLED_TRIES * transport.timing.try_ms
         self.on_sent(now_ms)
-
-    def _put_batches_first(self, now_ms: int) -> None:
-        """One stands for many answers. The earliest deadline leads, unless it has passed. Copies go."""
-        waiting, batches = list(self._evidence), dict[Packed, _Waiting]()
-        self._evidence.clear()
-        for each in waiting:
-            if not isinstance(each.fact, Packed) or self.parking.useless_ms(each.fact) <= now_ms:
-                self._evidence.append(each)
-            elif batches.setdefault(each.fact, each) is not each:
-                self._pool.give_back(held_bytes(each.fact))
-        self._evidence.extendleft(batches[b] for b in reversed(sorted(batches, key=lambda b: b.end_ms)))
 
     def _send(self, now_ms: int, next_hop: int, detour: Detour) -> None:
         """What the link refuses goes in halves. A single fact that it refuses has had a setback."""
@@ -168,14 +171,44 @@ class Detours:
                     present = merged
         return present
 
+    def _with_a_waiting_batch(self, batch: Packed, setbacks: int) -> Packed:
+        """It takes that one's place in the queue."""
+        memory = self._transport.memory
+        most_bytes = min(MERGED_PACKETS * self._packet_bytes, memory.reassembly.capacity_bytes // 3)
+        for each in self._evidence:
+            if (
+                not isinstance(other := each.fact, Packed)
+                or each.setbacks // TURN_BACK != setbacks // TURN_BACK
+            ):
+                continue
+            both = batch if other == batch else self.plan and merged(self.plan, other, batch, memory.tuples)
+            if not both or len(both.data) > max(most_bytes, len(other.data), len(batch.data)):
+                continue
+            if self._pool.take(grown_bytes := max(len(both.data) - len(other.data), 0), may_borrow=True):
+                self._evidence.remove(each)
+                self._pool.give_back(held_bytes(other) + grown_bytes)
+                return both
+        return batch
+
     def _ready_ms(self, now_ms: int) -> int:
         """When the next detour may go."""
         in_flight = self._transport.count(Detour)
         if in_flight >= PACKETS_IN_FLIGHT:
             return NEVER
         ready_ms = max(now_ms, self._company_ms, 0 if self._evidence else self.news_held_until_ms)
-        if not in_flight or self._waiting_bytes >= self._packet_bytes:
+        timing = self._transport.timing
+        if (
+            self.plan
+            and not self._news
+            and all(rank_of_fact(each.fact, timing.live_from_ms(now_ms)) == LAST for each in self._evidence)
+        ):
+            ready_ms = max(
+                ready_ms, now_ms - now_ms % self.plan.round_ms + int(WAVE_SHARE * self.plan.round_ms)
+            )
+        if self._waiting_bytes >= self._packet_bytes:
             return ready_ms
+        if not in_flight:
+            return max(ready_ms, self.batches_held_until_ms)
         return max(ready_ms, self._stalled_ms) if self._transport.is_harsh(now_ms) else NEVER
 
     @property

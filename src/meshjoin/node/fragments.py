@@ -224,6 +224,10 @@ class Fragments:
             for start_ms in self.windows(fragment, end_ms)
         ]
 
+    def has_sums(self, end_ms: int) -> bool:
+        """Whether the batches of that round hold anything that must not be counted twice."""
+        return any(width for _, _, width in self.outputs(end_ms))
+
     def periods_ms(self, source: int) -> set[int]:
         """At multiples of which the source speaks without being woken.
 

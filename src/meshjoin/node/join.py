@@ -3,7 +3,8 @@
 A source starts a batch of its own. Where two batches meet, the tuples that one holds are joined with their
 partners in the other, and a tuple is dropped once all its partners are covered. So each pair is joined
 exactly once, at the first node that has both, whatever the shape of the tree, and only results go further.
-Batches that share a source are never merged, and so nothing can count twice.
+Readings and flags may be repeated freely, so batches that share a source are merged too, and then carry it
+once. But that is never done in a round that has sums, and so nothing can count twice.
 
 A join is due in the round in which its window ends. Its tuples are then read from the logs, whole, so no node
 keeps another's readings from one round to the next.
@@ -19,6 +20,7 @@ from meshjoin.node.fragments import Fragments
 from meshjoin.wire import band
 from meshjoin.wire.batch import Batch, Groups, Readings, since
 from meshjoin.wire.plan import Mode
+from meshjoin.wire.series import Series
 from meshjoin.wire.sets import members
 
 FOLDS: tuple[Callable[[int, int], int], ...] = (add, min, max)
@@ -51,15 +53,27 @@ def start_batch(
     return batch
 
 
+def may_merge(plan: Fragments, batch: Batch, other: Batch) -> bool:
+    return batch.end_ms == other.end_ms and not (
+        batch.covered & other.covered and plan.has_sums(batch.end_ms)
+    )
+
+
 def merge(plan: Fragments, batch: Batch, other: Batch) -> None:
-    """Adds `other` to `batch`. They must be of one round, and cover different sources."""
-    assert batch.end_ms == other.end_ms and not batch.covered & other.covered
-    fewer, more = sorted((batch.held, other.held), key=int.bit_count)
+    """Adds `other` to `batch`. A source that both cover has met its partners in each of them already."""
+    assert may_merge(plan, batch, other)
+    shared = batch.covered & other.covered
+    fewer, more = sorted((batch.held & ~shared, other.held & ~shared), key=int.bit_count)
+    tuples = {
+        source: max(batch.tuples[source], other.tuples[source], key=_readability)
+        for source in members(shared)
+        if source in batch.tuples and source in other.tuples
+    }
     batch.covered |= other.covered
     batch.blank |= other.blank
     batch.held |= other.held
     batch.wanted |= other.wanted
-    batch.tuples |= other.tuples
+    batch.tuples |= other.tuples | tuples
     for window_ms, sources in other.read_earlier.items():
         batch.read_earlier[window_ms] = batch.read_earlier.get(window_ms, 0) | sources
     for output, flags in other.flags.items():
@@ -88,6 +102,11 @@ def _must_ship(plan: Fragments, source: int, readings: list[Values], held_band: 
     if held_band is None:
         return Mode.FILTER in modes or Mode.BAND in modes
     return Mode.FILTER in modes or not band.contains(held_band, band.around(readings))
+
+
+def _readability(kept: Readings | Series) -> int:
+    """Any node can read one that is decoded, and the base one that needs no anchor."""
+    return 1 - kept.anchored if isinstance(kept, Series) else 2
 
 
 def _held(batch: Batch, source: int) -> Readings:

@@ -13,6 +13,7 @@ from meshjoin.net.neighbours import SHUNNED_MS
 from meshjoin.net.ports import NEVER
 from meshjoin.net.timing import ANSWER_TRIES, LONGEST_SPELL_MS, PACKET_LIFE_MS
 from meshjoin.net.transport import Transport
+from meshjoin.node.waves import as_copies
 from meshjoin.wire.facts import held_bytes
 from meshjoin.wire.messages import COST_STEPS, NO_ROUTE, Fact, Packed, Solicit
 
@@ -58,9 +59,15 @@ class Parking:
             if known.failures and known.cost + COST_STEPS * (known.etx + 0.5) < next_cost
         )
         behind = tuple(node for *_, node in failed if node not in self.children)
-        for fact in facts if behind else ():
+        for fact in as_copies(facts) if behind else ():
             self.park(now_ms, fact, behind)
         return len(self._parked) > before
+
+    def is_cut_off(self, now_ms: int) -> bool:
+        """Copies have waited for a whole round, and no flood has found another way to this node meanwhile."""
+        since_ms = min(self._awaited_ms.values(), default=NEVER)
+        is_long = now_ms - since_ms > self._transport.timing.longest_round_ms // 2
+        return is_long and 1000 * self._transport.neighbours.flood_s < since_ms
 
     def on_flood(self) -> list[Fact]:
         return self._take([each for each in self._parked if not each.behind])

@@ -25,6 +25,7 @@ from meshjoin.node.notes import NOTES_WAIT_MS
 from meshjoin.node.replies import Replies
 from meshjoin.node.source import Source
 from meshjoin.node.survey import SavedSurvey
+from meshjoin.node.waves import as_copies
 from meshjoin.wire import codec
 from meshjoin.wire import messages as m
 from meshjoin.wire.bits import Malformed
@@ -80,6 +81,7 @@ class Node:
         self._plea_gap_ms = FIRST_PLEA_MS
         self.collection.health_at_ms = next_multiple(now_ms, HEALTH_MS) - HEALTH_AHEAD_MS
         self._answer_at_ms, self._is_call_brief = NEVER, False
+        self._check_at_ms = NEVER
         self._owes_hello, self._compare_at_ms = False, now_ms
         self._alerts = Alerts(transport)
         self._reserve_told_mj: float | None = None
@@ -127,6 +129,8 @@ class Node:
     def on_sent(self, now_ms: int, dst: int, acked: bool) -> None:
         for message, tries in self._transport.on_sent(now_ms, dst, acked):
             self._on_undelivered(now_ms, dst, message, m.Broken(self._node, dst, tries == PROBE_TRIES))
+        if self._transport.stalled is not None:
+            self._on_stall(now_ms, dst)
         if acked and self._discovery.on_acknowledged(dst):
             self._detours.post(now_ms, [self._hello()])
         if dst == BROADCAST:
@@ -141,6 +145,8 @@ class Node:
             self._tell_of_spell(now_ms)
         if self._plead_at_ms <= now_ms:
             self._plead(now_ms)
+        if self._check_at_ms <= now_ms:
+            self._check_parent(now_ms)
         if self._answer_at_ms <= now_ms:
             self._detours.post(now_ms, [self._answer(now_ms)])
             self._answer_at_ms, self._owes_hello = NEVER, False
@@ -174,7 +180,7 @@ class Node:
             self._replies.wake_at_ms, self._detours.wake_at_ms, self.collection.wake_at_ms,
             self.collection.children.wake_at_ms, self._plead_at_ms, self._answer_at_ms,
             self._alerts.wake_at_ms, self.collection.health_at_ms, self._flooding.wake_at_ms,
-            self._plans.serve_at_ms, self._detours.parking.wake_at_ms,
+            self._plans.serve_at_ms, self._detours.parking.wake_at_ms, self._check_at_ms,
         )  # fmt: skip
 
     def _on_message(self, now_ms: int, frame: Frame, message: m.Message) -> None:
@@ -203,7 +209,7 @@ class Node:
             case m.Upward():
                 collection.on_upward(now_ms, message)
             case m.Detour():
-                self._detours.on_detour(now_ms, src, message)
+                self._detours.on_detour(now_ms, src, message._replace(facts=collection.adopt(message.facts)))
             case m.Reply():
                 self._replies.add(now_ms, src, message)
             case m.Dispatch():
@@ -231,9 +237,9 @@ class Node:
             case m.Dispatch(issued_ms):
                 self._replies.add(now_ms, dst, m.Reply(issued_ms, True, [broken]))
             case m.Detour(_, setbacks, facts):
-                self._detours.post(now_ms, facts, setbacks + 1)
+                self._detours.post(now_ms, as_copies(facts), setbacks + 1)
             case m.Reply(facts=facts) | m.Upward(facts=facts):
-                self._detours.post(now_ms, facts)
+                self._detours.post(now_ms, as_copies(facts))
             case m.Poll():
                 has_orphans = self.collection.children.give_up(now_ms, dst)
                 if has_orphans:
@@ -245,6 +251,21 @@ class Node:
             self._detours.post(now_ms, [broken])
             self.collection.on_parent_failure(now_ms)
         self.collection.on_timer(now_ms)
+
+    def _on_stall(self, now_ms: int, dst: int) -> None:
+        """What was on its way to the base takes another neighbour. A parent is still tried, for a verdict."""
+        transport, self._transport.stalled = self._transport, None
+        if not transport.neighbours.stall(now_ms, dst):
+            return
+        is_for_parent = dst == self.collection.parent and any(
+            transport.holds(dst, k) for k in (m.Wave, m.Enrol)
+        )
+        for message in transport.take_back(dst, m.Detour | m.Upward | m.Reply):
+            assert isinstance(message, m.Detour | m.Upward | m.Reply)
+            setbacks = message.setbacks if isinstance(message, m.Detour) else 0
+            self._detours.post(now_ms, as_copies(message.facts), setbacks + 1)
+        if is_for_parent:
+            self.collection.on_parent_stall(now_ms, dst)
 
     def _on_alert(self, now_ms: int, alert: m.Alert) -> None:
         if self._alerts.on_alert(now_ms, alert.node) and alert.node == self.collection.parent:
@@ -270,18 +291,34 @@ class Node:
     def _on_flood(self, now_ms: int, flood: m.Flood) -> None:
         """In a roll call the farthest answer first, so that each node sends one packet for all behind it."""
         self._detours.on_flood(now_ms)
-        if not flood.roll_call or now_ms - 1000 * flood.stamp_s >= PACKET_LIFE_MS:
+        if now_ms - 1000 * flood.stamp_s >= PACKET_LIFE_MS:
+            flood = m.Flood(flood.stamp_s)
+        if flood.roll_call or flood.is_replay or self._flooding.has_missed_one:
+            self._check_at_ms = now_ms + ANSWER_TRIES * self._transport.timing.crowded_ms
+        if not (flood.roll_call or self._flooding.has_missed_one):
             return
-        transport, collection = self._transport, self.collection
-        wait_ms = transport.timing.turn_ms(
-            flood.roll_call - transport.neighbours.best(now_ms)[0] // m.COST_STEPS
+        transport, collection, wait_ms = (
+            self._transport,
+            self.collection,
+            self._turn_ms(now_ms, flood.roll_call),
         )
-        self._detours.news_held_until_ms, self._is_call_brief = now_ms + wait_ms, flood.is_brief
+        self._detours.news_held_until_ms = now_ms + wait_ms
+        self._is_call_brief = not flood.roll_call
         self._answer_at_ms = now_ms + wait_ms + transport.random.randrange(1000 * flood.hellos_over_s + 1)
         self._owes_hello |= flood.hellos_over_s > 0 or (
             self._discovery.owes_survey and collection.parent is None
         )
-        collection.check_parent(now_ms)
+
+    def _check_parent(self, now_ms: int) -> None:
+        """A moment after a flood. A parent that has passed it on is alive, and has a way to the base."""
+        self._check_at_ms, neighbours = NEVER, self._transport.neighbours
+        known = neighbours.table.get(self.collection.parent)  # type: ignore[arg-type]
+        if self._answer_at_ms != NEVER or not known or known.flood_s < neighbours.flood_s:
+            self.collection.check_parent(now_ms)
+
+    def _turn_ms(self, now_ms: int, farthest_etx: int) -> int:
+        own_etx = self._transport.neighbours.best(now_ms)[0] // m.COST_STEPS
+        return self._transport.timing.turn_ms(farthest_etx - own_etx)
 
     def _hello(self) -> m.Hello:
         return self._survey.recalled_in(self._discovery.hello())
@@ -294,9 +331,14 @@ class Node:
     def _on_page(self, now_ms: int, src: int, page: m.FloodedRequest) -> None:
         if self._flooding.on_heard(now_ms, src, page.cost, page.flood):
             self._on_flood(now_ms, page.flood)
-        if self._flooding.on_page(now_ms, src, page) and self._source:
-            wait_ms = ANSWER_TRIES * self._transport.timing.crowded_ms
-            self._detours.post(now_ms, self._source.answer_page(now_ms, page), wait_ms=wait_ms)
+        if self._flooding.on_page(now_ms, src, page):
+            if page.farthest:
+                self._detours.batches_held_until_ms = now_ms + self._turn_ms(now_ms, page.farthest)
+            if self._source:
+                wait_ms = ANSWER_TRIES * self._transport.timing.crowded_ms
+                self._detours.post(now_ms, self._source.answer_page(now_ms, page), wait_ms=wait_ms)
+                if page.farthest:
+                    self.collection.reschedule(now_ms)
         self._discovery.consider_proving(now_ms, src)
 
     def _compare_plans(self, now_ms: int, neighbour: int) -> None:

@@ -12,7 +12,7 @@ from meshjoin.net.pools import Memory
 from meshjoin.net.ports import NEVER
 from meshjoin.net.timing import PACKET_LIFE_MS
 from meshjoin.node.fragments import Fragments
-from meshjoin.node.join import merge
+from meshjoin.node.join import may_merge, merge
 from meshjoin.node.waves import SentWave, pack
 from meshjoin.wire.batch import Batch
 
@@ -112,7 +112,7 @@ class Round:
         batch, pool = self.batch, self._memory.tuples
         if not other.covered:
             return None
-        belongs = self.is_gathering_for(other.end_ms) and not batch.covered & other.covered
+        belongs = self.is_gathering and may_merge(plan, batch, other)
         if not belongs or batch.air_bytes + other.air_bytes > largest_bytes:
             return other
         if not pool.take(other_bytes := other.size_bytes):

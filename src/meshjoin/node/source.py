@@ -18,8 +18,9 @@ from meshjoin.node.fragments import Fragments
 from meshjoin.node.join import start_batch
 from meshjoin.node.log import Log, Stretch
 from meshjoin.node.subtotals import subtotals
+from meshjoin.node.waves import pack
 from meshjoin.wire import band, series
-from meshjoin.wire.batch import Batch
+from meshjoin.wire.batch import Batch, Readings
 from meshjoin.wire.facts import held_bytes
 from meshjoin.wire.messages import (
     Bounded,
@@ -28,6 +29,7 @@ from meshjoin.wire.messages import (
     FloodedRequest,
     Hole,
     Logged,
+    Packed,
     Present,
     Request,
     Status,
@@ -111,30 +113,44 @@ class Source:
         """No batch if the log has a hole in what is due, or too many readings: then they go as they are."""
         plan, number = self._plan, self._number
         assert plan
-        start_ms, from_ms = end_ms - plan.round_ms, max(0, plan.log_start_ms(number, end_ms))
-        stretches = self.log.vouch(from_ms, end_ms, now_ms)
-        readings = tuple(reading for stretch in stretches for reading in stretch.readings)
-        latest = [values for ts, values in readings if ts >= start_ms]
-        notes = self._news_of_followers(plan, latest)
+        start_ms, readings, batch = end_ms - plan.round_ms, *self._batch(now_ms, plan, end_ms, self._band)
+        notes = self._news_of_followers(plan, [values for ts, values in readings if ts >= start_ms])
         if self._unconfirmed_ms is not None:
             notes.append(Confirm(self._node, self._unconfirmed_ms, end_ms))
             self._unconfirmed_ms = None
-        if [stretch[:2] for stretch in stretches] == [(from_ms, end_ms)]:
-            is_banded = self._band is not None and any(
-                role.fragment.mode == Mode.BAND for role in plan.roles(number)
-            )
-            batch = start_batch(plan, number, end_ms, readings, self._band if is_banded else None)
-            if all(
-                len(kept) * plan.shape_of(number).columns <= self._tuple_values
-                for kept in batch.tuples.values()
-            ):
-                return batch, notes
+        if batch:
+            return batch, notes
         request = Request(plan.tuple_start_ms(number, end_ms), end_ms, band.NOTHING)
         return None, [
             *notes,
             *subtotals(plan, number, self.log, end_ms, now_ms),
             *self.answer(now_ms, request),
         ]
+
+    def _batch(
+        self, now_ms: int, plan: Fragments, end_ms: int, held: band.Band | None
+    ) -> tuple[Readings, Batch | None]:
+        """With the readings that it is made of."""
+        number, from_ms = self._number, max(0, plan.log_start_ms(self._number, end_ms))
+        stretches = self.log.vouch(from_ms, end_ms, now_ms)
+        readings = tuple(reading for stretch in stretches for reading in stretch.readings)
+        if [stretch[:2] for stretch in stretches] != [(from_ms, end_ms)]:
+            return readings, None
+        is_banded = any(role.fragment.mode == Mode.BAND for role in plan.roles(number))
+        batch = start_batch(plan, number, end_ms, readings, held if is_banded else None)
+        longest = max(map(len, batch.tuples.values()), default=0)
+        return readings, batch if longest * plan.shape_of(number).columns <= self._tuple_values else None
+
+    def _round_again(self, now_ms: int, page: FloodedRequest) -> Packed | None:
+        """With no band, since it may have had another then. A follower that the base has had to call for is
+        needed, so it wakes."""
+        plan = self._plan
+        if not plan or page.end_ms - page.start_ms != plan.round_ms or page.end_ms > now_ms:
+            return None
+        if not plan.periods_ms(self._number):
+            self.wake(now_ms)
+        batch = self._batch(now_ms, plan, page.end_ms, None)[1]
+        return pack(batch, plan) if batch else None
 
     def presence(self) -> Present | None:
         return Present(self._node, 1 << self._number) if self._plan else None
@@ -204,10 +220,13 @@ class Source:
         """A source with no plan cannot tell whether it is meant, so it answers once for each span.
         Readings that are probably still on their way to the base are not sent again."""
         is_meant = page.sources >> self._number & 1 if self._plan else page.end_ms > self._volunteered_ms
-        own_band = page.bands[self._table] if self._table < len(page.bands) else None
+        bands = page.bands or (band.NOTHING,) * (self._table + 1)
+        own_band = bands[self._table] if self._table < len(bands) else None
         if not is_meant or own_band is None:
             return []
         self._volunteered_ms = page.end_ms
+        if not page.bands and (batch := self._round_again(now_ms, page)):
+            return [batch]
         start_ms, end_ms, sent_ms = self._sent
         spans = [(page.start_ms, page.end_ms)]
         if now_ms - sent_ms < ON_ITS_WAY_TRIES * self._transport.timing.try_ms + self._transport.give_up_ms(

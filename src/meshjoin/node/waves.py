@@ -13,17 +13,19 @@ reading sound (docs/protocol.md has the argument):
 3. An era sends full waves until those of earlier eras are too old to be any parent's context.
 """
 
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from meshjoin.net.pools import Pool
 from meshjoin.net.ports import NEVER
 from meshjoin.node.fragments import Fragments
-from meshjoin.wire.batch import Batch, write_batch
-from meshjoin.wire.bits import BitWriter
+from meshjoin.node.join import may_merge, merge
+from meshjoin.wire.batch import Batch, read_batch, write_batch
+from meshjoin.wire.bits import BitReader, BitWriter, Malformed
 from meshjoin.wire.codec import ROUND_BITS
 from meshjoin.wire.facts import held_bytes
 from meshjoin.wire.frame import Frame
-from meshjoin.wire.messages import Packed, Wave
+from meshjoin.wire.messages import Fact, Packed, Wave
 
 NAMED_ROUNDS = 1 << ROUND_BITS
 _SENT_BYTES = 12  # kept with a wave: its promise, its round and its expiry
@@ -33,6 +35,38 @@ _FRAME_BYTES = 5  # and with each of its frames: its number and its counter
 def pack(batch: Batch, plan: Fragments, before: Batch | None = None) -> Packed:
     write_batch(out := BitWriter(), batch, plan, before, is_relative=False)
     return Packed(0, batch.end_ms, plan.checksum, out.to_bytes())
+
+
+def unpack(packed: Packed, plan: Fragments) -> Batch:
+    """Raises Malformed."""
+    return read_batch(BitReader.of(packed.data), packed.end_ms, plan, None)
+
+
+def as_copies(facts: Iterable[Fact]) -> list[Fact]:
+    return [fact._replace(is_copy=True) if isinstance(fact, Packed) else fact for fact in facts]
+
+
+def may_join(packed: Packed, plan: Fragments) -> bool:
+    """Of two sums that share a source, the base counts only one. So a copy would spoil what it had joined."""
+    return packed.checksum == plan.checksum and not (packed.is_copy and plan.has_sums(packed.end_ms))
+
+
+def merged(plan: Fragments, one: Packed, other: Packed, tuples: Pool) -> Packed | None:
+    """None if they may not be merged, or if there is no room to do it."""
+    if not (one.end_ms == other.end_ms and one.checksum == other.checksum == plan.checksum):
+        return None
+    try:
+        batch, added = unpack(one, plan), unpack(other, plan)
+    except Malformed:
+        return None
+    if not (may_merge(plan, batch, added) and may_join(one, plan) and may_join(other, plan)):
+        both = batch.covered | added.covered
+        return one if both == batch.covered else other if both == added.covered else None
+    if not tuples.take(size_bytes := batch.size_bytes + added.size_bytes):
+        return None
+    merge(plan, batch, added)
+    tuples.give_back(size_bytes)
+    return pack(batch, plan)
 
 
 def relative(batch: Batch, plan: Fragments, before: Batch) -> tuple[int, int, int]:

@@ -34,6 +34,7 @@ CHUNK_HEADER_BYTES = 3
 MOST_CHUNKS_FETCHED = 256
 MOST_HOPS = 128
 COST_BITS, PAGE_BITS = 10, 1  # fixed, so that a page which fits a frame at the base does so at every hop
+SERIAL_BITS = 3
 MOST_TABLES = 64
 MOST_COUNTED = 1 << 24  # hops, costs, setbacks, rounds and steps of time
 
@@ -102,7 +103,7 @@ def encode(message: m.Message, now_ms: int) -> bytes:
     return out.to_bytes()
 
 
-_BEACON_ORDERS = (6, 12, 0, 0, 0, 0, 0, 12, 10)
+_BEACON_ORDERS = (6, 12, 0, 0, 0, 0, 0, SERIAL_BITS, 12, 10)
 
 
 def decode(data: bytes, sealed_ms: int, shape: Shape) -> m.Message:
@@ -153,11 +154,13 @@ def _decode(data: bytes, now_ms: int, shape: Shape) -> m.Message:
             is_cut_short = source.flag()
             return m.Survey(read_heard(source), is_cut_short)
         case m.Beacon:
-            cost, flood_s, is_harsh, is_thorough, roll_call, over_s, is_brief, plan_s, size_bytes = (
+            cost, flood_s, is_harsh, is_thorough, roll_call, over_s, is_replay, serial, plan_s, size_bytes = (
                 source.count(n, 2**32 - 1) for n in _BEACON_ORDERS
             )
             flood, checksum = (
-                m.Flood(flood_s, bool(is_harsh), bool(is_thorough), roll_call, over_s, bool(is_brief)),
+                m.Flood(
+                    flood_s, bool(is_harsh), bool(is_thorough), roll_call, over_s, bool(is_replay), serial
+                ),
                 source.take(32),
             )
             tail = data[len(data) - source.left // 8 :]
@@ -185,32 +188,29 @@ def _write_page(out: BitWriter, page: m.FloodedRequest) -> None:
     out.put(page.flood.stamp_s % (1 << SECONDS_BITS), SECONDS_BITS)
     out.flag(page.flood.is_harsh)
     out.flag(page.flood.is_thorough)
-    if out.flag(page.flood.roll_call > 0):
-        out.golomb(page.flood.roll_call, 4)
-        out.golomb(page.flood.hellos_over_s, 0)
-        out.flag(page.flood.is_brief)
+    out.flag(page.flood.is_replay)
+    out.put(page.flood.serial, SERIAL_BITS)
     out.put(page.number, PAGE_BITS)
     write_span(out, page.start_ms, page.end_ms, 1000 * page.flood.stamp_s)
     out.golomb(len(page.bands), 1)
     for band in page.bands:
         if out.flag(band is not None):
             write_band(out, band or ())
+    if not page.bands:
+        out.golomb(page.farthest, 4)
     write_runs(out, page.sources, MAX_NODE_ID + 1)
 
 
 def _read_page(source: BitReader, now_ms: int) -> m.FloodedRequest:
     cost = source.take(COST_BITS)
     stamp_s = unwrap(source.take(SECONDS_BITS), SECONDS_BITS, (now_ms + CLOCK_SKEW_MS) // 1000)
-    flood = m.Flood(stamp_s, source.flag(), source.flag())
-    if source.flag():
-        flood = flood._replace(
-            roll_call=source.count(4, MOST_COUNTED),
-            hellos_over_s=source.count(0, MOST_COUNTED),
-            is_brief=source.flag(),
-        )
+    flood = m.Flood(
+        stamp_s, source.flag(), source.flag(), is_replay=source.flag(), serial=source.take(SERIAL_BITS)
+    )
     number, span = source.take(PAGE_BITS), read_span(source, 1000 * stamp_s)
     bands = tuple(read_band(source) if source.flag() else None for _ in range(source.count(1, MOST_TABLES)))
-    return m.FloodedRequest(cost, flood, number, *span, bands, read_runs(source, MAX_NODE_ID + 1))
+    farthest = 0 if bands else source.count(4, MOST_COUNTED)
+    return m.FloodedRequest(cost, flood, number, *span, bands, read_runs(source, MAX_NODE_ID + 1), farthest)
 
 
 def _write_wave(out: BitWriter, wave: m.Wave, now_ms: int) -> None:

@@ -210,6 +210,7 @@ def _write_body(out: BitWriter, fact: Fact) -> None:
             out.flag(fact.rebooted)
         case Packed():
             out.blob(fact.data)
+            out.flag(fact.is_copy)
         case Hello():
             out.flag(fact.surveyed)
             write_heard(out, fact.heard)
@@ -241,7 +242,7 @@ def _read_body(source: BitReader, kind: type, node: int, heading: tuple, shape: 
     elif kind is Hole:
         body = (source.flag(),)
     elif kind is Packed:
-        body = (source.blob(),)
+        body = source.blob(), source.flag()
     elif kind is Hello:
         body = source.flag(), read_heard(source)
     elif kind is Broken:

@@ -96,7 +96,7 @@ class Battery(NamedTuple):
 
 
 class Present(NamedTuple):
-    """These sources, by their numbers in the directory, answer a brief roll call. The node is any of them."""
+    """These sources, by their numbers in the directory, are back in reach. The node is any of them."""
 
     node: int
     sources: int
@@ -130,6 +130,7 @@ class Packed(NamedTuple):
     end_ms: int
     checksum: int
     data: bytes
+    is_copy: bool = False  # it was sent once before, and that may have arrived too
 
 
 class Subtotal(NamedTuple):
@@ -251,7 +252,8 @@ class Flood(NamedTuple):
     is_thorough: bool = True  # or a node that has heard it from enough neighbours keeps quiet
     roll_call: int = 0  # the highest cost in the mesh, in whole transmissions
     hellos_over_s: int = 0  # if it is set, the answer is a hello, at some time within it
-    is_brief: bool = False  # a source says only that it is there, and not what it measures
+    is_replay: bool = False  # a node whose parent is gone sends its latest wave another way
+    serial: int = 0  # its low bits. A node that has missed the one before says that it is back
 
 
 class Beacon(NamedTuple):
@@ -283,7 +285,9 @@ class Request(NamedTuple):
 
 
 class FloodedRequest(NamedTuple):
-    """One page of a request that takes every working route at once. The answers come by detours."""
+    """One page of a request that takes every working route at once. The answers come by detours.
+
+    With no bands at all, it asks for the batches of the round that is its span."""
 
     cost: int
     flood: Flood
@@ -292,6 +296,7 @@ class FloodedRequest(NamedTuple):
     end_ms: int
     bands: tuple[Band | None, ...]  # by table, or None if none of its sources is named
     sources: int  # a bit for each, by its number in the directory
+    farthest: int = 0  # for batches: the highest cost of those named, in whole transmissions
 
 
 class Order(NamedTuple):

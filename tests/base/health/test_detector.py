@@ -2,7 +2,7 @@ import pytest
 
 from meshjoin.base.health.detector import ALIVE, DOWN, GONE, SUSPECT, Detector, Event
 
-HEARD, MISSED, PROBE_FAILED, NEW_ROUND, LONG_SILENCE, OTHERS_BACK = Event
+HEARD, MISSED, PROBE_FAILED, NEW_ROUND, LONG_SILENCE = Event
 WAY_TO = {
     ALIVE: [],
     SUSPECT: [MISSED],
@@ -11,10 +11,10 @@ WAY_TO = {
 }
 # By state: what it becomes after each event, in the order above.
 TABLE = {
-    ALIVE: [ALIVE, SUSPECT, ALIVE, ALIVE, ALIVE, ALIVE],
-    SUSPECT: [ALIVE, SUSPECT, DOWN, SUSPECT, SUSPECT, ALIVE],
-    DOWN: [ALIVE, DOWN, DOWN, SUSPECT, GONE, ALIVE],
-    GONE: [ALIVE, GONE, GONE, GONE, GONE, GONE],
+    ALIVE: [ALIVE, SUSPECT, ALIVE, ALIVE, ALIVE],
+    SUSPECT: [ALIVE, SUSPECT, DOWN, SUSPECT, SUSPECT],
+    DOWN: [ALIVE, DOWN, DOWN, SUSPECT, GONE],
+    GONE: [ALIVE, GONE, GONE, GONE, GONE],
 }
 
 

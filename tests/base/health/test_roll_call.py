@@ -10,7 +10,7 @@ from meshjoin.base.health.roll_call import UNHEARD_CALLS, RollCall
 from meshjoin.base.health.topology import Topology
 from meshjoin.wire.messages import Flood
 from tests.base import crowd
-from tests.base.crowd import DEPLOYMENT, EVERYONE, GAUGES, SIZE
+from tests.base.crowd import DEPLOYMENT, EVERYONE, SIZE
 from tests.base.health import road
 
 START_MS = 100_000
@@ -21,8 +21,8 @@ class Caller:
         self.monitor, self.now_ms = monitor or crowd.monitor(), START_MS
         self.roll_call, self.heard_ms = RollCall(deployment, self.monitor, START_MS), 0
 
-    def is_due(self, is_air_free=True):
-        return self.roll_call.is_due(self.now_ms, is_air_free)
+    def is_due(self, is_unechoed=False):
+        return self.roll_call.is_due(self.now_ms, is_unechoed)
 
     def wait_until_due(self, at_most_ms=3_600_000):
         """Returns how long that took, or None."""
@@ -45,10 +45,6 @@ class Caller:
         self.took_ms = self.now_ms - called_ms
         return outcome
 
-    def lose(self, *gauges):
-        for gauge in gauges:
-            self.monitor.broken(self.now_ms, gauge + 8, gauge, probed=False)
-
 
 def settled():
     (caller := Caller()).call(EVERYONE)
@@ -58,15 +54,12 @@ def settled():
 
 def test_it_is_called_at_the_start_and_ends_as_soon_as_everyone_has_answered():
     caller = Caller()
-    assert not caller.roll_call.is_due(START_MS - 1, True) and caller.is_due()
+    assert not caller.roll_call.is_due(START_MS - 1, False) and caller.is_due()
     assert not len(caller.call(EVERYONE).silent) and caller.took_ms == 1_000
 
 
-def test_after_that_it_is_called_only_for_wide_damage():
-    (caller := settled()).lose(*GAUGES[:2])
-    assert not caller.is_due()
-    caller.lose(GAUGES[2])
-    assert caller.is_due()
+def test_after_that_it_is_called_only_if_no_neighbour_passes_a_flood_on():
+    assert not (caller := settled()).is_due() and caller.is_due(is_unechoed=True)
 
 
 def test_whoever_does_not_answer_is_suspected():
@@ -117,13 +110,6 @@ def test_while_much_of_the_mesh_has_never_been_heard_it_is_repeated_ever_more_ra
     assert gaps_ms == sorted(gaps_ms) and gaps_ms[0] <= 30_000 and 600_000 < gaps_ms[-1] < 1_800_000
 
 
-def test_a_node_that_is_heard_where_the_base_knows_no_way_brings_a_call_when_the_air_is_free():
-    (caller := Caller()).call(EVERYONE[:-17])
-    assert caller.wait_until_due(200_000) is None
-    caller.monitor.heard(caller.now_ms, EVERYONE[-1:])
-    assert caller.is_due() and not caller.is_due(is_air_free=False)
-
-
 def test_where_each_call_fills_the_air_and_its_echo_is_late_the_base_waits_longer_until_one_is_echoed():
     """As when a hundred nodes all hear each other."""
     roll_call, stamps_s = Caller().roll_call, []
@@ -131,7 +117,7 @@ def test_where_each_call_fills_the_air_and_its_echo_is_late_the_base_waits_longe
         echoed_s = max((stamp_s for stamp_s in stamps_s if 1000 * stamp_s + 12_000 <= now_ms), default=0)
         if (outcome := roll_call.end(now_ms, now_ms, echoed_s)) and len(outcome.silent):
             break
-        if roll_call.is_due(now_ms, is_air_free=True):
+        if roll_call.is_due(now_ms, is_unechoed=False):
             stamps_s.append(roll_call.begin(now_ms, Flood(now_ms // 1000)).stamp_s)
     assert len(stamps_s) == 3
 
@@ -154,16 +140,3 @@ def test_nobody_is_suspected_while_many_are_silent_and_detours_keep_coming():
     assert took_ms > usual_ms + 10_000 and suspects == len(EVERYONE) - 10
     took_ms, suspects = call_while_detours_come(3_600_000)
     assert took_ms <= usual_ms + 31_000 and not suspects
-
-
-def test_only_a_call_for_damage_is_brief():
-    (caller := Caller()).lose(*GAUGES[:3])
-    caller.call(EVERYONE)
-    assert not caller.flood.is_brief, "a base that has just started must learn what the sources measure"
-    caller.now_ms += 600_000
-    caller.call(EVERYONE)
-    assert not caller.flood.is_brief
-    caller.now_ms += 600_000
-    caller.lose(*GAUGES[:3])
-    caller.call(EVERYONE)
-    assert caller.flood.is_brief

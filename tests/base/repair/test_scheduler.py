@@ -5,88 +5,14 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from meshjoin.base.health.batteries import Batteries
-from meshjoin.base.repair.downlink import Downlink
-from meshjoin.base.repair.flooded import FloodedRequests
-from meshjoin.base.repair.needs import FEW_SOURCES, NOTHING_LACKING, Lacking, Rechecks
-from meshjoin.base.repair.scheduler import Scheduler
-from meshjoin.base.round import HUSH_MS, JAMMED_MS, Event, Round
-from meshjoin.gateway.radio import Radio
-from meshjoin.net.ports import Outbox
-from meshjoin.planner.mesh import route
+from meshjoin.base.repair.needs import FEW_SOURCES, NOTHING_LACKING, Lacking
+from meshjoin.base.round import HUSH_MS
 from meshjoin.wire.messages import Bounded
-from meshjoin.wire.sets import members
-from tests.base.crowd import COLUMNS, DEPLOYMENT, GAUGES, RELAYS, SIZE, WORKLOAD, monitor, needs
-from tests.support.control import controller_of, replanned
-from tests.support.mesh import FLASH_FLOOD
-from tests.support.offline import Offline
+from tests.base.crowd import GAUGES, RELAYS, SIZE, needs
+from tests.support.scheduling import END_S, ROUND_S, WAVE_S, Station
 
-END_S, ROUND_S, WAVE_S = 330, 30, 4
 FEW, OTHERS = GAUGES[:3], GAUGES[3:]
 OLD = 0, 30_000
-
-
-class NotingRadio(Radio):
-    def __init__(self):
-        super().__init__(DEPLOYMENT.settings, bytes(16), Outbox(), 0, 1, b"", lambda: None)
-        self.orders, self.called = [], []
-
-    def send(self, now_ms, node, dispatch):
-        branches = [(node, dispatch.branch)]
-        for node, branch in branches:
-            branches += branch.onward.items()
-            self.orders += [(now_ms / 1000, node, branch.order)] * (branch.order is not None)
-
-    def flood(self, now_ms, flood, pages=()):
-        named = (WORKLOAD.station_of[members(page.sources)].tolist() for page in pages)
-        self.called += [(now_ms / 1000, station) for stations in named for station in stations]
-
-
-class Station:
-    """The scheduler among the base's real parts, as the round ends at END_S. The tree has been laid."""
-
-    def __init__(self, folder):
-        offline = Offline(folder, COLUMNS, FLASH_FLOOD)
-        self.controller, self.radio = controller_of(offline), NotingRadio()
-        replanned(offline, self.controller)
-        self.controller.reconciler.note_sent(0, dict(self.controller.reconciler.owed))
-        self.controller.statistics.spoke_ms[:] = 30_000  # so the mesh has had the query plan
-        self.round, self.downlink = Round(self.radio.timing, SIZE), Downlink(DEPLOYMENT)
-        self.scheduler = Scheduler(
-            WORKLOAD, self.round, self.controller, monitor(), Batteries(DEPLOYMENT, None), self.downlink,
-            FloodedRequests(WORKLOAD), Rechecks(SIZE, 1000 * END_S), self.radio,
-        )  # fmt: skip
-        self.now_ms, self.lacking, self.backlog = 1000 * END_S, NOTHING_LACKING, {}
-        self.wave_s, self.due, self.called_ms = WAVE_S, [], None
-        self.scheduler.step(self.now_ms - 1, NOTHING_LACKING, dict, None)
-
-    def lack(self, stations, end_s=END_S, deadline_s=END_S + 60, span_s=ROUND_S):
-        urgent = needs(stations, 1000 * (end_s - span_s), 1000 * end_s)
-        self.lacking = Lacking(urgent, urgent, 1000 * deadline_s, {})
-
-    def run_to(self, until_s, each_step=lambda: None):
-        round_ = self.round
-        for self.now_ms in range(self.now_ms, round(1000 * until_s), 200):  # noqa: B020
-            if self.now_ms >= round_.next_end_ms:
-                round_.begin(self.now_ms, 1000 * ROUND_S, np.isin(np.arange(SIZE), self.due))
-                self.downlink.begin_round()
-            if self.now_ms >= round_.end_ms + 1000 * self.wave_s:
-                round_.apply(Event.WAVE_IS_IN)
-            if self.now_ms >= round_.next_end_ms - HUSH_MS:
-                round_.apply(Event.END_IS_NEAR)
-            self.downlink.expire(self.now_ms)
-            each_step()
-            self.scheduler.step(self.now_ms, self.lacking, lambda: self.backlog, self.called_ms)
-        self.now_ms = round(1000 * until_s)
-        return self
-
-    def requests(self, start_ms=None):
-        """When each was sent, and to whom."""
-        asked = ((at_s, node, order.request) for at_s, node, order in self.radio.orders if order.request)
-        return [(at_s, node) for at_s, node, request in asked if start_ms in (None, request.start_ms)]
-
-    def parents(self):
-        return [(at_s, node) for at_s, node, order in self.radio.orders if order.parent is not None]
 
 
 @pytest.fixture
@@ -138,8 +64,8 @@ def test_a_source_whose_batch_is_only_slow_is_not_asked_until_the_wave_is_in(bas
 def test_nor_are_many_while_batches_keep_coming_unless_it_is_their_last_chance(base):
     base.due = GAUGES
     base.lack(GAUGES, deadline_s=END_S + 40)
-    base.run_to(END_S + 28, lambda: base.round.note_batch(base.now_ms, base.round.end_ms, 1))
-    assert END_S + 15 < base.requests()[0][0] < END_S + 28
+    base.run_to(END_S + 28, lambda: base.round.note_batch(base.now_ms, base.round.end_ms, [1]))
+    assert END_S + 15 < base.radio.called[0][0] < END_S + 28 and not base.requests()
 
 
 @pytest.mark.parametrize("end_s", [END_S, END_S - ROUND_S])
@@ -147,26 +73,8 @@ def test_nor_even_a_few_while_a_late_wave_trickles_in_and_nothing_has_failed(bas
     base.due = FEW
     base.controller.statistics.spoke_ms[:] = 1000 * (end_s - ROUND_S)
     base.lack(FEW, end_s)
-    base.run_to(END_S + 14, lambda: base.round.note_batch(base.now_ms, 1000 * end_s, 0))
+    base.run_to(END_S + 14, lambda: base.round.note_batch(base.now_ms, 1000 * end_s, []))
     assert base.run_to(END_S + 17).requests() == [] and base.run_to(END_S + 22).requests()
-
-
-def test_jammed_waves_stop_the_asking_only_while_batches_keep_coming_whatever_else_is_heard(base):
-    base.run_to(END_S + 1).lack(GAUGES)
-    base.run_to(END_S + 15, lambda: base.round.note_batch(base.now_ms, base.now_ms - JAMMED_MS, 1))
-    assert base.requests() == base.radio.called == []
-    base.run_to(END_S + 22, lambda: setattr(base.radio, "last_frame_ms", base.now_ms))
-    assert base.round.is_jammed and base.requests()
-
-
-def test_orders_that_mend_the_tree_go_at_once_although_requests_have_filled_their_window(base):
-    base.lacking = Lacking(needs(OTHERS, 0, 3_600_000), {}, 1000 * (END_S + 60), {})
-    assert 0 < len(base.run_to(END_S + WAVE_S + 1).requests()) < len(OTHERS)
-    for gauge in FEW:
-        base.controller.reconciler.repeat_parent(gauge)
-    on_the_way = {hop for gauge in FEW for hop in route(base.controller.parent, gauge)[:-1]}
-    assert set(base.run_to(END_S + WAVE_S + 2).parents()) == {(END_S + WAVE_S + 1, hop) for hop in on_the_way}
-    assert len([node for _, node in base.parents() if node in FEW]) == len(FEW)
 
 
 def test_many_such_orders_do_not_set_out_when_they_could_not_arrive_before_the_next_wave(base):
@@ -198,7 +106,7 @@ def test_parents_that_can_wait_go_in_lots_and_yield_to_a_lacking_crowd(base):
     assert GAUGES[-1] in {node for _, node in base.run_to(END_S + ROUND_S + 11).parents()}
 
 
-def test_an_orphan_is_served_during_the_wave_and_takes_no_others_along(base):
+def test_an_orphan_is_served_once_the_wave_is_in_and_takes_no_others_along(base):
     move(base, GAUGES)
     reconciler, tree = base.controller.reconciler, base.controller.parent
     dead = next(relay for relay in RELAYS if relay != tree[FEW[0]])
@@ -206,7 +114,8 @@ def test_an_orphan_is_served_during_the_wave_and_takes_no_others_along(base):
     reconciler.parent = [*mended[: FEW[0]], dead, *mended[FEW[0] + 1 :]]
     reconciler.follow(base.now_ms, SimpleNamespace(parent=mended, bands=None), 0, np.zeros(SIZE, bool))
     base.scheduler.monitor.broken(base.now_ms, 0, dead, False)
-    assert {node for _, node in base.run_to(END_S + 1).parents()} == {FEW[0], tree[FEW[0]]}
+    assert not base.run_to(END_S + WAVE_S).parents()
+    assert {node for _, node in base.run_to(END_S + WAVE_S + 0.2).parents()} == {FEW[0], tree[FEW[0]]}
 
 
 def test_when_there_is_no_room_for_all_the_window_with_the_first_deadline_is_asked_for_first(base):

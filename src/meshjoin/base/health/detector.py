@@ -27,15 +27,12 @@ class Event(IntEnum):
     PROBE_FAILED = 2
     NEW_ROUND = 3
     LONG_SILENCE = 4
-    OTHERS_BACK = 5  # many that fell silent together with it have been heard again
 
 
 ALIVE, SUSPECT, DOWN, GONE = State
 TRANSITIONS = {
     (ALIVE, Event.MISSED): SUSPECT,
     (SUSPECT, Event.HEARD): ALIVE,
-    (SUSPECT, Event.OTHERS_BACK): ALIVE,
-    (DOWN, Event.OTHERS_BACK): ALIVE,
     (SUSPECT, Event.PROBE_FAILED): DOWN,
     (DOWN, Event.HEARD): ALIVE,
     (DOWN, Event.NEW_ROUND): SUSPECT,

@@ -18,7 +18,6 @@ FAILED_LINK_ETX = 6.0  # added for each recent failure, so that the next try com
 FALSE_ALARM_MS = 20_000
 FAILURES_KEPT_MS, RECENT_MS = 100_000, 30_000
 WIDE_SHARE, WIDE_NODES = 0.05, 20  # of the mesh, that make damage wide
-HEALED_SHARE, COHORTS_KEPT, STRAGGLING_MS = 0.2, 8, 5_000
 LONG_SILENCE_MS = 3 * SILENT_PARENT_MS // 2
 
 
@@ -50,7 +49,6 @@ class Monitor:
         self.topology, self.detector = topology, Detector(stations)
         self.air = Air(stations)
         self._counted_from_ms = self._called_ms = 0
-        self._cohorts: list[tuple[int, np.ndarray]] = []  # the many that missed one roll call, and when
         # By link: how many, and when the last was.
         self._failures: dict[tuple[int, int], tuple[int, int]] = {}
         self._missed_ms = np.full(stations, -1)  # when a neighbour last gave it up
@@ -136,30 +134,7 @@ class Monitor:
         self._version += kept != self._failures
         self._failures, self._counted_from_ms = kept, now_ms
 
-    def note_healing(self, now_ms: int) -> None:
-        """Nodes that fell silent together tend to come back together, and the dormant ones do not say so. To
-        call the roll would fill the air just when readings need it, so they are taken on trust."""
-        detector = self.detector
-        for cohort in list(self._cohorts):
-            missed_ms, stations = cohort
-            is_back = detector.heard_ms[stations] > missed_ms
-            if len(stations) and is_back.mean() >= HEALED_SHARE:
-                self._cohorts = [other for other in self._cohorts if other is not cohort]
-                # So many that are heard so soon are only stragglers, which says nothing of the others.
-                if (
-                    np.median(detector.returned_ms[stations[is_back]]) > missed_ms + STRAGGLING_MS
-                    or is_back.mean() > 0.5
-                ):
-                    detector.apply(
-                        now_ms, stations[~is_back & (detector.heard_ms[stations] >= 0)], Event.OTHERS_BACK
-                    )
-                else:
-                    self._cohorts.append((missed_ms, stations[~is_back]))
-
     def end_roll_call(self, now_ms: int, silent: np.ndarray) -> None:
-        newly = silent[self.detector.state[silent] == ALIVE]
-        if len(newly) >= WIDE_NODES:
-            self._cohorts = [*self._cohorts[1 - COHORTS_KEPT :], (now_ms, newly)]
         self.detector.apply(now_ms, silent, Event.MISSED)
         self._counted_from_ms = self._called_ms = now_ms
 

@@ -4,9 +4,9 @@ A roll call is a flood. It renews every node's gradient, has each check its pare
 way if need be, and shows who is alive. It costs every node about as much as three rounds, so it is kept for
 when the base's picture of the mesh is out of date as a whole:
 
-    the base has just started            the base hears nobody, so that a call costs nothing
-    many nodes have failed in one round  much of the mesh has never been heard
-    many silent nodes are back, or one is heard to which the base knows no way
+    the base has just started
+    the base hears nobody, so that a call costs nothing
+    much of the mesh has never been heard
 """
 
 from dataclasses import replace
@@ -14,7 +14,6 @@ from typing import NamedTuple
 
 import numpy as np
 
-from meshjoin.base.health.detector import ALIVE
 from meshjoin.base.health.monitor import WIDE_NODES, Monitor
 from meshjoin.deployment import BASE, USUAL_FRAME_BYTES, Deployment
 from meshjoin.net.ports import NEVER
@@ -32,7 +31,6 @@ REPEAT_MS, LONGEST_REPEAT_MS = 5_000, 1_200_000
 REST_MS, LONGEST_REST_MS = 15_000, 120_000  # after a call, doubling while calls follow each other closely
 ISOLATED_REST_MS = 6_000  # the mesh may hear a base that does not hear it
 MANY_SHARE = 0.2  # of a small mesh
-FEWEST_CHANGES, NODES_PER_CHANGE = 3, 150  # that make damage, or its end, wide
 
 
 class Outcome(NamedTuple):
@@ -52,7 +50,6 @@ class RollCall:
         self._unheard_ms: list[int] = []  # the latest calls, if they were
         self._patience = 1  # doubles with each call in a row that is not echoed, though frames are heard
         self._deployment, self._monitor, self._timing = deployment, monitor, Timing.of(deployment.settings)
-        self._wide = max(FEWEST_CHANGES, len(deployment.stations) // NODES_PER_CHANGE)
         self._next_at_ms, self._repeat_ms = first_at_ms, REPEAT_MS
         self._earliest_end_ms = self._latest_end_ms = self._ended_ms = 0
         self._rested_ms, self._rest_ms = first_at_ms, REST_MS
@@ -62,16 +59,12 @@ class RollCall:
         """The latest calls brought no frame from anyone."""
         return len(self._unheard_ms) == UNHEARD_CALLS
 
-    def is_due(self, now_ms: int, is_air_free: bool, is_stuck: bool = False) -> bool:
-        """Twice the damage cuts a long rest short, and half is enough while many requests are stuck."""
-        if self.called_ms is not None:
+    def is_due(self, now_ms: int, is_unechoed: bool) -> bool:
+        """`is_unechoed` if no neighbour has passed the latest flood on."""
+        if self.called_ms is not None or now_ms < min(self._rested_ms, self._next_at_ms):
             return False
-        damage = self._monitor.recent_failures(now_ms) * (1 + is_stuck) / self._wide
-        if now_ms < min(self._rested_ms, self._next_at_ms):
-            return damage >= 2 and now_ms - self._ended_ms >= REST_MS and not self._unheard_ms
-        is_isolated = self.has_ended_once and self._monitor.reach.reachable.sum() == 1
-        is_damaged = damage >= 1
-        return self._next_at_ms <= now_ms or is_isolated or is_damaged or (is_air_free and self._has_healed())
+        is_isolated = self.has_ended_once and (is_unechoed or self._monitor.reach.reachable.sum() == 1)
+        return self._next_at_ms <= now_ms or is_isolated
 
     def on_heard(self, now_ms: int) -> None:
         """A base that was cut off calls at once."""
@@ -97,9 +90,7 @@ class RollCall:
         self.called_ms, self._next_at_ms, self._stamp_s = now_ms, NEVER, flood.stamp_s
         self._earliest_end_ms = now_ms + 1000 * spread_s + wait_ms
         self._latest_end_ms = self._earliest_end_ms + 500 * spread_s + wait_ms
-        # After damage the air is short, and the base still knows what the sources measure.
-        is_brief = self._ended_ms > 0 and 2 * self._monitor.recent_failures(now_ms) >= self._wide
-        return flood._replace(roll_call=farthest_etx, hellos_over_s=spread_s, is_brief=is_brief)
+        return flood._replace(roll_call=farthest_etx, hellos_over_s=spread_s)
 
     def end(self, now_ms: int, last_heard_ms: int, echoed_s: int) -> Outcome | None:
         """If it is over. The base last heard any frame at that time, and the flood with that stamp."""
@@ -146,13 +137,3 @@ class RollCall:
             self._next_at_ms = now_ms + self._repeat_ms
         monitor.end_roll_call(now_ms, silent)
         return Outcome(called_ms, nobody if is_flowing else silent, False)
-
-    def _has_healed(self) -> bool:
-        """Stragglers of the latest call, and nodes that come back one by one, do not count."""
-        detector = self._monitor.detector
-        since_ms = max(self._ended_ms + REST_MS // 3, detector.returned_ms.max() - 2 * REST_MS)
-        is_back = (detector.state == ALIVE) & (np.minimum(detector.returned_ms, detector.heard_ms) > since_ms)
-        is_back &= detector.suspected_ms <= self._ended_ms
-        if not is_back.any() or (detector.state != ALIVE).sum() < self._wide:
-            return False
-        return bool(is_back.sum() >= self._wide or (is_back & ~self._monitor.reach.reachable).any())

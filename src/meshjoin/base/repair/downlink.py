@@ -88,9 +88,6 @@ class Downlink:
             settings.tables, 1.0
         )  # how much larger answers are than at the usual rate
         self._spare_window_bytes = self._window_bytes * FIRST_SPARE_SHARE
-        self.rerouted: set[int] = set()
-        """The stations whose urgent orders have met a broken link in this round or the last."""
-        self._rerouted_now: set[int] = set()
         self.is_narrow = False
         """While the air is taken by a wave or by the answers to a flood, only a trickle is asked for."""
         self._delivered_ms: dict[int, int] = {}  # by neighbour: when its latest frame came
@@ -98,8 +95,7 @@ class Downlink:
         self._hop_ms, self._hop_spread_ms = 2.0 * self._try_ms, 0.5 * self._try_ms
         self._flights: dict[int, _Flight] = {}  # by the time of issue, which names a dispatch
         self._recent: dict[int, _Flight] = {}  # the same, for those whose orders may yet be found undelivered
-        self._issued_ms = self._shrunk_ms = self.answered_ms = self.progress_ms = 0
-        """When an urgent order was last answered, or found to have failed."""
+        self._issued_ms = self._shrunk_ms = self.answered_ms = 0
 
     @property
     def is_idle(self) -> bool:
@@ -144,7 +140,6 @@ class Downlink:
         """What shrank the window has probably been mended."""
         self._window_bytes = max(self._window_bytes, self._first_window_bytes)
         self._lost /= 2
-        self.rerouted, self._rerouted_now = self._rerouted_now, set()
 
     def _awaited_bytes(self, is_urgent: bool = False) -> int:
         flights = (flight for flight in self._flights.values() if flight.is_urgent >= is_urgent)
@@ -272,7 +267,6 @@ class Downlink:
             if not flight.is_urgent:
                 self._pace(now_ms - flight.sent_ms, flight.size_bytes[station])
             del flight.routes[station]
-            self.progress_ms = now_ms if flight.is_urgent else self.progress_ms
             self._window_bytes = min(
                 self._window_bytes + flight.size_bytes[station] / 2, self._most_window_bytes
             )
@@ -301,10 +295,7 @@ class Downlink:
                     del recent.routes[target]
                     recent.is_timed = False
                     if flight := self._flights.get(issued_ms):
-                        if flight.routes.pop(target, None) and flight.is_urgent:
-                            self.progress_ms = now_ms
-                            self.rerouted.add(target)
-                            self._rerouted_now.add(target)
+                        flight.routes.pop(target, None)
                         flight.is_timed = False
         return lost
 

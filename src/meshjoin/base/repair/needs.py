@@ -17,6 +17,7 @@ from meshjoin.wire.band import NOTHING
 from meshjoin.wire.messages import Order, Request
 
 FEW_SOURCES, MANY_SOURCES = 12, 50  # that can be asked for in about one second of air, and in two or three
+CROWD = 30  # sources, that are cheaper to call than to reach one by one through a damaged mesh
 LAST_CHANCE_SHARE = 0.3  # of the deadline
 BACKLOG_PROBE_MS = 200_000  # so that a node which returns in silence is found well within ten minutes
 LONGEST_SILENCE_MS = HEALTH_MS + 120_000

@@ -10,13 +10,13 @@ from meshjoin.base.control.controller import Controller
 from meshjoin.base.health.batteries import Batteries
 from meshjoin.base.health.monitor import Monitor
 from meshjoin.base.health.roll_call import RollCall
+from meshjoin.base.repair.calls import Calls
 from meshjoin.base.repair.downlink import Downlink
-from meshjoin.base.repair.flooded import FloodedRequests
 from meshjoin.base.repair.needs import Lacking, Needs, Rechecks
 from meshjoin.base.repair.scheduler import Scheduler
 from meshjoin.base.repair.standing import Standings
 from meshjoin.base.results.examiner import Standing
-from meshjoin.base.round import Phase, Round
+from meshjoin.base.round import Round
 from meshjoin.deployment import BASE
 from meshjoin.gateway.interface import Gateway
 from meshjoin.planner.workload import Workload
@@ -36,15 +36,14 @@ class Repair:
         deployment = workload.deployment
         self._deadline_ms = deployment.settings.deadline_ms
         self._round, self._controller, self._monitor, self._radio = round_, controller, monitor, radio
-        self.downlink, self.flooded = Downlink(deployment), FloodedRequests(workload)
+        self.downlink, self.calls = Downlink(deployment), Calls(workload, round_, controller, monitor, radio)
         self.roll_call = RollCall(deployment, monitor, max(now_ms, radio.timing.surveyed_ms))
         self.rechecks = Rechecks(len(deployment.stations), now_ms)
         self._scheduler = Scheduler(
-            workload, round_, controller, monitor, batteries, self.downlink, self.flooded,
+            workload, round_, controller, monitor, batteries, self.downlink, self.calls,
             self.rechecks, radio,
         )  # fmt: skip
-        escalation = self._scheduler.escalation
-        self._standings = Standings(deployment, round_, controller, monitor, self.roll_call, escalation)
+        self._standings = Standings(deployment, round_, controller, monitor, self.roll_call, self.calls)
 
     @property
     def is_idle(self) -> bool:
@@ -81,15 +80,14 @@ class Repair:
             return False
         roll_call.crowded_out_ms = max(roll_call.crowded_out_ms, radio.batch_frame_ms)
         if outcome := roll_call.end(now_ms, radio.last_heard_ms, radio.heard_flood.stamp_s):
-            self.flooded.note_call(outcome.called_ms, outcome.silent)
+            self.calls.note_ignored(outcome.called_ms, outcome.silent)
             if outcome.is_isolated:
                 self._standings.note_isolation(outcome.called_ms)
-        is_air_free = self._round.phase == Phase.REPAIRING and self._scheduler.is_air_free(now_ms)
         has_time = urgent_deadline_ms - now_ms > self._deadline_ms // 3
-        if (outcome or has_time) and roll_call.is_due(now_ms, is_air_free, self._scheduler.is_stuck(now_ms)):
+        if (outcome or has_time) and roll_call.is_due(now_ms, self.calls.is_unechoed(now_ms)):
             self._begin_roll_call(now_ms)
-        elif air.is_news(now_ms) and roll_call.has_ended_once and self.flooded.is_ready(now_ms):
-            radio.flood(now_ms, radio.next_flood(now_ms, air.tell(now_ms)))
+        elif air.is_news(now_ms) and roll_call.has_ended_once and self.calls.is_ready(now_ms):
+            radio.flood(now_ms, self.calls.next_flood(now_ms, air.tell(now_ms)))
         self.downlink.is_harsh = air.is_harsh
         return bool(outcome)
 
@@ -98,5 +96,5 @@ class Repair:
         if BASE not in topology.hellos or not topology.hellos[BASE].heard:
             topology.add_hello(BASE, radio.hello())
             topology.note_survey(radio.survey_frames, radio.timing.survey_ms)
-        flood = radio.next_flood(now_ms, self._monitor.air.tell(now_ms))
-        self._scheduler.call_roll(now_ms, self.roll_call.begin(now_ms, flood))
+        flood = self.calls.next_flood(now_ms, self._monitor.air.tell(now_ms))
+        radio.flood(now_ms, self.roll_call.begin(now_ms, flood))

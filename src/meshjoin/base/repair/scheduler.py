@@ -1,15 +1,13 @@
-"""The air near the base is one resource, and this is its one scheduler. In order of priority:
+"""The channel near the base is one resource, and this is its one scheduler. In order of priority:
 
     what                          when                                           how much
-    the wave                      from just before a round ends until it is in   all the air that it needs
-    parents for orphans           at once                                        a window of their own
-    requests for live windows     the same; a few of them, at any time           that window, oldest first
-    a flood that asks nothing     when a crowd's batches have not come           once in a round
-    a flooded request             when those have stalled                        a few sources at a time
-    other parents                 while no crowd is lacking                      one dispatch at a time
+    the wave                      from just before a round ends until it is in   all that it needs
+    a call                        for a crowd, or when source routes have failed one at a time
+    requests for live windows     for the others                                 a congestion window
+    parents                       while no crowd is lacking                      one dispatch at a time
     the backlog, other orders     with what is left, and at least once a round   what can drain in the round
 
-Nothing that cures an overload waits behind it, and nothing is asked for that is only slow.
+Nothing is asked for that is only slow. A broken tree can wait, because the nodes work round it themselves.
 """
 
 from collections.abc import Callable
@@ -22,13 +20,11 @@ from meshjoin.base.health.batteries import Batteries
 from meshjoin.base.health.detector import ALIVE
 from meshjoin.base.health.monitor import Monitor
 from meshjoin.base.repair.backlog import Backlog
+from meshjoin.base.repair.calls import Calls, State
 from meshjoin.base.repair.downlink import Downlink, Outgoing
-from meshjoin.base.repair.escalation import Escalation
-from meshjoin.base.repair.flooded import FloodedRequests
 from meshjoin.base.repair.needs import (
     FEW_SOURCES,
     MANY_SOURCES,
-    NOTHING_LACKING,
     Lacking,
     Needs,
     Rechecks,
@@ -42,10 +38,9 @@ from meshjoin.net.timing import next_multiple
 from meshjoin.planner.mesh import route
 from meshjoin.planner.workload import Workload
 from meshjoin.wire.codec import PLAN_CHECK_BITS
-from meshjoin.wire.messages import Flood, Order
+from meshjoin.wire.messages import Order
 
 HEDGE_TRIES = 30  # in the last chance, a few sources are asked again by another route this often
-MOST_CALLED = 300  # sources whose readings a roll call may ask for
 ROLL_CALL_AIR_MS = 30_000  # for which its answers go before requests. A whole mesh's hellos take minutes
 UNHEARD_PRICE = 10  # of a link to a node that has yet to answer a roll call
 MANY_ORDERS_MS = 10_000  # of the round, that must be left for so many to arrive before the next wave
@@ -61,59 +56,32 @@ class Scheduler:
     monitor: Monitor
     batteries: Batteries
     downlink: Downlink
-    flooded: FloodedRequests
+    calls: Calls
     rechecks: Rechecks
     radio: Gateway
 
     def __post_init__(self) -> None:
-        self.escalation = Escalation(
-            self.round, self.monitor, self.downlink, self.flooded, self.rechecks, self.radio
-        )
         self._backlog = Backlog(self.workload, self.controller, self.monitor, self.rechecks)
         self._roll_call_ms: int | None = None
         self._called_ms = 0  # when the latest roll call began, though it may have ended with no verdict
         self._lot_ms = 0  # when parents that can wait last went, or none was owed
-        self._wanted: tuple[Needs, Lacking] = {}, NOTHING_LACKING  # in the latest step
 
     def step(
         self, now_ms: int, lacking: Lacking, backlog: Callable[[], Needs], roll_call_ms: int | None
     ) -> None:
         """`backlog` is called only when it is its turn. `roll_call_ms` is when one began that is not over."""
         urgency = lacking.urgency(now_ms, self.workload.deployment.settings.deadline_ms)
-        is_planless = self._is_planless(lacking)
-        if not is_planless:
-            self._mend(now_ms, lacking)
         self._roll_call_ms, self._called_ms = roll_call_ms, roll_call_ms or self._called_ms
-        self.escalation.suspect_the_deaf(now_ms)
+        self.calls.observe(now_ms, lacking, urgency == Urgency.LAST_CHANCE)
+        if roll_call_ms is None:
+            self.calls.replay_after_damage(now_ms)
         if self.downlink.is_draining(now_ms, self.round.end_ms):
             self.round.note_held_up(now_ms)
-        needs = self._up_to_date(self._not_merely_slow(now_ms, lacking, urgency))
-        self.escalation.keep_to(needs)
-        within_reach = self._within_reach(needs)
-        if within_reach > FEW_SOURCES and self.round.is_still_jammed(now_ms):
-            needs = {}  # a window is given up, to save the rest
-        self._wanted = needs, lacking
-        if needs:
-            self._serve_live_windows(now_ms, needs, lacking, urgency, is_planless)
-        self._serve_backlog(now_ms, lacking, backlog, is_pressed=within_reach > 0 and urgency >= Urgency.LATE)
-
-    def call_roll(self, now_ms: int, flood: Flood) -> None:
-        """The call also asks for what is lacking, as routes that are known to work would come too late."""
-        needs, lacking = self._wanted
-        if 0 < len(needs) <= MOST_CALLED:
-            self.escalation.flood(now_ms, flood, needs, lacking)
-        else:
-            self.flooded.note_roll_call(now_ms)
-            self.radio.flood(now_ms, flood)
-
-    def is_air_free(self, now_ms: int) -> bool:
-        return self.flooded.is_ready(now_ms) and not (
-            self.round.is_backed_up(now_ms) or self.downlink.is_loaded
-        )
-
-    def is_stuck(self, now_ms: int) -> bool:
-        """Many sources are lacking, and not because their answers are queued."""
-        return self._within_reach(self._wanted[0]) > MANY_SOURCES and not self.downlink.is_flowing(now_ms)
+        if needs := self._up_to_date(self._not_merely_slow(now_ms, lacking, urgency)):
+            self._serve_live_windows(now_ms, needs, lacking, urgency == Urgency.LAST_CHANCE)
+        self._mend(now_ms, lacking)
+        is_pressed = self._within_reach(needs) > 0 and urgency >= Urgency.LATE
+        self._serve_backlog(now_ms, lacking, backlog, is_pressed)
 
     @property
     def would_send_to_a_suspect(self) -> bool:
@@ -135,9 +103,9 @@ class Scheduler:
         has_time = len(routes) <= MANY_SOURCES or self.round.next_end_ms - now_ms >= MANY_ORDERS_MS
         has_time |= now_ms - reconciler.mending_since_ms > MENDING_PATIENCE_MS
         is_between_waves = has_time and not self._is_wave_near(now_ms)
-        pressing = reconciler.orphans(self.monitor.detector.state == ALIVE)
-        pressing = (pressing | reconciler.unplaced if is_between_waves else pressing) & routes.keys()
         is_quiet = self._within_reach(lacking.urgent) <= FEW_SOURCES and self._roll_call_ms is None
+        pressing = reconciler.orphans(self.monitor.detector.state == ALIVE) | reconciler.unplaced
+        pressing = pressing & routes.keys() if is_between_waves and is_quiet else set()
         is_quiet &= self.round.phase == Phase.REPAIRING and not self.downlink.is_loaded
         is_lot_due = is_quiet or now_ms - self._lot_ms > LOT_PATIENCE_MS
         if pressing:
@@ -150,26 +118,20 @@ class Scheduler:
         ):
             self._lot_ms = self._lot_ms if pressing else now_ms
 
-    def _serve_live_windows(
-        self, now_ms: int, needs: Needs, lacking: Lacking, urgency: Urgency, is_planless: bool
-    ) -> None:
-        district = self.escalation.lost_district(needs)
-        if is_planless and self.flooded.sent_ms < self.round.end_ms:
-            district = {station for station in needs if self.controller.leads[station]}
-        is_air_taken = (
-            self._is_wave_near(now_ms)
-            or self._is_roll_call_fresh(now_ms)
-            or self.round.is_backed_up(now_ms)
-            or (is_planless and not self.flooded.is_ready(now_ms))
-        )
-        if not is_air_taken and self._is_wave_stranded(needs):
-            self.escalation.renew_gradient(now_ms)
-        is_air_taken |= self.flooded.is_fetching_batches(now_ms)
-        routed = {station: need for station, need in needs.items() if station not in district}
-        self._request(now_ms, routed, lacking, urgency == Urgency.LAST_CHANCE, is_air_taken)
-        has_room = not is_air_taken or self._within_reach(needs) <= MANY_SOURCES
-        if has_room or is_planless or urgency == Urgency.LAST_CHANCE:
-            self.escalation.step(now_ms, needs, lacking, urgency, district)
+    def _serve_live_windows(self, now_ms: int, needs: Needs, lacking: Lacking, is_last_chance: bool) -> None:
+        is_air_taken = self._is_wave_near(now_ms) or self._is_roll_call_fresh(now_ms)
+        states = self.calls.states(now_ms, needs, is_last_chance)
+        if named := self.calls.step(now_ms, needs, states, lacking, is_last_chance):
+            self.rechecks.note_try(now_ms, named)
+            states |= dict.fromkeys(named, State.CALLED)
+        reachable, is_few = self.monitor.reach.reachable, self._within_reach(needs) <= FEW_SOURCES
+        routed = {
+            station: need
+            for station, need in needs.items()
+            if states[station] in (State.NEW, State.OVERDUE)
+            or (is_few and is_last_chance and reachable[station])
+        }
+        self._request(now_ms, routed, lacking, is_last_chance, is_air_taken)
 
     def _request(
         self, now_ms: int, needs: Needs, lacking: Lacking, is_last_chance: bool, is_air_taken: bool
@@ -191,14 +153,14 @@ class Scheduler:
             orders = orders_for({s: each[s] for s in each if s in needs}, reach, self.workload)
             awaited |= self._send(now_ms, {s: order for s, order in orders.items() if s not in awaited})
         sought = [s for s in needs if s in awaited or not (reach.reachable[s] or reach.border[s])]
-        self.escalation.note_sought(now_ms, sought)
+        self.calls.note_routed(now_ms, sought)
 
     def _serve_backlog(
         self, now_ms: int, lacking: Lacking, backlog: Callable[[], Needs], is_pressed: bool
     ) -> None:
         round_, is_roll_call = self.round, self._is_roll_call_fresh(now_ms)
         is_starved = self._backlog.is_starved(now_ms, is_pressed or is_roll_call)
-        is_starved &= not (self._is_wave_near(now_ms) or round_.is_still_jammed(now_ms))
+        is_starved &= not self._is_wave_near(now_ms)
         is_spare = round_.phase == Phase.REPAIRING and not is_roll_call
         is_spare &= self._within_reach(lacking.urgent) <= FEW_SOURCES
         if not (self._backlog.is_ready(now_ms) and (is_starved or is_spare)):
@@ -212,21 +174,6 @@ class Scheduler:
 
     def _within_reach(self, needs: Needs) -> int:
         return int(self.monitor.reach.reachable[list(needs)].sum())
-
-    def _is_planless(self, lacking: Lacking) -> bool:
-        """Most of the mesh has never had the query plan, and windows are falling due. A tree is then of no
-        use yet, and each source answers any flood, so one flood a round fetches them all."""
-        leads = self.controller.leads
-        return (
-            len(lacking.urgent.keys() | lacking.excused.keys()) > 2 * MANY_SOURCES
-            and 2 * (leads & (self.controller.statistics.spoke_ms < 0)).sum() > leads.sum() > 0
-        )
-
-    def _is_wave_stranded(self, needs: Needs) -> bool:
-        """A crowd's batches have ceased to be awaited, and no flood has shown them a way in this round."""
-        round_, spoke_ms = self.round, self.controller.statistics.spoke_ms
-        unheard = {s: need for s, need in needs.items() if round_.due[s] and spoke_ms[s] < need.end_ms}
-        return self.flooded.sent_ms < round_.end_ms and self._within_reach(unheard) > MANY_SOURCES
 
     def _is_roll_call_fresh(self, now_ms: int) -> bool:
         return self._roll_call_ms is not None and now_ms - self._roll_call_ms < ROLL_CALL_AIR_MS

@@ -1,0 +1,70 @@
+"""Whom a call names, what it asks of them, and what is concluded when it is ignored. Times are in seconds."""
+
+from random import Random
+
+import numpy as np
+import pytest
+
+from meshjoin.base.health.detector import ALIVE
+from meshjoin.base.repair.needs import CROWD
+from meshjoin.base.repair.pages import pages_for
+from meshjoin.wire import codec
+from meshjoin.wire.messages import Flood, FloodedRequest
+from meshjoin.wire.sets import members
+from tests.base.crowd import GAUGES
+from tests.support.scheduling import END_S, ROUND_S, Station
+
+BLANK = FloodedRequest(0, Flood(300), 0, 270_000, 300_000, (), 0, 20)
+EVERYONE = (1 << 900) - 1
+
+
+@pytest.fixture
+def base(tmp_path):
+    return Station(tmp_path)
+
+
+def test_a_district_is_named_in_one_frame_and_nobody_else():
+    district = (1 << 500) - (1 << 200)
+    assert [page.sources for page in pages_for(BLANK, district, EVERYONE, 16, 40)] == [district]
+
+
+@pytest.mark.parametrize("most", [0, 16, 900])
+def test_scattered_sources_are_all_named_with_no_more_bystanders_than_are_allowed(most):
+    wanted = sum(1 << source for source in Random(1).sample(range(900), 200))
+    pages = pages_for(BLANK, wanted, EVERYONE, most, 40)
+    named = sum(page.sources for page in pages)
+    assert named & wanted == wanted and len(members(named ^ wanted)) <= most
+    assert max(len(codec.encode(page, 0)) for page in pages) <= 40 and (len(pages) == 1) == (most == 900)
+
+
+def test_a_crowd_that_is_missing_from_a_round_runs_it_again_and_gets_no_source_routes(base):
+    base.due = GAUGES
+    base.lack(GAUGES)
+    base.run_to(END_S + 25)
+    [page] = base.radio.pages
+    assert (page.bands, page.end_ms, page.flood.is_replay) == ((), 1000 * END_S, True)
+    assert {station for _, station in base.radio.called} == set(GAUGES) and not base.requests()
+
+
+def test_sources_whose_batches_were_not_enough_are_called_for_their_readings(base):
+    base.due = GAUGES
+    base.run_to(END_S + 1).round.note_batch(base.now_ms, 1000 * END_S, GAUGES)
+    base.lack(GAUGES)
+    assert base.run_to(END_S + 25).radio.pages[0].bands
+
+
+def test_a_crowd_is_not_called_while_its_data_keep_coming(base):
+    base.due = GAUGES
+    base.run_to(END_S + 22).lack(GAUGES)
+    base.radio.batch_frame_ms = base.now_ms
+    base.run_to(END_S + 28, lambda: setattr(base.radio, "batch_frame_ms", base.now_ms))
+    assert not base.radio.called and base.run_to(END_S + 31).radio.called
+
+
+def test_a_crowd_that_ignores_its_calls_is_suspected_and_then_costs_one_frame_a_round(base):
+    base.due, state = GAUGES[: CROWD + 1], base.scheduler.monitor.detector
+    base.run_to(END_S + 3 * ROUND_S, lambda: base.lack(base.due, base.round.end_ms // 1000, 9_000))
+    assert (state.state[base.due] != ALIVE).all()
+    base.radio.pages.clear()
+    base.run_to(END_S + 7 * ROUND_S, lambda: base.lack(base.due, base.round.end_ms // 1000, 9_000))
+    assert np.diff([page.flood.stamp_s // ROUND_S for page in base.radio.pages]).tolist() == [1, 1, 1]
