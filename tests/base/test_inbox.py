@@ -30,7 +30,7 @@ def take(mesh, *facts):
 
 def wet_batch(plan):
     batch = start_batch(plan, plan.number_of[GAUGE], END_MS, ((END_MS - 5_000, (90,)),), None)
-    write_batch(out := BitWriter(), batch, plan, None, is_relative=False)
+    write_batch(out := BitWriter(), batch, plan)
     return m.Packed(GAUGE, END_MS, plan.checksum, out.to_bytes())
 
 

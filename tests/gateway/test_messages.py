@@ -14,7 +14,7 @@ from meshjoin.gateway.framing import END, LONGEST_MESSAGE_BYTES, Deframer, frame
 from meshjoin.wire import codec
 from meshjoin.wire import messages as m
 from meshjoin.wire.bits import Malformed
-from meshjoin.wire.series import Shape
+from meshjoin.wire.model import Shape
 from tests.support.gateway_messages import MESSAGES
 
 PAGE = (Path(__file__).parents[2] / "docs" / "gateway-protocol.md").read_text()

@@ -95,6 +95,42 @@ def test_a_parent_that_has_forgotten_the_round_before_is_sent_this_one_in_full()
     assert air.log[0].message.relative and air.log[2].message.packed
 
 
+def varied(node, now_ms):
+    return (50 + now_ms // 10_000 * 7 % 40,)
+
+
+def assert_read_as_measured(air):
+    for batch in air.root.batches:
+        times = range(batch.end_ms - ROUND_MS + 701, batch.end_ms, 10_000)
+        assert [[values for _, values in kept] for kept in batch.tuples.values()] == [
+            [varied(1, ts) for ts in times]
+        ]
+
+
+def learnt():
+    (air := in_step()).measure = varied
+    air.run_for(3 * ROUND_MS).root.batches.clear()
+    air.log.clear()
+    return air
+
+
+def test_after_a_poll_both_ends_learn_afresh_from_the_full_batch():
+    air = learnt()
+    air.root.children = Children(air.root.transport)
+    air.run_for(4 * ROUND_MS)
+    assert (len(air.said(m.Poll)), len(air.root.batches)) == (1, 4)
+    assert_read_as_measured(air)
+
+
+def test_a_child_that_starts_afresh_while_its_parent_goes_on_costs_one_poll_and_no_wrong_reading():
+    """The parent has read the wave by the time that its poll arrives, so it ignores the full one."""
+    air = learnt().run_for(5_000)
+    air.root.transport.deliver(air.now_ms, 1, m.Poll(packed=True))
+    air.run_for(4 * ROUND_MS)
+    assert (len(air.said(m.Poll)), len(air.root.batches)) == (2, 5)
+    assert_read_as_measured(air)
+
+
 def test_a_batch_is_never_read_against_any_but_the_one_that_it_was_coded_against():
     """The child promised to skip a round, spoke in it after all, and that wave was lost."""
     plan = compiled("totals").plan
@@ -102,10 +138,10 @@ def test_a_batch_is_never_read_against_any_but_the_one_that_it_was_coded_against
     heard, lost, latest = (
         Batch(n * ROUND_MS, covered) for n, covered in ((1, 0b111), (2, 0b001), (3, 0b001))
     )
-    write_batch(out := BitWriter(), heard, plan, None, is_relative=False)
+    write_batch(out := BitWriter(), heard, plan)
     wave = m.Wave((2, 400), [], m.Packed(0, heard.end_ms, plan.checksum, out.to_bytes()))
     assert children.on_wave(heard.end_ms + 100, heard.end_ms, 1, wave, plan, plan.checksum) == heard
-    write_batch(out := BitWriter(), latest, plan, lost, is_relative=True)
+    write_batch(out := BitWriter(), latest, plan, write_batch(BitWriter(), lost, plan))
     wave = m.Wave(None, [], None, (3, out.bits, out.length))
     assert children.on_wave(latest.end_ms + 100, latest.end_ms, 1, wave, plan, plan.checksum) is None
 

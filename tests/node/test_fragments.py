@@ -74,6 +74,6 @@ def test_a_damaged_plan_is_malformed_or_runs(names):
                 n: tuple((end_ms - 9 + at, v) for at, (_, v) in enumerate(taken[n][:3])) for n in taken
             }
             if known := {node: log for node, log in readings.items() if node in plan.number_of}:
-                write_batch(BitWriter(), batch_of(plan, end_ms, known), plan, None, is_relative=False)
+                write_batch(BitWriter(), batch_of(plan, end_ms, known), plan)
             ran += len([plan.periods_ms(source) for source in range(plan.size)]) > 0
     assert ran > 50

@@ -11,10 +11,9 @@ from hypothesis import strategies as st
 from meshjoin.node.join import add_row, may_merge, merge, start_batch
 from meshjoin.query.boxes import Readings
 from meshjoin.wire import band
-from meshjoin.wire.batch import Batch, decode_tuple, read_batch, write_batch
+from meshjoin.wire.batch import Batch, read_batch, write_batch
 from meshjoin.wire.bits import BitReader, BitWriter
 from meshjoin.wire.plan import Mode
-from meshjoin.wire.series import Series
 from meshjoin.wire.sets import members
 from tests.support.basin import ROUND_MS, SELECTS, WINDOWS, batch_of, compiled, logs, weather
 
@@ -29,7 +28,7 @@ def due(plan, number, end_ms):
 
 
 def over_a_link(plan, batch):
-    write_batch(out := BitWriter(), batch, plan, None, is_relative=False)
+    write_batch(out := BitWriter(), batch, plan)
     return read_batch(BitReader.of(out.to_bytes()), batch.end_ms, plan, None)
 
 
@@ -75,10 +74,7 @@ def results(plan, number, join, readings, windows):
 
 def shipped(plan, batch):
     """By node: the readings that came with the batch."""
-    return {
-        plan.nodes[s]: decode_tuple(kept, plan, s, batch.end_ms, ()) if isinstance(kept, Series) else kept
-        for s, kept in batch.tuples.items()
-    }
+    return {plan.nodes[source]: kept for source, kept in batch.tuples.items()}
 
 
 def assert_joined_exactly_among_its_sources(query, batch, readings):

@@ -144,7 +144,11 @@ def test_a_table_is_thinned_to_its_peaks_only_if_that_is_enough_for_every_query(
         return query("other", select="DISTINCT r.node", **options)
 
     assert peaks_of(FLAGS) == (Peak(0, 1, 30_000), Peak(1, 1, 30_000))
-    assert peaks_of(FLAGS, flags(where="r.mm > 2 AND s.saturation < 10")) == (Peak(0, 1, 30_000),)
+    assert peaks_of(FLAGS, flags(where="r.mm > 2 AND s.saturation < 10")) == (
+        Peak(0, 1, 30_000),
+        Peak(1, 0, 30_000),
+    )
     assert peaks_of(FLAGS, flags(size_s=60)) == peaks_of(flags(size_s=300)) == peaks_of(FLAGS)
     assert peaks_of(FLAGS, flags(size_s=45)) == (Peak(0, 1, 15_000), Peak(1, 1, 15_000))
-    assert peaks_of(FLAGS, flags(size_s=31)) == peaks_of(FLAGS, TOTAL) == peaks_of(FLAGS, FLASH_FLOOD) == ()
+    assert peaks_of(FLAGS, flags(size_s=31)) == peaks_of(FLAGS, FLASH_FLOOD) == ()
+    assert peaks_of(FLAGS, TOTAL) == (Peak(0, 0, 30_000), Peak(1, 0, 30_000))

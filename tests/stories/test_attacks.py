@@ -2,6 +2,7 @@
 
 import zlib
 from collections import Counter
+from copy import copy
 from random import Random
 from unittest.mock import patch
 
@@ -14,7 +15,7 @@ from meshjoin.net.ports import Outbox
 from meshjoin.net.timing import usual_shape
 from meshjoin.net.transport import Transport
 from meshjoin.node import fragments
-from meshjoin.wire import codec, series
+from meshjoin.wire import codec, model, series
 from meshjoin.wire import messages as m
 from meshjoin.wire import plan as wire
 from meshjoin.wire.batch import Batch, write_batch
@@ -165,13 +166,16 @@ class Insider:
     def end_ms(self, now_ms):
         return (now_ms // 30_000 + self.random.randint(-1, 1)) * 30_000
 
+    def readings(self, start_ms, columns, least):
+        first_ms, count = start_ms + self.random.choice([0, 10**6]), self.random.randrange(least, 4)
+        return tuple((first_ms + 9_000 * n, (self.value(),) * columns) for n in range(count))
+
     def series(self, start_ms, end_ms):
-        columns, first_ms = self.random.choice([1, 1, 1, 3]), start_ms + self.random.choice([0, 10**6])
-        readings = [
-            (first_ms + 9_000 * n, (self.value(),) * columns) for n in range(self.random.randrange(4))
-        ]
-        before = [(start_ms - 1, (0,) * columns)] * self.random.randrange(2)
-        return series.encode(readings, start_ms, end_ms, usual_shape(self.settings), before)
+        """Its readings may lie beyond the span, and their values beyond any sensor's."""
+        readings = self.readings(start_ms, self.random.choice([1, 1, 1, 3]), least=0)
+        with patch.object(model, "VALUE_MAX", 1 << 20):
+            end_ms = max([end_ms, *(ts + 1 for ts, _ in readings)])
+            return series.encode(readings, start_ms, end_ms, usual_shape(self.settings))
 
     def band(self):
         return ((low := self.value(), low + self.number()),) * self.random.choice([0, 1, 1, 3])
@@ -181,14 +185,24 @@ class Insider:
         random, plan = self.random, fragments.load(self.mesh.base.controller.log, self.settings)
         end_ms, covered = self.end_ms(now_ms), random.getrandbits(plan.size)
         batch = Batch(end_ms, covered, *(covered & random.getrandbits(plan.size) for _ in range(3)))
+        columns = [random.choice([1, 1, 1, 3]) for _ in self.settings.tables]
+        shapes, starts_ms = {}, {}  # by which it is coded, and which may not be the plan's
         for source in (s for s in range(plan.size) if (batch.held | batch.wanted) >> s & 1):
-            batch.tuples[source] = self.series(end_ms - plan.round_ms, end_ms)
+            shapes[source] = plan.shape_of(source)._replace(columns=columns[plan.table_of[source]], pane_ms=0)
+            kept = self.readings(end_ms - plan.round_ms, shapes[source].columns, least=1)
+            early_ms = 10**6 * (kept[-1][0] >= end_ms) * 2
+            starts_ms[source] = end_ms - plan.round_ms - early_ms
+            batch.tuples[source] = tuple((ts - early_ms, values) for ts, values in kept)
         for output, among, width in plan.outputs(end_ms):
             if width:
                 batch.totals[output] = {
                     among.bit_length() - 1: tuple(self.value() << 60 * self.flag() for _ in range(width))
                 }
-        write_batch(out := BitWriter(), batch, plan, None, is_relative=False)
+        layout = copy(plan)
+        layout.shape_of = shapes.get
+        layout.tuple_start_ms = lambda source, at_ms: starts_ms[source] + at_ms - end_ms
+        with patch.object(model, "VALUE_MAX", 1 << 20):
+            write_batch(out := BitWriter(), batch, layout)
         return m.Packed(self.number(), end_ms, plan.checksum ^ (random.random() < 0.1), out.to_bytes())
 
     def facts(self, now_ms):

@@ -6,8 +6,8 @@ from itertools import pairwise, permutations
 
 import pytest
 
-from meshjoin.base.evidence import chains
 from meshjoin.deployment import Hardware, Radio
+from meshjoin.net import children
 from meshjoin.scenario.model import ScheduledQuery
 from meshjoin.wire import series
 from meshjoin.wire.batch import Batch, read_batch
@@ -205,7 +205,7 @@ def test_readings_that_the_base_cannot_decode_settle_nothing(monkeypatch, ram_by
 
     in_answers = type("", (), {"decode": spoiling(series.decode)})
     monkeypatch.setattr("meshjoin.base.evidence.intake.series", in_answers)
-    monkeypatch.setattr(chains, "decode_tuple", spoiling(chains.decode_tuple))
+    monkeypatch.setattr(children, "follow_batch", spoiling(children.follow_batch))
     mesh.run_until(lambda: spoilt)
     mesh.keeps_every_promise()
     assert mesh.story_of(330) == [complete(rows=3 * 63 * len(GAUGES))]

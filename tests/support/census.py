@@ -21,7 +21,8 @@ from meshjoin.wire.bits import BitWriter
 from meshjoin.wire.facts import write_facts
 from meshjoin.wire.frame import Frame
 from meshjoin.wire.messages import Hello
-from meshjoin.wire.series import Series, Shape
+from meshjoin.wire.model import Shape
+from meshjoin.wire.series import Series
 
 POOLS = ("reassembly", "queue", "tuples", "contexts")
 CHARGED_TO = {
@@ -29,7 +30,7 @@ CHARGED_TO = {
     "Seal._windows": "neighbours",
     "Children._children": "neighbours",
     "_Child.context": "contexts",
-    "Context.batch": "contexts",
+    "Context._state": "contexts",
     "Round.batch": "tuples",
     "Transport._assemblies": "reassembly",
     "_Flow.packets": "queue",

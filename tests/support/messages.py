@@ -10,7 +10,7 @@ from meshjoin.wire import messages as m
 from meshjoin.wire import series
 from meshjoin.wire.codec import PAGE_BITS
 from meshjoin.wire.facts import BATTERY_STEP_MJ
-from meshjoin.wire.series import Shape
+from meshjoin.wire.model import Shape
 
 SHAPE, ROUND_MS, NOW_MS = Shape(10_000, 1), 30_000, 90_001_234
 END_MS = NOW_MS // ROUND_MS * ROUND_MS
@@ -44,7 +44,8 @@ def runs(draw, start_ms=0):
 @st.composite
 def logged(draw):
     span = draw(spans)
-    return m.Logged(draw(nodes), *span, series.encode(draw(runs(span[0])), *span, SHAPE))
+    readings = [reading for reading in draw(runs(span[0])) if reading[0] < span[1]]
+    return m.Logged(draw(nodes), *span, series.encode(readings, *span, SHAPE))
 
 
 packed = st.builds(

@@ -98,8 +98,9 @@ class Offline:
 
     def take_batch(self, nodes, edition=None, end_ms=END_MS, bands=None, before=None):
         edition, out = edition or self.edition(), BitWriter()
-        write_batch(out, self.joined(nodes, edition, end_ms, bands), edition.plan, before, is_relative=False)
-        batch = read_batch(BitReader.of(out.to_bytes()), end_ms, edition.plan, None)
+        state = before and write_batch(BitWriter(), before, edition.plan)
+        write_batch(out, self.joined(nodes, edition, end_ms, bands), edition.plan, state)
+        batch = read_batch(BitReader.of(out.to_bytes()), end_ms, edition.plan, state)
         return self.intake.take_batch(self.now_ms, batch, edition)
 
     def take_log(self, node: int, start_ms=START_MS, end_ms=END_MS):

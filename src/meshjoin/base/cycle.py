@@ -15,7 +15,7 @@ from meshjoin.base.health.batteries import Batteries
 from meshjoin.base.health.detector import ALIVE
 from meshjoin.base.health.monitor import Monitor
 from meshjoin.base.past.questions import Questions
-from meshjoin.base.repair.needs import NOTHING_LACKING, Lacking, Need, Needs
+from meshjoin.base.repair.needs import NOTHING_LACKING, Lacking, Needs
 from meshjoin.base.repair.repair import Repair
 from meshjoin.base.replanning import Replanning
 from meshjoin.base.results.windows import Windows
@@ -124,9 +124,8 @@ class Cycle:
         return has_begun and has_settled and is_quiet
 
     def _backlog(self, now_ms: int, lacking: Lacking) -> Needs:
-        """What incomplete windows, unread batches and questions about the past lack."""
+        """What incomplete windows and questions about the past lack."""
         windows, round_ = self.windows, self.round
-        anchors = self.intake.lacking_anchors(round_.end_ms)
         backlog = {}
         if windows.has_backlog:  # a verdict that came at the very end of a round has lapsed unseen
             standing, since_ms = self.repair.standing(now_ms), now_ms - 2 * self.controller.round_ms
@@ -136,4 +135,4 @@ class Cycle:
         is_fetching = self.monitor.reach.reachable[list(lacking.urgent | lacking.excused)].any()
         is_free = has_time and (not is_fetching or self.past.is_starved(now_ms))
         past = self.past.step(now_ms, self.repair.standing(now_ms)) if is_free else {}
-        return past | {station: Need(*span, frozenset()) for station, span in anchors.items()} | backlog
+        return past | backlog

@@ -7,11 +7,12 @@ shows that the child is gone. A child that was only in a bad spell would never l
 so it is polled once more, without being waited for.
 """
 
+from contextlib import suppress
 from dataclasses import dataclass
 
 from meshjoin.net.ports import NEVER
 from meshjoin.net.transport import Transport
-from meshjoin.wire.batch import Batch, Layout, read_batch
+from meshjoin.wire.batch import Batch, Layout, LinkState, OutOfStep, follow_batch
 from meshjoin.wire.bits import BitReader, unwrap
 from meshjoin.wire.codec import ROUND_BITS
 from meshjoin.wire.messages import Nack, Packed, Poll, Wave
@@ -28,7 +29,7 @@ class _Child:
     nack_at_ms: int = NEVER
     nacks: int = 0
     heard_end_ms: int = 0  # of the latest round that it has delivered
-    context: Batch | None = None  # its batch of that round
+    context: LinkState | None = None  # after its batch of that round
     context_bytes: int = 0
     checksum: int = 0
     later: tuple[int, int] | None = None  # an enrolment that has overtaken a lost wave
@@ -87,16 +88,17 @@ class Children:
         if child.heard_end_ms >= end_ms > 0 and (wave.packed or its_checksum == checksum):
             return None
         self._transport.forget_received(node)
-        if wave.relative and not is_readable:
+        batch = context = None
+        if layout and is_readable:
+            with suppress(OutOfStep):
+                batch, context = follow_batch(
+                    source, end_ms, layout, child.context if wave.relative else None
+                )
+        if wave.relative and batch is None:
             is_polled = self._transport.deliver(now_ms, node, Poll(packed=True))
             child.nack_at_ms = NEVER if is_polled else now_ms + self._transport.timing.exchange_ms
             self._rearm()
             return None
-        batch = (
-            read_batch(source, end_ms, layout, child.context if wave.relative else None)
-            if layout and is_readable
-            else None
-        )
         later, child.later, child.is_given_up = child.later, None, False
         child.rounds, due_ms = wave.promise or (child.rounds, child.due_ms)
         child.heard_end_ms, child.checksum = end_ms, its_checksum
@@ -106,7 +108,7 @@ class Children:
         )
         if child.rounds and layout and node in self._children:
             self._expect(child, end_ms + child.rounds * layout.round_ms, due_ms)
-            self._keep(child, batch)
+            self._keep(child, context)
         else:
             self._keep(child, None)
         if later:
@@ -172,13 +174,12 @@ class Children:
         child.later, child.is_given_up = None, False
         child.end_ms, child.due_ms, child.nack_at_ms, child.nacks = end_ms, due_ms, end_ms + due_ms, 0
 
-    def _keep(self, child: _Child, batch: Batch | None) -> None:
-        """Only what the next batch can refer to is kept."""
+    def _keep(self, child: _Child, context: LinkState | None) -> None:
         pool = self._transport.memory.contexts
         pool.give_back(child.context_bytes)
         child.context, child.context_bytes = None, 0
-        if batch and pool.take(size_bytes := (context := batch.as_context()).size_bytes):
-            child.context, child.context_bytes = context, size_bytes
+        if context and pool.take(context.size_bytes):
+            child.context, child.context_bytes = context, context.size_bytes
 
     def _remove(self, node: int) -> None:
         if child := self._children.pop(node, None):

@@ -9,7 +9,7 @@ copy of anything: whatever a full pool turns away, the base can still fetch from
     reassembly   packets that are partly received                    it borrows; then the oldest goes
     queue        packets, facts, and frames that wait for the radio  a packet borrows; then it is dropped
     tuples       the batch that is being joined                      it goes on, to be held further along
-    contexts     the previous batch on each link                     batches are sent in full
+    contexts     the previous batch and model of a link              batches are sent in full
 
 The query plan lies in flash, and is read from there.
 """
@@ -32,6 +32,11 @@ class Budget(NamedTuple):
     queue_bytes: int
     tuples_bytes: int
     contexts_bytes: int
+
+    @property
+    def model_bytes(self) -> int:
+        """Of one link, with the readings that it keeps. The children's together take more."""
+        return self.contexts_bytes * 2 // 5
 
     @classmethod
     def of(cls, ram_bytes: int) -> "Budget":

@@ -3,7 +3,7 @@
 from typing import NamedTuple
 
 from meshjoin.deployment import Settings
-from meshjoin.wire.series import Shape
+from meshjoin.wire.model import Shape
 
 LONGEST_SPELL_MS = 120_000  # a neighbour that fails for longer is dead, and trying it is not worth a battery
 PACKET_LIFE_MS = 30_000

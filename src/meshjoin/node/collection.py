@@ -19,7 +19,7 @@ from meshjoin.node.fragments import Fragments
 from meshjoin.node.notes import Notes, can_wait
 from meshjoin.node.round import Event, Round, State
 from meshjoin.node.source import Source
-from meshjoin.node.waves import Context, SentWave, as_copies, may_join, named_until_ms, pack, relative, unpack
+from meshjoin.node.waves import Context, SentWave, as_copies, may_join, named_until_ms, pack, unpack
 from meshjoin.wire import codec
 from meshjoin.wire.batch import Batch
 from meshjoin.wire.messages import Enrol, Fact, Packed, Status, Unplaced, Upward, Wave
@@ -154,8 +154,9 @@ class Collection:
             self.check_parent(now_ms)
         elif packed or self.round.state == State.SENT_ONCE:  # or else the transport is seeing to it
             self.round.apply(Event.PARENT_POLLS)
-            is_packed = packed or sent.expires_ms <= now_ms
-            wave = Wave(sent.promise, sent.wave.notes, sent.packed()) if is_packed else sent.wave
+            wave = sent.wave
+            if packed or sent.expires_ms <= now_ms:
+                wave = Wave(sent.promise, wave.notes, self._context.again_in_full(sent))
             self._deliver(now_ms, src, sent, wave, in_order=False)
 
     def on_idle(self, now_ms: int, dst: int) -> None:
@@ -228,26 +229,25 @@ class Collection:
             self.send_up(now_ms, [pack(left_over, self._plan)], hops)
 
     def _close(self, now_ms: int) -> None:
-        batch, plan, parent, before = self.round.batch, self._plan, self.parent, self._context.batch
+        batch, plan, parent, context = self.round.batch, self._plan, self.parent, self._context
         assert plan
         is_in_doubt = self.round.state == State.GATHERING_IN_DOUBT
         self.round.apply(Event.BATCH_IS_CLOSED)
         notes = [note for note in self._notes.take() if not _is_said_by(batch, plan, note)]
-        may_be_relative = self._context.may_be_relative(now_ms, batch, plan)
-        self._context.keep(batch)
         if parent is None or self._transport.neighbours.is_in_doubt(parent):
+            context.forget()
             self._enrolment.told = None
             self._enrolment.review_soon(now_ms)  # which tries the parent, unless it has only just failed
-            self._detours.post(now_ms, [pack(batch, plan, before), *notes] if batch.covered else notes)
+            self._detours.post(now_ms, [pack(batch, plan), *notes] if batch.covered else notes)
             return
         told, next_ms = self._enrolment.expecting(parent, batch.end_ms), self._next_end_ms(now_ms)
         due_ms = self._enrolment.due_to_promise_ms(now_ms, next_ms, told)
         promise = ((next_ms - batch.end_ms) // plan.round_ms, due_ms) if next_ms != NEVER else (0, 0)
-        if told and told.promised and before and may_be_relative:
+        if told and told.promised and context.may_be_relative(now_ms, batch, plan):
             is_same = promise == (told.promised[0], told.due_ms)
-            wave = Wave(None if is_same else promise, notes, None, relative(batch, plan, before))
+            wave = Wave(None if is_same else promise, notes, None, context.relative(batch, plan))
         else:
-            wave = Wave(promise, notes, pack(batch, plan, before))
+            wave = Wave(promise, notes, context.in_full(batch, plan))
         # NACKs need time, and the wave is forgotten when the next round ends.
         in_time_ms = min(plan.round_ms, PACKET_LIFE_MS) // 2
         is_expected = told is not None and max(now_ms - batch.end_ms, told.due_ms) < in_time_ms

@@ -11,13 +11,14 @@ from itertools import product
 from typing import Any, NamedTuple
 
 from meshjoin.deployment import Settings, Values
+from meshjoin.net.pools import Budget
 from meshjoin.net.timing import next_multiple
 from meshjoin.query.code import Predicate, Program, Row, row_lengths
 from meshjoin.wire import plan as records
 from meshjoin.wire.batch import Output, Readings
 from meshjoin.wire.bits import Malformed
-from meshjoin.wire.plan import NO_LEAD, Fragment, Mode
-from meshjoin.wire.series import Shape
+from meshjoin.wire.model import Shape
+from meshjoin.wire.plan import NO_LEAD, Fragment, Mode, Peak
 from meshjoin.wire.sets import members
 
 REMEMBERED = 20_000
@@ -75,7 +76,7 @@ def _check(plan: records.QueryPlan, shapes: tuple[Shape, ...]) -> None:
     """A plan stays in the flash, so one that could crash a node would do so again at every boot."""
     round_ms, numbers, peaks = plan.selection
     sound = [0 < round_ms <= LONGEST_ROUND_MS, len(plan.directory.nodes) == len(shapes)]
-    sound += [round_ms % peak.pane_ms == 0 and shapes[peak.table].columns == 1 for peak in peaks]
+    sound += [round_ms % pane_ms == 0 and (shapes[t].columns == 1 or not sign) for t, sign, pane_ms in peaks]
     for fragment in (plan.fragments[number] for number in numbers):
         columns, window_ms = [shapes[table].columns for table in fragment.tables], fragment.window_ms
         sound.append(len(columns) in (1, 2) and all(fold < FOLDS for fold, _ in fragment.terms))
@@ -92,6 +93,12 @@ def _check(plan: records.QueryPlan, shapes: tuple[Shape, ...]) -> None:
         raise ValueError("the plan could not run")
 
 
+def _thinned_shape(shape: Shape, peak: Peak | None) -> Shape:
+    if peak is None:
+        return shape
+    return Shape(peak.pane_ms if peak.sign else shape.period_ms, shape.columns, peak.pane_ms)
+
+
 def _statics(plan: records.QueryPlan, sources: int, columns: tuple[int, ...]) -> list[Row]:
     return list(zip([0] * sources, *(plan.columns[column].values for column in columns), strict=True))
 
@@ -101,8 +108,9 @@ def _joins_in_mesh(fragment: Fragment) -> bool:
 
 
 class Fragments:
-    def __init__(self, log: bytes, shapes: tuple[Shape, ...]) -> None:
+    def __init__(self, log: bytes, shapes: tuple[Shape, ...], model_bytes: int) -> None:
         """Raises Malformed."""
+        self.model_bytes = model_bytes
         try:
             _check(plan := records.decode(log), shapes)
             self._load(plan, shapes)
@@ -113,7 +121,7 @@ class Fragments:
         self._taking_part = lru_cache(maxsize=REMEMBERED)(self._take_part)
         self.outputs = lru_cache(maxsize=2)(self._outputs)
         self.long_windows = lru_cache(maxsize=2)(self._long_windows)
-        self._tuple_starts_ms = lru_cache(maxsize=4)(self._find_tuple_starts_ms)
+        self._tuple_starts_ms = lru_cache(maxsize=8)(self._find_tuple_starts_ms)
         self._log_starts_ms = lru_cache(maxsize=4)(self._find_log_starts_ms)
         self._operands: dict[int, tuple[int, Readings, Operand]] = {}  # by source: the latest
 
@@ -125,9 +133,7 @@ class Fragments:
         self.table_of = [table for table, nodes in enumerate(plan.directory.nodes) for _ in nodes]
         self.peaks = {peak.table: peak for peak in plan.selection.peaks}
         self.running = {number: plan.fragments[number] for number in plan.selection.fragments}
-        self._shapes = [
-            Shape(self.peaks[t].pane_ms, 1, True) if t in self.peaks else s for t, s in enumerate(shapes)
-        ]
+        self._shapes = [_thinned_shape(shape, self.peaks.get(table)) for table, shape in enumerate(shapes)]
         ends = [sum(map(len, plan.directory.nodes[:table])) for table in range(len(shapes) + 1)]
         spans = [range(ends[table], ends[table + 1]) for table in range(len(shapes))]
         self._sources_of = [(1 << span.stop) - (1 << span.start) for span in spans]  # by table
@@ -275,10 +281,12 @@ class Fragments:
         return tuple(roles), followers
 
     def thinned(self, source: int, readings: Readings) -> Readings:
-        """All that the plan needs of them. A peak stands at the start of its pane."""
+        """All that the plan needs of them. One whose time is not needed stands at the start of its pane."""
         peak, best = self.peaks.get(self.table_of[source]), {}  # type: ignore[var-annotated]
         if not peak:
             return readings
+        if not peak.sign:
+            return tuple((ts - ts % peak.pane_ms, values) for ts, values in readings)
         for ts, values in readings:
             start_ms = ts - ts % peak.pane_ms
             best[start_ms] = (max if peak.sign > 0 else min)(values, best.get(start_ms, values))
@@ -315,4 +323,5 @@ _load = lru_cache(maxsize=8)(Fragments)
 
 def load(log: bytes, settings: Settings) -> Fragments:
     """Raises Malformed."""
-    return _load(log, tuple(Shape(table.period_ms, len(table.columns)) for table in settings.tables.values()))
+    shapes = tuple(Shape(table.period_ms, len(table.columns)) for table in settings.tables.values())
+    return _load(log, shapes, Budget.of(settings.hardware.ram_bytes).model_bytes)

@@ -13,14 +13,12 @@ keeps another's readings from one round to the next.
 from collections.abc import Callable, Iterable
 from contextvars import ContextVar
 from operator import add
-from typing import cast
 
 from meshjoin.deployment import Values
 from meshjoin.node.fragments import Fragments
 from meshjoin.wire import band
 from meshjoin.wire.batch import Batch, Groups, Readings, since
 from meshjoin.wire.plan import Mode
-from meshjoin.wire.series import Series
 from meshjoin.wire.sets import members
 
 FOLDS: tuple[Callable[[int, int], int], ...] = (add, min, max)
@@ -65,7 +63,7 @@ def merge(plan: Fragments, batch: Batch, other: Batch) -> None:
     shared = batch.covered & other.covered
     fewer, more = sorted((batch.held & ~shared, other.held & ~shared), key=int.bit_count)
     tuples = {
-        source: max(batch.tuples[source], other.tuples[source], key=_readability)
+        source: max(batch.tuples[source], other.tuples[source], key=len)
         for source in members(shared)
         if source in batch.tuples and source in other.tuples
     }
@@ -83,7 +81,7 @@ def merge(plan: Fragments, batch: Batch, other: Batch) -> None:
         for group, row in groups.items():
             add_row(batch.totals.setdefault(output, {}), group, row, folds)
     for source in members(fewer):
-        _join(plan, batch, source, _held(batch, source), more)
+        _join(plan, batch, source, batch.tuples[source], more)
     _release(plan, batch)
 
 
@@ -104,16 +102,6 @@ def _must_ship(plan: Fragments, source: int, readings: list[Values], held_band: 
     return Mode.FILTER in modes or not band.contains(held_band, band.around(readings))
 
 
-def _readability(kept: Readings | Series) -> int:
-    """Any node can read one that is decoded, and the base one that needs no anchor."""
-    return 1 - kept.anchored if isinstance(kept, Series) else 2
-
-
-def _held(batch: Batch, source: int) -> Readings:
-    """A held tuple is always decoded. Only those that are just passing through stay as a `Series`."""
-    return cast(Readings, batch.tuples[source])
-
-
 def _join(
     plan: Fragments, batch: Batch, source: int, readings: Readings, among: int, only_side: int | None = None
 ) -> None:
@@ -129,7 +117,7 @@ def _join(
             pair = 1 << source | 1 << partner
             if only_marks and batch.wanted & pair == pair:
                 continue
-            other = plan.operand(partner, _held(batch, partner), batch.end_ms)
+            other = plan.operand(partner, batch.tuples[partner], batch.end_ms)
             theirs = other.passing.get((number, 1 - side), {})
             for window_ms in windows.keys() & theirs.keys():
                 if side:
@@ -186,7 +174,7 @@ def _join_window(
 
 def _release(plan: Fragments, batch: Batch) -> None:
     for source in members(batch.held):
-        if not plan.operand(source, _held(batch, source), batch.end_ms).awaits & ~batch.covered:
+        if not plan.operand(source, batch.tuples[source], batch.end_ms).awaits & ~batch.covered:
             batch.held ^= 1 << source
             if not batch.wanted >> source & 1:
                 del batch.tuples[source]

@@ -22,7 +22,7 @@ from typing import NamedTuple
 from meshjoin.deployment import Table, Values
 from meshjoin.net.dissemination import plan_area_bytes
 from meshjoin.net.ports import Flash
-from meshjoin.wire.series import Reading
+from meshjoin.wire.model import Reading
 
 _MARK, _BOOT, _BLANK, _READING = range(4)
 _CHECK_BYTES = 4

@@ -20,7 +20,7 @@ from meshjoin.net.pools import Pool
 from meshjoin.net.ports import NEVER
 from meshjoin.node.fragments import Fragments
 from meshjoin.node.join import may_merge, merge
-from meshjoin.wire.batch import Batch, read_batch, write_batch
+from meshjoin.wire.batch import ALL_ROOM, Batch, LinkState, read_batch, write_batch
 from meshjoin.wire.bits import BitReader, BitWriter, Malformed
 from meshjoin.wire.codec import ROUND_BITS
 from meshjoin.wire.facts import held_bytes
@@ -28,13 +28,13 @@ from meshjoin.wire.frame import Frame
 from meshjoin.wire.messages import Fact, Packed, Wave
 
 NAMED_ROUNDS = 1 << ROUND_BITS
+_PATIENT_ROUNDS = 8  # without a poll, after which a model may take one more part of its room
 _SENT_BYTES = 12  # kept with a wave: its promise, its round and its expiry
 _FRAME_BYTES = 5  # and with each of its frames: its number and its counter
 
 
-def pack(batch: Batch, plan: Fragments, before: Batch | None = None) -> Packed:
-    write_batch(out := BitWriter(), batch, plan, before, is_relative=False)
-    return Packed(0, batch.end_ms, plan.checksum, out.to_bytes())
+def pack(batch: Batch, plan: Fragments) -> Packed:
+    return _packed(batch, plan, ALL_ROOM)[0]
 
 
 def unpack(packed: Packed, plan: Fragments) -> Batch:
@@ -69,10 +69,9 @@ def merged(plan: Fragments, one: Packed, other: Packed, tuples: Pool) -> Packed 
     return pack(batch, plan)
 
 
-def relative(batch: Batch, plan: Fragments, before: Batch) -> tuple[int, int, int]:
-    """The round's number, the bits, and how many they are."""
-    write_batch(out := BitWriter(), batch, plan, before, is_relative=True)
-    return batch.end_ms // plan.round_ms, out.bits, out.length
+def _packed(batch: Batch, plan: Fragments, room: int) -> tuple[Packed, LinkState]:
+    state = write_batch(out := BitWriter(), batch, plan, None, room)
+    return Packed(0, batch.end_ms, plan.checksum, out.to_bytes()), state
 
 
 @dataclass(slots=True)
@@ -97,13 +96,15 @@ class SentWave:
 
 
 class Context:
-    """What the next batch can refer to of the previous one, if there is room to keep that."""
+    """Writes the batches for the parent, and keeps what the next can refer to, if there is room."""
 
     def __init__(self, pool: Pool, longest_round_ms: int, now_ms: int) -> None:
-        self.batch: Batch | None = None
+        self._state: LinkState | None = None
         self._pool, self._size_bytes = pool, 0
         self._oldest_context_ms = (NAMED_ROUNDS + 1) * longest_round_ms  # that a parent would read against
         self._era_ms, self._round_ms = now_ms, 0
+        self._room = self._parents_room = ALL_ROOM  # for the latest round's model, and as far as is known
+        self._unpolled_rounds = _PATIENT_ROUNDS
 
     def note_round_length(self, now_ms: int, round_ms: int) -> bool:
         """Returns whether that begins an era."""
@@ -115,23 +116,57 @@ class Context:
     def may_be_relative(self, now_ms: int, batch: Batch, plan: Fragments) -> bool:
         """Whether no parent could read such a wave against any context but this one."""
         return (
-            self.batch is not None
-            and self.batch.end_ms + plan.round_ms == batch.end_ms
+            self._state is not None
+            and self._state.last.end_ms + plan.round_ms == batch.end_ms
             and batch.end_ms % plan.round_ms == 0
             and now_ms < named_until_ms(batch, plan)
             and self._era_ms <= max(now_ms - self._oldest_context_ms, 0)
         )
 
-    def keep(self, batch: Batch) -> None:
-        self.forget()
-        context = batch.as_context()
-        size_bytes = context.size_bytes
-        if 2 * size_bytes <= self._pool.capacity_bytes and self._pool.take(size_bytes):
-            self.batch, self._size_bytes = context, size_bytes
+    def in_full(self, batch: Batch, plan: Fragments) -> Packed:
+        self._choose_room(plan)
+        return self._start_again(batch, plan)
+
+    def relative(self, batch: Batch, plan: Fragments) -> tuple[int, int, int]:
+        """The round's number, the bits, and how many they are."""
+        self._choose_room(plan)
+        self._keep(write_batch(out := BitWriter(), batch, plan, self._state, self._room))
+        return batch.end_ms // plan.round_ms, out.bits, out.length
+
+    def again_in_full(self, sent: SentWave) -> Packed:
+        """A parent that takes this forgets all earlier waves, so the next must rest on it alone."""
+        if not (sent.wave.relative and self._state and self._state.last.end_ms == sent.batch.end_ms):
+            return sent.packed()
+        if 0 < self._unpolled_rounds <= _PATIENT_ROUNDS // 2:  # so soon again: it lacks the room
+            used = self._state.learnt_bytes * ALL_ROOM // max(sent.plan.model_bytes, 1)
+            self._parents_room = min(self._room, used) * 2 // 3
+        self._unpolled_rounds = 0
+        return self._start_again(sent.batch, sent.plan)
 
     def forget(self) -> None:
         self._pool.give_back(self._size_bytes)
-        self.batch, self._size_bytes = None, 0
+        self._state, self._size_bytes = None, 0
+
+    def _choose_room(self, plan: Fragments) -> None:
+        """Once for a round, so that all the full forms of its batch leave the same model."""
+        self._unpolled_rounds += 1
+        if self._unpolled_rounds > 2 * _PATIENT_ROUNDS:
+            self._unpolled_rounds, self._parents_room = _PATIENT_ROUNDS, min(self._parents_room + 1, ALL_ROOM)
+        pool, state = self._pool, self._state
+        learnt_bytes = state.learnt_bytes if state else 0
+        # An eighth is left for sets, results and the children's contexts to grow.
+        free_bytes = pool.capacity_bytes * 7 // 8 - pool.used_bytes + learnt_bytes
+        self._room = max(0, min(self._parents_room, free_bytes * ALL_ROOM // max(plan.model_bytes, 1)))
+
+    def _start_again(self, batch: Batch, plan: Fragments) -> Packed:
+        packed, state = _packed(batch, plan, self._room)
+        self._keep(state)
+        return packed
+
+    def _keep(self, state: LinkState) -> None:
+        self.forget()
+        if 2 * state.last.size_bytes <= self._pool.capacity_bytes and self._pool.take(state.size_bytes):
+            self._state, self._size_bytes = state, state.size_bytes
 
 
 def named_until_ms(batch: Batch, plan: Fragments) -> int:

@@ -76,6 +76,8 @@ def served_by(
         allowed = peaks_for(workload, queries, {key: each}, round_ms)
         if all(
             any(own[:2] == peak[:2] and own.pane_ms % peak.pane_ms == 0 for own in allowed)
+            if peak.sign
+            else each.mode >= Mode.FLAGS and each.window_ms % peak.pane_ms == 0
             for peak in thinned
             if tables[peak.table] in each.block.tables
         ):

@@ -133,7 +133,8 @@ def _place_all(
 def peaks(
     workload: Workload, queries: Mapping[int, Query], placed: Mapping[BlockKey, Placement], round_ms: int
 ) -> tuple[Peak, ...]:
-    """The tables of which every block needs only the highest reading in each window, or only the lowest.
+    """The tables of which every block needs only the highest reading in each window, or only the lowest, or
+    at least no reading's time.
 
     A window's peak is the peak of its panes', so a table is cut into panes that suit all its windows."""
     signs: dict[str, set[int]] = {}
@@ -142,10 +143,14 @@ def peaks(
         for side, table in enumerate(block.tables):
             signs.setdefault(table, set()).add(workload.join(block).direction(side))
             panes_ms[table] = math.gcd(panes_ms.get(table, round_ms), pane_ms(queries[id_]))
+    # What the base joins by itself it takes from the ledger, where a reading is known by its time.
+    timed = {table for each in placed.values() if each.mode < Mode.FLAGS for table in each.block.tables}
+    joined = {table for each in placed.values() if len(each.block.tables) == 2 for table in each.block.tables}
     return tuple(
-        Peak(number, min(signs[name]), panes_ms[name])
+        Peak(number, min(signs[name]) if is_peak else 0, panes_ms[name])
         for number, (name, table) in enumerate(workload.deployment.settings.tables.items())
-        if signs.get(name) in ({1}, {-1}) and panes_ms[name] >= min(table.period_ms, round_ms)
+        if (is_peak := signs.get(name) in ({1}, {-1})) or name in joined - timed
+        if panes_ms[name] >= min(table.period_ms, round_ms)
     )
 
 

@@ -8,30 +8,32 @@ Its meaning, which every merge keeps true:
 
 A join is *due* in the round in which its window ends, and the batch speaks for the whole of that window. So
 a source's tuple has its readings of the round, and before those, back to the start of the earliest due join.
+One that is no longer held may leave out all that came before the round, if the base was sent that then.
 
-On a link, a batch is coded against the one that crossed it in the round before, as in header compression.
-A quiet branch, however large, then takes one byte, and a tuple leaves out the readings that crossed before.
-Readings that only the base will read continue those that the base was sent in the round before, and relays
-pass them on without decoding them.
+On a link, a batch is coded against what has crossed it before, as in header compression. A quiet branch,
+however large, then takes one byte. The readings of all the tuples are one range code, by a model that both
+ends have learnt since the link's last full batch.
 """
 
 from bisect import bisect_left
 from dataclasses import dataclass, field
-from functools import lru_cache
+from functools import cached_property
 from typing import Protocol, cast
 
-from meshjoin.deployment import VALUE_MAX, VALUE_MIN
-from meshjoin.wire import series
 from meshjoin.wire.bits import BitReader, BitWriter, Malformed
-from meshjoin.wire.series import Reading, Series, Shape
+from meshjoin.wire.model import KEPT_ROUNDS, Model, Shape
+from meshjoin.wire.model import Readings as Readings
+from meshjoin.wire.rangecode import CERTAIN, Coder, Decoder, Encoder
 from meshjoin.wire.sets import members, read_runs, read_subset, write_runs, write_subset
 
-Readings = tuple[Reading, ...]
 Output = tuple[int, int]
 """A fragment's number, and the start of one of its windows."""
 Groups = dict[int, tuple[int, ...]]
 """By the first source of each group: the number of matches, and each term folded over them."""
+Sets = tuple[int, int, int]
+"""Of a batch: blank, held and wanted."""
 
+ALL_ROOM = 16
 NOISY_BITS = 4  # a total is taken to change from one window to the next in all but so many of its bits
 
 
@@ -42,42 +44,68 @@ class Batch:
     blank: int = 0  # took no reading in the round
     held: int = 0
     wanted: int = 0
-    tuples: dict[int, Readings | Series] = field(default_factory=dict)  # of the held and the wanted
+    tuples: dict[int, Readings] = field(default_factory=dict)  # of the held and the wanted
     flags: dict[Output, int] = field(default_factory=dict)
     totals: dict[Output, Groups] = field(default_factory=dict)
     read_earlier: dict[int, int] = field(default_factory=dict)
     """By the start of each window of several rounds that is due: the blank sources that took a reading in it.
     So a dead sensor is in none of these sets."""
 
+    @property
+    def sets(self) -> Sets:
+        return self.blank, self.held, self.wanted
+
     def copy(self) -> "Batch":
         totals = {output: dict(groups) for output, groups in self.totals.items()}
-        sets = self.covered, self.blank, self.held, self.wanted
+        sets = self.covered, *self.sets
         return Batch(self.end_ms, *sets, dict(self.tuples), dict(self.flags), totals, dict(self.read_earlier))
 
-    def as_context(self) -> "Batch":
-        """A copy with only what the next batch can refer to."""
-        tuples = {source: kept for source, kept in self.tuples.items() if not isinstance(kept, Series)}
-        sets = self.covered, self.blank, self.held, self.wanted
-        return Batch(self.end_ms, *sets, dict(tuples), dict(self.flags), dict(self.totals))
+    def whole_from_ms(self, source: int, layout: "Layout") -> int:
+        """From when the source's tuple is sure to have all its readings."""
+        start_ms = self.end_ms - layout.round_ms
+        if _only_passes(self, source, layout) and self.tuples[source][0][0] >= start_ms:
+            return start_ms
+        return layout.tuple_start_ms(source, self.end_ms)
 
     @property
     def size_bytes(self) -> int:
         """What it takes of a node's RAM, packed."""
-        size_bytes = 8 + (4 + len(self.flags) + len(self.read_earlier)) * min(
-            2 * self.covered.bit_count(), self.covered.bit_length() // 8 + 1
-        )
-        for kept in self.tuples.values():
-            is_coded = isinstance(kept, Series)
-            size_bytes += 2 + (kept.length // 8 + 1 if is_coded else len(kept) * (3 + 2 * len(kept[0][1])))  # type: ignore
+        size_bytes = 8 + (4 + len(self.flags) + len(self.read_earlier)) * _set_bytes(self.covered)
+        size_bytes += sum(map(_tuple_bytes, self.tuples.values()))
         return size_bytes + sum(
             2 + 8 * len(row) for groups in self.totals.values() for row in groups.values()
         )
 
     @property
     def air_bytes(self) -> int:
-        """Roughly what it takes on the air."""
-        bits = sum(map(_air_bits, self.tuples.values()))
+        """Roughly what it takes on the air, in full."""
+        bits = sum(16 + 4 * len(kept) * len(kept[0][1]) for kept in self.tuples.values())
         return bits // 8 + sum(3 * len(row) for groups in self.totals.values() for row in groups.values())
+
+
+@dataclass(frozen=True)
+class LinkState:
+    """What both ends of a link keep of the batches that have crossed it, for the next to refer to."""
+
+    last: Batch  # with only those readings that the next round's tuples begin with
+    model: Model
+    full_ms: int | None
+    """The round of the full batch with which the model began, until the two ends have compared that."""
+    earlier: Sets | None = None  # of the batch before the last, unless the last went in full
+
+    @property
+    def learnt_bytes(self) -> int:
+        """The part that the sender can limit."""
+        return self.model.size_bytes + sum(map(_tuple_bytes, self.last.tuples.values()))
+
+    @cached_property
+    def size_bytes(self) -> int:
+        earlier_bytes = sum(map(_set_bytes, self.earlier or ()))
+        return self.last.size_bytes + self.model.size_bytes + earlier_bytes + 4
+
+
+class OutOfStep(Malformed):
+    """A batch was sent both relative and in full, and the two ends have gone on from different ones."""
 
 
 class Layout(Protocol):
@@ -85,6 +113,8 @@ class Layout(Protocol):
 
     size: int
     round_ms: int
+    table_of: list[int]
+    model_bytes: int  # the most that a link's model may take
 
     def shape_of(self, source: int) -> Shape: ...
 
@@ -98,40 +128,22 @@ class Layout(Protocol):
         """For each output of that round: the sources that may stand in it, and its width (0 for flags)."""
 
 
-_EMPTY = Batch(0)
+_NOTHING = LinkState(Batch(0), Model(), None)
+_USUALLY = 0, CERTAIN // 16, CERTAIN
+_LIKELY = 0, CERTAIN // 256, CERTAIN
+_UNLIKELY = 0, CERTAIN * 3 // 4, CERTAIN
 
 
 def write_batch(
-    out: BitWriter, batch: Batch, layout: Layout, before: Batch | None, is_relative: bool
-) -> None:
-    """`before` is this sender's previous batch. With `is_relative`, the receiver has it too."""
-    context = before if before and is_relative else _EMPTY
-    covered, start_ms = batch.covered, batch.end_ms - layout.round_ms
-    changes = [
-        now ^ then & covered
-        for now, then in (
-            (batch.blank, context.blank),
-            (batch.held, context.held),
-            (batch.wanted, context.wanted),
-        )
-    ]
-    if out.flag(covered != context.covered or any(changes)):
-        write_runs(out, covered ^ context.covered, layout.size)
-        for change in changes:
-            write_subset(out, change, covered)
+    out: BitWriter, batch: Batch, layout: Layout, state: LinkState | None = None, room: int = ALL_ROOM
+) -> LinkState:
+    """Relative to `state`, which is of the round before, or else in full. Returns the next state, whose
+    model and readings take at most so many parts of `layout.model_bytes`."""
+    context, covered = (state or _NOTHING).last, batch.covered
+    _write_sets(out, batch, layout, state or _NOTHING)
     for window_ms, among in layout.long_windows(batch.end_ms).items():
         if batch.blank & among:
             write_subset(out, batch.read_earlier.get(window_ms, 0), batch.blank & among)
-    follows = before if before and before.end_ms == start_ms else _EMPTY
-    for source in sorted(batch.tuples):
-        kept = batch.tuples[source]
-        if not isinstance(kept, Series):
-            crossed = context.held & follows.held if batch.held >> source & 1 else follows.wanted
-            if crossed >> source & 1:
-                kept = _continued(kept, layout, source, batch.end_ms, follows)
-            else:
-                kept = _whole(kept, layout, source, batch.end_ms)
-        out.put(*kept)
     if (outputs := layout.outputs(batch.end_ms)) and out.flag(batch.flags or batch.totals):
         last_flags, last_totals = _latest(context.flags), _latest(context.totals)
         for output, among, width in outputs:
@@ -143,27 +155,26 @@ def write_batch(
                 flags = batch.flags.get(output, 0)
                 write_subset(out, flags ^ last_flags.get(output[0], 0) & covered, covered & among)
                 last_flags[output[0]] = flags
+    if not batch.tuples:
+        return _next_state(batch, layout, state, None, 0)
+    learnt = _code_tuples(encoder := Encoder(), batch, layout, state, room)
+    encoder.close(out)
+    return _next_state(batch, layout, state, *learnt)
 
 
-def read_batch(source: BitReader, end_ms: int, layout: Layout, before: Batch | None) -> Batch:
-    """`before` is given exactly if the batch is relative to it."""
-    context = before or _EMPTY
-    batch = Batch(end_ms, context.covered, context.blank, context.held, context.wanted)
-    if source.flag():
-        batch.covered = covered = context.covered ^ read_runs(source, layout.size)
-        batch.blank = read_subset(source, covered) ^ context.blank & covered
-        batch.held = read_subset(source, covered) ^ context.held & covered
-        batch.wanted = read_subset(source, covered) ^ context.wanted & covered
+def read_batch(source: BitReader, end_ms: int, layout: Layout, state: LinkState | None) -> Batch:
+    return follow_batch(source, end_ms, layout, state)[0]
+
+
+def follow_batch(
+    source: BitReader, end_ms: int, layout: Layout, state: LinkState | None
+) -> tuple[Batch, LinkState]:
+    """`state` is given exactly if the batch is relative to it. Raises Malformed, or OutOfStep."""
+    context = (state or _NOTHING).last
+    batch = _read_sets(source, end_ms, layout, state or _NOTHING)
     for window_ms, among in layout.long_windows(end_ms).items():
         if batch.blank & among and (earlier := read_subset(source, batch.blank & among)):
             batch.read_earlier[window_ms] = earlier
-    for number in members(batch.held | batch.wanted):
-        is_anchored = Series(source.bits, source.left).anchored
-        span_ms = layout.round_ms if is_anchored else end_ms - layout.tuple_start_ms(number, end_ms)
-        batch.tuples[number] = coded = series.read(source, span_ms, layout.shape_of(number))
-        if batch.held >> number & 1:
-            anchor = context.tuples[number] if is_anchored and context.held >> number & 1 else ()
-            batch.tuples[number] = decode_tuple(coded, layout, number, end_ms, cast(Readings, anchor))
     if (outputs := layout.outputs(end_ms)) and source.flag():
         last_flags, last_totals = _latest(context.flags), _latest(context.totals)
         for output, among, width in outputs:
@@ -180,17 +191,12 @@ def read_batch(source: BitReader, end_ms: int, layout: Layout, before: Batch | N
                 last_flags[output[0]] = flags
                 if flags:
                     batch.flags[output] = flags
-    return batch
-
-
-def decode_tuple(coded: Series, layout: Layout, source: int, end_ms: int, before: Readings) -> Readings:
-    """`before` are the source's readings before this round: those of the round before, and any earlier ones
-    that belong in the tuple. Only an anchored series needs them. Raises Malformed."""
-    from_ms, start_ms = layout.tuple_start_ms(source, end_ms), end_ms - layout.round_ms
-    if not coded.anchored:
-        return _decode(coded, from_ms, end_ms, layout.shape_of(source), ())
-    anchor = since(before, start_ms - layout.round_ms)
-    return since(before, from_ms) + _decode(coded, start_ms, end_ms, layout.shape_of(source), anchor)
+    if not batch.held | batch.wanted:
+        return batch, _next_state(batch, layout, state, None, 0)
+    batch.tuples = dict.fromkeys(members(batch.held | batch.wanted), ())
+    learnt = _code_tuples(decoder := Decoder(source), batch, layout, state, 0)
+    decoder.close()
+    return batch, _next_state(batch, layout, state, *learnt)
 
 
 def since(readings: Readings, start_ms: int) -> Readings:
@@ -199,28 +205,113 @@ def since(readings: Readings, start_ms: int) -> Readings:
     return readings[bisect_left(readings, (start_ms,)) :]
 
 
-def _whole(kept: Readings, layout: Layout, source: int, end_ms: int) -> Series:
-    return _encode(kept, layout.tuple_start_ms(source, end_ms), end_ms, layout.shape_of(source), ())
+def _write_sets(out: BitWriter, batch: Batch, layout: Layout, state: LinkState) -> None:
+    """Where joins are due in every second round, the sets are most like those of two rounds before."""
+    covered, last = batch.covered, state.last
+    if not out.flag((covered, batch.sets) != (last.covered, last.sets)):
+        return
+    write_runs(out, covered ^ last.covered, layout.size)
+    choices = [
+        [now ^ then & covered for now, then in zip(batch.sets, sets, strict=True)]
+        for sets in (last.sets, state.earlier or last.sets)
+    ]
+    counts = [sum(change.bit_count() for change in changes) for changes in choices]
+    for change in choices[out.flag(counts[1] < counts[0])]:
+        write_subset(out, change, covered)
 
 
-def _continued(kept: Readings, layout: Layout, source: int, end_ms: int, before: Batch) -> Series:
-    """Only this round's readings, if the tuple that crossed in the round before had the others."""
-    from_ms, start_ms = layout.tuple_start_ms(source, end_ms), before.end_ms
-    fresh, anchor_ms = since(kept, start_ms), start_ms - layout.round_ms
-    # The tuple before may have passed through without being decoded, but a long one has its own anchor.
-    earlier = kept[: len(kept) - len(fresh)] if from_ms <= anchor_ms else before.tuples.get(source, ())
-    anchor = () if isinstance(earlier, Series) else since(earlier, anchor_ms)
-    if anchor and fresh and layout.tuple_start_ms(source, start_ms) <= from_ms:
-        return _encode(fresh, start_ms, end_ms, layout.shape_of(source), anchor)
-    return _whole(kept, layout, source, end_ms)
+def _read_sets(source: BitReader, end_ms: int, layout: Layout, state: LinkState) -> Batch:
+    if not source.flag():
+        return Batch(end_ms, state.last.covered, *state.last.sets)
+    covered = state.last.covered ^ read_runs(source, layout.size)
+    if (sets := state.earlier if source.flag() else state.last.sets) is None:
+        raise OutOfStep("the sender remembers an earlier batch")
+    blank, held, wanted = (read_subset(source, covered) ^ then & covered for then in sets)
+    return Batch(end_ms, covered, blank, held, wanted)
 
 
-def _air_bits(kept: Readings | Series) -> int:
-    if isinstance(kept, Series):
-        return kept.length
-    if (values := len(kept) * len(kept[0][1]) if kept else 0) <= 16:
-        return 16 + 5 * values
-    return _encode(kept, kept[0][0], kept[-1][0] + 1, Shape(1, 1), ()).length
+def _code_tuples(
+    coder: Coder, batch: Batch, layout: Layout, state: LinkState | None, room: int
+) -> tuple[Model, int]:
+    """A decoder fills the batch's tuples in. Returns the model that has learnt them, and its room."""
+    agreed = _agreed(coder, batch.end_ms, layout, state) if state else _NOTHING
+    model, last, start_ms = Model(agreed.model), agreed.last, batch.end_ms - layout.round_ms
+    for source, given in sorted(batch.tuples.items()):
+        from_ms, earlier = layout.tuple_start_ms(source, batch.end_ms), cast(Readings, ())
+        if from_ms < start_ms:
+            fresh, was_wanted = since(given, start_ms), bool(last.wanted >> source & 1)
+            if _only_passes(batch, source, layout) and coder.symbol(
+                _LIKELY if was_wanted else _UNLIKELY,
+                fresh == given
+                or (was_wanted and fresh != () and _reached_back(layout, source, batch.end_ms)),
+            ):
+                from_ms, given = start_ms, fresh
+            elif (crossed := last.tuples.get(source)) and coder.symbol(
+                _LIKELY, fresh != () and given == crossed + fresh
+            ):
+                from_ms, earlier, given = start_ms, crossed, fresh
+        table, shape = layout.table_of[source], layout.shape_of(source)
+        readings = model.code(coder, source, table, shape, (from_ms, batch.end_ms), given)
+        batch.tuples[source] = batch.tuples[source] or earlier + readings
+    room = ALL_ROOM if coder.symbol(_USUALLY, room == ALL_ROOM) else coder.uniform(ALL_ROOM, room)
+    return model, layout.model_bytes * room // ALL_ROOM
+
+
+def _only_passes(batch: Batch, source: int, layout: Layout) -> bool:
+    """No node will join its tuple, and the base will put that with the source's other readings."""
+    return not batch.held >> source & 1 and not layout.shape_of(source).pane_ms
+
+
+def _reached_back(layout: Layout, source: int, end_ms: int) -> bool:
+    """Whether the source's tuple of the round before began no later than this one."""
+    return layout.tuple_start_ms(source, end_ms - layout.round_ms) <= layout.tuple_start_ms(source, end_ms)
+
+
+def _agreed(coder: Coder, end_ms: int, layout: Layout, state: LinkState) -> LinkState:
+    """A sender that was polled has sent one batch in both forms, and cannot know which the receiver took. So
+    a code begins by saying what it rests on: nothing; all that has crossed since a certain full batch; or the
+    last code, with no full batch since. By induction, ends that agree on that have the same state."""
+    is_confirmed = state.full_ms is None and bool(state.model.tracks)
+    if coder.symbol(_USUALLY, is_confirmed):
+        if not is_confirmed:
+            raise OutOfStep("the sender has learnt from batches before the last full one")
+        return state
+    age = (end_ms - state.full_ms) // layout.round_ms if state.full_ms and state.model.tracks else 0
+    if not (said := coder.golomb(0, age)):
+        return _NOTHING
+    if said != age:
+        raise OutOfStep("the sender has started again from a full batch")
+    return state
+
+
+def _next_state(
+    batch: Batch, layout: Layout, state: LinkState | None, learnt: Model | None, room_bytes: int
+) -> LinkState:
+    """`learnt` is given if the batch has tuples. The model has the first claim to the room."""
+    end_ms, before = batch.end_ms, state or _NOTHING
+    full_ms = end_ms if state is None else None if learnt else state.full_ms
+    model, tuples = learnt or (Model(before.model) if before.model.tracks else _NOTHING.model), {}
+    if model.tracks:
+        model.forget_before(end_ms - KEPT_ROUNDS * layout.round_ms)
+    if learnt:
+        room_bytes -= model.make_fit(room_bytes)
+    for source, kept in sorted(batch.tuples.items()):
+        from_ms = layout.tuple_start_ms(source, end_ms + layout.round_ms)
+        if from_ms < end_ms and not _only_passes(batch, source, layout) and (rest := since(kept, from_ms)):
+            room_bytes -= _tuple_bytes(rest)
+            if room_bytes >= 0:
+                tuples[source] = rest
+    last = Batch(end_ms, batch.covered, *batch.sets, tuples, dict(batch.flags), dict(batch.totals))
+    return LinkState(last, model, full_ms, state.last.sets if state else None)
+
+
+def _tuple_bytes(kept: Readings) -> int:
+    return 2 + len(kept) * (3 + 2 * len(kept[0][1]))
+
+
+def _set_bytes(sources: int) -> int:
+    """As a list, or as a bit for each."""
+    return min(2 * sources.bit_count(), sources.bit_length() // 8 + 1)
 
 
 def _latest(results: dict) -> dict:
@@ -251,19 +342,3 @@ def _order(position: int, last: int) -> int:
     if not last:
         return 9 if position else 3
     return max(last.bit_length() - NOISY_BITS, 2) if position else 0
-
-
-# A tuple is coded in the same way on each hop of its path, and these are pure functions.
-_encode = lru_cache(maxsize=4_096)(series.encode)
-
-
-@lru_cache(maxsize=4_096)
-def _decode(coded: Series, start_ms: int, end_ms: int, shape: Shape, anchor: Readings) -> Readings:
-    readings = tuple(series.decode(coded, start_ms, end_ms, shape, anchor))
-    if not readings or len(readings[0][1]) != shape.columns:
-        raise Malformed("a tuple does not fit its table")
-    for ts, values in readings:
-        if not (start_ms <= ts < end_ms and VALUE_MIN <= min(values) <= max(values) <= VALUE_MAX):
-            raise Malformed("a reading that its source cannot have taken")
-        start_ms = ts
-    return readings

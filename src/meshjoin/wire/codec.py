@@ -22,7 +22,7 @@ from meshjoin.wire.facts import (
     write_span,
 )
 from meshjoin.wire.frame import CLOCK_SKEW_MS
-from meshjoin.wire.series import Shape
+from meshjoin.wire.model import Shape
 from meshjoin.wire.sets import read_runs, write_runs
 
 ROUND_BITS = 2

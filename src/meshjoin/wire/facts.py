@@ -31,7 +31,8 @@ from meshjoin.wire.messages import (
     Subtotal,
     Unplaced,
 )
-from meshjoin.wire.series import MAX_COLUMNS, Shape
+from meshjoin.wire.model import Shape
+from meshjoin.wire.series import MAX_COLUMNS
 from meshjoin.wire.sets import gap_order, read_runs, write_runs
 
 NODE_ORDER = 10

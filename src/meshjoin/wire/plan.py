@@ -51,7 +51,9 @@ class Fragment(NamedTuple):
 
 
 class Peak(NamedTuple):
-    """All that any fragment needs of this table is its highest (sign 1) or lowest reading in each pane."""
+    """All that any fragment needs of this table is its highest (sign 1) or lowest reading in each pane.
+
+    With sign 0 it is every reading of the pane, but not when in the pane it was taken."""
 
     table: int
     sign: int

@@ -1,54 +1,73 @@
-"""Predicts each value of a series from those before it, so that only the error need be sent.
+"""Predicts each value of a column from those before it, so that only the surprise need be paid for.
 
-Sender and receiver hold the same past and do the same integer arithmetic, so they choose the same
-predictor without a bit being spent on saying which. A rain gauge moves smoothly, and is best followed
-by its trend. A soil probe jitters about its level, and is best averaged.
+Sender and receiver see the same values and do the same integer arithmetic, so they learn the same level,
+slope and spread without a bit being spent on them. They learn the gain too. Errors that keep their sign mean
+that the level lags, as on a rising gauge. Errors that alternate mean that it chases noise, as on a probe.
 """
 
-from collections.abc import Iterator
+from typing import NamedTuple
 
-_ONE = 256  # fixed point
-_RECENT = 8  # values of the past that are looked at
-_SMOOTH_BENDS = 1.5  # the mean change of slope below which a series counts as smooth
+from meshjoin.wire.bell import ONE, code_near
+from meshjoin.wire.rangecode import Coder
 
-# How much of each error goes into the level, and how much into the slope, out of _ONE.
-_LAST_VALUE = (256, 0)
-_TREND = (205, 64)
-_AVERAGE = (90, 0)
+TREND_BYTES = 8  # level 23 bits, slope 14, spread 13, gain 7, the last error's sign 2, seen 5
 
-
-def residuals_of(past: list[int], values: list[int]) -> list[int]:
-    errors: list[int] = []
-    for value, predicted in zip(values, _predictions(past, errors, len(values)), strict=False):
-        errors.append(value - predicted)
-    return errors
+_FULL_GAIN = 64
+_LEAST_GAIN = 6
+_SLOPE_DIVISOR = 3 * _FULL_GAIN**2  # the slope's gain is a third of the square of the level's
+_STEEPEST = (1 << 13) - 1
+_SPREAD_MEMORY = 24
+_PRIOR_WEIGHT = 1  # a spread that is borrowed counts as so many errors
+_SPREAD_BITS = 9  # that are kept of a spread, as in floating point
+_JUMP_SPREADS = 8  # an error beyond this is a step to a new level, and not noise
 
 
-def restore(past: list[int], residuals: list[int]) -> list[int]:
-    predictions = _predictions(past, residuals, len(residuals))
-    return [predicted + error for error, predicted in zip(residuals, predictions, strict=False)]
+class Trend(NamedTuple):
+    """One column of one source. The first three are in fractions of a unit: see `bell.ONE`."""
+
+    level: int = 0
+    slope: int = 0
+    spread: int = 2 * ONE
+    gain: int = _FULL_GAIN // 2
+    sign: int = 0  # of the last error
+    seen: int = 0  # values, up to _SPREAD_MEMORY
+
+    def restarted(self, value: int) -> "Trend":
+        """For another source, or after a pause: only the spread and the gain are taken over."""
+        return Trend(value * ONE, 0, self.spread, self.gain, 0, 1)
 
 
-def _predictions(past: list[int], errors: list[int], count: int) -> Iterator[int]:
-    """Reads `errors[i]` only after it has yielded prediction i."""
-    level, slope, (to_level, to_slope) = _start(past[-_RECENT:], count)
-    for position in range(count):
+def code_values(coder: Coder, trend: Trend, values: list[int]) -> Trend:
+    """A decoder fills `values` in."""
+    level, slope, spread, gain, sign, seen = trend
+    for position, given in enumerate(values):
         level += slope
-        predicted = (level + _ONE // 2) // _ONE
-        yield predicted
-        error = (predicted + errors[position]) * _ONE - level
-        level += error * to_level // _ONE
-        slope += error * to_slope // _ONE
+        values[position] = value = code_near(coder, level, spread + spread // (2 * seen), given)
+        error = value * ONE - level
+        if seen < _SPREAD_MEMORY:
+            seen += 1
+        if is_jump(spread, error):
+            level += error
+        else:
+            level += (error * max(gain, _FULL_GAIN // seen) + _FULL_GAIN // 2) // _FULL_GAIN
+            slope += (error * gain * gain + _SLOPE_DIVISOR // 2) // _SLOPE_DIVISOR
+        if slope:  # it fades, or rounding would keep a small one for ever
+            slope = min(slope - 1, _STEEPEST) if slope > 0 else max(slope + 1, -_STEEPEST)
+        spread = learn_spread(spread, abs(error), seen)
+        before, sign = sign, (error > 0) - (error < 0)
+        if _LEAST_GAIN <= gain + sign * before <= _FULL_GAIN:
+            gain += sign * before
+    return Trend(level, slope, spread, gain, sign, seen)
 
 
-def _start(past: list[int], count: int) -> tuple[int, int, tuple[int, int]]:
-    """The level and slope at the last value of the past, and the gains to go on with."""
-    bends = sum(abs(a - 2 * b + c) for a, b, c in zip(past, past[1:], past[2:], strict=False))
-    rise = past[-1] - past[0]
-    is_smooth = bends <= _SMOOTH_BENDS * (len(past) - 2) or 2 * abs(rise) > bends
-    # A long series that mostly stands still codes best as runs of zeros, which a slope would break up.
-    if len(past) < 4 or (is_smooth and count > 2 * _RECENT and 2 * abs(rise) < len(past)):
-        return past[-1] * _ONE, 0, _LAST_VALUE
-    if is_smooth:
-        return past[-1] * _ONE, rise * _ONE // (len(past) - 1), _TREND
-    return sum(past) * _ONE // len(past), 0, _AVERAGE
+def is_jump(spread: int, error: int) -> bool:
+    return abs(error) > _JUMP_SPREADS * spread + ONE // 2
+
+
+def learn_spread(spread: int, size: int, seen: int) -> int:
+    """One error that is far out moves it only so far."""
+    most = _JUMP_SPREADS * spread + 2 * ONE
+    weight = _PRIOR_WEIGHT + seen
+    spread += ((size if size < most else most) - spread + weight // 2 * (spread > ONE // 2)) // weight
+    dropped = spread.bit_length() - _SPREAD_BITS
+    return spread >> dropped << dropped if dropped > 0 else spread

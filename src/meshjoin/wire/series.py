@@ -1,230 +1,50 @@
-"""A run of one source's readings in as few bits as possible, without loss.
+"""A run of one source's readings, without loss, as a fact: anyone can read it, with nothing to go by.
 
-Timestamps on the sampling grid cost nothing. Values are sent as the error of a prediction, in
-whichever code is shortest for the run. A series may be *anchored*: it continues the readings that
-the source sent for the round before, and only someone who holds those can decode it. Anyone can
-find where a series ends, so relays repack series without understanding them.
+It is coded as a tuple is on a link that has carried nothing yet (`wire.model`).
 """
 
 from collections.abc import Sequence
-from itertools import pairwise
 from typing import NamedTuple
 
-from meshjoin.deployment import Values
-from meshjoin.wire.bits import BitReader, BitWriter, Malformed, golomb_bits, unzigzag, zigzag
-from meshjoin.wire.predictor import residuals_of, restore
+from meshjoin.wire.bits import BitReader, BitWriter, Malformed
+from meshjoin.wire.model import Model, Reading, Readings, Shape
+from meshjoin.wire.rangecode import CERTAIN, Coder, Decoder, Encoder
 
-MAX_READINGS = 4_096
 MAX_COLUMNS = 32
 
-Reading = tuple[int, Values]
-
-# How a list of residuals is coded. Two bits give a Rice code's order, or _RARE and one of the rest.
-_RARE = 3
-_ALL_ZERO, _SPARSE, _WIDE_RICE = 0, 1, 2  # then Rice codes of order _RARE, _RARE + 1, ...
-# An anchored series of the usual shape has no heading, and begins with the code of its first residuals.
-_FRESH, _GENERAL = 0b1101, 0b1100  # the others' headings, which no such code begins with
-FIRST_VALUE_ORDER = 9
-
-
-class Shape(NamedTuple):
-    """The series that has the shortest code: one reading in each period, of so many columns."""
-
-    period_ms: int
-    columns: int
-    is_aligned: bool = False  # each stands at the start of its period, as peaks do
-
-    @property
-    def offset_bits(self) -> int:
-        return 0 if self.is_aligned else self.period_ms.bit_length()
+_IS_USUAL = 0, CERTAIN // 8, CERTAIN
 
 
 class Series(NamedTuple):
     bits: int
     length: int
 
-    @property
-    def anchored(self) -> bool:
-        heading = self.bits << 5 >> self.length
-        return heading >> 2 != _GENERAL >> 1 or heading == _GENERAL << 1 | 1
 
-
-class _Parts(NamedTuple):
-    first_offset_ms: int | None  # None if anchored
-    gaps_ms: list[int]
-    firsts: list[int]
-    residuals: list[list[int]]
-
-
-def encode(
-    readings: Sequence[Reading], start_ms: int, end_ms: int, shape: Shape, before: Sequence[Reading] = ()
-) -> Series:
-    """Codes the readings of [start_ms, end_ms), anchored on `before` if there are any."""
-    out = BitWriter()
-    anchored = bool(before and readings)
-    known, fresh = (before, readings) if anchored else (readings[:1], readings[1:])
-    times = [ts for ts, _ in (*known[-1:], *fresh)]
-    gaps = [later - earlier for earlier, later in pairwise(times)]
-    columns = len(readings[0][1]) if readings else 0
-    usual_gaps, usual_columns = _usual(end_ms - start_ms, shape)
-    is_usual = columns == usual_columns and gaps == usual_gaps[not anchored :] and bool(gaps)
-    latest_first_ms = start_ms if shape.is_aligned else start_ms + shape.period_ms - 1
-    if is_usual and not anchored and readings[0][0] <= latest_first_ms:
-        out.put(_FRESH, 4)
-        out.put(readings[0][0] - start_ms, shape.offset_bits)
-    elif not (is_usual and anchored):
-        out.put(_GENERAL, 4)
-        out.flag(anchored)
-        out.golomb(len(readings), 2)
-        if readings:
-            out.golomb(columns - 1)
-            if not anchored:
-                out.golomb(readings[0][0] - start_ms, 13)
-            _write_gaps(out, gaps, shape)
-    for column in range(columns):
-        past = [values[column] for _, values in known]
-        if not anchored:
-            out.signed(past[0], FIRST_VALUE_ORDER)
-        _write_residuals(out, residuals_of(past, [values[column] for _, values in fresh]))
+def encode(readings: Sequence[Reading], start_ms: int, end_ms: int, shape: Shape) -> Series:
+    """Codes the readings of [start_ms, end_ms). They need not have the usual shape."""
+    _code(encoder := Encoder(), start_ms, end_ms, shape, tuple(readings))
+    encoder.close(out := BitWriter())
     return Series(out.bits, out.length)
 
 
 def read(source: BitReader, span_ms: int, shape: Shape) -> Series:
     """Lifts one series out of a message."""
     bits, left = source.bits, source.left
-    _read_parts(source, span_ms, shape)
+    _code(decoder := Decoder(source), 0, span_ms, shape, ())
+    decoder.close()
     return Series(bits >> source.left, left - source.left)
 
 
-def decode(
-    series: Series, start_ms: int, end_ms: int, shape: Shape, before: Sequence[Reading] = ()
-) -> list[Reading]:
-    parts = _read_parts(BitReader(*series), end_ms - start_ms, shape)
-    if not parts.residuals:
-        return []
-    if parts.first_offset_ms is None:
-        if not before or len(before[0][1]) != len(parts.residuals):
-            raise Malformed("an anchored series does not fit its anchor")
-        known, readings = before, []
-    else:
-        known = readings = [(start_ms + parts.first_offset_ms, tuple(parts.firsts))]
-    columns = [
-        restore([values[column] for _, values in known], residuals)
-        for column, residuals in enumerate(parts.residuals)
-    ]
-    ts = known[-1][0]
-    for gap_ms, values in zip(parts.gaps_ms, zip(*columns, strict=True), strict=True):
-        ts += gap_ms
-        readings.append((ts, values))
-    return readings
+def decode(series: Series, start_ms: int, end_ms: int, shape: Shape) -> list[Reading]:
+    return list(_code(Decoder(BitReader(*series)), start_ms, end_ms, shape, ()))
 
 
-def _usual(span_ms: int, shape: Shape) -> tuple[list[int], int]:
-    return [shape.period_ms] * min(span_ms // shape.period_ms, MAX_READINGS), shape.columns
-
-
-def _read_parts(source: BitReader, span_ms: int, shape: Shape) -> _Parts:
-    first_offset_ms = None
-    gaps, columns = _usual(span_ms, shape)
-    heading = source.bits << 4 >> source.left
-    if heading == _FRESH:
-        source.take(4)
-        first_offset_ms, gaps = source.take(shape.offset_bits), gaps[1:]
-    elif heading != _GENERAL and not gaps:
-        raise Malformed("a series of the usual shape in a span that is too short")
-    elif heading == _GENERAL:
-        source.take(4)
-        anchored, count = source.flag(), source.count(2, MAX_READINGS)
-        if not count:
-            return _Parts(None, [], [], [])
-        columns = source.count(0, MAX_COLUMNS) + 1
-        if not anchored:
-            first_offset_ms = source.golomb(13)
-        gaps = _read_gaps(source, count if anchored else count - 1, shape)
-    firsts, residuals = [], []
-    for _ in range(columns):
-        if first_offset_ms is not None:
-            firsts.append(source.signed(FIRST_VALUE_ORDER))
-        residuals.append(_read_residuals(source, len(gaps)))
-    return _Parts(first_offset_ms, gaps, firsts, residuals)
-
-
-def _write_gaps(out: BitWriter, gaps_ms: list[int], shape: Shape) -> None:
-    if not gaps_ms or out.flag(gaps_ms.count(shape.period_ms) == len(gaps_ms)):
-        return
-    step_ms = sorted(gaps_ms)[len(gaps_ms) // 2]
-    if not out.flag(abs(step_ms - shape.period_ms) < shape.period_ms // 8):
-        out.golomb(step_ms, 9)
-    else:
-        step_ms = shape.period_ms
-    _write_residuals(out, [gap - step_ms for gap in gaps_ms])
-
-
-def _read_gaps(source: BitReader, count: int, shape: Shape) -> list[int]:
-    if not count or source.flag():
-        return [shape.period_ms] * count
-    step_ms = shape.period_ms if source.flag() else source.golomb(9)
-    return [step_ms + residual for residual in _read_residuals(source, count)]
-
-
-def _write_residuals(out: BitWriter, residuals: list[int]) -> None:
-    if not residuals:
-        return
-    codes = [zigzag(residual) for residual in residuals]
-    if not any(codes):
-        _write_rare(out, _ALL_ZERO)
-        return
-    guess = (sum(codes) // len(codes)).bit_length()
-    rice_bits, order = min(
-        (sum(code >> order for code in codes) + len(codes) * (order + 1), order)
-        for order in range(max(0, guess - 2), guess + 1)
-    )
-    runs = _zero_runs(codes)
-    if sum(golomb_bits(run, 2) + golomb_bits(code - 1, 0) for run, code in runs) + 6 < rice_bits:
-        _write_rare(out, _SPARSE)
-        out.golomb(len(runs) - 1)
-        for run, code in runs:
-            out.golomb(run, 2)
-            out.golomb(code - 1)
-        return
-    out.put(order, 2) if order < _RARE else _write_rare(out, _WIDE_RICE + order - _RARE)
-    for code in codes:
-        out.put(1 << order | code & (1 << order) - 1, (code >> order) + 1 + order)
-
-
-def _write_rare(out: BitWriter, mode: int) -> None:
-    out.put(_RARE << 1 | 1, 3)
-    out.golomb(mode, 2)
-
-
-def _zero_runs(codes: list[int]) -> list[tuple[int, int]]:
-    """Each code that is not zero, after the number of zeros before it."""
-    runs, previous = [], -1
-    for index, code in enumerate(codes):
-        if code:
-            runs.append((index - previous - 1, code))
-            previous = index
-    return runs
-
-
-def _read_residuals(source: BitReader, count: int) -> list[int]:
-    residuals = [0] * count
-    if not count:
-        return residuals
-    order = source.take(2)
-    if order == _RARE and not source.flag():
-        raise Malformed("a heading in place of residuals")
-    mode = source.count(2, 44) if order == _RARE else _WIDE_RICE
-    if mode == _SPARSE:
-        index = -1
-        for _ in range(source.count(0, count) + 1):
-            index += source.golomb(2) + 1
-            if index >= count:
-                raise Malformed("residual beyond the series")
-            residuals[index] = unzigzag(source.golomb() + 1)
-    elif mode != _ALL_ZERO:
-        order += mode - _WIDE_RICE
-        for index in range(count):
-            high = source.zeros()
-            residuals[index] = unzigzag(source.take(high + 1 + order) + (high - 1 << order))
-    return residuals
+def _code(coder: Coder, start_ms: int, end_ms: int, shape: Shape, given: Readings) -> Readings:
+    columns = len(given[0][1]) if given else 0
+    if not coder.symbol(_IS_USUAL, columns == shape.columns):
+        if not (columns := coder.golomb(0, columns)):
+            return ()
+        shape = shape._replace(columns=columns)
+    if shape.columns > MAX_COLUMNS or end_ms <= start_ms:
+        raise Malformed("readings that no source can have taken")
+    return Model().code(coder, 0, 0, shape, (start_ms, end_ms), given)

@@ -1,3 +1,5 @@
+from itertools import product
+
 import pytest
 
 from meshjoin.base.evidence.omissions import Omissions
@@ -7,7 +9,7 @@ from meshjoin.wire.band import everything
 from meshjoin.wire.batch import Batch
 from meshjoin.wire.bits import Malformed
 from meshjoin.wire.messages import Hole, Logged, Subtotal
-from meshjoin.wire.series import Shape
+from meshjoin.wire.model import Shape
 from tests.support.mesh import FLAGS, FLASH_FLOOD, TOTAL, summary
 from tests.support.offline import END_MS, MIDDLE_MS, START_MS, WET, Offline
 
@@ -24,18 +26,24 @@ def test_a_plans_numbers_become_stations_and_blocks(tmp_path):
     }
 
 
-@pytest.mark.parametrize("has_round_before", [True, False])
-def test_readings_that_continue_others_are_read_only_if_the_base_has_those(tmp_path, has_round_before):
-    base = Offline(tmp_path, PAIR, FLASH_FLOOD)
-    base.measure(lambda kind, node, ts: 1_000 + ts // 10_000)
-    edition = base.edition()
-    if has_round_before:
-        base.take_batch(base.sources)
-    taken = base.take_batch(base.sources, edition, END_MS + 60_000, before=base.joined(base.sources, edition))
-    logged = {node: base.log(node, END_MS, END_MS + 60_000) for node in base.sources}
-    unread = sorted(taken.coverage.unread)
-    assert (taken.readings, unread) == ((logged, []) if has_round_before else ({}, base.sources))
-    assert bool(base.dossier.view(base.key(), END_MS, END_MS + 30_000).lacking(GAUGE)) != has_round_before
+@pytest.mark.parametrize("first_round", ["comes first", "comes second", "is fetched"])
+def test_a_tuple_that_leaves_out_the_round_before_proves_its_window_only_with_that(tmp_path, first_round):
+    sql = FLASH_FLOOD.replace("30 SECONDS", "60 SECONDS")
+    base = Offline(tmp_path, PAIR, sql, sql_30(FLASH_FLOOD))
+    edition = base.edition(round_ms=30_000)
+    if first_round == "comes first":
+        base.take_batch(base.sources, edition, MIDDLE_MS)
+    taken = base.take_batch(base.sources, edition, before=base.joined(base.sources, edition, MIDDLE_MS))
+    assert taken.readings == {node: base.log(node, MIDDLE_MS, END_MS) for node in base.sources}
+    if first_round != "comes first":
+        assert sorted(taken.coverage.unread) == base.sources
+        assert base.dossier.view(base.key(), START_MS, END_MS).span_to_ask_for(GAUGE) == (START_MS, MIDDLE_MS)
+    if first_round == "comes second":
+        base.take_batch(base.sources, edition, MIDDLE_MS)
+    for node in base.sources * (first_round == "is fetched"):
+        base.take_log(node, START_MS, MIDDLE_MS)
+    assert base.step() == {} and len(base.reports()) == 3
+    assert all(base.rows(report) == base.truth(report) != [] for report in base.reports())
 
 
 @pytest.mark.parametrize("has_crossed", [False, True])
@@ -65,6 +73,29 @@ def test_a_peak_never_enters_the_ledger_where_another_query_would_take_it_for_a_
     assert base.take_batch([GAUGE]).coverage.peaks == {GAUGE: ((START_MS, (90,)), (MIDDLE_MS, (90,)))}
     assert base.dossier.ledger.readings_of(GAUGE, START_MS, END_MS) == []
     assert base.dossier.ledger.unseen(GAUGE, START_MS, END_MS)
+
+
+@pytest.mark.parametrize("size_s", [30, 60])
+@pytest.mark.parametrize("fetched", [(), (START_MS, END_MS), (START_MS + 15_000, END_MS - 15_000)], ids=str)
+def test_readings_that_came_without_times_count_once_however_else_they_came(tmp_path, size_s, fetched):
+    """Every batch comes twice, and the base restarts. Sources are apart, so all pairs are its to join."""
+    base = Offline(tmp_path, PAIR, TOTAL.replace("30 SECONDS", f"{size_s} SECONDS"), sql_30(TOTAL))
+    base.measure(lambda kind, node, ts: WET[kind] + ts // 20_000 % 7)
+    edition = base.edition(round_ms=30_000)
+    for end_ms, node in product((MIDDLE_MS, END_MS), base.sources * 2):
+        assert {ts % 30_000 for ts, _ in base.take_batch([node], edition, end_ms).readings[node]} == {0}
+    assert base.dossier.ledger.readings_of(GAUGE, START_MS, END_MS) == []
+    if fetched:
+        base.take_log(GAUGE, *fetched)
+    base.save()
+    base.restart()
+    assert base.step() == {} and len(base.reports()) == 2 + 60 // size_s
+    assert all(base.rows(report) == base.truth(report) != [] for report in base.reports())
+
+
+def test_times_travel_as_soon_as_one_query_reads_them(tmp_path):
+    base = Offline(tmp_path, PAIR, TOTAL, FLASH_FLOOD)
+    assert base.take_batch([GAUGE]).readings == {GAUGE: base.log(GAUGE, START_MS, END_MS)}
 
 
 def test_a_source_that_took_no_reading_is_known_to_have_none(tmp_path):

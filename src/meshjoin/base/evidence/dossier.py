@@ -29,8 +29,8 @@ from meshjoin.query.boxes import Readings
 from meshjoin.query.join import Join
 from meshjoin.query.logical import Flags, Partials, Totals
 from meshjoin.wire.band import NOTHING
+from meshjoin.wire.model import Reading
 from meshjoin.wire.plan import Mode
-from meshjoin.wire.series import Reading
 
 CACHED_VIEWS = 96
 
@@ -131,14 +131,12 @@ class Dossier:
         The evidence is taken now. The joining is left to the function, which any thread may call."""
         rounds, excluded = self._rounds.vouching(key, start_ms, end_ms), set(omissions.excluded)
         readings, unjoined = self._span_view(start_ms, end_ms).readings, list[_Unjoined]()
-        # A peak's time is made up, so it is known to lie outside every gap only where its round vouches.
-        peaks = defaultdict[int, list[Reading]](list)
-        for round_ in rounds:
-            first_ms, last_ms = round_.span_of(key)
-            for station, kept in round_.peaks.items():
-                is_whole = station not in omissions.gaps
-                peaks[station] += (peak for peak in kept if is_whole or first_ms <= peak[0] < last_ms)
         panes = self._panes(key, rounds, start_ms, end_ms)
+        if isinstance(join.block.result, Totals):
+            peaks, replaced = _untimed(panes)
+            readings = outside(readings, replaced)
+        else:
+            peaks = _peaks(rounds, key, omissions)
         stretches = [each for pane in panes for each in pane.stretches if each.station not in excluded]
         readings = omissions.kept(with_peaks(readings, peaks, start_ms, end_ms))
         readings = outside(readings, _by_station(stretches))
@@ -250,6 +248,29 @@ class Dossier:
                 if start_ms < coverage.end_ms <= end_ms:
                     self._rounds.add(coverage)
         self._views.clear()
+
+
+def _peaks(rounds: list[Round], key: BlockKey, omissions: Omissions) -> dict[int, list[Reading]]:
+    """A peak's time is made up, so it is known to lie outside every gap only where its round vouches."""
+    peaks = defaultdict[int, list[Reading]](list)
+    for round_ in rounds:
+        first_ms, last_ms = round_.span_of(key)
+        for station, kept in round_.peaks.items():
+            is_whole = station not in omissions.gaps
+            peaks[station] += (peak for peak in kept if is_whole or first_ms <= peak[0] < last_ms)
+    return peaks
+
+
+def _untimed(panes: list[_Pane]) -> tuple[dict[int, list[Reading]], dict[int, Spans]]:
+    """The readings that came without their times, and the spans in which those are all that a source took.
+
+    There they stand in place of the ledger's, and come from one batch, so that none counts twice."""
+    readings, spans = defaultdict[int, list[Reading]](list), defaultdict[int, Spans](list)
+    for pane in sorted(panes, key=lambda pane: pane.start_ms):
+        for station, kept in (each for batch in pane.batches for each in batch.peaks.items()):
+            readings[station] += (each for each in kept if pane.start_ms <= each[0] < pane.end_ms)
+            spans[station].append((pane.start_ms, pane.end_ms))
+    return readings, spans
 
 
 def _by_station(stretches: Iterable[Stretch]) -> dict[int, Spans]:

@@ -1,10 +1,8 @@
 """Takes facts and batches into the dossier: decodes them, and translates a plan's numbers to stations."""
 
 from collections.abc import Mapping
-from contextlib import suppress
 from typing import NamedTuple
 
-from meshjoin.base.evidence.chains import Chains, Link
 from meshjoin.base.evidence.dossier import Dossier
 from meshjoin.base.evidence.ledger import Span
 from meshjoin.base.evidence.rounds import Coverage, Stretch
@@ -18,8 +16,9 @@ from meshjoin.wire.band import NOTHING
 from meshjoin.wire.batch import Batch, Readings, since
 from meshjoin.wire.bits import Malformed
 from meshjoin.wire.messages import Bounded, Hole, Logged, Subtotal
+from meshjoin.wire.model import Model
 from meshjoin.wire.plan import Mode
-from meshjoin.wire.series import Series
+from meshjoin.wire.rangecode import Encoder
 from meshjoin.wire.sets import members
 
 
@@ -43,12 +42,7 @@ class Intake:
     def __init__(self, deployment: Deployment, dossier: Dossier, subscriptions: Subscriptions) -> None:
         self._deployment, self._dossier, self._subscriptions = deployment, dossier, subscriptions
         self._shape = usual_shape(deployment.settings)
-        self._chains = Chains()
-
-    def lacking_anchors(self, since_ms: int) -> dict[int, tuple[int, int]]:
-        """By station: the span to request, with no band, so that the series which it has been sending until
-        this moment can be read, and so can those that follow."""
-        return self._chains.lacking(since_ms)
+        self._model, self._modelled = Model(), 0  # and the checksum of the plan that numbers its sources
 
     def take_fact(self, station: int, fact: Logged | Bounded | Hole) -> Readings:
         """Returns the readings that it holds. Raises Malformed."""
@@ -68,7 +62,6 @@ class Intake:
             was_down = not fact.rebooted
             unseen = NOTHING if was_down else dossier.ledger.anything[station]
             dossier.narrow(station, Span(start_ms, end_ms, unseen, lost=True, was_down=was_down))
-        self._resume(station)
         return readings
 
     def take_subtotal(self, station: int, fact: Subtotal, edition: Edition) -> None:
@@ -95,18 +88,15 @@ class Intake:
         readings, peaks, unread, shipped_bits = {}, {}, [], {}
         for source, kept in batch.tuples.items():
             station = station_of[source]
+            readings[station] = since(kept, start_ms)
             if batch.wanted >> source & 1:
-                shipped_bits[station] = kept.length if isinstance(kept, Series) else 0
-            if isinstance(kept, Series):
-                decoded = self._read(station, Link(kept, plan, source, end_ms, blocks))
-            else:
-                decoded = self._take_tuple(plan, source, station, end_ms, kept)
-            if decoded is None:
-                unread.append(station)
-                continue
-            readings[station] = since(decoded, start_ms)
+                shipped_bits[station] = self._price_bits(plan, source, end_ms, readings[station])
             if plan.table_of[source] in plan.peaks:
-                peaks[station] = decoded
+                peaks[station] = kept
+            else:
+                dossier.add_readings(station, batch.whole_from_ms(source, plan), end_ms, kept)
+                if dossier.ledger.unseen(station, plan.tuple_start_ms(source, end_ms), end_ms):
+                    unread.append(station)  # it left out what it had sent in a round that was lost
         blank = [station_of[source] for source in members(batch.blank)]
         blank_from_ms = dict.fromkeys(members(batch.blank), start_ms)
         for window_ms, among in sorted(plan.long_windows(end_ms).items(), reverse=True):
@@ -140,38 +130,17 @@ class Intake:
         # and to keep it would cut windows into panes where the mesh never did.
         if end_ms % plan.round_ms == 0:
             dossier.add_batch(coverage)
-        for station in (*readings, *unread):
-            self._resume(station)
         return Taken(coverage, blank, readings, shipped_bits)
 
-    def _resume(self, station: int) -> None:
-        for link in self._chains.resumed(self._dossier.ledger, station):
-            decoded = self._read(station, link)
-            if decoded is not None and link.plan.table_of[link.source] in link.plan.peaks:
-                # Flags and totals never waited for it, and a second batch for them could displace the first.
-                blocks = {key: ran for key, ran in link.blocks.items() if ran[0] < Mode.FLAGS}
-                self._dossier.add_batch(
-                    Coverage(link.start_ms, link.end_ms, blocks, (station,), (), {}, {station: decoded}, {})
-                )
-
-    def _read(self, station: int, link: Link) -> Readings | None:
-        """None if it continues readings that the base does not have, or is damaged."""
-        if (decoded := self._chains.read(self._dossier.ledger, station, link)) is not None:
-            with suppress(Malformed):
-                return self._take_tuple(link.plan, link.source, station, link.end_ms, decoded)
-        return None
-
-    def _take_tuple(
-        self, plan: Fragments, source: int, station: int, end_ms: int, kept: Readings
-    ) -> Readings:
-        """Raises Malformed."""
-        start_ms = plan.tuple_start_ms(source, end_ms)
-        readings = self._checked(station, kept, start_ms, end_ms)
-        if plan.table_of[source] in plan.peaks:
-            self._chains.note_peaks(station, plan, end_ms, readings)
-        else:
-            self._dossier.add_readings(station, start_ms, end_ms, readings)
-        return readings
+    def _price_bits(self, plan: Fragments, source: int, end_ms: int, readings: Readings) -> int:
+        """What they take on a link that knows the source, by whichever way they have come this time."""
+        if not readings:
+            return 0
+        if self._modelled != plan.checksum:
+            self._model, self._modelled = Model(), plan.checksum
+        coder, span = Encoder(), (end_ms - plan.round_ms, end_ms)
+        self._model.code(coder, source, plan.table_of[source], plan.shape_of(source), span, readings)
+        return coder.length + 1
 
     def _checked(self, station: int, readings: Readings | list, start_ms: int, end_ms: int) -> Readings:
         columns = self._dossier.ledger.columns[station]

@@ -16,7 +16,7 @@ import numpy as np
 from meshjoin.deployment import Deployment
 from meshjoin.query.boxes import Readings
 from meshjoin.wire.band import Band, everything, meet
-from meshjoin.wire.series import Reading
+from meshjoin.wire.model import Reading
 
 REMEMBERED_CHANGES = 20_000
 

@@ -37,7 +37,7 @@ class Coverage(NamedTuple):
     end_ms: int
     blocks: Mapping[BlockKey, tuple[Mode, int]]  # how each ran, and in windows of what size
     covered: tuple[int, ...]
-    unread: tuple[int, ...]  # their readings came, but continued some that the base lacks
+    unread: tuple[int, ...]  # their tuples left out earlier readings, which the base lacks
     bands: Mapping[int, Band]  # for a block behind bands, all that these quiet sources have said
     peaks: Mapping[int, Readings]  # that came in place of readings
     results: Mapping[tuple[BlockKey, int], Partials]  # by block and the start of the window
@@ -64,7 +64,7 @@ class Round:
     start_ms: int
     end_ms: int
     blocks: Mapping[BlockKey, tuple[Mode, int]]
-    read: np.ndarray  # by station: covered, and its readings, if any came, could be read
+    read: np.ndarray  # by station: covered, and the base has all of its tuple, if any came
     batches: list[Coverage] = field(default_factory=list)
     bands: dict[int, Band] = field(default_factory=dict)
     peaks: dict[int, Readings] = field(default_factory=dict)

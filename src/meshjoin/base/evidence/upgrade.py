@@ -48,9 +48,8 @@ def give_evidence_its_digests(store: Store, catalog: Catalog, workload: Workload
             query = catalog.entry(old[0]).query
             key, block = list(keyed_blocks(old[0], query).items())[old[1]]
             placement, tables = Placement(block, mode, window_ms=window_ms), list(deployment.settings.tables)
-            may_thin = {
-                tables[peak.table] for peak in peaks(workload, {old[0]: query}, {key: placement}, round_ms)
-            }
+            allowed = peaks(workload, {old[0]: query}, {key: placement}, round_ms)
+            may_thin = {tables[peak.table] for peak in allowed if peak.sign}
             if thinned & set(block.tables) <= may_thin and has_fragment(workload, placement, log):
                 return key
         return None

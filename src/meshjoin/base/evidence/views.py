@@ -12,7 +12,7 @@ from meshjoin.query.boxes import Boxes, Readings
 from meshjoin.wire import band
 from meshjoin.wire.band import NOTHING, Band
 from meshjoin.wire.batch import Readings as SourceReadings
-from meshjoin.wire.series import Reading
+from meshjoin.wire.model import Reading
 
 Spans = list[tuple[int, int]]  # in order, and none overlaps another
 
@@ -156,18 +156,18 @@ def outside(readings: Readings, spans: Mapping[int, Spans]) -> Readings:
 def with_peaks(
     readings: Readings, peaks: Mapping[int, Sequence[Reading]], start_ms: int, end_ms: int
 ) -> Readings:
-    """A peak is a real value at a made-up time, sent only to blocks that look at neither times nor counts."""
+    """A peak is a real value at a made-up time, sent only to blocks that do not look at times."""
+    width = readings.values.shape[1]
     rows = [
-        (station, ts, values[0])
+        (station, ts, *values, *(0,) * (width - len(values)))
         for station, kept in peaks.items()
         for ts, values in kept
         if start_ms <= ts < end_ms
     ]
     if not rows:
         return readings
-    station, ts, value = np.array(rows).T
-    values = np.zeros((len(rows), readings.values.shape[1]), np.int64)
-    values[:, 0] = value
+    table = np.array(rows, np.int64)
+    station, ts, values = table[:, 0], table[:, 1], table[:, 2:]
     joined = [np.concatenate(both) for both in zip(readings, (station, ts, values), strict=True)]
     order = np.argsort(joined[0], kind="stable")
     return Readings(*(column[order] for column in joined))

@@ -49,7 +49,7 @@ AGEING_SHARE = 2 / 3  # of a log. With one step on top, a quarter of it is left 
 AGEING_STEP_MS = 3_600_000  # windows age together, so that one request to a partner serves many
 DEADLINE_MARGIN_MS = 700
 LONGEST_UNREVISED_MS = 60_000  # one source whose fate stays open must not keep all the others named
-KEPT_MS = 600_000  # of the evidence, beyond what windows need: series are anchored on it
+KEPT_MS = 600_000  # of the evidence, beyond what windows need: a tuple may leave out what is in it
 REVISED_AT_ONCE = 400  # windows
 REPEATED_AT_ONCE = (
     20  # of a query's windows that a wipe took, which may be days of them. The rest wait unjudged

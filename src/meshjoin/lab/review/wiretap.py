@@ -29,7 +29,7 @@ from meshjoin.node import fragments
 from meshjoin.scenario.model import ScenarioError
 from meshjoin.scenario.rows import read_text
 from meshjoin.wire import codec
-from meshjoin.wire.batch import Batch, read_batch
+from meshjoin.wire.batch import Batch, LinkState, follow_batch
 from meshjoin.wire.bits import BitReader, Malformed, unwrap
 from meshjoin.wire.frame import Frame
 from meshjoin.wire.messages import Beacon, Chunk, Detour, Message, Packed, Upward, Wave
@@ -132,6 +132,9 @@ class Contents(NamedTuple):
     totals: dict[tuple[int, int], dict[int, tuple[int, ...]]]  # and then by group
 
 
+_Read = tuple[fragments.Fragments, Batch, LinkState]
+
+
 class BatchReader:
     """It must be shown every message from before the plan was spread."""
 
@@ -143,11 +146,11 @@ class BatchReader:
             Dissemination(silent, Chip.in_memory(flash_bytes), flash_bytes),
         )
         self._plans: dict[int, fragments.Fragments] = {}  # by checksum
-        self._waves: dict[int, tuple[fragments.Fragments, Batch]] = {}  # each node's latest
+        self._waves: dict[int, _Read] = {}  # each node's latest
 
     def read(self, now_ms: int, src: int, message: Message) -> list[Contents]:
         """The batches in this message, as far as they can be read."""
-        found: list[tuple[fragments.Fragments, Batch] | None] = []
+        found: list[_Read | None] = []
         with suppress(Malformed):
             match message:
                 case Beacon() if self._spread.on_version(now_ms, src, message.version, message.tail):
@@ -158,28 +161,28 @@ class BatchReader:
                     found = [self._unpack(fact) for fact in facts if isinstance(fact, Packed)]
                 case Wave():
                     found = [self._follow(now_ms, src, message)]
-        return [_contents(*each) for each in found if each]
+        return [_contents(*each[:2]) for each in found if each]
 
     def _learn_plan(self) -> None:
         plan = fragments.load(self._spread.read(), self._settings)
         self._plans[plan.checksum] = plan
 
-    def _unpack(self, packed: Packed) -> tuple[fragments.Fragments, Batch] | None:
+    def _unpack(self, packed: Packed) -> _Read | None:
         if (plan := self._plans.get(packed.checksum)) is None:
             return None
-        return plan, read_batch(BitReader.of(packed.data), packed.end_ms, plan, None)
+        return plan, *follow_batch(BitReader.of(packed.data), packed.end_ms, plan, None)
 
-    def _follow(self, now_ms: int, src: int, wave: Wave) -> tuple[fragments.Fragments, Batch] | None:
+    def _follow(self, now_ms: int, src: int, wave: Wave) -> _Read | None:
         latest = self._waves.pop(src, None)
         if wave.packed:
             latest = self._unpack(wave.packed)
         elif latest and wave.relative:
-            (plan, before), (number, bits, length) = latest, wave.relative
+            (plan, before, state), (number, bits, length) = latest, wave.relative
             end_ms = unwrap(number, codec.ROUND_BITS, now_ms // plan.round_ms) * plan.round_ms
             if end_ms > before.end_ms + plan.round_ms:  # the wave that it rests on never reached the air
                 return None
             if end_ms > before.end_ms:  # or else it is the answer to a poll, and has been read
-                latest = plan, read_batch(BitReader(bits, length), end_ms, plan, before.as_context())
+                latest = plan, *follow_batch(BitReader(bits, length), end_ms, plan, state)
         if latest:
             self._waves[src] = latest
         return latest
