@@ -5,6 +5,7 @@ nobody expected it overflows them, and state that a pool undercounts outweighs w
 """
 
 from collections import Counter, deque
+from itertools import pairwise
 from random import Random
 from types import FunctionType, MethodType
 
@@ -17,12 +18,14 @@ from meshjoin.net.ports import NEVER
 from meshjoin.net.timing import Timing
 from meshjoin.node.fragments import Fragments
 from meshjoin.node.log import _Ring
+from meshjoin.wire.batch import Batch, LinkState
 from meshjoin.wire.bits import BitWriter
 from meshjoin.wire.facts import write_facts
 from meshjoin.wire.frame import Frame
 from meshjoin.wire.messages import Hello
 from meshjoin.wire.model import Shape
 from meshjoin.wire.series import Series
+from meshjoin.wire.sets import members
 
 POOLS = ("reassembly", "queue", "tuples", "contexts")
 CHARGED_TO = {
@@ -48,6 +51,7 @@ SAME_BYTES = {"_Packet.about", "_Packet.unacknowledged"}
 NOT_RAM = (Chip, _Ring, Fragments, Settings, Timing, Shape, AESCCM, FunctionType, MethodType, Memory, Pool)
 """Hardware, what lies in the flash, the program itself, and the accounts."""
 RANDOM_BYTES, FLOAT_BYTES, COUNTER_BYTES = 8, 2, 4
+TIME_BITS, VALUE_BITS = 24, 16
 
 
 def overdrafts(node) -> dict[str, tuple[int, int]]:
@@ -63,14 +67,14 @@ def overdrafts(node) -> dict[str, tuple[int, int]]:
 
 
 def weigh(node) -> Counter[str]:
-    held, seen, waiting = Counter(), set(), deque([(node, "registers")])
+    held, seen, waiting = Counter(), {}, deque([(node, "registers")])
     with_radio = []
     while waiting or with_radio:  # those last, as most are frames that are kept somewhere else
         thing, account = waiting.popleft() if waiting else with_radio.pop()
         if isinstance(thing, int | float | None):
             held[account] += _number_bytes(thing)
         elif id(thing) not in seen and not isinstance(thing, NOT_RAM):
-            seen.add(id(thing))
+            seen[id(thing)] = thing  # kept, or a part that was made for weighing would pass its id on
             if isinstance(thing, bytes | str | Random | Series | Frame | Hello):
                 held[account] += _packed_bytes(thing)
                 continue
@@ -110,4 +114,43 @@ def _parts(thing) -> list[tuple[str | None, object]]:
     if isinstance(thing, list | tuple | set | deque):
         return [(None, part) for part in thing]
     names = getattr(thing, "__slots__", None) or vars(thing)
-    return [(f"{type(thing).__name__}.{name}", getattr(thing, name)) for name in names]
+    parts = {name: getattr(thing, name) for name in names} | _packed_parts(thing)
+    return [(f"{type(thing).__name__}.{name}", part) for name, part in parts.items()]
+
+
+def _packed_parts(thing) -> dict[str, object]:
+    """Those that a node keeps as strings of bits, which are written out here."""
+    if isinstance(thing, LinkState):
+        return {"earlier": [_subset(each, thing.last.covered) for each in thing.earlier or ()]}
+    if not isinstance(thing, Batch):
+        return {}
+    parts = {name: _subset(getattr(thing, name), thing.covered) for name in ("blank", "held", "wanted")}
+    for name in ("flags", "read_earlier"):
+        parts[name] = {key: _subset(each, thing.covered) for key, each in getattr(thing, name).items()}
+    tuples = [(n, kept) if thing.held >> n & 1 else _steps(kept) for n, kept in thing.tuples.items()]
+    return parts | {"tuples": tuples}
+
+
+def _subset(sources, covered) -> Series:
+    assert not sources & ~covered
+    out = BitWriter()
+    for source in members(covered):
+        out.flag(sources >> source & 1)
+    return Series(out.bits, out.length)
+
+
+def _steps(readings) -> Series:
+    (out := BitWriter()).golomb(len(readings) - 1)
+    for column, numbers in enumerate(zip(*((ts, *values) for ts, values in readings), strict=True)):
+        first_bits = VALUE_BITS if column else TIME_BITS
+        out.put(numbers[0] % (1 << first_bits), first_bits)
+        if steps := [later - earlier for earlier, later in pairwise(numbers)]:
+            least = min(steps)
+            width = (max(steps) - least).bit_length()
+            out.flag(least < 0)
+            out.put(least.bit_length(), 5)
+            out.put(abs(least), least.bit_length())
+            out.put(width, 5)
+            for step in steps:
+                out.put(step - least, width)
+    return Series(out.bits, out.length)

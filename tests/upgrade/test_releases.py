@@ -4,6 +4,7 @@ import json
 import lzma
 import re
 from contextlib import closing
+from hashlib import sha256
 from itertools import count
 from pathlib import Path
 
@@ -72,6 +73,13 @@ def test_a_finished_run_verifies_and_has_a_report(tmp_path, commit):
     unpack(commit, tmp_path)
     assert_verifies(tmp_path, "finished")
     assert meshjoin("report", tmp_path / "finished").returncode == 0
+
+
+def test_a_trace_of_its_frames_says_what_that_release_said(tmp_path):
+    unpack("26dd028", tmp_path)
+    traced = meshjoin("trace", tmp_path / "finished").stdout
+    assert all(word in traced for word in ("Contents(", "Logged(", "Packed(", "Beacon(", "Dispatch("))
+    assert sha256(traced.encode()).hexdigest()[:16] == "39a3592288b7e021"
 
 
 @each_release

@@ -1,12 +1,22 @@
 from contextlib import suppress
 from dataclasses import replace
 from random import Random
+from types import SimpleNamespace
 
 import pytest
 
 from meshjoin.deployment import VALUE_MAX, VALUE_MIN
 from meshjoin.node.join import merge
-from meshjoin.wire.batch import ALL_ROOM, Batch, OutOfStep, follow_batch, read_batch, since, write_batch
+from meshjoin.wire.batch import (
+    ALL_ROOM,
+    Batch,
+    OutOfStep,
+    all_room_bytes,
+    follow_batch,
+    read_batch,
+    since,
+    write_batch,
+)
 from meshjoin.wire.bits import BitReader, BitWriter, Malformed
 from tests.support.basin import (
     PERIOD_MS,
@@ -124,6 +134,18 @@ def test_a_tuple_that_only_passes_through_leaves_out_what_the_base_was_sent_and_
     write_batch(out := BitWriter(), Batch(60_000, covered=1, wanted=1, tuples={0: log}), plan, state)
     arrived = read_batch(BitReader(out.bits, out.length), 60_000, plan, state)
     assert (arrived.tuples, arrived.whole_from_ms(0, plan), state.last.tuples) == ({0: log[3:]}, 30_000, {})
+
+
+def test_a_tuple_that_only_passes_through_takes_under_half_the_ram_of_one_that_is_held():
+    tuples = dict.fromkeys(range(20), tuple((ts, (950 + ts % 7,)) for ts in range(1, 60_000, PERIOD_MS)))
+    passing = Batch(60_000, covered=(1 << 20) - 1, wanted=(1 << 20) - 1, tuples=tuples)
+    assert 2 * passing.size_bytes < replace(passing, held=passing.covered).size_bytes
+
+
+def test_the_children_of_a_relay_learn_little_more_together_than_its_own_link_may():
+    layout = SimpleNamespace(size=900, model_bytes=1_350)
+    own, childs = (all_room_bytes(Batch(0, covered=(1 << count) - 1), layout) for count in (150, 50))
+    assert own == layout.model_bytes and own <= 3 * childs < 1.5 * own
 
 
 def test_peaks_that_continue_nothing_spend_no_bits_on_their_times():

@@ -74,8 +74,8 @@ def trace(
     log = frame_log(run, None if to_s is None else round(to_s * 1e6))
     reader = BatchReader(settings)
     for tapped in Wiretap(run, settings).read(log):
-        message = tapped.message
-        batches = [] if message is None else reader.read(tapped.start_us // 1000, tapped.frame.src, message)
+        now_ms, message = tapped.start_us // 1000, tapped.message
+        batches = [] if message is None else reader.read(now_ms, tapped.frame.src, message, tapped.version)
         concerned = not nodes or nodes.intersection([tapped.frame.src, tapped.frame.dst, *tapped.heard])
         if concerned and tapped.start_us >= from_us and (acks or tapped.role != Role.ACK):
             print(_line(tapped, batches, as_json))

@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 
 from meshjoin.wire.bits import Malformed
 
-VERSION = 1
+VERSION = 2  # it rises with `seal.WIRE_VERSION` too, since packets cross as they are
 
 
 class Ping(NamedTuple):

@@ -20,7 +20,7 @@ from meshjoin.net.pools import Pool
 from meshjoin.net.ports import NEVER
 from meshjoin.node.fragments import Fragments
 from meshjoin.node.join import may_merge, merge
-from meshjoin.wire.batch import ALL_ROOM, Batch, LinkState, read_batch, write_batch
+from meshjoin.wire.batch import ALL_ROOM, Batch, LinkState, all_room_bytes, read_batch, write_batch
 from meshjoin.wire.bits import BitReader, BitWriter, Malformed
 from meshjoin.wire.codec import ROUND_BITS
 from meshjoin.wire.facts import held_bytes
@@ -124,12 +124,12 @@ class Context:
         )
 
     def in_full(self, batch: Batch, plan: Fragments) -> Packed:
-        self._choose_room(plan)
+        self._choose_room(all_room_bytes(batch, plan))
         return self._start_again(batch, plan)
 
     def relative(self, batch: Batch, plan: Fragments) -> tuple[int, int, int]:
         """The round's number, the bits, and how many they are."""
-        self._choose_room(plan)
+        self._choose_room(all_room_bytes(batch, plan))
         self._keep(write_batch(out := BitWriter(), batch, plan, self._state, self._room))
         return batch.end_ms // plan.round_ms, out.bits, out.length
 
@@ -138,7 +138,7 @@ class Context:
         if not (sent.wave.relative and self._state and self._state.last.end_ms == sent.batch.end_ms):
             return sent.packed()
         if 0 < self._unpolled_rounds <= _PATIENT_ROUNDS // 2:  # so soon again: it lacks the room
-            used = self._state.learnt_bytes * ALL_ROOM // max(sent.plan.model_bytes, 1)
+            used = self._state.learnt_bytes * ALL_ROOM // max(all_room_bytes(sent.batch, sent.plan), 1)
             self._parents_room = min(self._room, used) * 2 // 3
         self._unpolled_rounds = 0
         return self._start_again(sent.batch, sent.plan)
@@ -147,7 +147,7 @@ class Context:
         self._pool.give_back(self._size_bytes)
         self._state, self._size_bytes = None, 0
 
-    def _choose_room(self, plan: Fragments) -> None:
+    def _choose_room(self, most_bytes: int) -> None:
         """Once for a round, so that all the full forms of its batch leave the same model."""
         self._unpolled_rounds += 1
         if self._unpolled_rounds > 2 * _PATIENT_ROUNDS:
@@ -156,7 +156,7 @@ class Context:
         learnt_bytes = state.learnt_bytes if state else 0
         # An eighth is left for sets, results and the children's contexts to grow.
         free_bytes = pool.capacity_bytes * 7 // 8 - pool.used_bytes + learnt_bytes
-        self._room = max(0, min(self._parents_room, free_bytes * ALL_ROOM // max(plan.model_bytes, 1)))
+        self._room = max(0, min(self._parents_room, free_bytes * ALL_ROOM // max(most_bytes, 1)))
 
     def _start_again(self, batch: Batch, plan: Fragments) -> Packed:
         packed, state = _packed(batch, plan, self._room)

@@ -17,7 +17,8 @@ ends have learnt since the link's last full batch.
 
 from bisect import bisect_left
 from dataclasses import dataclass, field
-from functools import cached_property
+from functools import cached_property, lru_cache
+from itertools import pairwise
 from typing import Protocol, cast
 
 from meshjoin.wire.bits import BitReader, BitWriter, Malformed
@@ -34,6 +35,8 @@ Sets = tuple[int, int, int]
 """Of a batch: blank, held and wanted."""
 
 ALL_ROOM = 16
+BRANCHES = 6  # a link that carries one in so many of the sources has all the room that any link may
+_WINDOW_BYTES = 7  # to name a fragment and the start of a window
 NOISY_BITS = 4  # a total is taken to change from one window to the next in all but so many of its bits
 
 
@@ -70,8 +73,11 @@ class Batch:
     @property
     def size_bytes(self) -> int:
         """What it takes of a node's RAM, packed."""
-        size_bytes = 8 + (4 + len(self.flags) + len(self.read_earlier)) * _set_bytes(self.covered)
-        size_bytes += sum(map(_tuple_bytes, self.tuples.values()))
+        subsets, held = len(self.sets) + len(self.flags) + len(self.read_earlier), self.held
+        size_bytes = 8 + _set_bytes(self.covered) + subsets * _subset_bytes(self.covered)
+        size_bytes += _WINDOW_BYTES * (len(self.flags) + len(self.read_earlier))
+        for source, kept in self.tuples.items():
+            size_bytes += _tuple_bytes(kept) if held >> source & 1 else _passing_bytes(kept)
         return size_bytes + sum(
             2 + 8 * len(row) for groups in self.totals.values() for row in groups.values()
         )
@@ -100,7 +106,7 @@ class LinkState:
 
     @cached_property
     def size_bytes(self) -> int:
-        earlier_bytes = sum(map(_set_bytes, self.earlier or ()))
+        earlier_bytes = len(self.earlier or ()) * _subset_bytes(self.last.covered)
         return self.last.size_bytes + self.model.size_bytes + earlier_bytes + 4
 
 
@@ -138,7 +144,7 @@ def write_batch(
     out: BitWriter, batch: Batch, layout: Layout, state: LinkState | None = None, room: int = ALL_ROOM
 ) -> LinkState:
     """Relative to `state`, which is of the round before, or else in full. Returns the next state, whose
-    model and readings take at most so many parts of `layout.model_bytes`."""
+    model and readings take at most so many parts of `all_room_bytes`."""
     context, covered = (state or _NOTHING).last, batch.covered
     _write_sets(out, batch, layout, state or _NOTHING)
     for window_ms, among in layout.long_windows(batch.end_ms).items():
@@ -175,7 +181,18 @@ def follow_batch(
     for window_ms, among in layout.long_windows(end_ms).items():
         if batch.blank & among and (earlier := read_subset(source, batch.blank & among)):
             batch.read_earlier[window_ms] = earlier
-    if (outputs := layout.outputs(end_ms)) and source.flag():
+    read_results(source, batch, layout, context)
+    if not batch.held | batch.wanted:
+        return batch, _next_state(batch, layout, state, None, 0)
+    batch.tuples = dict.fromkeys(members(batch.held | batch.wanted), ())
+    learnt = _code_tuples(decoder := Decoder(source), batch, layout, state, 0)
+    decoder.close()
+    return batch, _next_state(batch, layout, state, *learnt)
+
+
+def read_results(source: BitReader, batch: Batch, layout: Layout, context: Batch) -> None:
+    """Fills in its flags and totals. `context` is the batch before."""
+    if (outputs := layout.outputs(batch.end_ms)) and source.flag():
         last_flags, last_totals = _latest(context.flags), _latest(context.totals)
         for output, among, width in outputs:
             if width:
@@ -191,12 +208,13 @@ def follow_batch(
                 last_flags[output[0]] = flags
                 if flags:
                     batch.flags[output] = flags
-    if not batch.held | batch.wanted:
-        return batch, _next_state(batch, layout, state, None, 0)
-    batch.tuples = dict.fromkeys(members(batch.held | batch.wanted), ())
-    learnt = _code_tuples(decoder := Decoder(source), batch, layout, state, 0)
-    decoder.close()
-    return batch, _next_state(batch, layout, state, *learnt)
+
+
+def all_room_bytes(batch: Batch, layout: Layout) -> int:
+    """The most that a link may learn. It goes by the sources that cross the link, so a relay's children take
+    about as much together as its own link does, which is the dearer, and nobody need be told."""
+    most_bytes = layout.model_bytes
+    return min(most_bytes, most_bytes // 8 + most_bytes * BRANCHES * batch.covered.bit_count() // layout.size)
 
 
 def since(readings: Readings, start_ms: int) -> Readings:
@@ -254,7 +272,7 @@ def _code_tuples(
         readings = model.code(coder, source, table, shape, (from_ms, batch.end_ms), given)
         batch.tuples[source] = batch.tuples[source] or earlier + readings
     room = ALL_ROOM if coder.symbol(_USUALLY, room == ALL_ROOM) else coder.uniform(ALL_ROOM, room)
-    return model, layout.model_bytes * room // ALL_ROOM
+    return model, all_room_bytes(batch, layout) * room // ALL_ROOM
 
 
 def _only_passes(batch: Batch, source: int, layout: Layout) -> bool:
@@ -302,11 +320,28 @@ def _next_state(
             if room_bytes >= 0:
                 tuples[source] = rest
     last = Batch(end_ms, batch.covered, *batch.sets, tuples, dict(batch.flags), dict(batch.totals))
-    return LinkState(last, model, full_ms, state.last.sets if state else None)
+    blank, held, wanted = (sources & batch.covered for sources in before.last.sets)
+    return LinkState(last, model, full_ms, (blank, held, wanted) if state else None)
 
 
 def _tuple_bytes(kept: Readings) -> int:
     return 2 + len(kept) * (3 + 2 * len(kept[0][1]))
+
+
+@lru_cache(maxsize=4_096)  # a tuple is weighed at each merge on its path
+def _passing_bytes(kept: Readings) -> int:
+    """No join looks into it, so it is kept as its first reading and steps, in the order of the sources. The
+    times and each column have their least step and two widths, and then each step's excess over the least."""
+    bits = 2 * len(kept).bit_length()
+    for numbers in zip(*((ts, *values) for ts, values in kept), strict=True):
+        if steps := [later - earlier for earlier, later in pairwise(numbers)]:
+            least = min(steps)
+            bits += 11 + least.bit_length() + len(steps) * (max(steps) - least).bit_length()
+    return _tuple_bytes(kept[:1]) - 2 + (bits + 7) // 8
+
+
+def _subset_bytes(covered: int) -> int:
+    return covered.bit_count() // 8 + 1
 
 
 def _set_bytes(sources: int) -> int:

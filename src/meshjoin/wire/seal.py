@@ -19,6 +19,8 @@ from meshjoin.deployment import MAX_NODE_ID
 from meshjoin.wire.bits import unwrap
 from meshjoin.wire.frame import BROADCAST, CLOCK_SKEW_MS, TAG_BYTES, Frame
 
+WIRE_VERSION = 2
+"""The tag covers it, at no cost in bits. So a frame of another version is rejected, and never misread."""
 COUNT_BITS = 26
 EPOCH_MS = 1_000
 FRESH_MS, LONGEST_FRESH_MS = 20_000, 60_000  # a frame may wait for the radio, and be retried
@@ -129,12 +131,10 @@ class Seal:
         self._forgotten_before = max(self._forgotten_before, min(forgotten + 1, now_ms // EPOCH_MS))
 
 
-def overhear(key: bytes, now_ms: int, frame: Frame) -> bytes | None:
+def overhear(key: bytes, now_ms: int, frame: Frame, version: int = WIRE_VERSION) -> bytes | None:
     """The payload of a frame from a run's log, which does not say whether it wanted an acknowledgement."""
-    tries = (frame._replace(wants_ack=wants_ack) for wants_ack in (False, True))
-    return next(
-        filter(None, (_decrypt(_cipher(key), _epoch_of(now_ms, frame), each) for each in tries)), None
-    )
+    tries, epoch = (frame._replace(wants_ack=each) for each in (False, True)), _epoch_of(now_ms, frame)
+    return next(filter(None, (_decrypt(_cipher(key), epoch, each, version) for each in tries)), None)
 
 
 @lru_cache(maxsize=4)
@@ -143,11 +143,11 @@ def _cipher(key: bytes) -> AESCCM:
 
 
 @lru_cache(maxsize=1)
-def _decrypt(cipher: AESCCM, epoch: int, frame: Frame) -> bytes | None:
+def _decrypt(cipher: AESCCM, epoch: int, frame: Frame, version: int = WIRE_VERSION) -> bytes | None:
     """Remembered, because in a simulation all who hear a broadcast open it, one after another."""
     nonce = _nonce(frame.src, frame.dst, epoch, frame.counter % _COUNTS)
     try:
-        return cipher.decrypt(nonce, frame.payload + frame.tag, _flags(frame.wants_ack))
+        return cipher.decrypt(nonce, frame.payload + frame.tag, _flags(frame.wants_ack, version))
     except InvalidTag:
         return None
 
@@ -167,6 +167,6 @@ def _nonce(src: int, dst: int, epoch: int, count: int) -> bytes:
     return (src << 80 | (dst & 0xFFFF) << 64 | epoch << COUNT_BITS | count).to_bytes(12)
 
 
-def _flags(wants_ack: bool) -> bytes:
+def _flags(wants_ack: bool, version: int = WIRE_VERSION) -> bytes:
     """What the tag covers of the header, besides the nonce."""
-    return b"\x01" * wants_ack
+    return bytes(version - 1) + b"\x01" * wants_ack

@@ -2,7 +2,8 @@
 
 A `Listener` turns frames into messages, and a `BatchReader` opens the batches in those, with the query plan
 that it has overheard. A `Wiretap` does the first for a run's frame log. They use the nodes' own seal, codec
-and dissemination, so they cannot drift from the wire format.
+and dissemination, so they cannot drift from the wire format. Each frame's tag tells its version, so a run
+that was resumed after an upgrade is read whole.
 """
 
 import re
@@ -19,6 +20,7 @@ import pyarrow.parquet as pq
 from meshjoin.deployment import BASE, Settings
 from meshjoin.emulator.flash import Chip
 from meshjoin.emulator.run_folder import KEY_NAME
+from meshjoin.lab.review import first_wire
 from meshjoin.net.dissemination import Dissemination
 from meshjoin.net.link import MAX_FRAMES, part_of
 from meshjoin.net.pools import Memory
@@ -33,7 +35,8 @@ from meshjoin.wire.batch import Batch, LinkState, follow_batch
 from meshjoin.wire.bits import BitReader, Malformed, unwrap
 from meshjoin.wire.frame import Frame
 from meshjoin.wire.messages import Beacon, Chunk, Detour, Message, Packed, Upward, Wave
-from meshjoin.wire.seal import COUNT_BITS, overhear
+from meshjoin.wire.model import Model
+from meshjoin.wire.seal import COUNT_BITS, WIRE_VERSION, overhear
 from meshjoin.wire.series import Series
 from meshjoin.wire.sets import members
 
@@ -55,6 +58,7 @@ class Heard(NamedTuple):
     original: int  # the first try that this is, repeats or acknowledges
     message: Message | None = None  # if this frame completes one
     carriers: tuple[int, ...] = ()  # the first tries that carried the message
+    version: int = WIRE_VERSION
 
 
 class Tapped(NamedTuple):
@@ -67,6 +71,7 @@ class Tapped(NamedTuple):
     original: int
     message: Message | None
     carriers: tuple[int, ...]
+    version: int
 
 
 class _Line:
@@ -92,10 +97,13 @@ class Listener:
         _keep_newest(line.first_tries, REMEMBERED_FRAMES)
         if line.original != self._place:
             return Heard(Role.RETRY, line.original)
-        parts = self._packet(line, frame, overhear(self._key, now_ms, frame))
+        version, decode = WIRE_VERSION, codec.decode
+        if (payload := overhear(self._key, now_ms, frame)) is None:
+            version, decode, payload = 1, first_wire.decode, overhear(self._key, now_ms, frame, 1)
+        parts = self._packet(line, frame, payload)
         with suppress(Malformed):
-            message = codec.decode(b"".join(data for _, data in parts), now_ms, self._shape)
-            return Heard(Role.FIRST, self._place, message, tuple(place for place, _ in parts))
+            message = decode(b"".join(data for _, data in parts), now_ms, self._shape)
+            return Heard(Role.FIRST, self._place, message, tuple(place for place, _ in parts), version)
         return Heard(Role.FIRST, self._place)
 
     def hear_ack(self, src: int, dst: int) -> Heard:
@@ -148,7 +156,7 @@ class BatchReader:
         self._plans: dict[int, fragments.Fragments] = {}  # by checksum
         self._waves: dict[int, _Read] = {}  # each node's latest
 
-    def read(self, now_ms: int, src: int, message: Message) -> list[Contents]:
+    def read(self, now_ms: int, src: int, message: Message, version: int = WIRE_VERSION) -> list[Contents]:
         """The batches in this message, as far as they can be read."""
         found: list[_Read | None] = []
         with suppress(Malformed):
@@ -158,31 +166,31 @@ class BatchReader:
                 case Chunk() if self._spread.on_chunk(now_ms, src, message):
                     self._learn_plan()
                 case Upward(facts=facts) | Detour(facts=facts):
-                    found = [self._unpack(fact) for fact in facts if isinstance(fact, Packed)]
+                    found = [self._unpack(fact, version) for fact in facts if isinstance(fact, Packed)]
                 case Wave():
-                    found = [self._follow(now_ms, src, message)]
+                    found = [self._follow(now_ms, src, message, version)]
         return [_contents(*each[:2]) for each in found if each]
 
     def _learn_plan(self) -> None:
         plan = fragments.load(self._spread.read(), self._settings)
         self._plans[plan.checksum] = plan
 
-    def _unpack(self, packed: Packed) -> _Read | None:
+    def _unpack(self, packed: Packed, version: int) -> _Read | None:
         if (plan := self._plans.get(packed.checksum)) is None:
             return None
-        return plan, *follow_batch(BitReader.of(packed.data), packed.end_ms, plan, None)
+        return _read(BitReader.of(packed.data), packed.end_ms, plan, None, version)
 
-    def _follow(self, now_ms: int, src: int, wave: Wave) -> _Read | None:
+    def _follow(self, now_ms: int, src: int, wave: Wave, version: int) -> _Read | None:
         latest = self._waves.pop(src, None)
         if wave.packed:
-            latest = self._unpack(wave.packed)
+            latest = self._unpack(wave.packed, version)
         elif latest and wave.relative:
             (plan, before, state), (number, bits, length) = latest, wave.relative
             end_ms = unwrap(number, codec.ROUND_BITS, now_ms // plan.round_ms) * plan.round_ms
             if end_ms > before.end_ms + plan.round_ms:  # the wave that it rests on never reached the air
                 return None
             if end_ms > before.end_ms:  # or else it is the answer to a poll, and has been read
-                latest = plan, *follow_batch(BitReader(bits, length), end_ms, plan, state)
+                latest = _read(BitReader(bits, length), end_ms, plan, state, version)
         if latest:
             self._waves[src] = latest
         return latest
@@ -237,6 +245,15 @@ def in_words(part: object) -> str:
         told = (f"{name}={in_words(v)}" for name, v in fields if v not in (None, {}, [], implied.get(name)))
         return f"{type(part).__name__}({', '.join(told)})"
     return repr(part)
+
+
+def _read(
+    source: BitReader, end_ms: int, plan: fragments.Fragments, state: LinkState | None, version: int
+) -> _Read:
+    if version == WIRE_VERSION:
+        return plan, *follow_batch(source, end_ms, plan, state)
+    batch = first_wire.read_batch(source.bits, source.left, end_ms, plan, state.last if state else None)
+    return plan, batch, LinkState(batch, Model(), None)
 
 
 def _contents(plan: fragments.Fragments, batch: Batch) -> Contents:
