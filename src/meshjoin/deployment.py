@@ -21,13 +21,14 @@ CROWD_US = 4_000_000  # of air for one frame from each node. With less, the usua
 CROWD_FULL_FRAMES = 24  # and so they do with less than this, as they count in full frames
 USUAL_FRAME_BYTES = 40  # few are longer, however much the radio allows
 MAX_NODE_ID = 65_534
-VALUE_MIN, VALUE_MAX = -32_768, 32_767
-NULL_VALUE = VALUE_MIN  # only in a nullable column. To a node, it is a number like any other
+NARROW_BITS, WIDE_BITS = 16, 32
+VALUE_MIN, VALUE_MAX = -(2**31), 2**31 - 1  # of any column. Each has its own `limits` within these
 
 STATIC_PRECISION, STATIC_SCALE = 18, 3  # a decimal in nodes.csv or a lookup table is a DECIMAL(18,3)
 GEOMETRY_COLUMN = "geometry"
 
 Values = tuple[int, ...]
+Limits = tuple[tuple[int, int], ...]  # by column
 ColumnType = Literal["integer", "decimal", "text"]
 _TYPES: dict[type, ColumnType] = {str: "text", Decimal: "decimal", int: "integer"}
 
@@ -47,12 +48,35 @@ class Column:
     # folded in the mesh only under IS NOT NULL. Turn it on for a sensor with gaps. See
     # journal/decisions/import.md.
     nullable: bool = False
+    # WIDE_BITS gains values beyond 32,767. It is not the default, since a log of one such column is a seventh
+    # shorter, and a product of three is left to the base. It is chosen for data that needs it. See
+    # journal/decisions/wide-readings.md.
+    bits: int = NARROW_BITS
+
+    @classmethod
+    def filling(cls, name: str, bits: int, scale: int, nullable: bool = False) -> "Column":
+        """With as many digits as its bits can fill."""
+        return cls(name, max(len(str(limits_of(bits)[1])), scale), scale, nullable, bits)
+
+    @property
+    def limits(self) -> tuple[int, int]:
+        """The least and the greatest that a node can keep."""
+        return limits_of(self.bits)
+
+    @property
+    def null(self) -> int:
+        """Stands for NULL, if the column is nullable. To a node, it is a number like any other."""
+        return self.limits[0]
+
+
+def limits_of(bits: int) -> tuple[int, int]:
+    return -(1 << bits - 1), (1 << bits - 1) - 1
 
 
 def value_range(column: Column) -> tuple[int, int]:
-    """The scaled values that fit both the column's digits and a node's 16 bits."""
+    """The scaled values that fit both the column's digits and its bits."""
     most = 10**column.precision - 1
-    return max(NULL_VALUE + 1 if column.nullable else VALUE_MIN, -most), min(VALUE_MAX, most)
+    return max(column.limits[0] + column.nullable, -most), min(column.limits[1], most)
 
 
 @dataclass(frozen=True)
@@ -61,6 +85,10 @@ class Table:
     period_ms: int
     burst: int
     columns: tuple[Column, ...]
+
+    @property
+    def limits(self) -> Limits:
+        return tuple(column.limits for column in self.columns)
 
 
 @dataclass(frozen=True)
@@ -211,6 +239,12 @@ class Deployment:
     def width(self) -> int:
         """The most columns that any table has."""
         return max((len(table.columns) for table in self.settings.tables.values()), default=0)
+
+    @cached_property
+    def limits(self) -> list[Limits]:
+        """By station: those of its table, or none."""
+        by_kind = {name: table.limits for name, table in self.settings.tables.items()}
+        return [by_kind.get(station.kind, ()) for station in self.stations]
 
     def lasting_until(self, finish_ms: int) -> "Deployment":
         """Only the drain changes, so the same windows are owed."""

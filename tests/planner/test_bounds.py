@@ -11,6 +11,7 @@ from meshjoin.planner.outlook import Outlook
 from meshjoin.query.boxes import Boxes
 from meshjoin.wire import band
 from tests.support.mesh import deployment_of, join_of, query
+from tests.support.values import everything
 
 DEPLOYMENT = deployment_of("base", "rain rain rain soil soil soil relay")
 GAUGES, PROBES, RELAY, ROUND_MS = (1, 2, 3), (4, 5, 6), 7, 30_000
@@ -23,7 +24,10 @@ class Rounds:
     def __init__(self, where):
         self.join, self.end_ms = join_of(query(where=where), DEPLOYMENT), 0
         self.bounds = Bounds(DEPLOYMENT, [self.join], np.isin(range(8), GAUGES), TYPICAL)
-        self.outlook, self.bands = Outlook(TYPICAL, np.ones(8, bool)), [None, *[band.NOTHING] * 6, None]
+        self.outlook, self.bands = (
+            Outlook(TYPICAL, np.ones(8, bool), box.of_bands([everything(1)] * 8, 1)),
+            [None, *[band.NOTHING] * 6, None],
+        )
 
     def senders(self, levels):
         watching = {station: self.bands[station] for station in levels if self.bands[station] is not None}
@@ -58,7 +62,11 @@ def test_sources_that_the_new_bands_keep_quiet_cannot_match_each_other(where, se
         level = np.array([[levels.get(station, 0)] for station in range(8)])
         idle += len(levels) - box.Pairs.of([rounds.join], 8).clashing(Boxes(level, level + 1)).sum()
         would_send = np.isin(range(8), list(rounds.senders(levels)))
-        held = box.pick(would_send, box.empty((8, 1)), box.of_bands(rounds.bands, 1))
+        held = box.pick(
+            would_send,
+            box.empty((8, 1)),
+            box.of_bands([everything(1) if each is None else each for each in rounds.bands], 1),
+        )
         assert not rounds.join.may_match(held, held, None).any(), rounds.bands
     assert quiet > max(50, 0.75 * idle) and rounds.bands[RELAY] is None
 

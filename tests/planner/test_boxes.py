@@ -2,14 +2,14 @@ import numpy as np
 from hypothesis import given
 from hypothesis import strategies as st
 
-from meshjoin.deployment import VALUE_MAX, VALUE_MIN
 from meshjoin.planner import boxes as box
 from tests.support.mesh import deployment_of, join_of, query
+from tests.support.values import VALUE_MAX, VALUE_MIN
 
 DEPLOYMENT = deployment_of("base", "rain soil")
 GAUGE, PROBE = 1, 2
 PAIRS = box.Pairs.of([join_of(query(where="r.mm >= s.saturation"), DEPLOYMENT)], 3)
-ANY = box.unbounded((3, 1))
+ANY = box.of_bands([((VALUE_MIN, VALUE_MAX),)] * 3, 1)
 
 
 def widened(gauge, probe, movers, limit=ANY):

@@ -2,10 +2,11 @@ import numpy as np
 
 from meshjoin.planner import boxes as box
 from meshjoin.planner.outlook import FAR, NEAR, Outlook
+from tests.support.values import everything
 
 
 def forecast(rounds, reach=NEAR, silent_rounds=0, band=()):
-    outlook = Outlook(np.zeros((1, 1), np.int64), np.zeros(1, bool))
+    outlook = Outlook(np.zeros((1, 1), np.int64), np.zeros(1, bool), box.of_bands([everything(1)], 1))
     for number, values in enumerate(rounds, 1):
         outlook.observe(0, 60_000 * number, 60_000, [(value,) for value in values])
     boxes = outlook.forecast(reach, 60_000 * (len(rounds) + silent_rounds), box.of_bands([band], 1))

@@ -7,7 +7,6 @@ import pytest
 from meshjoin.scenario.importer.sources import DecimalMark, Gaps
 from meshjoin.scenario.model import ScenarioError
 from tests.support.importing import TWO_GAUGES, at_the_mill, imported, measured, said, static, with_column
-from tests.support.known_issues import known_issue, promised
 
 
 def with_semicolons(*cells):
@@ -129,8 +128,8 @@ def test_stations_may_have_decimal_commas(tmp_path):
         (TWO_GAUGES + "Mast,wind,60,10", TIPS, r"stations.csv:5: no readings were given for the kind 'wind'"),
         (
             TWO_GAUGES,
-            at_the_mill("total", "3276.6", "3276.8"),
-            r"rain.csv:3: .* reach 3276.7. If it is a running",
+            at_the_mill("total", "214748364.6", "214748364.8"),
+            r"rain.csv:3: .* reach 214748364.7. If it is a running",
         ),
     ],
 )
@@ -142,11 +141,6 @@ def test_what_cannot_be_read_is_refused_with_its_line_and_nothing_is_written(
     assert not (tmp_path / "out").exists()
 
 
-@known_issue("season-counter-refused")
 def test_a_running_total_may_outgrow_16_bits(tmp_path):
-    try:
-        scenario, _ = imported(tmp_path, TWO_GAUGES, at_the_mill("total", "3276.6", "3276.8"))
-    except ScenarioError as error:
-        promised("16 bits" not in str(error), error)
-        raise
+    scenario, _ = imported(tmp_path, TWO_GAUGES, at_the_mill("total", "3276.6", "3276.8"))
     assert measured(scenario) == {"total": ["3276.6", "3276.8"]}

@@ -162,7 +162,7 @@ def test_a_mistake_is_named_with_its_file_and_line(folder, file, old, new, expec
         ({"node": [40, 3]}, "row 2: the node is not a rain sensor"),
         ({"ts": [5, 5]}, "row 2: the node already has a reading"),
         ({"ts": [-1, 5]}, "row 1: ts is before the start"),
-        ({"mm": [Decimal("3276.8"), Decimal(0)]}, "row 1: mm must be between"),
+        ({"mm": [Decimal("10000.0"), Decimal(0)]}, "row 1: mm must be between"),
         ({"mm": [Decimal(1), None]}, "row 2: mm is empty"),
         ({"mm": [Decimal("0.25"), Decimal(0)]}, "mm must hold numbers with 1 decimal places"),
         ({"mm": ["wet", "dry"]}, "mm must hold numbers"),

@@ -2,7 +2,6 @@
 
 from decimal import Decimal
 
-from meshjoin.deployment import NULL_VALUE
 from meshjoin.scenario.importer.build import import_scenario
 from meshjoin.scenario.importer.sources import Sources
 from meshjoin.scenario.read import read_scenario
@@ -22,9 +21,7 @@ def measured(scenario, node=1):
     columns = scenario.deployment.settings.tables[scenario.deployment.stations[node].kind].columns
     values = scenario.readings[node].values.T.tolist()
     return {
-        c.name: [
-            None if v == NULL_VALUE and c.nullable else str(Decimal(v).scaleb(-c.scale)) for v in values[i]
-        ]
+        c.name: [None if v == c.null and c.nullable else str(Decimal(v).scaleb(-c.scale)) for v in values[i]]
         for i, c in enumerate(columns)
     }
 

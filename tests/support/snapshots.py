@@ -40,7 +40,7 @@ def snapshot_of(*statements, strategy="auto", effort=Effort.SKETCH, **changes) -
         shunned=frozenset(),
         spent_mj=np.zeros(SIZE),
         observed=storm(),
-        outlook=Outlook(WORKLOAD.season.typical, WORKLOAD.season.has_typical),
+        outlook=Outlook(WORKLOAD.season.typical, WORKLOAD.season.has_typical, WORKLOAD.season.anything),
         end_ms=300_000,
         log=b"",
         parent=None,

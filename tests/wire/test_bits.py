@@ -9,6 +9,7 @@ from hypothesis import strategies as st
 from meshjoin.wire import band, sets
 from meshjoin.wire.bits import BitReader, BitWriter, Malformed, golomb_bits, unwrap
 from tests.support.messages import bands
+from tests.support.values import everything
 
 PLACES = 200
 sources = st.sets(st.integers(0, PLACES - 1)).map(lambda chosen: sum(1 << source for source in chosen))
@@ -79,4 +80,4 @@ def test_hull_and_meet_hold_the_readings_that_they_should(some, others):
         point = band.around([reading])
         in_both = band.contains(one, point) and band.contains(other, point)
         assert band.contains(band.meet(one, other), point) == in_both
-        assert not band.contains(band.NOTHING, point) and band.contains(band.everything(2), point)
+        assert not band.contains(band.NOTHING, point) and band.contains(everything(2), point)

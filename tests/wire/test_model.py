@@ -6,10 +6,10 @@ from random import Random
 
 import pytest
 
-from meshjoin.deployment import VALUE_MIN
 from meshjoin.wire.bits import BitReader, BitWriter
 from meshjoin.wire.model import Model, Shape
 from meshjoin.wire.rangecode import Decoder, Encoder
+from tests.support.values import VALUE_MIN
 
 PERIOD_MS, ROUND_MS, COUNT = 10_000, 30_000, 1_500
 GRID = range(1_234, COUNT * PERIOD_MS, PERIOD_MS)

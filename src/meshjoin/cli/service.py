@@ -16,16 +16,15 @@ from typer import Argument, Option
 
 from meshjoin.cli.run import INTERRUPTED, CommitLog, Mqtt, ScenarioFolder, broker_at, stopped_by_signals
 from meshjoin.cli.text import clock
-from meshjoin.deployment import Column, Radio, Table
+from meshjoin.deployment import NARROW_BITS, WIDE_BITS, Column, Radio, Table
 from meshjoin.serve.access import ACCESS_NAME, LOOPBACK
 
 if TYPE_CHECKING:
     from meshjoin.scenario.model import Scenario
 
 USUAL_PERIOD_S = 10
-COLUMN_DIGITS = 5  # all that a node's 16 bits can fill
 NOTICEABLE_LAG_MS = 2_000
-_COLUMN = re.compile(r"(\w+)\.(\w+):([0-4])", re.ASCII)
+_COLUMN = re.compile(r"(\w+)\.(\w+):([0-9])(:wide)?", re.ASCII)
 _PERIOD = re.compile(r"(\w+):([1-9][0-9]{0,5})", re.ASCII)
 
 Deployed = Annotated[Path, Argument(metavar="DIR", help="The deployment's folder.")]
@@ -49,7 +48,10 @@ def init(
     ] = None,
     column: Annotated[
         list[str] | None,
-        Option(metavar="KIND.NAME:PLACES", help="What stations of a kind measure, such as rain.mm:1."),
+        Option(
+            metavar="KIND.NAME:PLACES",
+            help="What stations of a kind measure, such as rain.mm:1. Add :wide for values past 16 bits.",
+        ),
     ] = None,
     period: Annotated[
         list[str] | None,
@@ -181,7 +183,8 @@ def _tables(columns: list[str], periods: list[str]) -> dict[str, Table]:
             raise typer.BadParameter(f"{text!r} should look like rain.mm:1", param_hint="--column")
         if found[2].lower() in (each.name.lower() for each in measured.setdefault(found[1], [])):
             raise typer.BadParameter(f"{found[1]}.{found[2]} is given twice", param_hint="--column")
-        measured[found[1]].append(Column(found[2], COLUMN_DIGITS, int(found[3])))
+        bits = WIDE_BITS if found[4] or int(found[3]) > 4 else NARROW_BITS
+        measured[found[1]].append(Column.filling(found[2], bits, int(found[3])))
     period_s = dict.fromkeys(measured, USUAL_PERIOD_S)
     for text in periods:
         if not (found := _PERIOD.fullmatch(text)) or found[1] not in measured:

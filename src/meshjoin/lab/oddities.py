@@ -13,7 +13,7 @@ from random import Random
 import numpy as np
 
 from meshjoin.base.catalog.queries import INSTALL_MS
-from meshjoin.deployment import NULL_VALUE, Settings, Table, value_range
+from meshjoin.deployment import Settings, Table, value_range
 from meshjoin.lab.aim import MINUTE_MS, with_faults
 from meshjoin.scenario.generate.faults import CATCH_UP_MS, draw_fault, with_random_back
 from meshjoin.scenario.generate.queries import window_clause
@@ -106,7 +106,7 @@ def _with_uneven_sampling(scenario: Scenario, dice: Random) -> Scenario:
         for column, own in zip(table.columns, values.T, strict=True):
             for share, odd in (
                 (WILD_SHARE, value_range(column)),
-                (NULL_SHARE * column.nullable, [NULL_VALUE]),
+                (NULL_SHARE * column.nullable, [column.null]),
             ):
                 for row in dice.sample(range(len(own)), int(dice.choice((0, 0, share)) * len(own))):
                     own[row] = dice.choice(odd)

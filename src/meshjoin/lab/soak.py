@@ -116,7 +116,7 @@ def _with_storms(trace: Trace, table: str) -> Trace:
     phase = (trace.ts - WARMUP_S * 1000) % STORM_EVERY_MS / STORM_MS
     strength = np.minimum(1, 2 * np.sin(np.pi * phase)) * (phase < 1)
     values = trace.values.copy()
-    values[:, 0] += np.rint(strength * (STORM_LEVELS[table] - np.median(values[:, 0]))).astype(np.int16)
+    values[:, 0] += np.rint(strength * (STORM_LEVELS[table] - np.median(values[:, 0]))).astype(np.int32)
     return Trace(trace.ts, values)
 
 

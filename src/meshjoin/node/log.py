@@ -19,12 +19,13 @@ import zlib
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from meshjoin.deployment import Table, Values
+from meshjoin.deployment import NARROW_BITS, WIDE_BITS, Table, Values
 from meshjoin.net.dissemination import plan_area_bytes
 from meshjoin.net.ports import Flash
 from meshjoin.wire.model import Reading
 
 _MARK, _BOOT, _BLANK, _READING = range(4)
+_FORMATS = {NARROW_BITS: "h", WIDE_BITS: "i"}
 _CHECK_BYTES = 4
 _PAGE_RECORDS = 16
 _LAPS = 256  # then their numbers repeat. Any of them may be found at boot, which leaves 24 bits of the check
@@ -52,7 +53,7 @@ class _Ring:
 
     def __init__(self, flash: Flash, table: Table, flash_bytes: int) -> None:
         self._flash = flash
-        self._body = struct.Struct(f">HI{len(table.columns)}h")
+        self._body = struct.Struct(">HI" + "".join(_FORMATS[column.bits] for column in table.columns))
         self._size = record_bytes(table)
         self._erased = bytes(self._size)
         self._start = plan_area_bytes(flash_bytes)
@@ -185,7 +186,7 @@ class Log:
 
 
 def record_bytes(table: Table) -> int:
-    return 6 + 2 * len(table.columns) + _CHECK_BYTES
+    return 6 + sum(column.bits // 8 for column in table.columns) + _CHECK_BYTES
 
 
 def horizon_ms(table: Table, flash_bytes: int) -> int:

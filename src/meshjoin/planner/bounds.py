@@ -16,7 +16,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from meshjoin.deployment import VALUE_MAX, VALUE_MIN, Deployment
+from meshjoin.deployment import Deployment
 from meshjoin.planner import boxes as box
 from meshjoin.planner.boxes import Pairs
 from meshjoin.planner.outlook import FAR, NEAR, REMOTE, Outlook
@@ -42,15 +42,18 @@ class Bounds:
         self._leads = leads & self._sources
         self._followers = self._sources & ~leads
         self._pairs = Pairs.of(joins, len(typical))
-        self._anything, self._nothing = box.unbounded(self._shape), box.empty(self._shape)
+        self._anything, self._nothing = box.unbounded(deployment), box.empty(self._shape)
         with_followers = self._pairs.touching(self._followers)
         asleep = box.pick(self._followers, self._anything, self._nothing)
-        self._calm = _widest(self._leads, typical, lambda own: with_followers.clashing(own, asleep))
+        self._calm = _widest(
+            self._leads, typical, self._anything, lambda own: with_followers.clashing(own, asleep)
+        )
 
     def revise(self, bands: Bands, outlook: Outlook, end_ms: int) -> Bands:
         """The bands to have, after the round that ended at `end_ms`. None is no band: stay silent."""
-        held = box.of_bands(bands, self._shape[1])
         silent = np.array([band is None for band in bands])
+        held = box.of_bands([band or NOTHING for band in bands], self._shape[1])
+        held = box.pick(silent, self._anything, held)
         near, far = outlook.forecast(NEAR, end_ms, held), outlook.forecast(FAR, end_ms, held)
         fresh = (outlook.seen_ms >= end_ms) & self._sources
         sending = fresh & ~box.within(outlook.latest, held)
@@ -84,8 +87,8 @@ class Bounds:
         calm = self._calm
         has_calm = (calm.lo[:, :1] <= calm.hi[:, :1]) & self._leads[:, None]
         outside = Boxes(
-            np.where(has_calm & (near.lo > calm.hi), calm.hi + 1, VALUE_MIN),
-            np.where(has_calm & (near.hi < calm.lo), calm.lo - 1, VALUE_MAX),
+            np.where(has_calm & (near.lo > calm.hi), calm.hi + 1, self._anything.lo),
+            np.where(has_calm & (near.hi < calm.lo), calm.lo - 1, self._anything.hi),
         )
         return box.pick(self._leads & box.within(near, calm), calm, outside)
 
@@ -141,7 +144,7 @@ def failing_bands(deployment: Deployment, joins: Sequence[Join], typical: np.nda
         return np.logical_or.reduce([np.zeros(len(stations), bool), *passing])
 
     sources = sources_of(joins, len(stations))
-    failing = _widest(sources, typical, may_pass)
+    failing = _widest(sources, typical, box.unbounded(deployment), may_pass)
     columns = {name: len(table.columns) for name, table in tables.items()}
     edges = np.stack([failing.lo, failing.hi], axis=2).tolist()
     bands = [
@@ -152,15 +155,15 @@ def failing_bands(deployment: Deployment, joins: Sequence[Join], typical: np.nda
     return [shared.setdefault(band, band) for band in bands]
 
 
-def _widest(stations: np.ndarray, typical: np.ndarray, clashing: box.Clashing) -> Boxes:
+def _widest(stations: np.ndarray, typical: np.ndarray, anything: Boxes, clashing: box.Clashing) -> Boxes:
     """For each of these stations, a widest box that does not clash: around its typical values if
     possible, else around some other likely point, else empty."""
     seeds, found = box.empty(typical.shape), np.zeros(len(stations), bool)
     if not stations.any():
         return seeds
     common = np.quantile(typical[stations], [0.5, 0.25, 0.75], axis=0, method="nearest")
-    for point in (typical, *common, 0, VALUE_MIN, VALUE_MAX):
+    for point in (typical, *common, 0, anything.lo, anything.hi):
         candidate = Boxes(*[np.broadcast_to(point, typical.shape)] * 2)
         usable = stations & ~found & ~clashing(candidate)
         seeds, found = box.pick(usable, candidate, seeds), found | usable
-    return box.widen(seeds, found, box.unbounded(typical.shape), clashing)
+    return box.widen(seeds, found, anything, clashing)

@@ -4,30 +4,31 @@ from collections.abc import Callable, Iterable, Sequence
 
 import numpy as np
 
-from meshjoin.deployment import VALUE_MAX, VALUE_MIN
+from meshjoin.deployment import NARROW_BITS, VALUE_MAX, VALUE_MIN, Deployment, limits_of
 from meshjoin.query.boxes import Boxes
 from meshjoin.query.join import Join
 from meshjoin.wire.band import Band
 
 DOUBLINGS = 7  # an edge that has doubled its step this often tries to go all the way
-MOST_STEPS = 28
+MOST_STEPS = 28  # and one for each bit by which the room is wider than a narrow column
+_LACKING = limits_of(NARROW_BITS)  # the bounds of a column that a table does not have
 
 Clashing = Callable[[Boxes], np.ndarray]
 """By station: whether its box is unsafe."""
 
 
-def unbounded(shape: tuple[int, ...]) -> Boxes:
-    return Boxes(np.full(shape, VALUE_MIN), np.full(shape, VALUE_MAX))
+def unbounded(deployment: Deployment) -> Boxes:
+    """No wider than each column is, since a predicate's arithmetic is known to be exact only so far."""
+    return of_bands([limits or (_LACKING,) for limits in deployment.limits], deployment.width)
 
 
 def empty(shape: tuple[int, ...]) -> Boxes:
     return Boxes(np.full(shape, VALUE_MAX), np.full(shape, VALUE_MIN))
 
 
-def of_bands(bands: Sequence[Band | None], width: int) -> Boxes:
-    """No band is no bound, and so are the columns that a table lacks."""
-    anything, nothing = ((VALUE_MIN, VALUE_MAX),) * width, ((VALUE_MAX, VALUE_MIN),) * width
-    rows = [anything if band is None else band + anything[len(band) :] if band else nothing for band in bands]
+def of_bands(bands: Sequence[Band], width: int) -> Boxes:
+    lacking, nothing = (_LACKING,) * width, ((VALUE_MAX, VALUE_MIN),) * width
+    rows = [band + lacking[len(band) :] if band else nothing for band in bands]
     edges = np.array(rows, np.int64).reshape(len(rows), width, 2)
     return Boxes(edges[:, :, 0].copy(), edges[:, :, 1].copy())
 
@@ -107,7 +108,8 @@ def widen(
         [np.flatnonzero(movers)] if first is None else [np.flatnonzero(movers & g) for g in (first, ~first)]
     )
     moves = [(side, column, group) for side, column in np.ndindex(2, edges.shape[2]) for group in groups]
-    for turn in range(MOST_STEPS):
+    room_bits = int((limit.hi - limit.lo).max(initial=0)).bit_length()
+    for turn in range(MOST_STEPS + max(room_bits - NARROW_BITS, 0)):
         for side, column, group in moves:
             at = (side, group, column)
             room = (limits[at] - edges[at]) * outward[side]

@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from meshjoin.deployment import VALUE_MAX, VALUE_MIN, Values
+from meshjoin.deployment import Values
 from meshjoin.query.boxes import Boxes
 
 
@@ -27,13 +27,14 @@ REMOTE = (Reach(60, 12, 20), Reach(25, 6, 6), Reach(10, 3.5, 3))
 
 
 class Outlook:
-    def __init__(self, typical: np.ndarray, has_typical: np.ndarray) -> None:
+    def __init__(self, typical: np.ndarray, has_typical: np.ndarray, limits: Boxes) -> None:
         """Until a source has been seen, it is expected to be at its `typical` values."""
         self.level = typical.astype(float)
         self.has_level = has_typical.copy()
         self.seen_ms = np.full(len(typical), -1)
         self.streak = np.zeros(len(typical), int)  # of rounds in which it has been seen
         self.latest = Boxes(typical.copy(), typical.copy())
+        self._limits = limits
         self._trend = np.zeros(typical.shape)
         self._noise = np.ones(typical.shape)
 
@@ -70,4 +71,4 @@ class Outlook:
         hi = np.ceil(level + np.maximum(trend, 0) + margin).astype(np.int64)
         lo = np.where(fresh, np.minimum(lo, self.latest.lo), np.where(bounded, np.maximum(lo, bands.lo), lo))
         hi = np.where(fresh, np.maximum(hi, self.latest.hi), np.where(bounded, np.minimum(hi, bands.hi), hi))
-        return Boxes(np.clip(lo, VALUE_MIN, VALUE_MAX), np.clip(hi, VALUE_MIN, VALUE_MAX))
+        return Boxes(np.clip(lo, *self._limits), np.clip(hi, *self._limits))

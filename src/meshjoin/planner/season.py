@@ -11,7 +11,7 @@ from functools import cached_property
 
 import numpy as np
 
-from meshjoin.deployment import VALUE_MAX, VALUE_MIN, Deployment
+from meshjoin.deployment import Deployment
 from meshjoin.planner import boxes as box
 from meshjoin.query.boxes import Boxes
 from meshjoin.query.join import Join
@@ -62,6 +62,7 @@ class Season:
         shape = (len(deployment.stations), deployment.width)
         counts = [len(set(history.ts)) for history in deployment.history.values()]
         self._values = np.full((min(min(counts, default=0), MOST_SNAPSHOTS), *shape), np.nan)
+        self.anything = box.unbounded(deployment)
         self._margin = np.zeros(shape, np.int64)
         for name in deployment.history:
             self._load(name)
@@ -76,14 +77,12 @@ class Season:
     def profile(self, join: Join) -> Profile:
         if not self.shows(join):
             return _typical_profile(join)
-        size, anything = len(self.typical), box.unbounded(self.typical.shape)
+        size, anything = len(self.typical), self.anything
         members, rows = (_mask(join.left, size), _mask(join.right, size)), []
         for snapshot in self._values:
             values = np.where(np.isnan(snapshot), self.typical, snapshot).astype(np.int64)
             exact = Boxes(values, values)
-            near = Boxes(
-                np.maximum(values - self._margin, VALUE_MIN), np.minimum(values + self._margin, VALUE_MAX)
-            )
+            near = box.meet(Boxes(values - self._margin, values + self._margin), anything)
             close = np.flatnonzero(join.may_match(near, near))
             rows.append(
                 (

@@ -9,7 +9,7 @@ import numpy as np
 
 
 class Boxes(NamedTuple):
-    """Inclusive bounds on each station's values: int64 [stations, width], within 16 signed bits.
+    """Inclusive bounds on each station's values: int64 [stations, width], within each column's limits.
 
     A station's box is empty if lo > hi in column 0, and then nothing can match it.
     """

@@ -16,7 +16,7 @@ from typing import Annotated, Any
 
 from pydantic import AwareDatetime, BaseModel, ConfigDict, Field, ValidationError
 
-from meshjoin.deployment import Column, Deployment, Hardware, Radio, Settings, Table
+from meshjoin.deployment import NARROW_BITS, WIDE_BITS, Column, Deployment, Hardware, Radio, Settings, Table
 from meshjoin.scenario.model import (
     LARGEST_SETTING,
     LEAST_FLASH_BYTES,
@@ -84,6 +84,7 @@ class _Table(_Section):
     burst: Count = 1
     columns: dict[str, str] = Field(min_length=1, max_length=MAX_COLUMNS)
     nullable: list[str] = []
+    wide: list[str] = []
 
 
 class _Origin(_Section):
@@ -210,9 +211,11 @@ def _table(name: str, table: _Table) -> Table:
         precision, scale = (int(match[1]), int(match[2] or 0)) if match else (0, 0)
         if not max(scale, 1) <= precision <= _MAX_PRECISION:
             raise _BadKey(keys, f"the type must look like DECIMAL(5,1), not {declared!r}")
-        columns.append(Column(column, precision, scale, column in table.nullable))
-    if unknown := set(table.nullable) - table.columns.keys():
-        raise _BadKey(["tables", name, "nullable"], f"the table has no column {min(unknown)}")
+        bits = WIDE_BITS if column in table.wide else NARROW_BITS
+        columns.append(Column(column, precision, scale, column in table.nullable, bits))
+    for key, listed in ("nullable", table.nullable), ("wide", table.wide):
+        if unknown := set(listed) - table.columns.keys():
+            raise _BadKey(["tables", name, key], f"the table has no column {min(unknown)}")
     return Table(name, round(table.period_s * 1000), table.burst, tuple(columns))
 
 
@@ -264,11 +267,13 @@ def manifest_text(scenario: Scenario) -> str:
         ).model_dump(exclude_defaults=True)
     for table in settings.tables.values():
         nullable = [column.name for column in table.columns if column.nullable]
+        wide = [column.name for column in table.columns if column.bits == WIDE_BITS]
         sections[f"tables.{table.name}"] = {
             "period_s": table.period_ms / 1000,
             "burst": table.burst,
             "columns": {c.name: f"DECIMAL({c.precision},{c.scale})" for c in table.columns},
             **({"nullable": nullable} if nullable else {}),
+            **({"wide": wide} if wide else {}),
         }
     if origin := scenario.origin:
         sections["origin"] = asdict(origin) | {"start": origin.start.isoformat()}

@@ -5,7 +5,7 @@ A floating-point number stands for the shortest decimal that it prints as, which
 """
 
 from collections.abc import Collection, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import numpy as np
@@ -13,7 +13,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
-from meshjoin.deployment import NULL_VALUE, Table, value_range
+from meshjoin.deployment import WIDE_BITS, Column, Table, value_range
 from meshjoin.scenario.model import ScenarioError, Trace
 
 _WIDEST = 38  # digits in a 128-bit decimal
@@ -25,7 +25,7 @@ class Measurements:
 
     node: NDArray[np.int64]
     ts: NDArray[np.int64]
-    values: NDArray[np.int16]
+    values: NDArray[np.int32]
 
     def traces(self, nodes: Collection[int]) -> Iterator[tuple[int, Trace]]:
         order = np.lexsort((self.ts, self.node))
@@ -35,13 +35,34 @@ class Measurements:
             yield node, Trace(ts[first:last], values[first:last])
 
 
-def read_measurements(path: Path, table: Table, sensors: Collection[int], earliest_ms: float) -> Measurements:
+def widened(table: Table, paths: Collection[Path]) -> Table:
+    """With more bits for each column whose values in these files need them."""
+    for path in (path for path in paths if path.exists()):
+        stored = _stored(path, [column.name for column in table.columns])
+        table = replace(table, columns=tuple(_widened(path, stored, column) for column in table.columns))
+    return table
+
+
+def _widened(path: Path, stored: pa.Table, column: Column) -> Column:
+    scaled, (least, most) = (
+        _integers(path, stored, column.name, column.scale, column.nullable),
+        value_range(column),
+    )
+    fits = least <= scaled.min(initial=0) and scaled.max(initial=0) <= most
+    return column if fits else replace(column, bits=WIDE_BITS)
+
+
+def _stored(path: Path, columns: list[str] | None = None) -> pa.Table:
     try:
         with pq.ParquetFile(path) as file:
-            stored = file.read()
+            return file.read(columns)
     except (OSError, pa.ArrowException) as error:
         problem = "is not a readable Parquet file" if path.exists() else "is missing"
         raise ScenarioError.at(path, None, problem) from error
+
+
+def read_measurements(path: Path, table: Table, sensors: Collection[int], earliest_ms: float) -> Measurements:
+    stored = _stored(path)
     node, ts = (_integers(path, stored, name, scale=0) for name in ("node", "ts"))
     _refuse(path, ~np.isin(node, list(sensors)), f"the node is not a {table.name} sensor in nodes.csv")
     _refuse(path, ts < earliest_ms, "ts is before the start")
@@ -49,13 +70,13 @@ def read_measurements(path: Path, table: Table, sensors: Collection[int], earlie
     repeated = np.zeros(len(order), dtype=bool)
     repeated[order[1:]] = (np.diff(node[order]) == 0) & (np.diff(ts[order]) == 0)
     _refuse(path, repeated, "the node already has a reading at this ts")
-    values = np.empty((len(node), len(table.columns)), dtype=np.int16)
+    values = np.empty((len(node), len(table.columns)), dtype=np.int32)
     for index, column in enumerate(table.columns):
         scaled = _integers(path, stored, column.name, column.scale, column.nullable)
         least, most = value_range(column)
-        span = f"{least / 10**column.scale:g} and {most / 10**column.scale:g}"
+        span = f"{least / 10**column.scale:.10g} and {most / 10**column.scale:.10g}"
         _refuse(path, (scaled < least) | (scaled > most), f"{column.name} must be between {span}")
-        values[:, index] = np.where(stored[column.name].is_null().to_numpy(), NULL_VALUE, scaled)
+        values[:, index] = np.where(stored[column.name].is_null().to_numpy(), column.null, scaled)
     return Measurements(node, ts, values)
 
 
@@ -110,14 +131,14 @@ def as_arrow(table: Table, rows: Measurements) -> pa.Table:
         low = rows.values[:, index].astype(np.int64)
         words = pa.py_buffer(np.column_stack([low, low >> 63]).tobytes())
         kind = pa.decimal128(column.precision, column.scale)
-        known = pa.array(low != NULL_VALUE).buffers()[1] if column.nullable else None
+        known = pa.array(low != column.null).buffers()[1] if column.nullable else None
         columns[column.name] = pa.Array.from_buffers(kind, len(low), [known, words])
     return pa.table(columns)
 
 
 def gathered(table: Table, traces: Collection[tuple[int, Trace]]) -> Measurements:
     """The inverse of `Measurements.traces`."""
-    no_times, no_values = np.zeros(0, np.int64), np.zeros((0, len(table.columns)), np.int16)
+    no_times, no_values = np.zeros(0, np.int64), np.zeros((0, len(table.columns)), np.int32)
     return Measurements(
         np.concatenate([no_times, *(np.full(len(trace.ts), node) for node, trace in traces)]),
         np.concatenate([no_times, *(trace.ts for _, trace in traces)]),

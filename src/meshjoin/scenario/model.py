@@ -79,7 +79,7 @@ class Trace:
     """What one sensor will measure: ascending times in ms, and a row of scaled values for each."""
 
     ts: NDArray[np.int64]
-    values: NDArray[np.int16]
+    values: NDArray[np.int32]
 
 
 @dataclass(frozen=True)

@@ -30,7 +30,7 @@ from meshjoin.scenario.manifest import (
     read_manifest,
     repeated_name,
 )
-from meshjoin.scenario.measurements import Measurements, read_measurements
+from meshjoin.scenario.measurements import Measurements, read_measurements, widened
 from meshjoin.scenario.model import (
     FAULT_KINDS,
     LARGEST_SETTING,
@@ -63,9 +63,11 @@ def read_scenario(folder: Path | str, tables: Tables | None = None) -> Scenario:
     nodes = {station.node for station in stations}
     readings: dict[int, Trace] = {}
     history: dict[str, History] = {}
-    for name, table in manifest.settings.tables.items():
+    measured = dict(manifest.settings.tables)
+    for name, declared in manifest.settings.tables.items():
         sensors = [station.node for station in stations if station.kind == name]
         present, past = (folder / part / f"{name}.parquet" for part in ("readings", "history"))
+        measured[name] = table = widened(declared, [present, past] if sensors else [past])
         if sensors:
             readings.update(read_measurements(present, table, sensors, earliest_ms=0).traces(sensors))
         if past.exists():
@@ -73,7 +75,7 @@ def read_scenario(folder: Path | str, tables: Tables | None = None) -> Scenario:
     faults, links = folder / "faults.csv", folder / "links.csv"
     return Scenario(
         folder=folder,
-        deployment=Deployment(manifest.settings, stations, history, lookups),
+        deployment=Deployment(replace(manifest.settings, tables=measured), stations, history, lookups),
         seed=manifest.seed,
         may_refuse=manifest.may_refuse,
         queries=_scheduled(read_queries(folder / "queries.sql"), folder / "schedule.csv"),

@@ -61,7 +61,7 @@ def _write_tables(scenario: Scenario) -> None:
         traces = [(s.node, scenario.readings[s.node]) for s in deployment.stations if s.kind == name]
         write_measurements(scenario.folder / "readings" / f"{name}.parquet", table, gathered(table, traces))
         if past := deployment.history.get(name):
-            values = np.array(past.columns, dtype=np.int16).T
+            values = np.array(past.columns, dtype=np.int32).T
             rows = Measurements(np.asarray(past.node), np.asarray(past.ts), values)
             write_measurements(scenario.folder / "history" / f"{name}.parquet", table, rows)
 

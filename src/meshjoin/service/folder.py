@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import Self
 
 from meshjoin import disk
-from meshjoin.deployment import BASE, Deployment
+from meshjoin.deployment import BASE, WIDE_BITS, Deployment
 from meshjoin.scenario.kept import keep_tables, read_as_kept, table_files
 from meshjoin.scenario.model import LARGEST_SETTING, Air, Origin, Scenario, ScenarioError, Trace
 from meshjoin.scenario.write import write_scenario
@@ -116,6 +116,9 @@ class Folder:
             (name, table.period_ms, [(each.name, each.scale, each.nullable) for each in table.columns])
             for name, table in settings.tables.items()
         ]
+        for name, table in settings.tables.items():
+            for column in (each for each in table.columns if each.bits == WIDE_BITS):
+                marks[f"whether {name}.{column.name} is wide, by scenario.toml or by its history,"] = "wide"
         return marks | {
             "a table in deployment/scenario.toml": repr(tables),
             f"start in {CONFIG_NAME}": str(settings.start_unix_ms),

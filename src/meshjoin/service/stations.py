@@ -26,7 +26,7 @@ def scenario_of(
     warmup_ms = 1000 * sources.warmup_s
     settings = Settings(name, tables, warmup_ms, warmup_ms, radio=Radio(range_m=range_m))
     readings = {
-        each.node: Trace(np.zeros(0, np.int64), np.zeros((0, len(tables[each.kind].columns)), np.int16))
+        each.node: Trace(np.zeros(0, np.int64), np.zeros((0, len(tables[each.kind].columns)), np.int32))
         for each in stations
         if each.kind in tables
     }

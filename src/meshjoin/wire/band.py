@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable
 
-from meshjoin.deployment import VALUE_MAX, VALUE_MIN, Values
+from meshjoin.deployment import NARROW_BITS, VALUE_MAX, VALUE_MIN, WIDE_BITS, Values, limits_of
 from meshjoin.wire.bits import BitReader, BitWriter, Malformed
 from meshjoin.wire.series import MAX_COLUMNS
 
@@ -10,10 +10,6 @@ Band = tuple[tuple[int, int], ...]
 
 NOTHING: Band = ()
 """The band that holds no reading."""
-
-
-def everything(columns: int) -> Band:
-    return ((VALUE_MIN, VALUE_MAX),) * columns
 
 
 def around(readings: Iterable[Values]) -> Band:
@@ -35,25 +31,26 @@ def contains(outer: Band, inner: Band) -> bool:
     return meet(outer, inner) == inner
 
 
-def is_open(band: Band) -> bool:
-    return all(low == VALUE_MIN or high == VALUE_MAX for low, high in band)
-
-
 def write_band(out: BitWriter, band: Band) -> None:
-    out.golomb(len(band), 1)
+    """An edge at the limit takes one bit. The count of columns says which limits those are."""
+    is_wide = any(low == VALUE_MIN or high == VALUE_MAX for low, high in band)
+    least, most = limits_of(WIDE_BITS if is_wide else NARROW_BITS)
+    out.golomb(len(band) + MAX_COLUMNS * is_wide, 1)
     for low, high in band:
-        closed_below = out.flag(low != VALUE_MIN)
+        closed_below = out.flag(low != least)
         if closed_below:
             out.signed(low, 9)
-        if out.flag(high != VALUE_MAX):
+        if out.flag(high != most):
             out.golomb(high - low, 6) if closed_below else out.signed(high, 9)
 
 
 def read_band(source: BitReader) -> Band:
-    band = []
-    for _ in range(source.count(1, MAX_COLUMNS)):
+    band, count = [], source.count(1, 2 * MAX_COLUMNS)
+    is_wide = count > MAX_COLUMNS
+    least, most = limits_of(WIDE_BITS if is_wide else NARROW_BITS)
+    for _ in range(count - MAX_COLUMNS * is_wide):
         closed_below = source.flag()
-        low, high = source.signed(9) if closed_below else VALUE_MIN, VALUE_MAX
+        low, high = source.signed(9) if closed_below else least, most
         if source.flag():
             high = low + source.golomb(6) if closed_below else source.signed(9)
         if not VALUE_MIN <= min(low, high) <= max(low, high) <= VALUE_MAX:

@@ -21,6 +21,7 @@ from functools import cached_property, lru_cache
 from itertools import pairwise
 from typing import Protocol, cast
 
+from meshjoin.deployment import NARROW_BITS, WIDE_BITS, limits_of
 from meshjoin.wire.bits import BitReader, BitWriter, Malformed
 from meshjoin.wire.model import KEPT_ROUNDS, Model, Shape
 from meshjoin.wire.model import Readings as Readings
@@ -324,11 +325,14 @@ def _next_state(
     return LinkState(last, model, full_ms, (blank, held, wanted) if state else None)
 
 
-def _tuple_bytes(kept: Readings) -> int:
-    return 2 + len(kept) * (3 + 2 * len(kept[0][1]))
-
-
 @lru_cache(maxsize=4_096)  # a tuple is weighed at each merge on its path
+def _tuple_bytes(kept: Readings) -> int:
+    least, most = limits_of(NARROW_BITS)
+    is_narrow = all(least <= value <= most for _, values in kept for value in values)
+    return 2 + len(kept) * (3 + (NARROW_BITS if is_narrow else WIDE_BITS) // 8 * len(kept[0][1]))
+
+
+@lru_cache(maxsize=4_096)
 def _passing_bytes(kept: Readings) -> int:
     """No join looks into it, so it is kept as its first reading and steps, in the order of the sources. The
     times and each column have their least step and two widths, and then each step's excess over the least."""

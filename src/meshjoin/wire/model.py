@@ -7,7 +7,7 @@ neighbour on the ground, since sources are numbered along a curve.
 
 from typing import NamedTuple
 
-from meshjoin.deployment import VALUE_MAX, VALUE_MIN, Values
+from meshjoin.deployment import NARROW_BITS, VALUE_MAX, VALUE_MIN, Values
 from meshjoin.wire.bell import ONE, code_near
 from meshjoin.wire.bits import Malformed
 from meshjoin.wire.predictor import TREND_BYTES, Trend, code_values, learn_spread
@@ -20,6 +20,7 @@ Readings = tuple[Reading, ...]
 KEPT_ROUNDS = 15  # for which a source is remembered after its last tuple
 _SOURCE_BYTES = 3  # its number, and the round of its last tuple
 _LEVEL_BYTES = 2
+_WIDER_BYTES = 6  # that a level, a slope and a spread take more, where values are wide
 _FIRST_DISTANCE = 400 * ONE  # of a value from zero, with nothing to go by
 _NEIGHBOUR_DISTANCE = 24 * ONE  # and from a neighbour's
 
@@ -110,11 +111,13 @@ class Model:
             trends = [_resume(coder, *each, idle) for each in zip(track.trends, columns, strict=True)]
         else:
             trends = self._begin(coder, table, like, columns)
-        if not all(min(values) >= VALUE_MIN and max(values) <= VALUE_MAX for values in columns):
+        least, most = min(map(min, columns)), max(map(max, columns))
+        if least < VALUE_MIN or most > VALUE_MAX:
             raise Malformed("a value that no sensor can have measured")
         size_bytes = (
             _SOURCE_BYTES + TREND_BYTES * shape.columns + (beat.size_bytes(shape.period_ms) if beat else 0)
         )
+        size_bytes += _WIDER_BYTES * shape.columns * (max(~least, most).bit_length() >= NARROW_BITS)
         beat = beat and beat.shifted(-end_ms, -shape.period_ms)
         self.tracks[source] = self._latest[table] = Track(end_ms, beat, tuple(trends), size_bytes)
         return given or tuple(zip(times, zip(*columns, strict=True), strict=True))

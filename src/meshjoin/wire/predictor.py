@@ -15,7 +15,8 @@ TREND_BYTES = 8  # level 23 bits, slope 14, spread 13, gain 7, the last error's 
 _FULL_GAIN = 64
 _LEAST_GAIN = 6
 _SLOPE_DIVISOR = 3 * _FULL_GAIN**2  # the slope's gain is a third of the square of the level's
-_STEEPEST = (1 << 13) - 1
+_STEEPEST, _STEEPEST_WIDE = (1 << 13) - 1, (1 << 29) - 1
+_WIDE_LEVEL = 1 << 24  # which no column of 16 bits reaches
 _SPREAD_MEMORY = 24
 _PRIOR_WEIGHT = 1  # a spread that is borrowed counts as so many errors
 _SPREAD_BITS = 9  # that are kept of a spread, as in floating point
@@ -52,7 +53,8 @@ def code_values(coder: Coder, trend: Trend, values: list[int]) -> Trend:
             level += (error * max(gain, _FULL_GAIN // seen) + _FULL_GAIN // 2) // _FULL_GAIN
             slope += (error * gain * gain + _SLOPE_DIVISOR // 2) // _SLOPE_DIVISOR
         if slope:  # it fades, or rounding would keep a small one for ever
-            slope = min(slope - 1, _STEEPEST) if slope > 0 else max(slope + 1, -_STEEPEST)
+            steepest = _STEEPEST if -_WIDE_LEVEL < level < _WIDE_LEVEL else _STEEPEST_WIDE
+            slope = min(slope - 1, steepest) if slope > 0 else max(slope + 1, -steepest)
         spread = learn_spread(spread, abs(error), seen)
         before, sign = sign, (error > 0) - (error < 0)
         if _LEAST_GAIN <= gain + sign * before <= _FULL_GAIN:

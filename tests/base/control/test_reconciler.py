@@ -4,9 +4,9 @@ import numpy as np
 
 from meshjoin.base.control.reconciler import Reconciler
 from meshjoin.base.evidence.subscriptions import Subscriptions
-from meshjoin.wire.band import everything
 from meshjoin.wire.messages import Order
 from tests.base.health.road import DEPLOYMENT, GAUGE, PROBE, SIZE
+from tests.support.values import everything
 
 TREE = [-1, 0, 0, 1, 2, 3, 3]
 BAND = ((0, 80),)

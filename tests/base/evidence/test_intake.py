@@ -5,13 +5,13 @@ import pytest
 from meshjoin.base.evidence.omissions import Omissions
 from meshjoin.net.timing import usual_shape
 from meshjoin.wire import series
-from meshjoin.wire.band import everything
 from meshjoin.wire.batch import Batch
 from meshjoin.wire.bits import Malformed
 from meshjoin.wire.messages import Hole, Logged, Subtotal
 from meshjoin.wire.model import Shape
 from tests.support.mesh import FLAGS, FLASH_FLOOD, TOTAL, summary
 from tests.support.offline import END_MS, MIDDLE_MS, START_MS, WET, Offline
+from tests.support.values import everything
 
 PAIR = ("rain soil soil",)
 GAUGE, PROBE, OTHER = 1, 2, 3

@@ -6,7 +6,8 @@ import pytest
 
 from meshjoin.base.evidence.subscriptions import Subscriptions
 from meshjoin.net.timing import PACKET_LIFE_MS
-from meshjoin.wire.band import NOTHING, contains, everything
+from meshjoin.wire.band import NOTHING, contains
+from tests.support.values import everything
 
 ROUND_S, LIFE_S = 30, PACKET_LIFE_MS // 1000
 LOW, HIGH, ANYTHING = ((0, 10),), ((20, 30),), everything(1)

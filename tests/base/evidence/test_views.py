@@ -3,8 +3,9 @@ import numpy as np
 from meshjoin.base.evidence.ledger import Ledger, Span
 from meshjoin.base.evidence.views import SpanView, View, Voucher
 from meshjoin.planner.boxes import band_of
-from meshjoin.wire.band import NOTHING, everything
+from meshjoin.wire.band import NOTHING
 from tests.support.mesh import deployment_of
+from tests.support.values import everything
 
 DEPLOYMENT = deployment_of("base", "rain rain rain")
 LOW, HIGH = ((0, 10),), ((5, 30),)

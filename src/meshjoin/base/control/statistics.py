@@ -28,7 +28,7 @@ class Statistics:
 
     def __init__(self, workload: Workload) -> None:
         season, size = workload.season, len(workload.deployment.stations)
-        self.outlook = Outlook(season.typical, season.has_typical)
+        self.outlook = Outlook(season.typical, season.has_typical, season.anything)
         self.spoke_ms = np.full(size, -1)  # the end of the latest round that it was covered in
         self.is_steady = np.zeros(size, bool)  # it was covered in the round before that too
         self.sent_ms = np.full(size, -1)  # the end of the latest whose readings reached the base

@@ -12,7 +12,7 @@ from meshjoin.net.timing import next_multiple, usual_shape
 from meshjoin.node.fragments import Fragments
 from meshjoin.planner.placement import BlockKey
 from meshjoin.wire import series
-from meshjoin.wire.band import NOTHING
+from meshjoin.wire.band import NOTHING, around, contains
 from meshjoin.wire.batch import Batch, Readings, since
 from meshjoin.wire.bits import Malformed
 from meshjoin.wire.messages import Bounded, Hole, Logged, Subtotal
@@ -54,7 +54,8 @@ class Intake:
             )
             dossier.add_readings(station, start_ms, end_ms, readings)
         elif isinstance(fact, Bounded):
-            if len(fact.band) not in (0, dossier.ledger.columns[station]):
+            anything = dossier.ledger.anything[station]
+            if len(fact.band) not in (0, len(anything)) or not contains(anything, fact.band):
                 raise Malformed("a band that does not fit its source's table")
             dossier.narrow(station, Span(start_ms, end_ms, fact.band))
         else:
@@ -143,12 +144,10 @@ class Intake:
         return coder.length + 1
 
     def _checked(self, station: int, readings: Readings | list, start_ms: int, end_ms: int) -> Readings:
-        columns = self._dossier.ledger.columns[station]
-        for ts, values in readings:
-            if (
-                not start_ms <= ts < end_ms
-                or len(values) != columns
-                or not -32_768 <= min(values) <= max(values) < 32_768
-            ):
-                raise Malformed("a reading that its source cannot have taken")
+        anything = self._dossier.ledger.anything[station]
+        if not (
+            all(start_ms <= ts < end_ms and len(values) == len(anything) for ts, values in readings)
+            and contains(anything, around(values for _, values in readings))
+        ):
+            raise Malformed("a reading that its source cannot have taken")
         return tuple(readings)

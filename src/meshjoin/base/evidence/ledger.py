@@ -14,8 +14,9 @@ from typing import NamedTuple
 import numpy as np
 
 from meshjoin.deployment import Deployment
+from meshjoin.planner import boxes as box
 from meshjoin.query.boxes import Readings
-from meshjoin.wire.band import Band, everything, meet
+from meshjoin.wire.band import Band, meet
 from meshjoin.wire.model import Reading
 
 REMEMBERED_CHANGES = 20_000
@@ -33,7 +34,8 @@ class Ledger:
     def __init__(self, deployment: Deployment, floor_ms: int) -> None:
         tables = deployment.settings.tables
         self.columns = [len(tables[s.kind].columns) if s.kind in tables else 0 for s in deployment.stations]
-        self.anything = [everything(columns) for columns in self.columns]
+        self.anything = deployment.limits
+        self.unbounded = box.unbounded(deployment)
         self.floor_ms = floor_ms
         self.version = 0
         self._changes = array("q")  # the station, start and end of each of the latest versions
@@ -41,7 +43,7 @@ class Ledger:
         self._width = deployment.width
         self._spans: list[list[Span]] = [[] for _ in self.columns]
         self._times = [array("q") for _ in self.columns]
-        self._values = [array("h") for _ in self.columns]  # `width` to a reading
+        self._values = [array("i") for _ in self.columns]  # `width` to a reading
 
     def narrow(self, station: int, span: Span) -> None:
         if span.end_ms > self.floor_ms:
@@ -58,7 +60,7 @@ class Ledger:
             at = bisect_left(times, ts)
             if ts >= self.floor_ms and (at == len(times) or times[at] != ts):
                 padded = (*values, *(0,) * (width - len(values)))
-                self._values[station][at * width : at * width] = array("h", padded)
+                self._values[station][at * width : at * width] = array("i", padded)
                 times.insert(at, ts)
                 rows.append((station, ts, *padded))
         if rows:
@@ -113,7 +115,7 @@ class Ledger:
         ]
 
     def readings(self, start_ms: int, end_ms: int) -> Readings:
-        times, values, counts, width = array("q"), array("h"), [], self._width
+        times, values, counts, width = array("q"), array("i"), [], self._width
         for own_times, own_values in zip(self._times, self._values, strict=True):
             if not own_times:
                 counts.append(0)

@@ -83,7 +83,7 @@ def missed_by_being_down(join: Join, view: View) -> np.ndarray:
     """A mask of the sources that were down for part of the span, and might otherwise have had a match."""
     missed = np.zeros(len(view.was_down), bool)
     if (view.was_down & join.sources).any():
-        imagined = box.pick(view.was_down, box.unbounded(view.either.lo.shape), view.either)
+        imagined = box.pick(view.was_down, view.ledger.unbounded, view.either)
         pairs = join.may_match(imagined, imagined, None, view.span)
         missed[join.left[pairs]] = missed[join.right[pairs]] = True
     return missed & view.was_down

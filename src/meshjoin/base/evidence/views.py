@@ -33,7 +33,7 @@ class SpanView:
         self.ledger, self.span = ledger, (start_ms, end_ms)
         self._version = ledger.version
         shape, has_sensor = (len(ledger.columns), width), np.array(ledger.columns) > 0
-        self.unseen = box.pick(has_sensor, box.unbounded(shape), box.empty(shape))
+        self.unseen = box.pick(has_sensor, ledger.unbounded, box.empty(shape))
         self.askable, self.unheard = np.ones(shape[0], bool), np.ones(shape[0], bool)
         self.has_lost, self.was_down = np.zeros(shape[0], bool), np.zeros(shape[0], bool)
         self._read(ledger.heard_after(start_ms))

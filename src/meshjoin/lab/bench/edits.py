@@ -41,7 +41,9 @@ class Coincidences:
     def __call__(self, scenario: Scenario) -> Scenario:
         rng = np.random.default_rng(scenario.seed)
         readings = {
-            node: Trace(trace.ts, rng.integers(NOISE_VALUES, size=trace.values.shape, dtype=np.int16))
+            node: Trace(
+                trace.ts, rng.integers(NOISE_VALUES, size=trace.values.shape, dtype=np.int16).astype(np.int32)
+            )
             for node, trace in scenario.readings.items()
         }
         tolerance = round((self.selectivity * NOISE_VALUES - 1) / 2) / 10

@@ -15,7 +15,7 @@ from dataclasses import dataclass
 import numpy as np
 from sqlglot import exp
 
-from meshjoin.deployment import VALUE_MAX, VALUE_MIN, Deployment
+from meshjoin.deployment import Deployment
 from meshjoin.query.answers.answerer import Answerer
 from meshjoin.query.answers.counting import Count, Counter
 from meshjoin.query.answers.unnesting import unnested
@@ -125,8 +125,9 @@ def _read_snapshots(deployment: Deployment) -> Iterator[Boxes]:
     registry = deployment.registry
     tables = [np.column_stack([each.ts, each.node, *each.columns]) for each in deployment.history.values()]
     tables = [rows[rows[:, 0].argsort()] for rows in tables if len(rows)]
+    limits = np.array([each + ((0, 0),) * (deployment.width - len(each)) for each in deployment.limits])
     for ts in sorted({ts for rows in tables for ts in np.unique(rows[:, 0]).tolist()}):
-        lo, hi = (np.full((len(registry.nodes), deployment.width), end) for end in (VALUE_MIN, VALUE_MAX))
+        lo, hi = limits[:, :, 0].copy(), limits[:, :, 1].copy()
         for rows in tables:
             taken = rows[slice(*rows[:, 0].searchsorted([ts, ts + 1]))]
             where, values = registry.indices_of(taken[:, 1].tolist()), taken[:, 2:]

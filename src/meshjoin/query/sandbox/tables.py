@@ -11,7 +11,6 @@ import numpy as np
 import pyarrow as pa
 
 from meshjoin.deployment import (
-    NULL_VALUE,
     STATIC_PRECISION,
     STATIC_SCALE,
     Column,
@@ -71,7 +70,7 @@ def decimal_column(scaled: np.ndarray, column: Column) -> pa.Array:
     """From integers in units of the last decimal place."""
     scaled = scaled.astype(np.int64, copy=False)
     words = np.column_stack((scaled, scaled >> 63))  # little-endian 128-bit two's complement
-    known = pa.array(scaled != NULL_VALUE).buffers()[1] if column.nullable else None
+    known = pa.array(scaled != column.null).buffers()[1] if column.nullable else None
     kind = pa.decimal128(column.precision, column.scale)
     return pa.Array.from_buffers(kind, len(scaled), [known, pa.py_buffer(words)])
 

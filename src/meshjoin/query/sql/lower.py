@@ -15,7 +15,6 @@ from typing import Protocol
 
 from sqlglot import exp
 
-from meshjoin.deployment import NULL_VALUE, VALUE_MAX, VALUE_MIN
 from meshjoin.query import fixed
 from meshjoin.query.algebra import comparison, conjunction, depth, disjunction, negation
 from meshjoin.query.code import MAX_DEPTH, Op
@@ -229,8 +228,8 @@ class Lowering:
                 for index, column in enumerate(reference.source.sensor.columns):
                     if fold_case(column.name) == reference.name:
                         field = Measured(side, index)
-                        known = comparison(Op.LT, Constant(NULL_VALUE), field) if column.nullable else TRUE
-                        return Value(Number(field, VALUE_MIN, VALUE_MAX, column.scale), known)
+                        known = comparison(Op.LT, Constant(column.null), field) if column.nullable else TRUE
+                        return Value(Number(field, *column.limits, column.scale), known)
                 if reference.name == "ts":
                     return Value(Number(Time(side), 0, TS_LIMIT_MS - 1))
                 return stations.column(side, reference.name)

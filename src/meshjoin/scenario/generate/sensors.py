@@ -87,7 +87,7 @@ def _measure(
     noise: float,
     probe_noise: float,
     rng: Generator,
-) -> NDArray[np.int16]:
+) -> NDArray[np.int32]:
     def error(size: float) -> NDArray[np.float64]:
         return rng.normal(0, size * noise, len(rain_mm))
 
@@ -102,7 +102,7 @@ def _measure(
         np.clip(np.round(values * 10**column.scale), *value_range(column))
         for values, column in zip(columns, table.columns, strict=True)
     ]
-    return np.column_stack(scaled).astype(np.int16)
+    return np.column_stack(scaled).astype(np.int32)
 
 
 def past_season(

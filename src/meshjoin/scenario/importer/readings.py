@@ -1,6 +1,6 @@
 """From all the lines of a table's files to the table and its sensors' traces, with every value exact.
 
-A node takes one reading at a time, and keeps a value in 16 bits. Where the data does not fit that, or has
+A node takes one reading at a time, and keeps a value in 32 bits. Where the data does not fit that, or has
 gaps, the import stops and names the options, because each of them loses something or changes a query's cost.
 """
 
@@ -14,7 +14,7 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
-from meshjoin.deployment import NULL_VALUE, VALUE_MAX, VALUE_MIN, Column, Table
+from meshjoin.deployment import NARROW_BITS, VALUE_MAX, WIDE_BITS, Column, Table, limits_of
 from meshjoin.scenario.importer.lines import LineReader
 from meshjoin.scenario.importer.model import NO_VALUE, Readings
 from meshjoin.scenario.importer.numbers import codes_among
@@ -129,7 +129,7 @@ def _with_gaps_settled(readings: Readings, sources: Sources, remarks: Remarks) -
     return readings.only(~lacks)
 
 
-def as_table(readings: Readings, sources: Sources, remarks: Remarks) -> tuple[Table, NDArray[np.int16]]:
+def as_table(readings: Readings, sources: Sources, remarks: Remarks) -> tuple[Table, NDArray[np.int32]]:
     """And a row of scaled values for each reading.
 
     The period is the usual gap between samples, and the burst is whatever the shortest gap needs."""
@@ -140,9 +140,9 @@ def as_table(readings: Readings, sources: Sources, remarks: Remarks) -> tuple[Ta
             f"no {readings.table} station has two readings, so the sampling period cannot be told"
         )
     period_ms = int(np.percentile(gaps_ms, 50, method="lower"))
-    scaled = np.empty((len(readings.node), len(columns)), np.int16)
+    scaled = np.empty((len(readings.node), len(columns)), np.int32)
     for index, (column, values) in enumerate(zip(columns, readings.columns, strict=True)):
-        by_code = np.full(len(values.codes) + 1, NULL_VALUE, np.int16)  # NO_VALUE is the last
+        by_code = np.full(len(values.codes) + 1, column.null, np.int32)  # NO_VALUE is the last
         for value in readings.values_in(index):
             by_code[values.codes[value]] = _scaled(value, column.scale)
         scaled[:, index] = by_code[readings.codes[index]]
@@ -153,20 +153,19 @@ def _column(readings: Readings, index: int, sources: Sources, remarks: Remarks) 
     """As many decimal places as the data has. Fewer only if the user has allowed it."""
     name, values = readings.columns[index].name, readings.values_in(index)
     gaps = int((readings.codes[index] == NO_VALUE).sum())
-    least, places, ends = (
-        NULL_VALUE + 1 if gaps else VALUE_MIN,
-        max(map(_places, values)),
-        (min(values), max(values)),
-    )
-    scales = [
-        scale
-        for scale in range(min(places, MOST_PLACES) + 1)
-        if all(least <= _scaled(end, scale) <= VALUE_MAX for end in ends)
-    ]
+    places, ends = max(map(_places, values)), (min(values), max(values))
+
+    def fits(scale: int, bits: int) -> bool:
+        least, most = limits_of(bits)
+        return all(least + bool(gaps) <= _scaled(end, scale) <= most for end in ends)
+
+    scales = [scale for scale in range(min(places, MOST_PLACES) + 1) if fits(scale, WIDE_BITS)]
+    if is_among(name, sources.may_round):  # digits that the user can spare would be paid for on the air
+        scales = [scale for scale in scales if fits(scale, NARROW_BITS)] or scales
     if not scales or (scales[-1] < places and not is_among(name, sources.may_round)):
         widest = max(ends, key=abs)
         problem = (
-            f"{name} is {widest:f} here, and has up to {places} decimal places: too much for 16 bits, "
+            f"{name} is {widest:f} here, and has up to {places} decimal places: too much for 32 bits, "
             f"which then reach {Decimal(VALUE_MAX).scaleb(-places):f}"
         )
         remedy = f"allow --round {name}, which keeps {scales[-1]}" if scales else "give it in a larger unit"
@@ -176,10 +175,11 @@ def _column(readings: Readings, index: int, sources: Sources, remarks: Remarks) 
             widest,
             f"{problem}. {advice}; if it stands for no value, add --missing={widest:f}; else {remedy}",
         )
-    if (scale := scales[-1]) < places:
-        remarks.note(f"{readings.table}: {name} is rounded to {scale} decimal places, to fit 16 bits")
+    bits = NARROW_BITS if fits(scale := scales[-1], NARROW_BITS) else WIDE_BITS
+    if scale < places:
+        remarks.note(f"{readings.table}: {name} is rounded to {scale} decimal places, to fit {bits} bits")
     remarks.note(f"{readings.table}: {name} is NULL in its gaps", gaps, "readings")
-    return Column(name, max(len(str(VALUE_MAX)), scale), scale, nullable=gaps > 0)
+    return Column.filling(name, bits, scale, nullable=gaps > 0)
 
 
 def _places(value: Decimal) -> int:
