@@ -9,7 +9,7 @@ from meshjoin.net.pools import Memory
 from meshjoin.net.ports import Outbox
 from meshjoin.net.transport import Transport
 from meshjoin.wire.frame import BROADCAST, CLOCK_SKEW_MS, Frame
-from meshjoin.wire.seal import COUNT_BITS, EPOCH_MS, FRESH_MS, GUESSES_AT_ONCE, WINDOW_FRAMES, Seal
+from meshjoin.wire.seal import COUNT_BITS, EPOCH_MS, FRESH_MS, GUESSES_AT_ONCE, WINDOW_FRAMES, Seal, overhear
 from tests.support.basin import SETTINGS
 
 KEY, SECRET, NOW_MS = bytes(range(16)), b"nine millimetres", 500_000
@@ -38,6 +38,13 @@ def test_a_frame_is_unreadable_on_the_air_and_accepted_once(dst):
     assert len(frame.payload) == len(SECRET) and frame.payload != SECRET
     assert seal.open(NOW_MS, frame) == SECRET
     assert [accepts(seal, NOW_MS, frame) for _ in range(2)] == [True, False]
+
+
+def test_a_frame_of_the_first_version_is_rejected_and_only_a_trace_reads_it(monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr("meshjoin.wire.seal._flags", lambda wants_ack: b"\x01" * wants_ack)
+        frame = sealed()
+    assert receiver().open(NOW_MS, frame) is None and overhear(KEY, NOW_MS, frame, version=1) == SECRET
 
 
 def test_no_bit_can_be_changed_and_no_byte_cut_off():
