@@ -1,8 +1,12 @@
 """`meshjoin init`, and what keeps a base from starting on a folder."""
 
+import os
 import re
 import shutil
+import socket
 import stat
+import subprocess
+import sys
 import time
 from contextlib import closing, suppress
 
@@ -19,7 +23,7 @@ from meshjoin.service.folder import Folder
 from meshjoin.service.loop import Loop
 from meshjoin.service.main import Service
 from meshjoin.store import paths
-from meshjoin.store.errors import UnreadableStore
+from meshjoin.store.errors import StoreError, UnreadableStore
 from meshjoin.store.recovery import place_log
 from tests.support.deployments import ports, showers
 from tests.support.known_issues import known_issue, promised
@@ -30,6 +34,20 @@ Mill,Rain,54.001,-2.0,Tarrow
 Weir,level,54.002,-2.0,Tarrow
 """
 COLUMNS = "--column", "rain.mm:1", "--column", "level.metres:2"
+HANGING = """
+import select, socket, sys, time
+from meshjoin.base.program import Base
+from meshjoin.cli.main import app
+
+def step(base, now_ms, step=Base.step):
+    if select.select([sys.stdin], [], [], 0)[0]:
+        socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM).sendto(b"hung", "notify")
+        time.sleep(99)
+    step(base, now_ms)
+
+Base.step = step
+app(["serve", sys.argv[1]])
+"""
 
 
 def typed(*arguments):
@@ -184,6 +202,47 @@ def test_a_base_does_not_begin_anew_because_its_logs_disk_is_not_mounted(folder,
     away.replace(mount)
     with closing(site.open_store()) as store:
         assert store.state("said") == "last"
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+def test_no_second_copy_is_made_under_an_empty_mount_point(folder, tmp_path, monkeypatch, is_running):
+    site, mount, is_mount = Folder.open(folder), tmp_path / "mount", os.path.ismount
+    (mount / "lost+found").mkdir(parents=True)
+    monkeypatch.setattr(os.path, "ismount", lambda path: is_mount(path) or (path / "lost+found").exists())
+    Service(site, commit_log=mount / "log").close()
+    assert f'RequiresMountsFor="{folder}" "{mount}/log"\n' in (folder / "meshjoin.service").read_text()
+    with closing(site.open_store()) as store:
+        store.put_state("said", "first")
+        if not is_running:
+            store.close()
+        away = mount.rename(tmp_path / "away")
+        mount.mkdir()
+        with pytest.raises(StoreError, match="Mount its disk"):
+            store.put_state("said", "last") if is_running else Service(site, commit_log=mount / "log")
+        assert not any(mount.iterdir())
+        away.replace(mount)
+    paths.remove(mount / "log")  # on its own disk, it is made again
+    with closing(site.open_store()) as store:
+        assert store.state("said") == "first" and (mount / "log").exists()
+
+
+def test_the_loop_feeds_the_watchdog_until_it_hangs(folder, monkeypatch):
+    monkeypatch.chdir(folder.parent)  # the name of a socket must be short
+    monkeypatch.setenv("NOTIFY_SOCKET", "notify")
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as systemd:
+        systemd.bind("notify")
+        systemd.settimeout(60)
+        with subprocess.Popen([sys.executable, "-c", HANGING, folder], stdin=subprocess.PIPE) as base:
+            try:
+                assert systemd.recv(99) == systemd.recv(99) == b"READY=1\nWATCHDOG=1"
+                base.stdin.close()
+                while systemd.recv(99) != b"hung":
+                    pass
+                systemd.settimeout(2.5)
+                with pytest.raises(TimeoutError):
+                    systemd.recv(99)
+            finally:
+                base.kill()
 
 
 @pytest.mark.parametrize("left", [(), ("base.sqlite",), ("base.sqlite", "base.commits")])

@@ -8,6 +8,7 @@
 | [base-never-returns-after-a-restore](base-never-returns-after-a-restore.md) | A restore after which the base never returned lost confirmed changes | None. |
 | [change-seen-before-it-is-safe](change-seen-before-it-is-safe.md) | A reader could see a change that a loss of the store then took back | Each change first reads the latest hundred questions. |
 | [copy-in-a-checkpoint](copy-in-a-checkpoint.md) | A run finished on a store that a `cp` had spoilt | The store is read once more at the end. |
+| [log-returns-to-the-first-disk](log-returns-to-the-first-disk.md) | With its disk unmounted, the commit log was made again on the first disk | A base waits for that disk, or for its link to be deleted. |
 | [copy-of-a-run-shares-its-mark](copy-of-a-run-shares-its-mark.md) | The store of a copy of the run passed for the run's own | One row of the store, and a new kind of entry in `resume.log`. `run.json` gains `resumed_ms`. |
 | [damage-found-by-a-request](damage-found-by-a-request.md) | A request found the store damaged, and the run went on and exited with 0 | Each such request restarts the base, and the tenth failure ends the run. |
 | [damaged-index-hides-latest](damaged-index-hides-latest.md) | One flipped bit in an index made the latest reports, and a window's revisions, wrong | As for any damage that a request finds, each `/latest` that meets it gets 500 and restarts the base. |

@@ -100,7 +100,7 @@ def restore(path: Path, folder: Path) -> Restored:
                     draft / FACTS_NAME, json.dumps(facts | {"scenario": SCENARIO_NAME}, indent=2).encode()
                 )
             else:  # the old unit would start the old folder
-                disk.put(draft / UNIT_NAME, unit_for(folder, folder.resolve().name).encode())
+                disk.put(draft / UNIT_NAME, unit_for(folder, folder.resolve().name, log).encode())
         except BaseException:
             shutil.rmtree(folder if is_new else draft, ignore_errors=True)
             raise

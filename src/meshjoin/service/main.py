@@ -1,5 +1,6 @@
 """Runs a deployment's base: its loop on this thread, and its wires and its API beside that."""
 
+import logging
 import multiprocessing
 import socket
 import sys
@@ -18,11 +19,15 @@ from meshjoin.serve.host import THREAD_SWITCH_S
 from meshjoin.serve.service import serve
 from meshjoin.serve.users import AccessWithUsers
 from meshjoin.service.credentials import server_tls
-from meshjoin.service.folder import Folder
+from meshjoin.service.folder import UNIT_NAME, Folder
 from meshjoin.service.loop import Loop
+from meshjoin.service.systemd import Watchdog, require_mounts
+from meshjoin.store.paths import share_a_disk
 from meshjoin.store.recovery import place_log
 
 WINDING_UP_S = 5.0  # for the API to save its cursors
+
+log = logging.getLogger(__name__)
 
 
 class Service:
@@ -42,7 +47,7 @@ class Service:
             if start_empty:
                 folder.open_store(may_create=True).close()
             if commit_log:
-                place_log(folder.store_path, commit_log, folder.key)
+                _move_log(folder, commit_log)
             held.enter_context(reserve_port(LOOPBACK, config.api.port))
             self._listener = held.enter_context(_listen(config.gateways.host, config.gateways.port))
             self._https = None
@@ -76,7 +81,11 @@ class Service:
                     child.kill()
 
     def _serve(self) -> None:
-        loop, stop = self._loop, threading.Event()
+        loop, stop, watchdog = self._loop, threading.Event(), Watchdog()
+
+        def is_stopping() -> bool:
+            watchdog.feed()
+            return loop.is_stopping
 
         def serve_api() -> None:
             try:
@@ -89,11 +98,19 @@ class Service:
         api = threading.Thread(target=serve_api, name="api", daemon=True)
         api.start()
         try:
-            loop.run_until(lambda: loop.is_stopping)
+            loop.run_until(is_stopping)
         finally:
             stop.set()
         give_up_s = time.monotonic() + WINDING_UP_S
         loop.run_until(lambda: not api.is_alive() or time.monotonic() > give_up_s)
+
+
+def _move_log(folder: Folder, commit_log: Path) -> None:
+    place_log(folder.store_path, commit_log, folder.key)
+    if share_a_disk(folder.store_path):
+        log.warning("%s is on the same disk as the store. Is its own mounted?", commit_log)
+    if require_mounts(folder.path / UNIT_NAME, commit_log):
+        log.info("%s now waits for the log's disk: run `systemctl daemon-reload`.", UNIT_NAME)
 
 
 def _listen(host: str, port: int) -> socket.socket:

@@ -1,28 +1,42 @@
-"""The unit that keeps a deployment's base running."""
+"""The unit that keeps a deployment's base running, and what the base tells systemd."""
 
 import getpass
 import json
+import os
+import re
+import socket
 import sys
+import time
+from contextlib import suppress
 from pathlib import Path
 
+from meshjoin import disk
 
-def unit_for(folder: Path, name: str) -> str:
-    """For this user and this interpreter. Only the base is signalled: it ends its own processes."""
-    command = " ".join(
-        map(_quoted, [sys.executable, "-P", "-m", "meshjoin.cli.main", "serve", folder.resolve()])
-    )
+WATCHDOG_S = 120  # several times the longest round that has been seen, at 400 queries
+FEED_EVERY_S = 1.0
+
+
+def unit_for(folder: Path, name: str, commit_log: Path | None = None) -> str:
+    """For this user and this interpreter. Only the base is signalled: it ends its own processes.
+
+    A start has no limit, since it may have to rebuild a season's store."""
+    words = [sys.executable, "-P", "-m", "meshjoin.cli.main", "serve", folder.resolve()]
     return f"""\
 [Unit]
 Description=meshjoin base for {_quoted(name)}
 Wants=network-online.target time-sync.target
 After=network-online.target time-sync.target
+{_mounts(folder, commit_log)}
 StartLimitIntervalSec=0
 
 [Service]
+Type=notify
 User={getpass.getuser()}
-ExecStart={command}
+ExecStart={" ".join(map(_quoted, words)).replace("$", "$$")}
 Restart=always
 RestartSec=1
+TimeoutStartSec=infinity
+WatchdogSec={WATCHDOG_S}
 KillMode=mixed
 UMask=0077
 NoNewPrivileges=yes
@@ -32,5 +46,31 @@ WantedBy=multi-user.target
 """
 
 
+def require_mounts(unit: Path, commit_log: Path) -> bool:
+    """Has the unit wait for that log's disk. Its owner's other edits stay. Returns whether it has changed."""
+    before = unit.read_text() if unit.exists() else ""
+    after = re.sub("(?m)^RequiresMountsFor=.*", lambda _: _mounts(unit.parent, commit_log), before, count=1)
+    if after != before:
+        disk.put(unit, after.encode())
+    return after != before
+
+
+class Watchdog:
+    """Fed by the base's loop, as the other threads would go on answering for one that has hung."""
+
+    def __init__(self) -> None:
+        self._address, self._feed_at_s = re.sub("^@", "\0", os.environ.get("NOTIFY_SOCKET", "")), 0.0
+
+    def feed(self) -> None:
+        if self._address and (now_s := time.monotonic()) >= self._feed_at_s:
+            self._feed_at_s = now_s + FEED_EVERY_S
+            with suppress(OSError), socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as line:
+                line.sendto(b"READY=1\nWATCHDOG=1", socket.MSG_DONTWAIT, self._address)
+
+
+def _mounts(*paths: Path | None) -> str:
+    return "RequiresMountsFor=" + " ".join(_quoted(path.resolve()) for path in paths if path)
+
+
 def _quoted(word: object) -> str:
-    return json.dumps(str(word), ensure_ascii=False).replace("%", "%%").replace("$", "$$")
+    return json.dumps(str(word), ensure_ascii=False).replace("%", "%%")

@@ -2,6 +2,7 @@
 
 The log is `base.commits`, beside `base.sqlite`. To put it on a second disk, a link takes its place, so
 whatever finds the store finds its log. A link beside the log points back, lest a copy of the folder share it.
+`base.commits.mount` says where that disk belongs, since an empty mount point looks just like a lost log.
 """
 
 import fcntl
@@ -34,6 +35,7 @@ def link_log(store_path: Path, log_path: Path) -> None:
     _require_unshared(store_path, log_path)
     remove_log(store_path)
     (link := link_of(store_path)).unlink(missing_ok=True)
+    _mount_note_of(store_path).unlink(missing_ok=True)
     if link.resolve() != log_path:
         link.symlink_to(log_path)
     disk.sync(link.parent)
@@ -48,16 +50,34 @@ def files_of_log(log_path: Path) -> list[Path]:
 
 
 def claim_log(store_path: Path) -> None:
-    """Raises UnreadableStore if the log is that of another folder."""
+    """Raises UnreadableStore if the log is that of another folder, and OSError if its disk is away."""
     if not link_of(store_path).is_symlink():
         return
     _require_unshared(store_path, log_path := log_of(store_path))
+    note = _mount_note_of(store_path)
+    noted = Path(os.fsdecode(note.read_bytes())) if note.exists() else None
+    if noted and log_path.is_relative_to(noted) and not os.path.ismount(noted):
+        raise _disk_is_away(store_path)
     if _owner_of(log_path).resolve() != store_path.resolve():
         if not log_path.parent.parent.exists():
             raise _disk_is_away(store_path)
         log_path.parent.mkdir(exist_ok=True)
         _owner_of(log_path).unlink(missing_ok=True)
         _owner_of(log_path).symlink_to(store_path.resolve())
+    if (mount := _mount_of(log_path)) not in (noted, _mount_of(store_path)):
+        disk.put(note, os.fsencode(mount))
+
+
+def share_a_disk(store_path: Path) -> bool:
+    return _mount_of(log_of(store_path)) == _mount_of(store_path)
+
+
+def _mount_of(path: Path) -> Path:
+    return next(folder for folder in path.resolve().parents if os.path.ismount(folder))
+
+
+def _mount_note_of(store_path: Path) -> Path:
+    return Path(f"{link_of(store_path)}.mount")
 
 
 def are_both_lost(store_path: Path) -> bool:
