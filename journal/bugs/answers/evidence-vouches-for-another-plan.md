@@ -45,3 +45,12 @@ A store that `26dd028` has already resumed has the new fragments in its plan, an
 windows are fetched from the logs. That may cost the innocent queries of such a store time, or a stated gap, and not a right answer. The stores of `hydrology`, `totals`, `creek` and `flags` have no stray, and kept every entry as above.
 A plan from before a wipe has strays, and so has one with a query that was refused after the survey. To pass unseen, a text's wrong fragment and its right one would each have to be another query's. An independent check built such a store, with three texts, and got the wrong answer: that stays open.
 `test_nor_if_the_mesh_also_ran_the_right_fragment_for_another_query_or_release` fails without this.
+
+**Mended at its root, by trusting none of it.** No test of the old plan can be sound, as it does not say whose each fragment was. To refuse fragments that two texts share would have closed the three-text case,
+and left two texts that were each planned as the other. So evidence with no digest now vouches for nothing, the open windows are proved again from the logs, and `base/evidence/upgrade.py` has gone, with 40 lines of the compiler.
+The readings that the base holds still count, since they do not depend on a plan.
+
+That is what failed above, because revisions replaced published totals with NULL where the logs had moved on. The migration now notes the latest report. A summary up to that one is not revised
+by an answer that has lost a source for good, nor by one that only lacks more sources. It stays as it was published: incomplete, and never called complete on the old evidence.
+The price is one fetch of the open windows at an upgrade from `fc189c9`, and that such a summary gets no revision if its missing source returns after the others' logs have wrapped.
+`test_what_a_version_with_no_digests_stored_is_proved_again` has the three texts.

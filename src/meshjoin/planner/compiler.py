@@ -1,8 +1,7 @@
 """Writes the placed blocks as the query plan that nodes hold, by appending to the one that they have."""
 
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from functools import lru_cache
-from itertools import product
 from typing import NamedTuple
 
 from meshjoin.net.dissemination import plan_room_bytes
@@ -17,7 +16,6 @@ from meshjoin.query.model import TRUE, Expr, Time
 from meshjoin.wire import plan as wire
 from meshjoin.wire.plan import Code, Column, Directory, Fragment, Mode, Peak, Record, Selection
 
-_RESULT_OF = {Mode.BAND: Matches, Mode.MATCHES: Matches, Mode.FLAGS: Flags, Mode.TOTALS: Totals}
 _encoded = lru_cache(maxsize=256, typed=True)(wire.encode)
 """A column takes milliseconds to code, and admission writes the whole plan afresh for each query."""
 
@@ -84,25 +82,6 @@ def served_by(
     return serves
 
 
-def has_fragment(workload: Workload, placement: Placement, log: bytes) -> bool:
-    """Whether a plan has ever run this block in this mode and window, however else it was placed."""
-    writer, known = _Writer(workload, log), len(wire.decode(log).fragments)
-    if writer.log != log:  # it is of other sources
-        return False
-    if placement.mode == Mode.FILTER and max(writer.ship_tables(placement.block)) < known:
-        return True
-    return any(number < known for number in writer.variants(placement))
-
-
-def has_stray_fragment(workload: Workload, blocks: Collection[Block], log: bytes) -> bool:
-    """Whether a plan has ever run something that is none of these blocks."""
-    writer, fragments = _Writer(workload, log), wire.decode(log).fragments
-    stray = set(range(len(fragments))).difference(*(writer.ship_tables(block) for block in blocks))
-    for (mode, window_ms), block in product({(each.mode, each.window_ms) for each in fragments}, blocks):
-        stray -= set(writer.variants(Placement(block, mode, window_ms=window_ms)))
-    return bool(stray)
-
-
 def plan_bytes(workload: Workload, placed: Mapping[BlockKey, Placement], round_ms: int) -> int:
     """Of the query plan for these blocks, written afresh."""
     writer = _Writer(workload, b"")
@@ -137,16 +116,6 @@ class _Writer:
         true = self._number(Code((), compile_predicate(TRUE, ())))
         tables = (self._tables.index(name) for name in block.tables)
         return tuple(self._number(Fragment(Mode.FILTER, (t,), true, (true,), wire.NO_LEAD)) for t in tables)
-
-    def variants(self, placement: Placement) -> Iterator[int]:
-        """The fragments that could stand for that block, in that mode and window."""
-        block, mode = placement.block, placement.mode
-        if mode == Mode.FILTER or isinstance(block.result, _RESULT_OF[mode]):
-            ways = product((wire.NO_LEAD, *range(len(block.tables))), (False, True), (False, True))
-            for lead, by_source, is_unfiltered in ways:
-                yield self.fragment(
-                    placement._replace(lead=lead, by_source=by_source, is_unfiltered=is_unfiltered)
-                )
 
     def fragment(self, placement: Placement) -> int:
         block, mode = placement.block, placement.mode

@@ -6,8 +6,8 @@ import pytest
 
 from meshjoin.base.catalog import queries
 from meshjoin.base.evidence.rounds import Coverage
-from meshjoin.base.evidence.upgrade import OLD_PLAN
 from meshjoin.base.results.archive import Archive
+from meshjoin.base.results.publisher import LAST_UNPROVABLE
 from meshjoin.planner.compiler import compile_plan, served_by
 from meshjoin.planner.placement import place
 from meshjoin.planner.strategy import Strategy
@@ -17,8 +17,9 @@ from meshjoin.query.model import QueryError
 from meshjoin.query.pushdown.driver import plan_query
 from meshjoin.query.sandbox import session
 from meshjoin.query.sandbox.process import CRASHED, QueryFailed
+from meshjoin.wire.messages import Hole
 from tests.support.mesh import FLASH_FLOOD, summary
-from tests.support.offline import Offline, as_tuples, workload_of
+from tests.support.offline import END_MS, START_MS, Offline, as_tuples, workload_of
 
 GAUGES = ("rain rain rain",)
 SUM = "SELECT sum(mm) FROM rain WHERE mm > 8"
@@ -74,62 +75,64 @@ def test_evidence_vouches_only_for_the_block_that_it_was_gathered_for(
     assert base.reports()[: len(confirmed)] == confirmed
 
 
-def upgraded(folder, monkeypatch, select, before, after, also_ran=False):
-    """A version with no digests has stored a batch of two of the three gauges."""
-    base, as_json = Offline(folder, GAUGES, summary("q", select)), Coverage.as_json
+def upgraded(folder, monkeypatch, select, before, cut_off=()):
+    """A version with no digests has stored a batch of two of the three gauges, and its plan. It planned only
+    the first text as `before` does. The others have that text's right fragment, and its wrong one."""
+    texts = summary("q", select), summary("right", select), summary("wrong", select.replace("> 8", "> 80"))
+    base, as_json = Offline(folder, GAUGES, *texts), Coverage.as_json
 
     def without_digests(batch):
         blocks = {key[:2]: how for key, how in batch.blocks.items()}
         results = {(key[:2], start_ms): rows for (key, start_ms), rows in batch.results.items()}
         return as_json(batch._replace(blocks=blocks, results=results))
 
-    restart_as(before, base, monkeypatch)
+    restart_as(lambda query, mesh: before(query, mesh) if query.name == "q" else query, base, monkeypatch)
     base.take_batch([1, 2])
     with monkeypatch.context() as old_version:
         old_version.setattr(Coverage, "as_json", without_digests)
+        base.step(cut_off)
         base.save()
-    queries_then = {1: base.catalog.entry(1).query}
-    queries_then |= {2: plan_query(summary("other", select), base.deployment)} if also_ran else {}
+    queries_then = {entry.record.id: entry.query for entry in base.catalog.owing}
     placed = place(base.workload, queries_then, Strategy.PATH, 60_000)
-    base.store.put_state(OLD_PLAN, compile_plan(base.workload, placed, 60_000, (), b"").log)
-    restart_as(after, base, monkeypatch)
+    base.store.put_state("plan before digests", compile_plan(base.workload, placed, 60_000, (), b"").log)
+    base.store.put_state(LAST_UNPROVABLE, b"%d" % base.store.last_report)
+    restart_as(as_it_is, base, monkeypatch)
     return base
 
 
+@pytest.mark.parametrize("before", [as_it_is, too_narrow])
 @pytest.mark.parametrize("select", [SUM, LISTING, "SELECT DISTINCT node FROM rain WHERE mm > 8"])
-def test_what_a_version_with_no_digests_stored_still_counts(tmp_path, monkeypatch, select):
-    """The logs may no longer hold those readings."""
-    base = upgraded(tmp_path, monkeypatch, select, as_it_is, as_it_is)
-    assert set(base.step()) == {3}
-    base.take_log(3)
+def test_what_a_version_with_no_digests_stored_is_proved_again(tmp_path, monkeypatch, select, before):
+    base = upgraded(tmp_path, monkeypatch, select, before)
+    for node in base.step():
+        base.take_log(node)
     base.step()
-    assert [report.status for report in base.reports()] == ["complete"] * 2
+    assert [report.status for report in base.reports()] == ["complete"] * 6
     assert all(base.rows(report) == base.truth(report) for report in base.reports())
 
 
-def test_but_not_for_a_block_of_another_kind(tmp_path, monkeypatch):
-    assert_fetched_and_right(upgraded(tmp_path, monkeypatch, SUM, as_it_is, unsummarised))
+@pytest.mark.parametrize("has_returned", [False, True])
+def test_its_totals_stay_if_the_logs_no_longer_hold_their_readings(tmp_path, monkeypatch, has_returned):
+    base = upgraded(tmp_path, monkeypatch, SUM, as_it_is, cut_off=[3])
+    published = base.reports()
+    for node in 1, 2:
+        base.intake.take_fact(node, Hole(node, START_MS, END_MS, True))
+    if has_returned:
+        base.take_log(3)
+    base.step(cut_off=[] if has_returned else [3])
+    assert base.reports() == published and len(published) == 6
 
 
-@pytest.mark.parametrize("select", [SUM, LISTING])
-def test_nor_for_one_with_other_conditions(tmp_path, monkeypatch, select):
-    assert_fetched_and_right(upgraded(tmp_path, monkeypatch, select, too_narrow, as_it_is))
-
-
-@pytest.mark.parametrize("select", [SUM, LISTING])
-def test_nor_if_the_mesh_also_ran_the_right_fragment_for_another_query_or_release(
-    tmp_path, monkeypatch, select
-):
-    base = upgraded(tmp_path, monkeypatch, select, too_narrow, as_it_is, also_ran=True)
-    assert_fetched_and_right(base)
-
-
-def test_the_verdict_is_kept_though_the_plan_and_the_version_change_again(tmp_path, monkeypatch):
-    base = upgraded(tmp_path, monkeypatch, SUM, as_it_is, as_it_is)
-    stored = list(base.store.evidence_since(0))
-    restart_as(unsummarised, base, monkeypatch)
-    restart_as(as_it_is, base, monkeypatch)
-    assert set(base.step()) == {3} and list(base.store.evidence_since(0)) == stored
+def test_or_until_their_sources_can_be_asked(tmp_path, monkeypatch):
+    base = upgraded(tmp_path, monkeypatch, SUM, as_it_is, cut_off=[3])
+    published = base.reports()
+    base.take_log(1)
+    base.step(cut_off=[2, 3])
+    assert base.reports() == published
+    base.take_log(2)
+    base.take_log(3)
+    base.step()
+    assert [report.status for report in base.reports()[6:]] == ["complete"] * 6
 
 
 @pytest.mark.parametrize(("before", "after"), [(as_it_is, unsummarised), (too_narrow, as_it_is)])

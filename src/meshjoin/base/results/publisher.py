@@ -29,6 +29,7 @@ from meshjoin.store.store import Report, Store
 from meshjoin.store.tables import Gap
 
 LEAST_LEAD_MS = 1_000  # for a window that is dearer than the one before, or a sandbox that has to start
+LAST_UNPROVABLE = "last report before digests"  # a key of the state. The evidence up to that one is void
 
 
 @dataclass(frozen=True, eq=False)
@@ -95,6 +96,7 @@ class Publisher:
         self._jobs: dict[Statement, _Job] = {}  # oldest first
         self._took_ms: dict[int, int] = {}  # by query id: from its latest first statement to the report
         self._overruns: dict[int, Overruns] = {}  # by query id
+        self._last_unprovable = int(store.state(LAST_UNPROVABLE) or 0)
 
     def lead_ms(self, entry: Entry) -> int:
         """How long before a deadline the query's statement must be submitted."""
@@ -184,6 +186,8 @@ class Publisher:
         before, record, missing = statement.previous, statement.entry.record, sorted(statement.missing)
         after_chunk = before.upto_chunk if before else 0
         is_summary, total_rows = statement.entry.query.is_summary, answer.total_rows
+        if is_summary and before and before.report <= self._last_unprovable and _is_poorer(statement, before):
+            return None
         report = Report(
             report=self._store.next_report,
             query_id=record.id,
@@ -234,6 +238,12 @@ def _answer(statement: Statement, stored: bytes | None, overruns: Overruns) -> A
         return failed(reason_for(error), is_summary, rows_before, stored)
     overruns.note_try(has_overrun=False)
     return answer
+
+
+def _is_poorer(statement: Statement, before: Report) -> bool:
+    """It lacks sources that the report had, either for good or with none to show for it."""
+    causes = [cause for node, cause in statement.missing.items() if node not in before.missing]
+    return "hole" in causes or statement.missing.keys() > set(before.missing)
 
 
 def _news(report: Report) -> tuple[object, ...]:

@@ -21,7 +21,6 @@ import numpy as np
 from meshjoin.base.catalog import Catalog, Entry
 from meshjoin.base.evidence.dossier import Dossier
 from meshjoin.base.evidence.records import letting_go
-from meshjoin.base.evidence.upgrade import give_evidence_its_digests
 from meshjoin.base.repair.needs import (
     LAST_CHANCE_SHARE,
     MANY_SOURCES,
@@ -80,7 +79,6 @@ class Windows:
         self._judged_to_ms = 0  # the start of the last open window that has had its turn
         self._answering: dict[Statement, Window] = {}
         self._seen_version, self._was_cut_off = 0, np.zeros(len(self._deployment.stations), bool)
-        give_evidence_its_digests(store, catalog, workload)
         self.dossier = Dossier(self._deployment, store, self._floor_ms(now_ms))
         self._examiner = Examiner(workload, self.dossier)
         self._forerun = Forerun(catalog, self._examiner)
