@@ -40,6 +40,7 @@ Each text's own windows are in order, which is the promise.
 
 Tried and undone: to refuse a time with no zone among times that have one. The documents say that it is UTC, and so does the summary.
 Left: a zone named only in other letters or another language is not seen, and a station's column of `+4412` loses its plus.
+Both are now asked about. The zone is found by a list of words, which cannot be whole. To refuse every title over times with no zone would be, but then a title alone would end the documented default of UTC.
 
 **Ties under a join.** Of 18 texts, three kinds with a real tie were still admitted: behind two layers of `WITH`, among the unmatched rows of an outer join, and in a lookup table with a
 column that is merely called `node`. Since `d38cd08e` they are refused, and so are six further forms.

@@ -94,3 +94,22 @@ def test_the_summary_escapes_what_the_locale_cannot_show(tmp_path):
         [sys.executable, *command.split()], cwd=tmp_path, env=ascii_only, capture_output=True
     )
     assert (done.returncode, done.stderr) == (0, b"") and rb"Temp (\xb0C)" in done.stdout
+
+
+@pytest.mark.parametrize(
+    "title",
+    [
+        "Pegel Mühle, alle Angaben in Ortszeit",
+        "Relevés en heure d\u2019été",
+        "Lluvia (hora local)",
+        "Pioggia, ora solare",
+        "Tijdzone: Nederland",
+        "Opad, czas urzędowy",
+        "Осадки, местное время",
+        "降雨量 北京时间",
+        "雨量 日本標準時",
+    ],
+)
+def test_a_title_that_speaks_of_a_zone_in_another_language_is_asked_about(tmp_path, title):
+    with pytest.raises(ScenarioError, match=r"Mill\.csv:1: .* speaks of a zone"):
+        of_the_mill(tmp_path, f"{title}\n{HEADER}{TIPS}")

@@ -85,6 +85,20 @@ def test_a_stray_word_among_numbers_is_refused_unless_the_column_is_text(tmp_pat
     assert static(scenario, "altitude") == ["97.8", "about 100", "3"]
 
 
+def test_a_plus_sign_that_may_begin_a_telephone_number_is_asked_about(tmp_path):
+    stations = with_column("phone", "", "+4412", "+4413")
+    with pytest.raises(ScenarioError, match=r"csv:3: phone is '\+4412'.* --text phone"):
+        imported(tmp_path, stations, MM)
+    scenario, _ = imported(tmp_path, stations, MM, text=["phone"])
+    assert static(scenario, "phone") == [None, "+4412", "+4413"]
+
+
+@pytest.mark.parametrize("heights", [("+3", "-2", "0"), ("+3", "+2.5", "+1")])
+def test_a_plus_sign_beside_a_minus_or_a_point_is_a_sign(tmp_path, heights):
+    scenario, _ = imported(tmp_path, with_column("bank_m", *heights), MM)
+    assert static(scenario, "bank_m") == [Decimal(height) for height in heights]
+
+
 @pytest.mark.parametrize("names", [("1.1", "1.10", "1.0001"), ("007", "7", "08"), ("+1", "1", "2")])
 def test_names_that_look_like_numbers_are_kept_to_the_letter(tmp_path, names):
     stations = TWO_GAUGES.replace("Office", names[0]).replace("Mill", names[1]).replace("Ridge", names[2])

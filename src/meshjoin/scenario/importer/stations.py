@@ -149,6 +149,10 @@ def _column(listed: StationList, name: str, sources: Sources, remarks: Remarks) 
     if any(isinstance(value, str) for value in values):
         remarks.note(f"{sources.stations}: {name} is text, because it has codes such as 007")
         return as_text
+    plus = next((at for at, cell in enumerate(cells) if cell.startswith("+")), None)
+    if plus is not None and not set("-.") & set("".join(cells)):
+        problem = f"{name} is {written[plus]!r}, which may be a number or a code"
+        raise rows[plus].error(f"{problem}. Take out the plus signs, or give --text {name}")
     if merged := merged_codes(cells):
         remarks.note(f"{sources.stations}: {name} is text, because it has both {merged}")
         return as_text

@@ -29,6 +29,19 @@ _MENTION = re.compile(
     r"|(?:Africa|America|Asia|Atlantic|Australia|Europe|Indian|Pacific|US)/[A-Za-z_/]+"
     rf"|{'|'.join(name for name in _HOURS_EAST if name != 'Z')})(?![A-Za-z0-9])"
 )
+# How titles speak of a clock that is not UTC, and of a zone that they leave unnamed.
+_LOCAL_TIME = (
+    r"(?:local|summer|winter|daylight(?: saving)?) time|(?:orts|lokal|sommer|winter|normal)zeit"
+    r"|(?:lokale?|gesetzliche) (?:zeit|tijd|tid)|(?:zomer|winter)tijd|(?:somm[ae]r|vinter|normal)tid"
+    r"|heure (?:locale|légale|d.été|d.hiver)|h?or(?:a|[aá]rio) (?:local|legal|solar|oficial|de ver[aã])"
+    r"|czas (?:lokalny|letni|zimowy|urzędowy)|(?:místní|letní) čas|yerel saat|waktu setempat"
+    r"|(?:местное|московское) время|місцевий час|(?:北京|当地|本地)时间|(?:現地|當地|日本)時間|標準時"
+    r"|현지 ?시간|표준시|توقيت"
+)
+_SOME_ZONE = (
+    r"time ?zone|standard time|zeitzone|tijdzone|tids?[sz]on|fuseau|[fh]uso h?or[aá]rio|zona horaria"
+    r"|strefa czasowa|časové pásmo|saat dilimi|zona waktu|часов(?:ой|ий) пояс|时区|時區|タイムゾーン|시간대"
+)
 EXAMPLES = "such as Europe/London, +01:00 or UTC"
 
 
@@ -40,7 +53,7 @@ def zone_in(text: str) -> str:
 def other_zone_in(text: str) -> str:
     """The first that is not UTC, or else words that speak of such a zone."""
     mentions = _MENTION.findall(text)
-    words = "(?:local|summer) time" if mentions else "time ?zone|(?:local|standard|summer) time"
+    words = _LOCAL_TIME if mentions else f"{_LOCAL_TIME}|{_SOME_ZONE}"
     others = [each for each in mentions if zone_named(each) != UTC]
     return next(iter([*others, *re.findall(words, text, re.IGNORECASE)]), "")
 
