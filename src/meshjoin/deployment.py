@@ -177,6 +177,32 @@ class History:
 
 
 @dataclass(frozen=True)
+class Fleet:
+    """Every state that a station has had. Versions are in the same sequence as those of lookup tables."""
+
+    first: tuple[Station, ...]
+    first_tables: int  # how many
+    changes: tuple[tuple[int, Station], ...] = ()  # oldest first, each with its version
+    version: int = 0
+    """Of the last change that has happened."""
+
+    @cached_property
+    def enrolled(self) -> tuple[Station, ...]:
+        """Those that there have been so far, by index."""
+        happened = (station for version, station in self.changes if version <= self.version)
+        return tuple({station.node: station for station in (*self.first, *happened)}.values())
+
+    @property
+    def stations(self) -> tuple[Station, ...]:
+        """With a blank for each that is added later, so that arrays are as long in every version."""
+        stations = {station.node: station for station in self.enrolled}
+        for _, later in self.changes:
+            blank = replace(later, static=dict.fromkeys(later.static), is_absent=True)
+            stations.setdefault(later.node, blank)
+        return tuple(stations.values())
+
+
+@dataclass(frozen=True)
 class Deployment:
     """The base comes first in `stations`. Arrays are indexed by that order: see `registry`."""
 
@@ -184,9 +210,10 @@ class Deployment:
     stations: tuple[Station, ...]
     history: Mapping[str, History] = field(default_factory=dict)
     lookups: Mapping[str, Lookup] = field(default_factory=dict)
+    changed_fleet: Fleet | None = field(default=None, repr=False)
 
     def __post_init__(self) -> None:
-        radio, stations = self.settings.radio, self.stations
+        radio, stations = self.settings.radio, self.fleet.first
         away_m = [math.hypot(each.x - stations[0].x, each.y - stations[0].y) for each in stations[1:]]
         near = sum(each <= radio.range_m for each in away_m)
         least_us = max(CROWD_US, CROWD_FULL_FRAMES * radio.airtime_us(radio.payload_bytes))
@@ -194,6 +221,18 @@ class Deployment:
         is_crowd = least_us < near * radio.usual_airtime_us <= most_us and max(away_m) <= 2 * radio.range_m
         if (crowd := near * is_crowd) != self.settings.crowd:
             object.__setattr__(self, "settings", replace(self.settings, crowd=crowd))
+
+    @cached_property
+    def fleet(self) -> Fleet:
+        return self.changed_fleet or Fleet(self.stations, len(self.settings.tables))
+
+    def as_of(self, version: int) -> "Deployment":
+        """With the fleet that there was once that version had been loaded."""
+        version = max((each for each, _ in self.fleet.changes if each <= version), default=0)
+        if version == self.fleet.version:
+            return self
+        fleet = replace(self.fleet, version=version)
+        return replace(self, stations=fleet.stations, changed_fleet=fleet)
 
     @cached_property
     def registry(self) -> Registry:
@@ -218,4 +257,4 @@ class Deployment:
 
     def battery_j(self, station: Station) -> float:
         """A `battery_j` column in nodes.csv gives nodes unequal batteries."""
-        return float(station.static.get("battery_j") or self.settings.hardware.battery_j)
+        return float(station.fitted_j or station.static.get("battery_j") or self.settings.hardware.battery_j)

@@ -20,6 +20,12 @@ class Station:
     x: int
     y: int
     static: Mapping[str, StaticValue] = field(default_factory=dict)
+    is_absent: bool = field(default=False, repr=False)
+    """From this version of the fleet: it has been retired, or has yet to be added."""
+    fitted_ms: int = field(default=0, repr=False)
+    """When its battery was new, if that is later than the mesh."""
+    fitted_j: int = field(default=0, repr=False)
+    """What that held, if not the same as its first."""
 
 
 class Registry:

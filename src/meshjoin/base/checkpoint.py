@@ -15,7 +15,7 @@ from meshjoin.store.store import Store, StoreError
 class Checkpoint:
     def __init__(self, store: Store, knowledge: MeshKnowledge, inbox: Inbox, radio: Gateway) -> None:
         self._store, self._knowledge, self._inbox, self._radio = store, knowledge, inbox, radio
-        self._frames_before = self.stored_frames
+        self.frames_before = self.stored_frames
 
     @property
     def frames(self) -> tuple[int, int]:
@@ -36,7 +36,7 @@ class Checkpoint:
             store.put_state("parents", known.controller.parent)
             store.put_state("unplaced", known.controller.reconciler.state(now_ms))
             store.put_state("harsh air", known.monitor.air.state)
-            store.put_state("frames", list(map(sum, zip(self._frames_before, self.frames, strict=True))))
+            store.put_state("frames", list(map(sum, zip(self.frames_before, self.frames, strict=True))))
             if joined:
                 store.add_batches(min(joined).start_ms, known.round.end_ms, pack_batches(joined))
             if not topology.is_saved and not known.repair.is_calling_roll:

@@ -68,6 +68,7 @@ def _describe_nodes(deployment: Deployment, overview: Overview) -> list[dict[str
             "days_left": round(float(gauges.days_left[i]), 1),
         }
         for i, station in enumerate(stations[1:], start=1)
+        if not station.is_absent
     ]
 
 

@@ -3,15 +3,18 @@
 It builds the parts, and hands each event to the one that it concerns. `Cycle` has what happens in a round.
 """
 
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
 from meshjoin.base.catalog import Catalog, Decision, Orders
+from meshjoin.base.catalog.fleet import with_changes
 from meshjoin.base.checkpoint import Checkpoint
 from meshjoin.base.control.controller import Controller
 from meshjoin.base.control.runner import Delayed, Subprocess
 from meshjoin.base.cycle import BUSY_STEP_MS, Cycle
 from meshjoin.base.desk import Desk
+from meshjoin.base.evidence.heirs import Heirs
 from meshjoin.base.evidence.intake import Intake
 from meshjoin.base.evidence.subscriptions import Subscriptions
 from meshjoin.base.explanation import InAnotherProcess, InThisProcess
@@ -53,14 +56,30 @@ class Base:
         leg: int = 0,
     ) -> None:
         """One that is not `durable` runs in virtual time: it does all on its loop, and syncs no disk."""
+        self.store = Store(store_path, durable, now_ms, key, given_out, leg, deployment.settings.time_of)
+        self.deployment, self._strategy, self._durable = deployment, strategy, durable
+        self._connect: Connect = connect
+        self._build(now_ms)
+
+    def rebuild(self, now_ms: int) -> None:
+        """For the fleet that the store now holds, since every part has arrays of its size. The store and the
+        gateway stay. If this raises, the base is of no more use."""
+        warnings, frames_before = self.desk.host_warnings, self._checkpoint.frames_before
+        self._close_parts()
+        self._build(now_ms)
+        self.desk.host_warnings, self._checkpoint.frames_before = warnings, frames_before
+
+    def _build(self, now_ms: int) -> None:
+        store, strategy, durable = self.store, self._strategy, self._durable
+        self.deployment = deployment = with_changes(self.deployment, store.table_versions())
         settings, size = deployment.settings, len(deployment.stations)
-        self._deployment, timing = deployment, Timing.of(settings)
-        self.store = store = Store(store_path, durable, now_ms, key, given_out, leg, settings.time_of)
+        timing = Timing.of(settings)
         self.workload = workload = Workload(deployment)
         self.catalog = Catalog(deployment, store)
         self._workers: Workers = OnThreads() if durable else AtOnce()
-        publisher = Publisher(store, self.catalog, self._workers)
+        self._publisher = publisher = Publisher(store, self.catalog, self._workers)
         self.windows = Windows(workload, store, self.catalog, publisher, now_ms)
+        self.windows.dossier.bequeath(Heirs(self.catalog.owing if deployment.changed_fleet else ()))
         subscriptions = Subscriptions(self.windows.dossier.ledger.anything, is_first_life=now_ms == 0)
         runner = Subprocess(deployment) if durable else Delayed(workload)
         self.controller = Controller(workload, store, self.catalog, Strategy(strategy), runner, subscriptions)
@@ -69,7 +88,8 @@ class Base:
         self.monitor = Monitor(self.topology, size)
         self.monitor.air.resume(now_ms, store.state("harsh air"))
         self.batteries = Batteries(deployment, store.state("batteries"))
-        radio = connect(self.controller.log, self._note_later_life)
+        radio = self._connect(self.controller.log, self._note_later_life)
+        self._connect = lambda *_: radio
         round_, controller, monitor = Round(timing, size), self.controller, self.monitor
         self.repair = repair = Repair(workload, round_, controller, monitor, self.batteries, radio, now_ms)
         knowledge = MeshKnowledge(round_, controller, monitor, self.batteries, repair)
@@ -141,11 +161,20 @@ class Base:
     def scrub(self) -> None:
         self.store.scrub()
 
+    def save(self, now_ms: int) -> None:
+        """All that a rebuilt base would otherwise ask the mesh for again. Raises StoreError."""
+        self._checkpoint.save(now_ms)
+        self._publisher.submit(now_ms, [], replace(self.windows.dossier.unsaved(), floor_ms=0))
+        self.windows.dossier.mark_saved()
+
     def close(self) -> None:
+        self._close_parts()
+        self.store.close()
+
+    def _close_parts(self) -> None:
         self.desk.close()
         self.controller.close()
         self._workers.close()
-        self.store.close()
 
     def step(self, now_ms: int) -> None:
         """Due at `step_at_ms`. An early call does nothing."""
@@ -157,8 +186,8 @@ class Base:
 
     def on_arrival(self, now_ms: int, neighbour: int, arrival: Arrival) -> None:
         """The gateway has heard that node."""
-        if neighbour in self._deployment.index_of:
-            self._inbox.take(now_ms, self._deployment.index_of[neighbour], arrival)
+        if neighbour in self.deployment.index_of:
+            self._inbox.take(now_ms, self.deployment.index_of[neighbour], arrival)
 
     def on_unreached(self, now_ms: int, broken: Broken) -> None:
         """The gateway has given a neighbour up."""

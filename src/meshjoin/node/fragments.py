@@ -10,7 +10,7 @@ from functools import lru_cache, partial
 from itertools import product
 from typing import Any, NamedTuple
 
-from meshjoin.deployment import Settings, Values
+from meshjoin.deployment import MAX_NODE_ID, Settings, Values
 from meshjoin.net.timing import next_multiple
 from meshjoin.query.code import Predicate, Program, Row, row_lengths
 from meshjoin.wire import plan as records
@@ -50,7 +50,7 @@ class Operand(NamedTuple):
 class _Pairs:
     """The pairs of sources that pass one static predicate."""
 
-    def __init__(self, program: bytes, statics: tuple[Row, ...], sides: tuple[range, ...]) -> None:
+    def __init__(self, program: bytes, statics: tuple[Row, ...], sides: tuple[Row, ...]) -> None:
         self._holds, self._statics, self._sides = Predicate(program).holds, statics, sides
         self._partners: dict[int, dict[int, int]] = defaultdict(dict)  # by side, then by source
 
@@ -59,6 +59,7 @@ class _Pairs:
         if source not in self._partners[side]:
             holds, rows, own = self._holds, self._statics, self._statics[source]
             others = self._sides[1 - side] if len(self._sides) == 2 else (source,)
+            others = others if source in self._sides[side] else ()  # it is not of this fragment's fleet
             found = (
                 (o for o in others if holds(rows[o], own))
                 if side
@@ -73,8 +74,10 @@ _pairs = lru_cache(maxsize=256)(_Pairs)
 
 def _check(plan: records.QueryPlan, shapes: tuple[Shape, ...]) -> None:
     """A plan stays in the flash, so one that could crash a node would do so again at every boot."""
-    round_ms, numbers, peaks = plan.selection
-    sound = [0 < round_ms <= LONGEST_ROUND_MS, len(plan.directory.nodes) == len(shapes)]
+    (round_ms, numbers, peaks), (nodes, more_tables, more_sources) = plan.selection, plan.directory
+    sound = [0 < round_ms <= LONGEST_ROUND_MS, len(nodes) + len(more_tables) == len(shapes)]
+    sound += [min(table) > 0 for table in more_tables]
+    sound += [0 <= node <= MAX_NODE_ID and 0 <= table < len(shapes) for node, table in more_sources]
     sound += [round_ms % peak.pane_ms == 0 and shapes[peak.table].columns == 1 for peak in peaks]
     for fragment in (plan.fragments[number] for number in numbers):
         columns, window_ms = [shapes[table].columns for table in fragment.tables], fragment.window_ms
@@ -104,7 +107,9 @@ class Fragments:
     def __init__(self, log: bytes, shapes: tuple[Shape, ...]) -> None:
         """Raises Malformed."""
         try:
-            _check(plan := records.decode(log), shapes)
+            nodes, more_tables, _ = (plan := records.decode(log)).directory
+            shapes = (*shapes[: len(nodes)], *(Shape(ms, columns) for ms, columns in more_tables))
+            _check(plan, shapes)
             self._load(plan, shapes)
         except (ValueError, IndexError, ZeroDivisionError) as error:
             raise Malformed("the plan does not hold together") from error
@@ -119,18 +124,17 @@ class Fragments:
 
     def _load(self, plan: records.QueryPlan, shapes: tuple[Shape, ...]) -> None:
         self.checksum, self.round_ms = plan.checksum, plan.selection.round_ms
-        self.nodes = [node for nodes in plan.directory.nodes for node in nodes]
+        self.nodes = [node for node, _ in records.sources_of(plan.directory)]
         self.size = len(self.nodes)
         self.number_of = {node: number for number, node in enumerate(self.nodes)}
-        self.table_of = [table for table, nodes in enumerate(plan.directory.nodes) for _ in nodes]
+        self.table_of = [table for _, table in records.sources_of(plan.directory)]
         self.peaks = {peak.table: peak for peak in plan.selection.peaks}
         self.running = {number: plan.fragments[number] for number in plan.selection.fragments}
         self._shapes = [
             Shape(self.peaks[t].pane_ms, 1, True) if t in self.peaks else s for t, s in enumerate(shapes)
         ]
-        ends = [sum(map(len, plan.directory.nodes[:table])) for table in range(len(shapes) + 1)]
-        spans = [range(ends[table], ends[table + 1]) for table in range(len(shapes))]
-        self._sources_of = [(1 << span.stop) - (1 << span.start) for span in spans]  # by table
+        first = (1 << sum(map(len, plan.directory.nodes))) - 1
+        self._sources_of = [records.sources_in(plan.directory, (t,)) for t in range(len(shapes))]  # by table
         statics = lru_cache(partial(_statics, plan, self.size))
 
         def function(number: int, is_predicate: bool = True) -> Function:
@@ -149,7 +153,8 @@ class Fragments:
         ]
         self._pairs, self._own, self.joint, self.terms, self.groups, self._among = {}, {}, {}, {}, {}, {}
         for number, fragment in self.running.items():
-            static, sides = plan.codes[fragment.static], tuple(spans[table] for table in fragment.tables)
+            static, present = plan.codes[fragment.static], first ^ fragment.toggled
+            sides = tuple(tuple(members(self._sources_of[table] & present)) for table in fragment.tables)
             self._pairs[number] = _pairs(static.program, tuple(statics(static.columns)), sides)
             for side, table in enumerate(fragment.tables):
                 self._roles[table].append(Role(number, side, fragment))

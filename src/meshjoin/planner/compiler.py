@@ -5,6 +5,7 @@ from functools import lru_cache
 from typing import NamedTuple
 
 from meshjoin.net.dissemination import plan_room_bytes
+from meshjoin.planner.amendments import copying, directory_of, extending
 from meshjoin.planner.placement import BlockKey, Placement
 from meshjoin.planner.placement import peaks as peaks_for
 from meshjoin.planner.workload import Workload
@@ -14,7 +15,9 @@ from meshjoin.query.join import Join
 from meshjoin.query.logical import Block, Flags, Matches, Query, Totals
 from meshjoin.query.model import TRUE, Expr, Time
 from meshjoin.wire import plan as wire
+from meshjoin.wire.amendments import Amendment
 from meshjoin.wire.plan import Code, Column, Directory, Fragment, Mode, Peak, Record, Selection
+from meshjoin.wire.sets import members
 
 _encoded = lru_cache(maxsize=256, typed=True)(wire.encode)
 """A column takes milliseconds to code, and admission writes the whole plan afresh for each query."""
@@ -50,6 +53,8 @@ def _compile(
     room_bytes = plan_room_bytes(workload.deployment.settings.hardware.flash_bytes)
     for log, is_minimal in ((previous, False), (b"", False), (b"", True)):
         writer = _Writer(workload, log)
+        if workload.deployment.changed_fleet and not is_minimal:
+            writer.write_by_copying([each for _, each in placed])
         serves = {
             key: writer.ship_tables(each.block) if is_minimal else (writer.fragment(each),)
             for key, each in placed
@@ -67,7 +72,7 @@ def served_by(
     """The blocks whose very fragments an earlier plan runs, on readings thinned no more than they allow.
     None if it is of other sources."""
     writer, (round_ms, running, thinned) = _Writer(workload, log), wire.decode(log).selection
-    if writer.log != log:
+    if not writer.log.startswith(log):
         return None
     tables, serves = list(workload.deployment.settings.tables), dict[BlockKey, tuple[int, ...]]()
     for key, each in placed.items():
@@ -94,12 +99,16 @@ class _Writer:
 
     def __init__(self, workload: Workload, log: bytes) -> None:
         self._workload, self._tables = workload, list(workload.deployment.settings.tables)
-        stations = workload.deployment.stations
-        directory = Directory(tuple(tuple(stations[i].node for i in table) for table in workload.directory))
+        self._directory = directory = directory_of(workload)
         plan = wire.decode(log) if log else None
-        plan = plan if plan and plan.directory == directory else None
+        plan = plan if plan and extending(plan.directory, directory) is not None else None
         self.log = bytearray(log if plan else wire.encode(directory))
+        self.log += extending(plan.directory if plan else Directory(directory.nodes), directory) or b""
         self._selection = plan and plan.selection
+        self._learn(self._so_far() if plan and plan.directory != directory else plan)
+
+    def _learn(self, plan: wire.QueryPlan | None) -> None:
+        self._toggled = plan.toggled if plan else 0
         lists: tuple[Sequence[Record], ...] = (
             (plan.columns, plan.codes, plan.fragments) if plan else ([], [], [])
         )
@@ -107,6 +116,8 @@ class _Writer:
             kind: {record: number for number, record in enumerate(records)}
             for kind, records in zip((Column, Code, Fragment), lists, strict=True)
         }
+        # Copies may turn out alike, so there can be more than `_numbers` has.
+        self._counts: dict[type, int] = dict(zip(self._numbers, map(len, lists), strict=True))
 
     def select(self, selection: Selection) -> None:
         if selection != self._selection:
@@ -115,7 +126,9 @@ class _Writer:
     def ship_tables(self, block: Block) -> tuple[int, ...]:
         true = self._number(Code((), compile_predicate(TRUE, ())))
         tables = (self._tables.index(name) for name in block.tables)
-        return tuple(self._number(Fragment(Mode.FILTER, (t,), true, (true,), wire.NO_LEAD)) for t in tables)
+        return tuple(
+            self._over(block, Fragment(Mode.FILTER, (t,), true, (true,), wire.NO_LEAD)) for t in tables
+        )
 
     def fragment(self, placement: Placement) -> int:
         block, mode = placement.block, placement.mode
@@ -138,13 +151,44 @@ class _Writer:
             fragment = fragment._replace(
                 terms=tuple((t.fold, self._code(join, t.expr)) for t in result.terms)
             )
+        return self._over(block, fragment)
+
+    def write_by_copying(self, placements: Sequence[Placement]) -> None:
+        """Their fragments, fleet by fleet, each as a copy of an earlier one if there is any like it."""
+        for fleet in sorted({each.block.fleet for each in placements}):
+            own, plain = (
+                [each for each in placements if each.block.fleet == fleet],
+                _Writer(self._workload, b""),
+            )
+            for each in own:
+                plain.fragment(each)
+            if amendment := copying(self._so_far(), plain._so_far(), self._workload.toggled(fleet)):
+                self.log += wire.encode(amendment)
+                self._learn(self._so_far())
+            for each in own:
+                self.fragment(each)
+
+    def _so_far(self) -> wire.QueryPlan:
+        return wire.decode(bytes(self.log) + wire.encode(Selection(0, ())))
+
+    def _over(self, block: Block, fragment: Fragment) -> int:
+        """The sources of that block's fleet."""
+        if not self._workload.deployment.changed_fleet:
+            return self._number(fragment)
+        toggled, own = self._workload.toggled(block.fleet), wire.sources_in(self._directory, fragment.tables)
+        fragment = fragment._replace(toggled=toggled & own)
+        if fragment not in self._numbers[Fragment] and (toggled ^ self._toggled) & own:
+            self.log += wire.encode(Amendment(toggled=tuple(members(toggled ^ self._toggled))))
+            self._toggled = toggled
         return self._number(fragment)
 
     def _keys(self, join: Join, result: Flags | Totals, by_source: bool) -> tuple[int, ...]:
         if isinstance(result, Flags):
             return ()
         if by_source or "node" in result.keys:
-            return (self._number(Column(tuple(range(len(self._workload.station_of))))),)
+            enrolled = len(self._workload.as_of(join.block.fleet).fleet.enrolled)
+            numbered = enumerate(self._workload.station_of.tolist())
+            return (self._number(Column(tuple(source * (index < enrolled) for source, index in numbered))),)
         return tuple(self._column(join, name) for name in result.keys)
 
     def _code(self, join: Join, expr: Expr) -> int:
@@ -159,7 +203,8 @@ class _Writer:
     def _number(self, record: Record) -> int:
         numbers: dict = self._numbers[type(record)]
         if record not in numbers:
-            numbers[record] = len(numbers)
+            numbers[record] = self._counts[type(record)]
+            self._counts[type(record)] += 1
             self.log += _encoded(record)
         return numbers[record]
 

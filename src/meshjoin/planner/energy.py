@@ -65,4 +65,5 @@ def days_left(deployment: Deployment, radio_mw: np.ndarray, used_j: np.ndarray |
     drain_mw = np.maximum(radio_mw + deployment.settings.hardware.idle_mw, 1e-9)
     days = np.maximum(battery_j - used_j, 0) * 1000 / drain_mw / 86_400
     days[BASE] = np.inf
+    days[[station.is_absent for station in deployment.stations]] = np.inf
     return days

@@ -17,6 +17,7 @@ from meshjoin.wire.band import Band
 
 REMEMBERED_BLOCKS = 512
 REMEMBERED_SETS = 1_024  # of joins. After wide damage, nearly every source is lacking in a set of its own
+REMEMBERED_FLEETS = 16
 CURVE_BITS = 12
 
 
@@ -24,6 +25,8 @@ class Workload:
     def __init__(self, deployment: Deployment) -> None:
         self.deployment = deployment
         self.season = Season(deployment)
+        self.as_of = lru_cache(REMEMBERED_FLEETS)(deployment.as_of)
+        self.toggled = lru_cache(REMEMBERED_FLEETS)(self._toggled)
         self.join = lru_cache(REMEMBERED_BLOCKS)(self._join)
         self.profile = lru_cache(REMEMBERED_BLOCKS)(self._profile)
         self.pair_lengths_m = lru_cache(REMEMBERED_BLOCKS)(self._pair_lengths_m)
@@ -32,8 +35,9 @@ class Workload:
 
     @cached_property
     def directory(self) -> list[list[int]]:
-        """For each table, its stations along a Hilbert curve, so that near sources have near numbers."""
-        places = positions(self.deployment)
+        """For each table, its stations along a Hilbert curve, so that near sources have near numbers.
+        Those that were added follow, and no change of the fleet moves any."""
+        places = np.array([(each.x, each.y) for each in self.deployment.fleet.first], np.int64)
         places = places - places.min(axis=0)
         x, y = (places * ((1 << CURVE_BITS) - 1) // max(places.max(), 1)).T
         distance = np.zeros(len(x), np.int64)
@@ -43,12 +47,23 @@ class Workload:
             x, y = np.where(right > up, last - x, x), np.where(right > up, last - y, y)
             x, y = np.where(up, x, y), np.where(up, y, x)
         stations, order = self.deployment.stations, np.argsort(distance, kind="stable").tolist()
+        order += range(len(order), len(stations))
         return [[i for i in order if stations[i].kind == table] for table in self.deployment.settings.tables]
 
     @cached_property
     def station_of(self) -> np.ndarray:
         """By a source's number in the directory."""
-        return np.array([station for table in self.directory for station in table], int)
+        first = len(self.deployment.fleet.first)
+        stations = [station for table in self.directory for station in table]
+        return np.array(sorted(stations, key=lambda station: max(station, first - 1)), int)
+
+    def _toggled(self, fleet: int) -> int:
+        """The sources by which that version differs from the first, as in `Fragment.toggled`."""
+        if not fleet:
+            return 0
+        stations, first = self.as_of(fleet).stations, len(self.deployment.fleet.first)
+        numbered = enumerate(self.station_of.tolist())
+        return sum(1 << source for source, index in numbered if stations[index].is_absent == (index < first))
 
     def cautious_profile(self, block: Block) -> Profile:
         """The past season's, or with no history the worst."""
@@ -59,7 +74,7 @@ class Workload:
         return np.hypot(*(places[join.left] - places[join.right]).T)
 
     def _join(self, block: Block) -> Join:
-        return Join(block, self.deployment)
+        return Join(block, self.as_of(block.fleet))
 
     def _profile(self, block: Block) -> Profile:
         return self.season.profile(self.join(block))

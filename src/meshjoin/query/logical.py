@@ -92,6 +92,7 @@ class Block:
     result: Matches | Flags | Totals
     derived: tuple[Derived, ...] = ()
     digest: str = field(init=False, repr=False, compare=False)  # of all the above, the same in every process
+    fleet: int = field(default=0, repr=False)  # the version whose stations it is about
 
     def __post_init__(self) -> None:
         object.__setattr__(self, "digest", blake2s(repr(self).encode(), digest_size=8).hexdigest())

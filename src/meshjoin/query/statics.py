@@ -26,13 +26,15 @@ class StaticColumn(NamedTuple):
 
 
 class Statics:
-    def __init__(self, stations: tuple[Station, ...]) -> None:
+    def __init__(self, stations: tuple[Station, ...], later: int = 0) -> None:
+        """`later` stations have yet to be added. They are NULL, and have no say in any code."""
         rows = [{**s.static, "node": s.node, "kind": s.kind, "x": s.x, "y": s.y} for s in stations]
         names = dict.fromkeys(["node", "kind", "x", "y", *(name for row in rows for name in row)])
         texts = {name for row in rows for name, value in row.items() if isinstance(value, str)}
         self.dictionary = tuple(sorted({str(row[name]) for row in rows for name in texts & row.keys()}))
+        rows += [{}] * later
         self.columns = {name: self._encode([row.get(name) for row in rows], name in texts) for name in names}
-        self._kinds = np.array([station.kind for station in stations])
+        self._kinds = np.array(["" if each.is_absent else each.kind for each in stations] + [""] * later)
         self._arrays: dict[str, np.ndarray] = {}
         self._bounds: dict[tuple[str, str], tuple[int, int] | None] = {}
 
@@ -41,7 +43,10 @@ class Statics:
         if not derived:
             return self
         extended = copy(self)
-        extended._arrays = self._arrays | {each.name: np.array(each.values, np.int64) for each in derived}
+        extended._arrays = self._arrays | {
+            each.name: np.pad(np.array(each.values, np.int64), (0, len(self._kinds) - len(each.values)))
+            for each in derived
+        }
         return extended
 
     def code_of(self, text: str) -> int:
@@ -84,6 +89,7 @@ def statics_of(deployment: Deployment) -> Statics:
     """Built once for a deployment (which is frozen, but not hashable), and freed with it."""
     key = id(deployment)
     if key not in _by_deployment:
-        _by_deployment[key] = Statics(deployment.stations)
+        enrolled = deployment.fleet.enrolled
+        _by_deployment[key] = Statics(enrolled, len(deployment.stations) - len(enrolled))
         weakref.finalize(deployment, _by_deployment.pop, key)
     return _by_deployment[key]

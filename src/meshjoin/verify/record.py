@@ -25,6 +25,7 @@ Integers = NDArray[np.int64]
 Mask = NDArray[np.bool_]
 
 EVERYONE = -1  # the addressee of a broadcast
+FLEET = "nodes"  # the name under which tables.json has changes of the fleet
 
 
 class Gap(NamedTuple):
@@ -123,6 +124,7 @@ class Record:
         int | None, list[int]
     ]  # by query id: the windows that its readers lacked at a wipe
     outlived_wipe: frozenset[int | None]  # the ids of the queries that owe their windows, even if dropped
+    first_fleet: list[int] | None = None  # the nodes that the base knew at first, if not all
 
     @cached_property
     def tables(self) -> list[dict[str, Any]]:
@@ -131,7 +133,7 @@ class Record:
 
     def lookups(self, version: int) -> dict[str, Lookup]:
         """The tables that operators had loaded by then, by their names in lower case."""
-        loaded = (entry for entry in self.tables if entry["version"] <= version)
+        loaded = (entry for entry in self.tables if entry["version"] <= version and entry["name"] != FLEET)
         return {entry["name"].lower(): Lookup.of_json(entry["lookup"]) for entry in loaded}
 
     def rows(self, query: str) -> list[pa.Table]:
@@ -203,6 +205,7 @@ def read_record(folder: Path) -> Record:
         },
         owed_again_ms=owed_again_ms,
         outlived_wipe=outlived_wipe,
+        first_fleet=run.get("first_fleet"),
     )
 
 

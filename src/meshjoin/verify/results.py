@@ -10,6 +10,7 @@ import pyarrow.compute as pc
 
 from meshjoin.scenario.model import Scenario
 from meshjoin.verify import failures, naming, summaries, tables, windows
+from meshjoin.verify.fleet import changed_tables, stations_at
 from meshjoin.verify.outages import Outages
 from meshjoin.verify.question import NotAQuestion
 from meshjoin.verify.record import Frames, Record, Report
@@ -27,7 +28,7 @@ class ResultCheck:
     ) -> None:
         self._record, self._outages, self._threads = record, outages, threads
         self._scenario, self._deployment = scenario, scenario.deployment
-        self._tables_version = 0
+        self._tables_version = 0 if record.first_fleet is None else -1
         self._truth = Truth(scenario, record.saved, threads)
         moments_ms = {report.reported_at for report in record.reports}
         self._word = word_at_base(frames, len(self._deployment.stations), moments_ms)
@@ -36,6 +37,7 @@ class ResultCheck:
     def check(self, history: History) -> Iterator[Violation]:
         record, settings = self._record, self._deployment.settings
         judged = [report for version in history.versions for report in version.reports]
+        changed = changed_tables(self._deployment, record)
         yield from history.violations
         yield from windows.check_publication(record, judged, settings.finish_ms, self._outages)
         for name in record.queries_with_rows():
@@ -48,7 +50,7 @@ class ResultCheck:
             yield from windows.check_deadlines(version, settings, self._outages)
             self._use_tables(version.tables_version)
             try:
-                yield from tables.check_tables(version, record)
+                yield from tables.check_tables(version, record, changed)
                 yield from self._check_answers(self._truth.meaning_of(version.question), version)
             except NotAQuestion as error:
                 detail = f"{version.question.name} was admitted, but has no true answer: {error}"
@@ -61,7 +63,9 @@ class ResultCheck:
             kept = {
                 name: each for name, each in self._deployment.lookups.items() if name.lower() not in loaded
             }
-            scenario = replace(self._scenario, deployment=replace(self._deployment, lookups=kept | loaded))
+            stations = stations_at(self._deployment, self._record, version)
+            deployment = replace(self._deployment, stations=stations, lookups=kept | loaded)
+            scenario = replace(self._scenario, deployment=deployment)
             self._truth, self._tables_version = Truth(scenario, self._record.saved, self._threads), version
             self._rows = RowCheck(self._truth, self._outages, self._word)
 

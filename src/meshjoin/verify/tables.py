@@ -1,11 +1,11 @@
-"""Does each window use the lookup tables that were in force for it?
+"""Does each window use the lookup tables and the fleet that were in force for it?
 
 A table applies to every window that ends two minutes or more after it was loaded, and to no other of a text
 that was running then. The rows are judged by the tables that the history names, so here that claim is held
 against the times at which they were loaded.
 """
 
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator, Mapping
 
 from meshjoin.verify import shape
 from meshjoin.verify.question import SETTLING_MS
@@ -14,7 +14,9 @@ from meshjoin.verify.submissions import Version
 from meshjoin.verify.violation import Promise, Violation, seconds
 
 
-def check_tables(version: Version, record: Record) -> Iterator[Violation]:
+def check_tables(
+    version: Version, record: Record, changed: Mapping[int, Collection[str]]
+) -> Iterator[Violation]:
     submission = version.submission
     if submission is None or submission.renews == 0:
         return
@@ -26,7 +28,7 @@ def check_tables(version: Version, record: Record) -> Iterator[Violation]:
             if loaded_ms > submission.submitted_ms or (is_its_cause and loaded_ms != submission.submitted_ms):
                 detail = f"{submission.name}: takes up {what} at {seconds(submission.submitted_ms)}"
                 yield Violation(Promise.EXACT, detail)
-        elif shape.tables_in(tree, [table["name"]]):
+        elif shape.tables_in(tree, changed[table["version"]]):
             stale = [report for report in version.reports if report.window_end >= loaded_ms + SETTLING_MS]
             for report in stale[:1]:
                 yield Violation(Promise.EXACT, f"{report.title}: does not use {what}")

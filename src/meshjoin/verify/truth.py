@@ -104,7 +104,7 @@ class Truth:
         nodes = _nodes(deployment)
         self._static = {name.lower() for name in nodes.column_names}
         self.load("stations", nodes.append_column(HIDDEN + "index", pa.array(range(1, len(nodes) + 1))))
-        self._lookups = {"nodes": f"SELECT * EXCLUDE ({hidden('index')}) FROM main.stations"}
+        self._lookups = {"nodes": f"SELECT * EXCLUDE ({hidden('index')}) FROM main.stations WHERE kind <> ''"}
         for name, lookup in deployment.lookups.items():
             columns = [_typed([row[n] for row in lookup.rows], kind) for n, kind in enumerate(lookup.types)]
             self.load(hidden(name), pa.table(columns, names=list(lookup.columns)))

@@ -6,15 +6,18 @@ why no base, however much it has forgotten, can mistake another plan's numbers f
 """
 
 import zlib
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from enum import IntEnum
+from functools import lru_cache
 from itertools import accumulate, pairwise
 from typing import NamedTuple
 
 from meshjoin.deployment import MAX_NODE_ID
+from meshjoin.wire.amendments import Amendment, Pairs, read_amendment, write_amendment
 from meshjoin.wire.bits import BitReader, BitWriter, Malformed, golomb_bits, zigzag
 
 MOST_ITEMS = 4_096  # of any one list in a record
+MOST_COPIES = 2_048  # fragments or columns in an amended plan, which is then written afresh
 NO_LEAD = 2
 
 
@@ -48,6 +51,18 @@ class Fragment(NamedTuple):
     side: int = 0  # whose flags or groups
     keys: tuple[int, ...] = ()  # the columns that make a group
     terms: tuple[tuple[int, int], ...] = ()  # fold and code
+    toggled: int = 0  # a bit for each first source of its tables that it leaves out, or added one that it has
+
+
+def renumbered(fragment: Fragment, code: Callable[[int], int], column: Callable[[int], int]) -> Fragment:
+    """With other numbers for all the codes and columns that it names."""
+    return fragment._replace(
+        static=code(fragment.static),
+        own=tuple(map(code, fragment.own)),
+        joint=code(fragment.joint) if fragment.mode >= Mode.MATCHES else 0,
+        keys=tuple(map(column, fragment.keys)),
+        terms=tuple((fold, code(number)) for fold, number in fragment.terms),
+    )
 
 
 class Peak(NamedTuple):
@@ -70,6 +85,19 @@ class Directory(NamedTuple):
     """The sources' node ids, table by table. A source's number is its place in all of them together."""
 
     nodes: tuple[tuple[int, ...], ...]
+    more_tables: Pairs = ()  # these two come of amendments, and are numbered after the first
+    more_sources: Pairs = ()
+
+
+def sources_of(directory: Directory) -> list[tuple[int, int]]:
+    """By number: its node and its table."""
+    first = [(node, table) for table, nodes in enumerate(directory.nodes) for node in nodes]
+    return [*first, *directory.more_sources]
+
+
+@lru_cache(maxsize=64)
+def sources_in(directory: Directory, tables: tuple[int, ...]) -> int:
+    return sum(1 << source for source, (_, table) in enumerate(sources_of(directory)) if table in tables)
 
 
 class Column(NamedTuple):
@@ -78,8 +106,9 @@ class Column(NamedTuple):
     values: tuple[int, ...]
 
 
-Record = Directory | Column | Code | Fragment | Selection
+Record = Directory | Column | Code | Fragment | Selection | Amendment
 _KINDS = (Directory, Column, Code, Fragment, Selection)
+_AMENDMENT = 7
 
 
 class QueryPlan(NamedTuple):
@@ -89,6 +118,7 @@ class QueryPlan(NamedTuple):
     codes: list[Code]
     fragments: list[Fragment]
     selection: Selection
+    toggled: int = 0  # that the next fragment would have, of all tables
 
 
 def due_windows(window_ms: int, round_ms: int, end_ms: int) -> range:
@@ -98,8 +128,10 @@ def due_windows(window_ms: int, round_ms: int, end_ms: int) -> range:
 
 def encode(record: Record) -> bytes:
     out = BitWriter()
-    out.put(_KINDS.index(type(record)), 3)
+    out.put(_AMENDMENT if isinstance(record, Amendment) else _KINDS.index(type(record)), 3)
     match record:
+        case Amendment():
+            write_amendment(out, record)
         case Directory(tables):
             width = max((node.bit_length() for nodes in tables for node in nodes), default=0)
             _write_list(out, [width, *map(len, tables)])
@@ -133,15 +165,59 @@ def encode(record: Record) -> bytes:
 
 def decode(log: bytes) -> QueryPlan:
     """Raises Malformed."""
-    source, records = BitReader.of(log), {kind: [] for kind in _KINDS}  # type: ignore[var-annotated]
+    source, records = BitReader.of(log), list[Record]()
     while source.left:
-        record = _read_record(source)
-        records[type(record)].append(record)
+        records.append(_read_record(source))
         source.take(source.left % 8)
-    directories, columns, codes, fragments, selections = records.values()
+    directories = [record for record in records if isinstance(record, Directory)]
+    selections = [record for record in records if isinstance(record, Selection)]
     if len(directories) != 1 or not selections:
         raise Malformed("a plan needs one directory and a selection")
-    return QueryPlan(zlib.crc32(log), directories[0], columns, codes, fragments, selections[-1])
+    plan = QueryPlan(zlib.crc32(log), directories[0], [], [], [], selections[-1])
+    for record in records:
+        if isinstance(record, Column):
+            plan.columns.append(record)
+        elif isinstance(record, Code):
+            plan.codes.append(record)
+        elif isinstance(record, Fragment):
+            _add_fragment(plan, record)
+        elif isinstance(record, Amendment):
+            try:
+                plan = _amended(plan, record)
+            except (ValueError, IndexError) as error:
+                raise Malformed("an amendment that does not fit its plan") from error
+    return plan
+
+
+def _add_fragment(plan: QueryPlan, fragment: Fragment) -> None:
+    toggled = plan.toggled and plan.toggled & sources_in(plan.directory, fragment.tables)
+    plan.fragments.append(fragment._replace(toggled=toggled))
+
+
+def _amended(plan: QueryPlan, amendment: Amendment) -> QueryPlan:
+    """Its lists grow in place."""
+    (nodes, tables, sources), columns, codes = plan.directory, plan.columns, plan.codes
+    if max(len(plan.fragments) + len(amendment.copies), len(columns) + len(amendment.patches)) > MOST_COPIES:
+        raise ValueError("too many copies")
+    directory = Directory(nodes, tables + amendment.tables, sources + amendment.sources)
+    numbers = range(len(sources_of(directory)))
+    toggled = sum(1 << numbers[source] for source in amendment.toggled)
+    plan = plan._replace(directory=directory, toggled=plan.toggled ^ toggled)
+    columns[:] = [Column(each.values + (0,) * len(amendment.sources)) for each in columns]
+    patched = {patch.column: len(columns) + at for at, patch in enumerate(amendment.patches)}
+    columns += [Column(patch.applied_to(columns[patch.column].values)) for patch in amendment.patches]
+
+    def column(number: int) -> int:
+        return patched.get(number, number)
+
+    def code(number: int) -> int:
+        if (copy := Code(tuple(map(column, codes[number].columns)), codes[number].program)) not in codes:
+            codes.append(copy)
+        return codes.index(copy)
+
+    for number in amendment.copies:
+        _add_fragment(plan, renumbered(plan.fragments[number], code, column))
+    return plan
 
 
 def editions_of(log: bytes) -> list[bytes]:
@@ -157,7 +233,9 @@ def editions_of(log: bytes) -> list[bytes]:
 
 def _read_record(source: BitReader) -> Record:
     try:
-        kind = _KINDS[source.take(3)]
+        if (number := source.take(3)) == _AMENDMENT:
+            return read_amendment(source)
+        kind = _KINDS[number]
         if kind is Directory:
             width, *sizes = _read_list(source)
             if sum(sizes) > MAX_NODE_ID:

@@ -6,7 +6,7 @@ One name may have had many texts. Whenever a new one is admitted, *every* earlie
 that start at or after the new one's first. So no two texts of a name ever owe windows with the same start.
 """
 
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Sequence, Set
 from itertools import dropwhile
 from string import whitespace
 
@@ -129,7 +129,7 @@ class CatalogApi:
         running, entries, first_windows_ms = self.catalog.running, list[Entry](), dict[str, int]()
         records: list[QueryRecord] = []
         for query in self.catalog.running:
-            for old in self._texts_to_renew(now_ms, query, name):
+            for old in self._texts_to_renew(now_ms, query, {name.lower()}):
                 record = _renewal(old.record, now_ms)._replace(
                     id=self.catalog.next_id + len(entries), tables_version=table.version
                 )
@@ -142,7 +142,7 @@ class CatalogApi:
                     return TableChange(0, {}, reason)
                 if entry.query.blocks == old.query.blocks:  # as when only HAVING reads the threshold
                     record = record._replace(plan_id=old.plan_id)
-                records += [_handing_over(now_ms, old, entry), _decided(record, decision)]
+                records += [_handing_over(now_ms, old, entry.next_start_ms), _decided(record, decision)]
                 first_windows_ms.setdefault(record.name, entry.next_start_ms)
                 entries.append(entry)
                 running.append(entry)
@@ -151,8 +151,22 @@ class CatalogApi:
 
     def readers_of(self, now_ms: int, table: str) -> list[str]:
         """The texts that `load_table` would plan."""
-        running = self.catalog.running
-        return [old.record.sql for query in running for old in self._texts_to_renew(now_ms, query, table)]
+        return [old.record.sql for old in self.texts_reading(now_ms, {table.lower()})]
+
+    def texts_reading(self, now_ms: int, tables: Set[str]) -> list[Entry]:
+        return [old for query in self.catalog.running for old in self._texts_to_renew(now_ms, query, tables)]
+
+    def renewals(
+        self, now_ms: int, texts: Sequence[Entry], table: TableVersion
+    ) -> tuple[list[QueryRecord], dict[str, int]]:
+        """The records by which they go on over that version, unjudged, and each query's first window."""
+        records, first_windows_ms = list[QueryRecord](), dict[str, int]()
+        for id_, old in enumerate(texts, self.catalog.next_id):
+            record = _renewal(old.record, now_ms)._replace(id=id_, tables_version=table.version)
+            first_ms = self.catalog.first_start_ms(record, old.query.windows)
+            records += [_handing_over(now_ms, old, first_ms), record]
+            first_windows_ms.setdefault(record.name, first_ms)
+        return records, first_windows_ms
 
     def judge_again(self, now_ms: int, entry: Entry, objections: Sequence[Objection], are_sure: bool) -> None:
         """It is refused after all if it does not fit, unless its first window has ended or an earlier text
@@ -229,9 +243,9 @@ class CatalogApi:
                 first_windows_ms.setdefault(record.name, self.catalog.first_start_ms(record, windows))
         return TableChange(table.version, first_windows_ms)
 
-    def _texts_to_renew(self, now_ms: int, query: Entry, table: str) -> list[Entry]:
+    def _texts_to_renew(self, now_ms: int, query: Entry, tables: Set[str]) -> list[Entry]:
         """A text that has been replaced reports until its successor's first window, which may be a day away.
-        If it reads the table it is renewed, and so are its successors, which take over as before."""
+        If it reads one of them it is renewed, and so are its successors, which take over as before."""
         catalog = self.catalog
         texts = (
             each
@@ -240,7 +254,7 @@ class CatalogApi:
             if each is query
             or catalog.owes(each, catalog.first_start_ms(_renewal(each.record, now_ms), each.query.windows))
         )
-        return list(dropwhile(lambda each: table.lower() not in each.answerer.tables, texts))
+        return list(dropwhile(lambda each: tables.isdisjoint(each.answerer.tables), texts))
 
     def _making_way_for(self, new: Entry, earlier: Sequence[Entry]) -> list[QueryRecord]:
         """The earlier texts of its name, each ending with its last window that starts before the new one's
@@ -276,10 +290,10 @@ def _renewal(old: QueryRecord, now_ms: int) -> QueryRecord:
     return old._replace(submitted_ms=now_ms, renews=old.renews or old.id, plan_id=None)
 
 
-def _handing_over(now_ms: int, old: Entry, renewal: Entry) -> QueryRecord:
+def _handing_over(now_ms: int, old: Entry, first_ms: int) -> QueryRecord:
     """It ends with its last window, but never before the renewal comes: that would read as a pause."""
-    windows, has_windows_left = old.query.windows, old.next_start_ms < renewal.next_start_ms
-    last_end_ms = windows.end_of(windows.last_before(renewal.next_start_ms)) if has_windows_left else 0
+    windows, has_windows_left = old.query.windows, old.next_start_ms < first_ms
+    last_end_ms = windows.end_of(windows.last_before(first_ms)) if has_windows_left else 0
     return ended_by(old.record, max(last_end_ms, now_ms + 1))
 
 

@@ -12,8 +12,10 @@ from operator import mul
 from typing import NamedTuple
 from weakref import WeakValueDictionary
 
+from meshjoin.base.catalog.fleet import FLEET
 from meshjoin.base.catalog.tables import with_tables
 from meshjoin.deployment import Deployment, Lookup, Settings
+from meshjoin.net.ports import NEVER
 from meshjoin.query.algebra import conjunction, fields
 from meshjoin.query.answers.answerer import Answerer
 from meshjoin.query.answers.cost import Cost, cost_of
@@ -88,7 +90,11 @@ class Planned(NamedTuple):
 
     def has_tables_of(self, deployment: Deployment) -> bool:
         """The very same tables: one may have been loaded or restored while it was being planned."""
-        return [*map(id, self.deployment.lookups.values())] == [*map(id, deployment.lookups.values())]
+        mine, its = (
+            [each.fleet.version, *each.settings.tables, *map(id, each.lookups.values())]
+            for each in (self.deployment, deployment)
+        )
+        return mine == its
 
 
 def plan_and_price(sql: str, deployment: Deployment) -> Planned:
@@ -183,14 +189,15 @@ class Catalog:
         entry = self._entries[query_id] = self._entries.get(query_id) or self.draft(self._records[query_id])
         return entry
 
-    def draft(self, record: QueryRecord) -> Entry:
-        """An entry that the catalog does not hold. Raises QueryError."""
-        deployment = self._deployment_at(record.tables_version)
+    def draft(self, record: QueryRecord, end_ms: int = NEVER) -> Entry:
+        """An entry that the catalog does not hold, perhaps for a span of the past. Raises QueryError."""
+        deployment = self._for_a_window(self._deployment_at(record.tables_version), end_ms)
         return self._entry_of(record, plan_query(record.sql, deployment, is_admitted=True), deployment)
 
-    def candidate(self, record: QueryRecord, table: TableVersion | None = None) -> Entry:
+    def candidate(self, record: QueryRecord, table: TableVersion | None = None, end_ms: int = NEVER) -> Entry:
         """A draft of a text that has yet to be admitted, perhaps over a new table. Raises QueryError."""
         deployment = self.deployment_with(table) if table else self._deployment_at(record.tables_version)
+        deployment = self._for_a_window(deployment, end_ms)
         planned = self.planned.pop(record.sql, None)
         if not planned or not planned.has_tables_of(deployment):
             planned = plan_and_price(record.sql, deployment)
@@ -278,6 +285,11 @@ class Catalog:
         if tables_version not in self._deployments:
             self._deployments[tables_version] = with_tables(self._deployment, self._tables, tables_version)
         return self._deployments[tables_version]
+
+    def _for_a_window(self, deployment: Deployment, end_ms: int) -> Deployment:
+        """With the fleet of those that ended then."""
+        later = (t.version for t in self._tables if t.name == FLEET and end_ms < t.loaded_ms + INSTALL_MS)
+        return deployment.as_of(min([deployment.fleet.version + 1, *later]) - 1)
 
     def _entry_of(self, record: QueryRecord, query: Query, deployment: Deployment) -> Entry:
         wipe, from_ms = self._wipe, self.first_start_ms(record, query.windows)

@@ -9,6 +9,7 @@ from collections.abc import Collection, Iterable
 from dataclasses import replace
 from typing import NamedTuple
 
+from meshjoin.base.catalog.fleet import FLEET, with_changes
 from meshjoin.deployment import Deployment, Lookup
 from meshjoin.store.store import TableVersion
 
@@ -36,8 +37,9 @@ def undeclared_change(old: Lookup | None, new: Lookup, retyped: Collection[str])
 
 def with_tables(deployment: Deployment, versions: Iterable[TableVersion], upto: int) -> Deployment:
     """As it was once that version had been loaded. The versions come oldest first."""
+    deployment = with_changes(deployment, versions := list(versions)).as_of(upto)
     for loaded in versions:
-        if loaded.version <= upto:
+        if loaded.version <= upto and loaded.name != FLEET:
             others = {
                 name: each for name, each in deployment.lookups.items() if name.lower() != loaded.name.lower()
             }

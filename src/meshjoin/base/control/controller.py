@@ -58,6 +58,7 @@ class Controller:
         self.editions: dict[int, Edition] = {}  # by checksum, the present one last
         self._workload, self._store, self._catalog, self._runner = workload, store, catalog, runner
         self._settings = workload.deployment.settings
+        self._retired = frozenset(i for i, each in enumerate(workload.deployment.stations) if each.is_absent)
         self.is_planning = False
         self._planned_for: list[int] | None = None
         self._ready: Plan | None = None
@@ -171,7 +172,7 @@ class Controller:
             queries=self.queries,
             effort=effort,
             quality=mesh.quality,
-            shunned=frozenset(np.flatnonzero(~mesh.is_alive).tolist()),
+            shunned=frozenset(np.flatnonzero(~mesh.is_alive).tolist()) | self._retired,
             spent_mj=mesh.spent_mj,
             observed=statistics.observed(end_ms, self.round_ms),
             outlook=deepcopy(statistics.outlook),

@@ -30,7 +30,7 @@ class Reconciler:
     ) -> None:
         """A restarted base reminds everyone of its `parent`, unless it can `resume`."""
         size = len(deployment.stations)
-        self.parent = parent
+        self.parent = parent and parent + [NO_PARENT] * (size - len(parent))  # the fleet may have grown
         self.bands: Bands = [None] * size
         self.owed: dict[int, Order] = {}
         self.mending_since_ms = 0

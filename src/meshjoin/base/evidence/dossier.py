@@ -14,6 +14,7 @@ from typing import NamedTuple, Protocol
 
 import numpy as np
 
+from meshjoin.base.evidence.heirs import Heirs
 from meshjoin.base.evidence.ledger import Ledger, Span
 from meshjoin.base.evidence.news import News
 from meshjoin.base.evidence.omissions import Omissions
@@ -60,7 +61,7 @@ class Dossier:
         self._new_readings: list[tuple[int, ...]] = []
         self._new_spans: list[tuple[int, Span]] = []
         self._new_batches: list[Coverage] = []
-        self.news = News(self._size)
+        self.news, self._heirs = News(self._size), Heirs()
         self._spans: dict[tuple[int, int], SpanView] = {}
         self._floor_ms = floor_ms
         self._recalled: tuple[int, int] | None = None
@@ -78,7 +79,21 @@ class Dossier:
         self._new_readings += self.ledger.add_readings(station, readings)
         self.narrow(station, Span(start_ms, end_ms, NOTHING))
 
+    def bequeath(self, heirs: Heirs) -> None:
+        """The batches that it has, unless an earlier life has done that, and those that follow."""
+        self._heirs = heirs
+        batches = self._rounds.batches if heirs else []
+        known = {(key, each.end_ms, each.covered, each.stretches) for each in batches for key in each.blocks}
+        for heir in (heir for each in batches for heir in heirs.of(each)):
+            if (news := {(key, heir.end_ms, heir.covered, heir.stretches) for key in heir.blocks}) - known:
+                known |= news
+                self._add_batch(heir)
+
     def add_batch(self, coverage: Coverage) -> None:
+        for each in (coverage, *self._heirs.of(coverage)):
+            self._add_batch(each)
+
+    def _add_batch(self, coverage: Coverage) -> None:
         self._rounds.add(coverage)
         self._new_batches.append(coverage)
         longest_ms = max((size_ms for _, size_ms in coverage.blocks.values()), default=0)

@@ -82,6 +82,10 @@ class Rounds:
         self._stations = stations
         self._rounds: list[Round] = []  # by their ends
 
+    @property
+    def batches(self) -> list[Coverage]:
+        return [batch for round_ in self._rounds for batch in round_.batches]
+
     def add(self, coverage: Coverage) -> None:
         same = (
             r

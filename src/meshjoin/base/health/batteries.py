@@ -4,6 +4,7 @@ The base keeps the accounts with the planner's cost model. Busy nodes report the
 which corrects the model where it matters. Start-up is left out of the rate, as it is spent only once.
 """
 
+from itertools import repeat
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -27,9 +28,16 @@ class Batteries:
     """Arrays are by station."""
 
     def __init__(self, deployment: Deployment, state: Any = None) -> None:
-        self._deployment, self._since_ms = deployment, deployment.settings.warmup_ms
-        size = len(deployment.stations)
-        saved = state or ([0.0] * size, [0.0] * size, [None] * size)
+        self._deployment, settings, size = deployment, deployment.settings, len(deployment.stations)
+        self._fitted_ms = [station.fitted_ms for station in deployment.stations]
+        self._new_ms = np.maximum(self._fitted_ms, settings.switched_on_ms)
+        self._since_ms = np.maximum(self._fitted_ms, settings.warmup_ms)
+        saved: list[list] = [[0.0] * size, [0.0] * size, [None] * size]
+        for index, (*accounts, fitted_ms) in enumerate(
+            zip(*[*state, repeat(0)][:4], strict=False) if state else ()
+        ):
+            if self._fitted_ms[index : index + 1] == [fitted_ms]:  # or they are an earlier battery's
+                saved[0][index], saved[1][index], saved[2][index] = accounts
         self._model_mj = np.array(saved[0])  # since the first plan
         self._warmup_mj = np.array(saved[1])  # the part of that which went on start-up
         self._unmodelled_mj = np.array(saved[2], float)  # what its gauge showed had gone besides, at start-up
@@ -38,7 +46,12 @@ class Batteries:
     @property
     def state(self) -> list[list]:
         unmodelled_mj = [None if np.isnan(mj) else round(mj) for mj in self._unmodelled_mj.tolist()]
-        return [self._model_mj.round(1).tolist(), self._warmup_mj.round(1).tolist(), unmodelled_mj]
+        return [
+            self._model_mj.round(1).tolist(),
+            self._warmup_mj.round(1).tolist(),
+            unmodelled_mj,
+            self._fitted_ms,
+        ]
 
     @property
     def spent_mj(self) -> np.ndarray:
@@ -47,13 +60,13 @@ class Batteries:
 
     def charge(self, now_ms: int, spent_mj: np.ndarray) -> None:
         self._model_mj += spent_mj
-        if now_ms < self._since_ms:
+        if now_ms < self._deployment.settings.warmup_ms:
             self._warmup_mj = self._model_mj.copy()
 
     def read_gauge(self, now_ms: int, station: int, level_mj: int) -> None:
         capacity_mj = 1000 * self._deployment.battery_j(self._deployment.stations[station])
-        radio_mj = capacity_mj - level_mj - self._idle_mj(now_ms)
-        if is_first := now_ms < self._since_ms or np.isnan(self._unmodelled_mj[station]):
+        radio_mj = capacity_mj - level_mj - self._idle_mj(now_ms)[station]
+        if is_first := now_ms < self._since_ms[station] or np.isnan(self._unmodelled_mj[station]):
             self._unmodelled_mj[station] = radio_mj - self._model_mj[station]
         self._model_mj[station] = radio_mj - self._unmodelled_mj[station]
         self._gauged_mj[station] = 0 if is_first else self.spent_mj[station]
@@ -62,7 +75,7 @@ class Batteries:
         return (self._model_mj + np.nan_to_num(self._unmodelled_mj) + self._idle_mj(now_ms)) / 1000
 
     def radio_mw(self, now_ms: int) -> np.ndarray:
-        return self.spent_mj / max(now_ms - self._since_ms, SHORTEST_SAMPLE_MS) * 1000
+        return self.spent_mj / np.maximum(now_ms - self._since_ms, SHORTEST_SAMPLE_MS) * 1000
 
     def days_left(self, now_ms: int) -> np.ndarray:
         """If the weather since start-up went on. What no gauge has borne out is counted with a margin."""
@@ -73,6 +86,5 @@ class Batteries:
     def gauges(self, now_ms: int) -> Gauges:
         return Gauges(self.radio_mw(now_ms), self.used_j(now_ms), self.days_left(now_ms))
 
-    def _idle_mj(self, now_ms: int) -> float:
-        settings = self._deployment.settings
-        return settings.hardware.idle_mw * settings.age_ms(now_ms) / 1000
+    def _idle_mj(self, now_ms: int) -> np.ndarray:
+        return self._deployment.settings.hardware.idle_mw * np.maximum(now_ms - self._new_ms, 0) / 1000

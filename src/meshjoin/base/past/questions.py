@@ -118,7 +118,9 @@ class Questions:
         if problem := _problem_with_span(asked, now_ms):
             return Decision(NAME, False, problem), None
         try:
-            entry = self._catalog.candidate(_as_query(asked, self._catalog.tables_version))
+            entry = self._catalog.candidate(
+                _as_query(asked, self._catalog.tables_version), end_ms=asked.to_ms
+            )
             objections = base_objections(entry, [])
         except QueryError as error:
             return Decision(NAME, False, str(_placed_in(asked.sql, error))), None
@@ -254,7 +256,7 @@ class Questions:
 
     def _entry(self, asked: Asked, tables_version: int) -> Entry:
         """One that the catalog does not hold. Raises QueryError."""
-        return self._catalog.draft(_as_query(asked, tables_version))
+        return self._catalog.draft(_as_query(asked, tables_version), asked.to_ms)
 
 
 def _as_query(asked: Asked, tables_version: int) -> QueryRecord:

@@ -94,7 +94,7 @@ def _readings(names: Collection[str], counter: Counter, deployment: Deployment) 
     """Of these tables in one window, with the largest cluster of one of them in a burst."""
     usual, in_burst = 0, 0
     for table in map(deployment.settings.tables.__getitem__, names):
-        nodes = {station.node: 1 for station in deployment.stations if station.kind == table.name}
+        nodes = {s.node: 1 for s in deployment.stations if s.kind == table.name and not s.is_absent}
         usual += len(nodes) * counter.readings(table)
         cluster = counter.cluster(table, nodes) if table.burst > 1 else ()
         in_burst = max(in_burst, len(cluster) * (table.burst - 1) * counter.readings(table))

@@ -87,7 +87,9 @@ class Counter:
 
     def cluster(self, table: Table, weights: Mapping[int, float]) -> list[int]:
         """The nodes of the one that weighs most."""
-        stations = [each for each in self._deployment.stations if each.kind == table.name]
+        stations = [
+            each for each in self._deployment.stations if each.kind == table.name and not each.is_absent
+        ]
         if not stations:
             return []
         places = np.array([(each.x, each.y) for each in stations])

@@ -68,7 +68,7 @@ class Constants:
             return fixed.constant(lo, scale)
         if max(-lo, hi).bit_length() >= 64:
             raise CannotLower
-        values = tuple(by_station.get(index, lo) for index in range(len(self.deployment.stations)))
+        values = tuple(by_station.get(index, lo) for index in range(len(self.deployment.fleet.enrolled)))
         name = f"derived {blake2s(repr(values).encode(), digest_size=8).hexdigest()}"
         self.derived[name] = Derived(name, values)
         return Number(Static(side, name), lo, hi, scale)

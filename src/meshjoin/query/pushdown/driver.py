@@ -102,6 +102,8 @@ def _plan(sql: str, deployment: Deployment, is_admitted: bool) -> Query:
         impossible = sandbox.bad_cast_in(prepared, statement.text)  # which has a place, and advice
         raise impossible or QueryError.at(sql, 0, cast_problem(constants.failed_cast))
     blocks = [_with_derived(block, constants) for block in dict.fromkeys(blocks)]
+    if fleet := deployment.fleet.version:
+        blocks = [replace(block, fleet=fleet) for block in blocks]
     return Query(
         name=statement.name,
         sql=sql,

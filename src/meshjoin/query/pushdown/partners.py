@@ -39,7 +39,7 @@ def among_partners(left: TableConstants, right: TableConstants, conditions: Sequ
 
 def _in_one_group(left: TableConstants, right: TableConstants, a: np.ndarray, b: np.ndarray) -> Expr:
     """A station that has no partner is a group by itself."""
-    size = len(left.constants.deployment.stations)
+    size = len(left.constants.deployment.fleet.enrolled)
     links = coo_matrix((np.ones(len(a)), (a, b + size)), shape=(2 * size, 2 * size))
     groups = connected_components(links, directed=False)[1].reshape(2, size).tolist()
     numbers = (

@@ -53,7 +53,7 @@ class Sandbox:
         self._start_unix_ms = deployment.settings.start_unix_ms
         self._sensors = {fold_case(name): table for name, table in deployment.settings.tables.items()}
         self._static = {fold_case(name): lookup_table(lookup) for name, lookup in deployment.lookups.items()}
-        self._static[NODES_TABLE] = nodes
+        self._static[NODES_TABLE] = nodes = nodes.filter([not s.is_absent for s in deployment.stations])
         nothing = np.empty(0, np.int64)
         self.no_readings = Readings(nothing, nothing, np.empty((0, deployment.width), np.int64))
         static = {fold_case(name) for table in self._static.values() for name in table.column_names}

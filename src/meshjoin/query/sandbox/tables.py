@@ -30,8 +30,11 @@ WIDE_INTEGER = pa.decimal128(38, 0)  # Arrow has no integer of 128 bits
 
 
 def nodes_table(deployment: Deployment) -> pa.Table:
-    """A row for each station, in their order."""
-    rows = [{"node": s.node, "kind": s.kind, "x": s.x, "y": s.y, **s.static} for s in deployment.stations]
+    """A row for each station, in their order. One that is absent has no kind, and so no readings."""
+    rows = [
+        {"node": s.node, "kind": "" if s.is_absent else s.kind, "x": s.x, "y": s.y, **s.static}
+        for s in deployment.stations
+    ]
     names = dict.fromkeys(name for row in rows for name in row)
     columns = {name: _static_column([row.get(name) for row in rows]) for name in names}
     return pa.table(columns | {"pos": pa.StructArray.from_arrays([columns["x"], columns["y"]], ["x", "y"])})

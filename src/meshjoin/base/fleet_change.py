@@ -1,0 +1,69 @@
+"""Commits a change of the fleet, together with all that follows from it.
+
+Every text that reads a table which has changed goes on as a new one, from its first window that ends two
+minutes or more from now, just as for a lookup table. The others are left alone.
+"""
+
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from meshjoin.base.catalog.budget import fits_a_window
+from meshjoin.base.catalog.fleet import FLEET, contents_of
+from meshjoin.base.catalog.queries import plan_and_price
+from meshjoin.base.catalog.tables import TableChange
+from meshjoin.base.program import Base
+from meshjoin.deployment import Deployment, Lookup, Station
+from meshjoin.query.model import QueryError
+from meshjoin.store.store import TableVersion
+
+
+class Proposal(NamedTuple):
+    table: TableVersion
+    deployment: Deployment  # as it would be
+    texts: dict[str, str]  # that would be renewed, each with its query's name
+    catalog_version: int
+
+    def objection(self) -> str | None:
+        """The slow part, which any thread may do. Energy is no ground: the nodes are there in any case."""
+        for sql, name in self.texts.items():
+            outcome = plan_and_price(sql, self.deployment).outcome
+            if isinstance(outcome, QueryError):
+                return f"{name} could not run on that fleet: {outcome}"
+            if not fits_a_window(outcome[1]):
+                return f"{name} could not run on that fleet: the base could not work out its windows in time"
+        return None
+
+
+def propose(base: Base, now_ms: int, lookup: Lookup) -> Proposal:
+    table = base.catalog.next_version(now_ms, FLEET, lookup)
+    renewed = base.desk.texts_reading(now_ms, set(_changed_tables(base.deployment, lookup)))
+    texts = {each.record.sql: each.record.name for each in renewed}
+    return Proposal(table, base.catalog.deployment_with(table), texts, base.store.catalog_version)
+
+
+def carry_out(base: Base, now_ms: int, lookup: Lookup) -> TableChange:
+    """Raises StoreError, and then nothing has changed. Otherwise the base must be rebuilt at once."""
+    table, before, store = base.catalog.next_version(now_ms, FLEET, lookup), base.deployment, base.store
+    renewed = base.desk.texts_reading(now_ms, set(_changed_tables(before, lookup)))
+    records, first_windows_ms = base.desk.renewals(now_ms, renewed, table)
+    moved = {new.node for old, new in _pairs(before, lookup) if old and (old.x, old.y) != (new.x, new.y)}
+    base.save(now_ms)
+    with store.transaction(now_ms):
+        if moved:  # so their links are judged by the map, until they have said whom they now hear
+            store.put_state("hellos", [each for each in base.topology.state if each[1].node not in moved])
+        for record in records:
+            store.put_query(record)
+        store.add_table(table)
+        store.raise_catalog_version()
+    return TableChange(table.version, first_windows_ms)
+
+
+def _pairs(deployment: Deployment, lookup: Lookup) -> Iterator[tuple[Station | None, Station]]:
+    before = {station.node: station for station in deployment.stations}
+    return ((before.get(new.node), new) for new in contents_of(lookup)[0])
+
+
+def _changed_tables(deployment: Deployment, lookup: Lookup) -> Iterator[str]:
+    for old, new in _pairs(deployment, lookup):
+        if not old or new.is_absent or (old.x, old.y, old.static) != (new.x, new.y, new.static):
+            yield from (FLEET, new.kind.lower())

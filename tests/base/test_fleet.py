@@ -1,0 +1,155 @@
+"""Nodes that are added, moved and retired while a mesh runs, in virtual time."""
+
+from dataclasses import replace
+
+import duckdb
+import pyarrow as pa
+import pytest
+
+from meshjoin.base.catalog.fleet import FLEET, with_changes
+from meshjoin.base.fleet_change import carry_out
+from meshjoin.base.results.archive import Archive
+from meshjoin.emulator.board import MESHJOIN
+from meshjoin.scenario.model import ScenarioError
+from meshjoin.serve.fleet_edits import Edits
+from tests.support.mesh import FLAGS, FLASH_FLOOD, STORM, TOTAL, Mesh, deployment_of, summary
+from tests.support.wired import Wired
+
+WHOLE = deployment_of("base", "relay relay", "rain soil soil", "soil rain", seconds=1_500)
+FIRST = replace(WHOLE, stations=WHOLE.stations[:6])
+BESIDE = summary("beside", "SELECT r.node, r.ts, n.node AS other FROM rain r JOIN nodes n ON n.x >= r.x")
+COUNT = summary(
+    "counted", "SELECT n.node, count(s.ts) FROM nodes n LEFT JOIN soil s USING (node) GROUP BY ALL"
+)
+ROLLING = summary(
+    "rolling",
+    "SELECT node, count(*) FROM soil GROUP BY node",
+    "HOPPING (SIZE 3 MINUTES, ADVANCE BY 1 MINUTE)",
+)
+LONG = "HOPPING (SIZE 6 MINUTES, ADVANCE BY 2 MINUTES)"
+PANES = summary("panes", "SELECT count(*), sum(saturation + x) FROM soil", LONG)
+WET = summary(
+    "wet",
+    "SELECT DISTINCT r.node, s.node FROM rain r JOIN soil s ON ST_DWithin(r.pos, s.pos, 200) "
+    "WHERE r.mm > 8 AND s.saturation >= 95",
+    LONG,
+)
+PAIRS = """FROM rain r JOIN soil s ON (r.x - s.x) ** 2 + (r.y - s.y) ** 2 <= 200 ** 2
+WHERE r.mm > 8 AND s.saturation >= 95"""
+TRUTHS = {
+    "flash_flood": f"SELECT r.node, r.ts, r.mm, s.node, s.ts {PAIRS}",
+    "flags": f"SELECT DISTINCT r.node {PAIRS}",
+    "total": f"SELECT count(*), sum(r.mm + s.saturation) {PAIRS}",
+    "beside": "SELECT r.node, r.ts, n.node FROM rain r JOIN nodes n ON n.x >= r.x",
+    "counted": "SELECT n.node, count(s.ts) FROM nodes n LEFT JOIN soil s USING (node) GROUP BY ALL",
+    "panes": "SELECT count(*), sum(saturation + x) FROM soil",
+    "wet": f"SELECT DISTINCT r.node, s.node {PAIRS}",
+    "rolling": "SELECT node, count(*) FROM soil GROUP BY node",
+}
+
+
+class Growing(Wired):
+    def __init__(self, deployment, *arguments, **options):
+        super().__init__(FIRST, *arguments, **options)
+
+
+def change(mesh, how):
+    base, now_ms = mesh.base.base, mesh.simulation.now_ms
+    how(edits := Edits(base.deployment, now_ms))
+    changed = carry_out(base, now_ms, edits.lookup)
+    base.rebuild(now_ms)
+    return changed
+
+
+def truth(mesh, report, stations):
+    db = duckdb.connect()
+    db.register("nodes", pa.Table.from_pylist([{"node": s.node, "x": s.x, "y": s.y} for s in stations]))
+    for kind, column in ("rain", "mm"), ("soil", "saturation"):
+        traces = {
+            s.node: mesh.simulation.world.motes[s.node].sensor.trace for s in stations if s.kind == kind
+        }
+        rows = [
+            {"node": node, "ts": int(ts), "v": int(value)}
+            for node, trace in traces.items()
+            for ts, [value] in zip(trace.ts, trace.values, strict=True)
+            if report.window_start <= ts < report.window_end
+        ]
+        db.register(f"raw_{kind}", pa.Table.from_pylist(rows))
+        db.sql(f"CREATE VIEW {kind} AS SELECT *, v * 0.1 AS {column} FROM raw_{kind} JOIN nodes USING (node)")
+    return sorted(db.sql(TRUTHS[report.query]).fetchall())
+
+
+@pytest.mark.parametrize("is_rough", [False, True])
+@pytest.mark.parametrize(
+    ("strategy", "queries"),
+    [
+        ("auto", (FLASH_FLOOD, FLAGS, TOTAL, BESIDE, COUNT, ROLLING)),
+        ("auto", (FLAGS, TOTAL, PANES)),
+        ("auto", (FLAGS, WET)),
+        ("at-base", (FLASH_FLOOD, WET)),
+    ],
+)
+def test_each_window_is_of_the_fleet_that_there_was_for_it(strategy, queries, is_rough):
+    mesh = Mesh(WHOLE).noisy(3).with_software(replace(MESHJOIN, base=f"{__name__}:Growing"))
+    mesh.running(*queries, strategy=strategy).measure(**STORM)
+    added, far, home = WHOLE.stations[:5:-1], replace(WHOLE.stations[5], x=900), WHOLE.stations[5]
+    changes = {
+        400: (lambda fleet: [fleet.add(s.node, s.kind, s.x, s.y) for s in added], {s.node: s for s in added}),
+        700: (lambda fleet: fleet.retire(4), {4: None}),
+        731: (lambda fleet: fleet.move(5, far.x, far.y), {5: far}),
+        1_112: (lambda fleet: fleet.move(5, home.x, home.y), {5: home}),
+    }
+    for at_s, (how, _) in changes.items():
+        if is_rough and at_s > 1_000:
+            mesh.run_to(830).fault("crash", 4)
+        change(mesh.run_to(at_s), how)
+        if is_rough:
+            mesh.base.kill_base()
+            mesh.base.start_base(1000 * at_s)
+    archive = Archive(mesh.simulation.store_path, mesh.run_to(1_800).base.base.deployment)
+    reports = archive.reports(limit=1 << 30)
+    for entry in mesh.base.base.catalog.running:
+        ends_ms = [report.window_end for report in reports if report.query == entry.record.name]
+        assert ends_ms == list(range(ends_ms[0], 1_740_001, entry.query.advance_ms))
+    for report in reports:
+        fleet = {station.node: station for station in FIRST.stations}
+        for at_s, (_, changed) in changes.items():
+            fleet |= changed if report.window_end >= 1000 * (at_s + 120) else {}
+        table = archive.rows(report, whole_window=True)
+        rows = [tuple(v for k, v in row.items() if k != "provisional") for row in table.to_pylist()]
+        assert report.status == "complete" and report.reported_at - report.window_end <= 60_000, report
+        assert sorted(rows) == truth(mesh, report, list(filter(None, fleet.values()))), report
+    assert 4 not in [node["node"] for node in mesh.base.base.desk.status(1_800_000)["nodes"]]
+
+
+def test_a_change_adds_a_few_bytes_to_the_plan_and_leaves_other_queries_alone():
+    mesh = Mesh(WHOLE).with_software(replace(MESHJOIN, base=f"{__name__}:Growing"))
+    mesh.running(FLAGS, TOTAL, PANES).measure(**STORM)
+    before, rain = mesh.run_to(400).base.base.controller.log, WHOLE.stations[7]
+    changed = change(mesh, lambda fleet: fleet.add(rain.node, rain.kind, rain.x, rain.y))
+    assert changed.first_windows_ms == {"flags": 510_000, "total": 510_000}
+    after = mesh.run_to(600).base.base.controller.log
+    assert after.startswith(before) and 0 < len(after) - len(before) < 50
+
+
+def test_an_id_is_never_used_again_and_a_column_keeps_its_type():
+    deployment = replace(
+        FIRST, stations=tuple(replace(each, static={"height": 5}) for each in FIRST.stations)
+    )
+    (fleet := Edits(deployment, 9)).retire(5)
+    for node, kind, cells in (
+        (5, "soil", {}),
+        (6, "snow", {}),
+        (6, "soil", {"height": "5.5"}),
+        (6, "soil", {"z": "1"}),
+    ):
+        with pytest.raises(ScenarioError):
+            fleet.add(node, kind, 0, 0, cells)
+    fleet.add(6, "soil", 1, 2, {"height": "7"})
+    changed = with_changes(deployment, [(1, FLEET, 9, fleet.lookup)])
+    assert changed.stations[5:] == tuple(fleet.stations.values()) and changed.stations[6].static == {
+        "height": 7
+    }
+    (again := Edits(changed, 10)).add(6, "soil", 1, 2, {"height": "7"})
+    again.retire(5)
+    assert not again.stations
