@@ -62,3 +62,8 @@ column that is merely called `node`. Since `d38cd08e` they are refused, and so a
 | `tests/outside` | stricter, with four new doctors. `count_a_reading_twice` spoils another report in the same way |
 
 Afterwards: words in brackets in the time's header, such as `Time (МСК)`, now stop an import that has no `--zone`. A zone in a title that is not in English is still missed.
+
+## The tests of tables and Replace, without their fixes
+
+The tests that `9a29a1c2`, `b3ced8a6`, `b944dd4b` and `c931a24a` added were run on the source of each commit's parent. Of 92 cases, 90 fail there. The other two guard against refusing too much.
+About half fail on a wrong result. The rest, and all those of `c931a24a`, fail because the old code lacks what they call, which shows less.
