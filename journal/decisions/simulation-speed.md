@@ -52,6 +52,8 @@ and the stories were run once on a build. About 30 of 1,290 cannot pass there, a
 - **Reading sensors 16 values ahead** might have saved 1%. It was dropped untimed, because tests replace a sensor's trace as the mesh runs.
 - **mypyc was expected to halve the nodes and so reach 2.5.** The compiled code still spends most of its time in the interpreter's library: dictionaries, allocation,
   tuples and long integers. Simple reads are slow too, which points to cache misses, as each event wakes another of 900 nodes. The machine had no counters to prove it.
+- **A better build of Python.** 57% of compiled tarrow's samples are in the interpreter's library, which here was built without profile guidance. But side by side, with the same frames,
+  it took 85.3 processor seconds, Debian's 3.11 took 79.9, and conda-forge's 82.3. One run each.
 - **A stack sampler written in Python misleads on compiled code.** The signal is handled at the next Python function, so `Settings.age_ms` seemed to take 10%. `perf` does not.
 
 ## What is left
@@ -62,6 +64,8 @@ Of a compiled run, the base's Python is a quarter to a third, the tree search a 
   A fork a minute before its end would do, but the child shares the base's open SQLite files and their locks, and the added fault changes what is fixed at the start:
   how much flash history is kept, the planned losses, and the stopwatch's outages. Stalled relays need a second run in any case.
 - `Windows.settle` with the judging of windows is about 8% of a damaged trial, compiled. `Neighbours.best` fell to 1%, and decoding to less, so neither was cached.
+- At `8add9a97`, the tree search is 14% of tarrow and 4 to 9% of two large trials, and the verifier's vector clocks are 5 to 8% of those trials. Both must be rewritten for 10,000 nodes in any case.
+  To reach 2.5 takes 29% off, so it needs those two, and a dozen shares of 1 to 3% besides.
 - `NEVER` is 2**62, one more than mypyc's short integers hold, so each comparison with it is slow. It was left, as nobody has checked whether it is stored.
 - `Mesh.quality` is still a dense table, which is 400 MB at 10,000 nodes.
 
