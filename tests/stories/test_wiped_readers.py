@@ -66,6 +66,16 @@ def test_a_query_that_is_dropped_by_a_wipes_end_goes_on_for_a_reader_that_is_beh
     assert mesh.story_of(570)[-1] == complete(rows=9)
 
 
+@known_issue("wipe-ends-a-dropped-query")
+def test_a_reader_that_is_caught_up_gets_the_last_window_of_a_query_that_is_dropped_by_a_wipes_end():
+    mesh = in_a_storm(ScheduledQuery("flash_flood", FLASH_FLOOD, drop_ms=600_000))
+    read(mesh.run_to(590))
+    assert firsts_s(mesh)[-1] == 540
+    mesh.run_to(600).fault("wipe", 0, for_s=40)
+    mesh.keeps_every_promise()
+    promised(firsts_s(mesh) == [570], firsts_s(mesh))
+
+
 def test_a_later_wipe_brings_back_no_query_that_ended_before_there_were_readers():
     mesh = in_a_storm(ScheduledQuery("flash_flood", FLASH_FLOOD, drop_ms=450_000))
     mesh.run_to(400).fault("wipe", 0, for_s=60)

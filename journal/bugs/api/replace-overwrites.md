@@ -18,6 +18,12 @@ changed back is the same text, which is right, and a request that is repeated is
 
 A script that never reads the text has no stale copy to defend, and means to overwrite.
 
+**The client first sent the version that it had read last.** So a call of `queries()` between reading and replacing, as a
+dashboard makes, hid a colleague's change. To count only `query(name)` would have moved the hole. The client cannot know which
+text was edited, so it now keeps the oldest that may have been, until it sends one or is refused. The price is one needless
+refusal for a program that did edit the newer text, and gave no `version`. It also sent no version for a query that it had just
+seen paused, which overwrote a colleague who resumed and replaced it in that instant. It now refuses that itself.
+
 **A paused query** keeps the new text and stays paused, but only for a caller that gives a version. An older
 program took success for a restart, and would go on believing that its alarm runs. So it is refused.
 

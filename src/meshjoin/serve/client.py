@@ -24,7 +24,7 @@ from pydantic import TypeAdapter
 from meshjoin.query.statements import NAME, version_of
 from meshjoin.serve import schemas
 from meshjoin.serve.access import Access, Role
-from meshjoin.serve.errors import ApiError, Failed, NotFound, Refused, Unreachable
+from meshjoin.serve.errors import ApiError, Failed, NotFound, Refused, Superseded, Unreachable
 from meshjoin.serve.questions import Answer, Asking, Question, QuestionPreview
 from meshjoin.serve.signing import Proving
 from meshjoin.serve.values import from_json
@@ -40,7 +40,7 @@ PATIENCE_S = 120.0
 ERRORS: dict[int, type[ApiError]] = {
     404: NotFound,
     409: Refused,
-    412: Refused,
+    412: Superseded,
     500: Failed,
     503: Failed,
     507: Refused,
@@ -55,7 +55,8 @@ class Client:
         self._url = url.rstrip("/")
         self._reader, self._is_named = reader or secrets.token_hex(8), bool(reader)
         self._leave: Callable[[], object] | None = None
-        self._versions: dict[str, str] = {}  # by name: of the text that it last read or sent
+        self._versions: dict[str, str] = {}  # by name: of the oldest text that its caller may be editing
+        self._outdated: set[str] = set()  # the names of those that it has been told are no longer the query's
         headers = {"Content-Type": "application/json"}
         try:
             self._http = httpx.Client(
@@ -108,24 +109,31 @@ class Client:
 
     def submit(self, sql: str, override_energy: bool = False) -> schemas.Decision:
         decision = self._send(schemas.Decision, "POST", "/queries", sql=sql, **_override(override_energy))
-        self._versions[decision.query.lower()] = version_of(sql)
+        self._note_version(decision.query, version_of(sql))
         return decision
 
     def replace(
         self, name: str, sql: str, override_energy: bool = False, version: str | None = None
     ) -> schemas.Replacement:
-        """Raises `Refused` unless the query's text is still that `version`. By default that is the last one
-        that this client has read or sent, if there is any. With "*", it may be any. A paused query is
-        refused too, unless a version is given here: it then stays paused."""
-        if version is None and (seen := self._versions.get(name.lower())):
-            version = seen if self._get(schemas.Query, _query_path(name)).state == "running" else None
+        """Raises `Refused` unless the query's text is still that `version`. With "*", it may be any.
+
+        The client cannot tell which of the texts that it has read was edited. So by default it takes the one
+        that it last sent, or else the first that it read. Once that has been refused, it takes the next that
+        it reads. A paused query is refused too, unless a version is given here: it then stays paused."""
+        if version is None:
+            version = self._versions.get(name.lower())
+            if version and self._get(schemas.Query, _query_path(name)).state == "paused":
+                raise Refused(f"{name} is paused: resume it first, or give its version to keep it paused")
         headers = {"If-Match": "*" if version == "*" else json.dumps(version)} if version is not None else {}
         body = json.dumps({"sql": sql, **_override(override_energy)})
-        answer = self._parsed(
-            schemas.Replacement, self._request("PUT", _query_path(name), content=body, headers=headers)
-        )
-        self._versions[name.lower()] = answer.version
-        return answer
+        try:
+            answer = self._request("PUT", _query_path(name), content=body, headers=headers)
+        except Superseded:
+            self._outdated.add(name.lower())
+            raise
+        replacement = self._parsed(schemas.Replacement, answer)
+        self._note_version(name, replacement.version)
+        return replacement
 
     def drop(self, name: str) -> schemas.Query:
         return self._send(schemas.Query, "DELETE", _query_path(name))
@@ -300,8 +308,13 @@ class Client:
         return self._send(schemas.Storm, "POST", "/emulator/storms", **order)
 
     def _seen(self, query: schemas.Query) -> schemas.Query:
-        self._versions[query.name.lower()] = query.version
+        if query.name.lower() not in self._versions.keys() - self._outdated:
+            self._note_version(query.name, query.version)
         return query
+
+    def _note_version(self, name: str, version: str) -> None:
+        self._versions[name.lower()] = version
+        self._outdated.discard(name.lower())
 
     def _get(self, kind: type[T], path: str, **parameters: Any) -> T:
         return self._parsed(kind, self._request("GET", path, params=parameters))

@@ -22,3 +22,7 @@ class Unreachable(ApiError):
 
     def __init__(self, url: str) -> None:
         super().__init__(f"no base station answers at {url}: it is down, or its run has ended")
+
+
+class Superseded(Refused):
+    """The text that was to be replaced is no longer the query's."""

@@ -42,6 +42,18 @@ def test_the_client_replaces_only_the_text_that_it_has_seen(mesh, client):
     assert client.replace("flood", flood(mm=14), version="*").replaced_sql == flood(mm=13)
 
 
+@pytest.mark.parametrize("look", [lambda c: c.queries(), lambda c: c.query("flood")], ids=["all", "one"])
+def test_a_look_at_the_queries_between_reading_and_replacing_overwrites_no_colleague(mesh, client, look):
+    edited = client.query("flood").sql.replace("> 8", "> 9")
+    put(mesh, 11)
+    look(client)
+    for _ in range(2):
+        with pytest.raises(Refused, match="another text"):
+            client.replace("flood", edited)
+    look(client)
+    assert client.replace("flood", flood(mm=12)).replaced_sql == flood(mm=11)
+
+
 def test_a_new_table_is_no_new_text(client):
     client.load_table("limits", "kind,most\nrain,8\n")
     sql = "CREATE QUERY over AS FROM rain JOIN limits USING (kind) SELECT node WHERE mm > most {}"
