@@ -17,6 +17,7 @@ from meshjoin.registry import Registry, StaticValue, Station
 
 BASE = 0
 DAY_MS = 86_400_000
+FOR_EVER_MS = 10**12  # the duration of a deployment: 31 years, which the engine's times span
 CROWD_US = 4_000_000  # of air for one frame from each node. With less, the usual times leave room enough
 CROWD_FULL_FRAMES = 24  # and so they do with less than this, as they count in full frames
 USUAL_FRAME_BYTES = 40  # few are longer, however much the radio allows
@@ -191,6 +192,19 @@ class Fleet:
         """Those that there have been so far, by index."""
         happened = (station for version, station in self.changes if version <= self.version)
         return tuple({station.node: station for station in (*self.first, *happened)}.values())
+
+    @cached_property
+    def added_ms(self) -> dict[int, int]:
+        """By id."""
+        oldest_last = reversed([*self.first, *(station for _, station in self.changes)])
+        return {station.node: station.fitted_ms for station in oldest_last}
+
+    @cached_property
+    def moved(self) -> set[int]:
+        """The ids of those that have ever been."""
+        places: dict[int, tuple[int, int]] = {}
+        states = *self.first, *(station for _, station in self.changes)
+        return {s.node for s in states if places.setdefault(s.node, (s.x, s.y)) != (s.x, s.y)}
 
     @property
     def stations(self) -> tuple[Station, ...]:

@@ -94,10 +94,10 @@ def test_each_window_is_of_the_fleet_that_there_was_for_it(strategy, queries, is
     mesh.running(*queries, strategy=strategy).measure(**STORM)
     added, far, home = WHOLE.stations[:5:-1], replace(WHOLE.stations[5], x=900), WHOLE.stations[5]
     changes = {
-        400: (lambda fleet: [fleet.add(s.node, s.kind, s.x, s.y) for s in added], {s.node: s for s in added}),
+        400: (lambda fleet: [fleet.add(s.node, s.kind, (s.x, s.y)) for s in added], {s.node: s for s in added}),
         700: (lambda fleet: fleet.retire(4), {4: None}),
-        731: (lambda fleet: fleet.move(5, far.x, far.y), {5: far}),
-        1_112: (lambda fleet: fleet.move(5, home.x, home.y), {5: home}),
+        731: (lambda fleet: fleet.move(5, (far.x, far.y)), {5: far}),
+        1_112: (lambda fleet: fleet.move(5, (home.x, home.y)), {5: home}),
     }
     for at_s, (how, _) in changes.items():
         if is_rough and at_s > 1_000:
@@ -126,7 +126,7 @@ def test_a_change_adds_a_few_bytes_to_the_plan_and_leaves_other_queries_alone():
     mesh = Mesh(WHOLE).with_software(replace(MESHJOIN, base=f"{__name__}:Growing"))
     mesh.running(FLAGS, TOTAL, PANES).measure(**STORM)
     before, rain = mesh.run_to(400).base.base.controller.log, WHOLE.stations[7]
-    changed = change(mesh, lambda fleet: fleet.add(rain.node, rain.kind, rain.x, rain.y))
+    changed = change(mesh, lambda fleet: fleet.add(rain.node, rain.kind, (rain.x, rain.y)))
     assert changed.first_windows_ms == {"flags": 510_000, "total": 510_000}
     after = mesh.run_to(600).base.base.controller.log
     assert after.startswith(before) and 0 < len(after) - len(before) < 50
@@ -144,12 +144,12 @@ def test_an_id_is_never_used_again_and_a_column_keeps_its_type():
         (6, "soil", {"z": "1"}),
     ):
         with pytest.raises(ScenarioError):
-            fleet.add(node, kind, 0, 0, cells)
-    fleet.add(6, "soil", 1, 2, {"height": "7"})
+            fleet.add(node, kind, (0, 0), cells)
+    fleet.add(6, "soil", (1, 2), {"height": "7"})
     changed = with_changes(deployment, [(1, FLEET, 9, fleet.lookup)])
     assert changed.stations[5:] == tuple(fleet.stations.values()) and changed.stations[6].static == {
         "height": 7
     }
-    (again := Edits(changed, 10)).add(6, "soil", 1, 2, {"height": "7"})
+    (again := Edits(changed, 10)).add(6, "soil", (1, 2), {"height": "7"})
     again.retire(5)
     assert not again.stations

@@ -15,13 +15,17 @@ from meshjoin.base.program import Base
 from meshjoin.deployment import Deployment, Lookup, Station
 from meshjoin.query.model import QueryError
 from meshjoin.store.store import TableVersion
+from meshjoin.store.tables import FIRST_WIDTH
 
 
 class Proposal(NamedTuple):
-    table: TableVersion
     deployment: Deployment  # as it would be
     texts: dict[str, str]  # that would be renewed, each with its query's name
-    catalog_version: int
+    tables_version: int
+
+    def covers(self, later: "Proposal") -> bool:
+        """Whether what was found of this one holds for that."""
+        return self.tables_version == later.tables_version and later.texts.keys() <= self.texts.keys()
 
     def objection(self) -> str | None:
         """The slow part, which any thread may do. Energy is no ground: the nodes are there in any case."""
@@ -38,7 +42,7 @@ def propose(base: Base, now_ms: int, lookup: Lookup) -> Proposal:
     table = base.catalog.next_version(now_ms, FLEET, lookup)
     renewed = base.desk.texts_reading(now_ms, set(_changed_tables(base.deployment, lookup)))
     texts = {each.record.sql: each.record.name for each in renewed}
-    return Proposal(table, base.catalog.deployment_with(table), texts, base.store.catalog_version)
+    return Proposal(base.catalog.deployment_with(table), texts, base.catalog.tables_version)
 
 
 def carry_out(base: Base, now_ms: int, lookup: Lookup) -> TableChange:
@@ -51,10 +55,13 @@ def carry_out(base: Base, now_ms: int, lookup: Lookup) -> TableChange:
     with store.transaction(now_ms):
         if moved:  # so their links are judged by the map, until they have said whom they now hear
             store.put_state("hellos", [each for each in base.topology.state if each[1].node not in moved])
+        if base.catalog.deployment_with(table).width > before.width and not store.state(FIRST_WIDTH):
+            store.put_state(FIRST_WIDTH, before.width)
         for record in records:
             store.put_query(record)
         store.add_table(table)
         store.raise_catalog_version()
+    base.is_outgrown = True
     return TableChange(table.version, first_windows_ms)
 
 

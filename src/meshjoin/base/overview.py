@@ -45,6 +45,7 @@ def describe_mesh(deployment: Deployment, overview: Overview) -> dict[str, Any]:
         "round_ms": overview.round_ms,
         "days_left": round(float(days[weakest]), 4),
         "weakest_node": deployment.stations[weakest].node,
+        "fleet_version": deployment.fleet.version,
         "warnings": warnings,
         "nodes": _describe_nodes(deployment, overview),
     }

@@ -29,7 +29,7 @@ from meshjoin.base.replanning import Replanning
 from meshjoin.base.results.publisher import Publisher
 from meshjoin.base.results.windows import Windows
 from meshjoin.base.results.workers import AtOnce, OnThreads, Workers
-from meshjoin.base.round import Round
+from meshjoin.base.round import Phase, Round
 from meshjoin.deployment import BASE, Deployment
 from meshjoin.gateway.interface import Arrival, Connect
 from meshjoin.net.timing import Timing, next_multiple
@@ -120,6 +120,13 @@ class Base:
             self.windows, self.past, self.desk, self._checkpoint,
         )  # fmt: skip
         self.step_at_ms = now_ms
+        self.is_outgrown = False
+        """By the fleet in its store. It must be rebuilt before it is given anything else."""
+
+    @property
+    def is_between_rounds(self) -> bool:
+        """The last is reported and the next has not begun, so that a rebuild would cost least."""
+        return self._cycle.round.phase == Phase.REPAIRING and self.windows.next_deadline_ms is None
 
     @property
     def rejected_frames(self) -> int:

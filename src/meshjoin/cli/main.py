@@ -18,6 +18,7 @@ from meshjoin.cli import (
     compile,
     explain,
     fault,
+    fleet,
     query,
     review,
     run,
@@ -55,6 +56,7 @@ app.command()(run.run)
 app.command()(run.simulate)
 app.add_typer(query.app, name="query")
 app.add_typer(table.app, name="table")
+app.add_typer(fleet.app, name="fleet")
 app.add_typer(user.app, name="user")
 app.command()(explain.explain)
 app.command()(status.status)

@@ -77,7 +77,7 @@ def init(
 
         source = read_scenario(scenario)
     elif stations and column and not scenario:
-        source = _of_stations(stations, folder, _tables(column, period or []), range_m, start)
+        source = _of_stations(stations, folder, tables_of(column, period or []), range_m, start)
     else:
         raise typer.BadParameter("give either --scenario alone, or --stations with at least one --column")
     if kind == ClockKind.EMULATED:
@@ -174,7 +174,7 @@ def _of_stations(
     return scenario
 
 
-def _tables(columns: list[str], periods: list[str]) -> dict[str, Table]:
+def tables_of(columns: list[str], periods: list[str]) -> dict[str, Table]:
     measured: dict[str, list[Column]] = {}
     for text in columns:
         if not (found := _COLUMN.fullmatch(text)):

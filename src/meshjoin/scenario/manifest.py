@@ -196,6 +196,17 @@ def _air(air: _Air) -> Air:
     return Air(air.loss, air.burst_ms, round(air.burst_from_s * 1000), until_ms)
 
 
+def sensor_table(name: str, section: Mapping[str, object]) -> Table:
+    """As if that were `[tables.NAME]` in scenario.toml. Raises ScenarioError."""
+    try:
+        return _table(name, _Table.model_validate(section))
+    except ValidationError as error:
+        first = error.errors()[0]
+        raise ScenarioError(f"{first['loc'][0]}: {first['msg'].lower()}") from None
+    except _BadKey as error:
+        raise ScenarioError(str(error)) from None
+
+
 def _table(name: str, table: _Table) -> Table:
     if name in RESERVED_KINDS or not NAME.fullmatch(name):
         raise _BadKey(["tables", name], "cannot be the name of a table")

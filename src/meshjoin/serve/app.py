@@ -19,7 +19,7 @@ from meshjoin.serve.guard import Guard, problem
 from meshjoin.serve.host import NoEmulator
 from meshjoin.serve.logs import Audit
 from meshjoin.serve.metrics import Metrics
-from meshjoin.serve.routes import emulator, mesh, past, queries, reports, tables
+from meshjoin.serve.routes import emulator, fleet, mesh, past, queries, reports, tables
 from meshjoin.serve.routes.needs import ANY_TOKEN, problems
 from meshjoin.serve.schemas import Health
 from meshjoin.store.errors import StoreError, UncertainCommit, UnreadableStore
@@ -47,7 +47,7 @@ def build_app(backend: Backend, metrics: Metrics, audit: Audit) -> FastAPI:
         generate_unique_id_function=lambda route: route.name,
     )
     app.state.backend = backend
-    for subject in (queries, tables, reports, past, mesh, emulator):
+    for subject in (queries, tables, reports, past, mesh, fleet, emulator):
         app.include_router(subject.router, prefix="/api/v1", dependencies=[ANY_TOKEN], responses=ANY_PROBLEM)
     app.include_router(_operations(backend, metrics))
     app.include_router(_console())

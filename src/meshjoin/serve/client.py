@@ -24,6 +24,7 @@ from pydantic import TypeAdapter
 from meshjoin.query.statements import NAME, version_of
 from meshjoin.serve import schemas
 from meshjoin.serve.access import Access, Role
+from meshjoin.serve.fleet_schemas import FleetChange, FleetVersion
 from meshjoin.serve.errors import ApiError, Failed, NotFound, Refused, Superseded, Unreachable
 from meshjoin.serve.questions import Answer, Asking, Question, QuestionPreview
 from meshjoin.serve.signing import Proving
@@ -167,6 +168,13 @@ class Client:
         """A column keeps its type, unless `types` says "integer", "decimal" or "text" for it."""
         file = {"text": text, "format": format} | ({"types": dict(types)} if types else {})
         return self._send(schemas.TableChange, "PUT", f"/tables/{_named(name)}", **file)
+
+    def change_fleet(self, *steps: Mapping[str, Any]) -> FleetChange:
+        """All of them or none, such as `{"do": "retire", "node": 7}`. To repeat one changes nothing."""
+        return self._send(FleetChange, "POST", "/fleet/changes", steps=list(map(dict, steps)))
+
+    def fleet_changes(self) -> list[FleetVersion]:
+        return self._get(list[FleetVersion], "/fleet/changes")
 
     def reports(self, query: str = "", after: int = 0) -> Iterator[schemas.Report]:
         """Those that have been published so far."""

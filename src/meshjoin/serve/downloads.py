@@ -87,7 +87,7 @@ def _features(
     results: Results, report: Report, status: str, table: pa.Table
 ) -> Iterator[list[dict[str, Any]]]:
     def feature(nodes: list[Any], properties: dict[str, Any]) -> dict[str, Any]:
-        points = [results.position(node) for node in nodes if results.is_node(node)]
+        points = [results.position(node, report.query_id) for node in nodes if results.is_node(node)]
         return {
             "type": "Feature",
             "geometry": {"type": "MultiPoint", "coordinates": points} if points else None,

@@ -3,7 +3,7 @@
 from collections.abc import Mapping
 from dataclasses import replace
 
-from meshjoin.base.catalog.fleet import as_lookup
+from meshjoin.base.catalog.fleet import FLEET, as_lookup
 from meshjoin.deployment import BASE, MAX_NODE_ID, Deployment, Lookup, StaticValue, Station, Table, type_of
 from meshjoin.scenario.model import ScenarioError
 from meshjoin.scenario.static_columns import first_rounded, typed
@@ -23,14 +23,15 @@ class Edits:
     def lookup(self) -> Lookup:
         return as_lookup(list(self.stations.values()), list(self.tables.values()))
 
-    def add(self, node: int, kind: str, x: int, y: int, cells: Mapping[str, str] = {}) -> None:
+    def add(self, node: int, kind: str, place: tuple[int, int], cells: Mapping[str, str] = {}) -> None:
         if kind not in (kinds := ["relay", *self._deployment.settings.tables, *self.tables]):
             raise ScenarioError(f"kind must be one of {', '.join(kinds)}, not {kind!r}")
         static = dict.fromkeys(self._all[BASE].static) | self._typed(cells)
-        self._enrol(Station(node, kind, x, y, static))
+        self._enrol(Station(node, kind, *place, static))
 
-    def move(self, node: int, x: int, y: int, cells: Mapping[str, str] = {}) -> None:
+    def move(self, node: int, place: tuple[int, int] | None, cells: Mapping[str, str] = {}) -> None:
         station = self._present(node)
+        x, y = place or (station.x, station.y)
         self._note(replace(station, x=x, y=y, static={**station.static, **self._typed(cells)}))
 
     def retire(self, node: int) -> None:
@@ -55,7 +56,7 @@ class Edits:
         tables = {**self._deployment.settings.tables, **self.tables}
         if tables.get(table.name) == table:
             return
-        if table.name.lower() in map(str.lower, [*tables, *self._deployment.lookups]):
+        if table.name.lower() in map(str.lower, [FLEET, *tables, *self._deployment.lookups]):
             raise ScenarioError(f"there is already a table named {table.name}")
         taken = set(map(str.lower, self._all[BASE].static))
         if clash := next((column.name for column in table.columns if column.name.lower() in taken), None):

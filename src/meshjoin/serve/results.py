@@ -79,9 +79,13 @@ class Results:
         """A column of nodes may also hold NULL, or whatever a subquery has given that name."""
         return value in self._deployment.index_of
 
-    def position(self, node: int) -> tuple[float, float]:
-        """East, then north: in degrees if the scenario has an origin, and otherwise in metres."""
-        station = self._deployment.stations[self._deployment.index_of[node]]
+    def position(self, node: int, query_id: int | None = None) -> tuple[float, float]:
+        """East, then north: in degrees if the scenario has an origin, and otherwise in metres.
+
+        For a query's results, it is where the node stood in that text's fleet."""
+        fleet = self._deployment if query_id is None else self.archive.answerer(query_id).deployment
+        fleet = fleet if node in fleet.index_of else self._deployment
+        station = fleet.stations[fleet.index_of[node]]
         if self.origin is None:
             return station.x, station.y
         latitude, longitude = self.origin.lat_lon_of(station.x, station.y)
@@ -117,7 +121,7 @@ class Results:
         for name in self.node_columns(query_id) if self.origin else ():
             nodes = table[name].combine_chunks().dictionary_encode()
             places = [
-                self.position(node) if self.is_node(node) else None for node in nodes.dictionary.to_pylist()
+                self.position(node, query_id) if self.is_node(node) else None for node in nodes.dictionary.to_pylist()
             ]
             for suffix, axis in (("latitude", 1), ("longitude", 0)):
                 degrees = pa.array([place and place[axis] for place in places], pa.float64())

@@ -77,6 +77,7 @@ class Station(BaseModel):
     longitude: float | None
     battery_j: float
     static: dict[str, Value]
+    retired: bool = False
 
 
 class Deployment(BaseModel):
@@ -92,6 +93,7 @@ class Deployment(BaseModel):
     ram_bytes: int
     tables: dict[str, list[str]] = Field(description="The measured columns of each table.")
     stations: list[Station]
+    fleet_version: int = Field(0, description="Of the last change to a station.")
 
 
 class Node(BaseModel):
@@ -137,6 +139,7 @@ class Status(BaseModel):
     repeated_frames: int = Field(description="Fresh copies of frames that it had: retries, or replays.")
     delay: Delay | None
     nodes: list[Node]
+    fleet_version: int = Field(0, description="When it changes, read the deployment again.")
 
 
 class Missing(BaseModel):

@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import Self
 
 from meshjoin import disk
-from meshjoin.deployment import BASE, Deployment
+from meshjoin.deployment import BASE, FOR_EVER_MS, Deployment
 from meshjoin.scenario.kept import keep_tables, read_as_kept, table_files
 from meshjoin.scenario.model import LARGEST_SETTING, Air, Origin, Scenario, ScenarioError, Trace
 from meshjoin.scenario.write import write_scenario
@@ -27,7 +27,6 @@ from meshjoin.store.paths import are_both_lost
 from meshjoin.store.store import Store
 
 CONFIG_NAME, UNIT_NAME, STORE_NAME, KEY_NAME = "service.toml", "meshjoin.service", "base.sqlite", "mesh.key"
-FOR_EVER_MS = 1000 * LARGEST_SETTING  # 31 years, which the engine's times span
 KEY_BYTES = 16
 _MARKS = "deployment"
 

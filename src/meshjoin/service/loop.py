@@ -12,6 +12,7 @@ from contextlib import closing, suppress
 from queue import Empty, SimpleQueue
 from typing import Any, NamedTuple, NoReturn, TypeVar
 
+from meshjoin.base.catalog.fleet import with_changes
 from meshjoin.base.program import Base
 from meshjoin.gateway import messages as g
 from meshjoin.gateway.remote import DIALLING_MS, RemoteGateway
@@ -58,6 +59,7 @@ class Loop:
         self._told_ms = self._ahead_ms = 0
         with closing(folder.open_store()) as store:
             self._written_ms = store.written_ms
+            self.deployment = with_changes(folder.deployment, store.table_versions())
             # From the calendar, so that it rises even if the store is an old copy.
             self._epoch = max(time.time_ns() // 1_000_000, (store.state(EPOCH) or 0) + 1)
             self._is_first_life = store.state(EPOCH) is None
@@ -155,9 +157,14 @@ class Loop:
         match item:
             case _Call(function, outcome):
                 try:
-                    outcome.set_result(function(self._base, self.now_ms))
+                    result = function(self._base, self.now_ms)
                 except Exception as error:
                     outcome.set_exception(error)
+                else:
+                    if self._base.is_outgrown:
+                        self._base.rebuild(self.now_ms)
+                        self.deployment = self._base.deployment
+                    outcome.set_result(result)
             case (Session() as session, g.Hello() as hello):
                 self._meet(session, hello)
             case (session, g.Goodbye(reason)) if session is self._session:

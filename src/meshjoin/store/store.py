@@ -48,6 +48,8 @@ from meshjoin.store.tables import (
     state_of,
     table_versions,
     unpack_readings,
+    pack_readings,
+    FIRST_WIDTH,
 )
 
 ZLIB_LEVEL = 1  # the quickest already leaves only a quarter
@@ -268,7 +270,7 @@ class Store:
         return sorted(found, key=lambda report: (report.window_start, report.report))
 
     def add_readings(self, rows: np.ndarray) -> None:
-        number, data = max(self.last_chunk + 1, self.first_number), zlib.compress(rows.tobytes(), ZLIB_LEVEL)
+        number, data = max(self.last_chunk + 1, self.first_number), self._packed(rows)
         self._put("INSERT INTO readings", (number, int(rows[:, 1].min()), int(rows[:, 1].max()), data))
 
     def readings_since(self, since_ms: int, width: int, until_ms: int = LATEST_MS) -> Iterator[np.ndarray]:
@@ -326,7 +328,7 @@ class Store:
         """Kept for good, but outside the chunks that reports are made from."""
         self._put(
             "INSERT INTO recalled",
-            (None, first_ms, last_ms, zlib.compress(rows.tobytes(), ZLIB_LEVEL), evidence),
+            (None, first_ms, last_ms, self._packed(rows), evidence),
         )
 
     def recalled_evidence(self, start_ms: int, end_ms: int) -> Iterator[bytes]:
@@ -385,7 +387,11 @@ class Store:
     def _chunks(
         self, width: int, sql: str, parameters: Sequence[object], *parts: str
     ) -> Iterator[np.ndarray]:
-        return self._checked(sql, parameters, *parts, decode=lambda data: unpack_readings(data, width))
+        first = self.state(FIRST_WIDTH)
+        return self._checked(sql, parameters, *parts, decode=lambda data: unpack_readings(data, width, first))
+
+    def _packed(self, rows: np.ndarray) -> bytes:
+        return zlib.compress(pack_readings(rows, self.state(FIRST_WIDTH)), ZLIB_LEVEL)
 
     def _write(self, sql: str, parameters: Sequence[object]) -> None:
         """Every write goes through here, and so into the commit log."""

@@ -53,6 +53,7 @@ CREATE TABLE checksums (part TEXT PRIMARY KEY, total INT);
 """
 RECENT_NOTICES = 10
 CATALOG_VERSION, WIPE, MESH, LEG = "catalog version", "wipe", "mesh", "leg"  # keys of the state
+FIRST_WIDTH = "first width"  # of readings, once a wider table has been added
 NO_WIPE = 0, (), (), ()
 AS_ASKED = "id", "asked", "asked_ms", "tables_version", "cost", "warning", "overridden"  # of a question
 
@@ -287,9 +288,17 @@ def recent_notices(db: sqlite3.Connection) -> list[Notice]:
     return [Notice._make(row) for row in newest][::-1]
 
 
-def unpack_readings(data: bytes, width: int) -> np.ndarray:
-    """A row for each reading: station index, ts, values."""
-    return np.frombuffer(zlib.decompress(data), np.int64).reshape(-1, 2 + width)
+def pack_readings(rows: np.ndarray, first_width: int | None) -> bytes:
+    """Once a table has been added that is wider than the first ones, each chunk ends with its width."""
+    return rows.tobytes() + (bytes([rows.shape[1] - 2]) if first_width and rows.size else b"")
+
+
+def unpack_readings(data: bytes, width: int, first_width: int | None = None) -> np.ndarray:
+    """A row for each reading: station index, ts, and `width` values."""
+    words, is_marked = divmod(len(plain := zlib.decompress(data)), 8)
+    own = plain[-1] if is_marked else first_width or width
+    rows = np.frombuffer(plain, np.int64, words).reshape(-1, 2 + own)
+    return np.pad(rows, [(0, 0), (0, width - own)]) if own < width else rows[:, : 2 + width]
 
 
 def state_of(db: sqlite3.Connection, key: str) -> Any:

@@ -15,14 +15,13 @@ from weakref import WeakValueDictionary
 from meshjoin.base.catalog.fleet import FLEET
 from meshjoin.base.catalog.tables import with_tables
 from meshjoin.deployment import Deployment, Lookup, Settings
-from meshjoin.net.ports import NEVER
 from meshjoin.query.algebra import conjunction, fields
 from meshjoin.query.answers.answerer import Answerer
 from meshjoin.query.answers.cost import Cost, cost_of
 from meshjoin.query.answers.uncountable import why_uncountable
 from meshjoin.query.join import Join
 from meshjoin.query.logical import Query
-from meshjoin.query.model import QueryError
+from meshjoin.query.model import TS_LIMIT_MS, QueryError
 from meshjoin.query.pushdown.driver import as_refusals, plan_query
 from meshjoin.query.sandbox.process import allowance
 from meshjoin.query.windowing import Windowing
@@ -189,12 +188,12 @@ class Catalog:
         entry = self._entries[query_id] = self._entries.get(query_id) or self.draft(self._records[query_id])
         return entry
 
-    def draft(self, record: QueryRecord, end_ms: int = NEVER) -> Entry:
+    def draft(self, record: QueryRecord, end_ms: int = TS_LIMIT_MS) -> Entry:
         """An entry that the catalog does not hold, perhaps for a span of the past. Raises QueryError."""
         deployment = self._for_a_window(self._deployment_at(record.tables_version), end_ms)
         return self._entry_of(record, plan_query(record.sql, deployment, is_admitted=True), deployment)
 
-    def candidate(self, record: QueryRecord, table: TableVersion | None = None, end_ms: int = NEVER) -> Entry:
+    def candidate(self, record: QueryRecord, table: TableVersion | None = None, end_ms: int = TS_LIMIT_MS) -> Entry:
         """A draft of a text that has yet to be admitted, perhaps over a new table. Raises QueryError."""
         deployment = self.deployment_with(table) if table else self._deployment_at(record.tables_version)
         deployment = self._for_a_window(deployment, end_ms)

@@ -67,7 +67,12 @@ class Intake:
             # After a reboot, a crash looks just like a flash that was put back, which may have held readings.
             was_down = not fact.rebooted
             unseen = NOTHING if was_down else dossier.ledger.anything[station]
-            dossier.narrow(station, Span(start_ms, end_ms, unseen, lost=True, was_down=was_down))
+            # What a node lacks from before it was added is no loss.
+            added_ms = self._deployment.fleet.added_ms[self._deployment.stations[station].node]
+            if start_ms < (owed_ms := min(added_ms, end_ms)):
+                dossier.add_readings(station, start_ms, owed_ms, ())
+            if owed_ms < end_ms:
+                dossier.narrow(station, Span(max(start_ms, owed_ms), end_ms, unseen, lost=True, was_down=was_down))
         self._resume(station)
         return readings
 

@@ -1,5 +1,6 @@
 """The radio graph as the base knows it: what the hellos say, less what has since proved to be poorer."""
 
+import math
 from collections.abc import Sequence
 from itertools import pairwise
 from typing import Any
@@ -55,6 +56,8 @@ class Topology:
         return self._mesh
 
     def add_hello(self, station: int, hello: Hello) -> None:
+        if hello.node in self._deployment.fleet.moved:
+            hello = self._since_its_move(station, hello)
         if self.hellos.get(station) != hello:
             self.hellos[station], self.is_saved = hello, False
             self.is_known[station] = True
@@ -79,6 +82,13 @@ class Topology:
         if any(until_ms <= now_ms for _, until_ms in self._poorer.values()):
             self._poorer = {link: doubt for link, doubt in self._poorer.items() if now_ms < doubt[1]}
             self._mesh = None
+
+    def _since_its_move(self, station: int, hello: Hello) -> Hello:
+        """It still recalls the survey at its old place, and its new neighbours never counted it."""
+        stations, range_m = self._deployment.stations, self._deployment.settings.radio.range_m
+        place = stations[station].x, stations[station].y
+        near = {each.node for each in stations if math.dist(place, (each.x, each.y)) <= range_m}
+        return Hello(hello.node, False, tuple(each for each in hello.heard if each[0] in near) or hello.heard)
 
     def _cap(self, now_ms: int, one: int, other: int, quality: float) -> None:
         self._poorer[one, other], self._mesh = (quality, now_ms + DOUBTED_MS), None

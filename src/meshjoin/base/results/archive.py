@@ -48,6 +48,8 @@ from meshjoin.store.tables import (
     state_of,
     table_versions,
     unpack_readings,
+    state_of,
+    FIRST_WIDTH,
 )
 
 P = ParamSpec("P")
@@ -305,12 +307,12 @@ class Archive:
         """The sources of the rows that its window had as of this report, as far as those rows tell."""
         answerer = self.answerer(report.query_id)
         if answerer.pair_listing:
-            readings, _ = self._window(report.window_start, report.window_end, report.upto_chunk)
+            readings, _ = self._readings_of(report)
             stations = answerer.pair_listing.matched_stations(readings)
-            return self._deployment.registry.nodes_at(stations)
+            return answerer.deployment.registry.nodes_at(stations)
         rows = self.rows(report, whole_window=True)
         named = {node for name in answerer.columns_showing("node") for node in rows[name].to_pylist()}
-        return sorted(named & self._deployment.index_of.keys())
+        return sorted(named & answerer.deployment.index_of.keys())
 
     def export(self, run_folder: Path) -> None:
         """Writes queries.json, tables.json, admission.json, reports.parquet and rows/."""
@@ -343,21 +345,27 @@ class Archive:
             page = self.reports(after=page[-1].report)
 
     def _pair_rows(self, pairs: PairListing, report: Report) -> np.ndarray:
-        readings, chunks = self._window(report.window_start, report.window_end, report.upto_chunk)
+        readings, chunks = self._readings_of(report)
         return pairs.rows(readings, is_new=chunks > report.after_chunk)
 
     def _made_again(self, answerer: Answerer, report: Report) -> bytes | None:
         """Its text was a plain listing of pairs when it was reported, and is planned otherwise now."""
-        readings, chunks = self._window(report.window_start, report.window_end, report.upto_chunk)
+        readings, chunks = self._readings_of(report)
         earlier = Readings(*(column[chunks <= report.after_chunk] for column in readings))
         return listing(answerer, readings, None, listing(answerer, earlier, None, None).stored).stored
 
-    def _load_window(self, start_ms: int, end_ms: int, upto_chunk: int) -> tuple[Readings, np.ndarray]:
+    def _readings_of(self, report: Report) -> tuple[Readings, np.ndarray]:
+        """Of the stations that its answerer knows. Any that has been added since is nothing to its text."""
+        deployment = self.answerer(report.query_id).deployment
+        span = report.window_start, report.window_end, report.upto_chunk
+        return self._window(*span, len(deployment.stations), deployment.width)
+
+    def _load_window(self, start_ms: int, end_ms: int, upto_chunk: int, stations: int, width: int) -> tuple[Readings, np.ndarray]:
         sql = "SELECT chunk FROM readings WHERE last_ms >= ? AND first_ms < ? AND chunk <= ?"
-        parts = [np.empty((0, 3 + self._deployment.width), np.int64)]
+        parts = [np.empty((0, 3 + width), np.int64)]
         for (number,) in self._select(sql, [start_ms, end_ms, upto_chunk]):
-            rows = self._chunk(number)
-            rows = rows[(rows[:, 1] >= start_ms) & (rows[:, 1] < end_ms)]
+            rows = self._chunk(number, width)
+            rows = rows[(rows[:, 1] >= start_ms) & (rows[:, 1] < end_ms) & (rows[:, 0] < stations)]
             parts.append(np.column_stack([rows, np.full(len(rows), number)]))
         rows = np.concatenate(parts)
         rows = rows[np.lexsort((rows[:, -1], rows[:, 1], rows[:, 0]))]
@@ -365,10 +373,11 @@ class Archive:
         rows = rows[np.diff(rows[:, :2], axis=0, prepend=-1).any(axis=1)]
         return Readings(rows[:, 0], rows[:, 1], rows[:, 2:-1]), rows[:, -1]
 
-    def _load_chunk(self, number: int) -> np.ndarray:
+    def _load_chunk(self, number: int, width: int) -> np.ndarray:
         [(data,)] = self._select("SELECT data FROM readings WHERE chunk = ?", [number]) or [(b"",)]
+        first_width = self._read(lambda db: state_of(db, FIRST_WIDTH))
         with damage_explained(self._path):
-            return unpack_readings(data, self._deployment.width)
+            return unpack_readings(data, width, first_width)
 
     def _load_answerer(self, query_id: int) -> Answerer:
         record = self.query(query_id)

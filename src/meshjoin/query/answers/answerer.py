@@ -35,7 +35,7 @@ class Answerer:
         self.query = query
         self.joins = tuple(Join(block, deployment) for block in query.blocks)
         self.sandbox = Sandbox(deployment)
-        self._deployment = deployment
+        self.deployment = deployment
         self.tree = read_select(query.select)
         self.scopes = Scopes(self.tree, deployment, self.sandbox.binds)
         self.prepared = self.sandbox.prepare(query.select)
@@ -66,7 +66,7 @@ class Answerer:
         """One that a join leaves open. It would fall to the sizes of the tables, and so to the strategy."""
         if not self.sandbox.tie_in(self.prepared, self.query.sql):
             return None
-        constants = Constants(self._deployment, self.sandbox)
+        constants = Constants(self.deployment, self.sandbox)
         uses = [constants.of(scope, use) for scope in self.scopes for use in scope.sources if use.sensor]
         owners = {
             (fold_case(lookup.table), fold_case(lookup.alias)): fold_case(use.source.alias)
@@ -105,5 +105,5 @@ class Answerer:
         if query.is_summary or query.over_partials or len(self.joins) != 1 or query.fidelity < Fidelity.WHOLE:
             return None
         scope = next((scope for scope in self.scopes if scope.select is self.tree), None)
-        constants = Constants(self._deployment, self.sandbox)
+        constants = Constants(self.deployment, self.sandbox)
         return PairListing.of(scope, self.joins[0], constants, self.schema) if scope else None

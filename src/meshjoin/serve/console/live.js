@@ -34,7 +34,10 @@ export async function refresh() {
     observeEmulator(signal),
   ]);
   // A run goes on for longer while a restore is being made good.
-  if (status.now_ms >= state.deployment.finish_ms) state.deployment = await get("/deployment", signal);
+  if (status.now_ms >= state.deployment.finish_ms || status.fleet_version !== state.deployment.fleet_version) {
+    state.deployment = await get("/deployment", signal);
+    state.stations = new Map(state.deployment.stations.map((s) => [s.node, s]));
+  }
   for (const { latest } of queries) if (latest) remember(latest, true);
   const nodes = new Map(status.nodes.map((node) => [node.node, node]));
   update({ status, nodes, queries, matches, emulated, connected: true, isSignedOut: false });

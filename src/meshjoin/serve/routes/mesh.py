@@ -2,6 +2,7 @@
 
 from fastapi import APIRouter, Request, Response
 
+from meshjoin import registry
 from meshjoin.serve.backend import Backend
 from meshjoin.serve.routes.needs import Served, exact
 from meshjoin.serve.schemas import Deployment, Identity, Station, Status
@@ -18,7 +19,7 @@ def get_identity(request: Request) -> Identity:
 
 @router.get("/deployment", response_model=Deployment)
 def get_deployment(backend: Served) -> Response:
-    """It never changes during a run, but that `finish_ms` moves on while a restore is made good."""
+    """It changes with the fleet, and a run's `finish_ms` moves on while a restore is made good."""
     settings = backend.host.deployment.settings
     deployment = Deployment(
         name=settings.name,
@@ -32,7 +33,8 @@ def get_deployment(backend: Served) -> Response:
         range_m=settings.radio.range_m,
         ram_bytes=settings.hardware.ram_bytes,
         tables={name: [column.name for column in table.columns] for name, table in settings.tables.items()},
-        stations=_stations(backend),
+        fleet_version=backend.host.deployment.fleet.version,
+        stations=[described(backend, each) for each in backend.host.deployment.stations],
     )
     return exact(deployment)
 
@@ -43,11 +45,10 @@ def get_status(backend: Served) -> Status:
     return backend.status()
 
 
-def _stations(backend: Backend) -> list[Station]:
-    deployment, results, stations = backend.host.deployment, backend.results, []
-    for station in deployment.stations:
-        longitude, latitude = results.position(station.node) if results.origin else (None, None)
-        battery_j = deployment.battery_j(station)
-        known = vars(station) | {"static": plain(dict(station.static))}
-        stations.append(Station(**known, latitude=latitude, longitude=longitude, battery_j=battery_j))
-    return stations
+def described(backend: Backend, station: registry.Station) -> Station:
+    latitude = longitude = None
+    if origin := backend.results.origin:
+        latitude, longitude = (round(degrees, 6) for degrees in origin.lat_lon_of(station.x, station.y))
+    battery_j = backend.host.deployment.battery_j(station)
+    known = vars(station) | {"static": plain(dict(station.static)), "retired": station.is_absent}
+    return Station(**known, latitude=latitude, longitude=longitude, battery_j=battery_j)

@@ -1,0 +1,85 @@
+"""What the API takes and gives about changes to the fleet."""
+
+from typing import Annotated, Literal
+
+from pydantic import BaseModel, Field
+
+from meshjoin.serve.schemas import Metres, NodeId, Station, _Request
+
+MOST_STEPS = 1_000
+Cells = Annotated[
+    dict[str, Annotated[str, Field(max_length=1_000, pattern=r"^[^\x00]*$")] | int | float | None],
+    Field(description="By column of nodes.csv. Each keeps its type."),
+]
+
+
+class Placed(_Request):
+    """Give `x` and `y`, or `latitude` and `longitude`."""
+
+    node: NodeId
+    x: Metres | None = None
+    y: Metres | None = None
+    latitude: float | None = Field(None, gt=-90, lt=90)
+    longitude: float | None = Field(None, ge=-180, le=180)
+    static: Cells = {}
+
+
+class Add(Placed):
+    do: Literal["add"]
+    kind: str = Field(description="A sensor table, or relay.")
+
+
+class Move(Placed):
+    """With no place, it changes only the `static` columns that it names."""
+
+    do: Literal["move"]
+
+
+class Retire(_Request):
+    do: Literal["retire"]
+    node: NodeId
+
+
+class Replace(_Request):
+    do: Literal["replace"]
+    node: NodeId
+    by: NodeId
+
+
+class NewBattery(_Request):
+    do: Literal["battery"]
+    node: NodeId
+    joules: int | None = Field(None, ge=1, le=10**9, description="By default, as much as its last.")
+
+
+class AddTable(_Request):
+    do: Literal["add table"]
+    name: str = Field(max_length=64)
+    period_s: float
+    columns: dict[str, str] = Field(description="Each with a type such as DECIMAL(5,1).")
+    burst: int = 1
+    nullable: list[str] = []
+
+
+Step = Annotated[Add | Move | Retire | Replace | NewBattery | AddTable, Field(discriminator="do")]
+
+
+class FleetOrder(_Request):
+    steps: list[Step] = Field(min_length=1, max_length=MOST_STEPS, description="All are done, or none.")
+
+
+class FleetChange(BaseModel):
+    version: int | None = Field(description="Null if the fleet was like that already.")
+    applies_from_ms: int = Field(description="To the windows that end then or later.")
+    first_windows_ms: dict[str, int] = Field(
+        description="For each query that it bears on, the start of its first window on the new fleet."
+    )
+
+
+class FleetVersion(BaseModel):
+    version: int
+    changed_ms: int
+    applies_from_ms: int
+    stations: list[Station] = Field(description="Those that it touched, as it left them.")
+    new_batteries: list[int]
+    tables: list[str] = Field(description="That it added.")

@@ -1,0 +1,110 @@
+"""Change a deployment's fleet, and read how it has changed. A change is durable before it is confirmed."""
+
+import time
+from collections.abc import Sequence
+
+from fastapi import APIRouter, HTTPException, Response
+
+from meshjoin.base.catalog.fleet import FLEET, contents_of
+from meshjoin.base.catalog.queries import INSTALL_MS
+from meshjoin.base.fleet_change import carry_out, propose
+from meshjoin.base.program import Base
+from meshjoin.deployment import FOR_EVER_MS
+from meshjoin.scenario.manifest import sensor_table
+from meshjoin.scenario.model import Origin, ScenarioError
+from meshjoin.serve import fleet_schemas as f
+from meshjoin.serve.fleet_edits import Edits
+from meshjoin.serve.routes.mesh import described
+from meshjoin.serve.routes.needs import OPERATOR, Served, exact, problems
+
+LULL_AWAITED_S, LOOK_EVERY_S = 10.0, 0.1
+
+router = APIRouter(prefix="/fleet", tags=["fleet"])
+
+
+@router.get("/changes", response_model=list[f.FleetVersion])
+def list_fleet_changes(backend: Served) -> Response:
+    """Oldest first."""
+    changes = []
+    for version, name, at_ms, lookup in backend.archive.table_versions():
+        if name == FLEET:
+            stations, tables = contents_of(lookup)
+            change = f.FleetVersion(
+                version=version,
+                changed_ms=at_ms,
+                applies_from_ms=at_ms + INSTALL_MS,
+                stations=[described(backend, each) for each in stations],
+                new_batteries=[each.node for each in stations if each.fitted_ms == at_ms],
+                tables=[table.name for table in tables],
+            )
+            changes.append(change)
+    return exact(changes)
+
+
+@router.post("/changes", dependencies=[OPERATOR], responses=problems(http_409="Refused, and nothing has changed."))
+def change_fleet(backend: Served, order: f.FleetOrder) -> f.FleetChange:
+    """It applies to the windows that end two minutes or more from now. Earlier ones, and all their revisions,
+    keep the fleet that they had. The answer may wait some seconds, for a lull between two rounds."""
+    host, origin = backend.host, backend.results.origin
+    if host.deployment.settings.duration_ms < FOR_EVER_MS:
+        raise HTTPException(409, "a run keeps its scenario's fleet: make a deployment with `meshjoin init`")
+
+    def commit(base: Base, now_ms: int) -> f.FleetChange | None:
+        if not (lookup := _edits(base, now_ms, order.steps, origin).lookup).rows:
+            changed_ms = [each.loaded_ms + INSTALL_MS for each in base.store.table_versions() if each.name == FLEET]
+            return f.FleetChange(version=None, applies_from_ms=max(changed_ms, default=0), first_windows_ms={})
+        if not proposal.covers(propose(base, now_ms, lookup)):
+            return None
+        version, first_windows_ms, _ = carry_out(base, now_ms, lookup)
+        return f.FleetChange(version=version, applies_from_ms=now_ms + INSTALL_MS, first_windows_ms=first_windows_ms)
+
+    while True:  # again only if another change has been committed meanwhile
+        proposal = host.call(lambda base, ms: propose(base, ms, _edits(base, ms, order.steps, origin).lookup))
+        if objection := proposal.objection():
+            raise HTTPException(409, objection)
+        until_s = time.monotonic() + LULL_AWAITED_S
+        while time.monotonic() < until_s and not host.call(lambda base, _: base.is_between_rounds):
+            time.sleep(LOOK_EVERY_S)
+        if change := backend.change(commit):
+            return change
+
+
+def _edits(base: Base, now_ms: int, steps: Sequence[f.Step], origin: Origin | None) -> Edits:
+    edits = Edits(base.catalog.deployment_with(None), now_ms)
+    for number, step in enumerate(steps, 1):
+        try:
+            match step:
+                case f.Add():
+                    if not (place := _place(step, origin)):
+                        raise ScenarioError("a new node needs x and y, or latitude and longitude")
+                    edits.add(step.node, step.kind, place, _cells(step))
+                case f.Move():
+                    edits.move(step.node, _place(step, origin), _cells(step))
+                case f.Retire():
+                    edits.retire(step.node)
+                case f.Replace():
+                    edits.replace(step.node, step.by)
+                case f.NewBattery():
+                    edits.fit_battery(step.node, step.joules)
+                case f.AddTable():
+                    edits.add_table(sensor_table(step.name, step.model_dump(exclude={"do", "name"})))
+        except ScenarioError as error:
+            raise HTTPException(409, f"step {number}: " * (len(steps) > 1) + str(error)) from None
+    return edits
+
+
+def _place(step: f.Placed, origin: Origin | None) -> tuple[int, int] | None:
+    match step.x, step.y, step.latitude, step.longitude:
+        case None, None, None, None:
+            return None
+        case float(x), float(y), None, None:
+            return round(x), round(y)
+        case None, None, float(latitude), float(longitude):
+            if not origin:
+                raise ScenarioError("this deployment has no place on the globe: give x and y")
+            return origin.xy_of(latitude, longitude)
+    raise ScenarioError("give either x and y, or latitude and longitude")
+
+
+def _cells(step: f.Placed) -> dict[str, str]:
+    return {name: "" if value is None else str(value) for name, value in step.static.items()}
