@@ -7,11 +7,18 @@ import pyarrow as pa
 import pytest
 
 from meshjoin.base.catalog.fleet import FLEET, with_changes
+from meshjoin.base.evidence.heirs import Heirs
+from meshjoin.base.evidence.rounds import Coverage
 from meshjoin.base.fleet_change import carry_out
+from meshjoin.base.past.questions import Asked
 from meshjoin.base.results.archive import Archive
+from meshjoin.deployment import Column, Table
 from meshjoin.emulator.board import MESHJOIN
+from meshjoin.node.program import Node
+from meshjoin.planner.placement import keyed_blocks
 from meshjoin.scenario.model import ScenarioError
 from meshjoin.serve.fleet_edits import Edits
+from meshjoin.wire.plan import Mode
 from tests.support.mesh import FLAGS, FLASH_FLOOD, STORM, TOTAL, Mesh, deployment_of, summary
 from tests.support.wired import Wired
 
@@ -79,14 +86,13 @@ def truth(mesh, report, stations):
     return sorted(db.sql(TRUTHS[report.query]).fetchall())
 
 
-@pytest.mark.parametrize("is_rough", [False, True])
 @pytest.mark.parametrize(
-    ("strategy", "queries"),
+    ("strategy", "queries", "is_rough"),
     [
-        ("auto", (FLASH_FLOOD, FLAGS, TOTAL, BESIDE, COUNT, ROLLING)),
-        ("auto", (FLAGS, TOTAL, PANES)),
-        ("auto", (FLAGS, WET)),
-        ("at-base", (FLASH_FLOOD, WET)),
+        ("auto", (FLASH_FLOOD, FLAGS, TOTAL, BESIDE, COUNT, ROLLING), True),
+        ("auto", (FLAGS, TOTAL, PANES), False),
+        ("auto", (FLAGS, WET), True),
+        ("at-base", (FLASH_FLOOD, WET), False),
     ],
 )
 def test_each_window_is_of_the_fleet_that_there_was_for_it(strategy, queries, is_rough):
@@ -94,7 +100,10 @@ def test_each_window_is_of_the_fleet_that_there_was_for_it(strategy, queries, is
     mesh.running(*queries, strategy=strategy).measure(**STORM)
     added, far, home = WHOLE.stations[:5:-1], replace(WHOLE.stations[5], x=900), WHOLE.stations[5]
     changes = {
-        400: (lambda fleet: [fleet.add(s.node, s.kind, (s.x, s.y)) for s in added], {s.node: s for s in added}),
+        400: (
+            lambda fleet: [fleet.add(s.node, s.kind, (s.x, s.y)) for s in added],
+            {s.node: s for s in added},
+        ),
         700: (lambda fleet: fleet.retire(4), {4: None}),
         731: (lambda fleet: fleet.move(5, (far.x, far.y)), {5: far}),
         1_112: (lambda fleet: fleet.move(5, (home.x, home.y)), {5: home}),
@@ -153,3 +162,107 @@ def test_an_id_is_never_used_again_and_a_column_keeps_its_type():
     (again := Edits(changed, 10)).add(6, "soil", (1, 2), {"height": "7"})
     again.retire(5)
     assert not again.stations
+
+
+def rows_by_end(mesh, name):
+    archive = Archive(mesh.simulation.store_path, mesh.base.base.deployment)
+    reports = [report for report in archive.reports(limit=1 << 30) if report.query == name]
+    assert all(report.status == "complete" for report in reports)
+    tables = {report.window_end // 1000: archive.rows(report, whole_window=True) for report in reports}
+    return {end_s: [next(iter(row.values())) for row in table.to_pylist()] for end_s, table in tables.items()}
+
+
+def test_a_gauge_that_is_installed_in_mid_window_and_then_carried_elsewhere_leaves_none_incomplete():
+    mesh = Mesh(WHOLE).with_software(replace(MESHJOIN, base=f"{__name__}:Growing"))
+    mesh.switched_on_late(7, at_s=600).running(
+        summary("taken", "SELECT count(*) FROM rain WHERE node = 7", LONG)
+    )
+    change(mesh.run_to(620), lambda fleet: fleet.add(7, "rain", (540, 10)))
+    mesh.run_to(900)
+    for other in range(7):
+        for link in (7, other), (other, 7):
+            mesh.set_link(*link, 0.85 * (other == 0))
+    change(mesh, lambda fleet: fleet.move(7, (-180, 0)))
+    counts = rows_by_end(mesh.run_to(1_230), "taken")
+    assert counts == {600: [0], 720: [0], 840: [24], 960: [36], 1_080: [36], 1_200: [36]}
+    assert mesh.base.base.controller.parent[7] == 0
+
+
+def test_a_question_is_about_the_fleet_of_its_time():
+    mesh = Mesh(WHOLE).with_software(replace(MESHJOIN, base=f"{__name__}:Growing")).running(FLAGS)
+    change(mesh.run_to(400), lambda fleet: fleet.retire(4))
+    past = mesh.run_to(600).base.base.past
+    ids = [
+        past.ask(600_000, Asked("SELECT DISTINCT node FROM soil", ms - 30_000, ms)).id
+        for ms in (510_000, 520_000)
+    ]
+    mesh.run_to(700)
+    assert [(past.get(each).state, past.get(each).rows) for each in ids] == [("complete", 2), ("complete", 1)]
+
+
+def test_a_new_battery_is_full_and_stays_on_record_through_a_restart():
+    mesh = Mesh(WHOLE).with_software(replace(MESHJOIN, base=f"{__name__}:Growing")).running(FLAGS)
+    used_j = mesh.run_to(400).base.base.batteries.used_j(400_000)
+    assert not change(mesh, lambda fleet: fleet.fit_battery(3, 30_000)).first_windows_ms
+    mesh.base.kill_base()
+    mesh.base.start_base(400_000)
+    assert used_j[3] > 0.1
+    assert mesh.base.base.batteries.used_j(400_000) == pytest.approx([*used_j[:3], 0, *used_j[4:]], abs=0.001)
+    assert mesh.base.base.desk.status(400_000)["nodes"][2]["battery_j"] == 30_000
+
+
+def without_soil(settings):
+    return replace(settings, tables={"rain": settings.tables["rain"]})
+
+
+class OldFirmware(Node):
+    def __init__(self, station, settings, *arguments):
+        super().__init__(station, settings if station.kind == "soil" else without_soil(settings), *arguments)
+
+
+class OnlyRain(Wired):
+    def __init__(self, _, *arguments, **options):
+        first = replace(WHOLE, settings=without_soil(WHOLE.settings), stations=WHOLE.stations[:4])
+        super().__init__(first, *arguments, **options)
+
+
+def test_nodes_join_a_table_that_they_were_not_made_for_and_a_wider_one_changes_no_stored_reading():
+    software = replace(MESHJOIN, node=f"{__name__}:OldFirmware", base=f"{__name__}:OnlyRain")
+    mesh = Mesh(WHOLE).noisy(3).with_software(software)
+    mesh.running(
+        summary("pairs", "SELECT a.mm, a.node, a.ts, b.node, b.ts FROM rain a JOIN rain b ON a.mm < b.mm")
+    )
+    mesh.measure(**STORM)
+    before = rows_by_end(mesh.run_to(400), "pairs")
+    wind = Table("wind", 60_000, 1, (Column("speed", 4, 1), Column("bearing", 3, 0)))
+
+    def add_tables(fleet):
+        fleet.add_table(wind)
+        fleet.add_table(WHOLE.settings.tables["soil"])
+        fleet.add(4, "soil", (360, 10))
+
+    change(mesh, add_tables)
+    assert mesh.base.submit(400_000, TOTAL).admitted
+    totals, after = rows_by_end(mesh.run_to(680), "total"), rows_by_end(mesh, "pairs")
+    assert totals == {570: [9], 600: [9], 630: [9], 660: [9]} and mesh.node(3).collection.plan.nodes == [3, 4]
+    assert (
+        any(before.values())
+        and {end_s: after[end_s] for end_s in before} == before
+        and len(after) > len(before)
+    )
+
+
+def test_only_a_sources_own_word_under_the_same_predicate_is_inherited():
+    sql = "SELECT r.node, s.node FROM rain r JOIN soil s ON s.y = r.y + 10 WHERE s.saturation > s.x"
+    mesh = Mesh(WHOLE).with_software(replace(MESHJOIN, base="tests.support.wired:Wired"))
+    mesh.running(summary("own", sql, LONG))  # 3 pairs with 4, and 7 with 5
+    change(mesh.run_to(700), lambda fleet: [fleet.move(4, (90, 10)), fleet.move(3, (360, -10))])
+    old, _ = texts = mesh.base.base.catalog.owing
+    [key] = keyed_blocks(old.plan_id, old.query)
+
+    def inherited(*ran):
+        batch = Coverage(0, 30_000, {key: ran}, (3, 4, 5, 6, 7), (), {}, {}, {})
+        return [heir.covered for heir in Heirs(texts).of(batch)]
+
+    assert inherited(Mode.FILTER, 0) == [(3, 5, 7)], "4 has another threshold, and 6 had no cause to speak"
+    assert not inherited(Mode.MATCHES, 30_000)

@@ -14,7 +14,6 @@ from meshjoin.base.catalog.tables import TableChange
 from meshjoin.base.program import Base
 from meshjoin.deployment import Deployment, Lookup, Station
 from meshjoin.query.model import QueryError
-from meshjoin.store.store import TableVersion
 from meshjoin.store.tables import FIRST_WIDTH
 
 

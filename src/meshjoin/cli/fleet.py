@@ -13,8 +13,12 @@ app = typer.Typer(no_args_is_help=True, help="Change the nodes and sensor tables
 
 Node = Annotated[int, Argument(help="Its id.")]
 Nodes = Annotated[list[int], Argument(help="Their ids.")]
-Metres = Annotated[tuple[float, float] | None, Option("--xy", metavar="X Y", help="In metres, as in nodes.csv.")]
-Degrees = Annotated[tuple[float, float] | None, Option("--at", metavar="LATITUDE LONGITUDE", help="In degrees.")]
+Metres = Annotated[
+    tuple[float, float] | None, Option("--xy", metavar="X Y", help="In metres, as in nodes.csv.")
+]
+Degrees = Annotated[
+    tuple[float, float] | None, Option("--at", metavar="LATITUDE LONGITUDE", help="In degrees.")
+]
 Cells = Annotated[
     list[str] | None, Option("--set", metavar="COLUMN=VALUE", help="A column of nodes.csv. May be repeated.")
 ]
@@ -36,7 +40,12 @@ def add(
 
 @app.command()
 def move(
-    node: Node, metres: Metres = None, degrees: Degrees = None, cells: Cells = None, run: Run = None, as_json: Json = False
+    node: Node,
+    metres: Metres = None,
+    degrees: Degrees = None,
+    cells: Cells = None,
+    run: Run = None,
+    as_json: Json = False,
 ) -> None:
     """Give a node another place, or other values in its columns."""
     if not (metres or degrees or cells):
@@ -90,7 +99,9 @@ def list_(run: Run = None, as_json: Json = False) -> None:
         stations = mesh.deployment().stations
     if as_json:
         return print_json(stations)
-    rows = ((s.node, s.kind, "retired" if s.retired else "in use", s.x, s.y, *s.static.values()) for s in stations)
+    rows = (
+        (s.node, s.kind, "retired" if s.retired else "in use", s.x, s.y, *s.static.values()) for s in stations
+    )
     return print_rows(("node", "kind", "state", "x", "y", *stations[0].static), rows)
 
 
@@ -106,7 +117,9 @@ def history(run: Run = None, as_json: Json = False) -> None:
         when = clock(change.applies_from_ms + 999, began)
         rows += [(when, f"table {name}", "added") for name in change.tables]
         for each in change.stations:
-            state = f"{each.kind} at {each.x}, {each.y}" + ", new battery" * (each.node in change.new_batteries)
+            state = f"{each.kind} at {each.x}, {each.y}" + ", new battery" * (
+                each.node in change.new_batteries
+            )
             rows.append((when, f"node {each.node}", "retired" if each.retired else state))
     return print_table(("for windows ending from", "what", "is"), rows)
 
@@ -114,7 +127,10 @@ def history(run: Run = None, as_json: Json = False) -> None:
 def _described(metres: Metres, degrees: Degrees, cells: Cells) -> dict[str, Any]:
     if bad := next((each for each in cells or () if "=" not in each), None):
         raise typer.BadParameter(f"{bad!r} is not COLUMN=VALUE", param_hint="--set")
-    place = [*zip("xy", metres or (), strict=False), *zip(("latitude", "longitude"), degrees or (), strict=False)]
+    place = [
+        *zip("xy", metres or (), strict=False),
+        *zip(("latitude", "longitude"), degrees or (), strict=False),
+    ]
     return dict(place, static=dict(each.partition("=")[::2] for each in cells or ()))
 
 
@@ -126,6 +142,6 @@ def _change(run: Run, as_json: bool, *steps: dict[str, Any]) -> None:
     elif change.version is None:
         print("The fleet is like that already.")
     else:
-        print(f"Done. It applies to the windows that end at {clock(change.applies_from_ms + 999, began)} or later.")
+        print(f"Done, for the windows that end at {clock(change.applies_from_ms + 999, began)} or later.")
         if change.first_windows_ms:
             print(f"It bears on {listed(list(change.first_windows_ms))}.")

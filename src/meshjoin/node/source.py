@@ -68,6 +68,8 @@ class Source:
     def follow(self, plan: Fragments | None) -> None:
         self._plan = plan if plan and self._node in plan.number_of else None
         self._number = plan.number_of.get(self._node, 0) if plan else 0
+        if self._plan:  # its firmware may list the tables that were added in another order
+            self._table = self._plan.table_of[self._number]
 
     def next_end_ms(self, after_ms: int) -> int:
         """Of the next round in which it speaks."""

@@ -24,8 +24,8 @@ from pydantic import TypeAdapter
 from meshjoin.query.statements import NAME, version_of
 from meshjoin.serve import schemas
 from meshjoin.serve.access import Access, Role
-from meshjoin.serve.fleet_schemas import FleetChange, FleetVersion
 from meshjoin.serve.errors import ApiError, Failed, NotFound, Refused, Superseded, Unreachable
+from meshjoin.serve.fleet_schemas import FleetChange, FleetVersion
 from meshjoin.serve.questions import Answer, Asking, Question, QuestionPreview
 from meshjoin.serve.signing import Proving
 from meshjoin.serve.values import from_json

@@ -21,7 +21,7 @@ class Placed(_Request):
     y: Metres | None = None
     latitude: float | None = Field(None, gt=-90, lt=90)
     longitude: float | None = Field(None, ge=-180, le=180)
-    static: Cells = {}
+    static: Cells = Field({})
 
 
 class Add(Placed):
@@ -58,7 +58,7 @@ class AddTable(_Request):
     period_s: float
     columns: dict[str, str] = Field(description="Each with a type such as DECIMAL(5,1).")
     burst: int = 1
-    nullable: list[str] = []
+    nullable: list[str] = Field([])
 
 
 Step = Annotated[Add | Move | Retire | Replace | NewBattery | AddTable, Field(discriminator="do")]

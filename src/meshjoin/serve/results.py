@@ -121,7 +121,8 @@ class Results:
         for name in self.node_columns(query_id) if self.origin else ():
             nodes = table[name].combine_chunks().dictionary_encode()
             places = [
-                self.position(node, query_id) if self.is_node(node) else None for node in nodes.dictionary.to_pylist()
+                self.position(node, query_id) if self.is_node(node) else None
+                for node in nodes.dictionary.to_pylist()
             ]
             for suffix, axis in (("latitude", 1), ("longitude", 0)):
                 degrees = pa.array([place and place[axis] for place in places], pa.float64())

@@ -17,7 +17,7 @@ from typing import Self
 from meshjoin import disk
 from meshjoin.deployment import BASE, FOR_EVER_MS, Deployment
 from meshjoin.scenario.kept import keep_tables, read_as_kept, table_files
-from meshjoin.scenario.model import LARGEST_SETTING, Air, Origin, Scenario, ScenarioError, Trace
+from meshjoin.scenario.model import Air, Origin, Scenario, ScenarioError, Trace
 from meshjoin.scenario.write import write_scenario
 from meshjoin.serve.access import LOOPBACK, Access
 from meshjoin.service.config import Config

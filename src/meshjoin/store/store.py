@@ -32,6 +32,7 @@ from meshjoin.store.file import require_whole
 from meshjoin.store.renumbering import renumber
 from meshjoin.store.tables import (
     CATALOG_VERSION,
+    FIRST_WIDTH,
     LEG,
     NO_WIPE,
     RECENT_NOTICES,
@@ -43,13 +44,12 @@ from meshjoin.store.tables import (
     TableVersion,
     Wipe,
     last_words,
+    pack_readings,
     query_records,
     recent_notices,
     state_of,
     table_versions,
     unpack_readings,
-    pack_readings,
-    FIRST_WIDTH,
 )
 
 ZLIB_LEVEL = 1  # the quickest already leaves only a quarter

@@ -193,7 +193,9 @@ class Catalog:
         deployment = self._for_a_window(self._deployment_at(record.tables_version), end_ms)
         return self._entry_of(record, plan_query(record.sql, deployment, is_admitted=True), deployment)
 
-    def candidate(self, record: QueryRecord, table: TableVersion | None = None, end_ms: int = TS_LIMIT_MS) -> Entry:
+    def candidate(
+        self, record: QueryRecord, table: TableVersion | None = None, end_ms: int = TS_LIMIT_MS
+    ) -> Entry:
         """A draft of a text that has yet to be admitted, perhaps over a new table. Raises QueryError."""
         deployment = self.deployment_with(table) if table else self._deployment_at(record.tables_version)
         deployment = self._for_a_window(deployment, end_ms)

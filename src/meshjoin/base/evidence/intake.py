@@ -72,7 +72,9 @@ class Intake:
             if start_ms < (owed_ms := min(added_ms, end_ms)):
                 dossier.add_readings(station, start_ms, owed_ms, ())
             if owed_ms < end_ms:
-                dossier.narrow(station, Span(max(start_ms, owed_ms), end_ms, unseen, lost=True, was_down=was_down))
+                dossier.narrow(
+                    station, Span(max(start_ms, owed_ms), end_ms, unseen, lost=True, was_down=was_down)
+                )
         self._resume(station)
         return readings
 

@@ -32,6 +32,7 @@ from meshjoin.store.reader import Reader
 from meshjoin.store.recovery import recover_stopped
 from meshjoin.store.tables import (
     CATALOG_VERSION,
+    FIRST_WIDTH,
     LEG,
     MESH,
     CatalogCopy,
@@ -48,8 +49,6 @@ from meshjoin.store.tables import (
     state_of,
     table_versions,
     unpack_readings,
-    state_of,
-    FIRST_WIDTH,
 )
 
 P = ParamSpec("P")
@@ -360,7 +359,9 @@ class Archive:
         span = report.window_start, report.window_end, report.upto_chunk
         return self._window(*span, len(deployment.stations), deployment.width)
 
-    def _load_window(self, start_ms: int, end_ms: int, upto_chunk: int, stations: int, width: int) -> tuple[Readings, np.ndarray]:
+    def _load_window(
+        self, start_ms: int, end_ms: int, upto_chunk: int, stations: int, width: int
+    ) -> tuple[Readings, np.ndarray]:
         sql = "SELECT chunk FROM readings WHERE last_ms >= ? AND first_ms < ? AND chunk <= ?"
         parts = [np.empty((0, 3 + width), np.int64)]
         for (number,) in self._select(sql, [start_ms, end_ms, upto_chunk]):
@@ -375,7 +376,7 @@ class Archive:
 
     def _load_chunk(self, number: int, width: int) -> np.ndarray:
         [(data,)] = self._select("SELECT data FROM readings WHERE chunk = ?", [number]) or [(b"",)]
-        first_width = self._read(lambda db: state_of(db, FIRST_WIDTH))
+        [first_width] = self._read(lambda db: [state_of(db, FIRST_WIDTH)]) or [None]
         with damage_explained(self._path):
             return unpack_readings(data, width, first_width)
 

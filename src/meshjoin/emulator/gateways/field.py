@@ -45,12 +45,17 @@ class GatewayField(Field):
 
 
 def require_same_mesh(scenario: Scenario, deployment: Deployment) -> None:
-    def parts(of: Deployment) -> dict[str, object]:
-        stations = [(each.node, each.kind, each.x, each.y) for each in of.stations]
-        return {"nodes": stations, "tables": list(of.settings.tables.values()), "radios": of.settings.radio}
+    """The scenario may have more nodes and tables, which the base ignores until they are added."""
+
+    def parts(of: Deployment) -> dict[str, set[object]]:
+        return {
+            "nodes": {(each.node, each.kind, each.x, each.y) for each in of.stations},
+            "tables": set(of.settings.tables.values()),
+            "radios": {of.settings.radio},
+        }
 
     own, other = parts(scenario.deployment), parts(deployment)
-    if differing := [name for name in own if own[name] != other[name]]:
+    if differing := [name for name in own if not own[name] >= other[name]]:
         raise ScenarioError.at(scenario.folder, None, f"its {differing[0]} are not those of the deployment")
 
 
@@ -62,6 +67,7 @@ def played_on(scenario: Scenario, deployment: Deployment) -> Scenario:
         return None if time_ms is None else time_ms + by_ms
 
     settings = replace(deployment.settings, duration_ms=own.duration_ms + by_ms, drain_ms=own.drain_ms)
+    settings = replace(settings, tables={**settings.tables, **own.tables})
     return replace(
         scenario,
         deployment=replace(scenario.deployment, settings=settings),

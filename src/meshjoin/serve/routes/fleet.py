@@ -41,7 +41,9 @@ def list_fleet_changes(backend: Served) -> Response:
     return exact(changes)
 
 
-@router.post("/changes", dependencies=[OPERATOR], responses=problems(http_409="Refused, and nothing has changed."))
+@router.post(
+    "/changes", dependencies=[OPERATOR], responses=problems(http_409="Refused, and nothing has changed.")
+)
 def change_fleet(backend: Served, order: f.FleetOrder) -> f.FleetChange:
     """It applies to the windows that end two minutes or more from now. Earlier ones, and all their revisions,
     keep the fleet that they had. The answer may wait some seconds, for a lull between two rounds."""
@@ -51,12 +53,18 @@ def change_fleet(backend: Served, order: f.FleetOrder) -> f.FleetChange:
 
     def commit(base: Base, now_ms: int) -> f.FleetChange | None:
         if not (lookup := _edits(base, now_ms, order.steps, origin).lookup).rows:
-            changed_ms = [each.loaded_ms + INSTALL_MS for each in base.store.table_versions() if each.name == FLEET]
-            return f.FleetChange(version=None, applies_from_ms=max(changed_ms, default=0), first_windows_ms={})
+            changed_ms = [
+                each.loaded_ms + INSTALL_MS for each in base.store.table_versions() if each.name == FLEET
+            ]
+            return f.FleetChange(
+                version=None, applies_from_ms=max(changed_ms, default=0), first_windows_ms={}
+            )
         if not proposal.covers(propose(base, now_ms, lookup)):
             return None
         version, first_windows_ms, _ = carry_out(base, now_ms, lookup)
-        return f.FleetChange(version=version, applies_from_ms=now_ms + INSTALL_MS, first_windows_ms=first_windows_ms)
+        return f.FleetChange(
+            version=version, applies_from_ms=now_ms + INSTALL_MS, first_windows_ms=first_windows_ms
+        )
 
     while True:  # again only if another change has been committed meanwhile
         proposal = host.call(lambda base, ms: propose(base, ms, _edits(base, ms, order.steps, origin).lookup))

@@ -50,5 +50,7 @@ def described(backend: Backend, station: registry.Station) -> Station:
     if origin := backend.results.origin:
         latitude, longitude = (round(degrees, 6) for degrees in origin.lat_lon_of(station.x, station.y))
     battery_j = backend.host.deployment.battery_j(station)
-    known = vars(station) | {"static": plain(dict(station.static)), "retired": station.is_absent}
-    return Station(**known, latitude=latitude, longitude=longitude, battery_j=battery_j)
+    known = vars(station) | {"static": plain(dict(station.static))}
+    return Station(
+        **known, latitude=latitude, longitude=longitude, battery_j=battery_j, retired=station.is_absent
+    )

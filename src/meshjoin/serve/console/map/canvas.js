@@ -78,7 +78,7 @@ function gripOf([one, other], canvas) {
 
 function nearest({ offsetX, offsetY }, withinPx) {
   let found = null;
-  for (const station of state.deployment.stations) {
+  for (const station of state.deployment.stations.filter(({ retired }) => !retired)) {
     const [x, y] = view.pixelOf(station);
     const distancePx = Math.hypot(x - offsetX, y - offsetY);
     if (distancePx < withinPx) [found, withinPx] = [station.node, distancePx];
