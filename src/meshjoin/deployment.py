@@ -16,6 +16,7 @@ from typing import Any, Literal
 from meshjoin.registry import Registry, StaticValue, Station
 
 BASE = 0
+GATEWAY = "gateway"  # the kind of a radio with mains power and a wire to the base. Node 0 has one too
 DAY_MS = 86_400_000
 CROWD_US = 4_000_000  # of air for one frame from each node. With less, the usual times leave room enough
 CROWD_FULL_FRAMES = 24  # and so they do with less than this, as they count in full frames
@@ -113,6 +114,8 @@ class Settings:
     """When the mesh is commissioned: its survey begins, its batteries are new, and a season starts."""
     crowd: int = field(default=0, repr=False)
     """The nodes in earshot of the base, if the mesh is one crowd. `Deployment` works it out from the map."""
+    has_gateways: bool = field(default=False, repr=False)
+    """Besides node 0. `Deployment` works that out too. No node is told which they are."""
 
     @property
     def finish_ms(self) -> int:
@@ -192,8 +195,19 @@ class Deployment:
         least_us = max(CROWD_US, CROWD_FULL_FRAMES * radio.airtime_us(radio.payload_bytes))
         most_us = 1000 * self.settings.deadline_ms // 3  # longer tries would not fit into a round
         is_crowd = least_us < near * radio.usual_airtime_us <= most_us and max(away_m) <= 2 * radio.range_m
-        if (crowd := near * is_crowd) != self.settings.crowd:
-            object.__setattr__(self, "settings", replace(self.settings, crowd=crowd))
+        settings = replace(self.settings, crowd=near * is_crowd, has_gateways=len(self.gateways) > 1)
+        if settings != self.settings:
+            object.__setattr__(self, "settings", settings)
+
+    @cached_property
+    def gateways(self) -> list[int]:
+        """The indices of the stations that have mains power and a wire, node 0 first."""
+        return [index for index, each in enumerate(self.stations) if index == BASE or each.kind == GATEWAY]
+
+    @cached_property
+    def on_battery(self) -> list[int]:
+        """The indices of all the others."""
+        return sorted(set(range(len(self.stations))).difference(self.gateways))
 
     @cached_property
     def registry(self) -> Registry:

@@ -62,7 +62,7 @@ class Cycle:
             windows.publish_answered(now_ms, repair.standing(now_ms))
         is_waiting, is_roll_call = windows.next_deadline_ms is not None, repair.is_calling_roll
         lacking = windows.settle(now_ms, repair.standing(now_ms)) if is_waiting else NOTHING_LACKING
-        if len(self.monitor.topology.hellos) <= 1:  # nobody can be asked, but a question must still end
+        if not self.monitor.topology.knows_a_node:  # nobody can be asked, but a question must still end
             if repair.roll_call.is_isolated or self.past.is_starved(now_ms):
                 self.past.step(now_ms, repair.standing(now_ms))
             return True
@@ -93,7 +93,7 @@ class Cycle:
             self.windows.open_ended(now_ms, round_.end_ms, self.repair.standing(now_ms))
         spoke = controller.statistics.spoke_ms >= max(round_.end_ms, 0)
         if controller.plan is None and not self.replanning.is_commissioning:  # the mesh runs an earlier one
-            spoke[1:] = True
+            spoke = ~self.monitor.detector.is_root
         round_.begin(now_ms // round_ms * round_ms, round_ms, spoke | controller.leads)
         round_.note_summaries(controller.summarising(round_.end_ms), self._time_left_ms)
         speaks = controller.speaks_unasked(self.monitor.detector.suspected_ms)

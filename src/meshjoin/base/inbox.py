@@ -19,7 +19,7 @@ from meshjoin.base.repair.downlink import Downlink
 from meshjoin.base.repair.needs import Rechecks
 from meshjoin.base.results.batches import JoinedBatch
 from meshjoin.base.round import Round
-from meshjoin.deployment import BASE, Deployment
+from meshjoin.deployment import Deployment
 from meshjoin.gateway.interface import Arrival
 from meshjoin.wire import messages as m
 from meshjoin.wire.batch import Batch, read_batch
@@ -53,7 +53,7 @@ class Inbox:
     def open_early(self, now_ms: int) -> None:
         """The batches that came before a base which has just started knew any plan."""
         early, self._early = self._early, []
-        self.take(now_ms, BASE, Arrival(list(early)))
+        self.take(now_ms, self.monitor.topology.roots[0], Arrival(list(early)))
 
     def take(self, now_ms: int, sender: int, arrival: Arrival) -> None:
         index_of = self.deployment.index_of

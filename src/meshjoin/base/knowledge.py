@@ -50,10 +50,11 @@ class MeshKnowledge:
         return Overview(now_ms, controller.strategy.value, controller.round_ms, controller.parent, *known)
 
     def mesh_state(self) -> MeshState:
-        is_surveyed = len(self.topology.hellos) > 1 and not self.repair.is_calling_roll
+        is_surveyed = self.topology.knows_a_node and not self.repair.is_calling_roll
         return MeshState(
             self.topology.mesh.quality if is_surveyed else None,
             self.monitor.detector.state == ALIVE,
             self.batteries.spent_mj,
             self.monitor.air.is_harsh,
+            tuple(self.topology.roots),
         )

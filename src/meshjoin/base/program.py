@@ -27,7 +27,7 @@ from meshjoin.base.results.publisher import Publisher
 from meshjoin.base.results.windows import Windows
 from meshjoin.base.results.workers import AtOnce, OnThreads, Workers
 from meshjoin.base.round import Round
-from meshjoin.deployment import BASE, Deployment
+from meshjoin.deployment import Deployment
 from meshjoin.gateway.interface import Arrival, Connect
 from meshjoin.net.timing import Timing, next_multiple
 from meshjoin.planner.strategy import Strategy
@@ -162,7 +162,7 @@ class Base:
 
     def on_unreached(self, now_ms: int, broken: Broken) -> None:
         """The gateway has given a neighbour up."""
-        self._inbox.take_fact(now_ms, BASE, broken)
+        self._inbox.take_fact(now_ms, self._deployment.index_of[broken.node], broken)
 
     def _note_later_life(self) -> None:
         self.store.note_lost(

@@ -49,6 +49,6 @@ class Replanning:
         has_time = round_.next_end_ms - now_ms > REPLAN_AHEAD_SHARE * controller.round_ms
         is_pressing = controller.parent is None or (controller.is_out_of_date and has_time)
         has_cause = self._effort or is_pressing
-        if len(self.knowledge.topology.hellos) > 1 and (has_cause or repair.needs_a_new_tree):
+        if self.knowledge.topology.knows_a_node and (has_cause or repair.needs_a_new_tree):
             controller.replan(now_ms, round_.end_ms, self.knowledge.mesh_state(), self._effort or Effort.KEEP)
             self._effort = None

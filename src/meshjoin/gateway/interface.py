@@ -9,6 +9,7 @@ be a little out of date. Only an `Arrival` can enter a proof.
 from collections.abc import Callable, Sequence
 from typing import NamedTuple, Protocol
 
+from meshjoin.deployment import BASE
 from meshjoin.net.timing import Timing
 from meshjoin.node.fragments import Fragments
 from meshjoin.wire import messages as m
@@ -44,7 +45,8 @@ class Gateway(Protocol):
 
     def flood(self, now_ms: int, flood: m.Flood, pages: Sequence[m.FloodedRequest] = ()) -> None: ...
 
-    def send(self, now_ms: int, node: int, dispatch: m.Dispatch) -> None: ...
+    def send(self, now_ms: int, node: int, dispatch: m.Dispatch, gateway: int = BASE) -> None:
+        """To a neighbour of that gateway."""
 
     def next_flood(self, now_ms: int, is_harsh: bool, is_thorough: bool = True) -> m.Flood:
         """With a stamp that the mesh will take for new."""

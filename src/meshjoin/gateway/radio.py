@@ -137,7 +137,7 @@ class Radio:
     def flood(self, now_ms: int, flood: m.Flood, pages: Sequence[m.FloodedRequest] = ()) -> None:
         self._flooding.start(now_ms, flood, pages)
 
-    def send(self, now_ms: int, node: int, dispatch: m.Dispatch) -> None:
+    def send(self, now_ms: int, node: int, dispatch: m.Dispatch, gateway: int = BASE) -> None:
         self._transport.deliver(
             now_ms, node, dispatch, PROBE_TRIES if dispatch.probe and dispatch.branch.order else TRIES
         )

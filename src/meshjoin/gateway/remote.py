@@ -137,7 +137,7 @@ class RemoteGateway:
         parts: list[m.Message] = [m.Beacon(0, flood, NO_PLAN), *pages]
         self._tell(g.Flood(now_ms, tuple(codec.encode(part, now_ms) for part in parts)))
 
-    def send(self, now_ms: int, node: int, dispatch: m.Dispatch) -> None:
+    def send(self, now_ms: int, node: int, dispatch: m.Dispatch, gateway: int = BASE) -> None:
         self._tell(g.Send(now_ms, node, codec.encode(dispatch, now_ms)))
 
     def _arrival(self, now_ms: int, at_ms: int, packet: bytes) -> Arrival:

@@ -100,10 +100,10 @@ class Discovery:
     def pass_on(self, now_ms: int, tail: bytes) -> None:
         """A new version of the plan. A small change goes along, and then, as in Trickle, a node that hears
         enough neighbours pass it on keeps quiet."""
-        is_base = self._transport.node == BASE
-        if is_base or not tail:
+        is_root = self._neighbours.is_root
+        if is_root or not tail:
             self.advertise(now_ms, 3 * TAIL_WAIT_TRIES if tail else 1)
-            self._repeats += BASE_REPEATS * is_base
+            self._repeats += BASE_REPEATS * is_root
         if not tail:
             return
         try_ms = self._transport.timing.try_ms
@@ -201,7 +201,7 @@ class Discovery:
         if not known or known.is_proven or known.failures >= MOST_PROOFS or known.cost == NO_ROUTE:
             return False
         has_more = known.flood_s > neighbours.flood_s or neighbours.best(now_ms)[0] == NO_ROUTE
-        return has_more and self._transport.node != BASE and not self._transport.is_busy(node)
+        return has_more and not neighbours.is_root and not self._transport.is_busy(node)
 
     def _solicit(self, at_ms: int) -> None:
         self._surveyed &= bool(self._neighbours.heard(1))  # or it has slept through the survey
@@ -213,7 +213,7 @@ class Discovery:
         transport = self._transport
         if self._tail_copies < ENOUGH_COPIES:
             beacon = self._flooding.beacon(now_ms)._replace(tail=self._tail)
-            if len(transport.mention(now_ms, BROADCAST, beacon)) > 1 and transport.node != BASE:
+            if len(transport.mention(now_ms, BROADCAST, beacon)) > 1 and not self._neighbours.is_root:
                 self.advertise(now_ms, 3 * TAIL_WAIT_TRIES)  # whoever loses one frame must learn to fetch
         self._tail_copies += 2  # so that a node with few neighbours sends it twice
         is_done = self._tail_copies >= ENOUGH_COPIES

@@ -8,7 +8,6 @@ first fetches just the end. If the checksum then fails, it fetches everything.
 import struct
 import zlib
 
-from meshjoin.deployment import BASE
 from meshjoin.net.neighbours import GOOD_ETX
 from meshjoin.net.ports import NEVER, Flash
 from meshjoin.net.transport import Transport
@@ -177,7 +176,7 @@ class Dissemination:
         transport, self.serve_at_ms = self._transport, NEVER
         if transport.is_busy(BROADCAST):
             return
-        if self._handed_ms != NEVER and transport.node != BASE:
+        if self._handed_ms != NEVER and not transport.neighbours.is_root:
             held_ms = (
                 min(now_ms - self._handed_ms, LONGEST_PAUSE_MS) - SERVED_AT_ONCE * transport.timing.try_ms
             )

@@ -10,7 +10,6 @@ A flood is either a beacon, or one or two pages of a request, each in one frame.
 
 from collections.abc import Callable, Sequence
 
-from meshjoin.deployment import BASE
 from meshjoin.net.neighbours import ENOUGH_ECHOES, UNTRIED_ETX
 from meshjoin.net.ports import NEVER
 from meshjoin.net.timing import HARSH_MS
@@ -49,7 +48,7 @@ class Flooding:
     def on_heard(self, now_ms: int, src: int, cost: int, flood: Flood) -> bool:
         """Returns whether the flood is new. It counts only over a link that is known to work both ways."""
         neighbours = self._neighbours
-        is_usable = cost < NO_ROUTE and neighbours.entry(src).is_proven and self._transport.node != BASE
+        is_usable = cost < NO_ROUTE and neighbours.entry(src).is_proven and not neighbours.is_root
         if is_new := is_usable and flood.stamp_s > self.flood.stamp_s:
             self._adopt(flood)
         neighbours.on_beacon(src, cost, flood.stamp_s)
@@ -94,7 +93,8 @@ class Flooding:
 
     def _pass_on_soon(self, now_ms: int, src: int) -> None:
         try_ms, etx = self._transport.timing.crowded_ms, min(self._neighbours.etx(src), UNTRIED_ETX)
-        self._may_keep_quiet &= src != BASE  # its neighbours share the load, so each must be known as a way
+        # A gateway's neighbours share the load, so each must be known as a way.
+        self._may_keep_quiet &= self._neighbours.entry(src).cost > 0
         spread_ms = try_ms * (LISTENING_TRIES if self._may_keep_quiet else 1)
         if self.wake_at_ms == NEVER or not self._may_keep_quiet:
             wait_ms = int(etx * try_ms) + self._transport.random.randrange(spread_ms)

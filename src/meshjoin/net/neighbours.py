@@ -46,11 +46,13 @@ class Neighbour:
 
 
 class Neighbours:
-    def __init__(self, node: int, capacity: int) -> None:
+    def __init__(self, node: int, capacity: int, has_gateways: bool = False) -> None:
         self.table: dict[int, Neighbour] = {}
         self.flood_s = 0
         self._fresh_cost = 0  # the least that the latest flood has offered
-        self._is_base = node == BASE
+        self.is_root = node == BASE
+        """This is a gateway, so its cost is 0."""
+        self._sure_root = -1 if has_gateways else BASE  # which has begun every flood, heard or not
         self._capacity = capacity
 
     @property
@@ -115,7 +117,7 @@ class Neighbours:
 
     def best(self, now_ms: int) -> tuple[int, int | None]:
         """This node's cost, and the neighbour that gives it."""
-        least, best = (0, None) if self._is_base else (NO_ROUTE, None)
+        least, best = (0, None) if self.is_root else (NO_ROUTE, None)
         for node, known in self.table.items():
             if known.cost < least and now_ms >= known.failed_until_ms and known.is_proven:
                 cost = self._cost_by(now_ms, node)
@@ -170,7 +172,7 @@ class Neighbours:
     def _cost_by(self, now_ms: int, node: int) -> int:
         known = self.table[node]
         cost = self.cost_of(now_ms, node) + round(COST_STEPS * known.etx)
-        if known.flood_s < self.flood_s and node != BASE:
+        if known.flood_s < self.flood_s and node != self._sure_root:
             cost = max(cost, self._fresh_cost) + round(COST_STEPS * STALE_ETX)
         return cost + COST_STEPS * known.failures
 

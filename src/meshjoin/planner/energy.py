@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from meshjoin.deployment import BASE, Deployment, Radio
+from meshjoin.deployment import Deployment, Radio
 from meshjoin.net.link import HARSH_PAUSE_MS
 from meshjoin.net.timing import HARSH_SPELL_MS
 from meshjoin.node.collection import POOR_ETX
@@ -64,5 +64,5 @@ def days_left(deployment: Deployment, radio_mw: np.ndarray, used_j: np.ndarray |
     battery_j = np.array([deployment.battery_j(station) for station in deployment.stations])
     drain_mw = np.maximum(radio_mw + deployment.settings.hardware.idle_mw, 1e-9)
     days = np.maximum(battery_j - used_j, 0) * 1000 / drain_mw / 86_400
-    days[BASE] = np.inf
+    days[deployment.gateways] = np.inf
     return days

@@ -12,7 +12,6 @@ from typing import Any
 
 import numpy as np
 
-from meshjoin.deployment import BASE
 from meshjoin.planner import shapes
 from meshjoin.planner.forecast import Traffic, cost_on, season_days, senders_of, spread_mj
 from meshjoin.planner.load import Load, Observed, load_of
@@ -156,7 +155,7 @@ def describe_paths(
             continue
         paths[node] = [*paths.pop(heaviest[node]), node] if node in heaviest else [node]
         below[above] += below[node]
-        if above != BASE and (above not in heaviest or below[node] > below[heaviest[above]]):
+        if not mesh.is_root[above] and (above not in heaviest or below[node] > below[heaviest[above]]):
             heaviest[above] = node
     leaving = {head: round(sum(tree.bits(head))) for head in paths}
     for head, tuples in leaving.items():

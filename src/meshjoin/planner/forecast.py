@@ -14,7 +14,6 @@ from typing import NamedTuple
 import numpy as np
 from scipy.sparse import csr_array
 
-from meshjoin.deployment import BASE
 from meshjoin.node.collection import LARGEST_BATCH_FRAMES
 from meshjoin.planner.energy import WAVE_BITS, days_left, frame_bits, link_cost, spell_tries
 from meshjoin.planner.load import leads_of
@@ -151,7 +150,7 @@ def cost_on(mesh: Mesh, parent: np.ndarray, traffic: Traffic, is_harsh: bool = F
     # Both ends pay while the link is on the air, one at the sender's power and one at the receiver's.
     link_ms = 1000 * (send_mj + hear_mj) / (radio.tx_mw + radio.rx_mw)
     energy_mj = send_mj + children @ hear_mj
-    energy_mj[BASE] = 0
+    energy_mj[mesh.deployment.gateways] = 0
     # A batch that outgrows a node goes on in parts, which do not wait for each other.
     longest_ms = LARGEST_BATCH_FRAMES * radio.airtime_us(radio.payload_bytes) / 1000
     hop_ms = np.minimum(link_ms, longest_ms) + radio.hop_latency_ms * speaks.mean(axis=1)
@@ -169,9 +168,11 @@ def mixtures(
     idle_mj = deployment.settings.hardware.idle_mw * traffic.round_ms / 1000
     yield (mixed := cost_on(mesh, np.array(mesh.shortest), traffic, is_harsh))
     for trees in range(2, MIXED_TREES + 1):
-        strain = ((mixed.energy_mj + idle_mj) / battery_j)[1:]
+        strain = ((mixed.energy_mj + idle_mj) / battery_j)[deployment.on_battery]
         heat = (strain - strain.min()) / max(np.ptp(strain), 1e-12)
-        parent = mesh.tree(BASE, mesh.priced(np.append(0, 1 + SPARING * heat**3)))[1]
+        price = np.zeros(mesh.size)
+        price[deployment.on_battery] = 1 + SPARING * heat**3
+        parent = mesh.forest(mesh.priced(price))[1]
         cost = cost_on(mesh, parent, traffic, is_harsh)
         mixed = Cost(*(mean + (new - mean) / trees for mean, new in zip(mixed, cost, strict=True)))  # type: ignore[operator,arg-type]
         yield mixed

@@ -30,10 +30,13 @@ NO_PARENT = -1
 
 
 class Mesh:
-    """`quality[a, b]` is the share of a's frames that b hears. Links are used both ways or not at all."""
+    """`quality[a, b]` is the share of a's frames that b hears. Links are used both ways or not at all.
 
-    def __init__(self, deployment: Deployment, quality: np.ndarray) -> None:
+    The `roots` are the gateways that work, by default all. A route to any of them is a route to the base."""
+
+    def __init__(self, deployment: Deployment, quality: np.ndarray, roots: Sequence[int] = ()) -> None:
         self.deployment = deployment
+        self.roots = list(roots or deployment.gateways)
         self.size = len(quality)
         self.quality = quality
         self.src, self.dst = np.divmod(np.flatnonzero(quality != 0), self.size)
@@ -107,7 +110,7 @@ class Mesh:
             return self
         quality = self.quality.copy()
         quality[BASE, is_missing] = quality[is_missing, BASE] = 0
-        return Mesh(self.deployment, quality)
+        return Mesh(self.deployment, quality, self.roots)
 
     def uninterrupted(self, hellos: Mapping[int, Hello], undercounted: Sequence[int] = ()) -> "Mesh":
         """With the data sheet's quality for the links whose counts show that the survey was interrupted.
@@ -126,12 +129,12 @@ class Mesh:
             better[BASE] = better[:, BASE] = recalled
         for station in undercounted:
             better[BASE, station] = better[station, BASE] = mapped[BASE, station]
-        return Mesh(self.deployment, np.maximum(self.quality, better)) if better.any() else self
+        return Mesh(self.deployment, np.maximum(self.quality, better), self.roots) if better.any() else self
 
     def without(self, is_gone: np.ndarray) -> "Mesh | None":
         """None if another station would lose its way to the base."""
-        stays = ~is_gone | (np.arange(self.size) == BASE)
-        rest = Mesh(self.deployment, self.quality * (stays & stays[:, None]))
+        stays = ~is_gone | self.is_root
+        rest = Mesh(self.deployment, self.quality * (stays & stays[:, None]), self.roots)
         is_cut_off = (np.array(rest.shortest) == NO_PARENT) & (np.array(self.shortest) != NO_PARENT)
         return None if (is_cut_off & stays).any() else rest
 
@@ -158,6 +161,23 @@ class Mesh:
         distance, parent = dijkstra(graph, indices=root, return_predecessors=True)
         return distance, np.where(np.isfinite(distance) & (parent >= 0), parent, NO_PARENT)
 
+    def forest(self, cost: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+        """As `tree`, from whichever root is nearest."""
+        if len(self.roots) == 1:
+            return self.tree(self.roots[0], cost)
+        graph = csr_matrix((cost, self.dst, self._row_starts), shape=(self.size, self.size))
+        distance, parent, _ = dijkstra(graph, indices=self.roots, return_predecessors=True, min_only=True)
+        return distance, np.where(np.isfinite(distance) & (parent >= 0), parent, NO_PARENT)
+
+    @cached_property
+    def is_root(self) -> np.ndarray:
+        return np.isin(np.arange(self.size), self.roots)
+
+    @property
+    def others(self) -> list[int]:
+        """The stations that need a parent."""
+        return np.flatnonzero(~self.is_root).tolist()
+
     def areas(self, is_kept: np.ndarray) -> np.ndarray:
         """By station: a label that is shared by those which these links join."""
         kept = np.flatnonzero(is_kept)
@@ -176,7 +196,7 @@ class Mesh:
     @cached_property
     def shortest(self) -> list[int]:
         """By station: the next hop of its best route to the base."""
-        return self.tree(BASE, self.tries)[1].tolist()
+        return self.forest(self.tries)[1].tolist()
 
     @cached_property
     def deepest(self) -> int:

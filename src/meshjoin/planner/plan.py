@@ -17,7 +17,7 @@ from random import Random
 
 import numpy as np
 
-from meshjoin.deployment import BASE, Radio
+from meshjoin.deployment import Radio
 from meshjoin.net.timing import Timing
 from meshjoin.planner import rounds, shapes
 from meshjoin.planner.bounds import Bands
@@ -85,6 +85,7 @@ class Snapshot:
     bands: Bands
     is_harsh: bool = False  # links fail in spells, so that every hop is slow
     staying: frozenset[BlockKey] = frozenset()  # see `in_mid_pane`
+    roots: tuple[int, ...] = ()  # the gateways that work, by default all
 
 
 def make_plan(workload: Workload, snapshot: Snapshot) -> Plan:
@@ -108,7 +109,7 @@ def make_plan(workload: Workload, snapshot: Snapshot) -> Plan:
     if snapshot.quality is None:
         return plan
     tree = _tree(
-        Mesh(deployment, snapshot.quality),
+        Mesh(deployment, snapshot.quality, snapshot.roots),
         snapshot,
         load_of(workload, placed, round_ms, snapshot.observed),
         round_ms,
@@ -159,7 +160,7 @@ def _tree(mesh: Mesh, snapshot: Snapshot, load: Load, round_ms: int) -> Tree:
     if is_fresh:
         tree.anneal(ANNEALING_PASSES if effort == Effort.LAY else 2, random)
         tree.reroute(tree.hottest_first()[: MOVES_WEIGHED // 2], 0.0)
-        tree.improve(range(1, mesh.size), 0.0)
+        tree.improve(mesh.others, 0.0)
     elif effort == Effort.ADJUST and strategy not in (Strategy.CENTROID, Strategy.REGION):
         ranked = tree.hottest_first()
         others = random.sample(ranked, min(MOVES_WEIGHED // 2, len(ranked)))
@@ -179,10 +180,9 @@ def _tree(mesh: Mesh, snapshot: Snapshot, load: Load, round_ms: int) -> Tree:
 
 def _dispatch_mj(mesh: Mesh, price: np.ndarray, targets: list[int]) -> float:
     """What an order to each of these nodes would add to the objective. Wear outlasts the present price."""
-    price = np.maximum(
-        price, np.isin(np.arange(mesh.size), mesh.usable(USABLE_ETX)[BASE]) * np.sort(price)[-8:].mean() / 2
-    )
-    parent = mesh.tree(BASE, mesh.priced(price))[1]
+    first_hops = [hop for root in mesh.roots for hop in mesh.usable(USABLE_ETX)[root]]
+    price = np.maximum(price, np.isin(np.arange(mesh.size), first_hops) * np.sort(price)[-8:].mean() / 2)
+    parent = mesh.forest(mesh.priced(price))[1]
     return DISPATCH_MJ * float(
         price[list({hop for target in targets for hop in route(parent, target)[:-1]})].sum()
     )

@@ -7,7 +7,6 @@ import numpy as np
 from scipy.sparse import coo_matrix
 from scipy.sparse.csgraph import connected_components
 
-from meshjoin.deployment import BASE
 from meshjoin.planner.load import Load
 from meshjoin.planner.mesh import NO_PARENT, Mesh, depths, positions, route, sums_to_root
 from meshjoin.wire.sets import members
@@ -19,8 +18,9 @@ SOUND_DETOUR = (
 )
 
 
-def shortest(mesh: Mesh, shunned: Collection[int] = (), root: int = BASE) -> list[int]:
-    return mesh.tree(root, np.where(np.isin(mesh.src, list(shunned)), np.inf, mesh.tries))[1].tolist()
+def shortest(mesh: Mesh, shunned: Collection[int] = (), root: int | None = None) -> list[int]:
+    cost = np.where(np.isin(mesh.src, list(shunned)), np.inf, mesh.tries)
+    return (mesh.forest(cost) if root is None else mesh.tree(root, cost))[1].tolist()
 
 
 def gathering(mesh: Mesh, load: Load, shunned: Collection[int], by_region: bool) -> list[int]:
@@ -41,7 +41,7 @@ def gathering(mesh: Mesh, load: Load, shunned: Collection[int], by_region: bool)
         to_hub = shortest(mesh, shunned, hub)
         for hops in (route(to_base, hub), *(route(to_hub, source) for source in group.tolist())):
             for hop, onward in pairwise(hops):
-                if hop == BASE or parent[hop] != NO_PARENT:
+                if mesh.is_root[hop] or parent[hop] != NO_PARENT:
                     break
                 parent[hop] = onward
     return mended(mesh, parent, shunned, np.inf)
@@ -52,8 +52,9 @@ def mended(mesh: Mesh, parent: list[int], shunned: Collection[int], usable_etx: 
 
     A node to which there is no route keeps its parent, for when there is one again."""
     best, parent, quality = shortest(mesh, shunned), list(parent), mesh.quality
-    is_sound = [False] * mesh.size
-    is_sound[BASE] = True
+    is_sound = mesh.is_root.tolist()
+    for root in mesh.roots:
+        parent[root] = NO_PARENT
 
     def has_link(node: int) -> bool:
         above = parent[node]
@@ -71,7 +72,7 @@ def mended(mesh: Mesh, parent: list[int], shunned: Collection[int], usable_etx: 
             is_sound[hop] = True
         return is_sound[node]
 
-    for node in sorted(range(1, mesh.size), key=depths(np.array(best)).tolist().__getitem__):
+    for node in sorted(mesh.others, key=depths(np.array(best)).tolist().__getitem__):
         if best[node] == NO_PARENT or (node in shunned and parent[node] != NO_PARENT) or has_link(node):
             continue
         hops = route(best, node)
@@ -96,7 +97,7 @@ def shortened(
         is_served = (
             sums_to_root(np.array(parent), np.isin(np.arange(mesh.size), list(shunned)).astype(int)) == 0
         )
-        is_served &= sums_to_root(np.array(parent), (np.arange(mesh.size) == BASE).astype(int)) > 0
+        is_served &= sums_to_root(np.array(parent), mesh.is_root.astype(int)) > 0
         farthest = int((depth * is_served).argmax())
         cuts = [
             (depth[hop] - depth[other] - 1, hop, other)

@@ -15,7 +15,6 @@ from random import Random
 
 import numpy as np
 
-from meshjoin.deployment import BASE
 from meshjoin.planner.energy import HOTTEST_WORTH, WAVE_BITS, LinkCost, frame_bits, link_costs
 from meshjoin.planner.load import IDLE_WEIGHT, Load
 from meshjoin.planner.mesh import NO_PARENT, Mesh, depths, route
@@ -52,6 +51,7 @@ class Tree:
         deployment, size = mesh.deployment, mesh.size
         self.parent = list(parent)
         self._mesh, self._load, self._shunned, self._deepest = mesh, load, set(shunned), deepest
+        self._on_mains = set(deployment.gateways)
         self._frame_bits = frame_bits(deployment.settings.radio)
         battery_j = np.array([deployment.battery_j(station) for station in deployment.stations])
         self._weakness, self._burden_mj = np.median(battery_j) / battery_j, burden_mj
@@ -85,17 +85,16 @@ class Tree:
 
     @property
     def energy_mj(self) -> np.ndarray:
-        """By station, in a round. The base has mains power."""
+        """By station, in a round. Gateways have mains power."""
         energy_mj = np.fromiter(self.energy, float, len(self.energy))
-        energy_mj[BASE] = 0
+        energy_mj[self._mesh.deployment.gateways] = 0
         return energy_mj
 
     @property
     def score(self) -> float:
         energy_mj = self.energy_mj
-        return float(
-            energy_mj.sum() + HOTTEST_WORTH * ((energy_mj + self._burden_mj) * self._weakness)[1:].max()
-        )
+        strain_mj = (energy_mj + self._burden_mj) * self._weakness
+        return float(energy_mj.sum() + HOTTEST_WORTH * strain_mj[self._mesh.deployment.on_battery].max())
 
     @property
     def price(self) -> np.ndarray:
@@ -110,7 +109,7 @@ class Tree:
         )
 
     def anneal(self, passes: int, random: Random) -> None:
-        nodes = list(range(1, self._mesh.size))
+        nodes = self._mesh.others
         for step in range(passes):
             progress = step / max(passes - 1, 1)
             temperature_mj = FIRST_TEMPERATURE_MJ * (LAST_TEMPERATURE_MJ / FIRST_TEMPERATURE_MJ) ** progress
@@ -158,7 +157,7 @@ class Tree:
             cost = mesh.priced(price) + ~is_kept * np.array(self._send)[mesh.dst] / load_mj * DIVERSION_PRICE
             is_below = np.zeros(mesh.size, bool)
             is_below[below] = True
-            onward = mesh.tree(BASE, np.where(is_barred | is_below[mesh.dst], np.inf, cost))[1]
+            onward = mesh.forest(np.where(is_barred | is_below[mesh.dst], np.inf, cost))[1]
             undo, rise_mj = [], 0.0
             for hop in route(onward, node)[-2::-1]:
                 if self.parent[hop] not in (NO_PARENT, onward[hop]):
@@ -347,13 +346,13 @@ class Tree:
             return energy_mj + self._worth_mj * np.where(heat < 0, np.exp(np.minimum(heat, 0)), 1 + heat)
 
         energy_mj = np.fromiter(self.energy, float, len(self.energy))
-        return np.where(
-            np.arange(len(energy_mj)) == BASE, 0, (cost(energy_mj + step_mj) - cost(energy_mj)) / step_mj
-        )
+        prices = (cost(energy_mj + step_mj) - cost(energy_mj)) / step_mj
+        prices[self._mesh.deployment.gateways] = 0
+        return prices
 
     def _rise(self, node: int, more_mj: float) -> float:
         """Past the hottest node, the soft maximum grows in a straight line."""
-        if node == BASE or not more_mj:
+        if node in self._on_mains or not more_mj:
             return 0.0
         offset, slope, before_mj = self._offset[node], self._slope[node], self.energy[node]
         after_mj = before_mj + more_mj

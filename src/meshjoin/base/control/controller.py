@@ -36,6 +36,7 @@ class MeshState(NamedTuple):
     is_alive: np.ndarray
     spent_mj: np.ndarray
     is_harsh: bool = False
+    roots: tuple[int, ...] = ()
 
 
 class Controller:
@@ -180,6 +181,7 @@ class Controller:
             parent=self.reconciler.parent,
             bands=list(self.reconciler.bands),
             is_harsh=mesh.is_harsh,
+            roots=mesh.roots,
             staying=in_mid_pane(self.plan.placed if self.plan else {}, end_ms),
         )
 

@@ -52,6 +52,8 @@ class Detector:
 
     def __init__(self, stations: int) -> None:
         self.state = np.zeros(stations, np.int8)
+        self.is_root = np.arange(stations) == BASE
+        """A gateway that works is ALIVE, whatever its neighbours say."""
         self.version = 0
         self.heard_ms = np.full(stations, -1)
         self.suspected_ms = np.full(stations, -1)  # when it last ceased to be ALIVE
@@ -64,7 +66,7 @@ class Detector:
 
     def apply(self, now_ms: int, stations: np.ndarray | list[int], event: Event) -> None:
         stations = np.asarray(stations, int)
-        stations = stations[stations != BASE]
+        stations = stations[~self.is_root[stations]]
         before = self.state[stations]
         after = _NEXT[before, event]
         if (before != after).any():

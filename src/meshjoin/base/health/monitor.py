@@ -8,7 +8,6 @@ import numpy as np
 from meshjoin.base.health.air import Air
 from meshjoin.base.health.detector import ALIVE, DOWN, GONE, SUSPECT, Detector, Event
 from meshjoin.base.health.topology import Topology
-from meshjoin.deployment import BASE
 from meshjoin.net.timing import HARSH_SPELL_MS, LONGEST_SPELL_MS
 from meshjoin.node.collection import SILENT_PARENT_MS
 from meshjoin.planner.mesh import Mesh
@@ -48,6 +47,7 @@ class Presence(NamedTuple):
 class Monitor:
     def __init__(self, topology: Topology, stations: int) -> None:
         self.topology, self.detector = topology, Detector(stations)
+        self.detector.is_root[topology.roots] = True
         self.air = Air(stations)
         self._counted_from_ms = self._called_ms = 0
         self._cohorts: list[tuple[int, np.ndarray]] = []  # the many that missed one roll call, and when
@@ -69,10 +69,18 @@ class Monitor:
         """A mask: no neighbour has given it up since it was last heard. It may be silent only for a queue."""
         return self._missed_ms <= self.detector.heard_ms
 
+    def set_roots(self, now_ms: int, roots: list[int]) -> None:
+        """A gateway that has ceased to be one is a suspect, until it is heard as a relay."""
+        detector, before = self.detector, self.topology.roots
+        detector.apply(now_ms, roots, Event.HEARD)
+        detector.is_root[before], detector.is_root[roots] = False, True
+        detector.apply(now_ms, before, Event.MISSED)
+        self.topology.set_roots(roots)
+
     def note_isolation(self, now_ms: int) -> None:
-        """Not one frame has come from any neighbour of the base, through several calls."""
+        """Not one frame has come from any neighbour of a gateway, through several calls."""
         mesh = self.topology.mesh
-        self._missed_ms[neighbours := mesh.dst[mesh.src == BASE]] = now_ms
+        self._missed_ms[neighbours := mesh.dst[mesh.is_root[mesh.src]]] = now_ms
         self._version += 1
         self.end_roll_call(now_ms, neighbours)
 
@@ -184,6 +192,9 @@ class Monitor:
         def areas(among: np.ndarray, links: np.ndarray = is_usable) -> np.ndarray:
             return mesh.areas(links & among[mesh.src] & among[mesh.dst])
 
+        def rooted(area: np.ndarray) -> np.ndarray:
+            return np.bincount(area[mesh.roots], minlength=mesh.size)[area] > 0
+
         is_hopeful = (state != DOWN) & (state != GONE)
         alive, hopeful = areas(state == ALIVE), areas(is_hopeful)
         is_known = self.topology.is_known
@@ -191,7 +202,7 @@ class Monitor:
             (state == ALIVE) | self.is_untried,
             (mesh.tries <= TRUSTED_ETX) | ~is_known[mesh.src] | ~is_known[mesh.dst],
         )
-        reachable, border = alive == alive[BASE], np.zeros(mesh.size, bool)
+        reachable, border = rooted(alive), np.zeros(mesh.size, bool)
         border[mesh.dst[is_usable & reachable[mesh.src]]] = True
         detector, area = self.detector, areas(is_hopeful & ~reachable)
         is_dead = detector.found_down_since() & (detector.down_ms - detector.suspected_ms > LONGEST_SPELL_MS)
@@ -200,10 +211,10 @@ class Monitor:
             etx,
             reachable,
             border & (state == SUSPECT),
-            hopeful != hopeful[BASE],
+            ~rooted(hopeful),
             area,
             border & ~reachable,
             areas(~reachable),
-            ~reachable & (acknowledging != acknowledging[BASE]),
+            ~reachable & ~rooted(acknowledging),
             ~reachable & np.isin(area, area[is_dead]),
         )

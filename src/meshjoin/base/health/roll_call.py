@@ -16,7 +16,7 @@ import numpy as np
 
 from meshjoin.base.health.detector import ALIVE
 from meshjoin.base.health.monitor import WIDE_NODES, Monitor
-from meshjoin.deployment import BASE, USUAL_FRAME_BYTES, Deployment
+from meshjoin.deployment import USUAL_FRAME_BYTES, Deployment
 from meshjoin.net.ports import NEVER
 from meshjoin.net.timing import PACKET_LIFE_MS, Timing
 from meshjoin.planner.mesh import Mesh
@@ -69,7 +69,9 @@ class RollCall:
         damage = self._monitor.recent_failures(now_ms) * (1 + is_stuck) / self._wide
         if now_ms < min(self._rested_ms, self._next_at_ms):
             return damage >= 2 and now_ms - self._ended_ms >= REST_MS and not self._unheard_ms
-        is_isolated = self.has_ended_once and self._monitor.reach.reachable.sum() == 1
+        is_isolated = self.has_ended_once and self._monitor.reach.reachable.sum() == len(
+            self._monitor.topology.roots
+        )
         is_damaged = damage >= 1
         return self._next_at_ms <= now_ms or is_isolated or is_damaged or (is_air_free and self._has_healed())
 
@@ -83,7 +85,7 @@ class RollCall:
         timing, topology = self._timing, self._monitor.topology
         wants_hellos = not topology.is_mostly_known
         mesh = Mesh.mapped(self._deployment) if wants_hellos else topology.mesh
-        costs = mesh.tree(BASE, mesh.tries)[0]
+        costs = mesh.forest(mesh.tries)[0]
         known = np.isfinite(costs) & (wants_hellos | topology.is_known)
         farthest_etx = min(int(costs[known].max(initial=0)), 3 * mesh.deepest) + 1
         settings = self._deployment.settings  # a hello is as short on a radio that allows long frames
@@ -121,7 +123,7 @@ class RollCall:
             if is_isolated:
                 monitor.note_isolation(now_ms)
             return Outcome(called_ms, nobody, is_isolated)
-        silent = np.flatnonzero(monitor.detector.heard_ms < called_ms)[1:]
+        silent = np.flatnonzero((monitor.detector.heard_ms < called_ms) & ~monitor.detector.is_root)
         flowing_ms = FLOWING_TRIES * try_ms * (1 + monitor.air.is_harsh)
         is_flowing = now_ms - self.answered_ms < flowing_ms
         has_everyone = not len(silent) and len(monitor.topology.hellos) == stations

@@ -26,6 +26,8 @@ class Topology:
             for station, (node, surveyed, heard) in state or ()
         }
         self.is_saved = True
+        self.roots = deployment.gateways
+        """The gateways that work."""
         self.is_known = np.isin(np.arange(len(deployment.stations)), list(self.hellos))
         """By station: its hello has come."""
         # By link: its quality at most, and until when.
@@ -38,12 +40,17 @@ class Topology:
         return list(self.hellos.items())
 
     @property
+    def knows_a_node(self) -> bool:
+        """Some hello has come over the air."""
+        return len(self.hellos) > self.is_known[self._deployment.gateways].sum()
+
+    @property
     def is_mostly_known(self) -> bool:
         return len(self.hellos) >= MOSTLY * len(self._deployment.stations)
 
     @property
     def mesh(self) -> Mesh:
-        if self._surveyed is None and not self._poorer:
+        if self._surveyed is None and not self._poorer and self.roots == self._deployment.gateways:
             self._mesh = self._surveyed = Mesh.surveyed(self._deployment, self.hellos)
         if self._mesh is None:
             self._surveyed = self._surveyed or Mesh.surveyed(self._deployment, self.hellos)
@@ -51,8 +58,11 @@ class Topology:
             for (one, other), (most, _) in self._poorer.items():
                 for link in ((one, other), (other, one)):
                     quality[link] = min(quality[link], max(most, WEAK))
-            self._mesh = Mesh(self._deployment, quality)
+            self._mesh = Mesh(self._deployment, quality, self.roots)
         return self._mesh
+
+    def set_roots(self, roots: list[int]) -> None:
+        self.roots, self._mesh = roots, None
 
     def add_hello(self, station: int, hello: Hello) -> None:
         if self.hellos.get(station) != hello:

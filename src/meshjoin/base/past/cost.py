@@ -14,7 +14,7 @@ from meshjoin.base.catalog.admission import ENERGY
 from meshjoin.base.catalog.budget import MEMORY, Overrun
 from meshjoin.base.health.batteries import Batteries
 from meshjoin.base.past.inquiry import sources_of
-from meshjoin.deployment import BASE, Deployment
+from meshjoin.deployment import Deployment
 from meshjoin.net.timing import Timing
 from meshjoin.node.log import horizon_ms
 from meshjoin.node.source import ANSWER_BYTES
@@ -59,7 +59,7 @@ def estimate(
     joules += np.bincount(
         parent[child], tries * (frame_s * radio.rx_mw + ack_s * radio.tx_mw) / 1000, mesh.size
     )
-    joules[BASE] = 0
+    joules[deployment.gateways] = 0
     horizons_ms = [horizon_ms(table, settings.hardware.flash_bytes) for table in tables.values()]
     cost = Cost(
         len(sources),
@@ -68,7 +68,7 @@ def estimate(
         float(joules.sum()),
         deployment.stations[int(joules.argmax())].node if joules.any() else None,
         float(joules.max()),
-        float(tries[parent[child] == BASE].sum()) * Timing.of(settings).try_ms / 1000 / SPARE_SHARE,
+        float(tries[mesh.is_root[parent[child]]].sum()) * Timing.of(settings).try_ms / 1000 / SPARE_SHARE,
         max(0, now_ms - min(horizons_ms, default=now_ms)),
     )
     return cost, joules

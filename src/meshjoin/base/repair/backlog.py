@@ -11,7 +11,6 @@ import numpy as np
 from meshjoin.base.control.controller import Controller
 from meshjoin.base.health.monitor import Monitor
 from meshjoin.base.repair.needs import Needs, Rechecks, orders_for
-from meshjoin.deployment import BASE
 from meshjoin.planner.workload import Workload
 from meshjoin.wire.messages import Order
 
@@ -45,7 +44,7 @@ class Backlog:
         self._owing_ms = {s: self._owing_ms.get(s, now_ms) for s in needs if reach.reachable[s]}
         is_owing = np.isin(reach.beyond, reach.beyond[list(needs)])  # and so is whatever lies in the way
         is_due = self.rechecks.due(now_ms, detector, is_owing)
-        is_due[BASE] = False
+        is_due[reach.mesh.roots] = False
         if (is_sought := is_due & is_owing & reach.edge & reach.cut_off).any():  # though it was written off
             is_sought &= ~controller.is_sure_to_speak(detector.suspected_ms)
         # Silence may be only a queue. One try at each way in tells whether the area is really cut off.
@@ -53,7 +52,10 @@ class Backlog:
         is_sought |= is_owing & reach.edge & ~reach.severed & is_untried
         is_due &= ~reach.cut_off
         pinged = np.flatnonzero(is_sought | (is_due & (reach.reachable | reach.border))).tolist()
-        strangers = set(np.flatnonzero(reach.reachable).tolist()) - {BASE, *self.monitor.topology.hellos}
+        strangers = set(np.flatnonzero(reach.reachable).tolist()) - {
+            *reach.mesh.roots,
+            *self.monitor.topology.hellos,
+        }
         owed = {} if controller.is_planning else controller.reconciler.owed
         asked = {s: need for s, need in needs.items() if reach.reachable[s] or is_due[s]}
         return (

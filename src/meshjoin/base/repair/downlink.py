@@ -8,14 +8,14 @@ to ask again would only lengthen its queue.
 Urgent orders have the whole window. Others have one of their own, which shrinks as soon as they meet a queue.
 """
 
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
 
 from meshjoin.base.health.monitor import Reach
-from meshjoin.base.repair.routing import laying, routes_to, tree_of
+from meshjoin.base.repair.routing import gateway_to, laying, routes_to, tree_of
 from meshjoin.deployment import BASE, Deployment
 from meshjoin.net.neighbours import GOOD_ETX
 from meshjoin.net.pools import Budget
@@ -48,6 +48,7 @@ DEAREST = 12.0  # price, so that no route goes very far round
 
 @dataclass(slots=True)
 class _Flight:
+    gateway: int
     routes: dict[int, list[int]]  # of the targets that have not answered
     orders: dict[int, Order]
     size_bytes: dict[int, int]
@@ -68,6 +69,7 @@ class Outgoing(NamedTuple):
     dispatch: Dispatch
     orders: Mapping[int, Order]  # by station
     spent_mj: np.ndarray  # by station, as it is expected to cost there and back
+    gateway: int  # by its id, like the first hop
 
 
 class Downlink:
@@ -196,7 +198,8 @@ class Downlink:
             price[list({hop for hops in routes.values() for hop in hops})] += LOAD_PRICE
             for node, branch in tree_of(routes, orders, self._node_of).items():
                 own = {station: hops for station, hops in routes.items() if self._node_of[hops[0]] == node}
-                flight = self._launch(now_ms, own, orders, size_bytes, is_probe)
+                gateway = gateway_to(reach, self._deployment.index_of[node])
+                flight = self._launch(now_ms, gateway, own, orders, size_bytes, is_probe)
                 flight.is_urgent, flight.is_probe = is_urgent, is_probe
                 outgoing.append(
                     Outgoing(
@@ -204,6 +207,7 @@ class Downlink:
                         Dispatch(self._issued_ms, plan_check, is_probe, branch),
                         flight.orders,
                         self._spent_mj(flight),
+                        self._node_of[gateway],
                     )
                 )
         return outgoing
@@ -222,6 +226,7 @@ class Downlink:
         routes: dict[int, list[int]],
         plan_check: int,
         is_lot: bool,
+        parent: Sequence[int] = (),
     ) -> list[Outgoing]:
         """Down these routes of the tree, a subtree at a time. They have a window of their own. A *lot* is as
         much as one dispatch holds, and goes only when nearly all before it have been answered."""
@@ -240,10 +245,15 @@ class Downlink:
                 size_bytes[station] = self._size_bytes(station, orders[station]) + HOP_BYTES * (len(hops) - 1)
                 passed |= hops
             room_bytes -= sum(size_bytes.values())
-            flight = self._launch(now_ms, {s: routes[s] for s in size_bytes}, orders, size_bytes, False)
-            [(node, branch)] = laying(flight.routes, orders, self._node_of).items()
+            gateway = parent[first] if parent else BASE
+            flight = self._launch(
+                now_ms, gateway, {s: routes[s] for s in size_bytes}, orders, size_bytes, False
+            )
+            [(node, branch)] = laying(flight.routes, orders, self._node_of, gateway).items()
             dispatch = Dispatch(self._issued_ms, plan_check, False, branch)
-            outgoing.append(Outgoing(node, dispatch, flight.orders, self._spent_mj(flight)))
+            outgoing.append(
+                Outgoing(node, dispatch, flight.orders, self._spent_mj(flight), self._node_of[gateway])
+            )
         return outgoing
 
     def placed(self, issued_ms: int, reached: Collection[int]) -> set[int]:
@@ -296,7 +306,7 @@ class Downlink:
         lost = {}
         for issued_ms, recent in self._recent.items():
             for target, hops in list(recent.routes.items()):
-                if neighbour in hops and (BASE, *hops)[hops.index(neighbour)] == station:
+                if neighbour in hops and (recent.gateway, *hops)[hops.index(neighbour)] == station:
                     lost[target] = recent.orders[target]
                     del recent.routes[target]
                     recent.is_timed = False
@@ -354,6 +364,7 @@ class Downlink:
     def _launch(
         self,
         now_ms: int,
+        gateway: int,
         routes: dict[int, list[int]],
         orders: Mapping[int, Order],
         size_bytes: dict[int, int],
@@ -373,9 +384,11 @@ class Downlink:
             wait_ms += hops * (self._hop_ms + 2 * self._hop_spread_ms)
         else:
             wait_ms = hops * self._hop_ms
-        flight = _Flight(dict(routes), own, size_bytes, now_ms, now_ms + int(wait_ms), not is_probe)
+        flight = _Flight(gateway, dict(routes), own, size_bytes, now_ms, now_ms + int(wait_ms), not is_probe)
         self._flights[self._issued_ms] = flight
-        self._recent[self._issued_ms] = _Flight(routes, own, size_bytes, now_ms, flight.until_ms, False)
+        self._recent[self._issued_ms] = _Flight(
+            gateway, routes, own, size_bytes, now_ms, flight.until_ms, False
+        )
         return flight
 
     def _spent_mj(self, flight: _Flight) -> np.ndarray:

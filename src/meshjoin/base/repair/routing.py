@@ -19,7 +19,7 @@ LAST_RESORT = 1e4  # times its cost, for a link that may work one way only, and 
 def routes_to(
     reach: Reach, targets: Collection[int], price: np.ndarray, is_harsh: bool = False
 ) -> dict[int, list[int]]:
-    """From the base, which is left out, to each target that is not cut off. In harsh air every hop may have a
+    """From a root, which is left out, to each target that is not cut off. In harsh air every hop may have a
     spell to sit out, so no route goes round to share its way with others."""
     mesh, is_target = reach.mesh, np.zeros(reach.mesh.size, bool)
     is_target[list(targets)] = True
@@ -32,13 +32,21 @@ def routes_to(
     cost[~reach.reachable[mesh.src]] *= LAST_RESORT**2
     cost[reach.cut_off[mesh.src]] = np.inf
     for _ in range(0 if is_harsh else min(TRUNKS, len(targets))):
-        distance, parent = mesh.tree(BASE, cost)
+        distance, parent = mesh.forest(cost)
         farthest = int(np.where(is_target & np.isfinite(distance), distance, -1).argmax())
         on_trunk = np.isin(mesh.dst, route(parent, farthest)) & (parent[mesh.dst] == mesh.src)
         on_trunk &= reach.reachable[mesh.src]
         cost[on_trunk] = np.minimum(cost[on_trunk], TRUNK_SHARE * 2 * reach.link_etx[on_trunk])
-    parent = mesh.tree(BASE, cost)[1].tolist()
+    parent = mesh.forest(cost)[1].tolist()
     return {target: route(parent, target)[-2::-1] for target in targets if parent[target] != NO_PARENT}
+
+
+def gateway_to(reach: Reach, first_hop: int) -> int:
+    """The root from which `routes_to` enters the mesh at that node."""
+    mesh = reach.mesh
+    links = ((root, at) for root in mesh.roots if (at := mesh.link_index(root, first_hop)) is not None)
+    cost = {root: reach.link_etx[at] * LAST_RESORT ** (mesh.tries[at] > TRUSTED_ETX) for root, at in links}
+    return min(cost, key=cost.__getitem__)
 
 
 def routes_down(reach: Reach, parent: list[int], targets: Iterable[int]) -> dict[int, list[int]]:
@@ -48,17 +56,17 @@ def routes_down(reach: Reach, parent: list[int], targets: Iterable[int]) -> dict
     entered = set(mesh.dst[is_open & reach.reachable[mesh.dst]].tolist())
     for target in targets:
         root, *hops = route(parent, target)[::-1]
-        if root == BASE and entered.issuperset(hops):
+        if mesh.is_root[root] and entered.issuperset(hops):
             routes[target] = hops
     return routes
 
 
 def laying(
-    routes: Mapping[int, list[int]], orders: Mapping[int, Order], node_of: list[int]
+    routes: Mapping[int, list[int]], orders: Mapping[int, Order], node_of: list[int], root: int = BASE
 ) -> dict[int, Branch]:
     """As `tree_of`, but every node on the way is to take the one before it as its parent, so that no loss can
     close a loop (docs/protocol.md). The last of each branch answers, which speaks for all before it."""
-    above = {station: before for hops in routes.values() for before, station in pairwise((BASE, *hops))}
+    above = {station: before for hops in routes.values() for before, station in pairwise((root, *hops))}
     relays = set(above.values())
     laid = {
         s: (orders[s] if s in routes else Order())._replace(parent=node_of[before], ping=s not in relays)
@@ -73,12 +81,12 @@ def tree_of(
     routes: Mapping[int, list[int]], orders: Mapping[int, Order], node_of: list[int]
 ) -> dict[int, Branch]:
     """By first hop. Nodes are named by id."""
-    onward: dict[int, dict[int, Branch]] = {BASE: {}}
+    onward: dict[int, dict[int, Branch]] = {NO_PARENT: {}}
     for hops in routes.values():
-        for above, station in zip((BASE, *hops), hops, strict=False):
+        for above, station in zip((NO_PARENT, *hops), hops, strict=False):
             if station not in onward:
                 onward[station] = {}
                 onward[above][node_of[station]] = Branch(
                     orders.get(station) if station in routes else None, onward[station]
                 )
-    return onward[BASE]
+    return onward[NO_PARENT]

@@ -145,9 +145,9 @@ class Scheduler:
         elif controller.is_planning or not (is_between_waves and is_lot_due):
             return
         orders = reconciler.added_to({station: owed[station] for station in owed if station in routes})
-        if self._put_on_air(
-            now_ms, self.downlink.send_parents(now_ms, orders, routes, self._plan_check, not pressing)
-        ):
+        parent = controller.parent or []
+        sent = self.downlink.send_parents(now_ms, orders, routes, self._plan_check, not pressing, parent)
+        if self._put_on_air(now_ms, sent):
             self._lot_ms = self._lot_ms if pressing else now_ms
 
     def _serve_live_windows(
@@ -293,6 +293,6 @@ class Scheduler:
             self.controller.reconciler.note_sent(outgoing.dispatch.issued_ms, outgoing.orders)
             self.rechecks.note_try(now_ms, list(outgoing.orders))
             self.batteries.charge(now_ms, outgoing.spent_mj)
-            self.radio.send(now_ms, outgoing.first_hop, outgoing.dispatch)
+            self.radio.send(now_ms, outgoing.first_hop, outgoing.dispatch, outgoing.gateway)
             sent |= outgoing.orders.keys()
         return sent

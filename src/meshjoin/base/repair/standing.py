@@ -47,7 +47,7 @@ class Standings:
         """Also records what it finds, since a later standing rests on how long each state has lasted."""
         due, known = self._round.due, (self._given_up_ms, self._away_ms, self._failed_ms)
         topology = self._monitor.topology
-        if len(topology.hellos) <= 1:
+        if not topology.knows_a_node:
             severed = np.full_like(due, self._roll_call.is_isolated)
             return Standing(~np.zeros_like(due), np.zeros_like(due), *known, severed, due)
         reach = self._monitor.reach
