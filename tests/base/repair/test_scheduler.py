@@ -31,7 +31,7 @@ class NotingRadio(Radio):
         super().__init__(DEPLOYMENT.settings, bytes(16), Outbox(), 0, 1, b"", lambda: None)
         self.orders, self.called = [], []
 
-    def send(self, now_ms, node, dispatch):
+    def send(self, now_ms, node, dispatch, gateway):
         branches = [(node, dispatch.branch)]
         for node, branch in branches:
             branches += branch.onward.items()
