@@ -198,7 +198,7 @@ class Base:
 
     def on_unreached(self, now_ms: int, broken: Broken) -> None:
         """The gateway has given a neighbour up."""
-        self._inbox.take_fact(now_ms, self._deployment.index_of[broken.node], broken)
+        self._inbox.take_fact(now_ms, self.deployment.index_of[broken.node], broken)
 
     def _note_later_life(self) -> None:
         self.store.note_lost(
