@@ -4,7 +4,7 @@ import re
 import shutil
 import stat
 import time
-from contextlib import closing, suppress
+from contextlib import closing
 
 import pytest
 from typer.testing import CliRunner
@@ -19,10 +19,8 @@ from meshjoin.service.folder import Folder
 from meshjoin.service.loop import Loop
 from meshjoin.service.main import Service
 from meshjoin.store import paths
-from meshjoin.store.errors import UnreadableStore
 from meshjoin.store.recovery import place_log
 from tests.support.deployments import ports, showers
-from tests.support.known_issues import known_issue, promised
 
 STATIONS = """station,kind,latitude,longitude,river
 Depot,base,54.0,-2.0,
@@ -217,12 +215,11 @@ def test_being_told_to_start_empty_discards_no_copy_nor_passes_over_one_that_is_
         assert store.state("said") == "last"
 
 
-@known_issue("sibling-store-displaces-the-log")
 def test_the_store_of_a_copy_of_the_folder_that_has_run_later_does_not_displace_the_log(folder, tmp_path):
     site, drill = Folder.open(folder), Folder.open(shutil.copytree(folder, tmp_path / "drill"))
     for each, now_ms in (site, 1_000), (drill, 2_000):
         with closing(each.open_store()) as store, store.transaction(now_ms):
             store.put_state("said", each.path.name)
     shutil.copyfile(drill.store_path, site.store_path)
-    with suppress(UnreadableStore), closing(site.open_store()) as store:
-        promised(store.state("said") == folder.name, store.notices())
+    with closing(site.open_store()) as store:
+        assert store.state("said") == folder.name

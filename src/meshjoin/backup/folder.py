@@ -29,7 +29,7 @@ from meshjoin.store.snapshot import Snapshot
 
 SCENARIO_NAME, DRAFT_NAME = "scenario", "restore.draft"
 SCENARIO_FILES = "*.toml", "*.csv", "*.sql", "readings/*", "history/*", "tables/*"
-LEFT_OUT = re.compile(r"base\.(sqlite|commits|backups).*|emulator|scenario|users\.id|.*\.(pid|new)")
+LEFT_OUT = re.compile(r"base\.(sqlite|commits|backups).*|emulator|scenario|(users|writer)\.id|.*\.(pid|new)")
 """The store, which is read through SQLite, and its copies; the emulated nodes of a deployment, which are not
 the base's; a run's scenario, which is taken from wherever it lies; what is of use only for a moment; and what
 would let in users who are removed after the backup."""

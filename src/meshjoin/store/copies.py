@@ -30,6 +30,7 @@ from meshjoin.store.file import (
     require_whole_pages,
     write_over_failed_commit,
 )
+from meshjoin.store.lineage import begin_life
 from meshjoin.store.log import SqliteLog
 from meshjoin.store.open_copy import OpenCopy
 from meshjoin.store.rebuilding import Draft
@@ -68,7 +69,7 @@ class Copies:
             with damage_explained(path), disk_errors_explained("opened"):
                 self._open_store(path)
                 self._open_log(paths.log_of(path))
-                self.position = position_of(self._store.db)
+                self.position = self._opened_at = position_of(self._store.db)
         except BaseException:
             self._writers_lock.close()
             raise
@@ -245,6 +246,8 @@ class Copies:
         assert self._changes == self.db.total_changes, "a write bypassed the log"
         if not self._statements:
             return
+        if self.position == self._opened_at:
+            self._again_once_mended(self._begin_life)
         entry = Entry.after(self.position, now_ms, pack(self._statements))
         if self._durable and disk_usage(self._store.path.parent).free < SPARE_BYTES + 3 * len(entry.data):
             raise StoreError("the base's store cannot be written: its disk is full")
@@ -263,6 +266,9 @@ class Copies:
         self.failure = None
         self._unchecked_commits += 1
         self._unchecked_bytes += len(entry.data)
+
+    def _begin_life(self) -> None:
+        self.write(*begin_life(self._store.path, self.db, self.position, self._durable))
 
     def _append(self, entry: Entry) -> None:
         for is_last_try in False, True:

@@ -19,3 +19,12 @@ class UncertainCommit(StoreError):
 
 class StoreInUse(StoreError):
     """Another base is running on it."""
+
+
+class NotActive(StoreError):
+    """Of several bases, this one cannot do that now. Nothing has changed."""
+
+    def __init__(self, reason: str, url: str | None = None) -> None:
+        super().__init__(reason)
+        self.url = url
+        """Of the active base's API, if that is known."""

@@ -1,8 +1,9 @@
 """Brings the store and its log into step, while no base has them open.
 
-The later of the two is the truth, unless it is damaged. The other is replayed up to it, or else rebuilt from
-it. What a rebuild displaces is set aside, since it may be somebody's only backup. If both are missing there
-is nothing to do, and if both are old nothing here can tell: that is the loss of every copy.
+The one that holds all of the other's commits is the truth, unless it is damaged. If neither does, see
+`lineage`. The other is replayed up to it, or else rebuilt from it. What a rebuild displaces is set aside,
+since it may be somebody's only backup. If both are missing there is nothing to do, and if both are old
+nothing here can tell: that is the loss of every copy.
 """
 
 import logging
@@ -26,6 +27,7 @@ from meshjoin.store.file import (
     require_whole_pages,
     size_of,
 )
+from meshjoin.store.lineage import Lineage
 from meshjoin.store.log import SqliteLog
 from meshjoin.store.migrations import FIRST_WITH_CHECKSUMS, OLDEST_VERSION, upgrade_store
 from meshjoin.store.rebuilding import Draft
@@ -49,16 +51,19 @@ class Copy:
     is_in_wal_mode: bool = False  # a copy by VACUUM INTO is not
     log: SqliteLog | None = None
     damage: Exception | None = None
+    has_diverged: bool = False
 
     @property
-    def rank(self) -> tuple[int, int, bool]:
-        at_ms, number, _ = self.position or (-1, 0, "")
-        return at_ms, number, self.version == migrations.SCHEMA_VERSION
+    def lineage(self) -> Lineage:
+        assert self.db
+        return Lineage.of(self.db, (self.log and self.log.read(position_of(self.db))) or ())
 
     @property
     def trouble(self) -> str:
         if self.damage:
             return f"damaged ({self.damage})"
+        if self.has_diverged:
+            return "a copy with commits that are not in this folder's history"
         return "an old copy" if self.position else "missing"
 
     def condemn(self, error: Exception) -> None:
@@ -113,6 +118,7 @@ def place_log(path: Path, log_path: Path, key: bytes) -> None:
             raise UnreadableStore(f"{log_path} exists, and is not this run's commit log. Choose another file")
         if before.exists() and not paths.other_owner(path, before):  # the store may need it
             recover(path, key, read_up_to_bytes=ANY_SIZE)
+        _require_one_history(path, log_path)
         paths.link_log(path, log_path)
         recover(path, key)
 
@@ -176,11 +182,42 @@ def require_one_mesh(store: Copy, log: Copy, key: bytes) -> None:
             )
 
 
+def is_store_the_truth(store: Copy, log: Copy) -> bool:
+    """As against the log, if they differ. Raises UnreadableStore if that cannot be known."""
+    if not (store.position and log.position):
+        return bool(store.position)
+    if store.position == log.position:
+        return store.version == migrations.SCHEMA_VERSION != log.version
+    of_store, of_log = store.lineage, log.lineage
+    if (is_ahead := of_log.leads_to(of_store)) or of_store.leads_to(of_log):
+        return is_ahead
+    if (is_own := of_store.is_witnessed(store.path)) == of_log.is_witnessed(store.path):
+        raise _diverged(store, log)
+    store.has_diverged, log.has_diverged = not is_own, is_own
+    return is_own
+
+
+def _require_one_history(path: Path, log_path: Path) -> None:
+    """The witness would speak against a log that its operator has just named."""
+    with ExitStack() as stack:
+        store, log = examine(stack, path, 0, is_log=False), examine(stack, log_path, 0, is_log=True)
+        is_store_the_truth(store, log)
+        if log.has_diverged:
+            raise _diverged(store, log)
+
+
+def _diverged(store: Copy, log: Copy) -> UnreadableStore:
+    return UnreadableStore(
+        f"{store.path} and {log.path} have diverged: each holds commits that the other lacks. Move the one "
+        "that you do not want away, with its -wal and -shm, and start again. Nothing has been changed"
+    )
+
+
 def _take_a_step(store: Copy, log: Copy, durable: bool, news: list[str]) -> bool:
     """Returns whether none was needed. A copy that proves damaged gives way to the other."""
     is_in_step = (store.position, store.version) == (log.position, log.version)
     while store.position or log.position:
-        is_store_ahead = store.rank > log.rank or (is_in_step and store.is_in_wal_mode)
+        is_store_ahead = is_store_the_truth(store, log) or (is_in_step and store.is_in_wal_mode)
         try:
             if not is_store_ahead:
                 _mend_store(store, log, durable, news)

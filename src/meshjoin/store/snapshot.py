@@ -13,7 +13,7 @@ from meshjoin.store.errors import UnreadableStore
 from meshjoin.store.file import connect, require_sound_pages, require_whole_pages, size_of
 from meshjoin.store.migrations import FIRST_WITH_CHECKSUMS, OLDEST_VERSION
 from meshjoin.store.rebuilding import Draft
-from meshjoin.store.recovery import Copy, disk_errors_explained, examine, require_one_mesh
+from meshjoin.store.recovery import Copy, disk_errors_explained, examine, is_store_the_truth, require_one_mesh
 from meshjoin.store.tables import has_schema
 
 
@@ -31,7 +31,8 @@ class Snapshot:
     def copy_to(self, path: Path) -> int:
         """And reads all of the copy. Returns its number of reports. Raises as the constructor does."""
         with disk_errors_explained("copied"):
-            for source in sorted((self._store, self._log), key=lambda copy: copy.rank, reverse=True):
+            store, log = self._store, self._log
+            for source in (store, log) if is_store_the_truth(store, log) else (log, store):
                 try:
                     if source.position:
                         return _copy(source, path)
