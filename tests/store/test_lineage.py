@@ -77,9 +77,9 @@ def test_the_folders_own_copy_wins_whichever_is_later_or_longer(site, copy, comm
 @pytest.mark.parametrize("witness", ["lost", "the drill's"])
 def test_without_its_witness_the_operator_must_choose(site, copy, witness):
     put_in(site, drill := part_ways(site), copy)
-    site.with_suffix(".witness").unlink()
+    site.with_name("writer.id").unlink()
     if witness != "lost":
-        shutil.copy(drill.with_suffix(".witness"), site.parent)
+        shutil.copy(drill.with_name("writer.id"), site.parent)
     before = [find(site).read_bytes() for find in COPIES.values()]
     with pytest.raises(UnreadableStore, match="have diverged"):
         opened(site)
@@ -98,7 +98,7 @@ def test_a_copy_that_is_only_old_needs_no_witness(site, copy, lives):
     for _ in range(lives):
         with opened(site) as store:
             say(store, "site", 3, 3_000)
-    site.with_suffix(".witness").unlink()
+    site.with_name("writer.id").unlink()
     old.replace(COPIES[copy](site))
     assert said(site) == "site"
 
