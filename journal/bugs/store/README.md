@@ -43,6 +43,7 @@
 | [rollback-after-a-kill-in-mid-commit](rollback-after-a-kill-in-mid-commit.md) | A rollback of the base lost far more than was asked, if the base had once been killed in the middle of a commit | The emulator reads the last piece again once a second, and makes a full copy of the store after such a kill. |
 | [rollback-brings-back-the-replaced-store](rollback-brings-back-the-replaced-store.md) | A rollback after a restore by hand brought back the store that had been replaced | One copy of the store at a restore. |
 | [run-ends-with-its-store-behind](run-ends-with-its-store-behind.md) | A run finished while its store was behind, and what it lacked was lost for good | A run with such trouble in its last ten minutes is longer. |
+| [sibling-store-displaces-the-log](sibling-store-displaces-the-log.md) | Of two copies that had diverged, the later won | Two syncs at each start. |
 | [slow-client-loses-windows](slow-client-loses-windows.md) | A wipe took windows from a client that was behind another and had no stream open | Two parameters, one endpoint, and two more parts in `clients.cursor`. |
 | [store-deleted-while-running](store-deleted-while-running.md) | A store that is deleted under the running base takes the whole run with it | Two `stat` calls for each event of the base. |
 | [store-swapped-as-the-base-starts](store-swapped-as-the-base-starts.md) | A store that was replaced while the base was starting was never made good | Each start reads the write-ahead log twice more. |

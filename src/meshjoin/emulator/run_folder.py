@@ -48,7 +48,7 @@ OUR_FILES = (
     *("readings", "rows", NODES_NAME, f"{NODES_NAME}/*.away", f"{NODES_NAME}/*.disk"),
     *(f"{NODES_NAME}/#.{part}" for part in ("flash", "undo", "undo/#", "pid")),
     *(db + part for db in (*_COPIES, "base.backups/draft") for part in ("", "-wal", "-shm", "-journal")),
-    f"{STORE_NAME}.lock",
+    *(f"{STORE_NAME}.lock", "writer.id"),
     *("base.backups", "base.backups/#.copy", "base.backups/#.log"),
     *("queries.json", "tables.json", "admission.json", "reports.parquet", "report.html"),
     *("api.json", "audit.jsonl", "service.jsonl", "service.jsonl.#", "mqtt.cursor", "clients.cursor"),
