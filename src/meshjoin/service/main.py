@@ -44,7 +44,7 @@ class Service:
         config = folder.config
         with ExitStack() as held:
             held.enter_context(closing(FolderLock(folder.path)))
-            if start_empty:
+            if start_empty and not (commit_log and commit_log.exists()):  # which would be a copy
                 folder.open_store(may_create=True).close()
             if commit_log:
                 _move_log(folder, commit_log)
