@@ -31,8 +31,15 @@ class ServedSimulation:
     """The service's `Host`."""
 
     def __init__(
-        self, scenario: Scenario, out: Path, strategy: str = "auto", broker: Broker | None = None
+        self,
+        scenario: Scenario,
+        out: Path,
+        strategy: str = "auto",
+        broker: Broker | None = None,
+        processes: int | None = 0,
     ) -> None:
+        """With no number of `processes`, the API has those that a live base would give it."""
+        self._processes = processes
         self._origin, self._broker, self._loop = scenario.origin, broker, ThreadPoolExecutor(1)
         self._simulation = self._loop.submit(Simulation, scenario, out, strategy).result()
         self.deployment, self.store_path = scenario.deployment, self._simulation.store_path
@@ -66,7 +73,8 @@ class ServedSimulation:
     def start_service(self) -> None:
         self._stop = threading.Event()
         self._service = threading.Thread(
-            target=serve, args=[self, self.access, self._origin, self._broker, self._stop]
+            target=serve,
+            args=[self, self.access, self._origin, self._broker, self._stop, None, self._processes],
         )
         self._service.start()
         give_up_s = time.monotonic() + START_S

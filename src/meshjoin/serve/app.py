@@ -15,13 +15,13 @@ from starlette.routing import compile_path
 from meshjoin import __version__
 from meshjoin.base.catalog import NoSuchQuery
 from meshjoin.serve.backend import Backend
-from meshjoin.serve.guard import Guard, problem
+from meshjoin.serve.guard import problem
 from meshjoin.serve.host import NoEmulator
-from meshjoin.serve.logs import Audit
 from meshjoin.serve.metrics import Metrics
-from meshjoin.serve.routes import emulator, mesh, past, queries, reports, tables
+from meshjoin.serve.routes import emulator, mesh, past, queries, reports, tables, users
 from meshjoin.serve.routes.needs import ANY_TOKEN, problems
 from meshjoin.serve.schemas import Health
+from meshjoin.serve.users import AccessWithUsers
 from meshjoin.store.errors import StoreError, UncertainCommit, UnreadableStore
 
 CONSOLE = Path(__file__).parent / "console"
@@ -37,7 +37,8 @@ ANY_PROBLEM = NO_TOKEN | problems(
 )
 
 
-def build_app(backend: Backend, metrics: Metrics, audit: Audit) -> FastAPI:
+def build_app(backend: Backend, metrics: Metrics) -> FastAPI:
+    """It needs a `Guard` or an `Auditor` before it, which finds who has sent each request."""
     app = FastAPI(
         title="meshjoin",
         version=__version__,
@@ -49,11 +50,12 @@ def build_app(backend: Backend, metrics: Metrics, audit: Audit) -> FastAPI:
     app.state.backend = backend
     for subject in (queries, tables, reports, past, mesh, emulator):
         app.include_router(subject.router, prefix="/api/v1", dependencies=[ANY_TOKEN], responses=ANY_PROBLEM)
+    if isinstance(backend.access, AccessWithUsers):
+        app.include_router(users.router, prefix="/api/v1", responses=ANY_PROBLEM)
     app.include_router(_operations(backend, metrics))
     app.include_router(_console())
     for kind in (HTTPException, RequestValidationError, NoSuchQuery, NoEmulator, StoreError, Exception):
         app.add_exception_handler(kind, _explain_failure)
-    app.add_middleware(Guard, backend.access, audit, backend.has_ended)
     return app
 
 

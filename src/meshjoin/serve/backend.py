@@ -5,12 +5,13 @@ So whatever consoles keep asking for is computed once for all of them, and kept 
 """
 
 import asyncio
-import logging
 import threading
 import time
 from collections.abc import Callable, Hashable
-from concurrent.futures import wait
-from typing import Any, TypeVar
+from concurrent.futures import Future, wait
+from functools import lru_cache
+from math import inf
+from typing import Any, NoReturn, TypeVar
 
 from fastapi import HTTPException
 
@@ -18,30 +19,33 @@ from meshjoin.base.catalog.queries import first_start_ms
 from meshjoin.base.desk import Planning, Unfinished
 from meshjoin.base.program import Base
 from meshjoin.base.results.archive import Archive
-from meshjoin.query.statements import NAME, version_of
+from meshjoin.query.sql.statement import read_windows
+from meshjoin.query.statements import version_of
 from meshjoin.query.windowing import Windowing
 from meshjoin.scenario.model import Origin
 from meshjoin.serve import schemas
 from meshjoin.serve.access import Access, Role
-from meshjoin.serve.cursors import EVERY_QUERY, ClientCursors, Reader
-from meshjoin.serve.guard import HAS_ENDED, NOT_AUDITED, is_unaudited
+from meshjoin.serve.audit import HAS_ENDED, NOT_AUDITED, is_unaudited
+from meshjoin.serve.cursors import Reader
 from meshjoin.serve.host import Host
-from meshjoin.serve.logs import log
 from meshjoin.serve.results import Results
 from meshjoin.serve.tally import Tally
 from meshjoin.serve.turns import Turns
-from meshjoin.store.copies import Copies
+from meshjoin.serve.users import AccessWithUsers
 from meshjoin.store.errors import UnreadableStore
-from meshjoin.store.store import Notice, QueryRecord, Report
+from meshjoin.store.store import QueryRecord, Report
 
 T = TypeVar("T")
 Texts = Callable[[Base, int], Planning]
 """On the base's loop, begins to plan the statements that a request will have judged."""
+Ask = Callable[..., Future[Any]]
+"""How an API process calls on the base's: see `Line.ask`."""
 
 FOLLOW_EVERY_S = 0.1
 STATUS_KEPT_S = 1.0
 PLAN_KEPT_S = 10.0
 PLAN_REST = 9  # explaining takes seconds on a large mesh, so it may have a tenth of a core
+MOST_RECENT = 64
 STALLED_AFTER_S = 30.0
 VIEWERS_AT_ONCE = 20  # half of the framework's threads
 
@@ -49,6 +53,7 @@ VIEWERS_AT_ONCE = 20  # half of the framework's threads
 class Recent:
     """Answers that are kept for a time. One is computed at once, however many are asking.
 
+    Meanwhile the others get the one before, if that has only just expired.
     After each, none is computed a second time until `rest` times as long as it took has passed.
     """
 
@@ -59,74 +64,85 @@ class Recent:
         self._answers: dict[Hashable, tuple[float, Any]] = {}
 
     def get(self, key: Hashable, compute: Callable[[], T]) -> T:
-        with self._lock:
+        answers = self._answers
+        until_s, answer = answers.get(key, (-inf, None))
+        if not self._lock.acquire(blocking=time.monotonic() > until_s + self._kept_s):
+            return answer
+        try:
             began_s = time.monotonic()
-            if key not in self._answers or began_s >= max(self._answers[key][0], self._rested_s):
+            if key not in answers or began_s >= max(answers[key][0], self._rested_s):
                 answer, ended_s = compute(), time.monotonic()
-                self._answers[key] = ended_s + self._kept_s, answer
+                answers.pop(key, None)
+                answers[key] = ended_s + self._kept_s, answer
                 self._rested_s = ended_s + self._rest * (ended_s - began_s)
-            return self._answers[key][1]
+                if len(answers) > MOST_RECENT:
+                    del answers[next(iter(answers))]
+            return answers[key][1]
+        finally:
+            self._lock.release()
 
     def forget(self) -> None:
-        with self._lock:
-            self._answers.clear()
+        """Also any that is being computed. It never waits."""
+        self._answers = {}
+
+
+def _nobody_to_ask(name: str, *_: object) -> NoReturn:
+    raise AssertionError(f"{name!r} belongs to a request that an API process answers by itself")
 
 
 class Backend:
-    def __init__(self, host: Host, access: Access, origin: Origin | None) -> None:
-        self.host, self.access = host, access
-        self.archive = Archive(host.store_path, host.deployment)
+    def __init__(
+        self,
+        host: Host,
+        access: Access,
+        origin: Origin | None,
+        archive: Archive,
+        is_unwritable: Callable[[], bool],
+        ask: Ask = _nobody_to_ask,
+    ) -> None:
+        self.host, self.access, self.archive = host, access, archive
+        self.is_unwritable, self.ask = is_unwritable, ask
         self.results = Results(self.archive, host.deployment, origin, access.run_id)
         self.tally = Tally(self.archive)
-        self.cursors = ClientCursors(host.store_path.parent, host.now_ms)
         self._statuses, self._plans = Recent(STATUS_KEPT_S), Recent(PLAN_KEPT_S, PLAN_REST)
         self._queries, self._matches = Recent(STATUS_KEPT_S), Recent(STATUS_KEPT_S)
         self.downloads = {role: Turns() for role in Role}  # so that no viewer holds up an operator
-        self._previewing, self._judging = threading.Lock(), threading.Lock()
-        self._rested_s = 0.0
+        self._previewing, self._judging, self._reloading = (threading.Lock() for _ in range(3))
+        self._rested_s, self._glanced = 0.0, set[str]()
         self.viewers = asyncio.Semaphore(VIEWERS_AT_ONCE)
         self._clock = host.now_ms, time.monotonic()
         self.damage: UnreadableStore | None = None
         """That a request has found. It ends the service, and so the base, as any that the base finds does."""
 
     def follow(self, stop: threading.Event) -> None:
-        """Keeps the tally and the cursors fresh, logs the store's notices, and notes when the clock moved."""
-        logged: list[Notice] = []
-        self.cursors.stop = stop
+        """Keeps the tally fresh, and notes when the clock moved."""
         while not stop.wait(FOLLOW_EVERY_S):
             self.tally.catch_up()
-            self.cursors.note_time(self.host.now_ms)
-            self.cursors.save()
             if self.damage:
                 raise self.damage
-            for notice in (notices := self.archive.notices()):
-                if notice not in logged:
-                    log("notice", logging.WARNING, **notice._asdict())
-            logged = notices
             if self.host.now_ms != self._clock[0]:
                 self._clock = self.host.now_ms, time.monotonic()
-        self.cursors.save()
+
+    def note_change(self) -> None:
+        """Another process has changed the store. Whoever asks here from now on sees that."""
+        self.tally.catch_up()
+        self._queries.forget()
+        self._matches.forget()
+        if isinstance(self.access, AccessWithUsers):
+            with self._reloading:
+                self.access.load_users(self.archive.state, self.host.store_path.parent)
 
     def note_reader(self, query: str, after: int, reader: Reader) -> None:
         """A client has asked for the reports that follow, and so has said that it is past the rest."""
-        if self._can_be_read(query):
-            last = self.tally.last_report  # which may lag
-            said = after if after <= last or self.archive.report(after) else last
-            self.cursors.note_time(self.host.now_ms)
-            self.cursors.note_said(query, said, reader)
+        last = self.tally.last_report  # which may lag
+        self.ask(
+            "said", query, after if after <= last or self.archive.report(after) else last, reader
+        ).result()
 
     def note_glance(self, query: str) -> None:
         """A client has asked for the latest reports, and may wait for their revisions."""
-        if self._can_be_read(query):
-            self.cursors.note_glance(query)
-
-    def _can_be_read(self, query: str) -> bool:
-        """A query may be submitted after its reader has come."""
-        if query == EVERY_QUERY or self.cursors.knows(query):
-            return True
-        if NAME.fullmatch(query) and self.cursors.has_room_for(query):
-            return True
-        return any(query.lower() == each.name.lower() for each in self.archive.queries())
+        if query.lower() not in self._glanced and self.ask("glanced", query).result():
+            self._glanced.add(query.lower())
 
     def has_ended(self) -> bool:
         """The run is over and its folder is written, so nothing may change any more."""
@@ -139,15 +155,14 @@ class Backend:
         stalled = time.monotonic() - moved_s > STALLED_AFTER_S
         if stalled:
             return schemas.Health(status="stalled", now_ms=now_ms)
-        copies = Copies.of(self.host.store_path)
-        return schemas.Health(status="unwritable" if copies and copies.failure else "ok", now_ms=now_ms)
+        return schemas.Health(status="unwritable" if self.is_unwritable() else "ok", now_ms=now_ms)
 
     def status(self) -> schemas.Status:
         return self._statuses.get("base", self._ask_status)
 
     def may_have_lost(self, report: int) -> bool:
         """Whether the number may be from before a wipe or a restored backup."""
-        return report < self.host.call(lambda base, _: base.store.first_number)
+        return report < self.ask("first number").result()
 
     def emulated(self) -> schemas.Emulated:
         faults, peaks_bytes = self._statuses.get("emulator", self.host.emulator.observe)
@@ -240,16 +255,16 @@ class Backend:
         return [self._describe(record, newest) for record, newest in self.newest_windows()]
 
     def _describe(self, record: QueryRecord, newest: Report | None) -> schemas.Query:
-        parsed = self.archive.answerer(record.id).query if record.admitted else None
+        windows = _windows_of(record.sql) if record.admitted else None
         return schemas.Query.model_validate(
             record._asdict()
             | {
                 "query_id": record.id,
                 "state": record.state,
                 "version": version_of(record.sql),
-                "first_window_end_ms": parsed and self._first_end_ms(record, parsed.windows),
-                "size_ms": parsed and parsed.size_ms,
-                "advance_ms": parsed and parsed.advance_ms,
+                "first_window_end_ms": windows and self._first_end_ms(record, windows),
+                "size_ms": windows and windows.size_ms,
+                "advance_ms": windows and windows.advance_ms,
                 "latest": newest and self.results.describe(newest),
             }
         )
@@ -272,6 +287,9 @@ class Backend:
 
 def text(sql: str, is_to_run: bool = False) -> Texts:
     return lambda base, _: base.desk.begin_planning([sql], is_to_run)
+
+
+_windows_of = lru_cache(4_096)(read_windows)
 
 
 def _finished(finish: Unfinished) -> schemas.Explanation:

@@ -2,13 +2,14 @@
 
 Each role has its own share of the connections, and so have those that have shown no token. When a share is
 full, the connection whose last request is the oldest is closed. So silence, a slow request or an unread
-answer can crowd out only its own kind, a newcomer always gets in, and the base has files left for itself.
+answer can crowd out only its own kind, a newcomer always gets in, and files are left for the store.
 """
 
 import asyncio
 import resource
 import socket
 import ssl
+import threading
 from collections.abc import Callable
 from functools import partial
 from typing import Any, NamedTuple, cast
@@ -32,12 +33,21 @@ MOST_HANDSHAKES = 64
 
 class Https(NamedTuple):
     listener: socket.socket
-    tls: ssl.SSLContext
+    make_tls: Callable[[], ssl.SSLContext]  # which can be pickled, as a context cannot
+
+
+def listen(listener: socket.socket) -> socket.socket:
+    listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, FIRST_BYTES_S)
+    listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, UNSENT_BYTES)
+    listener.listen(socket.SOMAXCONN)
+    return listener
 
 
 class Server(uvicorn.Server):
-    def __init__(self, app: ASGIApp, access: Access, https: Https | None = None) -> None:
-        self._https, self._door = https, list[asyncio.Task[None]]()
+    def __init__(self, app: ASGIApp, access: Access, stop: threading.Event, https: Https | None) -> None:
+        self._stop, self._door = stop, list[asyncio.Task[None]]()
+        self._https = https and (https.listener, https.make_tls())
         protocol: Any = partial(_Connection, _Pool(access))
         self._protocol: Callable[..., asyncio.Protocol] = protocol
         super().__init__(
@@ -56,17 +66,15 @@ class Server(uvicorn.Server):
     async def startup(self, sockets: list[socket.socket] | None = None) -> None:
         await super().startup(sockets)
         for listener in sockets or ():
-            listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, FIRST_BYTES_S)
-            listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, UNSENT_BYTES)
-            listener.listen(socket.SOMAXCONN)  # asyncio takes `backlog` for the kernel's queue as well
+            listen(listener)  # asyncio takes `backlog` for the kernel's queue as well
         if self._https:
-            self._https.listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, UNSENT_BYTES)
+            self._https[0].setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, UNSENT_BYTES)
             self._door.append(asyncio.create_task(keep_door(*self._https, MOST_HANDSHAKES, self._receive)))
 
     async def on_tick(self, counter: int) -> bool:
         for door in (door for door in self._door if door.done()):
             door.result()
-        return await super().on_tick(counter)
+        return await super().on_tick(counter) or self._stop.is_set()
 
     async def _receive(self, visitor: Visitor) -> None:
         """After its handshake, a connection is in the pool like any other."""

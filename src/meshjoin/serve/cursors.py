@@ -10,8 +10,10 @@ client that is behind from one that has moved on. A *passing* client will not re
 
 import json
 import threading
-from collections.abc import Iterable, Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import Hashable, Iterable
+from concurrent.futures import Future
+from contextlib import suppress
+from itertools import takewhile
 from pathlib import Path
 from typing import NamedTuple
 
@@ -22,6 +24,7 @@ EVERY_QUERY = ""
 OF_A_VIEWER = "viewer:"  # before its name, so that no viewer can speak for a client with the operator's token
 MOST_NAMES_LENGTH = 20_000  # of all together. Beyond it, a name is noted only if a query has it
 HOLD_MS = 3_600_000  # of silence. About as far back as a large mesh is asked for windows that are in doubt
+REOPENING_MS = 120_000  # for as long as `Client.watch` tries
 MOST_PLACES_LENGTH = 100_000  # of their keys together. Beyond it, the longest silent lose hold, viewers first
 
 Numbers = dict[str, int]  # of reports, by the name of the query that was asked for, in lower case
@@ -115,9 +118,12 @@ class ClientCursors:
         self._said, _, self._sent, self._glanced, self._places, self._passing, self._reach = map(
             dict, self._saved
         )
-        self._streams: list[tuple[str, int, str]] = []
+        self._streams: dict[Hashable, tuple[str, int, str]] = {}
+        self._broken_ms: dict[Hashable, int] = {}  # when each of those was lost with its API process
+        self.next_save = Future[None]()
+        """Done once all that has been noted until now is saved, if there is room."""
         self._now_ms = now_ms  # none could be heard while the base was away, so each has its time anew
-        self._heard_ms = dict.fromkeys(self._places, now_ms)
+        self._heard_ms = dict.fromkeys(self._places, now_ms)  # the longest silent first
 
     def knows(self, query: str) -> bool:
         return query.lower() in self._said or query.lower() in self._glanced
@@ -136,10 +142,10 @@ class ClientCursors:
             if reader.name:
                 self._raise(self._places, key := _key(reader, query), after)
                 self._raise(self._reach, key, after)
-                self._heard_ms[key] = self._now_ms
+                self._hear(key)
                 while sum(map(len, self._places)) > MOST_PLACES_LENGTH:
-                    viewers = [each for each in self._heard_ms if each.startswith(OF_A_VIEWER)]
-                    self._release(min(viewers or self._heard_ms, key=self._heard_ms.__getitem__))
+                    viewers = (each for each in self._heard_ms if each.startswith(OF_A_VIEWER))
+                    self._release(next(viewers, next(iter(self._heard_ms))))
 
     def note_left(self, name: str) -> None:
         with self._lock:
@@ -149,9 +155,14 @@ class ClientCursors:
     def note_time(self, now_ms: int) -> None:
         """Each of a client's places lapses by itself, but not while its stream is open."""
         with self._lock:
-            self._now_ms = now_ms = max(now_ms, self._now_ms)  # another thread may have read the clock later
-            self._heard_ms |= {key: now_ms for *_, key in self._streams if key in self._heard_ms}
-            for key in [key for key, heard_ms in self._heard_ms.items() if now_ms > heard_ms + HOLD_MS]:
+            if now_ms <= self._now_ms:  # another thread may have read the clock later
+                return
+            self._now_ms = now_ms
+            for stream in [each for each, at_ms in self._broken_ms.items() if now_ms > at_ms + REOPENING_MS]:
+                del self._streams[stream], self._broken_ms[stream]
+            for key in {key for *_, key in self._streams.values()} & self._heard_ms.keys():
+                self._hear(key)
+            for key in list(takewhile(lambda key: now_ms > self._heard_ms[key] + HOLD_MS, self._heard_ms)):
                 self._release(key)
 
     def note_sent(self, query: str, number: int, reader: Reader = NAMELESS) -> None:
@@ -163,27 +174,37 @@ class ClientCursors:
     def note_glance(self, query: str) -> None:
         self._raise(self._glanced, query, 0)
 
-    @contextmanager
-    def streaming(self, query: str, after: int, reader: Reader = NAMELESS) -> Iterator[None]:
+    def note_opened(self, stream: Hashable, query: str, after: int, reader: Reader = NAMELESS) -> None:
+        with self._lock:
+            self._streams[stream] = query.lower(), after, _key(reader, query)
+
+    def note_closed(self, stream: Hashable) -> None:
         """A stream that the service itself ends, as it stops, still counts."""
         with self._lock:
-            self._streams.append(stream := (query.lower(), after, _key(reader, query)))
-        try:
-            yield
-        finally:
-            with self._lock:
-                if not self.stop.is_set():
-                    self._streams.remove(stream)
+            if not self.stop.is_set():
+                del self._streams[stream]
+
+    def note_broken(self, streams: Iterable[Hashable]) -> None:
+        """So do those that are lost with an API process, until their clients have had time to come back."""
+        with self._lock:
+            self._broken_ms |= dict.fromkeys(streams, self._now_ms)
 
     def save(self) -> None:
-        with self._saving, suppress(OSError):  # on a full disk it lags
+        with self._saving:
             with self._lock:
-                earliest = {query: after for query, after, _ in sorted(self._streams, reverse=True)}
+                saved, self.next_save = self.next_save, Future()
+                earliest = {query: after for query, after, _ in sorted(self._streams.values(), reverse=True)}
                 parts = self._said, earliest, self._sent, self._glanced, self._places, self._passing
                 clients = Clients(*map(dict, (*parts, self._reach)))
             if clients != self._saved:
-                disk.put(self._path, json.dumps(clients._asdict()).encode(), durably=not any(self._saved))
-                self._saved = clients
+                with suppress(OSError):  # on a full disk it lags
+                    disk.put(self._path, json.dumps(clients._asdict()).encode(), durably=not any(self._saved))
+                    self._saved = clients
+            saved.set_result(None)
+
+    def _hear(self, key: str) -> None:
+        self._heard_ms.pop(key, None)
+        self._heard_ms[key] = self._now_ms
 
     def _release(self, key: str) -> None:
         for part in self._places, self._reach, self._heard_ms:

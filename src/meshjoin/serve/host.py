@@ -23,6 +23,10 @@ class NoEmulator(Exception):
     """The mesh is reached only through gateways."""
 
 
+class NeedsTheBase(Exception):
+    """In an API process: the request must be passed on to the base's."""
+
+
 class Emulator(Protocol):
     """A request that makes no sense raises ValueError."""
 

@@ -7,7 +7,8 @@ import sys
 import threading
 from contextlib import suppress
 from datetime import UTC, datetime
-from logging.handlers import RotatingFileHandler
+from itertools import pairwise
+from logging.handlers import WatchedFileHandler
 from pathlib import Path
 
 from meshjoin import disk
@@ -24,9 +25,24 @@ def log(event: str, level: int = logging.INFO, **fields: object) -> None:
     _logger.log(level, event, extra={"fields": fields})
 
 
+def log_failure(event: str) -> None:
+    """With the exception that is being handled."""
+    _logger.exception(event)
+
+
+def rotate_log(run_folder: Path) -> None:
+    """If it is full. Only the base's process does that, and each that writes finds the new file by itself."""
+    paths = [run_folder / LOG_NAME, *(run_folder / f"{LOG_NAME}.{n + 1}" for n in range(OLD_LOGS))]
+    with suppress(OSError):
+        if paths[0].stat().st_size >= LOG_BYTES:
+            for older, newer in pairwise(reversed(paths)):
+                with suppress(FileNotFoundError):
+                    newer.replace(older)
+
+
 def log_to(run_folder: Path) -> None:
     """Takes the web server's own complaints too, which would otherwise land among the results on screen."""
-    handler = _LogFile(run_folder / LOG_NAME, maxBytes=LOG_BYTES, backupCount=OLD_LOGS)
+    handler = _LogFile(run_folder / LOG_NAME, delay=True)
     handler.setFormatter(_JsonLines())
     for logger, level in ((_logger, logging.INFO), (logging.getLogger("uvicorn"), logging.WARNING)):
         logger.handlers, logger.propagate = [handler], False
@@ -56,7 +72,13 @@ class Audit:
         return False
 
 
-class _LogFile(RotatingFileHandler):
+class _LogFile(WatchedFileHandler):
+    def emit(self, record: logging.LogRecord) -> None:
+        try:
+            super().emit(record)
+        except OSError:  # in opening the file
+            self.handleError(record)
+
     def handleError(self, record: logging.LogRecord) -> None:
         """The run says once that its disk is full. A traceback for each line would bury that."""
         if not ((error := sys.exception()) and disk.lacks_room(error)):

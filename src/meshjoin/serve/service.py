@@ -1,26 +1,39 @@
-"""The service that runs beside the base: the web server, and threads that follow the base's store.
+"""The service beside the base: it keeps the API's processes running, answers what they cannot, and publishes.
 
 It holds no state that matters. The base's process may be killed at any moment, and the next one
 serves the same reports on the same port to the same tokens.
 """
 
-import socket
+import logging
+import os
 import threading
 from collections.abc import Callable
-from concurrent.futures import FIRST_COMPLETED, Future, wait
+from functools import partial
 
+from meshjoin.base.results.archive import Archive
+from meshjoin.deployment import Deployment
 from meshjoin.scenario.model import Origin
 from meshjoin.serve.access import Access, take_port
-from meshjoin.serve.app import ANY_PROBLEM, build_app
-from meshjoin.serve.backend import Backend
+from meshjoin.serve.app import build_app
+from meshjoin.serve.audit import Auditor
+from meshjoin.serve.backend import FOLLOW_EVERY_S, STATUS_KEPT_S, Backend, Recent
 from meshjoin.serve.broker import Broker
-from meshjoin.serve.connections import Https, Server
+from meshjoin.serve.connections import Https, listen
+from meshjoin.serve.cursors import ClientCursors
 from meshjoin.serve.host import Host
-from meshjoin.serve.logs import Audit, log, log_to
+from meshjoin.serve.logs import Audit, log, log_to, rotate_log
 from meshjoin.serve.metrics import Metrics
 from meshjoin.serve.mqtt import Publisher
-from meshjoin.serve.routes import users
-from meshjoin.serve.users import AccessWithUsers
+from meshjoin.serve.parts import in_a_thread, run_together
+from meshjoin.serve.processes.line import Handlers
+from meshjoin.serve.processes.relay import Reception
+from meshjoin.serve.processes.supervisor import Supervisor, in_a_process, in_this_process
+from meshjoin.serve.processes.worker import Setup
+from meshjoin.store.borrowed import vouch
+from meshjoin.store.copies import Copies
+from meshjoin.store.store import Notice
+
+NODES_FOR_A_PROCESS, MOST_PROCESSES = 300, 4
 
 
 def serve(
@@ -30,42 +43,66 @@ def serve(
     broker: Broker | None,
     stop: threading.Event | None = None,
     https: Https | None = None,
+    processes: int | None = None,
 ) -> None:
-    """Until `stop` is set. If any part fails, this raises, so that no part is ever quietly missing."""
-    stop, run_folder = stop or threading.Event(), host.store_path.parent
+    """Until `stop` is set. If any part fails, this raises. With 0 `processes`, a thread stands for one."""
+    stop, path, run_folder = stop or threading.Event(), host.store_path, host.store_path.parent
+    processes = processes_for(host.deployment) if processes is None else processes
     log_to(run_folder)
-    backend = Backend(host, access, origin)
-    backend.tally.catch_up()
+
+    def is_unwritable() -> bool:
+        return bool((copies := Copies.of(path)) and copies.failure)
+
+    backend = Backend(host, access, origin, Archive(path, host.deployment), is_unwritable)
+    backend.note_change()
     publisher = Publisher(broker, backend.results, run_folder) if broker else None
-    app = build_app(backend, Metrics(backend, publisher), Audit(run_folder))
-    if isinstance(access, AccessWithUsers):
-        host.call(lambda base, _: access.load_users(base.store, run_folder))
-        app.include_router(users.router, prefix="/api/v1", responses=ANY_PROBLEM)
-    server = Server(app, access, https)
-    listener = take_port(access.host, access.port)
-    listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-    log("serving", url=access.url, now_ms=host.now_ms, last_report=backend.tally.last_report)
-    parts = [_start(lambda: server.run([listener])), _start(lambda: backend.follow(stop))]
-    if publisher:
-        parts.append(_start(lambda: publisher.run(stop)))
-    wait(parts, return_when=FIRST_COMPLETED)
-    stop.set()
-    server.should_exit = True
-    for part in parts:
-        part.result()
+    app = build_app(backend, Metrics(backend, publisher))
+    app.add_middleware(Auditor, access, Audit(run_folder), backend.has_ended)
+    cursors, recent = ClientCursors(run_folder, host.now_ms), Recent(STATUS_KEPT_S)
+    cursors.stop = stop
 
+    def first_number() -> int:
+        return recent.get(None, lambda: host.call(lambda base, _: base.store.first_number))
 
-def _start(work: Callable[[], None]) -> Future[None]:
-    """In a daemon thread, which unlike a pool's does not keep the base's process from ending."""
-    outcome: Future[None] = Future()
-
-    def run() -> None:
+    with listen(take_port(access.host, access.port)) as listener:
+        listeners = [listener, https.listener] if https else [listener]
+        supervisor = Supervisor(backend, cursors, listeners, in_a_process if processes else in_this_process)
+        reception = Reception(app, supervisor.announce_change)
+        handlers: Handlers = {
+            "setup": lambda: Setup(path, access, origin, https and https.make_tls),
+            "request": reception.take,
+            "vouch": lambda *seen: in_a_thread(partial(vouch, path, *seen)),
+            "first number": lambda: in_a_thread(first_number),
+        }
+        parts: list[Callable[[threading.Event], None]] = [
+            *[partial(supervisor.keep_one, handlers)] * max(processes, 1),
+            reception.run,
+            backend.follow,
+            partial(_keep_records, backend, cursors),
+        ]
+        if publisher:
+            parts.append(publisher.run)
+        log("serving", url=access.url, now_ms=host.now_ms, last_report=backend.tally.last_report)
         try:
-            work()
-        except BaseException as error:
-            outcome.set_exception(error)
-        else:
-            outcome.set_result(None)
+            run_together(stop, *(partial(part, stop) for part in parts))
+        finally:
+            cursors.save()
 
-    threading.Thread(target=run, daemon=True).start()
-    return outcome
+
+def processes_for(deployment: Deployment) -> int:
+    """A larger mesh has more rows to read, and more readers. Half of the cores are left alone."""
+    most = min(MOST_PROCESSES, len(os.sched_getaffinity(0)) // 2)
+    return max(min(len(deployment.stations) // NODES_FOR_A_PROCESS, most), 1)
+
+
+def _keep_records(backend: Backend, cursors: ClientCursors, stop: threading.Event) -> None:
+    """Saves the cursors, logs the store's notices, and rotates the log."""
+    logged: list[Notice] = []
+    while not stop.wait(FOLLOW_EVERY_S):
+        cursors.note_time(backend.host.now_ms)
+        cursors.save()
+        for notice in (notices := backend.archive.notices()):
+            if notice not in logged:
+                log("notice", logging.WARNING, **notice._asdict())
+        logged = notices
+        rotate_log(backend.host.store_path.parent)

@@ -8,10 +8,11 @@ users, since its backup cannot know who has been removed since.
 """
 
 import secrets
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import astuple
 from datetime import UTC, datetime
 from pathlib import Path
+from typing import Any
 
 from pydantic import TypeAdapter
 
@@ -32,21 +33,23 @@ _LIST = TypeAdapter(list[_Stored])
 
 
 class AccessWithUsers(Access):
-    """Its users change only on the base's loop, once the store has the change."""
+    """Its users change only on the base's loop, once the store has the change, or are read from the store."""
 
     def __init__(self, access: Access) -> None:
         super().__init__(*astuple(access))
+        self._state = ""  # the key under which they are stored
         self._take([])
 
     @property
     def users(self) -> Sequence[User]:
         return self._users
 
-    def load_users(self, store: Store, folder: Path) -> None:
-        if not (path := folder / USERS_NAME).exists():
-            disk.put(path, f"{secrets.token_hex(8)}\n".encode())
-        self._state = f"users {path.read_bytes().strip().hex()}"
-        self._take(_LIST.validate_python(store.state(self._state) or []))
+    def load_users(self, state_of: Callable[[str], Any], folder: Path) -> None:
+        if not self._state:
+            if not (path := folder / USERS_NAME).exists():
+                disk.put(path, f"{secrets.token_hex(8)}\n".encode())
+            self._state = f"users {path.read_bytes().strip().hex()}"
+        self._take(_LIST.validate_python(state_of(self._state) or []))
 
     def add(self, store: Store, new: NewUser) -> UserWithToken:
         """Raises ValueError, or StoreError."""

@@ -8,6 +8,7 @@ import threading
 import time
 from collections.abc import Callable
 from contextlib import ExitStack, closing
+from functools import partial
 from pathlib import Path
 
 from meshjoin.folder_lock import FolderLock
@@ -52,7 +53,8 @@ class Service:
             self._listener = held.enter_context(_listen(config.gateways.host, config.gateways.port))
             self._https = None
             if https := config.https:
-                tls = server_tls(folder.path / https.certificate, folder.path / https.key)
+                tls = partial(server_tls, folder.path / https.certificate, folder.path / https.key)
+                tls()
                 self._https = Https(held.enter_context(_listen(https.host, https.port)), tls)
             self._tls, self._loop = server_tls(folder.tls_path), Loop(folder)
             self.access = Access.load(folder.path).resumed(LOOPBACK, config.api.port)

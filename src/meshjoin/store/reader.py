@@ -1,7 +1,8 @@
 """Connections that only read the store, from any thread or process.
 
-In the base's own process, a reader that meets a lost store has it rebuilt, and reads again. Elsewhere it
-raises UnreadableStore, or is shown an old copy or none, until the base has rebuilt it.
+In the base's own process, or one that has `Borrowed` its store, a reader that meets a lost store has it
+rebuilt, and reads again. Elsewhere it raises UnreadableStore, or is shown an old copy or none, until the base
+has rebuilt it.
 """
 
 import sqlite3
@@ -11,6 +12,7 @@ from contextlib import closing, contextmanager
 from pathlib import Path
 from typing import TypeVar
 
+from meshjoin.store.borrowed import Borrowed
 from meshjoin.store.copies import Copies
 from meshjoin.store.file import connect_to_read, damage_explained
 from meshjoin.store.tables import has_schema
@@ -19,15 +21,15 @@ T = TypeVar("T")
 
 
 class Reader:
-    def __init__(self, path: Path, forget: Callable[[], None]) -> None:
+    def __init__(self, path: Path, forget: Callable[[], None], borrowed: Borrowed | None = None) -> None:
         """`forget` is to drop whatever has been kept of a store that was then found lost."""
-        self._path, self._forget = path.absolute(), forget
+        self._path, self._forget, self._borrowed = path.absolute(), forget, borrowed
         self._local = threading.local()
         self._generation: object = None
 
     def mending(self, read: Callable[[], T]) -> T:
         """`read` may be called several times."""
-        if getattr(self._local, "is_reading", False) or not (copies := Copies.of(self._path)):
+        if getattr(self._local, "is_reading", False) or not (copies := self._copies()):
             return read()
 
         def read_afresh() -> T:
@@ -81,4 +83,7 @@ class Reader:
         return self._local.db
 
     def _connect(self) -> sqlite3.Connection:
-        return copies.connect() if (copies := Copies.of(self._path)) else connect_to_read(self._path)
+        return copies.connect() if (copies := self._copies()) else connect_to_read(self._path)
+
+    def _copies(self) -> Borrowed | Copies | None:
+        return self._borrowed or Copies.of(self._path)

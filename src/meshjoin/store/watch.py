@@ -53,6 +53,11 @@ class Watch:
                 self._stamps[name] = (status.st_ino, *_stamp(name)[1:])
 
 
+def stamps_of(path: Path) -> list[Stamp]:
+    """They change with every commit, and with all that a `Watch` would notice."""
+    return [_stamp(str(path)), _stamp(f"{path}-wal"), _stamp(f"{path}-shm")[:1]]
+
+
 def _stamp(name: str) -> Stamp:
     try:
         status = os.stat(name)

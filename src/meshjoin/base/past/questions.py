@@ -108,7 +108,7 @@ class Questions:
 
     def load(self) -> None:
         """Takes up the unfinished questions that the store holds."""
-        self._unfinished = [_loaded(record) for record in self._store.questions(unfinished=True)]
+        self._unfinished = [question_of(record) for record in self._store.questions(unfinished=True)]
         self._work: _Work | None = None  # on the first of them
 
     def preview(
@@ -160,11 +160,11 @@ class Questions:
         if question := next((each for each in self._unfinished if each.id == question_id), None):
             return question
         record = self._store.question(question_id)
-        return _loaded(record) if record else None
+        return question_of(record) if record else None
 
     def recent(self) -> list[Question]:
         """Oldest first."""
-        ended = map(_loaded, self._store.questions(unfinished=False))
+        ended = map(question_of, self._store.questions(unfinished=False))
         return sorted([*ended, *self._unfinished], key=lambda question: question.id)
 
     def take(self, station: int, fact: Logged | Bounded | Hole) -> bool:
@@ -279,7 +279,7 @@ def _placed_in(select: str, error: QueryError) -> QueryError:
     return QueryError("a question is one whole SELECT, with no window", len(lines), len(lines[-1]) + 1)
 
 
-def _loaded(record: dict[str, Any]) -> Question:
+def question_of(record: dict[str, Any]) -> Question:
     question = Question(**record)
     missing = [(node, cause) for node, cause in question.missing]
     asked, cost, gaps = Asked(**record["asked"]), Cost(*record["cost"]), list(map(Gap._make, question.gaps))

@@ -26,6 +26,7 @@ from meshjoin.query.answers.answerer import Answerer
 from meshjoin.query.answers.pair_listing import PairListing
 from meshjoin.query.boxes import Readings
 from meshjoin.query.pushdown.driver import plan_query
+from meshjoin.store.borrowed import Borrowed
 from meshjoin.store.errors import UnreadableStore
 from meshjoin.store.file import damage_explained, require_whole
 from meshjoin.store.reader import Reader
@@ -83,17 +84,17 @@ def _mending(method: Callable[Concatenate["Archive", P], T]) -> Callable[Concate
 
     @wraps(method)
     def mending(archive: "Archive", /, *args: P.args, **options: P.kwargs) -> T:
-        return archive._reader.mending(lambda: method(archive, *args, **options))
+        return archive.reader.mending(lambda: method(archive, *args, **options))
 
     return mending
 
 
 class Archive:
-    def __init__(self, store_path: Path, deployment: Deployment) -> None:
+    def __init__(self, store_path: Path, deployment: Deployment, borrowed: Borrowed | None = None) -> None:
         self._path = store_path
         self._deployment = deployment
-        self._reader = Reader(store_path, self._forget_readings)
-        self._snapshot, self.visit = self._reader.snapshot, self._reader.visit
+        self.reader = Reader(store_path, self._forget_readings, borrowed)
+        self._snapshot, self.visit = self.reader.snapshot, self.reader.visit
         self.answerer = lru_cache(maxsize=512)(self._load_answerer)
         self._forget_readings()
 
@@ -142,6 +143,23 @@ class Archive:
         [(stored,)] = self._select("SELECT answer FROM questions WHERE id = ?", [question_id])
         with damage_explained(self._path):
             return unpacked(stored)
+
+    def ended_question(self, question_id: int) -> Any:
+        """Its record, or None."""
+
+        def read(db: sqlite3.Connection) -> list[Any]:
+            require_whole(db, "question_records")
+            sql = "SELECT record FROM questions WHERE id = ? AND NOT unfinished"
+            return [json.loads(record) for (record,) in db.execute(sql, [question_id])]
+
+        return next(iter(self._read(read)), None)
+
+    def state(self, key: str) -> Any:
+        def read(db: sqlite3.Connection) -> list[Any]:
+            require_whole(db, "state")
+            return [state_of(db, key)]
+
+        return next(iter(self._read(read)), None)
 
     def queries(self) -> list[QueryRecord]:
         """Every submission, oldest first."""
@@ -405,7 +423,7 @@ class Archive:
     @_mending
     def _read(self, read: Callable[[sqlite3.Connection], list[T]]) -> list[T]:
         with damage_explained(self._path):
-            return read(db) if (db := self._reader.connection()) else []
+            return read(db) if (db := self.reader.connection()) else []
 
 
 class _RowFiles:

@@ -17,7 +17,7 @@ from threading import Thread
 from typing import Any
 
 from meshjoin import disk
-from meshjoin.emulator.processes.worker import die_with
+from meshjoin.lifeline import die_with
 
 
 class Child:

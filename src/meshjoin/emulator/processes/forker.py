@@ -37,7 +37,8 @@ from meshjoin.emulator.processes.host import (
     Weight,
 )
 from meshjoin.emulator.processes.memory import proportional_bytes
-from meshjoin.emulator.processes.worker import die_with, respond_as_node, serve
+from meshjoin.emulator.processes.worker import respond_as_node, serve
+from meshjoin.lifeline import die_with
 
 WATCH_EVERY_S = 0.02
 REHEARSED_TIMERS = 50  # enough for a node to have sent a frame, and so to have set up its cipher

@@ -4,9 +4,6 @@ The process has no clock of its own. Every event carries the mesh time, so the c
 machines do not matter.
 """
 
-import ctypes
-import os
-import signal
 import socket
 import traceback
 from collections.abc import Callable
@@ -21,8 +18,6 @@ from meshjoin.node.join import witness
 from meshjoin.wire.frame import Frame
 
 HELLO_EVERY_S = 0.5
-_PR_SET_PDEATHSIG = 1
-_prctl = ctypes.CDLL(None).prctl
 
 Answer = tuple[list[tuple[Any, ...]], int, tuple[int, ...], list[tuple[int, ...]], Any]
 """The outbox, the wake time, the usage since boot, the matches found, and the event's own result."""
@@ -34,14 +29,6 @@ class Rendezvous:
 
     address: Address
     secret: bytes
-
-
-def die_with(parent_pid: int) -> None:
-    """Have the kernel kill this process when its parent ends, even while this one is stopped."""
-    signal.signal(signal.SIGINT, signal.SIG_DFL)
-    _prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
-    if os.getppid() != parent_pid:
-        os.kill(os.getpid(), signal.SIGKILL)
 
 
 def serve(medium: Rendezvous, node: int, life: int, respond: Callable[..., Answer]) -> None:

@@ -18,6 +18,7 @@ from meshjoin.query.model import QueryError
 from meshjoin.query.sql.dialect import DIALECT, TOO_DEEP, TooIntricate
 from meshjoin.query.sql.intervals import UNITS_MS, in_milliseconds
 from meshjoin.query.statements import NAME
+from meshjoin.query.windowing import Windowing
 
 MAX_WINDOW_MS = UNITS_MS["DAY"]  # the horizon of a node's log
 
@@ -45,10 +46,7 @@ class Statement:
 def read_statement(sql: str, binds: Callable[[str], bool] = lambda _: False) -> Statement:
     """`binds` says whether DuckDB takes a SELECT as it is."""
     cursor = _Cursor(sql)
-    for word in ("CREATE", "QUERY"):
-        cursor.expect(word)
-    name = cursor.name()
-    cursor.expect("AS")
+    name = cursor.header()
     tokens = cursor.select_tokens()
     tree = _parse(sql, tokens)
     size_ms, advance_ms = _read_window(cursor)
@@ -61,6 +59,14 @@ def read_statement(sql: str, binds: Callable[[str], bool] = lambda _: False) -> 
     text = in_milliseconds(sql, tokens, parse_again, lambda each: binds(each[start:end]))
     tree = tree if text == sql else parse_again(text)
     return Statement(name, text, text[start:end], tree, size_ms, advance_ms)
+
+
+def read_windows(sql: str) -> Windowing:
+    """Those of a statement that has been admitted. Its SELECT is not parsed, so this is quick."""
+    cursor = _Cursor(sql)
+    cursor.header()
+    cursor.select_tokens()
+    return Windowing(*_read_window(cursor))
 
 
 def read_select(select: str) -> exp.Query:
@@ -166,6 +172,14 @@ class _Cursor:
             self._index += 1
         if self.word():
             raise self.unexpected("the end of the statement")
+
+    def header(self) -> str:
+        """Gives the query's name."""
+        for word in ("CREATE", "QUERY"):
+            self.expect(word)
+        name = self.name()
+        self.expect("AS")
+        return name
 
     def name(self) -> str:
         name = self.word().strip('"')

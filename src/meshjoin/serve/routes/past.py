@@ -20,6 +20,8 @@ UNKNOWN = problems(http_404="No question has this id.")
 
 
 def _identified(backend: Served, number: Annotated[int, Path(ge=1, le=LARGEST_NUMBER)]) -> Question:
+    if record := backend.archive.ended_question(number):
+        return _described(backend, questions.question_of(record))
     if stored := backend.host.call(lambda base, _: base.past.get(number)):
         return _described(backend, stored)
     raise HTTPException(404, f"there is no question {number}")

@@ -6,6 +6,7 @@ restarted in between. If that id was lost with the store, it gets all that has b
 """
 
 import asyncio
+import secrets
 import time
 from collections.abc import AsyncIterator
 from typing import Annotated
@@ -80,14 +81,14 @@ def list_reports(
     """In order of publication. For the next page, pass the last `report` as `after`."""
     backend.note_reader(query, after, reader)
     if page := backend.archive.reports(after, query or None, limit):
-        backend.cursors.note_sent(query, page[-1].report, reader)
+        backend.ask("sent", query, page[-1].report, reader)
     return [backend.results.describe(report) for report in page]
 
 
 @router.get("/leave", status_code=204)
 async def leave(backend: Served, name: Named) -> None:
     """This client no longer holds its place. A GET, like the requests that made it, so that a viewer may."""
-    backend.cursors.note_left(name)
+    await asyncio.wrap_future(backend.ask("left", name))
 
 
 @router.get("/latest")
@@ -193,12 +194,15 @@ class _Stream(StreamingResponse):
         events = _events(backend, reader, after, query.lower() or None, follow)
         unbuffered = {"X-Accel-Buffering": "no"}  # or nginx holds the events until it has 4 KB of them
         super().__init__(events, headers=unbuffered, media_type="text/event-stream")
-        self._cursors, self._place = backend.cursors, (query, after, reader)
+        self._ask, self._place = backend.ask, (query, after, reader)
 
     async def __call__(self, scope: Connection, receive: Receive, send: Send) -> None:
-        with self._cursors.streaming(*self._place):
-            await run_in_threadpool(self._cursors.save)
+        stream = secrets.token_hex(8)
+        try:
+            await asyncio.wrap_future(self._ask("opened", stream, *self._place))
             await super().__call__(scope, receive, send)
+        finally:
+            self._ask("closed", stream)
 
 
 async def _events(
@@ -220,7 +224,7 @@ async def _events(
             yield events or ": still here\n\n"
             spoke_s = time.monotonic()
         if events:
-            backend.cursors.note_sent(query or EVERY_QUERY, after, reader)
+            backend.ask("sent", query or EVERY_QUERY, after, reader)
 
 
 def _next_events(backend: Backend, after: int, query: str | None) -> tuple[str, int | None]:

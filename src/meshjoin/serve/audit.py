@@ -1,0 +1,55 @@
+"""Stands before every request in the base's process, and writes down those that may change something.
+
+An operator's request is in the audit log before it is carried out, so a crash can leave a change that was
+asked for and not made, but never one that was made unrecorded. With no room in that log, a change to the
+catalog is still answered if it has nothing left to change.
+An endpoint may add to the record of its answer, by setting `request.state.audited`.
+"""
+
+from collections.abc import Callable
+from contextvars import ContextVar
+
+from starlette.concurrency import run_in_threadpool
+from starlette.requests import Request
+from starlette.types import ASGIApp, Message, Receive, Scope, Send
+
+from meshjoin.serve.access import Access, Role
+from meshjoin.serve.guard import READING_METHODS, problem, replaying
+from meshjoin.serve.logs import Audit
+
+HAS_ENDED = "the run has ended, so nothing can be changed"
+PREVIEW_PATH = "/api/v1/preview"  # a POST that changes nothing
+CATALOG_PATHS = ("/api/v1/queries", "/api/v1/tables", "/api/v1/questions")  # changed only through the store
+NOT_AUDITED = "the audit log cannot be written"
+
+is_unaudited = ContextVar("is_unaudited", default=False)
+"""Of the request in hand. It must then leave the store as it is."""
+
+
+class Auditor:
+    def __init__(self, app: ASGIApp, access: Access, audit: Audit, has_ended: Callable[[], bool]) -> None:
+        self._app, self._access, self._audit, self._has_ended = app, access, audit, has_ended
+
+    async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
+        request = Request(scope, receive)
+        holder = request.state.holder = self._access.holder_in(request.headers)  # who may have been removed
+        role = request.state.role = holder and holder.role
+        if role != Role.OPERATOR or request.method in READING_METHODS or scope["path"] == PREVIEW_PATH:
+            return await self._app(scope, receive, send)
+        if self._has_ended():
+            return await problem(409, HAS_ENDED)(scope, receive, send)
+        body, facts = await request.body(), scope["facts"]
+        text = self._access.without_tokens(body.decode(errors="replace"))
+        is_audited = await run_in_threadpool(self._audit.record, "asked", **facts, body=text)
+        is_unaudited.set(not is_audited)
+        if not is_audited and not scope["path"].startswith(CATALOG_PATHS):
+            reason = f"{NOT_AUDITED}. This request was not carried out: try again when there is room"
+            return await problem(507, reason)(scope, receive, send)
+
+        async def answer(message: Message) -> None:
+            if is_audited and message["type"] == "http.response.start":
+                outcome = {"status": message["status"], **getattr(request.state, "audited", {})}
+                await run_in_threadpool(self._audit.record, "answered", **facts, **outcome)
+            await send(message)
+
+        return await self._app(scope, replaying(body, receive), answer)

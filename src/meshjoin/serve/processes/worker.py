@@ -1,0 +1,124 @@
+"""An API process: the web server, over a store that it only reads and a base that it only hears from."""
+
+import socket
+import ssl
+import threading
+from collections.abc import Callable, Sequence
+from concurrent.futures import Future
+from contextlib import ExitStack, suppress
+from functools import partial
+from multiprocessing.connection import Connection
+from pathlib import Path
+from typing import NamedTuple, NoReturn
+
+from meshjoin.base.results.archive import Archive
+from meshjoin.deployment import Deployment
+from meshjoin.scenario.model import Origin
+from meshjoin.serve.access import Access
+from meshjoin.serve.app import build_app
+from meshjoin.serve.backend import Backend
+from meshjoin.serve.connections import Https, Server
+from meshjoin.serve.guard import Guard
+from meshjoin.serve.host import NeedsTheBase
+from meshjoin.serve.logs import log_failure, log_to
+from meshjoin.serve.metrics import Metrics
+from meshjoin.serve.parts import in_a_thread, run_together
+from meshjoin.serve.processes.line import HungUp, Line
+from meshjoin.serve.processes.relay import Relay
+from meshjoin.store.borrowed import Borrowed
+from meshjoin.store.errors import UnreadableStore
+
+
+class Setup(NamedTuple):
+    store_path: Path
+    access: Access
+    origin: Origin | None
+    make_tls: Callable[[], ssl.SSLContext] | None  # for the second listener
+
+
+class News(NamedTuple):
+    """The base's process sends it ten times a second, and before it confirms a change."""
+
+    now_ms: int
+    is_unwritable: bool
+    deployment: Deployment | None  # None if it is as before
+    has_changed: bool
+
+
+class _Host:
+    """The base, as far as the news tell of it."""
+
+    deployment: Deployment
+    store_path: Path
+    now_ms: int
+    is_unwritable: bool
+    backend: Backend | None = None
+
+    @property
+    def emulator(self) -> NoReturn:
+        raise NeedsTheBase
+
+    def call(self, function: object) -> NoReturn:
+        raise NeedsTheBase
+
+    def hear(self, news: News) -> None:
+        self.deployment = news.deployment or self.deployment  # first, since it may prolong the run
+        self.now_ms, self.is_unwritable = news.now_ms, news.is_unwritable
+
+
+def work(
+    pipe: Connection, listeners: Sequence[socket.socket], settle: Callable[[], None] = lambda: None
+) -> None:
+    """Until the base's process says stop, or has gone. `settle` is called once all is ready to serve."""
+    host, stop = _Host(), threading.Event()
+
+    def hear(news: News) -> Future[None] | None:
+        host.hear(news)
+        return in_a_thread(partial(show_change, host.backend)) if news.has_changed and host.backend else None
+
+    def show_change(backend: Backend) -> None:
+        """Or ends, rather than let in a user who has been removed."""
+        try:
+            backend.note_change()
+        except Exception:
+            log_failure("api process failed")
+            stop.set()
+            line.ended.wait()
+
+    line = Line(pipe, {"news": hear, "stop": stop.set})
+    line.open()
+    with ExitStack() as held:
+        held.callback(line.ended.wait)
+        held.callback(line.hang_up)
+        for listener in listeners:
+            held.enter_context(listener)
+        try:
+            with suppress(HungUp):
+                _serve(host, line, listeners, stop, settle)
+        except UnreadableStore as error:
+            line.ask("failed", error)
+        except Exception as error:
+            log_failure("api process failed")
+            line.ask("failed", OSError(f"an API process has failed: {error!r}"))
+
+
+def _serve(
+    host: _Host,
+    line: Line,
+    listeners: Sequence[socket.socket],
+    stop: threading.Event,
+    settle: Callable[[], None],
+) -> None:
+    host.store_path, access, origin, make_tls = line.ask("setup").result()
+    log_to(host.store_path.parent)
+    store = Borrowed(host.store_path, lambda *seen: line.ask("vouch", *seen).result())
+    archive = Archive(host.store_path, host.deployment, store)
+    host.backend = backend = Backend(host, access, origin, archive, lambda: host.is_unwritable, line.ask)
+    app = build_app(backend, Metrics(backend, None))
+    app.add_middleware(Relay, lambda passed: line.ask("request", passed))
+    app.add_middleware(Guard, access)
+    server = Server(app, access, stop, make_tls and Https(listeners[1], make_tls))
+    line.ask("ready").result()  # from now on, no change is confirmed before this process has heard of it
+    backend.note_change()
+    settle()
+    run_together(stop, lambda: server.run([listeners[0]]), lambda: backend.follow(stop))
