@@ -8,7 +8,7 @@ import sys
 import threading
 import weakref
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, contextmanager
 from pathlib import Path
 
 import pytest
@@ -154,11 +154,18 @@ def test_a_passing_client_does_not_take_the_cursor_of_another_with_it(tmp_path):
     assert Cursors.of_run(tmp_path).of("other") is Cursors.of_run(tmp_path).at_best("other") is None
 
 
+@contextmanager
+def streaming(noted, *place):
+    noted.note_opened("stream", *place)
+    yield
+    noted.note_closed("stream")
+
+
 def test_neither_an_open_stream_nor_the_bases_absence_counts_as_silence(tmp_path):
     noted = ClientCursors(tmp_path)
     noted.note_said("", 9)
     noted.note_said("", 3, slow := Reader("slow"))
-    with noted.streaming("", 3, slow):
+    with streaming(noted, "", 3, slow):
         noted.note_time(2 * HOLD_MS)
     noted.note_time(3 * HOLD_MS)
     assert cursor_after(noted, tmp_path) == 3
@@ -200,7 +207,7 @@ def test_a_place_that_a_client_no_longer_asks_about_lapses_while_it_follows_anot
     noted.note_said("", 2, one := Reader("one"))
     noted.note_said("flood", 9, Reader("two"))
     noted.note_said("other", 8, one)
-    with noted.streaming("other", 8, one):
+    with streaming(noted, "other", 8, one):
         noted.note_time(HOLD_MS)
         noted.note_said("flood", 9, Reader("two"))
         assert cursor_after(noted, tmp_path) == 2

@@ -72,9 +72,9 @@ class Served:
 
 
 class VirtualMesh(Served, ServedSimulation):
-    def __init__(self, folder, broker=None, change=lambda scenario: scenario, strategy="auto"):
+    def __init__(self, folder, broker=None, change=lambda scenario: scenario, strategy="auto", processes=0):
         self.folder, self.calls = folder, 0
-        super().__init__(change(dry_basin(folder)), folder, strategy, broker)
+        super().__init__(change(dry_basin(folder)), folder, strategy, broker, processes)
 
     def call(self, function):
         self.calls += 1

@@ -1,0 +1,70 @@
+"""The API in real processes of its own, beside a base in virtual time."""
+
+import json
+import os
+import signal
+from contextlib import ExitStack, closing
+from itertools import islice
+
+import pytest
+
+from meshjoin.serve import logs
+from meshjoin.serve.cursors import REOPENING_MS, Cursors
+from meshjoin.serve.processes import supervisor
+from tests.support.served import WARMUP_S, VirtualMesh, eventually, flood
+from tests.support.sockets import connect, request
+
+
+def pids(mesh):
+    """Of all the API processes that have been ready."""
+    lines = map(json.loads, (mesh.folder / logs.LOG_NAME).read_text().split("\n")[:-1])
+    return [line["pid"] for line in lines if line["event"] == "api process ready"]
+
+
+@pytest.fixture
+def mesh(tmp_path):
+    with closing(VirtualMesh(tmp_path, processes=2)) as mesh:
+        eventually(lambda: len(pids(mesh)) == 2)
+        assert os.getpid() not in pids(mesh)
+        yield mesh
+
+
+def test_to_kill_the_api_processes_costs_a_client_only_time(flooded, client):
+    stream = client.watch()
+    reports = list(islice(stream, 3))
+    with ExitStack() as stack:
+        assert connect(stack, flooded, request("/stream?query=held", flooded.access.viewer_token)).recv(12)
+        for pid in pids(flooded):
+            os.kill(pid, signal.SIGKILL)
+        eventually(lambda: len(pids(flooded)) == 4)
+    assert Cursors.of_run(flooded.folder).clients.streams["held"] == 0
+    flooded.advance(REOPENING_MS // 1000 + 1)
+    reports += islice(stream, 5)
+    assert [each.window_start_ms // 1000 for each in reports] == [WARMUP_S + 30 * n for n in range(8)]
+    assert len(list(client.rows(reports[-1].report))) == reports[-1].total_rows > 0
+    eventually(lambda: "held" not in Cursors.of_run(flooded.folder).clients.streams)
+
+
+def test_every_process_shows_a_change_once_it_is_confirmed_and_a_frozen_one_is_replaced(mesh, monkeypatch):
+    def states():
+        return {mesh.http("GET", "/api/v1/queries/flood").json()["state"] for _ in range(8)}
+
+    for verb, state in [("pause", "paused"), ("resume", "running")]:
+        states()
+        assert mesh.http("POST", f"/api/v1/queries/flood/{verb}").is_success
+        assert states() == {state}
+    monkeypatch.setattr(supervisor, "HUNG_AFTER", 30)
+    os.kill(frozen := pids(mesh)[0], signal.SIGSTOP)
+    os.waitid(os.P_PID, frozen, os.WSTOPPED | os.WNOWAIT)
+    assert mesh.http("POST", "/api/v1/queries", json={"sql": flood("other")}).is_success
+    eventually(lambda: len(pids(mesh)) == 3)
+    assert not os.path.exists(f"/proc/{frozen}")
+
+
+def test_the_log_that_they_share_is_rotated(mesh, monkeypatch):
+    monkeypatch.setattr(logs, "LOG_BYTES", 1)
+    for number in range(logs.OLD_LOGS + 2):
+        mesh.http("GET", path := f"/api/v1/reports/{number + 1}")
+        eventually(lambda: not (mesh.folder / logs.LOG_NAME).exists())
+        assert path in (mesh.folder / f"{logs.LOG_NAME}.1").read_text()
+    assert len(list(mesh.folder.glob(f"{logs.LOG_NAME}*"))) == logs.OLD_LOGS
