@@ -3,11 +3,12 @@
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from itertools import pairwise
 
 import pytest
 
 from meshjoin.base import desk, explanation
-from meshjoin.base.catalog import orders, queries
+from meshjoin.base.catalog import api, orders, queries
 from meshjoin.base.results.archive import Archive
 from meshjoin.deployment import Lookup
 from meshjoin.planner.season import Season
@@ -48,7 +49,7 @@ def test_reports_are_published_while_a_plan_is_being_worked_out(mesh, client, mo
         eventually(client.latest)
         return explain(workload, study)
 
-    monkeypatch.setattr(explanation, "explain", until_there_is_a_report)
+    monkeypatch.setattr(desk, "explain", until_there_is_a_report)
     with ThreadPoolExecutor(1) as pool:
         answer = pool.submit(ask, client)
         assert begun.wait(PATIENCE_S)
@@ -91,7 +92,7 @@ def test_no_text_is_planned_on_the_loop(mesh, client, monkeypatch, ask):
 
 
 def test_after_judging_a_text_the_loop_is_left_alone_for_as_long(mesh, client, monkeypatch):
-    spans_s, objections = [], desk.objections
+    spans_s, objections = [], api.base_objections
 
     def slowly(*arguments):
         began_s = time.monotonic()
@@ -99,10 +100,25 @@ def test_after_judging_a_text_the_loop_is_left_alone_for_as_long(mesh, client, m
         spans_s.append((began_s, time.monotonic()))
         return objections(*arguments)
 
-    monkeypatch.setattr(desk, "objections", slowly)
+    monkeypatch.setattr(api, "base_objections", slowly)
     with ThreadPoolExecutor(2) as pool:
         list(pool.map(client.submit, [flood("one"), flood("two")]))
-    assert spans_s[1][0] - spans_s[0][1] >= 0.5
+    assert min(later[0] - earlier[1] for earlier, later in pairwise(spans_s)) >= 0.5
+
+
+def test_no_text_is_priced_on_the_loop_and_a_price_is_only_for_the_queries_that_still_run(
+    mesh, client, monkeypatch
+):
+    priced, objections = [], explanation.objections
+
+    def overtaken(workload, links, lasting, *more):
+        priced.append([query.name for query in lasting])
+        mesh.call(lambda base, now_ms: base.desk.drop(now_ms, "flood"))  # which would never end on the loop
+        return objections(workload, links, lasting, *more)
+
+    monkeypatch.setattr(explanation, "objections", overtaken)
+    assert client.submit(flood("other")).admitted
+    assert priced == [["flood", "other"], ["other"]]
 
 
 def test_nor_are_the_readers_of_a_new_table(mesh, client, monkeypatch):

@@ -41,7 +41,7 @@ def made(flooded, monkeypatch):
 
     flooded.stop_service()
     monkeypatch.setattr(Results, "_build_table", build)
-    monkeypatch.setattr("meshjoin.serve.results.CACHED_TABLES", 0)
+    monkeypatch.setattr("meshjoin.serve.kept.MOST_TABLES", 0)
     flooded.start_service()
     return made
 
@@ -61,7 +61,7 @@ def test_unread_downloads_are_cut_off_for_one_that_is_read(flooded, made, client
 
 def test_unread_pages_are_dropped_once_they_add_up(flooded, made, monkeypatch):
     monkeypatch.setattr("meshjoin.serve.connections.MOST_UNREAD_BYTES", 1)
-    monkeypatch.setattr("meshjoin.serve.routes.reports.plain_rows", lambda _: [[NOISE]])
+    monkeypatch.setattr("meshjoin.serve.turns.rows_as_json", lambda _: json.dumps([[NOISE]]))
     with ExitStack() as stack:
         asking = request("/reports/1/rows", flooded.access.viewer_token)
         first = connect(stack, flooded, asking)
@@ -74,7 +74,7 @@ def test_unread_pages_are_dropped_once_they_add_up(flooded, made, monkeypatch):
 
 def test_what_viewers_leave_unread_does_not_cut_off_an_operator(flooded, made, monkeypatch):
     monkeypatch.setattr("meshjoin.serve.connections.MOST_UNREAD_BYTES", 1)
-    monkeypatch.setattr("meshjoin.serve.routes.reports.plain_rows", lambda _: [[NOISE]])
+    monkeypatch.setattr("meshjoin.serve.turns.rows_as_json", lambda _: json.dumps([[NOISE]]))
     with ExitStack() as stack:
         slow = HTTPResponse(
             connect(stack, flooded, request("/reports/1/rows", flooded.access.operator_token))

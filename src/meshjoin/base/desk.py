@@ -2,7 +2,7 @@
 explanations and the state of the mesh. Answers are plain data.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Hashable, Sequence
 from contextlib import suppress
 from dataclasses import replace
 from functools import cached_property, partial
@@ -11,7 +11,7 @@ from typing import Any, Protocol
 from meshjoin.base.catalog import Catalog, CatalogApi, Decision, Entry, base_objections, decide, decision_on
 from meshjoin.base.catalog.budget import fits_a_window
 from meshjoin.base.catalog.queries import Planned, plan_and_price
-from meshjoin.base.explanation import Explainer, Study
+from meshjoin.base.explanation import Application, Explainer, Study, explain, price
 from meshjoin.base.health.air import Spells
 from meshjoin.base.health.topology import Topology
 from meshjoin.base.overview import Overview, describe_mesh
@@ -33,6 +33,15 @@ Unfinished = Callable[[], dict[str, Any]]
 
 Planning = Callable[[], dict[str, Planned]]
 """Likewise, the slow part of judging some texts. What it gives is for `Catalog.planned`."""
+
+Prices = dict[Hashable, list[Objection]]
+
+
+class Unpriced(Exception):
+    """Nothing has changed. Call `finish` beside the loop, add its result to `Desk.prices`, and try again."""
+
+    def __init__(self, finish: Callable[[], Prices]) -> None:
+        self.finish = finish
 
 
 class Knowledge(Protocol):
@@ -69,13 +78,15 @@ class Desk(CatalogApi):
         self._has_survey, self._judged_on_the_map = has_survey, set[Query]()
         self._is_judging_each, self._spells = False, Spells.NONE
         self._is_wearing = False
+        self.prices: Prices | None = None
+        """While it is set, nothing is priced against the mesh's budgets on the loop: see `Unpriced`."""
         self.host_warnings: Callable[[], list[str]] = list
         """Of what only the base's own process can see, such as its wires."""
 
     def begin_planning(
-        self, texts: Sequence[str], is_to_run: bool, table: TableVersion | None = None
+        self, texts: Sequence[str], is_priced_here: bool = False, table: TableVersion | None = None
     ) -> Planning:
-        """If they are to run, admission will also ask what the past season says of each block, the running
+        """To price them on the loop, admission will ask what the past season says of each block, the running
         queries' too. That takes seconds for a large join, and the workload remembers it."""
         deployment, running = self.catalog.deployment_with(table), [e.query for e in self.catalog.owing]
 
@@ -83,7 +94,7 @@ class Desk(CatalogApi):
             planned = {sql: plan_and_price(sql, deployment) for sql in texts}
             priced = (each.outcome for each in planned.values() if not isinstance(each.outcome, QueryError))
             new = [answerer.query for answerer, cost in priced if fits_a_window(cost)]
-            for query in [*running, *new] if is_to_run and new else ():
+            for query in [*running, *new] if is_priced_here and new else ():
                 for block in query.blocks:
                     self._workload.profile(block)
             return planned
@@ -180,7 +191,6 @@ class Desk(CatalogApi):
 
     def _objections(self, query: Query, others: Sequence[Query], mesh: Mesh | None = None) -> list[Objection]:
         if (mesh := mesh or self._judged_mesh()) is None:
-            mesh = self._mapped_mesh
             self._judged_on_the_map.add(query)
         ended = {id(each.query) for each in self.catalog.owing if each.record.dropped_ms is not None}
         known = {id(each.query) for each in self.catalog.owing}
@@ -188,7 +198,15 @@ class Desk(CatalogApi):
         ended |= {id(each) for each in others if id(each) in known and each.name.lower() in renewed}
         lasting = [*(each for each in others if id(each) not in ended), query]
         ending = [each for each in others if id(each) in ended]
-        return objections(self._workload, mesh, lasting, self._strategy, self._knowledge.wear(), ending)
+        wear = self._knowledge.wear()
+        if self.prices is None:
+            return objections(
+                self._workload, mesh or self._mapped_mesh, lasting, self._strategy, wear, ending
+            )
+        if (key := (tuple(lasting), tuple(ending), mesh is None, wear.is_harsh, self)) in self.prices:
+            return self.prices[key]
+        applied = Application(lasting, ending, self._strategy, wear, mesh.quality if mesh else None)
+        raise Unpriced(lambda: {key: self._explainer.finish(price, applied)})
 
     def _begin(self, now_ms: int, entry: Entry, decision: Decision | None) -> Unfinished:
         queries = {each.plan_id: each.query for each in (*self.beside(entry.record.name), entry)}
@@ -197,4 +215,6 @@ class Desk(CatalogApi):
         ending = [each.query for each in self.leaving(now_ms, entry.record.name)]
         wear, mesh = self._knowledge.wear(), self._judged_mesh()
         study = Study(snapshot, entry.plan_id, decision, self.enforces_season, is_running, wear, ending)
-        return partial(self._explainer.finish, replace(study, judged_quality=mesh.quality if mesh else None))
+        return partial(
+            self._explainer.finish, explain, replace(study, judged_quality=mesh.quality if mesh else None)
+        )

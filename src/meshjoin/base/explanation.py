@@ -1,23 +1,23 @@
 """Whether one query fits, where it is joined and what that costs.
 
 Working that out takes seconds on a large mesh, and no report or repair may wait for it. So the base only
-takes a `Study`, which is quick and holds nothing that the base will change. A live base has it finished in
-another process.
+takes a `Study` or an `Application`, which is quick and holds nothing that the base will change. A live base
+has it finished in another process.
 """
 
 import threading
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ProcessPoolExecutor, wait
 from concurrent.futures.process import BrokenProcessPool
 from dataclasses import dataclass, replace
-from typing import Any, Protocol
+from typing import Any, Protocol, TypeVar
 
 import numpy as np
 
 from meshjoin.base.catalog import Decision, decide
 from meshjoin.base.control.runner import kill_stopped_pools, new_pool, with_workload
 from meshjoin.deployment import Deployment
-from meshjoin.planner.admission import UNWORN, Wear, objections
+from meshjoin.planner.admission import UNWORN, Objection, Wear, objections
 from meshjoin.planner.explain import (
     describe_blocks,
     describe_paths,
@@ -30,10 +30,14 @@ from meshjoin.planner.forecast import season_days
 from meshjoin.planner.mesh import Mesh
 from meshjoin.planner.placement import keyed_blocks
 from meshjoin.planner.plan import Snapshot, make_plan
+from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.workload import Workload
 from meshjoin.query.logical import Query
 
 WATCH_EVERY_S = 0.2
+
+A = TypeVar("A")
+T = TypeVar("T")
 
 
 @dataclass(frozen=True)
@@ -90,8 +94,25 @@ def explain(workload: Workload, study: Study) -> dict[str, Any]:
     }
 
 
+@dataclass(frozen=True)
+class Application:
+    """Of the last of the `lasting` queries, to run beside the others."""
+
+    lasting: Sequence[Query]
+    ending: Sequence[Query]
+    strategy: Strategy
+    wear: Wear
+    quality: np.ndarray | None  # of the links, as admission takes them. None before the survey
+
+
+def price(workload: Workload, applied: Application) -> list[Objection]:
+    deployment = workload.deployment
+    mesh = Mesh.mapped(deployment) if applied.quality is None else Mesh(deployment, applied.quality)
+    return objections(workload, mesh, applied.lasting, applied.strategy, applied.wear, applied.ending)
+
+
 class Explainer(Protocol):
-    def finish(self, study: Study) -> dict[str, Any]:
+    def finish(self, work: Callable[[Workload, A], T], argument: A) -> T:
         """Any thread may call it, and waits for the answer."""
 
     def close(self) -> None: ...
@@ -103,8 +124,8 @@ class InThisProcess:
     def __init__(self, workload: Workload) -> None:
         self._workload = workload
 
-    def finish(self, study: Study) -> dict[str, Any]:
-        return explain(self._workload, study)
+    def finish(self, work: Callable[[Workload, A], T], argument: A) -> T:
+        return work(self._workload, argument)
 
     def close(self) -> None:
         pass
@@ -117,21 +138,21 @@ class InAnotherProcess:
         self._deployment, self._lock = deployment, threading.Lock()
         self._pool: ProcessPoolExecutor | None = None
 
-    def finish(self, study: Study) -> dict[str, Any]:
+    def finish(self, work: Callable[[Workload, A], T], argument: A) -> T:
         with self._lock:
             try:
-                return self._ask(study)
+                return self._ask(work, argument)
             except BrokenProcessPool:
                 self._pool = None
-                return self._ask(study)
+                return self._ask(work, argument)
 
     def close(self) -> None:
         if pool := self._pool:
             pool.shutdown(wait=False, cancel_futures=True)
 
-    def _ask(self, study: Study) -> dict[str, Any]:
+    def _ask(self, work: Callable[[Workload, A], T], argument: A) -> T:
         self._pool = pool = self._pool or new_pool(self._deployment)
-        job = pool.submit(with_workload, explain, study)
+        job = pool.submit(with_workload, work, argument)
         while not wait([job], WATCH_EVERY_S).done:
             kill_stopped_pools()
         return job.result()

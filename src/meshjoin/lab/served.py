@@ -59,8 +59,8 @@ class ServedSimulation:
     def call(self, function: Callable[[Base, int], T]) -> T:
         return self._loop.submit(lambda: function(self._simulation.base, self.now_ms)).result()
 
-    def advance(self, seconds: int) -> None:
-        self._loop.submit(self._simulation.run_until, self.now_ms + seconds * 1000).result()
+    def advance(self, seconds: float) -> None:
+        self._loop.submit(self._simulation.run_until, self.now_ms + round(seconds * 1000)).result()
 
     def advance_to_the_end(self) -> None:
         self._loop.submit(self._simulation.run_until, self.deployment.settings.finish_ms).result()

@@ -16,7 +16,7 @@ from typing import Any, NoReturn, TypeVar
 from fastapi import HTTPException
 
 from meshjoin.base.catalog.queries import first_start_ms
-from meshjoin.base.desk import Planning, Unfinished
+from meshjoin.base.desk import Planning, Prices, Unfinished, Unpriced
 from meshjoin.base.program import Base
 from meshjoin.base.results.archive import Archive
 from meshjoin.query.sql.statement import read_windows
@@ -30,7 +30,7 @@ from meshjoin.serve.cursors import Reader
 from meshjoin.serve.host import Host
 from meshjoin.serve.results import Results
 from meshjoin.serve.tally import Tally
-from meshjoin.serve.turns import Turns
+from meshjoin.serve.turns import PAGES_AT_ONCE, Turns
 from meshjoin.serve.users import AccessWithUsers
 from meshjoin.store.errors import UnreadableStore
 from meshjoin.store.store import QueryRecord, Report
@@ -107,6 +107,7 @@ class Backend:
         self._statuses, self._plans = Recent(STATUS_KEPT_S), Recent(PLAN_KEPT_S, PLAN_REST)
         self._queries, self._matches = Recent(STATUS_KEPT_S), Recent(STATUS_KEPT_S)
         self.downloads = {role: Turns() for role in Role}  # so that no viewer holds up an operator
+        self.pages = {role: asyncio.Semaphore(PAGES_AT_ONCE) for role in Role}
         self._previewing, self._judging, self._reloading = (threading.Lock() for _ in range(3))
         self._rested_s, self._glanced = 0.0, set[str]()
         self.viewers = asyncio.Semaphore(VIEWERS_AT_ONCE)
@@ -185,19 +186,25 @@ class Backend:
     def judge(self, texts: Texts, function: Callable[[Base, int], T]) -> T:
         """Plans statements here, which may take long, and then calls what judges them on the base's loop.
 
-        One request at a time, and after each the loop is left alone for as long as it was held."""
+        That stops short at each price that it lacks, and is called again once another process has worked it
+        out. One request at a time, and after each call the loop is left alone for as long as it was held."""
 
         def with_the_plans(base: Base, now_ms: int) -> T:
-            base.catalog.planned, began_s = planned, time.monotonic()
+            base.catalog.planned, base.desk.prices, began_s = dict(planned), prices, time.monotonic()
             try:
                 return function(base, now_ms)
             finally:
-                base.catalog.planned, self._rested_s = {}, 2 * time.monotonic() - began_s
+                base.catalog.planned, base.desk.prices = {}, None
+                self._rested_s = 2 * time.monotonic() - began_s
 
         with self._judging:
-            planned = self.host.call(texts)()
-            time.sleep(max(self._rested_s - time.monotonic(), 0))
-            return self.host.call(with_the_plans)
+            planned, prices = self.host.call(texts)(), Prices()
+            while True:
+                time.sleep(max(self._rested_s - time.monotonic(), 0))
+                try:
+                    return self.host.call(with_the_plans)
+                except Unpriced as lacking:
+                    prices |= lacking.finish()
 
     def change(self, function: Callable[[Base, int], T], texts: Texts | None = None) -> T:
         """Changes queries on the base's loop, perhaps by judging texts. Whoever reads them next sees it."""
@@ -285,8 +292,8 @@ class Backend:
         )
 
 
-def text(sql: str, is_to_run: bool = False) -> Texts:
-    return lambda base, _: base.desk.begin_planning([sql], is_to_run)
+def text(sql: str) -> Texts:
+    return lambda base, _: base.desk.begin_planning([sql])
 
 
 _windows_of = lru_cache(4_096)(read_windows)

@@ -6,9 +6,11 @@ from collections.abc import Callable, Generator, Iterator
 from typing import Any, NamedTuple
 
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.csv
 import pyarrow.parquet
 
+from meshjoin.serve.columns import as_json, each_distinct, joined
 from meshjoin.serve.results import Results
 from meshjoin.serve.schemas import Format, Report, Scope, Value
 from meshjoin.serve.values import plain, to_json
@@ -78,33 +80,42 @@ def _geojson(results: Results, report: Report, status: str, table: pa.Table) -> 
     yield f'{json.dumps(head)[:-1]}, "features": ['.encode()
     separator = ""
     for features in filter(None, _features(results, report, status, table)):
-        yield (separator + to_json(features)[1:-1]).encode()
+        yield (separator + ",".join(features)).encode()
         separator = ","
     yield b"]}"
 
 
-def _features(
-    results: Results, report: Report, status: str, table: pa.Table
-) -> Iterator[list[dict[str, Any]]]:
-    def feature(nodes: list[Any], properties: dict[str, Any]) -> dict[str, Any]:
-        points = [results.position(node) for node in nodes if results.is_node(node)]
-        return {
-            "type": "Feature",
-            "geometry": {"type": "MultiPoint", "coordinates": points} if points else None,
-            "properties": properties | {"window_status": status},
-        }
+def _features(results: Results, report: Report, status: str, table: pa.Table) -> Iterator[list[str]]:
+    def feature(node: int, properties: dict[str, Any]) -> str:
+        geometry = {"type": "MultiPoint", "coordinates": [results.position(node)]}
+        return to_json(
+            {"type": "Feature", "geometry": geometry, "properties": properties | {"window_status": status}}
+        )
+
+    def point(node: Any) -> str:
+        return f"{json.dumps(results.position(node))}," if results.is_node(node) else ""
 
     for missing in report.missing:
         gaps = [gap.model_dump(mode="json") for gap in report.gaps if gap.node == missing.node]
         left_out = (
             {"excluded": missing.node in report.excluded, "gaps": gaps} if report.kind == "summary" else {}
         )
-        yield [feature([missing.node], {"missing_node": missing.node, "cause": missing.cause} | left_out)]
-    yield [feature([node], {"no_reading_node": node}) for node in report.no_reading]
+        yield [feature(missing.node, {"missing_node": missing.node, "cause": missing.cause} | left_out)]
+    yield [feature(node, {"no_reading_node": node}) for node in report.no_reading]
     node_columns = results.node_columns(report.query_id)
     for batch in _batches(table):
-        rows = (dict(zip(table.column_names, row, strict=True)) for row in plain_rows(batch))
-        yield [feature([row[name] for name in node_columns], row) for row in rows]
+        nodes = (each_distinct(batch[name].combine_chunks(), point).fill_null("") for name in node_columns)
+        points = pc.utf8_rtrim(joined(pa.repeat("", len(batch)), *nodes), ",")
+        geometry = pc.if_else(
+            pc.equal(points, ""), "null", joined('{"type":"MultiPoint","coordinates":[', points, "]}")
+        )
+        named = (
+            part
+            for name in batch.column_names
+            for part in (f"{json.dumps(name)}:", as_json(batch[name]), ",")
+        )
+        end = f'"window_status":{json.dumps(status)}}}}}'
+        yield joined('{"type":"Feature","geometry":', geometry, ',"properties":{', *named, end).to_pylist()
 
 
 WRITERS: dict[Format, Writer] = {

@@ -16,10 +16,10 @@ from meshjoin.query.model import TS_LIMIT_MS
 from meshjoin.query.statements import version_of
 from meshjoin.scenario.model import Origin
 from meshjoin.serve import schemas
+from meshjoin.serve.kept import KeptTables
 from meshjoin.store import store
 from meshjoin.store.tables import Gap
 
-CACHED_TABLES = 4  # enough for a few people paging at once
 CACHED_QUERIES = 512
 CACHED_REPORTS = 2_000
 
@@ -32,7 +32,10 @@ class Results:
         self._encoded: dict[int, str] = {}
         self.matches = lru_cache(CACHED_QUERIES)(self._find_matches)
         self._version = lru_cache(CACHED_REPORTS)(lambda query_id: version_of(archive.query(query_id).sql))
-        self.table = lru_cache(CACHED_TABLES)(self._build_table)
+        self._tables = KeptTables()
+
+    def table(self, number: int, scope: schemas.Scope) -> pa.Table:
+        return self._tables.get((number, scope), lambda: self._build_table(number, scope))
 
     def describe(self, report: store.Report) -> schemas.Report:
         times = {

@@ -11,13 +11,18 @@ from contextlib import asynccontextmanager, closing, suppress
 from functools import partial
 from typing import Any
 
+import pyarrow as pa
+from pydantic import BaseModel
 from starlette.concurrency import iterate_in_threadpool, run_in_threadpool
-from starlette.responses import StreamingResponse
+from starlette.exceptions import HTTPException
+from starlette.requests import Request
+from starlette.responses import Response, StreamingResponse
 from starlette.types import Message, Receive, Scope, Send
 
+from meshjoin.serve.columns import rows_as_json
 from meshjoin.serve.downloads import Chunks
 
-AT_ONCE = 4
+AT_ONCE, PAGES_AT_ONCE = 4, 2
 STALLED_S = 3.0
 PIECE_BYTES = 65_536  # so that a slow link is not taken for a stalled one
 
@@ -39,6 +44,27 @@ class Turns:
                 yield
         finally:
             self._wanting -= 1
+
+
+class Page(Response):
+    """Of rows. Pages wait for turns of their own, so that those who page hold up no other request."""
+
+    def __init__(self, turns: asyncio.Semaphore, prepare: Callable[[], tuple[BaseModel, pa.Table]]) -> None:
+        """`prepare` gives the page without its rows, and those."""
+        super().__init__()
+        self._turns, self._prepare = turns, prepare
+
+    async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
+        async with self._turns:
+            await (request := Request(scope, receive)).is_disconnected()  # takes the body, if nothing has
+            if await request.is_disconnected():
+                raise HTTPException(408, "the client has gone")
+            page = Response(await run_in_threadpool(self._written), media_type="application/json")
+        await page(scope, receive, send)
+
+    def _written(self) -> str:
+        page, rows = self._prepare()
+        return f'{page.model_dump_json(exclude={"rows"})[:-1]},"rows":{rows_as_json(rows)}}}'
 
 
 class Download(StreamingResponse):

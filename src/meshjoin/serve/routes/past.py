@@ -3,16 +3,18 @@
 from dataclasses import asdict
 from typing import Annotated
 
+import pyarrow as pa
 from fastapi import APIRouter, Depends, HTTPException, Path, Query, Request, Response
 
 from meshjoin.base.catalog import Decision
 from meshjoin.base.past import questions
+from meshjoin.serve.access import Role
 from meshjoin.serve.backend import text
-from meshjoin.serve.downloads import plain_rows
 from meshjoin.serve.questions import Answer, Asking, Question, QuestionPreview
-from meshjoin.serve.routes.needs import OPERATOR, Served, exact, problems
+from meshjoin.serve.routes.needs import ANY_TOKEN, OPERATOR, Served, problems
 from meshjoin.serve.routes.queries import HOW_TO_OVERRIDE, REFUSED
 from meshjoin.serve.routes.reports import LARGEST_NUMBER, LARGEST_PAGE_ROWS
+from meshjoin.serve.turns import Page
 
 router = APIRouter(tags=["questions about the past"])
 
@@ -80,6 +82,7 @@ def cancel_question(backend: Served, question: Identified) -> Question:
 )
 def get_answer(
     backend: Served,
+    role: Annotated[Role, ANY_TOKEN],
     question: Identified,
     offset: Annotated[int, Query(ge=0, le=LARGEST_NUMBER)] = 0,
     limit: Annotated[int, Query(ge=1, le=LARGEST_PAGE_ROWS)] = 1_000,
@@ -87,14 +90,14 @@ def get_answer(
     """The rows of an answer never change, and nor does their order, unless the store loses it."""
     if question.rows is None:
         raise HTTPException(409, f"question {question.id} has no answer: its state is {question.state}")
-    table = backend.archive.answer_to(question.id)
-    page = Answer(
-        question=question,
-        columns=table.column_names,
-        rows=plain_rows(table.slice(min(offset, len(table)), limit)),
-        next_offset=offset + limit if offset + limit < len(table) else None,
-    )
-    return exact(page)
+
+    def prepare() -> tuple[Answer, pa.Table]:
+        table = backend.archive.answer_to(question.id)
+        next_offset = offset + limit if offset + limit < len(table) else None
+        page = Answer(question=question, columns=table.column_names, rows=[], next_offset=next_offset)
+        return page, table.slice(min(offset, len(table)), limit)
+
+    return Page(backend.pages[role], prepare)
 
 
 def _asked(body: Asking) -> questions.Asked:

@@ -46,7 +46,7 @@ def submit_query(request: Request, backend: Served, body: Submission) -> Decisio
     def submit(base: Base, now_ms: int) -> catalog.Decision:
         return base.desk.submit(now_ms, sql, override_energy=override)
 
-    return _admitted(request, backend.change(submit, text(sql, is_to_run=True)))
+    return _admitted(request, backend.change(submit, text(sql)))
 
 
 @router.post("/preview", dependencies=[OPERATOR])
@@ -87,7 +87,7 @@ def replace_query(
         return decision, [record for record in base.catalog.named(query.name) if record.admitted]
 
     try:
-        decision, texts = backend.change(replace, text(body.sql, is_to_run=True))
+        decision, texts = backend.change(replace, text(body.sql))
     except catalog.Superseded as error:
         raise HTTPException(412, str(error)) from None
     return Replacement(
@@ -123,7 +123,7 @@ def resume_query(request: Request, backend: Served, query: Named, body: Override
         request,
         backend.change(
             lambda base, now_ms: base.desk.resume(now_ms, query.name, override),
-            text(query.sql, is_to_run=True),
+            text(query.sql),
         ),
     )
 

@@ -11,6 +11,7 @@ import time
 from collections.abc import AsyncIterator
 from typing import Annotated
 
+import pyarrow as pa
 from fastapi import APIRouter, Depends, Header, HTTPException, Path, Query, Response
 from fastapi.concurrency import run_in_threadpool
 from fastapi.responses import StreamingResponse
@@ -22,10 +23,10 @@ from meshjoin.query.statements import NAME
 from meshjoin.serve.access import Role
 from meshjoin.serve.backend import FOLLOW_EVERY_S, Backend
 from meshjoin.serve.cursors import EVERY_QUERY, OF_A_VIEWER, Reader
-from meshjoin.serve.downloads import WRITERS, file_name, plain_rows, status_of
-from meshjoin.serve.routes.needs import ANY_TOKEN, Served, exact, problems
+from meshjoin.serve.downloads import WRITERS, file_name, status_of
+from meshjoin.serve.routes.needs import ANY_TOKEN, Served, problems
 from meshjoin.serve.schemas import Format, Matches, Report, Rows, Scope
-from meshjoin.serve.turns import Download
+from meshjoin.serve.turns import Download, Page
 from meshjoin.store import store
 
 router = APIRouter(tags=["reports"])
@@ -74,15 +75,15 @@ Numbered = Annotated[store.Report, Depends(_numbered)]
 Asker = Annotated[Reader, Depends(_reader, scope="function")]
 
 
-@router.get("/reports")
+@router.get("/reports", response_model=list[Report])
 def list_reports(
     backend: Served, reader: Asker, after: After = 0, query: OfQuery = "", limit: Limit = 100
-) -> list[Report]:
+) -> Response:
     """In order of publication. For the next page, pass the last `report` as `after`."""
     backend.note_reader(query, after, reader)
     if page := backend.archive.reports(after, query or None, limit):
         backend.ask("sent", query, page[-1].report, reader)
-    return [backend.results.describe(report) for report in page]
+    return _listed(backend, page)
 
 
 @router.get("/leave", status_code=204)
@@ -91,11 +92,11 @@ async def leave(backend: Served, name: Named) -> None:
     await asyncio.wrap_future(backend.ask("left", name))
 
 
-@router.get("/latest")
-def latest_reports(backend: Served, query: OfQuery = "", limit: Limit = 100) -> list[Report]:
+@router.get("/latest", response_model=list[Report])
+def latest_reports(backend: Served, query: OfQuery = "", limit: Limit = 100) -> Response:
     """The most recent reports, oldest first."""
     backend.note_glance(query)
-    return [backend.results.describe(r) for r in backend.archive.latest_reports(query or None, limit)]
+    return _listed(backend, backend.archive.latest_reports(query or None, limit))
 
 
 @router.get("/matches")
@@ -147,21 +148,26 @@ def get_matches(backend: Served, report: Numbered) -> Matches:
 @router.get("/reports/{number}/rows", response_model=Rows, responses=UNKNOWN)
 def get_rows(
     backend: Served,
+    role: Annotated[Role, ANY_TOKEN],
     report: Numbered,
     scope: ScopeOfRows = "window",
     offset: Annotated[int, Query(ge=0, le=LARGEST_NUMBER)] = 0,
     limit: Annotated[int, Query(ge=1, le=LARGEST_PAGE_ROWS)] = 1_000,
 ) -> Response:
     """The rows of a report never change, and nor does their order."""
-    table = backend.results.table(report.report, scope)
-    page = Rows(
-        report=backend.results.describe(report),
-        columns=table.column_names,
-        rows=plain_rows(table.slice(min(offset, len(table)), limit)),
-        total=len(table),
-        next_offset=offset + limit if offset + limit < len(table) else None,
-    )
-    return exact(page)
+
+    def prepare() -> tuple[Rows, pa.Table]:
+        table = backend.results.table(report.report, scope)
+        page = Rows(
+            report=backend.results.describe(report),
+            columns=table.column_names,
+            rows=[],
+            total=len(table),
+            next_offset=offset + limit if offset + limit < len(table) else None,
+        )
+        return page, table.slice(min(offset, len(table)), limit)
+
+    return Page(backend.pages[role], prepare)
 
 
 @router.get(
@@ -185,6 +191,10 @@ def download_rows(
         media_type=writer.media_type,
         headers={"Content-Disposition": f'attachment; filename="{file_name(described, status, format)}"'},
     )
+
+
+def _listed(backend: Backend, reports: list[store.Report]) -> Response:
+    return Response(f"[{','.join(map(backend.results.as_json, reports))}]", media_type="application/json")
 
 
 class _Stream(StreamingResponse):

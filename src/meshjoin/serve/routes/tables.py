@@ -76,7 +76,7 @@ def load_table(backend: Served, name: Name, body: TableFile) -> TableChange:
 
     def readers(base: Base, now_ms: int) -> Planning:
         table = base.catalog.next_version(now_ms, name, lookup)
-        return base.desk.begin_planning(base.desk.readers_of(now_ms, name), is_to_run=True, table=table)
+        return base.desk.begin_planning(base.desk.readers_of(now_ms, name), table=table)
 
     change = backend.change(
         lambda base, now_ms: base.desk.load_table(now_ms, name, lookup, body.types), readers

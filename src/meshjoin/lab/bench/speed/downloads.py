@@ -18,7 +18,6 @@ from meshjoin.lab.served import ServedSimulation
 from meshjoin.scenario.generate.queries import READINGS
 from meshjoin.scenario.model import Scenario
 from meshjoin.serve.client import Client
-from meshjoin.serve.results import CACHED_TABLES
 from meshjoin.serve.routes.reports import LARGEST_PAGE_ROWS
 from meshjoin.serve.schemas import Report
 from meshjoin.verify.question import understand
@@ -26,7 +25,7 @@ from meshjoin.verify.truth import Truth
 
 LISTING = f"SELECT {READINGS} FROM rain g JOIN soil p ON ST_DWithin(g.pos, p.pos, 400)"
 COLUMNS = ["gauge", "gauge_ts", "mm", "probe", "probe_ts", "saturation"]
-WINDOWS = CACHED_TABLES + 1  # taken in turn, so that none is found in the cache
+WINDOWS = 5
 PAGES = "pages of JSON"
 
 
@@ -57,6 +56,9 @@ def measure(scenario: Scenario, run: Path) -> Timings:
         reports = sorted(complete, key=lambda report: -report.total_rows)[:WINDOWS]
         true_rows = _true_rows(scenario, reports)
         for form, read in READERS.items():
+            mesh.stop_service()  # so that no window is found in the cache
+            mesh.start_service()
+            ask(mesh.access, [Request("/matches")])
             fetched = [ask(mesh.access, _requests(form, report)) for report in reports]
             for report, expected, replies in zip(reports, true_rows, fetched, strict=True):
                 got = np.concatenate([_numbers(read(reply.body)) for reply in replies])
