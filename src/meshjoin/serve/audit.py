@@ -34,8 +34,9 @@ class Auditor:
         request = Request(scope, receive)
         holder = request.state.holder = self._access.holder_in(request.headers)  # who may have been removed
         role = request.state.role = holder and holder.role
+        app: ASGIApp = scope["refusal"] or self._app
         if role != Role.OPERATOR or request.method in READING_METHODS or scope["path"] == PREVIEW_PATH:
-            return await self._app(scope, receive, send)
+            return await app(scope, receive, send)
         if self._has_ended():
             return await problem(409, HAS_ENDED)(scope, receive, send)
         body, facts = await request.body(), scope["facts"]
@@ -52,4 +53,4 @@ class Auditor:
                 await run_in_threadpool(self._audit.record, "answered", **facts, **outcome)
             await send(message)
 
-        return await self._app(scope, replaying(body, receive), answer)
+        return await app(scope, replaying(body, receive), answer)

@@ -32,6 +32,8 @@ from meshjoin.serve.results import Results
 from meshjoin.serve.tally import Tally
 from meshjoin.serve.turns import PAGES_AT_ONCE, Turns
 from meshjoin.serve.users import AccessWithUsers
+from meshjoin.store.borrowed import Borrowed
+from meshjoin.store.copies import Copies
 from meshjoin.store.errors import UnreadableStore
 from meshjoin.store.store import QueryRecord, Report
 
@@ -96,12 +98,14 @@ class Backend:
         host: Host,
         access: Access,
         origin: Origin | None,
-        archive: Archive,
-        is_unwritable: Callable[[], bool],
+        borrowed: Borrowed | None = None,
+        is_unwritable: Callable[[], bool] | None = None,
         ask: Ask = _nobody_to_ask,
     ) -> None:
-        self.host, self.access, self.archive = host, access, archive
-        self.is_unwritable, self.ask = is_unwritable, ask
+        """An API process also gives the last three."""
+        self.host, self.access, self.ask = host, access, ask
+        self.archive = Archive(host.store_path, host.deployment, borrowed)
+        self.is_unwritable = is_unwritable or self._has_commit_failed
         self.results = Results(self.archive, host.deployment, origin, access.run_id)
         self.tally = Tally(self.archive)
         self._statuses, self._plans = Recent(STATUS_KEPT_S), Recent(PLAN_KEPT_S, PLAN_REST)
@@ -257,6 +261,9 @@ class Backend:
             return report if report and any(report.query_id == t.id for t in unbroken.get(name, ())) else None
 
         return [(record, newest(name)) for name, record in latest.items()]
+
+    def _has_commit_failed(self) -> bool:
+        return bool((copies := Copies.of(self.host.store_path)) and copies.failure)
 
     def _read_queries(self) -> list[schemas.Query]:
         return [self._describe(record, newest) for record, newest in self.newest_windows()]

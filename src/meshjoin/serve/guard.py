@@ -69,20 +69,19 @@ class Guard:
                 raise _Revoked
             await send(message)
 
-        if body is None:
-            refusal = problem(413, f"a request may hold at most {LARGEST_BODY_BYTES} bytes")
-            return await refusal(scope, receive, answer)
-        sent = f"{scope['path']} {unquote(scope['query_string'])} {body.decode(errors='replace')}"
-        if (
-            role and self._access.without_tokens(sent) != sent
-        ):  # texts and names are stored, and shown to viewers
-            return await problem(400, "a token belongs in the Authorization header alone")(
-                scope, receive, answer
-            )
+        scope["refusal"] = self._refusal(scope, body)  # which an operator's change gets once it is audited
         try:
-            await self._app(scope, replaying(body, receive), answer)
+            await self._app(scope, replaying(body or b"", receive), answer)
         except* _Revoked:
             log("revoked", **facts)
+        return None
+
+    def _refusal(self, scope: Scope, body: bytes | None) -> Response | None:
+        if body is None:
+            return problem(413, f"a request may hold at most {LARGEST_BODY_BYTES} bytes")
+        sent = f"{scope['path']} {unquote(scope['query_string'])} {body.decode(errors='replace')}"
+        if scope["facts"]["role"] and self._access.without_tokens(sent) != sent:  # viewers are shown texts
+            return problem(400, "a token belongs in the Authorization header alone")
         return None
 
 

@@ -10,7 +10,6 @@ import threading
 from collections.abc import Callable
 from functools import partial
 
-from meshjoin.base.results.archive import Archive
 from meshjoin.deployment import Deployment
 from meshjoin.scenario.model import Origin
 from meshjoin.serve.access import Access, take_port
@@ -30,7 +29,6 @@ from meshjoin.serve.processes.relay import Reception
 from meshjoin.serve.processes.supervisor import Supervisor, in_a_process, in_this_process
 from meshjoin.serve.processes.worker import Setup
 from meshjoin.store.borrowed import vouch
-from meshjoin.store.copies import Copies
 from meshjoin.store.store import Notice
 
 NODES_FOR_A_PROCESS, MOST_PROCESSES = 300, 4
@@ -49,11 +47,7 @@ def serve(
     stop, path, run_folder = stop or threading.Event(), host.store_path, host.store_path.parent
     processes = processes_for(host.deployment) if processes is None else processes
     log_to(run_folder)
-
-    def is_unwritable() -> bool:
-        return bool((copies := Copies.of(path)) and copies.failure)
-
-    backend = Backend(host, access, origin, Archive(path, host.deployment), is_unwritable)
+    backend = Backend(host, access, origin)
     backend.note_change()
     publisher = Publisher(broker, backend.results, run_folder) if broker else None
     app = build_app(backend, Metrics(backend, publisher))

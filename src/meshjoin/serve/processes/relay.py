@@ -25,7 +25,6 @@ from meshjoin.serve.processes.line import HungUp
 SHARED_PATHS = ("/api/v1/status", "/api/v1/emulator")  # every console polls them, and all get the same
 SHARED_S, SHARED_WHILE_BUSY_S = 0.25, 5.0
 SPACING_S, BURST = 0.025, 40  # of the requests of one role that the base's process begins
-PASSED_KEYS = "type", "http_version", "method", "scheme", "path", "query_string", "headers", "server", "facts"
 
 
 class Passed(NamedTuple):
@@ -55,11 +54,17 @@ class Relay:
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         request = Request(scope, receive)
-        passed = Passed({key: scope[key] for key in PASSED_KEYS}, await request.body(), request.state.role)
-        if passed.role and request.method == "GET" and scope["path"] in SHARED_PATHS:
-            answer = await self._share(passed)
-        elif passed.role == Role.OPERATOR and request.method not in READING_METHODS:
+        passed = Passed(
+            {key: scope[key] for key in scope.keys() - {"app", "state"}},
+            await request.body(),
+            request.state.role,
+        )
+        if passed.role == Role.OPERATOR and request.method not in READING_METHODS:
             answer = await self._ask(passed)
+        elif scope["refusal"]:
+            return await scope["refusal"](scope, receive, send)
+        elif passed.role and request.method == "GET" and scope["path"] in SHARED_PATHS:
+            answer = await self._share(passed)
         else:
             try:
                 return await self._app(scope, replaying(passed.body, receive), send)

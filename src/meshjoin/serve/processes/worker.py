@@ -11,7 +11,6 @@ from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import NamedTuple, NoReturn
 
-from meshjoin.base.results.archive import Archive
 from meshjoin.deployment import Deployment
 from meshjoin.scenario.model import Origin
 from meshjoin.serve.access import Access
@@ -112,8 +111,7 @@ def _serve(
     host.store_path, access, origin, make_tls = line.ask("setup").result()
     log_to(host.store_path.parent)
     store = Borrowed(host.store_path, lambda *seen: line.ask("vouch", *seen).result())
-    archive = Archive(host.store_path, host.deployment, store)
-    host.backend = backend = Backend(host, access, origin, archive, lambda: host.is_unwritable, line.ask)
+    host.backend = backend = Backend(host, access, origin, store, lambda: host.is_unwritable, line.ask)
     app = build_app(backend, Metrics(backend, None))
     app.add_middleware(Relay, lambda passed: line.ask("request", passed))
     app.add_middleware(Guard, access)
