@@ -18,6 +18,7 @@ from meshjoin.serve import cursors
 from meshjoin.serve.backend import Backend
 from meshjoin.serve.client import Client
 from meshjoin.serve.cursors import CLIENTS_NAME, HOLD_MS, ClientCursors, Cursors, Reader
+from meshjoin.serve.processes.notes import note_taking
 from tests.support.browser import browsing
 from tests.support.commands import meshjoin
 from tests.support.known_issues import known_issue, promised
@@ -75,13 +76,13 @@ def test_a_client_that_has_gone_brings_back_no_window_for_the_others(mesh, monke
 
 def test_silence_counts_from_the_request_however_long_ago_the_service_looked_at_the_clock(mesh, monkeypatch):
     monkeypatch.setattr(cursors, "HOLD_MS", 60_000)
-    backend, looked_ms = Backend(mesh, mesh.access, None), mesh.now_ms
+    noted = ClientCursors(mesh.folder, looked_ms := mesh.now_ms)
     mesh.advance(90)
-    backend.note_reader("", 0, Reader("slow"))
-    backend.cursors.note_time(looked_ms)
-    backend.cursors.note_said("", 0, Reader("other"))
-    backend.cursors.note_time(mesh.now_ms + 60_000)
-    backend.cursors.save()
+    note_taking(Backend(mesh, mesh.access, None), noted, set())["said"]("", 0, Reader("slow"))
+    noted.note_time(looked_ms)
+    noted.note_said("", 0, Reader("other"))
+    noted.note_time(mesh.now_ms + 60_000)
+    noted.save()
     assert Cursors.of_run(mesh.folder).clients.places == {"slow/": 0, "other/": 0}
 
 

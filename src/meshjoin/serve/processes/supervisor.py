@@ -18,10 +18,11 @@ from multiprocessing.connection import Connection, Pipe
 
 from meshjoin.deployment import Deployment
 from meshjoin.serve.backend import Backend
-from meshjoin.serve.cursors import EVERY_QUERY, ClientCursors, Reader
+from meshjoin.serve.cursors import ClientCursors
 from meshjoin.serve.logs import log
 from meshjoin.serve.parts import in_a_thread
 from meshjoin.serve.processes.line import Handlers, Line
+from meshjoin.serve.processes.notes import note_taking
 from meshjoin.serve.processes.worker import News, work
 from meshjoin.store.errors import UnreadableStore
 
@@ -100,7 +101,12 @@ class Supervisor:
 
         (ours, theirs), streams = Pipe(), set[str]()
         with self._start(theirs, self._listeners) as pid:
-            own = {**handlers, **self._note_taking(streams), "ready": note_ready, "failed": note_failure}
+            own = {
+                **handlers,
+                **note_taking(self._backend, self._cursors, streams),
+                "ready": note_ready,
+                "failed": note_failure,
+            }
             self._workers.add(worker := _Worker(Line(ours, own, LINE_REST_S)))
             heard, unanswered = self._tell(worker), 0
             worker.line.open()
@@ -116,44 +122,6 @@ class Supervisor:
         self._workers.remove(worker)
         self._cursors.note_broken(streams)
         return worker.failure
-
-    def _note_taking(self, streams: set[str]) -> Handlers:
-        """Of how far one process's clients have got. `streams` are those that it has open."""
-        cursors = self._cursors
-
-        def can_be_read(query: str) -> bool:
-            """A query may be submitted after its reader has come."""
-            if query == EVERY_QUERY or cursors.knows(query) or cursors.has_room_for(query):
-                return True
-            return any(query.lower() == each.name.lower() for each in self._backend.queries())
-
-        def note_said(query: str, after: int, reader: Reader) -> None:
-            if can_be_read(query):
-                cursors.note_time(self._backend.host.now_ms)
-                cursors.note_said(query, after, reader)
-
-        def note_glance(query: str) -> bool:
-            if is_noted := can_be_read(query):
-                cursors.note_glance(query)
-            return is_noted
-
-        def note_opened(stream: str, query: str, after: int, reader: Reader) -> Future[None]:
-            streams.add(stream)
-            cursors.note_opened(stream, query, after, reader)
-            return cursors.next_save
-
-        def note_closed(stream: str) -> None:
-            streams.remove(stream)
-            cursors.note_closed(stream)
-
-        return {
-            "said": note_said,
-            "sent": cursors.note_sent,
-            "glanced": note_glance,
-            "left": cursors.note_left,
-            "opened": note_opened,
-            "closed": note_closed,
-        }
 
     def _tell(self, worker: _Worker, has_changed: bool = False) -> Future[None]:
         host = self._backend.host
