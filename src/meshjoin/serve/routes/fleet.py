@@ -74,6 +74,7 @@ def change_fleet(backend: Served, order: f.FleetOrder) -> f.FleetChange:
         while time.monotonic() < until_s and not host.call(lambda base, _: base.is_between_rounds):
             time.sleep(LOOK_EVERY_S)
         if change := backend.change(commit):
+            backend.note_change()
             return change
 
 
