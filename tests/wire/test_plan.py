@@ -18,7 +18,7 @@ def tuples_of(items, **sizes):
 
 small, spans_ms = st.integers(0, 300), st.integers(0, 86_400).map(lambda seconds: 1000 * seconds)
 numbers = tuples_of(small)
-directories = st.builds(wire.Directory, tuples_of(tuples_of(nodes)))
+directories = st.builds(wire.Directory, tuples_of(tuples_of(nodes)), st.just(()), st.just(()))
 columns = st.builds(wire.Column, tuples_of(st.integers(-(2**63), 2**63)))
 codes = st.builds(wire.Code, numbers, st.binary(max_size=20))
 fragments = st.builds(
@@ -34,7 +34,7 @@ selections = st.builds(wire.Selection, spans_ms, st.sets(small).map(sorted).map(
 def test_a_log_gives_its_records_in_order_and_its_last_selection(directory, records, selection):
     log = b"".join(map(wire.encode, (directory, *records, selection)))
     lists = ([r for r in records if type(r) is kind] for kind in (wire.Column, wire.Code, wire.Fragment))
-    assert wire.decode(log) == (zlib.crc32(log), directory, *lists, selection)
+    assert wire.decode(log) == (zlib.crc32(log), directory, *lists, selection, 0)
 
 
 @pytest.mark.parametrize("directories, selections", [(0, 0), (0, 1), (1, 0), (2, 1)])

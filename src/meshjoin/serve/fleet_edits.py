@@ -96,6 +96,8 @@ class Edits:
 
     def _cell(self, name: str, text: str) -> StaticValue:
         """A column keeps its type, or queries would change their meaning."""
+        if not "".join(text.split()).isprintable():
+            raise ScenarioError(f"{name} has a character that cannot be shown: {text!r}")
         fleet = self._deployment.fleet
         kind = type_of(each.static[name] for each in (*fleet.first, *(s for _, s in fleet.changes)))
         if not text or (kind in (None, "text") and name != "battery_j"):

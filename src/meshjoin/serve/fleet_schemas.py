@@ -4,11 +4,11 @@ from typing import Annotated, Literal
 
 from pydantic import BaseModel, Field
 
-from meshjoin.serve.schemas import Metres, NodeId, Station, _Request
+from meshjoin.serve.schemas import WHOLE, Metres, NodeId, Station, _Request
 
 MOST_STEPS = 1_000
 Cells = Annotated[
-    dict[str, Annotated[str, Field(max_length=1_000, pattern=r"^[^\x00]*$")] | int | float | None],
+    dict[str, Annotated[str, Field(max_length=1_000)] | int | float | None],
     Field(description="By column of nodes.csv. Each keeps its type."),
 ]
 
@@ -49,7 +49,9 @@ class Replace(_Request):
 class NewBattery(_Request):
     do: Literal["battery"]
     node: NodeId
-    joules: int | None = Field(None, ge=1, le=10**9, description="By default, as much as its last.")
+    joules: Annotated[int, Field(ge=1, le=10**9), WHOLE] | None = Field(
+        None, description="By default, as much as its last."
+    )
 
 
 class AddTable(_Request):
@@ -57,7 +59,7 @@ class AddTable(_Request):
     name: str = Field(max_length=64)
     period_s: float
     columns: dict[str, str] = Field(description="Each with a type such as DECIMAL(5,1).")
-    burst: int = 1
+    burst: Annotated[int, WHOLE] = 1
     nullable: list[str] = Field([])
 
 

@@ -16,11 +16,9 @@ LONGEST_SQL = 16_384
 FOR_EVER_DAYS = 99_999  # JSON has no infinity
 
 Days = Annotated[float, BeforeValidator(lambda days: min(days, FOR_EVER_DAYS))]
-NodeId = Annotated[  # JSON does not tell 7.0 from 7
-    int,
-    Field(ge=0, le=MAX_NODE_ID),
-    BeforeValidator(lambda n: int(n) if type(n) is float and n.is_integer() else n),
-]
+# JSON does not tell 7.0 from 7.
+WHOLE = BeforeValidator(lambda n: int(n) if type(n) is float and n.is_integer() else n)
+NodeId = Annotated[int, Field(ge=0, le=MAX_NODE_ID), WHOLE]
 Metres = Annotated[float, Field(ge=-1e8, le=1e8)]
 Seconds = Annotated[float, Field(ge=1, le=1e7)]
 FaultKind = Literal["crash", "sleep", "pause", "partition", "wipe", "rollback"]
