@@ -38,6 +38,7 @@ def test_the_api_keeps_to_its_description(live, tmp_path):
         "--checks=all",
         "--max-examples=25",
         "--seed=1",
+        "--exclude-operation-id=set_receiver",  # the base would call whatever address was made up
         "--phases=coverage,fuzzing",
         "--request-timeout=120",
     ]

@@ -5,6 +5,7 @@ All of it can be learnt again, so a commit that fails is let pass.
 
 from contextlib import suppress
 
+from meshjoin.base.alarms.keeper import Alarms
 from meshjoin.base.inbox import Inbox
 from meshjoin.base.knowledge import MeshKnowledge
 from meshjoin.base.results.batches import pack_batches
@@ -13,7 +14,10 @@ from meshjoin.store.store import Store, StoreError
 
 
 class Checkpoint:
-    def __init__(self, store: Store, knowledge: MeshKnowledge, inbox: Inbox, radio: Gateway) -> None:
+    def __init__(
+        self, store: Store, knowledge: MeshKnowledge, inbox: Inbox, radio: Gateway, alarms: Alarms
+    ) -> None:
+        self._alarms = alarms
         self._store, self._knowledge, self._inbox, self._radio = store, knowledge, inbox, radio
         self._frames_before = self.stored_frames
 
@@ -37,6 +41,7 @@ class Checkpoint:
             store.put_state("unplaced", known.controller.reconciler.state(now_ms))
             store.put_state("harsh air", known.monitor.air.state)
             store.put_state("frames", list(map(sum, zip(self._frames_before, self.frames, strict=True))))
+            self._alarms.note_round(known.overview(now_ms))
             if joined:
                 store.add_batches(min(joined).start_ms, known.round.end_ms, pack_batches(joined))
             if not topology.is_saved and not known.repair.is_calling_roll:

@@ -61,7 +61,7 @@ def _describe_nodes(deployment: Deployment, overview: Overview) -> list[dict[str
             "parent": None if parent[i] == NO_PARENT else stations[parent[i]].node,
             "state": states[i],
             "heard_ms": heard_ms[i] if heard_ms[i] >= 0 else None,
-            "sensor": _sensor(overview.now_ms, tables.get(station.kind), reading_ms[i], blank_ms[i]),
+            "sensor": sensor_health(overview.now_ms, tables.get(station.kind), reading_ms[i], blank_ms[i]),
             "last_reading_ms": reading_ms[i] if reading_ms[i] >= 0 else None,
             "radio_mw": round(float(gauges.radio_mw[i]), 4),
             "battery_j": round(max(0.0, deployment.battery_j(station) - float(gauges.used_j[i])), 1),
@@ -71,7 +71,7 @@ def _describe_nodes(deployment: Deployment, overview: Overview) -> list[dict[str
     ]
 
 
-def _sensor(now_ms: int, table: Table | None, reading_ms: int, blank_ms: int) -> str | None:
+def sensor_health(now_ms: int, table: Table | None, reading_ms: int, blank_ms: int) -> str | None:
     if table is None:
         return None
     if blank_ms - max(reading_ms, 0) >= SKIPPED_SAMPLES * table.period_ms:

@@ -6,6 +6,7 @@ It builds the parts, and hands each event to the one that it concerns. `Cycle` h
 from pathlib import Path
 from typing import Any
 
+from meshjoin.base.alarms.keeper import Alarms
 from meshjoin.base.catalog import Catalog, Decision, Orders
 from meshjoin.base.checkpoint import Checkpoint
 from meshjoin.base.control.controller import Controller
@@ -59,7 +60,8 @@ class Base:
         self.workload = workload = Workload(deployment)
         self.catalog = Catalog(deployment, store)
         self._workers: Workers = OnThreads() if durable else AtOnce()
-        publisher = Publisher(store, self.catalog, self._workers)
+        self.alarms = Alarms(deployment, store, self.catalog, key, now_ms)
+        publisher = Publisher(store, self.catalog, self._workers, self.alarms)
         self.windows = Windows(workload, store, self.catalog, publisher, now_ms)
         subscriptions = Subscriptions(self.windows.dossier.ledger.anything, is_first_life=now_ms == 0)
         runner = Subprocess(deployment) if durable else Delayed(workload)
@@ -76,6 +78,7 @@ class Base:
         explainer = InAnotherProcess(deployment) if durable else InThisProcess(workload)
         has_survey = bool(store.state("hellos") and store.state("parents"))
         self.desk = Desk(workload, self.catalog, Strategy(strategy), knowledge, explainer, has_survey)
+        self.desk.watcher = self.alarms
         self.orders = Orders(self.desk, self.desk.begin_planning, settings.duration_ms if durable else 0)
         intake = Intake(deployment, self.windows.dossier, subscriptions)
         self.past = Questions(
@@ -87,6 +90,7 @@ class Base:
             self.desk.enforces_season,
             self._workers,
         )
+        self.desk.fetch_objections = self.past.objections_to_fetching
         self._inbox = inbox = Inbox(
             deployment, workload.station_of, intake, subscriptions, self.past, controller, monitor,
             repair.roll_call, round_, self.batteries, repair.downlink, repair.rechecks,
@@ -94,7 +98,7 @@ class Base:
         replanning = Replanning(
             round_, controller, knowledge, repair, inbox, radio, now_ms < timing.surveyed_ms
         )
-        self._checkpoint = Checkpoint(store, knowledge, inbox, radio)
+        self._checkpoint = Checkpoint(store, knowledge, inbox, radio, self.alarms)
         self._cycle = Cycle(
             settings, round_, radio, controller, replanning, monitor, self.batteries, repair, intake,
             self.windows, self.past, self.desk, self._checkpoint,
@@ -136,7 +140,12 @@ class Base:
 
     def restore(self, now_ms: int, *copy: Any) -> None:
         """Takes the fields of a `CatalogCopy`."""
-        self.orders.restore(now_ms, CatalogCopy(*copy), self.past.load)
+
+        def load() -> None:
+            self.past.load()
+            self.alarms.load()
+
+        self.orders.restore(now_ms, CatalogCopy(*copy), load)
 
     def scrub(self) -> None:
         self.store.scrub()

@@ -13,12 +13,14 @@ import typer
 
 from meshjoin import __version__, compiled
 from meshjoin.cli import (
+    alarm,
     backup,
     bench,
     compile,
     explain,
     fault,
     query,
+    receiver,
     review,
     run,
     scenario,
@@ -54,6 +56,8 @@ app.command()(service.emulate)
 app.command()(run.run)
 app.command()(run.simulate)
 app.add_typer(query.app, name="query")
+app.add_typer(alarm.app, name="alarm")
+app.add_typer(receiver.app, name="receiver")
 app.add_typer(table.app, name="table")
 app.add_typer(user.app, name="user")
 app.command()(explain.explain)

@@ -43,13 +43,24 @@ OverrideEnergy = Annotated[
     bool,
     Option("--override-energy", help="Admit one query that a battery cannot afford. It goes on the record."),
 ]
+# Gains a first report up to a window's length sooner. Off for plain queries, since reading the logs costs
+# energy. Turn it on for long windows that are needed today. See journal/decisions/beginning-at-once.md.
+AtOnce = Annotated[bool, Option("--at-once", help="Begin with the next window to end, from the nodes' logs.")]
 
 
 @app.command()
-def add(source: Source, override: OverrideEnergy = False, run: Run = None, as_json: Json = False) -> None:
+def add(
+    source: Source,
+    override: OverrideEnergy = False,
+    at_once: AtOnce = False,
+    run: Run = None,
+    as_json: Json = False,
+) -> None:
     """Submit queries. One that is refused does not stop the others, but the exit code is then 1."""
     with connect(run) as mesh:
-        _decide_each(read_statements(source), override, lambda each: mesh.submit(each.sql, override), as_json)
+        _decide_each(
+            read_statements(source), override, lambda each: mesh.submit(each.sql, override, at_once), as_json
+        )
 
 
 @app.command()
@@ -70,6 +81,7 @@ def replace(
         Option(help="Of the text that you edited, or * for any.", show_default="the one that `show` wrote"),
     ] = None,
     override: OverrideEnergy = False,
+    at_once: AtOnce = False,
     run: Run = None,
     as_json: Json = False,
 ) -> None:
@@ -80,7 +92,7 @@ def replace(
 
         def replace_one(each: Statement) -> Decision:
             known = version or edited.get(each.name.lower()) or _agreed_to(mesh, each)
-            return mesh.replace(each.name, each.sql, override, known)
+            return mesh.replace(each.name, each.sql, override, known, at_once)
 
         _decide_each(_statements_in(text), override, replace_one, as_json)
 
@@ -111,10 +123,16 @@ def pause(name: Name, run: Run = None, as_json: Json = False) -> None:
 
 
 @app.command()
-def resume(name: Name, override: OverrideEnergy = False, run: Run = None, as_json: Json = False) -> None:
+def resume(
+    name: Name,
+    override: OverrideEnergy = False,
+    at_once: AtOnce = False,
+    run: Run = None,
+    as_json: Json = False,
+) -> None:
     """Start a paused query again, if the budgets still allow it."""
     with connect(run) as mesh:
-        decision = mesh.resume(name, override)
+        decision = mesh.resume(name, override, at_once)
     _confirm(decision, f"Resumed {name}.{_caveat(decision)}", as_json)
 
 

@@ -50,6 +50,7 @@ class Confirmed:
         self._tables: dict[int, Row] = {}  # by version
         self._questions: dict[int, Row] = {}  # by id
         self._reported_ms: dict[int, int] = {}
+        self._alarm_rules: Sequence[Row] = ()
         self.outliving: Sequence[int] = ()
         self.unsettled_ms: dict[int, Sequence[int]] = {}
 
@@ -63,7 +64,8 @@ class Confirmed:
 
     def add(self, news: CatalogCopy) -> None:
         self.news.append(tuple(news))
-        self.version = max(self.version, news.version)
+        if news.version > self.version:
+            self.version, self._alarm_rules = news.version, news.alarm_rules
         if news.wiped_ms == NEVER_WIPED.wiped_ms:
             self._wiped_ms, self.outliving, self._reported_ms, self.unsettled_ms = 0, (), {}, {}
         if news.wiped_ms > self._wiped_ms:
@@ -129,6 +131,7 @@ class Confirmed:
             self.outliving,
             [row for row in self._questions.values() if row not in held],
             tuple(self.unsettled_ms.items()),
+            self._alarm_rules,
         )
 
 

@@ -13,13 +13,14 @@ from starlette.exceptions import HTTPException
 from starlette.routing import compile_path
 
 from meshjoin import __version__
+from meshjoin.alarms.model import AlarmRefused
 from meshjoin.base.catalog import NoSuchQuery
 from meshjoin.serve.backend import Backend
 from meshjoin.serve.guard import Guard, problem
 from meshjoin.serve.host import NoEmulator
 from meshjoin.serve.logs import Audit
 from meshjoin.serve.metrics import Metrics
-from meshjoin.serve.routes import emulator, mesh, past, queries, reports, tables
+from meshjoin.serve.routes import alarms, emulator, mesh, past, queries, receivers, reports, tables
 from meshjoin.serve.routes.needs import ANY_TOKEN, problems
 from meshjoin.serve.schemas import Health
 from meshjoin.store.errors import StoreError, UncertainCommit, UnreadableStore
@@ -47,11 +48,19 @@ def build_app(backend: Backend, metrics: Metrics, audit: Audit) -> FastAPI:
         generate_unique_id_function=lambda route: route.name,
     )
     app.state.backend = backend
-    for subject in (queries, tables, reports, past, mesh, emulator):
+    for subject in (queries, tables, reports, past, alarms, receivers, mesh, emulator):
         app.include_router(subject.router, prefix="/api/v1", dependencies=[ANY_TOKEN], responses=ANY_PROBLEM)
     app.include_router(_operations(backend, metrics))
     app.include_router(_console())
-    for kind in (HTTPException, RequestValidationError, NoSuchQuery, NoEmulator, StoreError, Exception):
+    for kind in (
+        HTTPException,
+        RequestValidationError,
+        NoSuchQuery,
+        AlarmRefused,
+        NoEmulator,
+        StoreError,
+        Exception,
+    ):
         app.add_exception_handler(kind, _explain_failure)
     app.add_middleware(Guard, backend.access, audit, backend.has_ended)
     return app
@@ -108,7 +117,7 @@ async def _explain_failure(request: Request, error: Exception) -> Response:
         return problem(422, "; ".join(complaints))
     if isinstance(error, NoEmulator):
         return problem(404, str(error))
-    if isinstance(error, NoSuchQuery):  # another operator got there first
+    if isinstance(error, NoSuchQuery | AlarmRefused):  # as when another operator got there first
         return problem(409, str(error))
     if isinstance(error, UnreadableStore):
         request.app.state.backend.damage = error

@@ -256,7 +256,9 @@ class Backend:
 
     def _first_end_ms(self, record: QueryRecord, windows: Windowing) -> int:
         submitted = self.archive.query(record.renews) if record.renews else record
-        return windows.end_of(first_start_ms(self.host.deployment.settings, windows, submitted.submitted_ms))
+        return windows.end_of(
+            first_start_ms(self.host.deployment.settings, windows, submitted.submitted_ms, record.at_once)
+        )
 
     def _ask_status(self) -> schemas.Status:
         windows = self.tally.windows()

@@ -24,6 +24,7 @@ from pydantic import TypeAdapter
 from meshjoin.query.statements import NAME, version_of
 from meshjoin.serve import schemas
 from meshjoin.serve.access import Access, Role
+from meshjoin.serve.alarm_client import AlarmCalls
 from meshjoin.serve.errors import ApiError, Failed, NotFound, Refused, Unreachable
 from meshjoin.serve.questions import Answer, Asking, Question, QuestionPreview
 from meshjoin.serve.signing import Proving
@@ -47,7 +48,7 @@ ERRORS: dict[int, type[ApiError]] = {
 }
 
 
-class Client:
+class Client(AlarmCalls):
     """Raises `Refused` if the base says no, `Unreachable` if it says nothing, or else `ApiError`."""
 
     def __init__(self, url: str, token: str, reader: str = "") -> None:
@@ -106,13 +107,20 @@ class Client:
     def query(self, name: str) -> schemas.Query:
         return self._seen(self._get(schemas.Query, _query_path(name)))
 
-    def submit(self, sql: str, override_energy: bool = False) -> schemas.Decision:
-        decision = self._send(schemas.Decision, "POST", "/queries", sql=sql, **_override(override_energy))
+    def submit(self, sql: str, override_energy: bool = False, at_once: bool = False) -> schemas.Decision:
+        decision = self._send(
+            schemas.Decision, "POST", "/queries", sql=sql, **_override(override_energy, at_once)
+        )
         self._versions[decision.query.lower()] = version_of(sql)
         return decision
 
     def replace(
-        self, name: str, sql: str, override_energy: bool = False, version: str | None = None
+        self,
+        name: str,
+        sql: str,
+        override_energy: bool = False,
+        version: str | None = None,
+        at_once: bool = False,
     ) -> schemas.Replacement:
         """Raises `Refused` unless the query's text is still that `version`. By default that is the last one
         that this client has read or sent, if there is any. With "*", it may be any. A paused query is
@@ -120,7 +128,7 @@ class Client:
         if version is None and (seen := self._versions.get(name.lower())):
             version = seen if self._get(schemas.Query, _query_path(name)).state == "running" else None
         headers = {"If-Match": "*" if version == "*" else json.dumps(version)} if version is not None else {}
-        body = json.dumps({"sql": sql, **_override(override_energy)})
+        body = json.dumps({"sql": sql, **_override(override_energy, at_once)})
         answer = self._parsed(
             schemas.Replacement, self._request("PUT", _query_path(name), content=body, headers=headers)
         )
@@ -133,9 +141,9 @@ class Client:
     def pause(self, name: str) -> schemas.Query:
         return self._send(schemas.Query, "POST", f"{_query_path(name)}/pause")
 
-    def resume(self, name: str, override_energy: bool = False) -> schemas.Decision:
+    def resume(self, name: str, override_energy: bool = False, at_once: bool = False) -> schemas.Decision:
         path = f"{_query_path(name)}/resume"
-        return self._send(schemas.Decision, "POST", path, **_override(override_energy))
+        return self._send(schemas.Decision, "POST", path, **_override(override_energy, at_once))
 
     def preview(self, sql: str) -> schemas.Explanation:
         return self._send(schemas.Explanation, "POST", "/preview", sql=sql)
@@ -379,9 +387,9 @@ def _first_word(stream: Iterator[list[str]]) -> list[str]:
     return []
 
 
-def _override(is_asked: bool) -> dict[str, bool]:
+def _override(is_asked: bool, at_once: bool) -> dict[str, bool]:
     """So that the audit log mentions an override only where one was asked for."""
-    return {"override_energy": True} if is_asked else {}
+    return ({"override_energy": True} if is_asked else {}) | ({"at_once": True} if at_once else {})
 
 
 def _query_path(name: str) -> str:

@@ -28,6 +28,7 @@ READING_METHODS = ("GET", "HEAD", "OPTIONS")
 HAS_ENDED = "the run has ended, so nothing can be changed"
 PREVIEW_PATH = "/api/v1/preview"  # a POST that changes nothing
 CATALOG_PATHS = ("/api/v1/queries", "/api/v1/tables", "/api/v1/questions")  # changed only through the store
+SECRET_PATH = "/receiver"  # its bodies hold passwords
 NOT_AUDITED = "the audit log cannot be written"
 SAFETY_HEADERS = [
     (b"content-security-policy", b"default-src 'self'; img-src 'self' data:; frame-ancestors 'none'"),
@@ -78,6 +79,7 @@ class Guard:
             return await problem(409, HAS_ENDED)(scope, receive, send)
         if changes:
             text = self._access.without_tokens((body or b"").decode(errors="replace"))
+            text = "" if SECRET_PATH in scope["path"] else text
             changes = await run_in_threadpool(self._audit.record, "asked", **facts, body=text)
             is_unaudited.set(not changes)
             if not changes and not scope["path"].startswith(CATALOG_PATHS):

@@ -54,6 +54,14 @@ def _select(readers: list[Any], writers: list[Any], _: object, timeout_s: float)
 vars(paho.mqtt.client)["select"] = SimpleNamespace(select=_select)  # its loop writes only where it also reads
 
 
+def client_for(broker: Broker, client_id: str) -> Client:
+    client = Client(CallbackAPIVersion.VERSION2, client_id, protocol=MQTTProtocolVersion.MQTTv5)
+    client.username_pw_set(broker.user, broker.password)
+    if broker.tls:
+        client.tls_set()
+    return client
+
+
 class Publisher:
     def __init__(self, broker: Broker, results: Results, run_folder: Path) -> None:
         self._broker, self._results = broker, results
@@ -61,16 +69,11 @@ class Publisher:
         self.acknowledged = Cursors.of_run(run_folder).broker or 0
         self._answers = SimpleQueue[ReasonCode]()
         self._hang_ups, self._was_accepted = SimpleQueue[ReasonCode](), False
-        self._client = client = Client(
-            CallbackAPIVersion.VERSION2, f"meshjoin-{results.run_id}", protocol=MQTTProtocolVersion.MQTTv5
-        )
-        client.username_pw_set(broker.user, broker.password)
+        self._client = client = client_for(broker, f"meshjoin-{results.run_id}")
         client.reconnect_delay_set(1, LONGEST_RECONNECT_S)
         client.on_connect, client.on_disconnect = self._on_connect, self._on_disconnect
         client.on_connect_fail, self._why_unreachable = self._on_connect_fail, ""
         client.on_publish = lambda _client, _data, _id, reason, _more: self._answers.put(reason)
-        if broker.tls:
-            client.tls_set()
 
     @property
     def connected(self) -> bool:

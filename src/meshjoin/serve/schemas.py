@@ -223,7 +223,13 @@ class Override(_Request):
     )
 
 
-class Submission(Sql, Override):
+class Start(Override):
+    # Gains a first report up to a window's length sooner. Off for plain queries, since reading the logs costs
+    # energy. Turn it on for long windows that are needed today. See journal/decisions/beginning-at-once.md.
+    at_once: bool = Field(False, description="Begin with the next window to end, as an alarm always does.")
+
+
+class Submission(Sql, Start):
     pass
 
 

@@ -13,7 +13,9 @@ from meshjoin.scenario.model import Origin
 from meshjoin.serve.access import Access, take_port
 from meshjoin.serve.app import ANY_PROBLEM, build_app
 from meshjoin.serve.backend import Backend
+from meshjoin.serve.board import Board
 from meshjoin.serve.broker import Broker
+from meshjoin.serve.callouts.dispatcher import dispatch
 from meshjoin.serve.connections import Https, Server
 from meshjoin.serve.host import Host
 from meshjoin.serve.logs import Audit, log, log_to
@@ -46,6 +48,7 @@ def serve(
     listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     log("serving", url=access.url, now_ms=host.now_ms, last_report=backend.tally.last_report)
     parts = [_start(lambda: server.run([listener])), _start(lambda: backend.follow(stop))]
+    parts.append(_start(lambda: dispatch(host, Board(backend.results), stop)))
     if publisher:
         parts.append(_start(lambda: publisher.run(stop)))
     wait(parts, return_when=FIRST_COMPLETED)

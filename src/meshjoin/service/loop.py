@@ -13,6 +13,7 @@ from queue import Empty, SimpleQueue
 from typing import Any, NamedTuple, NoReturn, TypeVar
 
 from meshjoin.base.program import Base
+from meshjoin.deployment import BASE
 from meshjoin.gateway import messages as g
 from meshjoin.gateway.remote import DIALLING_MS, RemoteGateway
 from meshjoin.gateway.sessions import Session
@@ -125,6 +126,7 @@ class Loop:
         arguments = self.deployment, folder.key, self.store_path, "auto", now_ms, connect
         self._base = base = Base(*arguments, given_out=given_out)
         base.desk.host_warnings = lambda: self._clock.warnings + self._warnings()
+        base.alarms.gateways = lambda: {str(BASE): self._session is not None}
         known = {record.name.lower() for record in base.store.queries()}
         for query in folder.queries:
             if query.name.lower() not in known:

@@ -31,6 +31,7 @@ from meshjoin.store.errors import StoreError
 from meshjoin.store.file import require_whole
 from meshjoin.store.renumbering import renumber
 from meshjoin.store.tables import (
+    ALARM_RULES,
     CATALOG_VERSION,
     LEG,
     NO_WIPE,
@@ -188,6 +189,7 @@ class Store:
         with self.transaction(now_ms):
             if copy.version > self.catalog_version:
                 self.put_state(CATALOG_VERSION, copy.version)
+                self.put_state(ALARM_RULES, copy.alarm_rules)
                 for row in copy.queries:
                     self.put_query(QueryRecord._make(row))
                 for row in copy.tables:
@@ -347,6 +349,15 @@ class Store:
     @_reads
     def state(self, key: str) -> Any:
         return state_of(self._db, key)
+
+    @_reads
+    def read(self, read: Callable[[sqlite3.Connection], T]) -> T:
+        """For the tables whose SQL is elsewhere, as the alarms' is. It may be called again."""
+        return read(self._db)
+
+    def write(self, sql: str, parameters: Sequence[object]) -> None:
+        """Likewise. Replayed on the same rows, it must do the same."""
+        self._write(sql, parameters)
 
     def note_lost(self, text: str) -> None:
         """Leaves the operator a notice, once. It never fails: without room, it waits for the next write."""

@@ -24,7 +24,7 @@ SCHEMA = """
 CREATE TABLE queries (
     id INTEGER PRIMARY KEY, name TEXT, sql TEXT, admitted INT, reason TEXT, warning TEXT,
     submitted_ms INT, dropped_ms INT, paused INT, overridden TEXT, tables_version INT,
-    renews INT, plan_id INT);
+    renews INT, plan_id INT, at_once INT);
 CREATE TABLE lookups (version INTEGER PRIMARY KEY, name TEXT, loaded_ms INT, data TEXT);
 CREATE TABLE reports (
     report INTEGER PRIMARY KEY, query_id INT, query TEXT COLLATE NOCASE, window_start INT, window_end INT,
@@ -46,6 +46,11 @@ CREATE INDEX batches_by_time ON batches (last_ms);
 CREATE TABLE questions (id INTEGER PRIMARY KEY, unfinished INT, record TEXT, answer BLOB);
 CREATE TABLE recalled (number INTEGER PRIMARY KEY, first_ms INT, last_ms INT, readings BLOB, evidence BLOB);
 CREATE INDEX recalled_by_time ON recalled (last_ms, first_ms);
+CREATE TABLE alarms (alarm INTEGER PRIMARY KEY, record TEXT);
+CREATE TABLE alarm_events (event INTEGER PRIMARY KEY, alarm INT, is_end INT, record BLOB);
+CREATE INDEX events_by_alarm ON alarm_events (alarm);
+CREATE TABLE alarm_windows (
+    rule TEXT, end_ms INT, query_id INT, record BLOB, PRIMARY KEY (rule, end_ms, query_id));
 CREATE TABLE state (key TEXT PRIMARY KEY, data BLOB);
 CREATE TABLE notices (at_ms INT, text TEXT);
 CREATE TABLE clock (written_ms INT);
@@ -53,6 +58,7 @@ CREATE TABLE checksums (part TEXT PRIMARY KEY, total INT);
 """
 RECENT_NOTICES = 10
 CATALOG_VERSION, WIPE, MESH, LEG = "catalog version", "wipe", "mesh", "leg"  # keys of the state
+ALARM_RULES = "alarm rules"
 NO_WIPE = 0, (), (), ()
 AS_ASKED = "id", "asked", "asked_ms", "tables_version", "cost", "warning", "overridden"  # of a question
 
@@ -75,6 +81,7 @@ class QueryRecord(NamedTuple):
     tables_version: int = 0  # the newest `TableVersion` that it sees
     renews: int | None = None  # the submission that it continues over a new table. 0 in an earlier release's
     plan_id: int | None = None  # an earlier one with the very same blocks, whose evidence it shares
+    at_once: bool = False  # it begins with the next window to end, however long ago that started
 
     @property
     def state(self) -> str:
@@ -171,6 +178,7 @@ class CatalogCopy(NamedTuple):
     outliving: Sequence[int] = ()  # the ids of the queries that go on, though they had stopped by then
     questions: Sequence[Row] = ()  # as they were asked or cancelled, with nothing that the mesh has told
     unsettled_ms: Sequence[tuple[int, Sequence[int]]] = ()  # by query id: see `Wipe`
+    alarm_rules: Sequence[Row] = ()
 
 
 class Wipe(NamedTuple):
@@ -219,7 +227,9 @@ def mark_of(key: bytes) -> bytes:
 def query_records(db: sqlite3.Connection) -> list[QueryRecord]:
     require_whole(db, "queries")
     records = map(QueryRecord._make, db.execute("SELECT * FROM queries ORDER BY id"))
-    return [record._replace(admitted=bool(record.admitted), paused=bool(record.paused)) for record in records]
+    return [
+        r._replace(admitted=bool(r.admitted), paused=bool(r.paused), at_once=bool(r.at_once)) for r in records
+    ]
 
 
 def table_versions(db: sqlite3.Connection) -> list[TableVersion]:
@@ -271,6 +281,7 @@ def catalog_copy(db: sqlite3.Connection, after_table: int) -> CatalogCopy:
         outliving,
         [_as_asked(json.loads(record)) for (record,) in db.execute("SELECT record FROM questions")],
         unsettled_ms,
+        tuple(map(tuple, state_of(db, ALARM_RULES) or ())),
     )
 
 

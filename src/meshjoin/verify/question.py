@@ -35,13 +35,13 @@ class Question:
     owed_starts_ms: range
 
 
-def understand(query: ScheduledQuery, settings: Settings) -> Question:
+def understand(query: ScheduledQuery, settings: Settings, at_once: bool = False) -> Question:
     match = _STATEMENT.fullmatch(_QUOTED_OR_COMMENT.sub(lambda found: found[1] or " ", query.sql))
     if not match:
         raise NotAQuestion("it is not CREATE QUERY ... AS SELECT ... WINDOW ...")
     size_ms = _span_ms(match[2], match[3])
     advance_ms = _span_ms(match[4], match[5]) if match[4] else size_ms
-    first_ms = max(settings.warmup_ms, query.submit_ms + SETTLING_MS)
+    first_ms = max(settings.warmup_ms, query.submit_ms + SETTLING_MS - size_ms * at_once)
     last_ms = settings.duration_ms if query.drop_ms is None else min(settings.duration_ms, query.drop_ms)
     owed_starts_ms = range(first_ms + -first_ms % advance_ms, last_ms - size_ms + 1, advance_ms)
     return Question(query.name, match[1].strip(), size_ms, advance_ms, owed_starts_ms)

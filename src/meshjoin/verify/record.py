@@ -84,6 +84,7 @@ class Submission(NamedTuple):
     tables_version: int = 0  # the newest entry of tables.json that it sees
     paused: bool = False
     renews: int | None = 0  # the submission that it continues over a new table. 0 in an earlier release's
+    at_once: bool = False  # it begins, and takes over, by the ends of windows and not by their starts
 
 
 @dataclass(frozen=True, eq=False)

@@ -116,7 +116,7 @@ class History:
 
     def _add_versions(self, submissions: Sequence[Submission], reports: Sequence[Report]) -> None:
         """`submissions` are those of one name, oldest first."""
-        answered_ms = -1  # the last start that an earlier version reported
+        answered_ms = answered_end_ms = -1  # the last start and end that an earlier version reported
         texts = self._by_text(submissions)
         wholes = [_as_one(parts) for parts in texts]
         for number, part in ((n, part) for n, parts in enumerate(texts) for part in range(len(parts))):
@@ -128,6 +128,8 @@ class History:
                 detail = f"{submission.name} was admitted, but has no true answer: {error}"
                 self._complain(Promise.EXACT, detail)
                 continue
+            if submission.at_once:
+                answered_ms = answered_end_ms - version.question.size_ms
             if again := [report for report in mine if report.window_start <= answered_ms]:
                 detail = f"an earlier version had reported the window from {seconds(answered_ms)}"
                 self._complain(Promise.IN_ORDER, f"{again[0].title}: {detail}")
@@ -137,6 +139,7 @@ class History:
                 replace(version, question=replace(version.question, owed_starts_ms=unanswered))
             )
             answered_ms = max([answered_ms, *(report.window_start for report in mine)])
+            answered_end_ms = max([answered_end_ms, *(report.window_end for report in mine)])
 
     def _by_text(self, submissions: Sequence[Submission]) -> list[list[Submission]]:
         """Each that was submitted, followed by those that continue it over new tables."""
@@ -158,7 +161,7 @@ class History:
         owed = allowed = question.owed_starts_ms
         if later:
             # It stands in until a replacement takes over, unless the name is stopped before that.
-            firsts_ms = [self._asked(each, None).owed_starts_ms.start for each in later]
+            firsts_ms = [self._taken_from_ms(each, question) for each in later]
             owed = _before(self._asked(submission, later[-1].dropped_ms).owed_starts_ms, min(firsts_ms))
             allowed = max(owed, _before(allowed, firsts_ms[0]), key=len)
         if part:
@@ -209,9 +212,14 @@ class History:
             owed, lambda ms: ms >= reported_ms or outages.surely_unreported_at_wipe(ms + size_ms)
         ), allowed
 
+    def _taken_from_ms(self, new: Submission, old: Question) -> int:
+        """The old text gives up the windows that start from then on."""
+        asked = self._asked(new, None)
+        return asked.owed_starts_ms.start + (asked.size_ms - old.size_ms) * new.at_once
+
     def _asked(self, submission: Submission, until_ms: int | None) -> Question:
         query = ScheduledQuery(submission.name, submission.sql, submission.submitted_ms, until_ms)
-        return understand(query, self._scenario.deployment.settings)
+        return understand(query, self._scenario.deployment.settings, submission.at_once)
 
     def _complain(self, promise: Promise, detail: str) -> None:
         self.violations.append(Violation(promise, detail))

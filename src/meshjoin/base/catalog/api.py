@@ -4,11 +4,13 @@ Each change is one commit, made before it is confirmed. If that raises StoreErro
 
 One name may have had many texts. Whenever a new one is admitted, *every* earlier one gives up the windows
 that start at or after the new one's first. So no two texts of a name ever owe windows with the same start.
+A text that begins *at once* takes over by ends instead: its first window is the next to end.
 """
 
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Sequence
 from itertools import dropwhile
 from string import whitespace
+from typing import Protocol
 
 from meshjoin.base.catalog.admission import Admit, Decision, Objection, decide
 from meshjoin.base.catalog.budget import base_objections
@@ -30,11 +32,23 @@ class Superseded(Exception):
     """The text that was to be replaced is no longer the query's."""
 
 
+class Watcher(Protocol):
+    """The alarms, on which a change of text bears."""
+
+    def is_alarm(self, name: str) -> bool: ...
+
+    def require_columns(self, entry: Entry) -> None:
+        """Raises QueryError."""
+
+
 class CatalogApi:
     def __init__(self, catalog: Catalog, admit: Admit, enforces_season: bool) -> None:
         self.catalog = catalog
         self.enforces_season = enforces_season
         self._admit = admit
+        self.watcher: Watcher | None = None
+        self.fetch_objections: Callable[[Entry], Sequence[Objection]] = lambda _: ()
+        """To reading the earlier part of its first window from the logs."""
 
     def submit(
         self,
@@ -43,15 +57,19 @@ class CatalogApi:
         submitted_ms: int | None = None,
         replace: bool = False,
         override_energy: bool = False,
+        at_once: bool = False,
     ) -> Decision:
-        """Submitting a running query again changes nothing. With `replace`, a running query of the same
-        name owes every window that starts before the new one's first, or goes on if that is refused."""
-        record = self.record_of(sql, now_ms if submitted_ms is None else submitted_ms)
+        """Submitting a running query again changes nothing, unless `at_once` brings its first window nearer.
+        With `replace`, a running query of the same name owes every window before the new one's first, or goes
+        on if that is refused."""
+        record = self.record_of(sql, now_ms if submitted_ms is None else submitted_ms, at_once)
         known = self.catalog.latest(record.name)
         if known and known.state == "running":
             if is_same_text(known.sql, sql):
-                return decision_on(known)
-            if not replace:
+                if not (at_once and self._begins_sooner(record, known)):
+                    return decision_on(known)
+                override_energy |= bool(known.overridden)
+            elif not replace:
                 reason = f"a query named {known.name} is already running: drop or replace it"
                 return Decision(record.name, False, reason)
         if known and known.state == "paused" and not (replace or is_same_text(known.sql, sql)):
@@ -64,7 +82,12 @@ class CatalogApi:
         return decision
 
     def replace(
-        self, now_ms: int, sql: str, override_energy: bool = False, versions: Collection[str] | None = None
+        self,
+        now_ms: int,
+        sql: str,
+        override_energy: bool = False,
+        versions: Collection[str] | None = None,
+        at_once: bool = False,
     ) -> Decision:
         """Changes a query's text, and never starts it. Raises Superseded unless its present text is one of
         `versions`, or is the new one already.
@@ -82,7 +105,7 @@ class CatalogApi:
                 f"read version {version_of(known.sql)}, and make your change to that"
             )
         if known.state == "running":
-            return self.submit(now_ms, sql, replace=True, override_energy=override_energy)
+            return self.submit(now_ms, sql, replace=True, override_energy=override_energy, at_once=at_once)
         if versions is None:
             raise NoSuchQuery(
                 f"{known.name} is paused: resume it first, or give its version to keep it paused"
@@ -103,10 +126,14 @@ class CatalogApi:
         """A drop that can be undone by `resume`."""
         self._end(now_ms, self._not_dropped(name), now_ms, paused=True)
 
-    def resume(self, now_ms: int, name: str, override_energy: bool = False) -> Decision:
+    def resume(
+        self, now_ms: int, name: str, override_energy: bool = False, at_once: bool = False
+    ) -> Decision:
         """A paused query has freed its budget, so it must be admitted again. An earlier
         override was of an earlier objection, and does not carry over."""
-        return self.submit(now_ms, self._not_dropped(name).sql, override_energy=override_energy)
+        return self.submit(
+            now_ms, self._not_dropped(name).sql, override_energy=override_energy, at_once=at_once
+        )
 
     def load_table(
         self, now_ms: int, name: str, lookup: Lookup, retyped: Collection[str] = ()
@@ -177,11 +204,12 @@ class CatalogApi:
             raise NoSuchQuery(f"there is no query named {name}")
         return record
 
-    def record_of(self, sql: str, submitted_ms: int) -> QueryRecord:
+    def record_of(self, sql: str, submitted_ms: int, at_once: bool = False) -> QueryRecord:
         """The record that this text would get, before it is judged."""
         name = statement_name(sql) or f"statement_{len(self.catalog.records) + 1}"
         record = QueryRecord(self.catalog.next_id, name, sql, False, None, None, submitted_ms)
-        return record._replace(tables_version=self.catalog.tables_version)
+        at_once = at_once or bool(self.watcher and self.watcher.is_alarm(name))
+        return record._replace(tables_version=self.catalog.tables_version, at_once=at_once)
 
     def check_spelling(self, record: QueryRecord) -> None:
         """Clients and MQTT topics know a query by its name, so that keeps one spelling. Raises QueryError."""
@@ -210,12 +238,20 @@ class CatalogApi:
         try:
             self.check_spelling(record)
             entry = self.catalog.candidate(record, table)
+            if self.watcher:
+                self.watcher.require_columns(entry)
             # What the base could not answer is not worth planning for the mesh.
             objections = base_objections(entry, others) or self._admit(entry.query, [e.query for e in others])
         except QueryError as error:
             return None, Decision(record.name, False, str(error))
+        if record.at_once and not record.renews:
+            objections = [*objections, *self.fetch_objections(entry)]
         decision = decide(record.name, objections, self.enforces_season, override_energy)
         return entry if decision.admitted else None, decision
+
+    def _begins_sooner(self, new: QueryRecord, old: QueryRecord) -> bool:
+        windows = self.catalog.entry(old.id).query.windows
+        return self.catalog.first_start_ms(new, windows) < self.catalog.first_start_ms(old, windows)
 
     def _answer_to(self, table: TableVersion) -> TableChange:
         """The texts that were admitted along with it tell from which windows it applies."""
@@ -249,7 +285,11 @@ class CatalogApi:
         for old in earlier:
             if old.record.name.lower() == new.record.name.lower():
                 windows = old.query.windows
-                ended.append(ended_by(old.record, windows.end_of(windows.last_before(new.next_start_ms))))
+                end_ms = windows.end_of(windows.last_before(new.next_start_ms))
+                if new.record.at_once:
+                    taken_ms = windows.first_ending_from(new.query.windows.end_of(new.next_start_ms))
+                    end_ms = max(windows.end_of(windows.last_before(taken_ms)), new.record.submitted_ms + 1)
+                ended.append(ended_by(old.record, end_ms))
         return ended
 
     def _end(self, now_ms: int, latest: QueryRecord, end_ms: int, paused: bool) -> None:

@@ -28,7 +28,7 @@ from meshjoin.store.store import CatalogCopy, QueryRecord, Store, TableVersion
 
 INSTALL_MS = 120_000
 """A query owes no window that starts sooner than this after it was submitted. A changed table applies to
-none that ends sooner than this after it was loaded."""
+none that ends sooner than this after it was loaded, and so it is with a query that begins at once."""
 
 PLANNING_S = 8.0
 """Of the sandbox's processor time, for planning and pricing one query."""
@@ -219,7 +219,7 @@ class Catalog:
     def first_start_ms(self, record: QueryRecord, windows: Windowing) -> int:
         """A text that goes on with a new table takes over the windows that are under way."""
         submitted_ms = (self._records[record.renews] if record.renews else record).submitted_ms
-        owed_ms = first_start_ms(self._deployment.settings, windows, submitted_ms)
+        owed_ms = first_start_ms(self._deployment.settings, windows, submitted_ms, record.at_once)
         return max(owed_ms, windows.first_ending_from(record.submitted_ms + INSTALL_MS))
 
     def named(self, name: str) -> list[QueryRecord]:
@@ -303,8 +303,9 @@ class Catalog:
         return entry.record.dropped_ms is None or self.owes(entry, entry.next_start_ms)
 
 
-def first_start_ms(settings: Settings, windows: Windowing, submitted_ms: int) -> int:
-    return windows.first_from(max(settings.warmup_ms, submitted_ms + INSTALL_MS))
+def first_start_ms(settings: Settings, windows: Windowing, submitted_ms: int, at_once: bool = False) -> int:
+    first = windows.first_ending_from if at_once else windows.first_from
+    return max(windows.first_from(settings.warmup_ms), first(submitted_ms + INSTALL_MS))
 
 
 def ended_by(record: QueryRecord, end_ms: int) -> QueryRecord:

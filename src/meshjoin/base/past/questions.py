@@ -19,6 +19,7 @@ import numpy as np
 import pyarrow as pa
 
 from meshjoin.base.catalog import Catalog, Decision, Entry, base_objections, decide
+from meshjoin.base.catalog.budget import Overrun
 from meshjoin.base.evidence.dossier import Dossier
 from meshjoin.base.evidence.intake import Intake
 from meshjoin.base.health.batteries import Batteries
@@ -131,6 +132,20 @@ class Questions:
                 NAME, False, f"{MOST_UNFINISHED} questions are waiting: cancel one, or wait"
             ), cost
         return decide(NAME, objections, self._enforces_season, override_energy), cost
+
+    def objections_to_fetching(self, entry: Entry) -> list[Overrun]:
+        """The part of a query's first window that has passed is priced as a question would be."""
+        now_ms, deployment = entry.record.submitted_ms, entry.deployment
+        if (span_ms := now_ms - entry.next_start_ms) <= 0:
+            return []
+        _, joules = estimate(
+            entry, span_ms, np.full(len(deployment.stations), span_ms), self._topology.mesh, now_ms
+        )
+        promised_j = sum(question.cost.hottest_j for question in self._unfinished)
+        found = energy_objections(deployment, self._batteries, joules, promised_j, now_ms)
+        return [
+            Overrun(budget, f"{why}. That is to read its first window from the logs") for budget, why in found
+        ]
 
     def ask(self, now_ms: int, asked: Asked, override_energy: bool = False) -> Question | Decision:
         """The question, or its refusal. Raises StoreError.

@@ -9,7 +9,7 @@ a listing's rows that its report adds.
 """
 
 import zlib
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection, Iterator
 from dataclasses import dataclass
 from hashlib import blake2b
 
@@ -30,6 +30,9 @@ ADDED = "report"  # like `provisional`, a name that no select list can have
 VALUES_AT_ONCE = 100_000  # as Python's objects, which take many times Arrow's memory
 DIGEST_BYTES = 16
 UNFORESEEN = "the base could not work it out"
+
+Rows = Callable[[], pa.Table]
+"""Gives all that a window has."""
 
 
 @dataclass(frozen=True)
@@ -75,6 +78,15 @@ def listing(
         rows = pa.concat_tables([rows, published.take(kept)])
         is_added = np.append(is_added, np.zeros(len(kept), bool))
     return Answer(len(rows), _packed(rows.append_column(ADDED, pa.array(is_added))))
+
+
+def rows_of(answer: Answer, answerer: Answerer, readings: Readings) -> pa.Table:
+    """All that the window has, from the same readings. One that has failed shows none."""
+    if answer.failure or not answer.total_rows:
+        return answerer.schema.empty_table()
+    if pairs := answerer.pair_listing:
+        return pairs.to_arrow(pairs.rows(readings))
+    return unpacked(answer.stored) if answer.stored else answerer.answer(readings)
 
 
 def reason_for(error: Exception) -> str:

@@ -173,6 +173,10 @@ class Archive:
             recent = last_words(db, since_ms) if db else ()
             yield from (report.parsed() for report in recent if report.window_end >= since_ms)
 
+    def read(self, read: Callable[[sqlite3.Connection], list[T]]) -> list[T]:
+        """For the tables whose SQL is elsewhere, as the alarms' is."""
+        return self._read(read)
+
     def notices(self) -> list[Notice]:
         return self._read(recent_notices)
 

@@ -1,4 +1,4 @@
-"""Fetches ahead what a window that is under way lacks, once a new table has changed its blocks.
+"""Fetches ahead what a window that is under way lacks, for a new table or a query that begins at once.
 
 No round has vouched for those blocks before they reached the nodes, so all of that span must come from the
 logs. For a long window on a large mesh that takes more than the minute after its end. So it is asked for as
@@ -26,7 +26,7 @@ class Forerun:
         return [
             entry
             for entry in self._catalog.owing
-            if entry.record.renews
+            if (entry.record.renews or entry.record.at_once)
             and entry.next_start_ms == entry.unbroken_from_ms < entry.record.submitted_ms
         ]
 

@@ -14,12 +14,13 @@ The failure belongs to that one statement: its revisions, and the other windows,
 from collections.abc import Callable, Hashable, Mapping, Sequence
 from concurrent.futures import Future, wait
 from dataclasses import dataclass
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
 
 from meshjoin.base.catalog import Catalog, Entry
-from meshjoin.base.results.answers import Answer, failed, listing, may_pass, reason_for, summary
+from meshjoin.base.results.answers import Answer, Rows, failed, listing, may_pass, reason_for, rows_of, summary
 from meshjoin.base.results.overruns import PASSED_OVER, Overruns
 from meshjoin.base.results.workers import AtOnce, Workers
 from meshjoin.query.boxes import Readings
@@ -80,6 +81,12 @@ class Evidence:
     kept: Proof | None = None  # of the records that are let go
 
 
+class Alarms(Protocol):
+    def prepare(self, key: Hashable, entry: Entry, rows: Rows) -> None: ...
+
+    def note_report(self, key: Hashable, entry: Entry, rows: Rows, report: Report) -> None: ...
+
+
 @dataclass
 class _Job:
     answer: Future[Answer | None]
@@ -88,7 +95,10 @@ class _Job:
 
 
 class Publisher:
-    def __init__(self, store: Store, catalog: Catalog, workers: Workers | None = None) -> None:
+    def __init__(
+        self, store: Store, catalog: Catalog, workers: Workers | None = None, alarms: Alarms | None = None
+    ) -> None:
+        self._alarms = alarms
         self._store = store
         self._catalog = catalog
         self._workers = workers or AtOnce()
@@ -135,6 +145,8 @@ class Publisher:
                 reports[statement] = report = self._report(now_ms, statement, answer) if answer else None
                 if answer and report:
                     self._store.add_report(report, answer.stored)
+                    if self._alarms:
+                        self._alarms.note_report(statement, statement.entry, _rows(statement, answer), report)
         for statement, report in reports.items():
             job, entry = self._jobs.pop(statement), statement.entry
             if report and not statement.previous:
@@ -176,6 +188,8 @@ class Publisher:
         def work() -> Answer | None:
             if (answer := _answer(statement, stored, overruns)) and answer.failure != PASSED_OVER:
                 self._workers.note_try(statement.lane)
+            if answer and self._alarms:
+                self._alarms.prepare(statement, statement.entry, _rows(statement, answer))
             return answer
 
         return self._workers.start(statement.lane, work)
@@ -234,6 +248,10 @@ def _answer(statement: Statement, stored: bytes | None, overruns: Overruns) -> A
         return failed(reason_for(error), is_summary, rows_before, stored)
     overruns.note_try(has_overrun=False)
     return answer
+
+
+def _rows(statement: Statement, answer: Answer) -> Rows:
+    return partial(rows_of, answer, statement.entry.answerer, statement.readings)
 
 
 def _news(report: Report) -> tuple[object, ...]:

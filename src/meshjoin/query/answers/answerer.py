@@ -4,14 +4,14 @@ The answer is the query's own SQL over the readings, or its rewriting over the p
 keeps anything of a window, so any thread may ask, and asking twice gives the same rows.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 from dataclasses import replace
 from functools import cached_property
 
 import pyarrow as pa
 
 from meshjoin.deployment import Deployment
-from meshjoin.query.answers.influence import Influence
+from meshjoin.query.answers.influence import Influence, Reach
 from meshjoin.query.answers.pair_listing import PairListing
 from meshjoin.query.boxes import Readings
 from meshjoin.query.join import Join
@@ -61,6 +61,10 @@ class Answerer:
         if left_out and self.query.fidelity == Fidelity.WHOLE:
             return self._influence.could_change(answer, left_out)
         return [bool(left_out)] * len(answer)
+
+    def reach(self, columns: Sequence[int]) -> Reach | None:
+        """See `Influence.reach`. None if any node could change any row."""
+        return self._influence.reach(columns) if self.query.fidelity == Fidelity.WHOLE else None
 
     def open_tie(self) -> QueryError | None:
         """One that a join leaves open. It would fall to the sizes of the tables, and so to the strategy."""

@@ -11,7 +11,7 @@ use, unless the answer is known not to depend on the order of rows: see `sandbox
 """
 
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
 
 import pyarrow as pa
@@ -28,6 +28,8 @@ from meshjoin.query.sql.scope import Scope, Scopes, has_only
 # Each of these lets a row appear, vanish or change because of rows with other keys.
 _MIXING = (exp.Limit, exp.Fetch, exp.Offset, exp.Rollup, exp.Cube, exp.GroupingSets)
 _PLAIN_TYPES = (*exp.DataType.NUMERIC_TYPES, *exp.DataType.TEXT_TYPES, exp.DataType.Type.BOOLEAN)
+
+Reach = tuple[list[int], dict[int, set[tuple[object, ...]]], set[int]]
 
 
 @dataclass(frozen=True)
@@ -59,6 +61,15 @@ class Influence:
         untraced |= prepared.tables - seen  # DuckDB's own parser has the last word on which are read
         stations = zip(sandbox.nodes["node"].to_pylist(), sandbox.nodes["kind"].to_pylist(), strict=True)
         self._everywhere = {node for node, kind in stations if fold_case(kind) in untraced}
+
+    def reach(self, columns: Sequence[int]) -> Reach:
+        """Which of these columns of the answer are keys, by their place among them; the values that each
+        node can meet in those; and the nodes that could change any row."""
+        keys = [key.position for key in self._keys]
+        traced = [at for at, column in enumerate(columns) if column in keys]
+        kept = [keys.index(columns[at]) for at in traced]
+        met = {node: {tuple(key[at] for at in kept) for key in each} for node, each in self._reach.items()}
+        return traced, met, self._everywhere
 
     def could_change(self, answer: pa.Table, nodes: Collection[int]) -> list[bool]:
         """For each row of an answer that lacks some or all of these nodes' readings."""

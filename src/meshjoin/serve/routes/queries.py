@@ -10,7 +10,7 @@ from meshjoin.base.program import Base
 from meshjoin.query.statements import NAME, statement_name, version_of
 from meshjoin.serve.backend import text
 from meshjoin.serve.routes.needs import OPERATOR, Served, problems
-from meshjoin.serve.schemas import Decision, Explanation, Override, Query, Replacement, Sql, Submission
+from meshjoin.serve.schemas import Decision, Explanation, Query, Replacement, Sql, Start, Submission
 from meshjoin.store.store import QueryRecord
 
 router = APIRouter(tags=["queries"])
@@ -44,9 +44,9 @@ def submit_query(request: Request, backend: Served, body: Submission) -> Decisio
     sql, override = body.sql, body.override_energy
 
     def submit(base: Base, now_ms: int) -> catalog.Decision:
-        return base.desk.submit(now_ms, sql, override_energy=override)
+        return base.desk.submit(now_ms, sql, override_energy=override, at_once=body.at_once)
 
-    return _admitted(request, backend.change(submit, text(sql, is_to_run=True)))
+    return admitted(request, backend.change(submit, text(sql, is_to_run=True)))
 
 
 @router.post("/preview", dependencies=[OPERATOR])
@@ -83,7 +83,7 @@ def replace_query(
     versions = None if if_match in (None, "*") else re.findall(r"\w+", if_match or "")
 
     def replace(base: Base, now_ms: int) -> tuple[catalog.Decision, list[QueryRecord]]:
-        decision = base.desk.replace(now_ms, body.sql, body.override_energy, versions)
+        decision = base.desk.replace(now_ms, body.sql, body.override_energy, versions, body.at_once)
         return decision, [record for record in base.catalog.named(query.name) if record.admitted]
 
     try:
@@ -91,7 +91,7 @@ def replace_query(
     except catalog.Superseded as error:
         raise HTTPException(412, str(error)) from None
     return Replacement(
-        **_admitted(request, decision).model_dump(),
+        **admitted(request, decision).model_dump(),
         state="paused" if texts[-1].paused else "running",
         version=version_of(body.sql),
         replaced_sql=next((t.sql for t in texts[::-1] if version_of(t.sql) != version_of(body.sql)), None),
@@ -115,14 +115,14 @@ def pause_query(backend: Served, query: Named) -> Query:
 
 
 @router.post("/queries/{name}/resume", dependencies=[OPERATOR], responses=UNKNOWN | REFUSED)
-def resume_query(request: Request, backend: Served, query: Named, body: Override | None = None) -> Decision:
+def resume_query(request: Request, backend: Served, query: Named, body: Start | None = None) -> Decision:
     """It freed its budget when it was paused, so it is admitted anew and may be refused."""
     _require(query, "running", "paused")
-    override = body is not None and body.override_energy
-    return _admitted(
+    override, at_once = (body.override_energy, body.at_once) if body else (False, False)
+    return admitted(
         request,
         backend.change(
-            lambda base, now_ms: base.desk.resume(now_ms, query.name, override),
+            lambda base, now_ms: base.desk.resume(now_ms, query.name, override, at_once),
             text(query.sql, is_to_run=True),
         ),
     )
@@ -133,7 +133,7 @@ def _require(query: Query, *states: str) -> None:
         raise HTTPException(409, f"{query.name} was {query.state}")
 
 
-def _admitted(request: Request, decision: catalog.Decision) -> Decision:
+def admitted(request: Request, decision: catalog.Decision) -> Decision:
     if not decision.admitted:
         raise HTTPException(409, f"{decision.reason}{HOW_TO_OVERRIDE if decision.can_override else ''}")
     if decision.overridden:

@@ -1,0 +1,123 @@
+"""What one window says of each place: that it matches, that it is proved quiet, or neither."""
+
+import json
+import math
+from collections.abc import Iterable, Mapping, Sequence
+from decimal import Decimal
+from typing import Any, NamedTuple
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from meshjoin.alarms.model import RANKS, AlarmRefused, Cell, Rule, Severity
+
+MOST_PLACES = 20_000  # that match in one window. Beyond the worst so many, a place is unknown
+
+Place = tuple[Cell, ...]
+
+
+class Match(NamedTuple):
+    severity: Severity
+    value: float | None = None
+    provisional: bool = False
+
+
+class Site(NamedTuple):
+    """A place as people know it."""
+
+    name: str
+    catchment: str | None
+    nodes: list[int]
+
+
+class Finding(NamedTuple):
+    """As of the window's latest report. A place that neither matches nor is in doubt is quiet."""
+
+    end_ms: int
+    query_id: int
+    follows_ms: int  # if the window before it ended earlier than this, then some time went unwatched
+    matches: frozenset[Place]
+    traced: Sequence[int]  # the positions in a place by which doubt can be told apart
+    doubts: Mapping[Place, str]  # why, by the cells at those positions
+
+    def doubt_of(self, place: Place) -> str | None:
+        return None if place in self.matches else self.doubts.get(tuple(place[at] for at in self.traced))
+
+    def is_quiet(self, place: Place) -> bool:
+        return place not in self.matches and not self.doubt_of(place)
+
+    def as_json(self) -> str:
+        return json.dumps([*self[:3], sorted(self.matches, key=repr), self.traced, [*self.doubts.items()]])
+
+    @classmethod
+    def of_json(cls, text: bytes) -> "Finding":
+        end_ms, query_id, follows_ms, matches, traced, doubts = json.loads(text)
+        doubts = {tuple(key): why for key, why in doubts}
+        return cls(end_ms, query_id, follows_ms, frozenset(map(tuple, matches)), traced, doubts)
+
+
+def place_of(values: Iterable[Any]) -> Place:
+    """The same after a trip through JSON, and whatever the type of a number."""
+    return tuple(_number(value) if isinstance(value, Decimal | float) else value for value in values)
+
+
+def fitted(rule: Rule, schema: pa.Schema) -> Rule:
+    """With its columns spelt as the answer spells them. Raises AlarmRefused."""
+
+    def column(name: str, purpose: str, *kinds: Any) -> str:
+        field = next((field for field in schema if field.name.lower() == name.lower()), None)
+        if field is None:
+            raise AlarmRefused(
+                f"the alarm takes {purpose} from {name}, and the query has only {', '.join(schema.names)}"
+            )
+        if not any(is_kind(field.type) for is_kind in kinds):
+            raise AlarmRefused(f"the alarm cannot take {purpose} from {name}, whose type is {field.type}")
+        return field.name
+
+    numbers = pa.types.is_integer, pa.types.is_floating, pa.types.is_decimal
+    texts = pa.types.is_string, pa.types.is_large_string
+    place = (column(name, "its place", *numbers, *texts, pa.types.is_boolean) for name in rule.place)
+    columns = {
+        "place": tuple(dict.fromkeys(place)),
+        "value": rule.value and column(rule.value, "its value", *numbers),
+        "severity_column": rule.severity_column and column(rule.severity_column, "its severity", *texts),
+    }
+    return rule.model_copy(update=columns)
+
+
+def matches_in(rule: Rule, rows: pa.Table, provisional: pa.ChunkedArray | None) -> dict[Place, Match]:
+    """The worst of each place's rows, the worst place first. The rule must be `fitted`."""
+    if not len(rows):
+        return {}
+    rank = pa.repeat(RANKS[rule.severity], len(rows))
+    if rule.severity_column:
+        words = pc.utf8_lower(pc.utf8_trim_whitespace(rows[rule.severity_column]))
+        rank = pc.index_in(words, pa.array([*map(str, Severity)])).fill_null(RANKS[rule.severity])
+    keys = {f"place {at}": rows[name] for at, name in enumerate(rule.place)}
+    facts = {
+        "rank": rank,
+        "value": rows[rule.value] if rule.value else pa.nulls(len(rows), pa.float64()),
+        "provisional": pa.repeat(False, len(rows)) if provisional is None else provisional,
+    }
+    fold, order = ("max", "descending") if rule.worst == "highest" else ("min", "ascending")
+    groups = pa.table(keys | facts).group_by(list(keys), use_threads=False)
+    worst = groups.aggregate([("rank", "max"), ("value", fold), ("provisional", "all")])
+    worst = worst.sort_by([("rank_max", "descending"), (f"value_{fold}", order)])[:MOST_PLACES]
+    levels = list(Severity)
+    return {
+        place_of(row[key] for key in keys): Match(
+            levels[row["rank_max"]], _finite(row[f"value_{fold}"]), row["provisional_all"]
+        )
+        for row in worst.to_pylist()
+    }
+
+
+def _finite(value: Decimal | float | None) -> float | None:
+    return float(value) if value is not None and math.isfinite(value) else None
+
+
+def _number(value: Decimal | float) -> Cell:
+    if math.isfinite(value) and value == int(value):
+        return int(value)
+    is_exact = math.isfinite(value) and Decimal(str(float(value))) == Decimal(str(value))
+    return float(value) if is_exact else str(value)

@@ -1,0 +1,148 @@
+"""Rules, alarms and their events, and the one table of an alarm's states.
+
+An alarm is one spell of trouble at one place. Once it has ended it never opens again: the next spell is
+another alarm. Whether anything is known of the place now is no state, as it can be so in any of them.
+"""
+
+from enum import StrEnum
+from typing import Annotated, Literal
+
+from pydantic import BaseModel, BeforeValidator, ConfigDict, Field
+
+MOST_WINDOWS = 60  # that a rule may count
+
+Cell = bool | int | float | str | None
+WHOLE = BeforeValidator(lambda n: int(n) if type(n) is float and n.is_integer() else n)  # 7.0 is 7 in JSON
+Windows = Annotated[int, Field(ge=1, le=MOST_WINDOWS, strict=True), WHOLE]
+ColumnName = Annotated[str, Field(min_length=1, max_length=200)]
+
+
+class Severity(StrEnum):
+    ADVISORY = "advisory"
+    WARNING = "warning"
+    SEVERE = "severe"
+    EXTREME = "extreme"
+
+
+RANKS = {severity: rank for rank, severity in enumerate(Severity)}
+
+
+class State(StrEnum):
+    RAISED = "raised"
+    ACKNOWLEDGED = "acknowledged"
+    SHELVED = "shelved"
+    CLEARED = "cleared"  # the trouble is proved to be over
+    WITHDRAWN = "withdrawn"  # a person has ended it, with no such proof
+
+
+class Change(StrEnum):
+    RAISED = "raised"
+    ESCALATED = "escalated"
+    ACKNOWLEDGED = "acknowledged"
+    SHELVED = "shelved"
+    UNSHELVED = "unshelved"
+    UNKNOWN = "unknown"
+    KNOWN = "known"
+    CLEARED = "cleared"
+    WITHDRAWN = "withdrawn"
+
+
+OPEN = State.RAISED, State.ACKNOWLEDGED, State.SHELVED
+TRANSITIONS = {
+    (State.RAISED, Change.ACKNOWLEDGED): State.ACKNOWLEDGED,
+    (State.SHELVED, Change.UNSHELVED): State.RAISED,
+    **{(state, Change.ESCALATED): State.RAISED for state in OPEN},
+    **{(state, Change.SHELVED): State.SHELVED for state in OPEN},
+    **{(state, Change.UNKNOWN): state for state in OPEN},
+    **{(state, Change.KNOWN): state for state in OPEN},
+    **{(state, Change.CLEARED): State.CLEARED for state in OPEN},
+    **{(state, Change.WITHDRAWN): State.WITHDRAWN for state in OPEN},
+}
+"""Nothing else can happen to an alarm."""
+
+
+class AlarmRefused(Exception):
+    """What was asked is not possible, and nothing has changed."""
+
+
+class Rule(BaseModel):
+    """Makes a query an alarm: a place matches in a window that has a row for it."""
+
+    model_config = ConfigDict(frozen=True, extra="forbid")
+
+    place: tuple[ColumnName, ...] = Field(
+        default=(), max_length=8, description="With none, the mesh is one place."
+    )
+    value: ColumnName | None = Field(default=None, description="A column of numbers that says how bad it is.")
+    worst: Literal["highest", "lowest"] = "highest"
+    severity: Severity = Field(
+        default=Severity.WARNING, description="Unless `severity_column` names another."
+    )
+    severity_column: ColumnName | None = None
+    raise_after: Windows = Field(default=1, description="Matching windows, with no quiet between.")
+    clear_after: Windows = Field(default=2, description="The newest windows, all proved quiet.")
+
+
+class Alarm(BaseModel):
+    model_config = ConfigDict(frozen=True)
+
+    alarm: int = Field(description="The number of the event that raised it.")
+    rule: str = Field(description="A query's name, or one that begins with `mesh.`.")
+    place: dict[str, Cell]
+    name: str
+    catchment: str | None
+    nodes: list[int] = Field(description="Those that the place names.")
+    state: State
+    severity: Severity = Field(description="The highest that it has had.")
+    earlier_severities: list[Severity] = []
+    measure: str | None = Field(description="What `value` is.")
+    worst: Literal["highest", "lowest"]
+    value: float | None = Field(description="The worst of the last window that matched.")
+    provisional: bool = Field(description="Readings that were missing could change that window's row.")
+    late: bool = Field(description="It was raised by a revision, after later windows had been reported.")
+    since_ms: int = Field(description="The end of the first matching window that led to it.")
+    last_match_ms: int
+    raised_ms: int
+    unknown_since_ms: int | None = None
+    unknown_because: str | None = None
+    acknowledged_by: str | None = None
+    shelved_by: str | None = None
+    shelved_until_ms: int | None = None
+    ended_ms: int | None = None
+
+    @property
+    def urgency(self) -> tuple[object, ...]:
+        """Sorts the worst first. Values are compared only within a rule, as they have their own units."""
+        value = (self.value or 0) * (-1 if self.worst == "highest" else 1)
+        rule = "." in self.rule, self.rule
+        return self.state == State.SHELVED, -RANKS[self.severity], rule, self.value is None, value, self.alarm
+
+
+class Event(BaseModel):
+    model_config = ConfigDict(frozen=True)
+
+    event: int
+    change: Change
+    at_ms: int
+    user: str | None = None
+    note: str | None = None
+    report: int | None = Field(default=None, description="The one that caused it.")
+    alarm: Alarm = Field(description="As it was just afterwards.")
+
+
+Kind = Literal["webhook", "apprise", "alertmanager", "mqtt"]
+
+
+class Choice(BaseModel):
+    """What a receiver is sent, and how."""
+
+    kind: Kind
+    least_severity: Severity = Severity.ADVISORY
+    rules: list[ColumnName] = Field(default=[], max_length=100, description="With none, it gets all.")
+    digest_s: Annotated[int, Field(ge=0, le=3_600, strict=True), WHOLE] = Field(
+        default=60, description="The usual wait between two messages."
+    )
+
+    def wants(self, alarm: Alarm) -> bool:
+        is_named = not self.rules or alarm.rule.lower() in map(str.lower, self.rules)
+        return is_named and RANKS[alarm.severity] >= RANKS[self.least_severity]

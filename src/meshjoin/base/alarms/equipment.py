@@ -1,0 +1,100 @@
+"""The alarms that every mesh has: silent nodes, dead sensors, weak batteries and lost gateways.
+
+Each clears only on news that is later than its cause. So a base that has restarted, and knows nothing yet,
+clears none of them.
+"""
+
+from collections.abc import Mapping
+
+import numpy as np
+
+from meshjoin.alarms.findings import Match, Site
+from meshjoin.alarms.model import Change, Rule, Severity
+from meshjoin.alarms.register import Cause, Register
+from meshjoin.base.alarms.places import site_of
+from meshjoin.base.overview import FORECAST_AFTER_MS, READING_FRESH_MS, Overview, sensor_health
+from meshjoin.deployment import Deployment
+
+SILENT_MS = 300_000  # for a node that has failed a ping: longer than a reboot, or a burst of loss
+UNHEARD_MS = 2 * READING_FRESH_MS  # for a source that nobody has needed: two hourly reports
+LOST_GATEWAY_MS = 60_000
+LEAST_DAYS = 14  # to change a battery in, however near the season's end
+RECOVERED_SHARE = 1.2  # of the days needed, so that a forecast at the limit does not come and go
+
+SILENT_NODE, DEAD_SENSOR = "mesh.silent_node", "mesh.dead_sensor"
+WEAK_BATTERY, LOST_GATEWAY = "mesh.weak_battery", "mesh.lost_gateway"
+RULES = {
+    SILENT_NODE: Rule(place=("node",), severity=Severity.ADVISORY),
+    DEAD_SENSOR: Rule(place=("node",), severity=Severity.ADVISORY),
+    WEAK_BATTERY: Rule(place=("node",), severity=Severity.ADVISORY, value="days_left", worst="lowest"),
+    LOST_GATEWAY: Rule(place=("gateway",), severity=Severity.SEVERE),
+}
+
+
+class Equipment:
+    def __init__(self, deployment: Deployment, register: Register, now_ms: int) -> None:
+        self._deployment, self._register = deployment, register
+        self._listening_ms = max(now_ms, deployment.settings.switched_on_ms)
+        self._connected_ms: dict[str, int] = {}
+
+    def check_nodes(self, overview: Overview) -> None:
+        now_ms, settings, stations = overview.now_ms, self._deployment.settings, self._deployment.stations
+        heard_ms, activity = overview.presence.heard_ms, overview.activity
+        tables = [settings.tables.get(station.kind) for station in stations]
+        has_battery = np.array([each.kind == "relay" or each.kind in settings.tables for each in stations])
+
+        since_ms = np.maximum(heard_ms, self._listening_ms)
+        is_silent = overview.presence.is_unreachable & (now_ms - since_ms >= SILENT_MS) & has_battery
+        is_silent |= np.array([bool(table) for table in tables]) & (now_ms - since_ms >= UNHEARD_MS)
+        self._judge(now_ms, SILENT_NODE, is_silent, since_ms, heard_ms)
+
+        is_dead = activity.blank_ms > activity.reading_ms
+        for at in np.flatnonzero(is_dead):
+            health = sensor_health(now_ms, tables[at], activity.reading_ms[at], activity.blank_ms[at])
+            is_dead[at] = health == "no readings"
+        self._judge(now_ms, DEAD_SENSOR, is_dead, activity.blank_ms, activity.reading_ms)
+
+        if now_ms > settings.warmup_ms + FORECAST_AFTER_MS:
+            days, needed = overview.gauges.days_left, max(settings.season_left_days(now_ms), LEAST_DAYS)
+            well_ms, at_ms = np.where(days > RECOVERED_SHARE * needed, now_ms, -1), np.full(len(days), now_ms)
+            self._judge(now_ms, WEAK_BATTERY, (days < needed) & has_battery, at_ms, well_ms, days.round())
+
+    def check_gateways(self, now_ms: int, is_connected: Mapping[str, bool]) -> None:
+        alarms, rule, cause = self._register.of(LOST_GATEWAY), RULES[LOST_GATEWAY], Cause(now_ms)
+        self._connected_ms |= {name: now_ms for name, is_up in is_connected.items() if is_up}
+        for name, is_up in is_connected.items():
+            alarm, since_ms = alarms.pop((name,), None), self._connected_ms.get(name, self._listening_ms)
+            if alarm and is_up:
+                self._register.change(cause, alarm, Change.CLEARED)
+            elif not alarm and now_ms - since_ms >= LOST_GATEWAY_MS:
+                self._register.begin(
+                    cause, LOST_GATEWAY, rule, (name,), Site(f"gateway {name}", None, []),
+                    Match(rule.severity), since_ms=since_ms, last_match_ms=now_ms, late=False,
+                )  # fmt: skip
+        for alarm in alarms.values():
+            self._register.note_doubt(cause, alarm, "the deployment no longer has this gateway", now_ms)
+
+    def _judge(
+        self,
+        now_ms: int,
+        name: str,
+        is_bad: np.ndarray,
+        since_ms: np.ndarray,
+        well_ms: np.ndarray,
+        values: np.ndarray | None = None,
+    ) -> None:
+        """Arrays are by station. `well_ms` is when each was last known to be in order."""
+        deployment, rule, cause = self._deployment, RULES[name], Cause(now_ms)
+        alarms = {deployment.index_of[each.nodes[0]]: each for each in self._register.of(name).values()}
+        for at in sorted({*np.flatnonzero(is_bad).tolist(), *alarms}):
+            match = Match(rule.severity, None if values is None else float(values[at]))
+            if not (alarm := alarms.get(at)):
+                node = deployment.stations[at].node
+                self._register.begin(
+                    cause, name, rule, (node,), site_of(deployment, {"node": node}, rule.place), match,
+                    since_ms=int(since_ms[at]), last_match_ms=now_ms, late=False,
+                )  # fmt: skip
+            elif not is_bad[at] and well_ms[at] > alarm.since_ms:
+                self._register.change(cause, alarm, Change.CLEARED)
+            elif match.value != alarm.value:
+                self._register.note_match(cause, alarm, match, now_ms)

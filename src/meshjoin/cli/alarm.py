@@ -1,0 +1,208 @@
+"""`meshjoin alarm`: make queries alarms, see what is in alarm, and answer for it."""
+
+from __future__ import annotations
+
+import csv
+import getpass
+import sys
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+from typer import Argument, Option
+
+from meshjoin.cli.query import OverrideEnergy, read_statements
+from meshjoin.cli.remote import Json, Run, connect
+from meshjoin.cli.text import clock, print_json, print_rows
+from meshjoin.query.statements import NAME
+
+if TYPE_CHECKING:
+    from datetime import datetime
+
+    from meshjoin.serve.alarms import Alarm
+
+app = typer.Typer(no_args_is_help=True, help="Make queries alarms, list the alarms, and acknowledge them.")
+
+SEVERITIES = "advisory|warning|severe|extreme"
+FORMULA_STARTS = "=", "+", "-", "@"
+
+Numbers = Annotated[list[int], Argument(metavar="ALARM...", help="As `alarm list` numbers them.")]
+User = Annotated[str | None, Option(help="Who you are, if the token is shared.", show_default="your login")]
+Note = Annotated[str | None, Option(help="For the alarm's history.")]
+
+
+@app.command("set")
+def set_(
+    query: Annotated[
+        str, Argument(help="A query's name. Or its statement, as text, a file or -, to add it.")
+    ],
+    place: Annotated[
+        list[str] | None, Option(metavar="COLUMN", help="What names a place. Repeatable.")
+    ] = None,
+    value: Annotated[str | None, Option(metavar="COLUMN", help="What says how bad it is.")] = None,
+    worst: Annotated[str, Option(metavar="highest|lowest", help="Which value is the worst.")] = "highest",
+    severity: Annotated[str, Option(metavar=SEVERITIES)] = "warning",
+    severity_column: Annotated[str | None, Option(metavar="COLUMN", help="What may name another.")] = None,
+    raise_after: Annotated[int, Option(help="Matching windows.")] = 1,
+    clear_after: Annotated[int, Option(help="Windows that are proved quiet.")] = 2,
+    wait: Annotated[bool, Option("--wait", help="Read no window under way from the nodes' logs.")] = False,
+    override: OverrideEnergy = False,
+    run: Run = None,
+    as_json: Json = False,
+) -> None:
+    """Make a query an alarm, or replace its rule. A place is in alarm while the query has rows for it."""
+    sql = None
+    if not NAME.fullmatch(query):
+        statement, *others = read_statements(query)
+        if others:
+            raise typer.BadParameter("give one statement at a time", param_hint="QUERY")
+        query, sql = statement.name, statement.sql
+    with connect(run) as mesh:
+        rule = mesh.set_alarm(
+            query, sql=sql, place=place or (), value=value, worst=worst, severity=severity,
+            severity_column=severity_column, raise_after=raise_after, clear_after=clear_after,
+            at_once=not wait, override_energy=override,
+        )  # fmt: skip
+    caveat = f" Warning: {rule.warning}" if rule.warning else ""
+    return print_json(rule) if as_json else print(f"{rule.query} is an alarm.{caveat}")
+
+
+@app.command()
+def remove(query: str, run: Run = None, as_json: Json = False) -> None:
+    """Make an alarm a plain query again. Its open alarms are withdrawn."""
+    with connect(run) as mesh:
+        rule = mesh.remove_alarm(query)
+    return print_json(rule) if as_json else print(f"{rule.query} is no longer an alarm.")
+
+
+@app.command()
+def rules(run: Run = None, as_json: Json = False) -> None:
+    """List the queries that are alarms."""
+    with connect(run) as mesh:
+        found = mesh.alarm_rules()
+    header = "query", "place", "value", "severity", "raise after", "clear after"
+    rows = (
+        (
+            r.query,
+            ", ".join(r.place),
+            r.value or "",
+            r.severity_column or r.severity,
+            r.raise_after,
+            r.clear_after,
+        )
+        for r in found
+    )
+    return print_json(found) if as_json else print_rows(header, rows)
+
+
+@app.command("list")
+def list_(
+    ended: Annotated[bool, Option("--ended", help="The last hundred that have ended.")] = False,
+    run: Run = None,
+    as_json: Json = False,
+) -> None:
+    """List the open alarms, the worst first."""
+    with connect(run) as mesh:
+        _show(mesh.ended_alarms() if ended else mesh.alarms(), as_json)
+
+
+@app.command()
+def history(
+    alarm: Annotated[int | None, Argument(show_default="all")] = None,
+    as_csv: Annotated[bool, Option("--csv", help="Print CSV, for a spreadsheet.")] = False,
+    run: Run = None,
+    as_json: Json = False,
+) -> None:
+    """Print what has happened to an alarm, and who did it."""
+    with connect(run) as mesh:
+        events = list(mesh.alarm_events()) if alarm is None else mesh.alarm_history(alarm)
+    header = (
+        "event",
+        "at",
+        "alarm",
+        "change",
+        "rule",
+        "place",
+        "catchment",
+        "severity",
+        "value",
+        "user",
+        "note",
+    )
+    rows = [
+        (
+            e.event,
+            _when(e.at, e.at_ms),
+            e.alarm.alarm,
+            e.change,
+            *_what(e.alarm),
+            e.user or "",
+            e.note or e.alarm.unknown_because or "",
+        )
+        for e in events
+    ]
+    if as_csv:
+        return csv.writer(sys.stdout).writerows([header, *(map(_no_formula, row) for row in rows)])
+    return print_json(events) if as_json else print_rows(header, rows)
+
+
+@app.command()
+def ack(
+    alarms: Numbers, user: User = None, note: Note = None, run: Run = None, as_json: Json = False
+) -> None:
+    """Acknowledge alarms: say that you are dealing with them."""
+    with connect(run) as mesh:
+        _show(mesh.acknowledge(*alarms, user=user or getpass.getuser(), note=note), as_json)
+
+
+@app.command()
+def shelve(
+    alarms: Numbers,
+    minutes: Annotated[int, Option(min=0, max=30 * 24 * 60, help="With 0, they come off the shelf.")] = 60,
+    user: User = None,
+    note: Note = None,
+    run: Run = None,
+    as_json: Json = False,
+) -> None:
+    """Put alarms aside for a time. One that gets worse comes back at once."""
+    user = user or getpass.getuser()
+    with connect(run) as mesh:
+        if minutes:
+            _show(mesh.shelve(*alarms, for_s=60 * minutes, user=user, note=note), as_json)
+        else:
+            _show(mesh.unshelve(*alarms, user=user, note=note), as_json)
+
+
+@app.command()
+def withdraw(
+    alarms: Numbers, user: User = None, note: Note = None, run: Run = None, as_json: Json = False
+) -> None:
+    """End alarms whose places are unknown, and will stay so."""
+    with connect(run) as mesh:
+        _show(mesh.withdraw(*alarms, user=user or getpass.getuser(), note=note), as_json)
+
+
+def _show(alarms: list[Alarm], as_json: bool) -> None:
+    header = "alarm", "rule", "place", "catchment", "severity", "value", "since", "state"
+    rows = ((each.alarm, *_what(each), _when(each.since, each.since_ms), _state(each)) for each in alarms)
+    return print_json(alarms) if as_json else print_rows(header, rows)
+
+
+def _what(alarm: Alarm) -> tuple[object, ...]:
+    value = "" if alarm.value is None else alarm.value
+    return alarm.rule, alarm.name, alarm.catchment or "", alarm.severity, value
+
+
+def _state(alarm: Alarm) -> str:
+    user = {"acknowledged": alarm.acknowledged_by, "shelved": alarm.shelved_by}.get(alarm.state)
+    state = (f"{alarm.state} by {user}" if user else alarm.state) + ", provisional" * alarm.provisional
+    if alarm.unknown_since_ms is None:
+        return state
+    return f"{state}, unknown since {_when(alarm.unknown_since, alarm.unknown_since_ms)}"
+
+
+def _when(time: datetime | None, time_ms: int) -> str:
+    return clock(0, time) if time else clock(time_ms)
+
+
+def _no_formula(cell: object) -> object:
+    return f"'{cell}" if isinstance(cell, str) and cell.lstrip().startswith(FORMULA_STARTS) else cell

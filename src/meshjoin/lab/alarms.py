@@ -1,0 +1,121 @@
+"""Makes some of a trial's queries alarms, and checks their events against a model that sees only the reports.
+
+The model shares no code with the alarms, and cannot tell which missing sources matter to a place. So it is
+sure that a window is quiet only if that lacks nobody, and that it is in doubt if it lacks the place's own
+node. For the rest it has hindsight: no revision may find a match in a window that has cleared an alarm.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import suppress
+from dataclasses import dataclass, field
+from itertools import pairwise, takewhile
+from random import Random
+
+from meshjoin.alarms import records
+from meshjoin.alarms.model import Event, Rule
+from meshjoin.base.results.archive import Archive
+from meshjoin.deployment import BASE
+from meshjoin.emulator.virtual import Simulation
+from meshjoin.scenario.model import Scenario
+from meshjoin.store.store import Report, StoreError
+
+MOST_RULES = 3
+EVERYTHING = 1 << 40
+
+Place = tuple[object, ...]
+
+
+class AlarmTrial:
+    def __init__(self, scenario: Scenario, simulation: Simulation) -> None:
+        self._scenario, self._simulation = scenario, simulation
+        self._set_after: dict[str, int] = {}  # by query: the last report before it had its rule
+
+    def set_rules(self, now_ms: int) -> None:
+        base = self._simulation.base
+        if not self._simulation.world.motes[BASE].running or base.is_stuck:
+            return
+        for entry in base.catalog.running:
+            if (name := entry.record.name) not in self._set_after and len(self._set_after) < MOST_RULES:
+                dice, nodes = Random(f"{name} {self._scenario.seed}"), entry.answerer.columns_showing("node")
+                columns = nodes or [each for each in entry.answerer.schema.names if each == "catchment"]
+                place = tuple(dice.sample(columns, min(len(columns), 1)))
+                rule = Rule(place=place, raise_after=dice.randint(1, 3), clear_after=dice.randint(1, 3))
+                with suppress(StoreError):
+                    base.alarms.set_rule(now_ms, name, rule)
+                    self._set_after[name] = base.store.last_report
+
+    def problems(self) -> list[str]:
+        """Once the run has ended."""
+        archive, problems = Archive(self._simulation.store_path, self._scenario.deployment), list[str]()
+        with archive.visit():
+            events = archive.read(lambda db: records.events(db, 0, EVERYTHING))
+            rules = archive.read(records.rules)
+            for name, rule, from_ms in rules:
+                reports = archive.reports(self._set_after[name], name, EVERYTHING)
+                seen = ((each, _places(archive, each, rule)) for each in reports if each.window_end >= from_ms)
+                own = [event for event in events if event.alarm.rule == name]
+                problems += (f"alarms: {name}: {each}" for each in check(rule, seen, own))
+        return problems + ["alarms: a rule was lost"] * (len(rules) < len(self._set_after))
+
+
+@dataclass
+class _Window:
+    report: Report
+    places: set[Place]
+    told: set[Place] = field(default_factory=set)  # matched here while in alarm
+    cleared: set[Place] = field(default_factory=set)  # on this window's word
+
+    def is_quiet(self, place: Place) -> bool:
+        return not (place in self.places or self.report.status != "complete" or self.report.no_reading)
+
+
+def check(rule: Rule, reports: Iterable[tuple[Report, set[Place]]], events: Sequence[Event]) -> Iterator[str]:
+    """Each report comes with the places of all its window's rows."""
+    by_end: dict[int, _Window] = {}
+    in_alarm, caused = set[Place](), defaultdict[tuple[int | None, str], list[Place]](list)
+    for event in events:
+        caused[event.report, event.change].append(tuple(event.alarm.place.values()))
+    for report, places in reports:
+        window = by_end.setdefault(report.window_end, _Window(report, set()))
+        new, window.report, window.places = places - window.places, report, places
+        windows = [by_end[end_ms] for end_ms in sorted(by_end)]
+        at, last = sorted(by_end).index(report.window_end), windows[-rule.clear_after :]
+        sides = windows[at::-1], windows[at + 1 :]
+        raised, cleared = (caused.pop((report.report, change), []) for change in ("raised", "cleared"))
+        wrong = dict.fromkeys(places & window.cleared, "was cleared by a window that matches")
+        wrong |= dict.fromkeys(in_alarm.intersection(raised), "was raised twice")
+        in_alarm.update(raised)
+        window.told |= places & in_alarm
+        for place in {*raised, *(new - in_alarm)}:
+            run = [each for side in sides for each in takewhile(lambda w: not w.is_quiet(place), side)]  # noqa: B023
+            in_a_row = sum(len([*takewhile(lambda w: place in w.places, side)]) for side in sides)  # noqa: B023
+            if place in in_alarm and (place not in new or sum(place in w.places for w in run) < rule.raise_after):
+                wrong[place] = "was raised by too few matches"
+            if in_a_row >= rule.raise_after and not any(place in each.told for each in run):
+                wrong[place] = "matched, and nobody was told"
+        for place in cleared:
+            if place not in in_alarm or len(last) < rule.clear_after or any(_may_match(rule, w, place) for w in last):
+                wrong[place] = "was cleared without proof"
+            for each in last:
+                each.cleared.add(place)
+        in_alarm.difference_update(cleared)
+        if len(last) == rule.clear_after and all(a.report.query_id == b.report.query_id for a, b in pairwise(last)):
+            wrong |= {place: "was not cleared" for place in in_alarm if all(w.is_quiet(place) for w in last)}
+        if len(windows) >= rule.raise_after:
+            matching = set.intersection(*(each.places for each in windows[-rule.raise_after :]))
+            wrong |= dict.fromkeys(matching - in_alarm, "matches, and is not in alarm")
+        yield from (f"at report {report.report}, the place {place} {what}" for place, what in wrong.items())
+    yield from (f"{places} {change} by no report" for (_, change), places in caused.items() if change in ("raised", "cleared"))
+
+
+def _may_match(rule: Rule, window: _Window, place: Place) -> bool:
+    lacked = {*window.report.missing, *window.report.no_reading}
+    is_lacked = bool(lacked) and rule.place != ("catchment",) and lacked.issuperset(place)
+    return place in window.places or bool(window.report.failure) or is_lacked
+
+
+def _places(archive: Archive, report: Report, rule: Rule) -> set[Place]:
+    if not (report.total_rows and rule.place):
+        return {()} if report.total_rows else set()
+    return {(cell,) for cell in archive.rows(report, whole_window=True)[rule.place[0]].unique().to_pylist()}

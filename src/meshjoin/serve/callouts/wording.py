@@ -1,0 +1,73 @@
+"""Alarms in words. A name from a user is kept to one line of printable text, so it can forge no other."""
+
+from collections import Counter
+from collections.abc import Sequence
+from datetime import datetime
+
+from meshjoin.alarms.model import OPEN, Change, State
+from meshjoin.serve.alarms import Alarm, Event, Message
+
+MOST_LINES = 20
+LONGEST_NAME = 120
+RAISING = Change.RAISED, Change.ESCALATED, Change.UNSHELVED
+
+
+def one_line(text: str, longest: int = LONGEST_NAME) -> str:
+    text = "".join(each if each.isprintable() else " " for each in text[: longest + 1])
+    return text if len(text) <= longest else f"{text[: longest - 1]}…"
+
+
+def where(alarm: Alarm) -> str:
+    name, catchment = one_line(alarm.name), one_line(alarm.catchment or "")
+    is_named = not catchment or "catchment" in map(str.lower, alarm.place)
+    return name if is_named else f"{name} (catchment {catchment})"
+
+
+def sentence(alarm: Alarm) -> str:
+    parts = [f"{alarm.severity} {alarm.rule} at {where(alarm)} since {_when(alarm.since, alarm.since_ms)}"]
+    if alarm.value is not None:
+        parts.append(f"{one_line(alarm.measure or '')} {alarm.value:.10g}")
+    if alarm.provisional:
+        parts.append("provisional")
+    if alarm.late:
+        parts.append("learnt of late")
+    if alarm.unknown_since_ms is not None:
+        why = one_line(alarm.unknown_because or "", 2 * LONGEST_NAME)
+        parts.append(f"unknown since {_when(alarm.unknown_since, alarm.unknown_since_ms)}, as {why}")
+    return ", ".join(parts)
+
+
+def is_for_people(event: Event) -> bool:
+    return event.change != Change.KNOWN and event.alarm.state != State.SHELVED
+
+
+def digest(message: Message) -> tuple[str, str]:
+    """A title and a body, with a line for each alarm. Those that are new and still open come first."""
+    if not message.events:
+        return "A test, not an alarm", f"The alarms of {one_line(message.mesh)} will come this way."
+    by_alarm: dict[int, list[Event]] = {}
+    for event in message.events:
+        by_alarm.setdefault(event.alarm.alarm, []).append(event)
+    stories = sorted(by_alarm.values(), key=_importance)
+    counts = Counter(change for story in stories for change in {event.change for event in story})
+    tally, first = ", ".join(f"{counts[each]:,} {each}" for each in Change if counts[each]), stories[0][-1]
+    title = f"{first.change.capitalize()}: {first.alarm.severity} {first.alarm.rule} at {where(first.alarm)}"
+    lines = [f"{_changes(story)}: {sentence(story[-1].alarm)}" for story in stories[:MOST_LINES]]
+    if len(stories) > MOST_LINES:
+        lines.append(f"... and {len(stories) - MOST_LINES:,} more.")
+    lines += ["", f"From {one_line(message.mesh)}, message {message.id}"]
+    return title if len(stories) == 1 else f"{tally}. {title}", "\n".join(lines)
+
+
+def _importance(story: Sequence[Event]) -> tuple[object, ...]:
+    is_new, alarm = any(event.change in RAISING for event in story), story[-1].alarm
+    return not is_new, alarm.state not in OPEN, alarm.urgency
+
+
+def _changes(story: Sequence[Event]) -> str:
+    said = (event.change.upper() + (f" by {one_line(event.user)}" if event.user else "") for event in story)
+    return ", then ".join(reversed(dict.fromkeys(reversed([*said]))))
+
+
+def _when(time: datetime | None, time_ms: int) -> str:
+    return f"{time:%Y-%m-%d %H:%M:%S %Z}" if time else f"{time_ms // 1000:,} s"

@@ -1,0 +1,189 @@
+"""Alarms, their rules and their history. Reads need only the store. A change is durable when confirmed."""
+
+from typing import Annotated, Any
+
+from fastapi import APIRouter, HTTPException, Path, Query, Request, Response
+
+from meshjoin.alarms import records
+from meshjoin.alarms.model import Change, Rule
+from meshjoin.alarms.register import Cause
+from meshjoin.base.catalog import Decision
+from meshjoin.base.program import Base
+from meshjoin.query.statements import NAME, statement_name
+from meshjoin.serve.alarms import LAST_NUMBER, Action, Alarm, Event, NamedRule, NewRule, Shelving
+from meshjoin.serve.backend import Backend, text
+from meshjoin.serve.board import Board
+from meshjoin.serve.callouts import cap
+from meshjoin.serve.host import NoEmulator
+from meshjoin.serve.routes.needs import OPERATOR, Served, problems
+from meshjoin.serve.routes.queries import admitted
+
+router = APIRouter(tags=["alarms"])
+
+ENDED_IN_FEED_MS = 3_600_000
+MOST_ENDED_IN_FEED = 10_000
+REFUSED = problems(http_409="Refused, and nothing has changed.")
+UNKNOWN = problems(http_404="There is no such thing.")
+NO_CALENDAR = problems(http_409="The mesh has no calendar.")
+
+Name = Annotated[str, Path(pattern=f"^{NAME.pattern}$")]
+Numbered = Annotated[int, Path(ge=0, le=LAST_NUMBER)]
+Limit = Annotated[int, Query(ge=1, le=records.PAGE_EVENTS)]
+
+
+@router.get("/alarms")
+def list_alarms(backend: Served) -> list[Alarm]:
+    """The open ones, the worst first."""
+    return Board(backend.results).open_alarms()
+
+
+@router.get("/alarms/ended")
+def list_ended_alarms(backend: Served, limit: Limit = 100) -> list[Alarm]:
+    """The latest to end first."""
+    board = Board(backend.results)
+    return [board.alarm(event.alarm) for event in board.read(records.endings, limit)]
+
+
+@router.get("/alarms/{number}/history", responses=UNKNOWN)
+def get_alarm_history(backend: Served, number: Numbered) -> list[Event]:
+    if history := Board(backend.results).history(number):
+        return history
+    raise HTTPException(404, f"there is no alarm {number}")
+
+
+@router.get("/alarm-events")
+def list_alarm_events(
+    backend: Served, after: Annotated[int, Query(ge=0, le=LAST_NUMBER)] = 0, limit: Limit = 100
+) -> list[Event]:
+    """Of all alarms, in order."""
+    board = Board(backend.results)
+    return [board.event(event) for event in board.read(records.events, after, limit)]
+
+
+@router.post("/alarms/acknowledge", dependencies=[OPERATOR], responses=REFUSED)
+def acknowledge_alarms(request: Request, backend: Served, body: Action) -> list[Alarm]:
+    return _act(request, backend, Change.ACKNOWLEDGED, body)
+
+
+@router.post("/alarms/shelve", dependencies=[OPERATOR], responses=REFUSED)
+def shelve_alarms(request: Request, backend: Served, body: Shelving) -> list[Alarm]:
+    """People are told nothing of them for that long, unless they get worse or end."""
+    return _act(request, backend, Change.SHELVED, body, 1000 * body.for_s)
+
+
+@router.post("/alarms/unshelve", dependencies=[OPERATOR], responses=REFUSED)
+def unshelve_alarms(request: Request, backend: Served, body: Action) -> list[Alarm]:
+    return _act(request, backend, Change.UNSHELVED, body)
+
+
+@router.post("/alarms/withdraw", dependencies=[OPERATOR], responses=REFUSED)
+def withdraw_alarms(request: Request, backend: Served, body: Action) -> list[Alarm]:
+    """Ends alarms whose places are unknown, as when a gauge has been washed away."""
+    return _act(request, backend, Change.WITHDRAWN, body)
+
+
+@router.get("/alarm-rules")
+def list_alarm_rules(backend: Served) -> list[NamedRule]:
+    return [NamedRule(query=name, **vars(rule)) for name, rule, _ in backend.archive.read(records.rules)]
+
+
+@router.put("/alarm-rules/{name}", dependencies=[OPERATOR], responses=UNKNOWN | REFUSED)
+def set_alarm_rule(request: Request, backend: Served, name: Name, body: NewRule) -> NamedRule:
+    """Makes a query an alarm, or changes its rule. Its newest window is judged at once."""
+    rule = Rule(**body.model_dump(include=set(Rule.model_fields)))
+    known = next((each for each in backend.queries() if each.name.lower() == name.lower()), None)
+    if body.sql is None and not known:
+        raise HTTPException(404, f"there is no query named {name}")
+    if body.sql is not None and (statement_name(body.sql) or "").lower() != name.lower():
+        raise HTTPException(409, f"the text must begin CREATE QUERY {name}")
+    sql = body.sql or (known.sql if known and known.state == "running" and body.at_once else None)
+
+    def set_rule(base: Base, now_ms: int) -> tuple[Decision | None, NamedRule | None]:
+        decision, now = None, base.catalog.latest(name)
+        if sql and (body.sql or (now and (now.sql, now.state) == (sql, "running"))):
+            with base.alarms.expecting(rule):
+                decision = base.desk.submit(now_ms, sql, None, False, body.override_energy, body.at_once)
+            if not decision.admitted:
+                return decision, None
+        query, spelt = base.alarms.set_rule(now_ms, name, rule)
+        return decision, NamedRule(query=query, warning=decision and decision.warning, **vars(spelt))
+
+    decision, named = backend.change(set_rule, text(sql, is_to_run=True) if sql else None)
+    if decision:
+        admitted(request, decision)
+    assert named
+    _judge_newest_window(backend, named.query)
+    return named
+
+
+@router.delete("/alarm-rules/{name}", dependencies=[OPERATOR], responses=UNKNOWN | REFUSED)
+def remove_alarm_rule(request: Request, backend: Served, name: Name) -> NamedRule:
+    """Its open alarms are withdrawn. The query goes on."""
+    rule = next((each for each in list_alarm_rules(backend) if each.query.lower() == name.lower()), None)
+    if not rule:
+        raise HTTPException(404, f"{name} is not an alarm")
+    user, note = request.state.holder.user, "its rule was removed"
+    backend.change(lambda base, now_ms: base.alarms.remove_rule(Cause(now_ms, None, user, note), rule.query))
+    return rule
+
+
+def _xml(media_type: str) -> dict[int | str, dict[str, Any]]:
+    return {200: {"content": {media_type: {}}}}
+
+
+@router.get("/cap", response_class=Response, responses=_xml(cap.ATOM_TYPE) | NO_CALENDAR)
+def get_cap_feed(backend: Served) -> Response:
+    """An Atom feed of CAP 1.2 messages: the open alarms of queries, and those that have just ended."""
+    board, now_ms = _with_calendar(backend), backend.host.now_ms
+    numbers = [alarm.alarm for alarm in board.read(records.open_alarms)]
+    ended = board.read(records.endings, MOST_ENDED_IN_FEED, now_ms - ENDED_IN_FEED_MS)
+    alarms = [cap.messages_in(board.history(n)) for n in {*numbers, *(event.alarm.alarm for event in ended)}]
+    name, now = backend.host.deployment.settings.name, backend.results.time_of(now_ms)
+    assert now
+    feed = cap.feed(name, now, alarms, board.run_id, _is_real(backend))
+    return Response(cap.as_xml(feed), media_type=cap.ATOM_TYPE)
+
+
+@router.get("/cap/{number}", response_class=Response, responses=_xml(cap.CAP_TYPE) | UNKNOWN | NO_CALENDAR)
+def get_cap_message(backend: Served, number: Numbered) -> Response:
+    """That of one event."""
+    board = _with_calendar(backend)
+    for event in board.read(records.events_between, number - 1, number):
+        messages = cap.messages_in(each for each in board.history(event.alarm.alarm) if each.event <= number)
+        if messages and messages[-1].event == number:
+            alert = cap.alert(messages, board.run_id, _is_real(backend))
+            return Response(cap.as_xml(alert), media_type=cap.CAP_TYPE)
+    raise HTTPException(404, f"there is no CAP message {number}")
+
+
+def _act(request: Request, backend: Backend, change: Change, body: Action, for_ms: int = 0) -> list[Alarm]:
+    if not (user := request.state.holder.user or (body.user or "").strip()):
+        raise HTTPException(409, "this token is shared, so give your name as `user`")
+    alarms = backend.change(
+        lambda base, now_ms: base.alarms.act(
+            Cause(now_ms, None, user, body.note), change, body.alarms, for_ms
+        )
+    )
+    return [*map(Board(backend.results).alarm, alarms)]
+
+
+def _judge_newest_window(backend: Backend, name: str) -> None:
+    """Once the rule is in force, so that no report can slip between the two."""
+    archive = backend.archive
+    newest = (archive.newest(record.id) for record in archive.queries() if record.name == name)
+    if report := max(filter(None, newest), key=lambda each: (each.window_end, each.query_id), default=None):
+        rows = archive.rows(report, whole_window=True)
+        backend.change(lambda base, now_ms: base.alarms.catch_up(now_ms, report, rows))
+
+
+def _with_calendar(backend: Backend) -> Board:
+    if not backend.results.time_of(0):
+        raise HTTPException(409, "CAP needs real times, and this scenario has no origin")
+    return Board(backend.results)
+
+
+def _is_real(backend: Backend) -> bool:
+    try:
+        return not backend.host.emulator
+    except NoEmulator:
+        return True
