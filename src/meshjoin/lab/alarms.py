@@ -53,7 +53,9 @@ class AlarmTrial:
             rules = archive.read(records.rules)
             for name, rule, from_ms in rules:
                 reports = archive.reports(self._set_after[name], name, EVERYTHING)
-                seen = ((each, _places(archive, each, rule)) for each in reports if each.window_end >= from_ms)
+                seen = (
+                    (each, _places(archive, each, rule)) for each in reports if each.window_end >= from_ms
+                )
                 own = [event for event in events if event.alarm.rule == name]
                 problems += (f"alarms: {name}: {each}" for each in check(rule, seen, own))
         return problems + ["alarms: a rule was lost"] * (len(rules) < len(self._set_after))
@@ -90,23 +92,35 @@ def check(rule: Rule, reports: Iterable[tuple[Report, set[Place]]], events: Sequ
         for place in {*raised, *(new - in_alarm)}:
             run = [each for side in sides for each in takewhile(lambda w: not w.is_quiet(place), side)]  # noqa: B023
             in_a_row = sum(len([*takewhile(lambda w: place in w.places, side)]) for side in sides)  # noqa: B023
-            if place in in_alarm and (place not in new or sum(place in w.places for w in run) < rule.raise_after):
+            if place in in_alarm and (
+                place not in new or sum(place in w.places for w in run) < rule.raise_after
+            ):
                 wrong[place] = "was raised by too few matches"
             if in_a_row >= rule.raise_after and not any(place in each.told for each in run):
                 wrong[place] = "matched, and nobody was told"
         for place in cleared:
-            if place not in in_alarm or len(last) < rule.clear_after or any(_may_match(rule, w, place) for w in last):
+            if (
+                place not in in_alarm
+                or len(last) < rule.clear_after
+                or any(_may_match(rule, w, place) for w in last)
+            ):
                 wrong[place] = "was cleared without proof"
             for each in last:
                 each.cleared.add(place)
         in_alarm.difference_update(cleared)
-        if len(last) == rule.clear_after and all(a.report.query_id == b.report.query_id for a, b in pairwise(last)):
+        if len(last) == rule.clear_after and all(
+            a.report.query_id == b.report.query_id for a, b in pairwise(last)
+        ):
             wrong |= {place: "was not cleared" for place in in_alarm if all(w.is_quiet(place) for w in last)}
         if len(windows) >= rule.raise_after:
             matching = set.intersection(*(each.places for each in windows[-rule.raise_after :]))
             wrong |= dict.fromkeys(matching - in_alarm, "matches, and is not in alarm")
         yield from (f"at report {report.report}, the place {place} {what}" for place, what in wrong.items())
-    yield from (f"{places} {change} by no report" for (_, change), places in caused.items() if change in ("raised", "cleared"))
+    yield from (
+        f"{places} {change} by no report"
+        for (_, change), places in caused.items()
+        if change in ("raised", "cleared")
+    )
 
 
 def _may_match(rule: Rule, window: _Window, place: Place) -> bool:

@@ -29,7 +29,6 @@ from meshjoin.store.store import Report, Store
 from meshjoin.store.tables import ALARM_RULES
 
 
-
 class Alarms:
     def __init__(
         self, deployment: Deployment, store: Store, catalog: Catalog, key: bytes, now_ms: int
