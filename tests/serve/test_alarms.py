@@ -59,7 +59,9 @@ def changes(events):
 def test_a_query_that_is_matching_is_in_alarm_as_soon_as_it_is_made_one(flooded, client):
     client.set_alarm("FLOOD", place=["Gauge"], value="mm")
     [latest] = client.latest()
-    assert {each.place["gauge"] for each in client.alarms()} == {r["gauge"] for r in client.rows(latest.report)}
+    assert {each.place["gauge"] for each in client.alarms()} == {
+        r["gauge"] for r in client.rows(latest.report)
+    }
     client.remove_alarm("flood")
     assert not client.alarms() and {each.state for each in client.ended_alarms()} == {"withdrawn"}
 
@@ -96,10 +98,14 @@ def test_users_answer_under_their_own_names_and_only_the_owner_sets_receivers(me
     mesh.start_service()
     owner = mesh.client()
     first, second, *_ = (alarm.alarm for alarm in storm(mesh, owner))
-    duty, wall = (Client(mesh.access.url, owner.add_user(*u).token) for u in (("duty", "operator"), ("wall", "viewer")))
+    duty, wall = (
+        Client(mesh.access.url, owner.add_user(*u).token) for u in (("duty", "operator"), ("wall", "viewer"))
+    )
     assert duty.acknowledge(first, user="another", note="on my way")[0].acknowledged_by == "duty"
     assert owner.acknowledge(first, user="late")[0].acknowledged_by == "duty"
-    assert [(e.change, e.user, e.note) for e in wall.alarm_history(first)][1:] == [("acknowledged", "duty", "on my way")]
+    assert [(e.change, e.user, e.note) for e in wall.alarm_history(first)][1:] == [
+        ("acknowledged", "duty", "on my way")
+    ]
     with pytest.raises(Refused, match="give your name"):
         owner.acknowledge(second)
     with pytest.raises(Refused, match="no alarm 999999"):
@@ -108,7 +114,11 @@ def test_users_answer_under_their_own_names_and_only_the_owner_sets_receivers(me
         wall.shelve(second, for_s=60)
     assert len(wall.alarm_history(second)) == 1
     owner.set_receiver("hook", "webhook", hook.url)
-    for call in (lambda name: duty.set_receiver(name, "webhook", hook.url), duty.test_receiver, duty.remove_receiver):
+    for call in (
+        lambda name: duty.set_receiver(name, "webhook", hook.url),
+        duty.test_receiver,
+        duty.remove_receiver,
+    ):
         with pytest.raises(ApiError, match="only with the operator's token"):
             call("hook")
 
@@ -148,7 +158,10 @@ def test_no_answer_and_no_file_holds_a_receivers_secret(mesh, client, hook):
     eventually(lambda: client.receivers()[0].failure)
     answers = [mesh.http("GET", "/api/v1/receivers"), mesh.http("POST", "/api/v1/receivers/hook/test")]
     for body in [
-        *({"kind": kind, "url": "nonsense://hunter2"} for kind in ("webhook", "apprise", "mqtt", "alertmanager")),
+        *(
+            {"kind": kind, "url": "nonsense://hunter2"}
+            for kind in ("webhook", "apprise", "mqtt", "alertmanager")
+        ),
         {"kind": "pigeon", "url": hook.url},
         [hook.url],
     ]:
@@ -160,7 +173,9 @@ def test_no_answer_and_no_file_holds_a_receivers_secret(mesh, client, hook):
     assert "/receivers/hook" in (mesh.folder / "audit.jsonl").read_text()
 
 
-def test_a_storm_is_one_mail_in_which_names_stay_text_and_only_worse_news_cuts_the_wait_short(mesh, client, monkeypatch):
+def test_a_storm_is_one_mail_in_which_names_stay_text_and_only_worse_news_cuts_the_wait_short(
+    mesh, client, monkeypatch
+):
     monkeypatch.setattr(wording, "MOST_LINES", 2)
     with closing(Mailbox()) as mailbox:
         alarms = storm(mesh, client)
@@ -168,14 +183,18 @@ def test_a_storm_is_one_mail_in_which_names_stay_text_and_only_worse_news_cuts_t
         [mail] = eventually(lambda: mailbox.mails)
         assert mail["Subject"].startswith(f"{len(alarms)} raised. Raised: warning flood at =Llŷn <b>")
         assert not mail["Bcc"] and not re.search("^Bcc", mailbox.text, re.MULTILINE)
-        assert not any("<b>" in part.get_content() for part in mail.walk() if part.get_content_subtype() == "html")
+        assert not any(
+            "<b>" in part.get_content() for part in mail.walk() if part.get_content_subtype() == "html"
+        )
         assert "mm 25" in mailbox.text and f"and {len(alarms) - 2} more" in mailbox.text
 
         client.acknowledge(alarms[0].alarm, user="duty")
         client.set_alarm("worse", sql=flood("worse"), severity="severe", override_energy=True)
         mesh.advance(200)
         eventually(lambda: mailbox.mails[1:])
-        assert mailbox.mails[1]["Subject"].startswith("1 raised, 1 acknowledged. Raised: severe worse at basin")
+        assert mailbox.mails[1]["Subject"].startswith(
+            "1 raised, 1 acknowledged. Raised: severe worse at basin"
+        )
 
 
 def test_an_alertmanager_that_has_forgotten_is_told_again(mesh, client, tmp_path, monkeypatch):

@@ -168,7 +168,9 @@ def test_a_report_and_its_alarm_are_committed_together_or_not_at_all(monkeypatch
 def test_a_restart_neither_loses_nor_repeats_nor_clears_an_alarm():
     mesh = flooded(two_valleys(1_500))
     mesh.fault("partition", FAR_GAUGE, for_s=800)
-    mesh.run_to(750).base.alarms.act(Cause(now(mesh), user="duty"), Change.ACKNOWLEDGED, [alarms(mesh)[GAUGE].alarm])
+    mesh.run_to(750).base.alarms.act(
+        Cause(now(mesh), user="duty"), Change.ACKNOWLEDGED, [alarms(mesh)[GAUGE].alarm]
+    )
     assert [*alarms(mesh, "mesh.silent_node")] == [FAR_GAUGE]
     mesh.fault("crash", 0, for_s=20)
     assert alarms(mesh.run_to(1_100))[GAUGE].acknowledged_by == "duty"
