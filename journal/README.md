@@ -53,6 +53,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [seams](decisions/seams.md) | splitting the base's program |
 | [gateway](decisions/gateway.md), [service](decisions/service.md), [fleet](decisions/fleet.md) | a base that runs for ever, behind a gateway |
 | [serving](decisions/serving.md), [console](decisions/console.md) | the API and the console |
+| [alarms](decisions/alarms.md), [beginning-at-once](decisions/beginning-at-once.md) | what raises and clears an alarm, and how people are told; no waiting for a long window |
 | [replays](decisions/replays.md) | turning replays away when the nonce does not come from the clock |
 | [store](decisions/store.md), [commit-log](decisions/commit-log.md) | a store that grows all season; its second copy, and how either rebuilds the other |
 | [backup](decisions/backup.md), [migrations](decisions/migrations.md) | one checked file of a running base; versions for all that is stored |
