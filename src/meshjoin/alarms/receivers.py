@@ -15,6 +15,7 @@ from cryptography.fernet import Fernet
 
 from meshjoin.alarms import records
 from meshjoin.alarms.model import AlarmRefused, Choice
+from meshjoin.store.file import require_whole
 from meshjoin.store.store import Store
 from meshjoin.store.tables import state_of
 
@@ -33,6 +34,7 @@ class StoredReceiver(Choice):
 
 
 def stored_receivers(db: sqlite3.Connection) -> list[StoredReceiver]:
+    require_whole(db, "state")
     return [StoredReceiver.model_validate(each) for each in state_of(db, RECEIVERS) or ()]
 
 

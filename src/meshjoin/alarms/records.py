@@ -19,6 +19,7 @@ PAGE_EVENTS = 1_000
 
 def rules(db: sqlite3.Connection) -> list[tuple[str, Rule, int]]:
     """Each with its query's name, and the end of the first window that it judges."""
+    require_whole(db, "state")
     stored = state_of(db, ALARM_RULES) or ()
     return [(name, Rule.model_validate_json(rule), from_ms) for name, rule, from_ms in stored]
 

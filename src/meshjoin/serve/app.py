@@ -16,13 +16,13 @@ from meshjoin import __version__
 from meshjoin.alarms.model import AlarmRefused
 from meshjoin.base.catalog import NoSuchQuery
 from meshjoin.serve.backend import Backend
-from meshjoin.serve.guard import Guard, problem
+from meshjoin.serve.guard import problem
 from meshjoin.serve.host import NoEmulator
-from meshjoin.serve.logs import Audit
 from meshjoin.serve.metrics import Metrics
-from meshjoin.serve.routes import alarms, emulator, mesh, past, queries, receivers, reports, tables
+from meshjoin.serve.routes import alarms, emulator, mesh, past, queries, receivers, reports, tables, users
 from meshjoin.serve.routes.needs import ANY_TOKEN, problems
 from meshjoin.serve.schemas import Health
+from meshjoin.serve.users import AccessWithUsers
 from meshjoin.store.errors import StoreError, UncertainCommit, UnreadableStore
 
 CONSOLE = Path(__file__).parent / "console"
@@ -38,7 +38,8 @@ ANY_PROBLEM = NO_TOKEN | problems(
 )
 
 
-def build_app(backend: Backend, metrics: Metrics, audit: Audit) -> FastAPI:
+def build_app(backend: Backend, metrics: Metrics) -> FastAPI:
+    """It needs a `Guard` or an `Auditor` before it, which finds who has sent each request."""
     app = FastAPI(
         title="meshjoin",
         version=__version__,
@@ -50,6 +51,8 @@ def build_app(backend: Backend, metrics: Metrics, audit: Audit) -> FastAPI:
     app.state.backend = backend
     for subject in (queries, tables, reports, past, alarms, receivers, mesh, emulator):
         app.include_router(subject.router, prefix="/api/v1", dependencies=[ANY_TOKEN], responses=ANY_PROBLEM)
+    if isinstance(backend.access, AccessWithUsers):
+        app.include_router(users.router, prefix="/api/v1", responses=ANY_PROBLEM)
     app.include_router(_operations(backend, metrics))
     app.include_router(_console())
     for kind in (
@@ -62,7 +65,6 @@ def build_app(backend: Backend, metrics: Metrics, audit: Audit) -> FastAPI:
         Exception,
     ):
         app.add_exception_handler(kind, _explain_failure)
-    app.add_middleware(Guard, backend.access, audit, backend.has_ended)
     return app
 
 

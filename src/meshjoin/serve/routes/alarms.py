@@ -108,7 +108,7 @@ def set_alarm_rule(request: Request, backend: Served, name: Name, body: NewRule)
         query, spelt = base.alarms.set_rule(now_ms, name, rule)
         return decision, NamedRule(query=query, warning=decision and decision.warning, **vars(spelt))
 
-    decision, named = backend.change(set_rule, text(sql, is_to_run=True) if sql else None)
+    decision, named = backend.change(set_rule, text(sql) if sql else None)
     if decision:
         admitted(request, decision)
     assert named
