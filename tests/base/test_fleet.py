@@ -6,6 +6,7 @@ import duckdb
 import pyarrow as pa
 import pytest
 
+from meshjoin.alarms.records import open_alarms
 from meshjoin.base.catalog.fleet import FLEET, with_changes
 from meshjoin.base.evidence.heirs import Heirs
 from meshjoin.base.evidence.rounds import Coverage
@@ -128,6 +129,7 @@ def test_each_window_is_of_the_fleet_that_there_was_for_it(strategy, queries, is
         rows = [tuple(v for k, v in row.items() if k != "provisional") for row in table.to_pylist()]
         assert report.status == "complete" and report.reported_at - report.window_end <= 60_000, report
         assert sorted(rows) == truth(mesh, report, list(filter(None, fleet.values()))), report
+    assert not mesh.base.base.store.read(open_alarms)
     assert 4 not in [node["node"] for node in mesh.base.base.desk.status(1_800_000)["nodes"]]
 
 

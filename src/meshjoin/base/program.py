@@ -7,6 +7,7 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
+from meshjoin.base.alarms.keeper import Alarms
 from meshjoin.base.catalog import Catalog, Decision, Orders
 from meshjoin.base.catalog.fleet import with_changes
 from meshjoin.base.checkpoint import Checkpoint
@@ -59,14 +60,17 @@ class Base:
         self.store = Store(store_path, durable, now_ms, key, given_out, leg, deployment.settings.time_of)
         self.deployment, self._strategy, self._durable = deployment, strategy, durable
         self._connect: Connect = connect
+        self._key = key
         self._build(now_ms)
 
     def rebuild(self, now_ms: int) -> None:
         """For the fleet that the store now holds, since every part has arrays of its size. The store and the
         gateway stay. If this raises, the base is of no more use."""
         warnings, frames_before = self.desk.host_warnings, self._checkpoint.frames_before
+        gateways = self.alarms.gateways
         self._close_parts()
         self._build(now_ms)
+        self.alarms.gateways = gateways
         self.desk.host_warnings, self._checkpoint.frames_before = warnings, frames_before
 
     def _build(self, now_ms: int) -> None:
@@ -77,7 +81,8 @@ class Base:
         self.workload = workload = Workload(deployment)
         self.catalog = Catalog(deployment, store)
         self._workers: Workers = OnThreads() if durable else AtOnce()
-        self._publisher = publisher = Publisher(store, self.catalog, self._workers)
+        self.alarms = Alarms(deployment, store, self.catalog, self._key, now_ms)
+        self._publisher = publisher = Publisher(store, self.catalog, self._workers, self.alarms)
         self.windows = Windows(workload, store, self.catalog, publisher, now_ms)
         self.windows.dossier.bequeath(Heirs(self.catalog.owing if deployment.changed_fleet else ()))
         subscriptions = Subscriptions(self.windows.dossier.ledger.anything, is_first_life=now_ms == 0)
@@ -96,6 +101,7 @@ class Base:
         explainer = InAnotherProcess(deployment) if durable else InThisProcess(workload)
         has_survey = bool(store.state("hellos") and store.state("parents"))
         self.desk = Desk(workload, self.catalog, Strategy(strategy), knowledge, explainer, has_survey)
+        self.desk.watcher = self.alarms
         self.orders = Orders(self.desk, self.desk.begin_planning, settings.duration_ms if durable else 0)
         intake = Intake(deployment, self.windows.dossier, subscriptions)
         self.past = Questions(
@@ -107,6 +113,7 @@ class Base:
             self.desk.enforces_season,
             self._workers,
         )
+        self.desk.fetch_objections = self.past.objections_to_fetching
         self._inbox = inbox = Inbox(
             deployment, workload.station_of, intake, subscriptions, self.past, controller, monitor,
             repair.roll_call, round_, self.batteries, repair.downlink, repair.rechecks,
@@ -114,7 +121,7 @@ class Base:
         replanning = Replanning(
             round_, controller, knowledge, repair, inbox, radio, now_ms < timing.surveyed_ms
         )
-        self._checkpoint = Checkpoint(store, knowledge, inbox, radio)
+        self._checkpoint = Checkpoint(store, knowledge, inbox, radio, self.alarms)
         self._cycle = Cycle(
             settings, round_, radio, controller, replanning, monitor, self.batteries, repair, intake,
             self.windows, self.past, self.desk, self._checkpoint,
@@ -163,7 +170,12 @@ class Base:
 
     def restore(self, now_ms: int, *copy: Any) -> None:
         """Takes the fields of a `CatalogCopy`."""
-        self.orders.restore(now_ms, CatalogCopy(*copy), self.past.load)
+
+        def load() -> None:
+            self.past.load()
+            self.alarms.load()
+
+        self.orders.restore(now_ms, CatalogCopy(*copy), load)
 
     def scrub(self) -> None:
         self.store.scrub()

@@ -13,6 +13,7 @@ import typer
 
 from meshjoin import __version__, compiled
 from meshjoin.cli import (
+    alarm,
     backup,
     bench,
     compile,
@@ -20,6 +21,7 @@ from meshjoin.cli import (
     fault,
     fleet,
     query,
+    receiver,
     review,
     run,
     scenario,
@@ -55,6 +57,8 @@ app.command()(service.emulate)
 app.command()(run.run)
 app.command()(run.simulate)
 app.add_typer(query.app, name="query")
+app.add_typer(alarm.app, name="alarm")
+app.add_typer(receiver.app, name="receiver")
 app.add_typer(table.app, name="table")
 app.add_typer(fleet.app, name="fleet")
 app.add_typer(user.app, name="user")

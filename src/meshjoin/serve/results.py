@@ -4,7 +4,7 @@ Everything here is read from the base's store and never from its memory. So read
 round, and gives the same answer after a restart. A report never changes, so it is safe to cache.
 """
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from functools import lru_cache
 
 import pyarrow as pa
@@ -28,6 +28,7 @@ class Results:
     def __init__(self, archive: Archive, deployment: Deployment, origin: Origin | None, run_id: str) -> None:
         self.archive, self.origin, self.run_id = archive, origin, run_id
         self.time_of = origin.time_of if origin else deployment.settings.time_of
+        self.present: Callable[[], Deployment] = lambda: deployment
         self._encoded: dict[int, str] = {}
         self.matches = lru_cache(CACHED_QUERIES)(self._find_matches)
         self._version = lru_cache(CACHED_REPORTS)(lambda query_id: version_of(archive.query(query_id).sql))
@@ -81,11 +82,11 @@ class Results:
         """A column of nodes may also hold NULL, or whatever a subquery has given that name."""
         return value in self.archive.answerer(query_id).deployment.index_of
 
-    def position(self, node: int, query_id: int) -> tuple[float, float]:
+    def position(self, node: int, query_id: int | None = None) -> tuple[float, float]:
         """East, then north: in degrees if the scenario has an origin, and otherwise in metres.
 
-        It is where the node stood in that text's fleet."""
-        fleet = self.archive.answerer(query_id).deployment
+        It is where the node stood in that text's fleet, or else where it stands now."""
+        fleet = self.present() if query_id is None else self.archive.answerer(query_id).deployment
         station = fleet.stations[fleet.index_of[node]]
         if self.origin is None:
             return station.x, station.y
