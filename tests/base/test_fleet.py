@@ -187,7 +187,7 @@ def test_a_gauge_that_is_installed_in_mid_window_and_then_carried_elsewhere_leav
     change(mesh, lambda fleet: fleet.move(7, (-180, 0)))
     counts = rows_by_end(mesh.run_to(1_230), "taken")
     assert counts == {600: [0], 720: [0], 840: [24], 960: [36], 1_080: [36], 1_200: [36]}
-    assert mesh.base.base.controller.parent[7] == 0
+    assert mesh.base.base.controller.parent[-1] == 0
 
 
 def test_a_question_is_about_the_fleet_of_its_time():
@@ -246,7 +246,7 @@ def test_nodes_join_a_table_that_they_were_not_made_for_and_a_wider_one_changes_
     change(mesh, add_tables)
     assert mesh.base.submit(400_000, TOTAL).admitted
     totals, after = rows_by_end(mesh.run_to(680), "total"), rows_by_end(mesh, "pairs")
-    assert totals == {570: [9], 600: [9], 630: [9], 660: [9]} and mesh.node(3).collection.plan.nodes == [3, 4]
+    assert totals == {570: [9], 600: [9], 630: [9], 660: [9]} and mesh.node(3)._source._plan.nodes == [3, 4]
     assert (
         any(before.values())
         and {end_s: after[end_s] for end_s in before} == before
