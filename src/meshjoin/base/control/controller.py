@@ -36,6 +36,7 @@ class MeshState(NamedTuple):
     is_alive: np.ndarray
     spent_mj: np.ndarray
     is_harsh: bool = False
+    roots: tuple[int, ...] = ()
 
 
 class Controller:
@@ -58,6 +59,7 @@ class Controller:
         self.editions: dict[int, Edition] = {}  # by checksum, the present one last
         self._workload, self._store, self._catalog, self._runner = workload, store, catalog, runner
         self._settings = workload.deployment.settings
+        self._retired = frozenset(i for i, each in enumerate(workload.deployment.stations) if each.is_absent)
         self.is_planning = False
         self._planned_for: list[int] | None = None
         self._ready: Plan | None = None
@@ -171,7 +173,7 @@ class Controller:
             queries=self.queries,
             effort=effort,
             quality=mesh.quality,
-            shunned=frozenset(np.flatnonzero(~mesh.is_alive).tolist()),
+            shunned=frozenset(np.flatnonzero(~mesh.is_alive).tolist()) | self._retired,
             spent_mj=mesh.spent_mj,
             observed=statistics.observed(end_ms, self.round_ms),
             outlook=deepcopy(statistics.outlook),
@@ -180,6 +182,7 @@ class Controller:
             parent=self.reconciler.parent,
             bands=list(self.reconciler.bands),
             is_harsh=mesh.is_harsh,
+            roots=mesh.roots,
             staying=in_mid_pane(self.plan.placed if self.plan else {}, end_ms),
         )
 

@@ -19,6 +19,7 @@ import numpy as np
 import pyarrow as pa
 
 from meshjoin.base.catalog import Catalog, Decision, Entry, base_objections, decide
+from meshjoin.base.catalog.budget import Overrun
 from meshjoin.base.evidence.dossier import Dossier
 from meshjoin.base.evidence.intake import Intake
 from meshjoin.base.health.batteries import Batteries
@@ -108,7 +109,7 @@ class Questions:
 
     def load(self) -> None:
         """Takes up the unfinished questions that the store holds."""
-        self._unfinished = [_loaded(record) for record in self._store.questions(unfinished=True)]
+        self._unfinished = [question_of(record) for record in self._store.questions(unfinished=True)]
         self._work: _Work | None = None  # on the first of them
 
     def preview(
@@ -118,7 +119,9 @@ class Questions:
         if problem := _problem_with_span(asked, now_ms):
             return Decision(NAME, False, problem), None
         try:
-            entry = self._catalog.candidate(_as_query(asked, self._catalog.tables_version))
+            entry = self._catalog.candidate(
+                _as_query(asked, self._catalog.tables_version), end_ms=asked.to_ms
+            )
             objections = base_objections(entry, [])
         except QueryError as error:
             return Decision(NAME, False, str(_placed_in(asked.sql, error))), None
@@ -131,6 +134,20 @@ class Questions:
                 NAME, False, f"{MOST_UNFINISHED} questions are waiting: cancel one, or wait"
             ), cost
         return decide(NAME, objections, self._enforces_season, override_energy), cost
+
+    def objections_to_fetching(self, entry: Entry) -> list[Overrun]:
+        """The part of a query's first window that has passed is priced as a question would be."""
+        now_ms, deployment = entry.record.submitted_ms, entry.deployment
+        if (span_ms := now_ms - entry.next_start_ms) <= 0:
+            return []
+        _, joules = estimate(
+            entry, span_ms, np.full(len(deployment.stations), span_ms), self._topology.mesh, now_ms
+        )
+        promised_j = sum(question.cost.hottest_j for question in self._unfinished)
+        found = energy_objections(deployment, self._batteries, joules, promised_j, now_ms)
+        return [
+            Overrun(budget, f"{why}. That is to read its first window from the logs") for budget, why in found
+        ]
 
     def ask(self, now_ms: int, asked: Asked, override_energy: bool = False) -> Question | Decision:
         """The question, or its refusal. Raises StoreError.
@@ -160,11 +177,11 @@ class Questions:
         if question := next((each for each in self._unfinished if each.id == question_id), None):
             return question
         record = self._store.question(question_id)
-        return _loaded(record) if record else None
+        return question_of(record) if record else None
 
     def recent(self) -> list[Question]:
         """Oldest first."""
-        ended = map(_loaded, self._store.questions(unfinished=False))
+        ended = map(question_of, self._store.questions(unfinished=False))
         return sorted([*ended, *self._unfinished], key=lambda question: question.id)
 
     def take(self, station: int, fact: Logged | Bounded | Hole) -> bool:
@@ -254,7 +271,7 @@ class Questions:
 
     def _entry(self, asked: Asked, tables_version: int) -> Entry:
         """One that the catalog does not hold. Raises QueryError."""
-        return self._catalog.draft(_as_query(asked, tables_version))
+        return self._catalog.draft(_as_query(asked, tables_version), asked.to_ms)
 
 
 def _as_query(asked: Asked, tables_version: int) -> QueryRecord:
@@ -279,7 +296,7 @@ def _placed_in(select: str, error: QueryError) -> QueryError:
     return QueryError("a question is one whole SELECT, with no window", len(lines), len(lines[-1]) + 1)
 
 
-def _loaded(record: dict[str, Any]) -> Question:
+def question_of(record: dict[str, Any]) -> Question:
     question = Question(**record)
     missing = [(node, cause) for node, cause in question.missing]
     asked, cost, gaps = Asked(**record["asked"]), Cost(*record["cost"]), list(map(Gap._make, question.gaps))
