@@ -18,7 +18,7 @@ from fastapi import HTTPException
 from meshjoin.base.catalog.queries import first_start_ms
 from meshjoin.base.desk import Planning, Prices, Unfinished, Unpriced
 from meshjoin.base.program import Base
-from meshjoin.base.results.archive import Archive
+from meshjoin.base.results.archive import PAGE_REPORTS, Archive
 from meshjoin.query.sql.statement import read_windows
 from meshjoin.query.statements import version_of
 from meshjoin.query.windowing import Windowing
@@ -45,7 +45,7 @@ Ask = Callable[..., Future[Any]]
 
 FOLLOW_EVERY_S = 0.1
 STATUS_KEPT_S = 1.0
-PLAN_KEPT_S = 10.0
+PLAN_KEPT_S, PLAN_AHEAD_S = 10.0, 10.0
 PLAN_REST = 9  # explaining takes seconds on a large mesh, so it may have a tenth of a core
 MOST_RECENT = 64
 STALLED_AFTER_S = 30.0
@@ -115,6 +115,7 @@ class Backend:
         self._previewing, self._judging, self._reloading = (threading.Lock() for _ in range(3))
         self._rested_s, self._glanced = 0.0, set[str]()
         self.viewers = asyncio.Semaphore(VIEWERS_AT_ONCE)
+        self.changes = 0  # that it has been told of
         self._clock = host.now_ms, time.monotonic()
         self.damage: UnreadableStore | None = None
         """That a request has found. It ends the service, and so the base, as any that the base finds does."""
@@ -128,14 +129,30 @@ class Backend:
             if self.host.now_ms != self._clock[0]:
                 self._clock = self.host.now_ms, time.monotonic()
 
+    def plan_ahead(self, stop: threading.Event) -> None:
+        """Rows are read by their query's plan. To make forty of those as a storm begins takes seconds."""
+        while not stop.wait(PLAN_AHEAD_S):
+            for query in self.queries():
+                if query.state == "running":
+                    self.archive.answerer(query.query_id)
+
     def note_change(self) -> None:
         """Another process has changed the store. Whoever asks here from now on sees that."""
         self.tally.catch_up()
         self._queries.forget()
         self._matches.forget()
+        self.changes += 1
         if isinstance(self.access, AccessWithUsers):
             with self._reloading:
                 self.access.load_users(self.archive.state, self.host.store_path.parent)
+
+    def reports(self, after: int, query: str, limit: int) -> list[Report]:
+        """From memory, for a client that is keeping up."""
+        self.tally.catch_up()
+        last, held = self.tally.last_report, self.tally.following(after, PAGE_REPORTS)
+        if (held[-1].report if held else after) != last:
+            return self.archive.reports(after, query or None, limit)
+        return [report for report in held if query.lower() in ("", report.query.lower())][:limit]
 
     def note_reader(self, query: str, after: int, reader: Reader) -> None:
         """A client has asked for the reports that follow, and so has said that it is past the rest."""

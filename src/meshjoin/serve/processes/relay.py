@@ -10,19 +10,22 @@ import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import Future
+from dataclasses import dataclass
+from math import inf
 from typing import NamedTuple
 
 from starlette.requests import Request
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from meshjoin.serve.access import Role
-from meshjoin.serve.backend import VIEWERS_AT_ONCE
+from meshjoin.serve.backend import VIEWERS_AT_ONCE, Backend
 from meshjoin.serve.guard import READING_METHODS, replaying
 from meshjoin.serve.host import NeedsTheBase
 from meshjoin.serve.logs import log_failure
 from meshjoin.serve.processes.line import HungUp
 
-SHARED_PATHS = ("/api/v1/status", "/api/v1/emulator")  # every console polls them, and all get the same
+SHARED_PATHS = {f"/api/v1/{name}" for name in ("status", "emulator", "queries", "matches", "deployment")}
+"""Every console asks for these, and all get the same."""
 SHARED_S, SHARED_WHILE_BUSY_S = 0.25, 5.0
 SPACING_S, BURST = 0.025, 40  # of the requests of one role that the base's process begins
 
@@ -43,14 +46,21 @@ NO_ANSWER = Answer(502, [], b"")  # as from a proxy, since a change may or may n
 HAS_GONE = Answer(408, [], b"")
 
 
+@dataclass
+class _Shared:
+    changes: int
+    answer: Answer = NO_ANSWER
+    made_s: float = -inf
+    renewal: asyncio.Task[Answer] | None = None
+
+
 class Relay:
     """In an API process, behind the guard."""
 
-    def __init__(self, app: ASGIApp, pass_on: Callable[[Passed], Future[Answer]]) -> None:
-        self._app, self._pass_on = app, pass_on
+    def __init__(self, app: ASGIApp, pass_on: Callable[[Passed], Future[Answer]], backend: Backend) -> None:
+        self._app, self._pass_on, self._backend = app, pass_on, backend
         self._turns = {role: asyncio.Semaphore(VIEWERS_AT_ONCE) for role in (*Role, None)}
-        self._shared: dict[str, tuple[float, Answer]] = {}
-        self._renewing: dict[str, asyncio.Task[Answer]] = {}
+        self._shared: dict[str, _Shared] = {}
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         request = Request(scope, receive)
@@ -64,7 +74,7 @@ class Relay:
         elif scope["refusal"]:
             return await scope["refusal"](scope, receive, send)
         elif passed.role and request.method == "GET" and scope["path"] in SHARED_PATHS:
-            answer = await self._share(passed)
+            answer = await self._share(scope, passed)
         else:
             try:
                 return await self._app(scope, replaying(passed.body, receive), send)
@@ -80,26 +90,29 @@ class Relay:
         except HungUp:
             return NO_ANSWER
 
-    async def _share(self, passed: Passed) -> Answer:
-        """One client waits for the base, and meanwhile the others get what it said last."""
-        path = passed.scope["path"]
-        kept_s = SHARED_WHILE_BUSY_S if path in self._renewing else SHARED_S
-        if path in self._shared and time.monotonic() < self._shared[path][0] + kept_s:
-            return self._shared[path][1]
+    async def _share(self, scope: Scope, passed: Passed) -> Answer:
+        """One client waits for a new answer. Meanwhile others get the last, unless a change came since."""
+        shared = self._shared.get(scope["path"])
+        if not shared or shared.changes != self._backend.changes:
+            shared = self._shared[scope["path"]] = _Shared(self._backend.changes)
+        if time.monotonic() < shared.made_s + (SHARED_WHILE_BUSY_S if shared.renewal else SHARED_S):
+            return shared.answer
 
         async def renew() -> Answer:
             try:
-                if (answer := await self._ask(passed)).status == 200:
-                    self._shared[path] = time.monotonic(), answer
-                return answer
+                answer = await _answer_of(self._app, scope, passed.body)
+            except NeedsTheBase:
+                answer = await self._ask(passed)
             finally:
-                del self._renewing[path]
+                shared.renewal = None
+            if answer.status == 200:
+                shared.made_s, shared.answer = time.monotonic(), answer
+            return answer
 
-        if path not in self._renewing:
-            self._renewing[path] = asyncio.create_task(renew())
-            return await asyncio.shield(self._renewing[path])
-        answer = await asyncio.shield(self._renewing[path])
-        return await self._ask(passed) if answer.status == 401 else answer  # that was for another's token
+        is_own = shared.renewal is None
+        shared.renewal = shared.renewal or asyncio.create_task(renew())
+        answer = await asyncio.shield(shared.renewal)
+        return await self._ask(passed) if answer.status == 401 and not is_own else answer
 
 
 class Reception:
@@ -122,18 +135,26 @@ class Reception:
         return asyncio.run_coroutine_threadsafe(self._answer(passed), self._events)
 
     async def _answer(self, passed: Passed) -> Answer:
-        now_s, sent = time.monotonic(), list[Message]()
+        now_s = time.monotonic()
         self._turns_s[passed.role] = max(self._turns_s[passed.role], now_s - BURST * SPACING_S) + SPACING_S
         await asyncio.sleep(self._turns_s[passed.role] - now_s)
-
-        async def send(message: Message) -> None:
-            sent.append(message)
-
-        try:
-            await self._app(passed.scope, replaying(passed.body, asyncio.Future), send)
-        except Exception:  # the framework has answered 500
-            log_failure("request failed")
+        answer = await _answer_of(self._app, passed.scope, passed.body)
         if passed.scope["method"] not in READING_METHODS:
             await asyncio.to_thread(self._announce_change)
-        start, *pieces = sent
-        return Answer(start["status"], start["headers"], b"".join(each.get("body", b"") for each in pieces))
+        return answer
+
+
+async def _answer_of(app: ASGIApp, scope: Scope, body: bytes) -> Answer:
+    sent: list[Message] = []
+
+    async def send(message: Message) -> None:
+        sent.append(message)
+
+    try:
+        await app(scope, replaying(body, asyncio.Future), send)
+    except Exception:
+        if not sent:  # or else the framework has answered 500
+            raise
+        log_failure("request failed")
+    start, *pieces = sent
+    return Answer(start["status"], start["headers"], b"".join(each.get("body", b"") for each in pieces))

@@ -66,9 +66,9 @@ class _Host:
 
 
 def work(
-    pipe: Connection, listeners: Sequence[socket.socket], settle: Callable[[], None] = lambda: None
+    pipe: Connection, listeners: Sequence[socket.socket], settle: Callable[[], None] | None = None
 ) -> None:
-    """Until the base's process says stop, or has gone. `settle` is called once all is ready to serve."""
+    """Until the base's process says stop, or has gone. Only a real process has to `settle`."""
     host, stop = _Host(), threading.Event()
 
     def hear(news: News) -> Future[None] | None:
@@ -106,17 +106,19 @@ def _serve(
     line: Line,
     listeners: Sequence[socket.socket],
     stop: threading.Event,
-    settle: Callable[[], None],
+    settle: Callable[[], None] | None,
 ) -> None:
     host.store_path, access, origin, make_tls = line.ask("setup").result()
     log_to(host.store_path.parent)
     store = Borrowed(host.store_path, lambda *seen: line.ask("vouch", *seen).result())
     host.backend = backend = Backend(host, access, origin, store, lambda: host.is_unwritable, line.ask)
     app = build_app(backend, Metrics(backend, None))
-    app.add_middleware(Relay, lambda passed: line.ask("request", passed))
+    app.add_middleware(Relay, lambda passed: line.ask("request", passed), backend)
     app.add_middleware(Guard, access)
     server = Server(app, access, stop, make_tls and Https(listeners[1], make_tls))
     line.ask("ready").result()  # from now on, no change is confirmed before this process has heard of it
     backend.note_change()
-    settle()
+    if settle:
+        settle()
+        in_a_thread(lambda: backend.plan_ahead(stop))
     run_together(stop, lambda: server.run([listeners[0]]), lambda: backend.follow(stop))

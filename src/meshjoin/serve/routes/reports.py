@@ -81,7 +81,7 @@ def list_reports(
 ) -> Response:
     """In order of publication. For the next page, pass the last `report` as `after`."""
     backend.note_reader(query, after, reader)
-    if page := backend.archive.reports(after, query or None, limit):
+    if page := backend.reports(after, query, limit):
         backend.ask("sent", query, page[-1].report, reader)
     return _listed(backend, page)
 
