@@ -26,6 +26,7 @@ from meshjoin.base.replanning import Replanning
 from meshjoin.base.results.publisher import Publisher
 from meshjoin.base.results.windows import Windows
 from meshjoin.base.results.workers import AtOnce, OnThreads, Workers
+from meshjoin.base.retention import Retention
 from meshjoin.base.round import Round
 from meshjoin.deployment import Deployment
 from meshjoin.gateway.interface import Arrival, Connect
@@ -87,6 +88,7 @@ class Base:
             self.desk.enforces_season,
             self._workers,
         )
+        self.retention = Retention(deployment, store, self.windows, self.past)
         self._inbox = inbox = Inbox(
             deployment, workload.station_of, intake, subscriptions, self.past, controller, monitor,
             repair.roll_call, round_, self.batteries, repair.downlink, repair.rechecks,

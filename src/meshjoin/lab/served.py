@@ -10,7 +10,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
-from typing import NoReturn, TypeVar
+from typing import Any, NoReturn, TypeVar
 
 import httpx
 
@@ -70,11 +70,12 @@ class ServedSimulation:
             return httpx.get(f"{self.access.url}/healthz", trust_env=False, timeout=START_S).is_success
         return False
 
-    def start_service(self) -> None:
+    def start_service(self, **options: Any) -> None:
         self._stop = threading.Event()
         self._service = threading.Thread(
             target=serve,
             args=[self, self.access, self._origin, self._broker, self._stop, None, self._processes],
+            kwargs=options,
         )
         self._service.start()
         give_up_s = time.monotonic() + START_S

@@ -22,7 +22,7 @@ from meshjoin.serve.routes import emulator, mesh, past, queries, reports, tables
 from meshjoin.serve.routes.needs import ANY_TOKEN, problems
 from meshjoin.serve.schemas import Health
 from meshjoin.serve.users import AccessWithUsers
-from meshjoin.store.errors import StoreError, UncertainCommit, UnreadableStore
+from meshjoin.store.errors import Removed, StoreError, UncertainCommit, UnreadableStore
 
 CONSOLE = Path(__file__).parent / "console"
 MOST_COMPLAINTS = 5
@@ -54,7 +54,15 @@ def build_app(backend: Backend, metrics: Metrics) -> FastAPI:
         app.include_router(users.router, prefix="/api/v1", responses=ANY_PROBLEM)
     app.include_router(_operations(backend, metrics))
     app.include_router(_console())
-    for kind in (HTTPException, RequestValidationError, NoSuchQuery, NoEmulator, StoreError, Exception):
+    for kind in (
+        HTTPException,
+        RequestValidationError,
+        NoSuchQuery,
+        NoEmulator,
+        Removed,
+        StoreError,
+        Exception,
+    ):
         app.add_exception_handler(kind, _explain_failure)
     return app
 
@@ -110,6 +118,8 @@ async def _explain_failure(request: Request, error: Exception) -> Response:
         return problem(422, "; ".join(complaints))
     if isinstance(error, NoEmulator):
         return problem(404, str(error))
+    if isinstance(error, Removed):
+        return problem(410, str(error))
     if isinstance(error, NoSuchQuery):  # another operator got there first
         return problem(409, str(error))
     if isinstance(error, UnreadableStore):

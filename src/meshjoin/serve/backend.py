@@ -336,6 +336,6 @@ def _status_of(base: Base, now_ms: int) -> dict[str, Any]:
         "incomplete_windows": base.windows.incomplete_windows,
         "rejected_frames": rejected,
         "repeated_frames": repeated,
-        "warnings": [*stopped, *status["warnings"]],
+        "warnings": [*stopped, *status["warnings"], *base.retention.warnings],
         "notices": [notice._asdict() for notice in store.notices()],
     }

@@ -24,7 +24,7 @@ from pydantic import TypeAdapter
 from meshjoin.query.statements import NAME, version_of
 from meshjoin.serve import schemas
 from meshjoin.serve.access import Access, Role
-from meshjoin.serve.errors import ApiError, Failed, NotFound, Refused, Superseded, Unreachable
+from meshjoin.serve.errors import ApiError, Failed, Gone, NotFound, Refused, Superseded, Unreachable
 from meshjoin.serve.questions import Answer, Asking, Question, QuestionPreview
 from meshjoin.serve.signing import Proving
 from meshjoin.serve.values import from_json
@@ -40,6 +40,7 @@ PATIENCE_S = 120.0
 ERRORS: dict[int, type[ApiError]] = {
     404: NotFound,
     409: Refused,
+    410: Gone,
     412: Superseded,
     500: Failed,
     503: Failed,

@@ -26,3 +26,7 @@ class Unreachable(ApiError):
 
 class Superseded(Refused):
     """The text that was to be replaced is no longer the query's."""
+
+
+class Gone(NotFound):
+    """It was older than the base keeps, and has been removed."""

@@ -5,9 +5,10 @@ import logging
 import os
 import sys
 import threading
+from collections.abc import Iterator
 from contextlib import suppress
-from datetime import UTC, datetime
-from itertools import pairwise
+from datetime import UTC, datetime, timedelta
+from itertools import dropwhile, pairwise
 from logging.handlers import WatchedFileHandler
 from pathlib import Path
 
@@ -50,7 +51,7 @@ def log_to(run_folder: Path) -> None:
 
 
 class Audit:
-    """Never rotated, and on the disk before `record` returns."""
+    """A line is on the disk before `record` returns."""
 
     def __init__(self, run_folder: Path) -> None:
         self._path = run_folder / AUDIT_NAME
@@ -70,6 +71,18 @@ class Audit:
                 return True
             file.truncate(size_bytes)
         return False
+
+    def remove_before(self, time: datetime) -> None:
+        """Once a day's worth of lines is that old, and if there is room to copy the rest."""
+
+        def is_older(line: bytes, time: datetime) -> bool:
+            return line < _line(time=time.isoformat()).encode()
+
+        with self._lock, suppress(OSError), self._path.open("rb") as file:
+            if (first := file.readline()) and is_older(first, time - timedelta(days=1)):
+                mode = os.fstat(file.fileno()).st_mode & 0o777
+                kept: Iterator[bytes] = dropwhile(lambda line: is_older(line, time), file)
+                disk.put(self._path, b"".join(kept), mode=mode)
 
 
 class _LogFile(WatchedFileHandler):

@@ -38,7 +38,9 @@ class Metrics(Collector):
         self._backend.tally.catch_up()  # so that no window is older than what was just said of the mesh
         yield from self._of_results()
         free_bytes = shutil.disk_usage(self._backend.host.store_path).free
-        yield _gauge("store_bytes", "The base's store, which only grows.", self._backend.archive.size_bytes())
+        yield _gauge(
+            "store_bytes", "The base's store, which never shrinks.", self._backend.archive.size_bytes()
+        )
         yield _gauge("disk_free_bytes", "What is left on the store's disk.", free_bytes)
         if publisher := self._publisher:
             backlog = publisher.backlog

@@ -80,6 +80,10 @@ class Publisher:
     def backlog(self) -> int:
         return self._results.archive.count_after(self.acknowledged)
 
+    def unsent_ms(self) -> int | None:
+        """When the first report that the broker lacks was published."""
+        return next((r.reported_at for r in self._results.archive.kept_reports(self.acknowledged, 1)), None)
+
     def finish(self, stop: threading.Event) -> None:
         """Runs until all is sent, `stop` is set, or the broker has taken nothing for LAST_WAIT_S."""
         running = threading.Thread(target=self.run, args=[stop], daemon=True)
@@ -96,7 +100,7 @@ class Publisher:
         self._client.connect_async(self._broker.host, self._broker.port, KEEP_ALIVE_S)
         self._client.loop_start()
         while not stop.is_set():
-            batch = self._results.archive.reports(self.acknowledged, limit=BATCH_REPORTS)
+            batch = self._results.archive.kept_reports(self.acknowledged, BATCH_REPORTS)
             if not (batch and self.connected):
                 stop.wait(POLL_S)
             else:

@@ -92,6 +92,7 @@ class Results:
 
     def _stored(self, number: int) -> store.Report:
         report = self.archive.report(number)
+        self.archive.require_kept(number)
         assert report, "callers name only reports that they have seen"
         return report
 

@@ -28,6 +28,7 @@ from meshjoin.serve.processes.line import Handlers
 from meshjoin.serve.processes.relay import Reception
 from meshjoin.serve.processes.supervisor import Supervisor, in_a_process, in_this_process
 from meshjoin.serve.processes.worker import Setup
+from meshjoin.serve.upkeep import keep_up
 from meshjoin.store.borrowed import vouch
 from meshjoin.store.store import Notice
 
@@ -42,8 +43,11 @@ def serve(
     stop: threading.Event | None = None,
     https: Https | None = None,
     processes: int | None = None,
+    keep_ms: int | None = None,
 ) -> None:
-    """Until `stop` is set. If any part fails, this raises. With 0 `processes`, a thread stands for one."""
+    """Until `stop` is set. If any part fails, this raises. With 0 `processes`, a thread stands for one.
+
+    With no `keep_ms`, nothing is ever removed from the store."""
     stop, path, run_folder = stop or threading.Event(), host.store_path, host.store_path.parent
     processes = processes_for(host.deployment) if processes is None else processes
     log_to(run_folder)
@@ -51,7 +55,7 @@ def serve(
     backend.note_change()
     publisher = Publisher(broker, backend.results, run_folder) if broker else None
     app = build_app(backend, Metrics(backend, publisher))
-    app.add_middleware(Auditor, access, Audit(run_folder), backend.has_ended)
+    app.add_middleware(Auditor, access, audit := Audit(run_folder), backend.has_ended)
     cursors, recent = ClientCursors(run_folder, host.now_ms), Recent(STATUS_KEPT_S)
     cursors.stop = stop
 
@@ -76,6 +80,8 @@ def serve(
         ]
         if publisher:
             parts.append(publisher.run)
+        if keep_ms:
+            parts.append(partial(keep_up, backend, publisher, audit, keep_ms))
         log("serving", url=access.url, now_ms=host.now_ms, last_report=backend.tally.last_report)
         try:
             run_together(stop, *(partial(part, stop) for part in parts))

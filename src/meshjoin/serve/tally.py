@@ -22,6 +22,7 @@ class Tally:
         self._newest: dict[str, Report] = {}
         self._recent: dict[int, Report] = {}  # by the number of the report before it
         self._delays_ms = deque[int](maxlen=RECENT_WINDOWS)
+        self._floor = 0  # the last report that has been removed
         recent = archive.latest_reports(limit=RECENT_WINDOWS)
         self.last_report = recent[0].follows if recent else 0
         for record in archive.queries():
@@ -30,9 +31,13 @@ class Tally:
 
     def catch_up(self) -> None:
         with self._lock:
-            while page := self._archive.reports(after=self.last_report):
+            while page := self._archive.kept_reports(self.last_report):
                 for report in page:
                     self._note(report)
+            if (floor := self._archive.floor().report) != self._floor:
+                self._floor = floor
+                self._recent = {follows: r for follows, r in self._recent.items() if r.report > floor}
+                self._newest = {name: r for name, r in self._newest.items() if r.report > floor}
 
     def following(self, after: int, most: int) -> list[Report]:
         """The reports that come next, as far as they are still held. It never waits."""

@@ -7,11 +7,14 @@ from typing import Annotated, Literal, Self
 
 from pydantic import AwareDatetime, BaseModel, ConfigDict, Field, ValidationError, model_validator
 
+from meshjoin.deployment import DAY_MS
 from meshjoin.scenario.model import ScenarioError
 from meshjoin.scenario.rows import read_text
 from meshjoin.serve.access import LOOPBACK
 
 API_PORT, GATEWAY_PORT, HTTPS_PORT = 8470, 8471, 8443
+KEEP_DAYS = 400  # of a new deployment: so the same season of last year is still there
+LEAST_KEEP_DAYS = 2  # since a window may last a day
 
 Port = Annotated[int, Field(ge=1, le=65_535)]
 
@@ -42,6 +45,7 @@ class Config(_Section):
     start: AwareDatetime
     commissioned: AwareDatetime
     clock: Literal["wall", "emulated"] = "wall"
+    keep_days: Annotated[int, Field(ge=LEAST_KEEP_DAYS, le=36_500, strict=True)] | None = None
     api: Api = Api()
     https: Https | None = None
     gateways: Gateways = Gateways()
@@ -51,6 +55,10 @@ class Config(_Section):
         if self.commissioned < self.start:
             raise ValueError("commissioned must not be before start")
         return self
+
+    @property
+    def keep_ms(self) -> int | None:
+        return self.keep_days and self.keep_days * DAY_MS
 
     @classmethod
     def load(cls, path: Path) -> Self:
@@ -64,11 +72,13 @@ class Config(_Section):
             raise ScenarioError.at(path, None, where + first["msg"].lower()) from None
 
     def as_toml(self) -> str:
+        keeping = f"keep_days = {self.keep_days}" if self.keep_days else f"# keep_days = {KEEP_DAYS}"
         return f"""\
 version = {self.version}
 start = {self.start.isoformat()}  # when ts is 0. Windows count from here, and it can never change
 commissioned = {self.commissioned.isoformat()}  # the survey begins, batteries are new, and a season starts
 clock = "{self.clock}"
+{keeping}  # older reports, readings and audit lines are removed. Without this line, none ever is
 
 [api]  # plain HTTP, on the loopback address alone
 port = {self.api.port}

@@ -92,7 +92,13 @@ class Service:
         def serve_api() -> None:
             try:
                 serve(
-                    loop, AccessWithUsers(self.access), self._folder.origin, self._broker, stop, self._https
+                    loop,
+                    AccessWithUsers(self.access),
+                    self._folder.origin,
+                    self._broker,
+                    stop,
+                    self._https,
+                    keep_ms=self._folder.config.keep_ms,
                 )
             except BaseException as error:
                 loop.inbox.put(error)

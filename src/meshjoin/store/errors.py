@@ -28,3 +28,7 @@ class NotActive(StoreError):
         super().__init__(reason)
         self.url = url
         """Of the active base's API, if that is known."""
+
+
+class Removed(Exception):
+    """What was asked for is older than the store keeps."""

@@ -10,7 +10,7 @@ Both copies may have been emptied, or replaced by an old backup, and nothing in 
 start of the base takes its numbers for reports, queries and chunks from the clock, above any that an
 earlier start can have given out, and leaves a notice of the span that the store knows nothing about.
 
-Reports and readings are kept for good, so a restart may read only their index whole.
+Reports and readings are kept for years (see `retention`), so a restart may read only their index whole.
 """
 
 import json
@@ -37,11 +37,13 @@ from meshjoin.store.tables import (
     RECENT_NOTICES,
     WIPE,
     CatalogCopy,
+    Floor,
     Notice,
     QueryRecord,
     Report,
     TableVersion,
     Wipe,
+    floor_of,
     last_words,
     query_records,
     recent_notices,
@@ -177,6 +179,10 @@ class Store:
     @property
     def catalog_version(self) -> int:
         return self.state(CATALOG_VERSION) or 0
+
+    @property
+    def floor(self) -> Floor:
+        return self.read(floor_of)
 
     @property
     def wipe(self) -> Wipe:
@@ -323,7 +329,7 @@ class Store:
         return [json.loads(record) for record in newest][::-1]
 
     def add_recalled(self, first_ms: int, last_ms: int, rows: np.ndarray, evidence: bytes) -> None:
-        """Kept for good, but outside the chunks that reports are made from."""
+        """Kept like readings, but outside the chunks that reports are made from."""
         self._put(
             "INSERT INTO recalled",
             (None, first_ms, last_ms, zlib.compress(rows.tobytes(), ZLIB_LEVEL), evidence),
@@ -347,6 +353,15 @@ class Store:
     @_reads
     def state(self, key: str) -> Any:
         return state_of(self._db, key)
+
+    @_reads
+    def read(self, read: Callable[[sqlite3.Connection], T]) -> T:
+        """For the tables whose SQL is elsewhere, as the alarms' is. It may be called again."""
+        return read(self._db)
+
+    def write(self, sql: str, parameters: Sequence[object]) -> None:
+        """Likewise. Replayed on the same rows, it must do the same."""
+        self._write(sql, parameters)
 
     def note_lost(self, text: str) -> None:
         """Leaves the operator a notice, once. It never fails: without room, it waits for the next write."""

@@ -54,6 +54,7 @@ CREATE TABLE checksums (part TEXT PRIMARY KEY, total INT);
 RECENT_NOTICES = 10
 CATALOG_VERSION, WIPE, MESH, LEG = "catalog version", "wipe", "mesh", "leg"  # keys of the state
 NO_WIPE = 0, (), (), ()
+FLOOR = "floor"  # a key of the state
 AS_ASKED = "id", "asked", "asked_ms", "tables_version", "cost", "warning", "overridden"  # of a question
 
 Row = tuple[Any, ...]
@@ -182,6 +183,15 @@ class Wipe(NamedTuple):
     unsettled_ms: dict[int, Sequence[int]]  # in order: the windows whose last word has not reached a reader
 
 
+class Floor(NamedTuple):
+    """Below it, `retention` has removed things."""
+
+    windows_ms: int = 0  # none that starts earlier is revised any more
+    readings_ms: int = 0
+    report: int = 0  # the last that has gone
+    question: int = 0  # likewise
+
+
 class Notice(NamedTuple):
     """Tells the operator what the store has lost, or may have."""
 
@@ -216,6 +226,10 @@ def mark_of(key: bytes) -> bytes:
     return blake2s(key, digest_size=16, person=b"store").digest()
 
 
+def floor_of(db: sqlite3.Connection) -> Floor:
+    return Floor(*state_of(db, FLOOR) or ())
+
+
 def query_records(db: sqlite3.Connection) -> list[QueryRecord]:
     require_whole(db, "queries")
     records = map(QueryRecord._make, db.execute("SELECT * FROM queries ORDER BY id"))
@@ -240,7 +254,7 @@ def last_words(
     row for which the SQL `among` holds, whose first parameter is `since_ms`. Read it to the end: only then
     is it known that no row is hidden, as the steps from each report to the next must cover the whole way."""
     sql = f"SELECT * FROM reports NOT INDEXED WHERE reported_at < ?1 OR {among} ORDER BY report DESC"
-    seen, older = set(), 0
+    seen, older = set(), floor_of(db).report
     with closing(db.execute(sql, [since_ms, *parameters])) as rows:
         for report in (Report._make(without_checksum(row)) for row in rows):
             if report.reported_at < since_ms:

@@ -111,12 +111,22 @@ class Questions:
         self._unfinished = [question_of(record) for record in self._store.questions(unfinished=True)]
         self._work: _Work | None = None  # on the first of them
 
+    @property
+    def first_asked_about_ms(self) -> int | None:
+        """By those that are unfinished."""
+        return min((each.asked.from_ms for each in self._unfinished), default=None)
+
     def preview(
         self, now_ms: int, asked: Asked, override_energy: bool = False
     ) -> tuple[Decision, Cost | None]:
         """Changes nothing. There is no cost if the question makes no sense."""
         if problem := _problem_with_span(asked, now_ms):
             return Decision(NAME, False, problem), None
+        if asked.from_ms < (kept_ms := self._store.floor.readings_ms):
+            hours = (now_ms - kept_ms) // 3_600_000
+            return Decision(
+                NAME, False, f"the span must lie in the last {hours:,} hours: the base keeps no more"
+            ), None
         try:
             entry = self._catalog.candidate(_as_query(asked, self._catalog.tables_version))
             objections = base_objections(entry, [])

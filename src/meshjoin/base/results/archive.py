@@ -27,7 +27,7 @@ from meshjoin.query.answers.pair_listing import PairListing
 from meshjoin.query.boxes import Readings
 from meshjoin.query.pushdown.driver import plan_query
 from meshjoin.store.borrowed import Borrowed
-from meshjoin.store.errors import UnreadableStore
+from meshjoin.store.errors import Removed, UnreadableStore
 from meshjoin.store.file import damage_explained, require_whole
 from meshjoin.store.reader import Reader
 from meshjoin.store.recovery import recover_stopped
@@ -36,12 +36,14 @@ from meshjoin.store.tables import (
     LEG,
     MESH,
     CatalogCopy,
+    Floor,
     Notice,
     QueryRecord,
     Report,
     TableVersion,
     Total,
     catalog_copy,
+    floor_of,
     last_words,
     mark_of,
     query_records,
@@ -87,6 +89,21 @@ def _mending(method: Callable[Concatenate["Archive", P], T]) -> Callable[Concate
         return archive.reader.mending(lambda: method(archive, *args, **options))
 
     return mending
+
+
+def _unless_removed(
+    method: Callable[Concatenate["Archive", Report, P], T],
+) -> Callable[Concatenate["Archive", Report, P], T]:
+    """A report may go while it is being read. What was then found is neither an answer nor damage."""
+
+    @wraps(method)
+    def checked(archive: "Archive", report: Report, /, *args: P.args, **options: P.kwargs) -> T:
+        try:
+            return method(archive, report, *args, **options)
+        finally:
+            archive.require_kept(report.report)
+
+    return _mending(checked)
 
 
 class Archive:
@@ -140,7 +157,9 @@ class Archive:
     @_mending
     def answer_to(self, question_id: int) -> pa.Table:
         """Of a question about the past that has been answered."""
-        [(stored,)] = self._select("SELECT answer FROM questions WHERE id = ?", [question_id])
+        found = self._select("SELECT answer FROM questions WHERE id = ?", [question_id])
+        self.require_question_kept(question_id)
+        [(stored,)] = found
         with damage_explained(self._path):
             return unpacked(stored)
 
@@ -191,18 +210,39 @@ class Archive:
             recent = last_words(db, since_ms) if db else ()
             yield from (report.parsed() for report in recent if report.window_end >= since_ms)
 
+    def floor(self) -> Floor:
+        return next(iter(self._read(lambda db: [floor_of(db)])), Floor())
+
+    def require_kept(self, report: int) -> None:
+        """Raises Removed."""
+        if 0 < report <= (last := self.floor().report):
+            raise Removed(f"the reports up to {last} have been removed, as older than the base keeps")
+
+    def require_question_kept(self, question_id: int) -> None:
+        if question_id <= (last := self.floor().question):
+            raise Removed(f"the questions up to {last} have been removed, as older than the base keeps")
+
     def notices(self) -> list[Notice]:
         return self._read(recent_notices)
 
     @_mending
     def reports(self, after: int = 0, query: str | None = None, limit: int = PAGE_REPORTS) -> list[Report]:
-        """In order of publication, from the one after number `after`."""
+        """In order of publication, from the one after number `after`, or with 0 from the oldest that is kept.
+
+        Raises Removed if some of those have gone."""
         last = self._last_of(query)
         page = self._reports(
             f"report > ? {_of(query)} ORDER BY report LIMIT ?", [after, *_given(query), limit]
         )
         self._require_chain(page, query, after, 0 if len(page) == limit else last)
         return page
+
+    def kept_reports(self, after: int, limit: int = PAGE_REPORTS) -> list[Report]:
+        """The same, but it passes over those that have gone."""
+        try:
+            return self.reports(after, limit=limit)
+        except Removed:
+            return self.reports(limit=limit)
 
     @_mending
     def latest_reports(self, query: str | None = None, limit: int = PAGE_REPORTS) -> list[Report]:
@@ -227,8 +267,8 @@ class Archive:
             found = self._reports(
                 "report <= ? AND +query_id = ? AND +window_start = ? ORDER BY report DESC LIMIT 1", row
             )
-            self._require(bool(found), "the last report")
-            return found[0]
+            self._require(bool(found) or row[2] < self.floor().windows_ms, "the last report")
+            return next(iter(found), None)
         return None
 
     def totals(self) -> list[Total]:
@@ -278,22 +318,29 @@ class Archive:
         sql = "SELECT page_count * page_size FROM pragma_page_count, pragma_page_size"
         return sum(size_bytes for (size_bytes,) in self._select(sql, []))
 
-    @_mending
+    @_unless_removed
     def revisions(self, report: Report) -> list[Report]:
         """Every report on the same window. What one index does not prove whole is looked for by the other."""
         window = report.query_id, report.window_start
         found = self._reports("query_id = ? AND window_start = ? ORDER BY revision", window)
+        first = found[0].revision if found and report.window_start < self.floor().windows_ms else 0
         if report not in found or any(
-            (each.query_id, each.window_start, each.revision) != (*window, n) for n, each in enumerate(found)
+            (each.query_id, each.window_start, each.revision) != (*window, n)
+            for n, each in enumerate(found, first)
         ):
             found = []
         if found and found[-1].final:
             return found
         later = "query = ? AND report > ? AND +query_id = ? AND +window_start = ? AND revision >= ?"
-        given = [report.query, found[-1].report if found else 0, *window, len(found)]
+        given = [
+            report.query,
+            found[-1].report if found else 0,
+            *window,
+            found[-1].revision + 1 if found else 0,
+        ]
         return found + self._reports(f"{later} ORDER BY report", given)
 
-    @_mending
+    @_unless_removed
     def rows(self, report: Report, whole_window: bool = False) -> pa.Table:
         """A summary's whole answer, with its column `provisional`. Of a listing, the rows that this report
         adds to its window, or else all that the window had by then."""
@@ -318,7 +365,7 @@ class Archive:
             return rows
         return (rows if whole_window else rows.filter(rows[ADDED])).drop_columns(ADDED)
 
-    @_mending
+    @_unless_removed
     def matched_nodes(self, report: Report) -> list[int]:
         """The sources of the rows that its window had as of this report, as far as those rows tell."""
         answerer = self.answerer(report.query_id)
@@ -400,12 +447,18 @@ class Archive:
 
     def _require_chain(self, page: Sequence[Report], query: str | None, after: int, up_to: int) -> None:
         """That these are all the reports between those numbers, and of no other query."""
+
+        def is_next(follows: int) -> bool:
+            if follows > after > 0:
+                self.require_kept(follows)
+            return follows <= after or follows <= self.floor().report
+
         for report in page:
             follows = report.follows if query is None else report.follows_in_query
             is_own = query is None or report.query.lower() == query.lower()
-            self._require(is_own and follows <= after < report.report, "a report")
+            self._require(is_own and after < report.report and is_next(follows), "a report")
             after = report.report
-        self._require(up_to <= after, "the last report")
+        self._require(is_next(up_to), "the last report")
 
     def _require(self, is_found: bool, what: str) -> None:
         """Damage to an index hides a row, so no checksum of the row's own can show it."""

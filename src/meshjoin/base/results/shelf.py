@@ -29,7 +29,7 @@ Spans = dict[int, tuple[int, int]]
 class Shelf:
     def __init__(self, store: Store) -> None:
         self._store = store
-        self.spans: Spans = {station: (first, last) for station, first, last in store.state("shelf") or ()}
+        self.spans = saved_spans(store)
         self._saved = self.spans
         self._waits, self._waiting_since_ms = 0, 0  # of the windows that were last taken down
         self.out_of_turn: set[int] = set()
@@ -64,6 +64,10 @@ class Shelf:
     def take_down(self, reachable: np.ndarray) -> tuple[int, int] | None:
         """The span in which the next windows to reopen start. Those of the last must all be final by now,
         or have been put back. Raises StoreError."""
+        floor_ms = self._store.floor.windows_ms if self.spans else 0
+        self.spans = {
+            s: (max(first, floor_ms), last) for s, (first, last) in self.spans.items() if last >= floor_ms
+        }
         self._save(self.spans)
         back = {station for station in self.spans if reachable[station]}
         if all_have_lost := back <= self.out_of_turn:
@@ -86,6 +90,10 @@ class Shelf:
         if spans != self._saved:
             self._store.put_state("shelf", [(station, *span) for station, span in spans.items()])
             self._saved = spans
+
+
+def saved_spans(store: Store) -> Spans:
+    return {station: (first, last) for station, first, last in store.state("shelf") or ()}
 
 
 def _widened(spans: Spans, waits: Iterable[tuple[int, int]]) -> Spans:

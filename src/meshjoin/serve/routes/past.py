@@ -13,12 +13,12 @@ from meshjoin.serve.backend import text
 from meshjoin.serve.questions import Answer, Asking, Question, QuestionPreview
 from meshjoin.serve.routes.needs import ANY_TOKEN, OPERATOR, Served, problems
 from meshjoin.serve.routes.queries import HOW_TO_OVERRIDE, REFUSED
-from meshjoin.serve.routes.reports import LARGEST_NUMBER, LARGEST_PAGE_ROWS
+from meshjoin.serve.routes.reports import LARGEST_NUMBER, LARGEST_PAGE_ROWS, REMOVED
 from meshjoin.serve.turns import Page
 
 router = APIRouter(tags=["questions about the past"])
 
-UNKNOWN = problems(http_404="No question has this id.")
+UNKNOWN = problems(http_404="No question has this id.") | REMOVED
 
 
 def _identified(backend: Served, number: Annotated[int, Path(ge=1, le=LARGEST_NUMBER)]) -> Question:
@@ -26,6 +26,7 @@ def _identified(backend: Served, number: Annotated[int, Path(ge=1, le=LARGEST_NU
         return _described(backend, questions.question_of(record))
     if stored := backend.host.call(lambda base, _: base.past.get(number)):
         return _described(backend, stored)
+    backend.archive.require_question_kept(number)
     raise HTTPException(404, f"there is no question {number}")
 
 

@@ -28,6 +28,7 @@ from meshjoin.serve.routes.needs import ANY_TOKEN, Served, problems
 from meshjoin.serve.schemas import Format, Matches, Report, Rows, Scope
 from meshjoin.serve.turns import Download, Page
 from meshjoin.store import store
+from meshjoin.store.errors import Removed
 
 router = APIRouter(tags=["reports"])
 
@@ -35,7 +36,8 @@ LARGEST_NUMBER = 2**53  # what SQLite and JavaScript can both count to
 LARGEST_PAGE_ROWS = 10_000
 STREAMED_AT_ONCE = 200
 KEEP_ALIVE_S = 1.0  # it also wakes a client that has yet to say how far it has got
-UNKNOWN = problems(http_404="No report has this number.")
+REMOVED = problems(http_410="That is older than the base keeps, and has been removed.")
+UNKNOWN = problems(http_404="No report has this number.") | REMOVED
 
 After = Annotated[int, Query(ge=0, le=LARGEST_NUMBER, description="Only reports that follow this number.")]
 Limit = Annotated[int, Query(ge=1, le=PAGE_REPORTS)]
@@ -57,6 +59,7 @@ ScopeOfRows = Annotated[
 def _numbered(backend: Served, number: Annotated[int, Path(ge=1, le=LARGEST_NUMBER)]) -> store.Report:
     if report := backend.archive.report(number):
         return report
+    backend.archive.require_kept(number)
     raise HTTPException(404, f"there is no report {number}")
 
 
@@ -75,7 +78,7 @@ Numbered = Annotated[store.Report, Depends(_numbered)]
 Asker = Annotated[Reader, Depends(_reader, scope="function")]
 
 
-@router.get("/reports", response_model=list[Report])
+@router.get("/reports", response_model=list[Report], responses=REMOVED)
 def list_reports(
     backend: Served, reader: Asker, after: After = 0, query: OfQuery = "", limit: Limit = 100
 ) -> Response:
@@ -109,7 +112,8 @@ def live_matches(backend: Served) -> list[Matches]:
     "/stream",
     response_class=StreamingResponse,
     responses={200: {"content": {"text/event-stream": {}}}}
-    | problems(http_409="This base never published that report: the id is from another run."),
+    | problems(http_409="This base never published that report: the id is from another run.")
+    | REMOVED,
 )
 def stream_reports(
     backend: Served,
@@ -123,8 +127,10 @@ def stream_reports(
     after = last_event_id or after
     if not follow:
         backend.tally.catch_up()
-    if after and not backend.archive.report(after) and not backend.may_have_lost(after):
-        raise HTTPException(409, f"report {after} has not been published: is it from another run?")
+    if after and not backend.archive.report(after):
+        backend.archive.reports(after, query or None, 1)  # which says if it has missed some that have gone
+        if after > backend.archive.floor().report and not backend.may_have_lost(after):
+            raise HTTPException(409, f"report {after} has not been published: is it from another run?")
     backend.note_reader(query, after, reader)
     return _Stream(backend, reader, after, query, follow)
 
@@ -225,7 +231,10 @@ async def _events(
             events = "".join(_event(backend, r) for r in fresh if query in (None, r.query.lower()))
             after = fresh[-1].report
         elif head > after:
-            events, last = await run_in_threadpool(_next_events, backend, after, query)
+            try:
+                events, last = await run_in_threadpool(_next_events, backend, after, query)
+            except Removed:  # which its client is told when it comes back
+                return
             after = last or head  # with none, everything up to the head was of other queries
         else:
             await asyncio.sleep(FOLLOW_EVERY_S)

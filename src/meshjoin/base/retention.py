@@ -1,0 +1,60 @@
+"""How much of the past the store may let go: what is older than the period kept, and needed by nothing.
+
+A window needs its reports and readings until it is final, in memory or on the shelf. Only two kinds are given
+up, once they are older than that period: one that waits for nobody but retired nodes, and one that has failed
+in every try until then.
+"""
+
+from typing import NamedTuple
+
+from meshjoin.base.past.questions import Questions
+from meshjoin.base.results.shelf import saved_spans
+from meshjoin.base.results.windows import KEPT_MS, Windows
+from meshjoin.deployment import BASE, DAY_MS, Deployment
+from meshjoin.store.retention import remove_before
+from meshjoin.store.store import Store
+
+NAMED_NODES = 10
+
+
+class Keeping(NamedTuple):
+    period_ms: int
+    unsent_ms: int | None = None  # when the first report that the MQTT broker lacks was published
+
+
+class Retention:
+    def __init__(self, deployment: Deployment, store: Store, windows: Windows, past: Questions) -> None:
+        self._deployment, self._store, self._windows, self._past = deployment, store, windows, past
+        self.warnings: list[str] = []
+
+    def step(self, now_ms: int, keeping: Keeping) -> bool:
+        """Returns whether anything went, and so more may. Raises StoreError.
+
+        The period counts back from the last report, so a base that has long been off does not wake empty."""
+        due_ms = min(now_ms, self._store.last_reported_ms() or now_ms) - keeping.period_ms
+        needs_ms = self._needs_ms(due_ms, keeping)
+        self.warnings = [
+            f"the store keeps {(due_ms - from_ms) // DAY_MS:,} days more than `keep_days`, since {why}"
+            for why, from_ms in needs_ms.items()
+            if from_ms <= due_ms - DAY_MS
+        ]
+        return remove_before(self._store, min(due_ms, *needs_ms.values()), KEPT_MS)
+
+    def _needs_ms(self, due_ms: int, keeping: Keeping) -> dict[str, int]:
+        needs_ms = {"old windows are still being fetched": self._windows.dossier.ledger.floor_ms}
+        if (asked_ms := self._past.first_asked_about_ms) is not None:
+            needs_ms["a question about that time is unfinished"] = asked_ms
+        if keeping.unsent_ms is not None:
+            needs_ms["the MQTT broker has yet to take those reports"] = keeping.unsent_ms
+        stations = self._deployment.stations
+        awaited = sorted(
+            (first_ms, stations[station].node)
+            for station, (first_ms, _) in saved_spans(self._store).items()
+            if first_ms < due_ms and station != BASE
+        )
+        if awaited:
+            nodes = ", ".join(str(node) for _, node in awaited[:NAMED_NODES])
+            needs_ms[f"windows wait for nodes such as {nodes}: retire those that will not return"] = awaited[
+                0
+            ][0]
+        return needs_ms

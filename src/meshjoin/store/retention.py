@@ -1,0 +1,83 @@
+"""Removes what is old from the store, a little at a time. These are commits, so every copy follows.
+
+Reports go in the order of their numbers, so those that stay are still one chain. A listing's rows are made
+from readings, so those stay for as long as any report on their window does. The `Floor` is raised in the
+commit that first removes anything below it, and nothing below it may be believed, even if it is still there.
+The last report, chunk and question always stay, since numbers go on from theirs.
+"""
+
+import json
+import sqlite3
+from itertools import takewhile
+
+from meshjoin.store.file import require_whole, without_checksum
+from meshjoin.store.store import Store
+from meshjoin.store.tables import FLOOR, Floor, Report
+
+REPORTS_AT_ONCE, SPANS_AT_ONCE, QUESTIONS_AT_ONCE = 500, 50, 5
+ANSWERS_AT_ONCE_BYTES = 4 << 20  # each row that goes is read, for its checksum
+SPANNING = "readings", "recalled", "batches"
+
+
+def remove_before(store: Store, before_ms: int, margin_ms: int) -> bool:
+    """Readings stay for `margin_ms` longer. Returns whether anything went. Raises StoreError."""
+    old = store.floor
+    reports = store.read(lambda db: _old_reports(db, before_ms, store.last_report - 1))
+    questions = store.read(lambda db: _old_questions(db, before_ms))
+    readings_ms = max(old.readings_ms, store.read(lambda db: _first_start_ms(db, before_ms)) - margin_ms)
+    spans = store.read(lambda db: {table: _old_spans(db, table, readings_ms) for table in SPANNING})
+    if not (reports or questions or any(spans.values())):
+        return False
+    floor = Floor(
+        max(old.windows_ms, before_ms),
+        readings_ms,
+        max([old.report, *reports]),
+        max([old.question, *questions]),
+    )
+    with store.transaction():
+        store.put_state(FLOOR, floor)
+        store.write("DELETE FROM reports WHERE report <= ?", [floor.report])
+        store.write("DELETE FROM answers WHERE report <= ?", [floor.report])
+        store.write("DELETE FROM questions WHERE id <= ?", [floor.question])
+        store.write("DELETE FROM notices WHERE at_ms < ?", [before_ms])
+        for table, rows in spans.items():
+            among = ", ".join("?" * len(rows))
+            store.write(
+                f"DELETE FROM {table} WHERE rowid IN ({among}) AND +last_ms < ?", [*rows, readings_ms]
+            )
+    return True
+
+
+def _old_reports(db: sqlite3.Connection, before_ms: int, last: int) -> list[int]:
+    size = "SELECT length(data) FROM answers WHERE answers.report = reports.report"
+    sql = f"SELECT coalesce(({size}), 0), * FROM reports WHERE report <= ? ORDER BY report LIMIT ?"
+    numbers, total_bytes = [], 0
+    for size_bytes, *row in db.execute(sql, [last, REPORTS_AT_ONCE]).fetchall():
+        report = Report._make(without_checksum(row))
+        if report.reported_at >= before_ms or total_bytes > ANSWERS_AT_ONCE_BYTES:
+            break
+        numbers.append(report.report)
+        total_bytes += size_bytes
+    return numbers
+
+
+def _old_questions(db: sqlite3.Connection, before_ms: int) -> list[int]:
+    require_whole(db, "question_records")
+    rows = db.execute("SELECT record FROM questions ORDER BY id LIMIT ?", [QUESTIONS_AT_ONCE + 1]).fetchall()
+    records = (json.loads(record) for (record,) in rows[:-1])
+    return [
+        each["id"] for each in takewhile(lambda each: (each["ended_ms"] or before_ms) < before_ms, records)
+    ]
+
+
+def _first_start_ms(db: sqlite3.Connection, latest_ms: int) -> int:
+    """Of the windows that have a report."""
+    first = "SELECT min(window_start) FROM reports WHERE query_id = newest.query_id"
+    [(start_ms,)] = db.execute(f"SELECT coalesce(min(({first})), ?) FROM newest", [latest_ms])
+    return min(start_ms, latest_ms)
+
+
+def _old_spans(db: sqlite3.Connection, table: str, before_ms: int) -> list[int]:
+    is_old = f"last_ms < ? AND +rowid < (SELECT max(rowid) FROM {table})"
+    sql = f"SELECT rowid FROM {table} WHERE {is_old} ORDER BY last_ms LIMIT ?"
+    return [row for (row,) in db.execute(sql, [before_ms, SPANS_AT_ONCE])]

@@ -1,0 +1,111 @@
+"""The store lets the past go, but nothing that is still needed."""
+
+import sqlite3
+from contextlib import closing
+
+import pytest
+
+from meshjoin.base.past.questions import Asked
+from meshjoin.base.results import windows
+from meshjoin.base.retention import Keeping
+from meshjoin.store import retention
+from meshjoin.store.errors import Removed
+from meshjoin.store.paths import log_of
+from tests.support.mesh import FLASH_FLOOD, STORM, TOTAL, complete, line_of
+
+KEEP_MS = 600_000
+
+
+@pytest.fixture
+def mesh(monkeypatch):
+    monkeypatch.setattr(windows, "HORIZON_MS", 300_000)
+    monkeypatch.setattr(windows.Windows, "_horizon_ms", lambda *_: 300_000)
+    monkeypatch.setattr(retention, "REPORTS_AT_ONCE", 7)
+    mesh = line_of("base", "relay", "soil", "rain", seconds=15_000).running(FLASH_FLOOD, TOTAL)
+    mesh.measure(**STORM)
+    return mesh
+
+
+def prune(mesh, **more):
+    while mesh.base.retention.step(mesh.simulation.now_ms, Keeping(KEEP_MS, **more)):
+        pass
+    return mesh
+
+
+def rows_by_report(mesh):
+    archive = type(mesh.archive)(mesh.simulation.store_path, mesh.deployment)  # with nothing in its caches
+    return {each.report: archive.rows(each, whole_window=True).to_pylist() for each in archive.reports()}
+
+
+def pages_of(path):
+    with closing(sqlite3.connect(f"{path.as_uri()}?mode=ro", uri=True)) as db:
+        return db.execute("PRAGMA page_count").fetchone()[0]
+
+
+def test_both_copies_stop_growing_and_the_base_goes_on_through_a_crash_and_a_rebuild(mesh):
+    path, pages = mesh.simulation.store_path, {}
+    for at_s in range(600, 14_401, 600):
+        before = rows_by_report(mesh.run_to(at_s))
+        assert rows_by_report(prune(mesh)).items() <= before.items()
+        pages[at_s] = pages_of(path), pages_of(log_of(path))
+    assert all(late <= early + 2 for early, late in zip(pages[7_200], pages[14_400], strict=True)), pages
+    path.unlink()
+    mesh.fault("crash", 0, for_s=10)
+    starts_s = [r.window_start // 1000 for r in mesh.run_to(14_700).reports() if r.query == "flash_flood"]
+    assert starts_s == list(range(13_710, 14_641, 30))
+    assert mesh.story_of(14_640) == [complete(rows=9), complete(rows=1)]
+
+
+def test_a_window_that_waits_for_a_node_keeps_all_that_it_needs_and_so_does_its_revision(mesh, monkeypatch):
+    monkeypatch.setattr("meshjoin.base.retention.DAY_MS", 600_000)
+    mesh.run_to(1_990).fault("sleep", 3, for_s=3_000)
+    for at_s in range(2_100, 4_900, 300):
+        prune(mesh.run_to(at_s))
+    assert not mesh.reports(1_800) and "such as 3: retire" in mesh.base.retention.warnings[0]
+    for at_s in range(4_980, 5_400, 30):
+        prune(mesh.run_to(at_s))
+    revision, _ = sorted(mesh.reports(2_010), key=lambda report: report.query)
+    assert (revision.revision, revision.status) == (1, "complete") and not mesh.base.retention.warnings
+    assert len(rows_by_report(mesh)[revision.report]) == 9
+    assert mesh.archive.revisions(revision) == [revision]
+    assert prune(mesh.run_to(7_000)).base.store.floor.readings_ms > 5_000_000
+
+
+def test_a_question_never_takes_removed_readings_for_none(mesh):
+    def ask(from_ms):
+        return mesh.base.past.ask(
+            mesh.simulation.now_ms, Asked("SELECT count(*) AS n FROM rain", from_ms, from_ms + 60_000)
+        )
+
+    mesh.run_to(3_000)
+    first = ask(300_000)
+    prune(mesh).run_to(3_200)
+    assert mesh.archive.answer_to(first.id)["n"].to_pylist() == [6]
+    floor_ms = prune(mesh).base.store.floor.readings_ms
+    assert "keeps no more" in ask(floor_ms - 1).reason
+    second = ask(floor_ms)
+    prune(mesh.run_to(4_500))
+    assert mesh.archive.answer_to(second.id)["n"].to_pylist() == [6]
+    with pytest.raises(Removed):
+        mesh.archive.answer_to(first.id)
+
+
+def test_what_the_broker_lacks_stays(mesh):
+    unsent = mesh.run_to(3_000).reports(600)[0]
+    assert prune(mesh, unsent_ms=unsent.reported_at).reports()[0] == unsent
+
+
+def test_a_report_that_goes_while_it_is_read_is_not_taken_for_damage(mesh):
+    old = mesh.run_to(3_000).reports(600)
+    notices = prune(mesh).base.store.notices()
+    for report in old:
+        for read in mesh.archive.rows, mesh.archive.matched_nodes, mesh.archive.revisions:
+            with pytest.raises(Removed):
+                read(report)
+    assert mesh.base.store.notices() == notices
+
+
+def test_a_window_that_always_fails_does_not_hold_the_store_for_ever(mesh):
+    mesh.run_to(3_000).base.windows._shelf.put([(0, 300_000)])
+    assert prune(mesh).base.store.floor.windows_ms > 2_000_000
+    assert mesh.base.windows._shelf.take_down([True]) is None

@@ -1,0 +1,61 @@
+"""What clients see of a store that lets the past go."""
+
+import json
+from datetime import UTC, datetime, timedelta
+
+import pytest
+
+from meshjoin.serve import upkeep
+from meshjoin.serve.errors import Gone
+from meshjoin.serve.logs import AUDIT_NAME, Audit
+from meshjoin.service.config import KEEP_DAYS, Config
+from tests.support.commands import meshjoin
+from tests.support.deployments import showers
+from tests.support.served import eventually, flood, scrape
+
+
+def test_a_request_below_the_floor_gets_410_and_no_other_notices(flooded, client, monkeypatch):
+    client.submit(flood("brief"))
+    flooded.advance(240)
+    client.drop("brief")
+    flooded.advance(1_800)
+    reports, [brief] = list(client.reports()), client.latest("brief")
+    kept = [each for each in reports if each.reported_at_ms >= reports[-1].reported_at_ms - 900_000]
+    monkeypatch.setattr(upkeep, "EVERY_S", 0.05)
+    flooded.stop_service()
+    flooded.start_service(keep_ms=900_000)
+    eventually(lambda: list(client.reports()) == kept)
+    old, floor = reports[0].report, kept[0].follows
+    for is_restarted in False, True:
+        for path in f"reports/{floor}", f"reports/{old}/rows", f"reports?after={old}", f"stream?after={old}":
+            answer = flooded.http("GET", f"/api/v1/{path}")
+            assert answer.status_code == 410 and f"up to {floor} " in answer.json()["reason"], is_restarted
+        with pytest.raises(Gone):
+            next(client.watch("flood", after=old))
+        assert next(client.watch(after=floor)) == next(client.watch()) == kept[0]
+        assert client.latest(limit=1_000) == kept and client.query("brief").latest is None
+        assert list(client.reports("brief", after=brief.report)) == client.latest("brief") == []
+        assert flooded.http("GET", f"/api/v1/stream?query=brief&after={brief.report}&follow=false").is_success
+        assert client.status().windows == len(reports) and scrape(flooded)
+        flooded.strike_base("crash", 1)
+
+
+def test_the_audit_log_is_kept_for_as_long(tmp_path):
+    now = datetime.now(UTC)
+    lines = [json.dumps({"time": (now - timedelta(days)).isoformat(), "event": days}) for days in (9, 6, 4)]
+    (tmp_path / AUDIT_NAME).write_text("".join(f"{line}\n" for line in lines))
+    (audit := Audit(tmp_path)).remove_before(now - timedelta(5))
+    audit.record("new")
+    assert [json.loads(line)["event"] for line in (tmp_path / AUDIT_NAME).read_text().splitlines()] == [
+        4,
+        "new",
+    ]
+
+
+def test_only_a_deployment_whose_settings_say_so_removes_anything(tmp_path):
+    made = meshjoin("init", tmp_path / "site", "--scenario", showers(tmp_path / "scenario", hours=1).folder)
+    assert f"keeps {KEEP_DAYS} days" in made.stdout
+    path = tmp_path / "site" / "service.toml"
+    assert Config.load(path).keep_days == KEEP_DAYS
+    path.write_text("\n".join(line for line in path.read_text().splitlines() if "keep_days" not in line))
+    assert Config.load(path).keep_days is None
