@@ -31,6 +31,7 @@ from meshjoin.store.errors import StoreError
 from meshjoin.store.file import require_whole
 from meshjoin.store.renumbering import renumber
 from meshjoin.store.tables import (
+    ALARM_RULES,
     CATALOG_VERSION,
     LEG,
     NO_WIPE,
@@ -194,6 +195,7 @@ class Store:
         with self.transaction(now_ms):
             if copy.version > self.catalog_version:
                 self.put_state(CATALOG_VERSION, copy.version)
+                self.put_state(ALARM_RULES, copy.alarm_rules)
                 for row in copy.queries:
                     self.put_query(QueryRecord._make(row))
                 for row in copy.tables:

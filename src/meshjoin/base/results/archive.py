@@ -222,6 +222,10 @@ class Archive:
         if question_id <= (last := self.floor().question):
             raise Removed(f"the questions up to {last} have been removed, as older than the base keeps")
 
+    def read(self, read: Callable[[sqlite3.Connection], list[T]]) -> list[T]:
+        """For the tables whose SQL is elsewhere, as the alarms' is."""
+        return self._read(read)
+
     def notices(self) -> list[Notice]:
         return self._read(recent_notices)
 
