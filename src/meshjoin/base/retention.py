@@ -50,7 +50,7 @@ class Retention:
         awaited = sorted(
             (first_ms, stations[station].node)
             for station, (first_ms, _) in saved_spans(self._store).items()
-            if first_ms < due_ms and station != BASE
+            if first_ms < due_ms and station != BASE and not stations[station].is_absent
         )
         if awaited:
             nodes = ", ".join(str(node) for _, node in awaited[:NAMED_NODES])

@@ -19,7 +19,18 @@ from meshjoin.serve.backend import Backend
 from meshjoin.serve.guard import problem
 from meshjoin.serve.host import NoEmulator
 from meshjoin.serve.metrics import Metrics
-from meshjoin.serve.routes import alarms, emulator, mesh, past, queries, receivers, reports, tables, users
+from meshjoin.serve.routes import (
+    alarms,
+    emulator,
+    fleet,
+    mesh,
+    past,
+    queries,
+    receivers,
+    reports,
+    tables,
+    users,
+)
 from meshjoin.serve.routes.needs import ANY_TOKEN, problems
 from meshjoin.serve.schemas import Health
 from meshjoin.serve.users import AccessWithUsers
@@ -49,7 +60,7 @@ def build_app(backend: Backend, metrics: Metrics) -> FastAPI:
         generate_unique_id_function=lambda route: route.name,
     )
     app.state.backend = backend
-    for subject in (queries, tables, reports, past, alarms, receivers, mesh, emulator):
+    for subject in (queries, tables, reports, past, alarms, receivers, mesh, fleet, emulator):
         app.include_router(subject.router, prefix="/api/v1", dependencies=[ANY_TOKEN], responses=ANY_PROBLEM)
     if isinstance(backend.access, AccessWithUsers):
         app.include_router(users.router, prefix="/api/v1", responses=ANY_PROBLEM)

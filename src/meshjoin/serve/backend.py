@@ -107,6 +107,7 @@ class Backend:
         self.archive = Archive(host.store_path, host.deployment, borrowed)
         self.is_unwritable = is_unwritable or self._has_commit_failed
         self.results = Results(self.archive, host.deployment, origin, access.run_id)
+        self.results.present = lambda: host.deployment
         self.tally = Tally(self.archive)
         self._statuses, self._plans = Recent(STATUS_KEPT_S), Recent(PLAN_KEPT_S, PLAN_REST)
         self._queries, self._matches = Recent(STATUS_KEPT_S), Recent(STATUS_KEPT_S)
@@ -141,6 +142,7 @@ class Backend:
         self.tally.catch_up()
         self._queries.forget()
         self._matches.forget()
+        self._statuses.forget()
         self.changes += 1
         if isinstance(self.access, AccessWithUsers):
             with self._reloading:

@@ -88,7 +88,11 @@ class Equipment:
         alarms = {deployment.index_of[each.nodes[0]]: each for each in self._register.of(name).values()}
         for at in sorted({*np.flatnonzero(is_bad).tolist(), *alarms}):
             match = Match(rule.severity, None if values is None else float(values[at]))
-            if not (alarm := alarms.get(at)):
+            alarm = alarms.get(at)
+            if deployment.stations[at].is_absent:
+                if alarm:
+                    self._register.change(cause, alarm, Change.WITHDRAWN)
+            elif not alarm:
                 node = deployment.stations[at].node
                 self._register.begin(
                     cause, name, rule, (node,), site_of(deployment, {"node": node}, rule.place), match,
