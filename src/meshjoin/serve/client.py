@@ -25,7 +25,7 @@ from meshjoin.query.statements import NAME, version_of
 from meshjoin.serve import schemas
 from meshjoin.serve.access import Access, Role
 from meshjoin.serve.alarm_client import AlarmCalls
-from meshjoin.serve.errors import ApiError, Failed, NotFound, Refused, Superseded, Unreachable
+from meshjoin.serve.errors import ApiError, Failed, Gone, NotFound, Refused, Superseded, Unreachable
 from meshjoin.serve.fleet_schemas import FleetChange, FleetVersion
 from meshjoin.serve.questions import Answer, Asking, Question, QuestionPreview
 from meshjoin.serve.signing import Proving
@@ -42,6 +42,7 @@ PATIENCE_S = 120.0
 ERRORS: dict[int, type[ApiError]] = {
     404: NotFound,
     409: Refused,
+    410: Gone,
     412: Superseded,
     500: Failed,
     503: Failed,
