@@ -40,6 +40,7 @@ Each text's own windows are in order, which is the promise.
 
 Tried and undone: to refuse a time with no zone among times that have one. The documents say that it is UTC, and so does the summary.
 Left: a zone named only in other letters or another language is not seen, and a station's column of `+4412` loses its plus.
+Both are now asked about. The zone is found by a list of words, which cannot be whole. To refuse every title over times with no zone would be, but then a title alone would end the documented default of UTC.
 
 **Ties under a join.** Of 18 texts, three kinds with a real tie were still admitted: behind two layers of `WITH`, among the unmatched rows of an outer join, and in a lookup table with a
 column that is merely called `node`. Since `d38cd08e` they are refused, and so are six further forms.
@@ -61,3 +62,8 @@ column that is merely called `node`. Since `d38cd08e` they are refused, and so a
 | `tests/outside` | stricter, with four new doctors. `count_a_reading_twice` spoils another report in the same way |
 
 Afterwards: words in brackets in the time's header, such as `Time (МСК)`, now stop an import that has no `--zone`. A zone in a title that is not in English is still missed.
+
+## The tests of tables and Replace, without their fixes
+
+The tests that `9a29a1c2`, `b3ced8a6`, `b944dd4b` and `c931a24a` added were run on the source of each commit's parent. Of 92 cases, 90 fail there. The other two guard against refusing too much.
+About half fail on a wrong result. The rest, and all those of `c931a24a`, fail because the old code lacks what they call, which shows less.

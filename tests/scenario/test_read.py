@@ -290,3 +290,11 @@ RAIN = "[tables.rain]"
 def test_what_the_engine_could_not_run_with_is_a_mistake_too(folder, file, old, new, expected):
     (folder / file).write_text(FILES[file].replace(old, new))
     assert complaint(folder).startswith(f"{file}:{expected}")
+
+
+@pytest.mark.parametrize(("value", "bits"), [("3276.7", 16), ("3276.8", 32)])
+def test_a_column_is_wide_if_its_readings_need_that(folder, value, bits):
+    pq.write_table(pa.table(READINGS | {"mm": [Decimal(value)] * 2}), folder / "readings" / "rain.parquet")
+    scenario = read_scenario(folder)
+    assert scenario.deployment.settings.tables["rain"].columns[0].bits == bits
+    assert scenario.readings[40].values[0].tolist() == [Decimal(value) * 10]

@@ -29,7 +29,7 @@ from meshjoin.store.snapshot import Snapshot
 
 SCENARIO_NAME, DRAFT_NAME = "scenario", "restore.draft"
 SCENARIO_FILES = "*.toml", "*.csv", "*.sql", "readings/*", "history/*", "tables/*"
-LEFT_OUT = re.compile(r"base\.(sqlite|commits|backups).*|emulator|scenario|users\.id|.*\.(pid|new)")
+LEFT_OUT = re.compile(r"base\.(sqlite|commits|backups).*|emulator|scenario|(users|writer)\.id|.*\.(pid|new)")
 """The store, which is read through SQLite, and its copies; the emulated nodes of a deployment, which are not
 the base's; a run's scenario, which is taken from wherever it lies; what is of use only for a moment; and what
 would let in users who are removed after the backup."""
@@ -100,7 +100,7 @@ def restore(path: Path, folder: Path) -> Restored:
                     draft / FACTS_NAME, json.dumps(facts | {"scenario": SCENARIO_NAME}, indent=2).encode()
                 )
             else:  # the old unit would start the old folder
-                disk.put(draft / UNIT_NAME, unit_for(folder, folder.resolve().name).encode())
+                disk.put(draft / UNIT_NAME, unit_for(folder, folder.resolve().name, log).encode())
         except BaseException:
             shutil.rmtree(folder if is_new else draft, ignore_errors=True)
             raise

@@ -10,7 +10,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
-from typing import NoReturn, TypeVar
+from typing import Any, NoReturn, TypeVar
 
 import httpx
 
@@ -31,8 +31,15 @@ class ServedSimulation:
     """The service's `Host`."""
 
     def __init__(
-        self, scenario: Scenario, out: Path, strategy: str = "auto", broker: Broker | None = None
+        self,
+        scenario: Scenario,
+        out: Path,
+        strategy: str = "auto",
+        broker: Broker | None = None,
+        processes: int | None = 0,
     ) -> None:
+        """With no number of `processes`, the API has those that a live base would give it."""
+        self._processes = processes
         self._origin, self._broker, self._loop = scenario.origin, broker, ThreadPoolExecutor(1)
         self._simulation = self._loop.submit(Simulation, scenario, out, strategy).result()
         self.deployment, self.store_path = scenario.deployment, self._simulation.store_path
@@ -52,8 +59,8 @@ class ServedSimulation:
     def call(self, function: Callable[[Base, int], T]) -> T:
         return self._loop.submit(lambda: function(self._simulation.base, self.now_ms)).result()
 
-    def advance(self, seconds: int) -> None:
-        self._loop.submit(self._simulation.run_until, self.now_ms + seconds * 1000).result()
+    def advance(self, seconds: float) -> None:
+        self._loop.submit(self._simulation.run_until, self.now_ms + round(seconds * 1000)).result()
 
     def advance_to_the_end(self) -> None:
         self._loop.submit(self._simulation.run_until, self.deployment.settings.finish_ms).result()
@@ -63,10 +70,12 @@ class ServedSimulation:
             return httpx.get(f"{self.access.url}/healthz", trust_env=False, timeout=START_S).is_success
         return False
 
-    def start_service(self) -> None:
+    def start_service(self, **options: Any) -> None:
         self._stop = threading.Event()
         self._service = threading.Thread(
-            target=serve, args=[self, self.access, self._origin, self._broker, self._stop]
+            target=serve,
+            args=[self, self.access, self._origin, self._broker, self._stop, None, self._processes],
+            kwargs=options,
         )
         self._service.start()
         give_up_s = time.monotonic() + START_S

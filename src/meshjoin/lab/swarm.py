@@ -16,6 +16,7 @@ from random import Random
 from meshjoin.deployment import Hardware
 from meshjoin.emulator.virtual import Simulation
 from meshjoin.lab.aim import TALLY, TARGETS, with_aimed_faults, with_faults
+from meshjoin.lab.alarms import AlarmTrial
 from meshjoin.lab.archive import Notes, pack, unpack
 from meshjoin.lab.draw import Trial, draw_odd_trial, draw_trial
 from meshjoin.lab.oddities import with_oddities
@@ -85,7 +86,9 @@ class Outcome:
 
 def _mildness(problem: str) -> tuple[bool, bool]:
     """Hundreds of late reports must not hide one wrong answer."""
-    return problem.startswith(Promise.ON_TIME), not problem.startswith((Promise.EXACT, Promise.NEVER_PARTIAL))
+    return problem.startswith(Promise.ON_TIME), not problem.startswith(
+        (Promise.EXACT, Promise.NEVER_PARTIAL, "alarms")
+    )
 
 
 def swarm(
@@ -134,14 +137,14 @@ def _judge(seed: int, notes: Notes, prepare: Callable[[], Path], run: Path) -> O
     began_s, outcome = time.monotonic(), Outcome(seed, notes.full_size, notes.summary, (), 0, 0, 0)
     try:
         scenario = read_scenario(prepare())
-        waits = _simulate(scenario, run, notes.strategy, seed)
+        waits, wrong_alarms = _simulate(scenario, run, notes.strategy, seed)
         verdict = verify(scenario, run)
     except Exception:
         outcome = replace(outcome, problems=(traceback.format_exc(),))
     else:
         outcome = replace(
             outcome,
-            problems=tuple(str(violation) for violation in verdict.violations),
+            problems=(*map(str, verdict.violations), *wrong_alarms),
             windows=verdict.delivery.windows,
             complete_at_first=verdict.delivery.complete_at_first,
             waits=waits,
@@ -151,11 +154,13 @@ def _judge(seed: int, notes: Notes, prepare: Callable[[], Path], run: Path) -> O
     return replace(outcome, took_s=time.monotonic() - began_s)
 
 
-def _simulate(scenario: Scenario, run: Path, strategy: str, seed: int) -> tuple[Wait, ...]:
+def _simulate(scenario: Scenario, run: Path, strategy: str, seed: int) -> tuple[tuple[Wait, ...], list[str]]:
+    """Also returns what is wrong with the alarms."""
     simulation = Simulation(scenario, run, strategy, seed)
     stopwatch = Stopwatch(scenario, simulation)
-    simulation.run_to_end()
-    return stopwatch.waits(run)
+    alarms = AlarmTrial(scenario, simulation)
+    simulation.run_to_end(alarms.set_rules)
+    return stopwatch.waits(run), alarms.problems()
 
 
 def _aiming_dice(seed: int) -> Random:

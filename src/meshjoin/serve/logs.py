@@ -5,9 +5,11 @@ import logging
 import os
 import sys
 import threading
+from collections.abc import Iterator
 from contextlib import suppress
-from datetime import UTC, datetime
-from logging.handlers import RotatingFileHandler
+from datetime import UTC, datetime, timedelta
+from itertools import dropwhile, pairwise
+from logging.handlers import WatchedFileHandler
 from pathlib import Path
 
 from meshjoin import disk
@@ -24,9 +26,24 @@ def log(event: str, level: int = logging.INFO, **fields: object) -> None:
     _logger.log(level, event, extra={"fields": fields})
 
 
+def log_failure(event: str) -> None:
+    """With the exception that is being handled."""
+    _logger.exception(event)
+
+
+def rotate_log(run_folder: Path) -> None:
+    """If it is full. Only the base's process does that, and each that writes finds the new file by itself."""
+    paths = [run_folder / LOG_NAME, *(run_folder / f"{LOG_NAME}.{n + 1}" for n in range(OLD_LOGS))]
+    with suppress(OSError):
+        if paths[0].stat().st_size >= LOG_BYTES:
+            for older, newer in pairwise(reversed(paths)):
+                with suppress(FileNotFoundError):
+                    newer.replace(older)
+
+
 def log_to(run_folder: Path) -> None:
     """Takes the web server's own complaints too, which would otherwise land among the results on screen."""
-    handler = _LogFile(run_folder / LOG_NAME, maxBytes=LOG_BYTES, backupCount=OLD_LOGS)
+    handler = _LogFile(run_folder / LOG_NAME, delay=True)
     handler.setFormatter(_JsonLines())
     for logger, level in ((_logger, logging.INFO), (logging.getLogger("uvicorn"), logging.WARNING)):
         logger.handlers, logger.propagate = [handler], False
@@ -34,7 +51,7 @@ def log_to(run_folder: Path) -> None:
 
 
 class Audit:
-    """Never rotated, and on the disk before `record` returns."""
+    """A line is on the disk before `record` returns."""
 
     def __init__(self, run_folder: Path) -> None:
         self._path = run_folder / AUDIT_NAME
@@ -55,8 +72,26 @@ class Audit:
             file.truncate(size_bytes)
         return False
 
+    def remove_before(self, time: datetime) -> None:
+        """Once a day's worth of lines is that old, and if there is room to copy the rest."""
 
-class _LogFile(RotatingFileHandler):
+        def is_older(line: bytes, time: datetime) -> bool:
+            return line < _line(time=time.isoformat()).encode()
+
+        with self._lock, suppress(OSError), self._path.open("rb") as file:
+            if (first := file.readline()) and is_older(first, time - timedelta(days=1)):
+                mode = os.fstat(file.fileno()).st_mode & 0o777
+                kept: Iterator[bytes] = dropwhile(lambda line: is_older(line, time), file)
+                disk.put(self._path, b"".join(kept), mode=mode)
+
+
+class _LogFile(WatchedFileHandler):
+    def emit(self, record: logging.LogRecord) -> None:
+        try:
+            super().emit(record)
+        except OSError:  # in opening the file
+            self.handleError(record)
+
     def handleError(self, record: logging.LogRecord) -> None:
         """The run says once that its disk is full. A traceback for each line would bury that."""
         if not ((error := sys.exception()) and disk.lacks_room(error)):

@@ -10,7 +10,7 @@ Both copies may have been emptied, or replaced by an old backup, and nothing in 
 start of the base takes its numbers for reports, queries and chunks from the clock, above any that an
 earlier start can have given out, and leaves a notice of the span that the store knows nothing about.
 
-Reports and readings are kept for good, so a restart may read only their index whole.
+Reports and readings are kept for years (see `retention`), so a restart may read only their index whole.
 """
 
 import json
@@ -31,18 +31,23 @@ from meshjoin.store.errors import StoreError
 from meshjoin.store.file import require_whole
 from meshjoin.store.renumbering import renumber
 from meshjoin.store.tables import (
+    ALARM_RULES,
     CATALOG_VERSION,
+    FIRST_WIDTH,
     LEG,
     NO_WIPE,
     RECENT_NOTICES,
     WIPE,
     CatalogCopy,
+    Floor,
     Notice,
     QueryRecord,
     Report,
     TableVersion,
     Wipe,
+    floor_of,
     last_words,
+    pack_readings,
     query_records,
     recent_notices,
     state_of,
@@ -179,6 +184,10 @@ class Store:
         return self.state(CATALOG_VERSION) or 0
 
     @property
+    def floor(self) -> Floor:
+        return self.read(floor_of)
+
+    @property
     def wipe(self) -> Wipe:
         ended_ms, reported_ms, outliving, unsettled_ms = self.state(WIPE) or NO_WIPE
         return Wipe(ended_ms, dict(reported_ms), set(outliving), dict(unsettled_ms))
@@ -188,6 +197,7 @@ class Store:
         with self.transaction(now_ms):
             if copy.version > self.catalog_version:
                 self.put_state(CATALOG_VERSION, copy.version)
+                self.put_state(ALARM_RULES, copy.alarm_rules)
                 for row in copy.queries:
                     self.put_query(QueryRecord._make(row))
                 for row in copy.tables:
@@ -268,7 +278,7 @@ class Store:
         return sorted(found, key=lambda report: (report.window_start, report.report))
 
     def add_readings(self, rows: np.ndarray) -> None:
-        number, data = max(self.last_chunk + 1, self.first_number), zlib.compress(rows.tobytes(), ZLIB_LEVEL)
+        number, data = max(self.last_chunk + 1, self.first_number), self._packed(rows)
         self._put("INSERT INTO readings", (number, int(rows[:, 1].min()), int(rows[:, 1].max()), data))
 
     def readings_since(self, since_ms: int, width: int, until_ms: int = LATEST_MS) -> Iterator[np.ndarray]:
@@ -323,10 +333,10 @@ class Store:
         return [json.loads(record) for record in newest][::-1]
 
     def add_recalled(self, first_ms: int, last_ms: int, rows: np.ndarray, evidence: bytes) -> None:
-        """Kept for good, but outside the chunks that reports are made from."""
+        """Kept like readings, but outside the chunks that reports are made from."""
         self._put(
             "INSERT INTO recalled",
-            (None, first_ms, last_ms, zlib.compress(rows.tobytes(), ZLIB_LEVEL), evidence),
+            (None, first_ms, last_ms, self._packed(rows), evidence),
         )
 
     def recalled_evidence(self, start_ms: int, end_ms: int) -> Iterator[bytes]:
@@ -347,6 +357,15 @@ class Store:
     @_reads
     def state(self, key: str) -> Any:
         return state_of(self._db, key)
+
+    @_reads
+    def read(self, read: Callable[[sqlite3.Connection], T]) -> T:
+        """For the tables whose SQL is elsewhere, as the alarms' is. It may be called again."""
+        return read(self._db)
+
+    def write(self, sql: str, parameters: Sequence[object]) -> None:
+        """Likewise. Replayed on the same rows, it must do the same."""
+        self._write(sql, parameters)
 
     def note_lost(self, text: str) -> None:
         """Leaves the operator a notice, once. It never fails: without room, it waits for the next write."""
@@ -385,7 +404,11 @@ class Store:
     def _chunks(
         self, width: int, sql: str, parameters: Sequence[object], *parts: str
     ) -> Iterator[np.ndarray]:
-        return self._checked(sql, parameters, *parts, decode=lambda data: unpack_readings(data, width))
+        first = self.state(FIRST_WIDTH)
+        return self._checked(sql, parameters, *parts, decode=lambda data: unpack_readings(data, width, first))
+
+    def _packed(self, rows: np.ndarray) -> bytes:
+        return zlib.compress(pack_readings(rows, self.state(FIRST_WIDTH)), ZLIB_LEVEL)
 
     def _write(self, sql: str, parameters: Sequence[object]) -> None:
         """Every write goes through here, and so into the commit log."""

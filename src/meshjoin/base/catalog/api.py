@@ -4,11 +4,13 @@ Each change is one commit, made before it is confirmed. If that raises StoreErro
 
 One name may have had many texts. Whenever a new one is admitted, *every* earlier one gives up the windows
 that start at or after the new one's first. So no two texts of a name ever owe windows with the same start.
+A text that begins *at once* takes over by ends instead: its first window is the next to end.
 """
 
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Sequence, Set
 from itertools import dropwhile
 from string import whitespace
+from typing import Protocol
 
 from meshjoin.base.catalog.admission import Admit, Decision, Objection, decide
 from meshjoin.base.catalog.budget import base_objections
@@ -30,11 +32,23 @@ class Superseded(Exception):
     """The text that was to be replaced is no longer the query's."""
 
 
+class Watcher(Protocol):
+    """The alarms, on which a change of text bears."""
+
+    def is_alarm(self, name: str) -> bool: ...
+
+    def require_columns(self, entry: Entry) -> None:
+        """Raises QueryError."""
+
+
 class CatalogApi:
     def __init__(self, catalog: Catalog, admit: Admit, enforces_season: bool) -> None:
         self.catalog = catalog
         self.enforces_season = enforces_season
         self._admit = admit
+        self.watcher: Watcher | None = None
+        self.fetch_objections: Callable[[Entry], Sequence[Objection]] = lambda _: ()
+        """To reading the earlier part of its first window from the logs."""
 
     def submit(
         self,
@@ -43,15 +57,19 @@ class CatalogApi:
         submitted_ms: int | None = None,
         replace: bool = False,
         override_energy: bool = False,
+        at_once: bool = False,
     ) -> Decision:
-        """Submitting a running query again changes nothing. With `replace`, a running query of the same
-        name owes every window that starts before the new one's first, or goes on if that is refused."""
-        record = self.record_of(sql, now_ms if submitted_ms is None else submitted_ms)
+        """Submitting a running query again changes nothing, unless `at_once` brings its first window nearer.
+        With `replace`, a running query of the same name owes every window before the new one's first, or goes
+        on if that is refused."""
+        record = self.record_of(sql, now_ms if submitted_ms is None else submitted_ms, at_once)
         known = self.catalog.latest(record.name)
         if known and known.state == "running":
             if is_same_text(known.sql, sql):
-                return decision_on(known)
-            if not replace:
+                if not (at_once and self._begins_sooner(record, known)):
+                    return decision_on(known)
+                override_energy |= bool(known.overridden)
+            elif not replace:
                 reason = f"a query named {known.name} is already running: drop or replace it"
                 return Decision(record.name, False, reason)
         if known and known.state == "paused" and not (replace or is_same_text(known.sql, sql)):
@@ -64,7 +82,12 @@ class CatalogApi:
         return decision
 
     def replace(
-        self, now_ms: int, sql: str, override_energy: bool = False, versions: Collection[str] | None = None
+        self,
+        now_ms: int,
+        sql: str,
+        override_energy: bool = False,
+        versions: Collection[str] | None = None,
+        at_once: bool = False,
     ) -> Decision:
         """Changes a query's text, and never starts it. Raises Superseded unless its present text is one of
         `versions`, or is the new one already.
@@ -82,7 +105,7 @@ class CatalogApi:
                 f"read version {version_of(known.sql)}, and make your change to that"
             )
         if known.state == "running":
-            return self.submit(now_ms, sql, replace=True, override_energy=override_energy)
+            return self.submit(now_ms, sql, replace=True, override_energy=override_energy, at_once=at_once)
         if versions is None:
             raise NoSuchQuery(
                 f"{known.name} is paused: resume it first, or give its version to keep it paused"
@@ -103,10 +126,14 @@ class CatalogApi:
         """A drop that can be undone by `resume`."""
         self._end(now_ms, self._not_dropped(name), now_ms, paused=True)
 
-    def resume(self, now_ms: int, name: str, override_energy: bool = False) -> Decision:
+    def resume(
+        self, now_ms: int, name: str, override_energy: bool = False, at_once: bool = False
+    ) -> Decision:
         """A paused query has freed its budget, so it must be admitted again. An earlier
         override was of an earlier objection, and does not carry over."""
-        return self.submit(now_ms, self._not_dropped(name).sql, override_energy=override_energy)
+        return self.submit(
+            now_ms, self._not_dropped(name).sql, override_energy=override_energy, at_once=at_once
+        )
 
     def load_table(
         self, now_ms: int, name: str, lookup: Lookup, retyped: Collection[str] = ()
@@ -129,7 +156,7 @@ class CatalogApi:
         running, entries, first_windows_ms = self.catalog.running, list[Entry](), dict[str, int]()
         records: list[QueryRecord] = []
         for query in self.catalog.running:
-            for old in self._texts_to_renew(now_ms, query, name):
+            for old in self._texts_to_renew(now_ms, query, {name.lower()}):
                 record = _renewal(old.record, now_ms)._replace(
                     id=self.catalog.next_id + len(entries), tables_version=table.version
                 )
@@ -142,7 +169,7 @@ class CatalogApi:
                     return TableChange(0, {}, reason)
                 if entry.query.blocks == old.query.blocks:  # as when only HAVING reads the threshold
                     record = record._replace(plan_id=old.plan_id)
-                records += [_handing_over(now_ms, old, entry), _decided(record, decision)]
+                records += [_handing_over(now_ms, old, entry.next_start_ms), _decided(record, decision)]
                 first_windows_ms.setdefault(record.name, entry.next_start_ms)
                 entries.append(entry)
                 running.append(entry)
@@ -151,8 +178,22 @@ class CatalogApi:
 
     def readers_of(self, now_ms: int, table: str) -> list[str]:
         """The texts that `load_table` would plan."""
-        running = self.catalog.running
-        return [old.record.sql for query in running for old in self._texts_to_renew(now_ms, query, table)]
+        return [old.record.sql for old in self.texts_reading(now_ms, {table.lower()})]
+
+    def texts_reading(self, now_ms: int, tables: Set[str]) -> list[Entry]:
+        return [old for query in self.catalog.running for old in self._texts_to_renew(now_ms, query, tables)]
+
+    def renewals(
+        self, now_ms: int, texts: Sequence[Entry], table: TableVersion
+    ) -> tuple[list[QueryRecord], dict[str, int]]:
+        """The records by which they go on over that version, unjudged, and each query's first window."""
+        records, first_windows_ms = list[QueryRecord](), dict[str, int]()
+        for id_, old in enumerate(texts, self.catalog.next_id):
+            record = _renewal(old.record, now_ms)._replace(id=id_, tables_version=table.version)
+            first_ms = self.catalog.first_start_ms(record, old.query.windows)
+            records += [_handing_over(now_ms, old, first_ms), record]
+            first_windows_ms.setdefault(record.name, first_ms)
+        return records, first_windows_ms
 
     def judge_again(self, now_ms: int, entry: Entry, objections: Sequence[Objection], are_sure: bool) -> None:
         """It is refused after all if it does not fit, unless its first window has ended or an earlier text
@@ -177,11 +218,12 @@ class CatalogApi:
             raise NoSuchQuery(f"there is no query named {name}")
         return record
 
-    def record_of(self, sql: str, submitted_ms: int) -> QueryRecord:
+    def record_of(self, sql: str, submitted_ms: int, at_once: bool = False) -> QueryRecord:
         """The record that this text would get, before it is judged."""
         name = statement_name(sql) or f"statement_{len(self.catalog.records) + 1}"
         record = QueryRecord(self.catalog.next_id, name, sql, False, None, None, submitted_ms)
-        return record._replace(tables_version=self.catalog.tables_version)
+        at_once = at_once or bool(self.watcher and self.watcher.is_alarm(name))
+        return record._replace(tables_version=self.catalog.tables_version, at_once=at_once)
 
     def check_spelling(self, record: QueryRecord) -> None:
         """Clients and MQTT topics know a query by its name, so that keeps one spelling. Raises QueryError."""
@@ -210,12 +252,20 @@ class CatalogApi:
         try:
             self.check_spelling(record)
             entry = self.catalog.candidate(record, table)
+            if self.watcher:
+                self.watcher.require_columns(entry)
             # What the base could not answer is not worth planning for the mesh.
             objections = base_objections(entry, others) or self._admit(entry.query, [e.query for e in others])
         except QueryError as error:
             return None, Decision(record.name, False, str(error))
+        if record.at_once and not record.renews:
+            objections = [*objections, *self.fetch_objections(entry)]
         decision = decide(record.name, objections, self.enforces_season, override_energy)
         return entry if decision.admitted else None, decision
+
+    def _begins_sooner(self, new: QueryRecord, old: QueryRecord) -> bool:
+        windows = self.catalog.entry(old.id).query.windows
+        return self.catalog.first_start_ms(new, windows) < self.catalog.first_start_ms(old, windows)
 
     def _answer_to(self, table: TableVersion) -> TableChange:
         """The texts that were admitted along with it tell from which windows it applies."""
@@ -229,9 +279,9 @@ class CatalogApi:
                 first_windows_ms.setdefault(record.name, self.catalog.first_start_ms(record, windows))
         return TableChange(table.version, first_windows_ms)
 
-    def _texts_to_renew(self, now_ms: int, query: Entry, table: str) -> list[Entry]:
+    def _texts_to_renew(self, now_ms: int, query: Entry, tables: Set[str]) -> list[Entry]:
         """A text that has been replaced reports until its successor's first window, which may be a day away.
-        If it reads the table it is renewed, and so are its successors, which take over as before."""
+        If it reads one of them it is renewed, and so are its successors, which take over as before."""
         catalog = self.catalog
         texts = (
             each
@@ -240,7 +290,7 @@ class CatalogApi:
             if each is query
             or catalog.owes(each, catalog.first_start_ms(_renewal(each.record, now_ms), each.query.windows))
         )
-        return list(dropwhile(lambda each: table.lower() not in each.answerer.tables, texts))
+        return list(dropwhile(lambda each: tables.isdisjoint(each.answerer.tables), texts))
 
     def _making_way_for(self, new: Entry, earlier: Sequence[Entry]) -> list[QueryRecord]:
         """The earlier texts of its name, each ending with its last window that starts before the new one's
@@ -249,7 +299,11 @@ class CatalogApi:
         for old in earlier:
             if old.record.name.lower() == new.record.name.lower():
                 windows = old.query.windows
-                ended.append(ended_by(old.record, windows.end_of(windows.last_before(new.next_start_ms))))
+                end_ms = windows.end_of(windows.last_before(new.next_start_ms))
+                if new.record.at_once:
+                    taken_ms = windows.first_ending_from(new.query.windows.end_of(new.next_start_ms))
+                    end_ms = max(windows.end_of(windows.last_before(taken_ms)), new.record.submitted_ms + 1)
+                ended.append(ended_by(old.record, end_ms))
         return ended
 
     def _end(self, now_ms: int, latest: QueryRecord, end_ms: int, paused: bool) -> None:
@@ -276,10 +330,10 @@ def _renewal(old: QueryRecord, now_ms: int) -> QueryRecord:
     return old._replace(submitted_ms=now_ms, renews=old.renews or old.id, plan_id=None)
 
 
-def _handing_over(now_ms: int, old: Entry, renewal: Entry) -> QueryRecord:
+def _handing_over(now_ms: int, old: Entry, first_ms: int) -> QueryRecord:
     """It ends with its last window, but never before the renewal comes: that would read as a pause."""
-    windows, has_windows_left = old.query.windows, old.next_start_ms < renewal.next_start_ms
-    last_end_ms = windows.end_of(windows.last_before(renewal.next_start_ms)) if has_windows_left else 0
+    windows, has_windows_left = old.query.windows, old.next_start_ms < first_ms
+    last_end_ms = windows.end_of(windows.last_before(first_ms)) if has_windows_left else 0
     return ended_by(old.record, max(last_end_ms, now_ms + 1))
 
 

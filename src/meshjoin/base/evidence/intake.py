@@ -62,7 +62,14 @@ class Intake:
             # After a reboot, a crash looks just like a flash that was put back, which may have held readings.
             was_down = not fact.rebooted
             unseen = NOTHING if was_down else dossier.ledger.anything[station]
-            dossier.narrow(station, Span(start_ms, end_ms, unseen, lost=True, was_down=was_down))
+            # What a node lacks from before it was added is no loss.
+            added_ms = self._deployment.fleet.added_ms[self._deployment.stations[station].node]
+            if start_ms < (owed_ms := min(added_ms, end_ms)):
+                dossier.add_readings(station, start_ms, owed_ms, ())
+            if owed_ms < end_ms:
+                dossier.narrow(
+                    station, Span(max(start_ms, owed_ms), end_ms, unseen, lost=True, was_down=was_down)
+                )
         return readings
 
     def take_subtotal(self, station: int, fact: Subtotal, edition: Edition) -> None:
@@ -81,9 +88,12 @@ class Intake:
         )
 
     def take_batch(self, now_ms: int, batch: Batch, edition: Edition) -> Taken:
+        """Raises Malformed."""
         plan, dossier, end_ms = edition.plan, self._dossier, batch.end_ms
         start_ms, index_of = end_ms - plan.round_ms, self._deployment.index_of
         station_of = {source: index_of[plan.nodes[source]] for source in members(batch.covered)}
+        for source, kept in batch.tuples.items():
+            self._checked(station_of[source], kept, plan.tuple_start_ms(source, end_ms), end_ms)
         ran = {key: plan.running[numbers[0]] for key, numbers in edition.serves.items()}
         blocks = {key: (fragment.mode, fragment.window_ms) for key, fragment in ran.items()}
         readings, peaks, unread, shipped_bits = {}, {}, [], {}

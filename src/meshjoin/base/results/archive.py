@@ -26,21 +26,25 @@ from meshjoin.query.answers.answerer import Answerer
 from meshjoin.query.answers.pair_listing import PairListing
 from meshjoin.query.boxes import Readings
 from meshjoin.query.pushdown.driver import plan_query
-from meshjoin.store.errors import UnreadableStore
+from meshjoin.store.borrowed import Borrowed
+from meshjoin.store.errors import Removed, UnreadableStore
 from meshjoin.store.file import damage_explained, require_whole
 from meshjoin.store.reader import Reader
 from meshjoin.store.recovery import recover_stopped
 from meshjoin.store.tables import (
     CATALOG_VERSION,
+    FIRST_WIDTH,
     LEG,
     MESH,
     CatalogCopy,
+    Floor,
     Notice,
     QueryRecord,
     Report,
     TableVersion,
     Total,
     catalog_copy,
+    floor_of,
     last_words,
     mark_of,
     query_records,
@@ -83,17 +87,32 @@ def _mending(method: Callable[Concatenate["Archive", P], T]) -> Callable[Concate
 
     @wraps(method)
     def mending(archive: "Archive", /, *args: P.args, **options: P.kwargs) -> T:
-        return archive._reader.mending(lambda: method(archive, *args, **options))
+        return archive.reader.mending(lambda: method(archive, *args, **options))
 
     return mending
 
 
+def _unless_removed(
+    method: Callable[Concatenate["Archive", Report, P], T],
+) -> Callable[Concatenate["Archive", Report, P], T]:
+    """A report may go while it is being read. What was then found is neither an answer nor damage."""
+
+    @wraps(method)
+    def checked(archive: "Archive", report: Report, /, *args: P.args, **options: P.kwargs) -> T:
+        try:
+            return method(archive, report, *args, **options)
+        finally:
+            archive.require_kept(report.report)
+
+    return _mending(checked)
+
+
 class Archive:
-    def __init__(self, store_path: Path, deployment: Deployment) -> None:
+    def __init__(self, store_path: Path, deployment: Deployment, borrowed: Borrowed | None = None) -> None:
         self._path = store_path
         self._deployment = deployment
-        self._reader = Reader(store_path, self._forget_readings)
-        self._snapshot, self.visit = self._reader.snapshot, self._reader.visit
+        self.reader = Reader(store_path, self._forget_readings, borrowed)
+        self._snapshot, self.visit = self.reader.snapshot, self.reader.visit
         self.answerer = lru_cache(maxsize=512)(self._load_answerer)
         self._forget_readings()
 
@@ -139,9 +158,28 @@ class Archive:
     @_mending
     def answer_to(self, question_id: int) -> pa.Table:
         """Of a question about the past that has been answered."""
-        [(stored,)] = self._select("SELECT answer FROM questions WHERE id = ?", [question_id])
+        found = self._select("SELECT answer FROM questions WHERE id = ?", [question_id])
+        self.require_question_kept(question_id)
+        [(stored,)] = found
         with damage_explained(self._path):
             return unpacked(stored)
+
+    def ended_question(self, question_id: int) -> Any:
+        """Its record, or None."""
+
+        def read(db: sqlite3.Connection) -> list[Any]:
+            require_whole(db, "question_records")
+            sql = "SELECT record FROM questions WHERE id = ? AND NOT unfinished"
+            return [json.loads(record) for (record,) in db.execute(sql, [question_id])]
+
+        return next(iter(self._read(read)), None)
+
+    def state(self, key: str) -> Any:
+        def read(db: sqlite3.Connection) -> list[Any]:
+            require_whole(db, "state")
+            return [state_of(db, key)]
+
+        return next(iter(self._read(read)), None)
 
     def queries(self) -> list[QueryRecord]:
         """Every submission, oldest first."""
@@ -173,18 +211,43 @@ class Archive:
             recent = last_words(db, since_ms) if db else ()
             yield from (report.parsed() for report in recent if report.window_end >= since_ms)
 
+    def floor(self) -> Floor:
+        return next(iter(self._read(lambda db: [floor_of(db)])), Floor())
+
+    def require_kept(self, report: int) -> None:
+        """Raises Removed."""
+        if 0 < report <= (last := self.floor().report):
+            raise Removed(f"the reports up to {last} have been removed, as older than the base keeps")
+
+    def require_question_kept(self, question_id: int) -> None:
+        if question_id <= (last := self.floor().question):
+            raise Removed(f"the questions up to {last} have been removed, as older than the base keeps")
+
+    def read(self, read: Callable[[sqlite3.Connection], list[T]]) -> list[T]:
+        """For the tables whose SQL is elsewhere, as the alarms' is."""
+        return self._read(read)
+
     def notices(self) -> list[Notice]:
         return self._read(recent_notices)
 
     @_mending
     def reports(self, after: int = 0, query: str | None = None, limit: int = PAGE_REPORTS) -> list[Report]:
-        """In order of publication, from the one after number `after`."""
+        """In order of publication, from the one after number `after`, or with 0 from the oldest that is kept.
+
+        Raises Removed if some of those have gone."""
         last = self._last_of(query)
         page = self._reports(
             f"report > ? {_of(query)} ORDER BY report LIMIT ?", [after, *_given(query), limit]
         )
         self._require_chain(page, query, after, 0 if len(page) == limit else last)
         return page
+
+    def kept_reports(self, after: int, limit: int = PAGE_REPORTS) -> list[Report]:
+        """The same, but it passes over those that have gone."""
+        try:
+            return self.reports(after, limit=limit)
+        except Removed:
+            return self.reports(limit=limit)
 
     @_mending
     def latest_reports(self, query: str | None = None, limit: int = PAGE_REPORTS) -> list[Report]:
@@ -209,8 +272,8 @@ class Archive:
             found = self._reports(
                 "report <= ? AND +query_id = ? AND +window_start = ? ORDER BY report DESC LIMIT 1", row
             )
-            self._require(bool(found), "the last report")
-            return found[0]
+            self._require(bool(found) or row[2] < self.floor().windows_ms, "the last report")
+            return next(iter(found), None)
         return None
 
     def totals(self) -> list[Total]:
@@ -260,22 +323,29 @@ class Archive:
         sql = "SELECT page_count * page_size FROM pragma_page_count, pragma_page_size"
         return sum(size_bytes for (size_bytes,) in self._select(sql, []))
 
-    @_mending
+    @_unless_removed
     def revisions(self, report: Report) -> list[Report]:
         """Every report on the same window. What one index does not prove whole is looked for by the other."""
         window = report.query_id, report.window_start
         found = self._reports("query_id = ? AND window_start = ? ORDER BY revision", window)
+        first = found[0].revision if found and report.window_start < self.floor().windows_ms else 0
         if report not in found or any(
-            (each.query_id, each.window_start, each.revision) != (*window, n) for n, each in enumerate(found)
+            (each.query_id, each.window_start, each.revision) != (*window, n)
+            for n, each in enumerate(found, first)
         ):
             found = []
         if found and found[-1].final:
             return found
         later = "query = ? AND report > ? AND +query_id = ? AND +window_start = ? AND revision >= ?"
-        given = [report.query, found[-1].report if found else 0, *window, len(found)]
+        given = [
+            report.query,
+            found[-1].report if found else 0,
+            *window,
+            found[-1].revision + 1 if found else 0,
+        ]
         return found + self._reports(f"{later} ORDER BY report", given)
 
-    @_mending
+    @_unless_removed
     def rows(self, report: Report, whole_window: bool = False) -> pa.Table:
         """A summary's whole answer, with its column `provisional`. Of a listing, the rows that this report
         adds to its window, or else all that the window had by then."""
@@ -300,17 +370,17 @@ class Archive:
             return rows
         return (rows if whole_window else rows.filter(rows[ADDED])).drop_columns(ADDED)
 
-    @_mending
+    @_unless_removed
     def matched_nodes(self, report: Report) -> list[int]:
         """The sources of the rows that its window had as of this report, as far as those rows tell."""
         answerer = self.answerer(report.query_id)
         if answerer.pair_listing:
-            readings, _ = self._window(report.window_start, report.window_end, report.upto_chunk)
+            readings, _ = self._readings_of(report)
             stations = answerer.pair_listing.matched_stations(readings)
-            return self._deployment.registry.nodes_at(stations)
+            return answerer.deployment.registry.nodes_at(stations)
         rows = self.rows(report, whole_window=True)
         named = {node for name in answerer.columns_showing("node") for node in rows[name].to_pylist()}
-        return sorted(named & self._deployment.index_of.keys())
+        return sorted(named & answerer.deployment.index_of.keys())
 
     def export(self, run_folder: Path) -> None:
         """Writes queries.json, tables.json, admission.json, reports.parquet and rows/."""
@@ -343,21 +413,29 @@ class Archive:
             page = self.reports(after=page[-1].report)
 
     def _pair_rows(self, pairs: PairListing, report: Report) -> np.ndarray:
-        readings, chunks = self._window(report.window_start, report.window_end, report.upto_chunk)
+        readings, chunks = self._readings_of(report)
         return pairs.rows(readings, is_new=chunks > report.after_chunk)
 
     def _made_again(self, answerer: Answerer, report: Report) -> bytes | None:
         """Its text was a plain listing of pairs when it was reported, and is planned otherwise now."""
-        readings, chunks = self._window(report.window_start, report.window_end, report.upto_chunk)
+        readings, chunks = self._readings_of(report)
         earlier = Readings(*(column[chunks <= report.after_chunk] for column in readings))
         return listing(answerer, readings, None, listing(answerer, earlier, None, None).stored).stored
 
-    def _load_window(self, start_ms: int, end_ms: int, upto_chunk: int) -> tuple[Readings, np.ndarray]:
+    def _readings_of(self, report: Report) -> tuple[Readings, np.ndarray]:
+        """Of the stations that its answerer knows. Any that has been added since is nothing to its text."""
+        deployment = self.answerer(report.query_id).deployment
+        span = report.window_start, report.window_end, report.upto_chunk
+        return self._window(*span, len(deployment.stations), deployment.width)
+
+    def _load_window(
+        self, start_ms: int, end_ms: int, upto_chunk: int, stations: int, width: int
+    ) -> tuple[Readings, np.ndarray]:
         sql = "SELECT chunk FROM readings WHERE last_ms >= ? AND first_ms < ? AND chunk <= ?"
-        parts = [np.empty((0, 3 + self._deployment.width), np.int64)]
+        parts = [np.empty((0, 3 + width), np.int64)]
         for (number,) in self._select(sql, [start_ms, end_ms, upto_chunk]):
-            rows = self._chunk(number)
-            rows = rows[(rows[:, 1] >= start_ms) & (rows[:, 1] < end_ms)]
+            rows = self._chunk(number, width)
+            rows = rows[(rows[:, 1] >= start_ms) & (rows[:, 1] < end_ms) & (rows[:, 0] < stations)]
             parts.append(np.column_stack([rows, np.full(len(rows), number)]))
         rows = np.concatenate(parts)
         rows = rows[np.lexsort((rows[:, -1], rows[:, 1], rows[:, 0]))]
@@ -365,10 +443,11 @@ class Archive:
         rows = rows[np.diff(rows[:, :2], axis=0, prepend=-1).any(axis=1)]
         return Readings(rows[:, 0], rows[:, 1], rows[:, 2:-1]), rows[:, -1]
 
-    def _load_chunk(self, number: int) -> np.ndarray:
+    def _load_chunk(self, number: int, width: int) -> np.ndarray:
         [(data,)] = self._select("SELECT data FROM readings WHERE chunk = ?", [number]) or [(b"",)]
+        [first_width] = self._read(lambda db: [state_of(db, FIRST_WIDTH)]) or [None]
         with damage_explained(self._path):
-            return unpack_readings(data, self._deployment.width)
+            return unpack_readings(data, width, first_width)
 
     def _load_answerer(self, query_id: int) -> Answerer:
         record = self.query(query_id)
@@ -382,12 +461,18 @@ class Archive:
 
     def _require_chain(self, page: Sequence[Report], query: str | None, after: int, up_to: int) -> None:
         """That these are all the reports between those numbers, and of no other query."""
+
+        def is_next(follows: int) -> bool:
+            if follows > after > 0:
+                self.require_kept(follows)
+            return follows <= after or follows <= self.floor().report
+
         for report in page:
             follows = report.follows if query is None else report.follows_in_query
             is_own = query is None or report.query.lower() == query.lower()
-            self._require(is_own and follows <= after < report.report, "a report")
+            self._require(is_own and after < report.report and is_next(follows), "a report")
             after = report.report
-        self._require(up_to <= after, "the last report")
+        self._require(is_next(up_to), "the last report")
 
     def _require(self, is_found: bool, what: str) -> None:
         """Damage to an index hides a row, so no checksum of the row's own can show it."""
@@ -405,7 +490,7 @@ class Archive:
     @_mending
     def _read(self, read: Callable[[sqlite3.Connection], list[T]]) -> list[T]:
         with damage_explained(self._path):
-            return read(db) if (db := self._reader.connection()) else []
+            return read(db) if (db := self.reader.connection()) else []
 
 
 class _RowFiles:
