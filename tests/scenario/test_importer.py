@@ -141,9 +141,9 @@ def test_small_values_keep_all_their_places(tmp_path):
 @pytest.mark.parametrize(
     ("stations", "rain", "expected"),
     [
-        (TWO_GAUGES, at_the_mill("hpa", "990", "1013.27"), r"rain.csv:3: .* --round hpa, which keeps 1"),
+        (TWO_GAUGES, at_the_mill("hpa", "990", "1013.2749999"), r"rain.csv:3: .* --round hpa, which keeps 1"),
         (TWO_GAUGES, at_the_mill("mm", "0.2", "9999"), r"rain.csv:3: .* --missing=9999"),
-        (TWO_GAUGES, at_the_mill("mm", "1", "2", "40000"), r"rain.csv:4: .* a larger unit"),
+        (TWO_GAUGES, at_the_mill("mm", "1", "2", "4000000000"), r"rain.csv:4: .* a larger unit"),
         (TWO_GAUGES, at_the_mill("mm,hpa", "1,990", "2,"), r"rain.csv:3: there is no hpa.* --gaps flag"),
         (TWO_GAUGES, at_the_mill("mm,", "1,", "2,7"), r"rain.csv:3: '7' stands in a column that has no name"),
         (with_column("km2", "1", "0.1234", "2"), MM, r"stations.csv:3: km2 is 0.1234.* --round km2"),

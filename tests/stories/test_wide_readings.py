@@ -20,8 +20,8 @@ from tests.support.wide import with_wide_readings
 QUERIES = {
     "listing": (None, "r.mm > 8 AND s.saturation > r.mm"),
     "flags": ("DISTINCT r.node", "r.mm > 1000 AND s.saturation > 1"),
-    "products": ("count(*) AS pairs, sum(r.mm * s.saturation) AS total", "r.mm <> 0"),
-    "past_64_bits": (None, "r.mm * r.mm * s.saturation > 1000000"),
+    "totals": ("count(*) AS pairs, sum(r.mm * 1000000 - s.saturation) AS total", "r.mm <> 0"),
+    "past_64_bits": (None, "r.mm::DOUBLE * r.mm * s.saturation > 1000000"),
 }
 
 

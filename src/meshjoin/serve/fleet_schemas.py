@@ -61,6 +61,7 @@ class AddTable(_Request):
     columns: dict[str, str] = Field(description="Each with a type such as DECIMAL(5,1).")
     burst: Annotated[int, WHOLE] = 1
     nullable: list[str] = Field([])
+    wide: list[str] = Field([], description="The columns that take 32 bits, not 16.")
 
 
 Step = Annotated[Add | Move | Retire | Replace | NewBattery | AddTable, Field(discriminator="do")]

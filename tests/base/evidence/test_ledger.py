@@ -15,8 +15,9 @@ from meshjoin.base.evidence.ledger import Span
 from meshjoin.base.results.publisher import Publisher
 from meshjoin.planner.boxes import band_of
 from meshjoin.store.store import Store
-from meshjoin.wire.band import NOTHING, everything, hull, meet
+from meshjoin.wire.band import NOTHING, hull, meet
 from tests.support.mesh import deployment_of
+from tests.support.values import everything
 
 DEPLOYMENT = deployment_of("base", "rain")
 GAUGE, END_MS = 1, 24

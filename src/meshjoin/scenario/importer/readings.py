@@ -160,7 +160,8 @@ def _column(readings: Readings, index: int, sources: Sources, remarks: Remarks) 
         return all(least + bool(gaps) <= _scaled(end, scale) <= most for end in ends)
 
     scales = [scale for scale in range(min(places, MOST_PLACES) + 1) if fits(scale, WIDE_BITS)]
-    if is_among(name, sources.may_round):  # digits that the user can spare would be paid for on the air
+    # Digits that the user can spare would be paid for on the air.
+    if places not in scales or is_among(name, sources.may_round):
         scales = [scale for scale in scales if fits(scale, NARROW_BITS)] or scales
     if not scales or (scales[-1] < places and not is_among(name, sources.may_round)):
         widest = max(ends, key=abs)
