@@ -187,6 +187,8 @@ class Deployment:
     stations: tuple[Station, ...]
     history: Mapping[str, History] = field(default_factory=dict)
     lookups: Mapping[str, Lookup] = field(default_factory=dict)
+    alarm_rules: Mapping[str, str] = field(default_factory=dict)
+    """As JSON, by query. The base sets each once, when that query first runs."""
 
     def __post_init__(self) -> None:
         radio, stations = self.settings.radio, self.stations

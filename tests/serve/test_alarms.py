@@ -130,12 +130,17 @@ def test_a_message_keeps_its_id_and_events_until_it_is_taken_though_the_base_is_
     eventually(lambda: client.receivers()[0].failure == "it answered 500")
     mesh.strike_base("crash", 10)
     mesh.advance(300)
+    assert [(each.rule, each.name) for each in client.alarms()] == [
+        ("mesh.failing_receiver", "receiver hook")
+    ]
     hook.status = 200
     eventually(lambda: not client.receivers()[0].waiting)
     assert hook.taken[0] == hook.tries[0] and len(hook.taken) == 2
     assert changes(hook.events) == changes(event.model_dump() for event in client.alarm_events())
-    assert hook.events[-1]["change"] == "cleared" and client.receivers()[0].failure is None
+    assert "cleared" in dict(changes(hook.events)) and client.receivers()[0].failure is None
     assert hook.headers["Idempotency-Key"] == hook.taken[-1]["id"] and hook.headers["Authorization"]
+    mesh.advance(60)
+    assert not client.alarms()
 
 
 def test_a_receiver_that_hangs_delays_no_other_and_a_new_one_is_told_what_is_open(mesh, client, hook):
@@ -179,6 +184,8 @@ def test_a_storm_is_one_mail_in_which_names_stay_text_and_only_worse_news_cuts_t
     monkeypatch.setattr(wording, "MOST_LINES", 2)
     with closing(Mailbox()) as mailbox:
         alarms = storm(mesh, client)
+        with pytest.raises(Refused, match="a receiver of its own"):
+            client.set_receiver("duty", "apprise", mailbox.url.replace("to=", "to=other@example.org,"))
         client.set_receiver("duty", "apprise", mailbox.url, digest_s=3_600)
         [mail] = eventually(lambda: mailbox.mails)
         assert mail["Subject"].startswith(f"{len(alarms)} raised. Raised: warning flood at =Llŷn <b>")

@@ -1,6 +1,5 @@
 """Publishing through a real mosquitto, from a mesh of real processes."""
 
-import getpass
 import json
 import os
 import re
@@ -19,7 +18,6 @@ from pathlib import Path
 import pyarrow.parquet as pq
 import pytest
 from paho.mqtt.client import Client
-from paho.mqtt.enums import CallbackAPIVersion
 from paho.mqtt.publish import multiple
 
 from meshjoin.serve.access import LOOPBACK
@@ -29,78 +27,10 @@ from meshjoin.serve.cursors import BROKER_NAME, Cursors
 from meshjoin.serve.logs import LOG_NAME
 from meshjoin.serve.mqtt import Publisher
 from tests.support.commands import meshjoin
-from tests.support.installed import program
 from tests.support.known_issues import known_issue, promised
+from tests.support.mosquitto import Consumer, Mosquitto
 from tests.support.processes import pid_of
 from tests.support.served import WARMUP_S, VirtualMesh, eventually, flood, live_mesh, scrape
-
-
-class Mosquitto:
-    """It keeps its subscribers' sessions on disk, as a broker must if they are to lose nothing.
-
-    With an access list, mosquitto 2.0.11 queues nothing after a restart until the subscriber is back."""
-
-    def __init__(self, folder, settings="", has_access_list=False):
-        self._reserved = socket.socket()  # bound as mosquitto can share it
-        self._reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        self._reserved.bind((LOOPBACK, 0))
-        self.port = self._reserved.getsockname()[1]
-        self._command = [program("mosquitto"), "-c", folder / "mosquitto.conf"]
-        self._access_list = folder / "mosquitto.acl"
-        self._access_list.write_text("topic readwrite #\n")
-        self._command[-1].write_text(
-            f"listener {self.port} {LOOPBACK}\nallow_anonymous true\nuser {getpass.getuser()}\n"
-            f"log_dest none\npersistence true\npersistence_location {folder}/\n"
-            + f"acl_file {self._access_list}\n" * has_access_list
-            + settings
-        )
-        self.start()
-
-    def start(self):
-        self._process = subprocess.Popen(self._command)
-
-    def forget(self, settings):
-        self.stop()
-        self._command[-1].write_text(self._command[-1].read_text().replace(settings, ""))
-        self.start()
-
-    def let_write(self, topics):
-        self._access_list.write_text(f"topic read #\ntopic readwrite {topics}\n")
-        self._process.send_signal(signal.SIGHUP)
-
-    def signal(self, number):
-        self._process.send_signal(number)
-
-    def stop(self):
-        self._process.terminate()
-        self._process.wait()
-
-    def close(self):
-        self.stop()
-        self._reserved.close()
-
-
-class Consumer:
-    def __init__(self, port):
-        self.messages, subscribed = [], []
-        self._client = client = Client(CallbackAPIVersion.VERSION2, "consumer", clean_session=False)
-        client.on_connect = lambda *_: client.subscribe("basin/reports/#", qos=1)
-        client.on_subscribe = lambda *_: subscribed.append(True)
-        client.on_message = lambda _client, _data, message: self.messages.append(message)
-        client.reconnect_delay_set(1, 1)
-        client.connect_async(LOOPBACK, port)
-        client.loop_start()
-        eventually(lambda: subscribed)
-
-    def reports(self):
-        """With repeats dropped by their id."""
-        return list(
-            {report["id"]: report for report in (json.loads(m.payload) for m in self.messages[:])}.values()
-        )
-
-    def close(self):
-        self._client.disconnect()
-        self._client.loop_stop()
 
 
 def test_no_report_is_lost_when_the_broker_is_away_and_the_base_is_killed_meanwhile(tmp_path):

@@ -1,5 +1,7 @@
 """An alarm is raised by any sign of trouble, and cleared only by proof that it is over."""
 
+from dataclasses import replace
+
 import pytest
 
 from meshjoin.alarms import records
@@ -232,3 +234,23 @@ def test_reading_the_logs_is_priced_by_admission():
     refusal = desk.submit(now(mesh), sql, at_once=True)
     assert refusal.can_override and "to read its first window from the logs" in refusal.reason
     assert desk.submit(now(mesh), sql).admitted
+
+
+def test_a_gateway_that_stays_away_is_an_alarm_until_it_connects():
+    mesh, is_connected = two_valleys().running(FLASH_FLOOD), {"north": True, "south": False}
+    mesh.base.alarms.gateways = lambda: is_connected
+    [alarm] = mesh.run_to(340).archive.read(records.open_alarms)
+    assert (alarm.rule, alarm.name, alarm.severity) == ("mesh.lost_gateway", "gateway south", "severe")
+    is_connected["south"] = True
+    assert not mesh.run_to(370).archive.read(records.open_alarms)
+
+
+def test_a_deployments_own_rule_is_set_once_and_one_that_does_not_fit_leaves_a_notice():
+    mesh, rule = two_valleys(), BY_GAUGE.model_dump_json()
+    mesh.deployment = replace(mesh.deployment, alarm_rules={"flash_flood": rule, "wet": rule})
+    mesh.running(FLASH_FLOOD, summary("wet", TOTALS)).measure(**STORM)
+    assert len(alarms(mesh.run_to(300))) == 2
+    assert "wet is not an alarm" in mesh.archive.notices()[-1].text
+    mesh.base.alarms.remove_rule(Cause(now(mesh)), "flash_flood")
+    mesh.fault("crash", 0, for_s=10)
+    assert not mesh.run_to(400).archive.read(records.rules)

@@ -161,6 +161,8 @@ class Base:
         if self.step_at_ms <= now_ms:
             if not (is_free := self.orders.retry(now_ms)) or now_ms - self.step_at_ms > FROZEN_MS:
                 self.windows.back_ms = now_ms
+            if is_free:
+                self.alarms.set_given_rules(now_ms)
             step_ms = BUSY_STEP_MS if is_free and self._cycle.step(now_ms) else IDLE_STEP_MS
             self.step_at_ms = min(now_ms + step_ms, next_multiple(now_ms, self.controller.round_ms))
 

@@ -22,6 +22,7 @@ from meshjoin.deployment import (
     Station,
 )
 from meshjoin.query.statements import split_statements
+from meshjoin.scenario.alarm_rules import read_alarm_rules
 from meshjoin.scenario.lookups import read_lookups
 from meshjoin.scenario.manifest import (
     RESERVED_COLUMNS,
@@ -71,12 +72,14 @@ def read_scenario(folder: Path | str, tables: Tables | None = None) -> Scenario:
         if past.exists():
             history[name] = as_history(read_measurements(past, table, sensors, earliest_ms=-math.inf))
     faults, links = folder / "faults.csv", folder / "links.csv"
+    queries = read_queries(folder / "queries.sql")
+    rules = read_alarm_rules(folder, [query.name for query in queries])
     return Scenario(
         folder=folder,
-        deployment=Deployment(manifest.settings, stations, history, lookups),
+        deployment=Deployment(manifest.settings, stations, history, lookups, alarm_rules=rules),
         seed=manifest.seed,
         may_refuse=manifest.may_refuse,
-        queries=_scheduled(read_queries(folder / "queries.sql"), folder / "schedule.csv"),
+        queries=_scheduled(queries, folder / "schedule.csv"),
         faults=read_faults(faults, nodes) if faults.exists() else (),
         links=_read_links(links, nodes) if links.exists() else None,
         readings=readings,

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import numpy as np
 
+from meshjoin.scenario.alarm_rules import write_alarm_rules
 from meshjoin.scenario.manifest import manifest_text
 from meshjoin.scenario.measurements import Measurements, gathered, write_measurements
 from meshjoin.scenario.model import Fault, Scenario, ScenarioError, ScheduledQuery
@@ -26,6 +27,7 @@ def write_scenario(scenario: Scenario) -> None:
         ([s.node, s.kind, s.x, s.y, *(s.static.get(name) for name in static)] for s in stations),
     )
     _write_queries(folder, scenario.queries)
+    write_alarm_rules(folder, scenario.deployment.alarm_rules, [query.name for query in scenario.queries])
     _write_tables(scenario)
     for name, lookup in scenario.deployment.lookups.items():
         (folder / "tables").mkdir(exist_ok=True)

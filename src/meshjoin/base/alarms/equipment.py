@@ -1,4 +1,4 @@
-"""The alarms that every mesh has: silent nodes, dead sensors, weak batteries and lost gateways.
+"""The alarms that every mesh has: for its nodes, sensors, batteries, gateways and receivers.
 
 Each clears only on news that is later than its cause. So a base that has restarted, and knows nothing yet,
 clears none of them.
@@ -17,17 +17,19 @@ from meshjoin.deployment import Deployment
 
 SILENT_MS = 300_000  # for a node that has failed a ping: longer than a reboot, or a burst of loss
 UNHEARD_MS = 2 * READING_FRESH_MS  # for a source that nobody has needed: two hourly reports
-LOST_GATEWAY_MS = 60_000
+PEER_AWAY_MS = 60_000
 LEAST_DAYS = 14  # to change a battery in, however near the season's end
 RECOVERED_SHARE = 1.2  # of the days needed, so that a forecast at the limit does not come and go
 
 SILENT_NODE, DEAD_SENSOR = "mesh.silent_node", "mesh.dead_sensor"
 WEAK_BATTERY, LOST_GATEWAY = "mesh.weak_battery", "mesh.lost_gateway"
+FAILING_RECEIVER = "mesh.failing_receiver"
 RULES = {
     SILENT_NODE: Rule(place=("node",), severity=Severity.ADVISORY),
     DEAD_SENSOR: Rule(place=("node",), severity=Severity.ADVISORY),
     WEAK_BATTERY: Rule(place=("node",), severity=Severity.ADVISORY, value="days_left", worst="lowest"),
     LOST_GATEWAY: Rule(place=("gateway",), severity=Severity.SEVERE),
+    FAILING_RECEIVER: Rule(place=("receiver",), severity=Severity.WARNING),
 }
 
 
@@ -35,7 +37,7 @@ class Equipment:
     def __init__(self, deployment: Deployment, register: Register, now_ms: int) -> None:
         self._deployment, self._register = deployment, register
         self._listening_ms = max(now_ms, deployment.settings.switched_on_ms)
-        self._connected_ms: dict[str, int] = {}
+        self._unwell_ms: dict[str, dict[str, int]] = {}  # by rule and peer: since when
 
     def check_nodes(self, overview: Overview) -> None:
         now_ms, settings, stations = overview.now_ms, self._deployment.settings, self._deployment.stations
@@ -59,20 +61,19 @@ class Equipment:
             well_ms, at_ms = np.where(days > RECOVERED_SHARE * needed, now_ms, -1), np.full(len(days), now_ms)
             self._judge(now_ms, WEAK_BATTERY, (days < needed) & has_battery, at_ms, well_ms, days.round())
 
-    def check_gateways(self, now_ms: int, is_connected: Mapping[str, bool]) -> None:
-        alarms, rule, cause = self._register.of(LOST_GATEWAY), RULES[LOST_GATEWAY], Cause(now_ms)
-        self._connected_ms |= {name: now_ms for name, is_up in is_connected.items() if is_up}
-        for name, is_up in is_connected.items():
-            alarm, since_ms = alarms.pop((name,), None), self._connected_ms.get(name, self._listening_ms)
-            if alarm and is_up:
-                self._register.change(cause, alarm, Change.CLEARED)
-            elif not alarm and now_ms - since_ms >= LOST_GATEWAY_MS:
+    def check_peers(self, now_ms: int, name: str, is_well: Mapping[str, bool]) -> None:
+        """Gateways or receivers, by their names."""
+        alarms, rule, cause = self._register.of(name), RULES[name], Cause(now_ms)
+        earlier = self._unwell_ms.get(name, {})
+        self._unwell_ms[name] = {peer: earlier.get(peer, now_ms) for peer in is_well if not is_well[peer]}
+        for peer, since_ms in self._unwell_ms[name].items():
+            if not alarms.pop((peer,), None) and now_ms - since_ms >= PEER_AWAY_MS:
                 self._register.begin(
-                    cause, LOST_GATEWAY, rule, (name,), Site(f"gateway {name}", None, []),
+                    cause, name, rule, (peer,), Site(f"{rule.place[0]} {peer}", None, []),
                     Match(rule.severity), since_ms=since_ms, last_match_ms=now_ms, late=False,
                 )  # fmt: skip
-        for alarm in alarms.values():
-            self._register.note_doubt(cause, alarm, "the deployment no longer has this gateway", now_ms)
+        for (each,), alarm in alarms.items():
+            self._register.change(cause, alarm, Change.CLEARED if each in is_well else Change.WITHDRAWN)
 
     def _judge(
         self,

@@ -17,7 +17,7 @@ from meshjoin.alarms.judge import Judge
 from meshjoin.alarms.model import Alarm, AlarmRefused, Change, Rule, State
 from meshjoin.alarms.receivers import Receivers
 from meshjoin.alarms.register import Cause, Register
-from meshjoin.base.alarms.equipment import Equipment
+from meshjoin.base.alarms.equipment import FAILING_RECEIVER, LOST_GATEWAY, Equipment
 from meshjoin.base.alarms.places import Reach, Sighting, site_of
 from meshjoin.base.catalog import Catalog, Entry, NoSuchQuery
 from meshjoin.base.overview import Overview
@@ -25,8 +25,10 @@ from meshjoin.base.results.answers import Rows
 from meshjoin.deployment import Deployment
 from meshjoin.query.answers.answerer import Answerer
 from meshjoin.query.model import QueryError
-from meshjoin.store.store import Report, Store
+from meshjoin.store.store import Report, Store, StoreError
 from meshjoin.store.tables import ALARM_RULES
+
+EVER_ALARMS = "ever alarms"  # a key of the state
 
 
 class Alarms:
@@ -40,6 +42,7 @@ class Alarms:
         self.receivers = Receivers(store, key)
         self.gateways: Callable[[], Mapping[str, bool]] = dict
         """Whether each is connected, which only the base's own process can see."""
+        self._unset = dict(deployment.alarm_rules)
         self._expected: Rule | None = None
         self.load()
 
@@ -91,6 +94,19 @@ class Alarms:
         self._rules = rules
         return name, rule
 
+    def set_given_rules(self, now_ms: int) -> None:
+        """The deployment's, each when its query first runs, unless that has ever had a rule."""
+        running = {entry.record.name for entry in self._catalog.running} if self._unset else ()
+        for name in [name for name in self._unset if name in running]:
+            try:
+                if name not in (self._store.state(EVER_ALARMS) or ()) and name not in self._rules:
+                    self.set_rule(now_ms, name, Rule.model_validate_json(self._unset[name]))
+            except AlarmRefused as error:
+                self._store.note_lost(f"{name} is not an alarm, though alarms.toml says so: {error}")
+            except StoreError:
+                return
+            del self._unset[name]
+
     def catch_up(self, now_ms: int, report: Report, rows: pa.Table) -> None:
         """Judges a report from before its rule, unless a later one on its window has been."""
         known, entry = self._rules.get(report.query), self._catalog.entry(report.query_id)
@@ -130,7 +146,9 @@ class Alarms:
         """Inside a transaction."""
         register, cause = self._register, Cause(now_ms := overview.now_ms)
         self._equipment.check_nodes(overview)
-        self._equipment.check_gateways(now_ms, self.gateways())
+        self._equipment.check_peers(now_ms, LOST_GATEWAY, self.gateways())
+        is_taking = {name: not each.failure for name, each in self.receivers.current.items()}
+        self._equipment.check_peers(now_ms, FAILING_RECEIVER, is_taking)
         for alarm in register.all():
             if alarm.shelved_until_ms is not None and alarm.shelved_until_ms <= now_ms:
                 register.change(cause, alarm, Change.UNSHELVED)
@@ -190,6 +208,9 @@ class Alarms:
     def _save(self, rules: Mapping[str, tuple[Rule, int]], forgotten: str | None) -> None:
         stored = [(name, rule.model_dump_json(), from_ms) for name, (rule, from_ms) in rules.items()]
         self._store.put_state(ALARM_RULES, stored)
+        self._store.put_state(
+            EVER_ALARMS, sorted({*rules, *self._rules, *(self._store.state(EVER_ALARMS) or ())})
+        )
         self._store.raise_catalog_version()
         self._store.write("DELETE FROM alarm_windows WHERE rule = ?", [forgotten])
 

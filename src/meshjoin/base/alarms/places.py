@@ -84,13 +84,13 @@ class Sighting:
 
 
 def site_of(deployment: Deployment, place: Mapping[str, Cell], node_columns: Collection[str]) -> Site:
-    """A station goes by the columns `name` and `catchment` of nodes.csv, where it has them."""
+    """A station goes by the columns `name` or `station`, and `catchment` of nodes.csv, where it has them."""
     names, catchments, nodes = [], list[object](), []
     for column, cell in place.items():
         if column.lower() in node_columns and isinstance(cell, int) and cell in deployment.index_of:
             station = deployment.stations[deployment.index_of[cell]]
             static = {name.lower(): value for name, value in station.static.items()}
-            names.append(str(static.get("name") or f"{column} {cell}"))
+            names.append(str(static.get("name") or static.get("station") or f"{column} {cell}"))
             catchments.append(static.get("catchment"))
             nodes.append(cell)
         else:

@@ -16,6 +16,7 @@ from meshjoin.scenario.generate.queries import draw_queries
 from meshjoin.scenario.generate.recipe import Recipe, Workload
 from meshjoin.scenario.generate.sensors import past_season, sample_sensors, tables_for
 from meshjoin.scenario.generate.shapes import draw_shaped_queries
+from meshjoin.scenario.generate.showcase import as_showcase
 from meshjoin.scenario.generate.thresholds import draw_lookups, with_alarms
 from meshjoin.scenario.generate.weather import Ground, Stage, conditions
 from meshjoin.scenario.model import Scenario
@@ -55,7 +56,7 @@ def build_scenario(recipe: Recipe, folder: Path) -> Scenario:
     deployment = Deployment(
         settings, stations, past_season(recipe, settings, stations, stage, ground, for_past), lookups
     )
-    return Scenario(
+    scenario = Scenario(
         folder=folder,
         deployment=deployment,
         seed=recipe.seed,
@@ -66,6 +67,7 @@ def build_scenario(recipe: Recipe, folder: Path) -> Scenario:
         readings=sample_sensors(recipe, settings, stations, world, ground, for_sensors),
         air=recipe.air,
     )
+    return as_showcase(scenario) if recipe.showcase else scenario
 
 
 def _stage(recipe: Recipe, stations: tuple[Station, ...]) -> Stage:

@@ -86,6 +86,9 @@ class Recipe:
     flag_where: bool = False  # the first query of a flood workload asks only which probes are at risk
     scheduled_share: float = 0  # of queries that come late or are dropped early
     repeated_rows: bool = False  # also ask queries whose results hold the same row many times
+    # Gains names, a time of day and an alarm. Off, so that the usual workload stays as it was measured.
+    # Turn it on to show the console. See journal/decisions/alarms.md.
+    showcase: bool = False
 
     faults: int = 0
     mass_failures: int = 0  # each takes down 10 to 25% of the nodes at once, scattered over the map
@@ -115,7 +118,7 @@ class Recipe:
 
 
 _RECIPES = {
-    "demo": Recipe(warmup_s=360, duration_s=900, flag_where=True),
+    "demo": Recipe(warmup_s=360, duration_s=900, flag_where=True, showcase=True),
     "small": Recipe(nodes=60, queries=5, warmup_s=300, duration_s=1200),
     "storm": Recipe(duration_s=8100),
     "dry": Recipe(weather=Weather.DRY),

@@ -41,7 +41,11 @@ def check_url(kind: Kind, url: str) -> None:
     """Sends nothing. Raises AlarmRefused."""
     try:
         if kind == "apprise":
-            is_sound = len(_apprise(url)) == 1
+            is_sound = len(services := _apprise(url)) == 1
+            if is_sound and len(services[0]) > 1:  # the others would get the same message for ever
+                raise AlarmRefused(
+                    "give each recipient a receiver of its own, or a wrong one holds up the rest"
+                )
         elif kind == "mqtt":
             is_sound = bool(Broker.parse(url))
         else:

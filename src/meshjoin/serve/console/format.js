@@ -32,6 +32,6 @@ export function moment(timeMs) {
 export const span = (report) => `${clock(report.window_start_ms)} – ${clock(report.window_end_ms)}`;
 
 export function nodeName(node) {
-  const { station } = state.stations.get(node).static;
-  return station ? `${node} (${cell(station)})` : `${node}`;
+  const { station, name } = state.stations.get(node).static;
+  return station || name ? `${node} (${cell(station || name)})` : `${node}`;
 }

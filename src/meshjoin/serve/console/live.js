@@ -10,14 +10,19 @@ import { KEPT_WINDOWS, forgetBetween, remember } from "./windows.js";
 const POLL_MS = 1_000;
 const PATIENCE_MS = 15_000; // a frozen base accepts a connection and then says nothing
 
+const POLL_MS_FOR_AN_ALARM = 2; // thousands of them are megabytes
+
+let alarmsDueMs = 0;
+let alarmsAsked = 0;
+
 const rest = () => new Promise((resolve) => setTimeout(resolve, POLL_MS));
 
 export async function connect() {
-  const { role, temporary_token } = await get("/identity");
+  const { role, user, temporary_token } = await get("/identity");
   // Whoever takes the port after the run will be sent it. With TLS nobody can, and it outlasts a restart.
   if (location.protocol !== "https:") token.set(temporary_token);
   const [deployment, [last]] = await Promise.all(["/deployment", "/latest?limit=1"].map((path) => get(path)));
-  update({ role, deployment, stations: new Map(deployment.stations.map((s) => [s.node, s])) });
+  update({ role, user, deployment, stations: new Map(deployment.stations.map((s) => [s.node, s])) });
   await refresh();
   const histories = state.queries.map(({ name }) => get(`/latest?query=${name}&limit=${KEPT_WINDOWS}`));
   for (const report of (await Promise.all(histories)).flat()) remember(report);
@@ -32,12 +37,22 @@ export async function refresh() {
   const [status, queries, matches, emulated] = await Promise.all([
     ...["/status", "/queries", "/matches"].map((path) => get(path, signal)),
     observeEmulator(signal),
+    Date.now() >= alarmsDueMs && refreshAlarms(signal),
   ]);
   // A run goes on for longer while a restore is being made good.
   if (status.now_ms >= state.deployment.finish_ms) state.deployment = await get("/deployment", signal);
   for (const { latest } of queries) if (latest) remember(latest, true);
   const nodes = new Map(status.nodes.map((node) => [node.node, node]));
   update({ status, nodes, queries, matches, emulated, connected: true, isSignedOut: false });
+}
+
+// An answer that was on its way during an acknowledgement must not take that off the page again.
+export async function refreshAlarms(signal) {
+  const asked = ++alarmsAsked;
+  const paths = ["/alarm-rules", "/alarms", "/alarms/ended"];
+  const [rules, alarms, ended] = await Promise.all(paths.map((path) => get(path, signal)));
+  alarmsDueMs = Date.now() + POLL_MS_FOR_AN_ALARM * alarms.length;
+  if (asked === alarmsAsked) update({ rules, alarms, ended });
 }
 
 // A base that runs by itself has none, and is asked only once.

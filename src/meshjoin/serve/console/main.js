@@ -11,6 +11,7 @@ import { edit, editorPanel } from "./panels/editor.js";
 import { emulatorBar } from "./panels/emulator.js";
 import { banner, header } from "./panels/header.js";
 import { healthPanel } from "./panels/health.js";
+import { hasPlaces, placeList } from "./panels/places.js";
 import { queryPanel } from "./panels/query.js";
 import { queryList } from "./panels/query-list.js";
 import { onUpdate, selectedQuery, state, update } from "./state.js";
@@ -36,13 +37,15 @@ async function start() {
   byId("console").hidden = false;
   document.title = `${state.deployment.name} · meshjoin`;
   const drawMap = startMap(document.querySelector("canvas"));
-  const views = { header, banner, queries: queryList, emulator: emulatorBar, panel: sidePanel };
+  const places = () => hasPlaces() && placeList();
+  const views = { header, banner, places, queries: queryList, emulator: emulatorBar, panel: sidePanel };
   onUpdate((onlyMap) => {
     const scene = buildScene();
     drawMap(scene);
     patch(byId("map-overlay"), overlay(scene));
     if (onlyMap) return;
     byId("console").classList.toggle("offline", !state.connected);
+    byId("console").classList.toggle("has-places", hasPlaces());
     const shown = byId("panel").firstChild?.dataset.key;
     for (const [id, view] of Object.entries(views)) patch(byId(id), view());
     drafts.noteOpen(state.editor?.key);

@@ -4,17 +4,24 @@
 export const state = {
   // As the API last gave it.
   role: null,
+  user: null, // unless the token is shared
   deployment: null,
   stations: new Map(),
   status: null,
   nodes: new Map(),
   queries: [],
   matches: [],
+  rules: [],
+  alarms: [],
+  ended: [], // the latest alarms to end
   emulated: null,
   connected: true,
   isSignedOut: false,
 
   // As the operator has chosen.
+  placesTab: "open",
+  search: "",
+  signature: sessionStorage.getItem("signature") ?? "", // the name of whoever uses a shared token
   layer: "matches",
   showRoutes: true,
   showPaths: true,

@@ -70,6 +70,11 @@ function phase() {
 }
 
 function matchesTile(present) {
+  const alarms = state.alarms.filter(({ rule }) => !rule.startsWith("mesh."));
+  if (alarms.length) {
+    const waiting = alarms.filter((alarm) => alarm.state === "raised").length;
+    return tile("Matches", "matches", count(alarms.length, "alarm"), `${number(waiting)} not acknowledged`);
+  }
   const matching = present.filter(({ report }) => report?.total_rows && !isSummary(report)).length;
   if (matching) {
     const nodes = matchesByNode().size; // which the next poll brings, a moment after the reports

@@ -1,0 +1,125 @@
+// What is in alarm, the worst first. While the pointer is on the list its order stands still, so that no
+// click lands on another place.
+
+import { send } from "../api.js";
+import { h } from "../dom.js";
+import { count, moment, number } from "../format.js";
+import { refreshAlarms } from "../live.js";
+import { attempt, isOperator, state, update } from "../state.js";
+import { presentOf } from "../windows.js";
+import { choices, operatorButton } from "./parts.js";
+
+const MOST_SHOWN = 100;
+const MOST_AT_ONCE = 5_000;
+const SHELF_S = 3_600;
+
+let shownOrder = [];
+
+export const hasPlaces = () => state.rules.length > 0 || state.alarms.length > 0;
+
+export function placeList() {
+  const isOpen = state.placesTab === "open";
+  const words = folded(state.search).split(/\s+/);
+  const found = (isOpen ? state.alarms : state.ended).filter((alarm) => {
+    const text = folded(`${alarm.name} ${catchmentOf(alarm)} ${alarm.rule} ${alarm.severity} ${alarm.nodes}`);
+    return words.every((word) => text.includes(word));
+  });
+  const waiting = found.filter((alarm) => alarm.state === "raised").slice(0, MOST_AT_ONCE);
+  const tabs = { open: `In alarm: ${number(state.alarms.length)}`, ended: "Ended" };
+  return [
+    h(
+      ".tools",
+      h(".row.spread", h("h2", "Places"), choices(tabs, state.placesTab, (placesTab) => update({ placesTab }))),
+      field("Search places", "search", "Search by name, catchment or query"),
+      isOperator() &&
+        h(
+          ".row",
+          !state.user && field("Your name", "signature", "Your name"),
+          operatorButton("", `Acknowledge all ${number(waiting.length)}`, () => act("acknowledge", waiting), !waiting.length),
+        ),
+    ),
+    h(
+      "ol",
+      { "data-key": `${state.placesTab} ${state.search}` },
+      steady(found).slice(0, MOST_SHOWN).map(entry),
+      found.length > MOST_SHOWN && h("p.faint", `${count(found.length - MOST_SHOWN, "more place")}: search for them.`),
+      !found.length && h("p.faint", nothingFound(isOpen)),
+    ),
+  ];
+}
+
+const folded = (text) => text.normalize("NFD").replace(/\p{M}/gu, "").toLowerCase();
+const catchmentOf = ({ catchment }) => (catchment === null ? "" : `catchment ${catchment}`);
+
+const field = (label, name, placeholder) =>
+  h("input", {
+    "aria-label": label,
+    placeholder,
+    maxlength: 64,
+    value: state[name],
+    oninput: (event) => update({ [name]: event.target.value }),
+  });
+
+function steady(alarms) {
+  const isHeld = matchMedia("(hover: hover)").matches && document.querySelector("#places li button:hover");
+  const held = new Map(isHeld ? shownOrder.map((alarm, at) => [alarm, at]) : []);
+  const sorted = alarms.toSorted((a, b) => (held.get(a.alarm) ?? held.size) - (held.get(b.alarm) ?? held.size));
+  shownOrder = sorted.map(({ alarm }) => alarm);
+  return sorted;
+}
+
+function nothingFound(isOpen) {
+  if (state.search.trim()) return "No place fits the search.";
+  if (!isOpen) return "No alarm has ended.";
+  const isKnown = ({ query }) => {
+    const found = state.queries.find(({ name }) => name === query);
+    const { kind, report } = found ? presentOf(found) : {};
+    return kind !== "nodata" && report?.status === "complete" && !report.no_reading.length;
+  };
+  return state.rules.every(isKnown) ? "No place is in alarm." : "No place is known to be in alarm, but not all are known.";
+}
+
+function entry(alarm) {
+  const isShelved = alarm.state === "shelved";
+  const value = alarm.value !== null && [h("b", `${+alarm.value.toPrecision(10)}`), ` ${alarm.measure}`];
+  const facts = [catchmentOf(alarm), alarm.rule, `since ${moment(alarm.since_ms)}`];
+  const caveats = [alarm.provisional && "provisional", alarm.late && "learnt of late"];
+  return h(
+    `li.place.${alarm.severity}.${alarm.state}`,
+    { "data-key": alarm.alarm },
+    h(
+      ".title",
+      h("button.link", { title: "Show on the map", onclick: () => update({ picked: alarm.nodes[0] ?? null }) }, alarm.name),
+      h("span", value),
+    ),
+    h("p.faint", h("b", alarm.severity), ` · ${[...facts, ...caveats].filter(Boolean).join(" · ")}`),
+    alarm.unknown_because && h("p.unknown", `Unknown since ${moment(alarm.unknown_since_ms)}: ${alarm.unknown_because}`),
+    h(
+      ".row",
+      alarm.state === "raised" ? operatorButton("", "Acknowledge", () => act("acknowledge", [alarm])) : h("span", stateOf(alarm)),
+      alarm.ended_ms === null &&
+        operatorButton("", isShelved ? "Unshelve" : "Shelve 1 h", () =>
+          isShelved ? act("unshelve", [alarm]) : act("shelve", [alarm], { for_s: SHELF_S }),
+        ),
+    ),
+  );
+}
+
+function stateOf(alarm) {
+  if (alarm.state === "acknowledged") return `Acknowledged by ${alarm.acknowledged_by}`;
+  if (alarm.state === "shelved") return `Shelved by ${alarm.shelved_by} until ${moment(alarm.shelved_until_ms)}`;
+  return `${alarm.state === "cleared" ? "Cleared" : "Withdrawn"} at ${moment(alarm.ended_ms)}`;
+}
+
+function act(what, alarms, more = {}) {
+  const user = state.user ?? state.signature.trim();
+  if (!user) {
+    document.querySelector("[aria-label='Your name']").focus();
+    return update({ problem: "Give your name first. It goes into the alarm's history." });
+  }
+  sessionStorage.setItem("signature", state.signature);
+  attempt(async () => {
+    await send("POST", `/alarms/${what}`, { alarms: alarms.map(({ alarm }) => alarm), user, ...more });
+    await refreshAlarms();
+  });
+}
