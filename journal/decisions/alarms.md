@@ -31,6 +31,16 @@ A follower of the store would have been simpler, but the report and its alarm co
 The rows, of which a listing may have millions, are reduced to places on the worker that made the answer. The open alarms are kept in memory, and a transaction can fail after they have changed.
 Rather than undo, the register compares the table's checksum with the one that it last left, and reads the table again if they differ.
 
+Processor time for one window, on a busy machine, with 100 rows a place drawn from a Zipf law, and no sync:
+
+| places | rows to places, on the worker | on the loop: all raised | all match again | all cleared |
+|---|---|---|---|---|
+| 300 | 3 to 14 ms | 49 ms | 18 ms | 29 ms |
+| 3,000 | 21 to 79 | 439 | 181 to 245 | 314 |
+| 10,000 | 63 to 129 | 1,528 | 681 to 835 | 960 |
+
+Each open alarm is written again in each window that it matches. That is the next thing to cut, if whole meshes of 10,000 are to be in alarm under many rules.
+
 ## Telling people
 
 | option | |
@@ -45,4 +55,5 @@ What was read, and what it changed:
   Labels are the identity, so an escalation is a second alert, and ending the first would read as a resolution. Both fire until the end.
 - RFC 5321, 6.1: a server that answers 250 to the data takes responsibility for the mail. That is where our promise stops. Apprise makes a new `Message-ID` at each try, so the stable id is in the body.
 - CAP 1.2 forbids `Z`, and gives UTC as `-00:00`. Only excerpts of the standard were at hand, so the feed has not been validated against its XSD.
+- Apprise calls a message failed if any one recipient refuses it. One mistyped address would so have sent the others the same mail every 30 s, and no later one. An address may name only one.
 - The fuzzer of the API may not set receivers, as the base would call the addresses that it makes up.

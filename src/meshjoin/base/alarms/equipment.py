@@ -43,7 +43,7 @@ class Equipment:
         now_ms, settings, stations = overview.now_ms, self._deployment.settings, self._deployment.stations
         heard_ms, activity = overview.presence.heard_ms, overview.activity
         tables = [settings.tables.get(station.kind) for station in stations]
-        has_battery = np.array([each.kind == "relay" or each.kind in settings.tables for each in stations])
+        has_battery = np.isin(np.arange(len(stations)), self._deployment.on_battery)
 
         since_ms = np.maximum(heard_ms, self._listening_ms)
         is_silent = overview.presence.is_unreachable & (now_ms - since_ms >= SILENT_MS) & has_battery
