@@ -19,11 +19,22 @@ from meshjoin.serve.backend import Backend
 from meshjoin.serve.guard import problem
 from meshjoin.serve.host import NoEmulator
 from meshjoin.serve.metrics import Metrics
-from meshjoin.serve.routes import alarms, emulator, mesh, past, queries, receivers, reports, tables, users
+from meshjoin.serve.routes import (
+    alarms,
+    emulator,
+    fleet,
+    mesh,
+    past,
+    queries,
+    receivers,
+    reports,
+    tables,
+    users,
+)
 from meshjoin.serve.routes.needs import ANY_TOKEN, problems
 from meshjoin.serve.schemas import Health
 from meshjoin.serve.users import AccessWithUsers
-from meshjoin.store.errors import StoreError, UncertainCommit, UnreadableStore
+from meshjoin.store.errors import Removed, StoreError, UncertainCommit, UnreadableStore
 
 CONSOLE = Path(__file__).parent / "console"
 MOST_COMPLAINTS = 5
@@ -49,7 +60,7 @@ def build_app(backend: Backend, metrics: Metrics) -> FastAPI:
         generate_unique_id_function=lambda route: route.name,
     )
     app.state.backend = backend
-    for subject in (queries, tables, reports, past, alarms, receivers, mesh, emulator):
+    for subject in (queries, tables, reports, past, alarms, receivers, mesh, fleet, emulator):
         app.include_router(subject.router, prefix="/api/v1", dependencies=[ANY_TOKEN], responses=ANY_PROBLEM)
     if isinstance(backend.access, AccessWithUsers):
         app.include_router(users.router, prefix="/api/v1", responses=ANY_PROBLEM)
@@ -59,8 +70,9 @@ def build_app(backend: Backend, metrics: Metrics) -> FastAPI:
         HTTPException,
         RequestValidationError,
         NoSuchQuery,
-        AlarmRefused,
         NoEmulator,
+        Removed,
+        AlarmRefused,
         StoreError,
         Exception,
     ):
@@ -119,6 +131,8 @@ async def _explain_failure(request: Request, error: Exception) -> Response:
         return problem(422, "; ".join(complaints))
     if isinstance(error, NoEmulator):
         return problem(404, str(error))
+    if isinstance(error, Removed):
+        return problem(410, str(error))
     if isinstance(error, NoSuchQuery | AlarmRefused):  # as when another operator got there first
         return problem(409, str(error))
     if isinstance(error, UnreadableStore):

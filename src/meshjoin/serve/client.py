@@ -25,7 +25,8 @@ from meshjoin.query.statements import NAME, version_of
 from meshjoin.serve import schemas
 from meshjoin.serve.access import Access, Role
 from meshjoin.serve.alarm_client import AlarmCalls
-from meshjoin.serve.errors import ApiError, Failed, NotFound, Refused, Superseded, Unreachable
+from meshjoin.serve.errors import ApiError, Failed, Gone, NotFound, Refused, Superseded, Unreachable
+from meshjoin.serve.fleet_schemas import FleetChange, FleetVersion
 from meshjoin.serve.questions import Answer, Asking, Question, QuestionPreview
 from meshjoin.serve.signing import Proving
 from meshjoin.serve.values import from_json
@@ -41,6 +42,7 @@ PATIENCE_S = 120.0
 ERRORS: dict[int, type[ApiError]] = {
     404: NotFound,
     409: Refused,
+    410: Gone,
     412: Superseded,
     500: Failed,
     503: Failed,
@@ -175,6 +177,13 @@ class Client(AlarmCalls):
         """A column keeps its type, unless `types` says "integer", "decimal" or "text" for it."""
         file = {"text": text, "format": format} | ({"types": dict(types)} if types else {})
         return self._send(schemas.TableChange, "PUT", f"/tables/{_named(name)}", **file)
+
+    def change_fleet(self, *steps: Mapping[str, Any]) -> FleetChange:
+        """All of them or none, such as `{"do": "retire", "node": 7}`. To repeat one changes nothing."""
+        return self._send(FleetChange, "POST", "/fleet/changes", steps=list(map(dict, steps)))
+
+    def fleet_changes(self) -> list[FleetVersion]:
+        return self._get(list[FleetVersion], "/fleet/changes")
 
     def reports(self, query: str = "", after: int = 0) -> Iterator[schemas.Report]:
         """Those that have been published so far."""

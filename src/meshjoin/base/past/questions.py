@@ -112,14 +112,26 @@ class Questions:
         self._unfinished = [question_of(record) for record in self._store.questions(unfinished=True)]
         self._work: _Work | None = None  # on the first of them
 
+    @property
+    def first_asked_about_ms(self) -> int | None:
+        """By those that are unfinished."""
+        return min((each.asked.from_ms for each in self._unfinished), default=None)
+
     def preview(
         self, now_ms: int, asked: Asked, override_energy: bool = False
     ) -> tuple[Decision, Cost | None]:
         """Changes nothing. There is no cost if the question makes no sense."""
         if problem := _problem_with_span(asked, now_ms):
             return Decision(NAME, False, problem), None
+        if asked.from_ms < (kept_ms := self._store.floor.readings_ms):
+            hours = (now_ms - kept_ms) // 3_600_000
+            return Decision(
+                NAME, False, f"the span must lie in the last {hours:,} hours: the base keeps no more"
+            ), None
         try:
-            entry = self._catalog.candidate(_as_query(asked, self._catalog.tables_version))
+            entry = self._catalog.candidate(
+                _as_query(asked, self._catalog.tables_version), end_ms=asked.to_ms
+            )
             objections = base_objections(entry, [])
         except QueryError as error:
             return Decision(NAME, False, str(_placed_in(asked.sql, error))), None
@@ -269,7 +281,7 @@ class Questions:
 
     def _entry(self, asked: Asked, tables_version: int) -> Entry:
         """One that the catalog does not hold. Raises QueryError."""
-        return self._catalog.draft(_as_query(asked, tables_version))
+        return self._catalog.draft(_as_query(asked, tables_version), asked.to_ms)
 
 
 def _as_query(asked: Asked, tables_version: int) -> QueryRecord:
