@@ -1,1 +1,1 @@
-"""Alarms: what is wrong where, since when, and who has seen it. See docs/reports.md."""
+"""Alarms: what is wrong where, since when, and who has seen it. See docs/alarms.md."""

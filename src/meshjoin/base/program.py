@@ -68,10 +68,10 @@ class Base:
         """For the fleet that the store now holds, since every part has arrays of its size. The store and the
         gateway stay. If this raises, the base is of no more use."""
         warnings, frames_before = self.desk.host_warnings, self._checkpoint.frames_before
-        gateways = self.alarms.gateways
+        gateways, receivers = self.alarms.gateways, self.alarms.receivers  # which other threads hold
         self._close_parts()
         self._build(now_ms)
-        self.alarms.gateways = gateways
+        self.alarms.gateways, self.alarms.receivers = gateways, receivers
         self.desk.host_warnings, self._checkpoint.frames_before = warnings, frames_before
 
     def _build(self, now_ms: int) -> None:

@@ -1,1 +1,1 @@
-"""Tells people and other systems of alarms. See docs/reports.md."""
+"""Tells people and other systems of alarms. See docs/alarms.md."""
