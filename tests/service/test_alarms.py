@@ -1,0 +1,28 @@
+"""Alarms in a deployment of real processes."""
+
+from contextlib import closing
+
+from meshjoin.serve.client import Client
+from tests.support.commands import meshjoin
+from tests.support.deployments import commands, once, ports
+from tests.support.receivers import Webhook
+from tests.support.served import LiveMesh
+
+
+def test_receivers_outlast_a_change_of_the_fleet_and_a_retired_gauge_gives_no_all_clear(tmp_path):
+    scenario, folder = tmp_path / "scenario", tmp_path / "base"
+    options = "--preset=demo", "--nodes=15", "--queries=2", "--weather=steady", "--duration-s=40000"
+    assert meshjoin("scenario", "new", scenario, *options).returncode == 0
+    assert meshjoin("init", folder, "--scenario", scenario, "--clock", "emulated", *ports()).returncode == 0
+    with commands(tmp_path / "log") as start, Client.for_run(folder) as client, closing(Webhook()) as hook:
+        start("serve", folder)
+        start("emulate", scenario, "--base", folder, "--speed", 30)
+        gone = once(client.alarms)[0]
+        assert gone.rule == "flood_warning" and " gauge " in gone.name
+        assert b"<status>Actual<" in LiveMesh(folder).http("GET", "/api/v1/cap").content
+
+        client.change_fleet({"do": "retire", "node": gone.nodes[0]})
+        once(lambda: any("no longer reads" in (each.unknown_because or "") for each in client.alarms()))
+        client.set_receiver("hook", "webhook", hook.url)
+        told = [event["change"] for event in once(lambda: hook.events) if event["alarm"]["id"] == gone.id]
+        assert (told[0], told[-1]) == ("raised", "unknown")
