@@ -5,13 +5,15 @@ from contextlib import closing
 
 import pytest
 
+from meshjoin.alarms import records
+from meshjoin.alarms.model import Rule
 from meshjoin.base.past.questions import Asked
 from meshjoin.base.results import windows
 from meshjoin.base.retention import Keeping
 from meshjoin.store import retention
 from meshjoin.store.errors import Removed
 from meshjoin.store.paths import log_of
-from tests.support.mesh import FLASH_FLOOD, STORM, TOTAL, complete, line_of
+from tests.support.mesh import DRY, FLASH_FLOOD, STORM, TOTAL, complete, line_of
 
 KEEP_MS = 600_000
 
@@ -109,3 +111,20 @@ def test_a_window_that_always_fails_does_not_hold_the_store_for_ever(mesh):
     mesh.run_to(3_000).base.windows._shelf.put([(0, 300_000)])
     assert prune(mesh).base.store.floor.windows_ms > 2_000_000
     assert mesh.base.windows._shelf.take_down([True]) is None
+
+
+def test_only_the_history_of_an_alarm_that_has_ended_goes(mesh):
+    def changes():
+        return [
+            event.change
+            for event in prune(mesh).archive.read(records.events)
+            if event.alarm.rule == "flash_flood"
+        ]
+
+    mesh.base.alarms.set_rule(mesh.simulation.now_ms, "flash_flood", Rule(place=["gauge"], value="mm"))
+    mesh.run_to(400).measure(**DRY)
+    mesh.run_to(600).measure(**STORM)
+    mesh.run_to(700)
+    assert changes() == ["raised", "cleared", "raised"]
+    mesh.run_to(3_000).measure(**DRY)
+    assert changes() == ["raised"]

@@ -11,7 +11,7 @@ OFFLINE = ["--disable-gpu", "--disable-quic", "--disable-background-networking",
 
 
 @contextmanager
-def browsing(mesh):
+def browsing(*meshes):
     """Fails the test on any script error, and on any request to another host."""
     expect.set_options(timeout=PATIENCE_S * 1000)
     with sync_playwright() as playwright:
@@ -19,7 +19,10 @@ def browsing(mesh):
         page, problems = browser.new_page(viewport={"width": 1500, "height": 950}), []
         page.set_default_timeout(PATIENCE_S * 1000)
         page.on("pageerror", lambda error: problems.append(error))
-        page.on("request", lambda request: mesh.access.url in request.url or problems.append(request))
+        page.on(
+            "request",
+            lambda request: any(m.access.url in request.url for m in meshes) or problems.append(request),
+        )
         yield page
         browser.close()
     assert not problems

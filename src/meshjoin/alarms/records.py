@@ -52,6 +52,14 @@ def numbers_after(db: sqlite3.Connection, after: int, limit: int) -> list[int]:
     return [number for (number,) in db.execute(sql, [after, limit])]
 
 
+def past_events(db: sqlite3.Connection, before_ms: int, last: int) -> list[int]:
+    """The numbers of the oldest few, up to that one, whose alarms have ended. Never that of the newest."""
+    is_past = "event <= ? AND event < ? AND alarm NOT IN (SELECT alarm FROM alarms)"
+    require_whole(db, "alarms")
+    oldest = _events(db, f"{is_past} ORDER BY event LIMIT ?", last, last_event(db), PAGE_EVENTS // 10)
+    return [event.event for event in takewhile(lambda event: event.at_ms < before_ms, oldest)]
+
+
 def history(db: sqlite3.Connection, alarm: int) -> list[Event]:
     return _events(db, "alarm = ? ORDER BY event", alarm)
 

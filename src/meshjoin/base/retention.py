@@ -5,8 +5,11 @@ up, once they are older than that period: one that waits for nobody but retired 
 in every try until then.
 """
 
+import sys
 from typing import NamedTuple
 
+from meshjoin.alarms.receivers import Receivers
+from meshjoin.alarms.records import past_events
 from meshjoin.base.past.questions import Questions
 from meshjoin.base.results.shelf import saved_spans
 from meshjoin.base.results.windows import KEPT_MS, Windows
@@ -23,8 +26,11 @@ class Keeping(NamedTuple):
 
 
 class Retention:
-    def __init__(self, deployment: Deployment, store: Store, windows: Windows, past: Questions) -> None:
+    def __init__(
+        self, deployment: Deployment, store: Store, windows: Windows, past: Questions, receivers: Receivers
+    ) -> None:
         self._deployment, self._store, self._windows, self._past = deployment, store, windows, past
+        self._receivers = receivers
         self.warnings: list[str] = []
 
     def step(self, now_ms: int, keeping: Keeping) -> bool:
@@ -38,7 +44,10 @@ class Retention:
             for why, from_ms in needs_ms.items()
             if from_ms <= due_ms - DAY_MS
         ]
-        return remove_before(self._store, min(due_ms, *needs_ms.values()), KEPT_MS)
+        before_ms = min(due_ms, *needs_ms.values())
+        told = min((each.done for each in self._receivers.current.values()), default=sys.maxsize)
+        events = self._store.read(lambda db: past_events(db, before_ms, told))
+        return remove_before(self._store, before_ms, KEPT_MS, events)
 
     def _needs_ms(self, due_ms: int, keeping: Keeping) -> dict[str, int]:
         needs_ms = {"old windows are still being fetched": self._windows.dossier.ledger.floor_ms}

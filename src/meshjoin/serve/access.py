@@ -57,6 +57,8 @@ class Access:
     viewer_token: str
     temporary_operator_token: str = field(default_factory=_new_token, compare=False)
     temporary_viewer_token: str = field(default_factory=_new_token, compare=False)
+    bases: str = field(default="", compare=False)  # if there are several: their URLs, with commas between
+    certificates: str = field(default="", compare=False)  # that those may show, as PEM
 
     @classmethod
     def new(cls, host: str, port: int) -> Self:

@@ -16,11 +16,12 @@ from meshjoin import __version__
 from meshjoin.alarms.model import AlarmRefused
 from meshjoin.base.catalog import NoSuchQuery
 from meshjoin.serve.backend import Backend
-from meshjoin.serve.guard import problem
+from meshjoin.serve.guard import not_active, problem
 from meshjoin.serve.host import NoEmulator
 from meshjoin.serve.metrics import Metrics
 from meshjoin.serve.routes import (
     alarms,
+    audit,
     emulator,
     fleet,
     mesh,
@@ -34,7 +35,7 @@ from meshjoin.serve.routes import (
 from meshjoin.serve.routes.needs import ANY_TOKEN, problems
 from meshjoin.serve.schemas import Health
 from meshjoin.serve.users import AccessWithUsers
-from meshjoin.store.errors import Removed, StoreError, UncertainCommit, UnreadableStore
+from meshjoin.store.errors import NotActive, Removed, StoreError, UncertainCommit, UnreadableStore
 
 CONSOLE = Path(__file__).parent / "console"
 MOST_COMPLAINTS = 5
@@ -49,7 +50,7 @@ ANY_PROBLEM = NO_TOKEN | problems(
 )
 
 
-def build_app(backend: Backend, metrics: Metrics) -> FastAPI:
+def build_app(backend: Backend, metrics: Metrics, has_peers: bool) -> FastAPI:
     """It needs a `Guard` or an `Auditor` before it, which finds who has sent each request."""
     app = FastAPI(
         title="meshjoin",
@@ -64,6 +65,8 @@ def build_app(backend: Backend, metrics: Metrics) -> FastAPI:
         app.include_router(subject.router, prefix="/api/v1", dependencies=[ANY_TOKEN], responses=ANY_PROBLEM)
     if isinstance(backend.access, AccessWithUsers):
         app.include_router(users.router, prefix="/api/v1", responses=ANY_PROBLEM)
+    if has_peers:
+        app.include_router(audit.router, prefix="/api/v1", dependencies=[ANY_TOKEN], responses=ANY_PROBLEM)
     app.include_router(_operations(backend, metrics))
     app.include_router(_console())
     for kind in (
@@ -138,6 +141,8 @@ async def _explain_failure(request: Request, error: Exception) -> Response:
     if isinstance(error, UnreadableStore):
         request.app.state.backend.damage = error
         return problem(500, "both copies of the base's store are damaged: the run's output says what to do")
+    if isinstance(error, NotActive):
+        return not_active(str(error))
     if isinstance(error, UncertainCommit):
         return problem(503, f"{error}. The change may yet take effect: repeat it once the disk works")
     if isinstance(error, StoreError):

@@ -7,6 +7,7 @@ An endpoint may add to the record of its answer, by setting `request.state.audit
 """
 
 from collections.abc import Callable
+from contextlib import suppress
 from contextvars import ContextVar
 
 from starlette.concurrency import run_in_threadpool
@@ -14,8 +15,9 @@ from starlette.requests import Request
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from meshjoin.serve.access import Access, Role
-from meshjoin.serve.guard import READING_METHODS, problem, replaying
+from meshjoin.serve.guard import READING_METHODS, not_active, problem, replaying
 from meshjoin.serve.logs import Audit
+from meshjoin.store.errors import NotActive
 
 HAS_ENDED = "the run has ended, so nothing can be changed"
 PREVIEW_PATH = "/api/v1/preview"  # a POST that changes nothing
@@ -44,7 +46,10 @@ class Auditor:
         text = (
             "" if SECRET_PATH in scope["path"] else self._access.without_tokens(body.decode(errors="replace"))
         )
-        is_audited = await run_in_threadpool(self._audit.record, "asked", **facts, body=text)
+        try:
+            is_audited = await run_in_threadpool(self._audit.record, "asked", **facts, body=text)
+        except NotActive as error:
+            return await not_active(str(error))(scope, receive, send)
         is_unaudited.set(not is_audited)
         if not is_audited and not scope["path"].startswith(CATALOG_PATHS):
             reason = f"{NOT_AUDITED}. This request was not carried out: try again when there is room"
@@ -53,7 +58,8 @@ class Auditor:
         async def answer(message: Message) -> None:
             if is_audited and message["type"] == "http.response.start":
                 outcome = {"status": message["status"], **getattr(request.state, "audited", {})}
-                await run_in_threadpool(self._audit.record, "answered", **facts, **outcome)
+                with suppress(NotActive):
+                    await run_in_threadpool(self._audit.record, "answered", **facts, **outcome)
             await send(message)
 
         return await app(scope, replaying(body, receive), answer)

@@ -36,6 +36,7 @@ from meshjoin.store.borrowed import Borrowed
 from meshjoin.store.copies import Copies
 from meshjoin.store.errors import UnreadableStore
 from meshjoin.store.store import QueryRecord, Report
+from meshjoin.store.tables import CATALOG_VERSION
 
 T = TypeVar("T")
 Texts = Callable[[Base, int], Planning]
@@ -147,6 +148,11 @@ class Backend:
         if isinstance(self.access, AccessWithUsers):
             with self._reloading:
                 self.access.load_users(self.archive.state, self.host.store_path.parent)
+
+    def stored_changes(self) -> object:
+        """Another value whenever the catalog or the users have changed, at whichever base."""
+        sql = "SELECT data FROM state WHERE key = ? OR key GLOB 'users *'"
+        return self.archive.read(lambda db: db.execute(sql, [CATALOG_VERSION]).fetchall())
 
     def reports(self, after: int, query: str, limit: int) -> list[Report]:
         """From memory, for a client that is keeping up."""

@@ -10,6 +10,7 @@ import json
 import os
 import re
 import secrets
+import ssl
 import time
 import weakref
 from collections.abc import Callable, Generator, Iterator, Mapping, Sequence
@@ -26,6 +27,7 @@ from meshjoin.serve import schemas
 from meshjoin.serve.access import Access, Role
 from meshjoin.serve.alarm_client import AlarmCalls
 from meshjoin.serve.errors import ApiError, Failed, Gone, NotFound, Refused, Superseded, Unreachable
+from meshjoin.serve.failover import Failover, is_turned_away
 from meshjoin.serve.fleet_schemas import FleetChange, FleetVersion
 from meshjoin.serve.questions import Answer, Asking, Question, QuestionPreview
 from meshjoin.serve.signing import Proving
@@ -53,9 +55,11 @@ ERRORS: dict[int, type[ApiError]] = {
 class Client(AlarmCalls):
     """Raises `Refused` if the base says no, `Unreachable` if it says nothing, or else `ApiError`."""
 
-    def __init__(self, url: str, token: str, reader: str = "") -> None:
-        """The base holds its place among the reports until it is closed or dropped. With `reader`, beyond."""
-        self._url = url.rstrip("/")
+    def __init__(self, url: str, token: str, reader: str = "", certificates: str = "") -> None:
+        """The base holds its place among the reports until it is closed or dropped. With `reader`, beyond.
+
+        `url` may name several bases, with commas between. `certificates` are trusted too, and are in PEM."""
+        self._url = url.split(",")[0].strip().rstrip("/")
         self._reader, self._is_named = reader or secrets.token_hex(8), bool(reader)
         self._leave: Callable[[], object] | None = None
         self._versions: dict[str, str] = {}  # by name: of the oldest text that its caller may be editing
@@ -68,7 +72,7 @@ class Client(AlarmCalls):
                 auth=Proving(token),
                 timeout=ANSWER_S,
                 trust_env=False,
-                verify=not url.startswith("https:") or httpx.create_ssl_context(),  # heeds SSL_CERT_FILE
+                transport=Failover(url.split(","), _trusting(url, certificates)),
             )
         except (httpx.InvalidURL, UnicodeError):
             raise ApiError(f"{url} is not an address, or the token is not one") from None
@@ -85,7 +89,12 @@ class Client(AlarmCalls):
                     request.headers["Authorization"] = f"Bearer {now.temporary_operator_token}"
             return request
 
-        client = cls(access.url, access.temporary_operator_token, reader)
+        client = cls(
+            f"{access.url},{access.bases}".rstrip(","),
+            access.temporary_operator_token,
+            reader,
+            access.certificates,
+        )
         client._http.headers["Authorization"] = f"Bearer {access.temporary_operator_token}"
         client._http.auth = signed
         return client
@@ -372,6 +381,8 @@ class Client(AlarmCalls):
     def _checked(self, response: httpx.Response) -> httpx.Response:
         if response.is_success:
             return response
+        if is_turned_away(response):
+            raise Unreachable(self._url)
         try:
             reason = schemas.Problem.model_validate_json(response.read()).reason
         except ValueError:
@@ -391,6 +402,15 @@ def patiently(read: Callable[[], T], patience_s: float = PATIENCE_S) -> T:
             return read()
         time.sleep(RECONNECT_S)
     return read()
+
+
+def _trusting(url: str, certificates: str) -> ssl.SSLContext | bool:
+    if "https:" not in url:
+        return True
+    tls = httpx.create_ssl_context()  # heeds SSL_CERT_FILE
+    if certificates:
+        tls.load_verify_locations(cadata=certificates)
+    return tls
 
 
 def _leave(http: httpx.Client, reader: str, owner_pid: int) -> None:

@@ -7,6 +7,7 @@ browser act for its user.
 import json
 import secrets
 import time
+from collections.abc import Sequence
 from typing import Any
 from urllib.parse import unquote
 
@@ -19,11 +20,8 @@ from meshjoin.serve.logs import log
 
 LARGEST_BODY_BYTES = 131_072
 READING_METHODS = ("GET", "HEAD", "OPTIONS")
-SAFETY_HEADERS = [
-    (b"content-security-policy", b"default-src 'self'; img-src 'self' data:; frame-ancestors 'none'"),
-    (b"x-content-type-options", b"nosniff"),
-    (b"cache-control", b"no-cache"),
-]
+POLICY = "default-src 'self'; img-src 'self' data:; frame-ancestors 'none'"
+SAFETY_HEADERS = {b"x-content-type-options": b"nosniff", b"cache-control": b"no-cache"}
 
 
 class _Revoked(Exception):
@@ -35,9 +33,17 @@ def problem(status: int, reason: str, headers: dict[str, str] | None = None) -> 
     return Response(json.dumps({"reason": reason}), status, headers, "application/json")
 
 
+def not_active(reason: str) -> Response:
+    """`Retry-After` tells it from the 503 of a commit that is in doubt."""
+    return problem(503, f"{reason}. Nothing has changed: try again, or at another base", {"Retry-After": "1"})
+
+
 class Guard:
-    def __init__(self, app: ASGIApp, access: Access) -> None:
+    def __init__(self, app: ASGIApp, access: Access, bases: Sequence[str]) -> None:
+        """The console may turn to those `bases` too."""
         self._app, self._access = app, access
+        policy = POLICY + f"; connect-src 'self' {' '.join(bases)}" * bool(bases)
+        self._headers = {b"content-security-policy": policy.encode(), **SAFETY_HEADERS}
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         if scope["type"] != "http":
@@ -62,7 +68,7 @@ class Guard:
 
         async def answer(message: Message) -> None:
             if message["type"] == "http.response.start":
-                message["headers"] = [*message["headers"], *SAFETY_HEADERS]
+                message["headers"] = list((dict(message["headers"]) | self._headers).items())
                 status, took_ms = message["status"], round((time.monotonic() - started_s) * 1000, 1)
                 log("request", **facts, status=status, took_ms=took_ms)
             elif user and self._access.holder_in(request.headers) != holder:

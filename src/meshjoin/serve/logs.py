@@ -5,7 +5,7 @@ import logging
 import os
 import sys
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 from itertools import dropwhile, pairwise
@@ -13,6 +13,7 @@ from logging.handlers import WatchedFileHandler
 from pathlib import Path
 
 from meshjoin import disk
+from meshjoin.store.errors import NotActive, StoreError
 
 LOG_NAME = "service.jsonl"
 AUDIT_NAME = "audit.jsonl"
@@ -53,13 +54,21 @@ def log_to(run_folder: Path) -> None:
 class Audit:
     """A line is on the disk before `record` returns."""
 
-    def __init__(self, run_folder: Path) -> None:
-        self._path = run_folder / AUDIT_NAME
+    def __init__(self, run_folder: Path, share: Callable[[str], None] | None = None) -> None:
+        """`share` commits a line to the store, for the other bases."""
+        self._path, self._share = run_folder / AUDIT_NAME, share
         self._lock = threading.Lock()
 
     def record(self, event: str, **fields: object) -> bool:
-        """False if there was no room, and then no part of the line is left."""
+        """False if there was no room, and then no part of the line is left. Raises NotActive."""
         line = f"{_line(event=event, **fields)}\n".encode()
+        try:
+            if self._share:
+                self._share(line.decode())
+        except StoreError as error:
+            if isinstance(error, NotActive):
+                raise
+            return False
         with self._lock, suppress(OSError), self._path.open("a+b", buffering=0) as file:
             size_bytes = file.tell()
             if size_bytes and os.pread(file.fileno(), 1, size_bytes - 1) != b"\n":  # torn by a power cut

@@ -25,6 +25,7 @@ from paho.mqtt.client import Client, ReasonCode
 from paho.mqtt.enums import CallbackAPIVersion, MQTTProtocolVersion
 
 from meshjoin import disk
+from meshjoin.serve.bases import SharedCursor
 from meshjoin.serve.broker import Broker
 from meshjoin.serve.cursors import BROKER_NAME, Cursors
 from meshjoin.serve.logs import log
@@ -63,8 +64,10 @@ def client_for(broker: Broker, client_id: str) -> Client:
 
 
 class Publisher:
-    def __init__(self, broker: Broker, results: Results, run_folder: Path) -> None:
-        self._broker, self._results = broker, results
+    def __init__(
+        self, broker: Broker, results: Results, run_folder: Path, shared: SharedCursor | None = None
+    ) -> None:
+        self._broker, self._results, self._shared = broker, results, shared
         self._cursor = run_folder / BROKER_NAME
         self.acknowledged = Cursors.of_run(run_folder).broker or 0
         self._answers = SimpleQueue[ReasonCode]()
@@ -99,6 +102,7 @@ class Publisher:
         running.join()
 
     def run(self, stop: threading.Event) -> None:
+        self.acknowledged = max(self.acknowledged, self._shared.load() if self._shared else 0)
         self._save()  # so that a broker which has had nothing yet is known to wait
         self._client.connect_async(self._broker.host, self._broker.port, KEEP_ALIVE_S)
         self._client.loop_start()
@@ -115,6 +119,8 @@ class Publisher:
 
     def _deliver(self, report: Report, stop: threading.Event) -> bool:
         """The client sends it again after each reconnection, until the broker has answered."""
+        if self._shared and not self._shared.is_active():
+            return False
         topic = f"{self._broker.prefix}/reports/{report.query}"
         payload, hang_ups = self._results.as_json(report).encode(), 0
         self._hang_ups = SimpleQueue()
@@ -136,6 +142,8 @@ class Publisher:
     def _save(self) -> None:
         with suppress(OSError):  # on a full disk the cursor lags, and a restart repeats more
             disk.put(self._cursor, b"%d" % self.acknowledged)
+        if self._shared:
+            self._shared.save(self.acknowledged)
 
     def _on_connect(self, _client: Client, _data: Any, _flags: Any, reason: ReasonCode, _more: Any) -> None:
         self._was_accepted, self._why_unreachable = not reason.is_failure, ""

@@ -8,6 +8,7 @@ import logging
 import os
 import threading
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 
 from meshjoin.deployment import Deployment
@@ -16,6 +17,7 @@ from meshjoin.serve.access import Access, take_port
 from meshjoin.serve.app import build_app
 from meshjoin.serve.audit import Auditor
 from meshjoin.serve.backend import FOLLOW_EVERY_S, STATUS_KEPT_S, Backend, Recent
+from meshjoin.serve.bases import Bases, SharedCursor, once_active
 from meshjoin.serve.board import Board
 from meshjoin.serve.broker import Broker
 from meshjoin.serve.callouts.dispatcher import dispatch
@@ -32,7 +34,8 @@ from meshjoin.serve.processes.supervisor import Supervisor, in_a_process, in_thi
 from meshjoin.serve.processes.worker import Setup
 from meshjoin.serve.upkeep import keep_up
 from meshjoin.store.borrowed import vouch
-from meshjoin.store.store import Notice
+from meshjoin.store.errors import NotActive
+from meshjoin.store.store import NUMBERS_PER_MS, Notice
 
 NODES_FOR_A_PROCESS, MOST_PROCESSES = 300, 4
 
@@ -46,6 +49,7 @@ def serve(
     https: Https | None = None,
     processes: int | None = None,
     keep_ms: int | None = None,
+    bases: Bases | None = None,
 ) -> None:
     """Until `stop` is set. If any part fails, this raises. With 0 `processes`, a thread stands for one.
 
@@ -55,21 +59,30 @@ def serve(
     log_to(run_folder)
     backend = Backend(host, access, origin)
     backend.note_change()
-    publisher = Publisher(broker, backend.results, run_folder) if broker else None
-    app = build_app(backend, Metrics(backend, publisher))
-    app.add_middleware(Auditor, access, audit := Audit(run_folder), backend.has_ended)
+    shared = SharedCursor(host, backend.archive, bases) if bases else None
+    publisher = Publisher(broker, backend.results, run_folder, shared) if broker else None
+
+    def share(line: str) -> None:
+        host.call(lambda base, now_ms: base.store.add_audit(now_ms, line))
+
+    app = build_app(backend, Metrics(backend, publisher), bool(bases))
+    app.add_middleware(
+        Auditor, access, audit := Audit(run_folder, share if bases else None), backend.has_ended
+    )
     cursors, recent = ClientCursors(run_folder, host.now_ms), Recent(STATUS_KEPT_S)
     cursors.stop = stop
 
     def first_number() -> int:
-        return recent.get(None, lambda: host.call(lambda base, _: base.store.first_number))
+        with suppress(NotActive):
+            return recent.get(None, lambda: host.call(lambda base, _: base.store.first_number))
+        return host.now_ms * NUMBERS_PER_MS  # the active base started no later
 
     with listen(take_port(access.host, access.port)) as listener:
         listeners = [listener, https.listener] if https else [listener]
         supervisor = Supervisor(backend, cursors, listeners, in_a_process if processes else in_this_process)
-        reception = Reception(app, supervisor.announce_change)
+        reception = Reception(app, supervisor.announce_change, is_open=not bases)
         handlers: Handlers = {
-            "setup": lambda: Setup(path, access, origin, https and https.make_tls),
+            "setup": lambda: Setup(path, access, origin, https and https.make_tls, bases),
             "request": reception.take,
             "vouch": lambda *seen: in_a_thread(partial(vouch, path, *seen)),
             "first number": lambda: in_a_thread(first_number),
@@ -79,12 +92,19 @@ def serve(
             reception.run,
             backend.follow,
             partial(_keep_records, backend, cursors),
-            partial(dispatch, host, Board(backend.results)),
         ]
+        active: list[Callable[[threading.Event], None]] = [partial(dispatch, host, Board(backend.results))]
         if publisher:
-            parts.append(publisher.run)
+            active.append(publisher.run)
         if keep_ms:
-            parts.append(partial(keep_up, backend, publisher, audit, keep_ms))
+            active.append(partial(keep_up, backend, publisher, audit, keep_ms))
+
+        def take_over(stop: threading.Event) -> None:
+            backend.note_change()
+            reception.is_open = True
+            run_together(stop, *(partial(part, stop) for part in active))
+
+        parts += [partial(once_active, host, take_over)] if bases else active
         log("serving", url=access.url, now_ms=host.now_ms, last_report=backend.tally.last_report)
         try:
             run_together(stop, *(partial(part, stop) for part in parts))

@@ -3,11 +3,12 @@
 Reports go in the order of their numbers, so those that stay are still one chain. A listing's rows are made
 from readings, so those stay for as long as any report on their window does. The `Floor` is raised in the
 commit that first removes anything below it, and nothing below it may be believed, even if it is still there.
-The last report, chunk and question always stay, since numbers go on from theirs.
+The last row of each table always stays, since numbers go on from its.
 """
 
 import json
 import sqlite3
+from collections.abc import Sequence
 from itertools import takewhile
 
 from meshjoin.store.file import require_whole, without_checksum
@@ -19,20 +20,24 @@ ANSWERS_AT_ONCE_BYTES = 4 << 20  # each row that goes is read, for its checksum
 SPANNING = "readings", "recalled", "batches"
 
 
-def remove_before(store: Store, before_ms: int, margin_ms: int) -> bool:
-    """Readings stay for `margin_ms` longer. Returns whether anything went. Raises StoreError."""
+def remove_before(store: Store, before_ms: int, margin_ms: int, alarm_events: Sequence[int]) -> bool:
+    """And those events. Readings stay for `margin_ms` longer.
+
+    Returns whether anything went. Raises StoreError."""
     old = store.floor
     reports = store.read(lambda db: _old_reports(db, before_ms, store.last_report - 1))
     questions = store.read(lambda db: _old_questions(db, before_ms))
     readings_ms = max(old.readings_ms, store.read(lambda db: _first_start_ms(db, before_ms)) - margin_ms)
     spans = store.read(lambda db: {table: _old_spans(db, table, readings_ms) for table in SPANNING})
-    if not (reports or questions or any(spans.values())):
+    lines = store.read(lambda db: _old_lines(db, before_ms))
+    if not (reports or questions or alarm_events or lines or any(spans.values())):
         return False
     floor = Floor(
         max(old.windows_ms, before_ms),
         readings_ms,
         max([old.report, *reports]),
         max([old.question, *questions]),
+        max([old.alarm_event, *alarm_events]),
     )
     with store.transaction():
         store.put_state(FLOOR, floor)
@@ -40,10 +45,11 @@ def remove_before(store: Store, before_ms: int, margin_ms: int) -> bool:
         store.write("DELETE FROM answers WHERE report <= ?", [floor.report])
         store.write("DELETE FROM questions WHERE id <= ?", [floor.question])
         store.write("DELETE FROM notices WHERE at_ms < ?", [before_ms])
+        store.write("DELETE FROM audit WHERE line <= ?", [max(lines, default=0)])
+        store.write(f"DELETE FROM alarm_events WHERE event IN ({_marks(alarm_events)})", alarm_events)
         for table, rows in spans.items():
-            among = ", ".join("?" * len(rows))
             store.write(
-                f"DELETE FROM {table} WHERE rowid IN ({among}) AND +last_ms < ?", [*rows, readings_ms]
+                f"DELETE FROM {table} WHERE rowid IN ({_marks(rows)}) AND +last_ms < ?", [*rows, readings_ms]
             )
     return True
 
@@ -81,3 +87,12 @@ def _old_spans(db: sqlite3.Connection, table: str, before_ms: int) -> list[int]:
     is_old = f"last_ms < ? AND +rowid < (SELECT max(rowid) FROM {table})"
     sql = f"SELECT rowid FROM {table} WHERE {is_old} ORDER BY last_ms LIMIT ?"
     return [row for (row,) in db.execute(sql, [before_ms, SPANS_AT_ONCE])]
+
+
+def _old_lines(db: sqlite3.Connection, before_ms: int) -> list[int]:
+    rows = db.execute("SELECT line, at_ms FROM audit ORDER BY line LIMIT ?", [SPANS_AT_ONCE]).fetchall()
+    return [line for line, _ in takewhile(lambda row: row[1] < before_ms, rows[:-1])]
+
+
+def _marks(values: Sequence[int]) -> str:
+    return ", ".join("?" * len(values))

@@ -349,6 +349,11 @@ class Store:
         sql = f"SELECT data FROM readings {where} UNION ALL SELECT readings FROM recalled {where}"
         return self._chunks(width, sql, [start_ms, end_ms], "readings_by_time", "recalled_by_time")
 
+    def add_audit(self, now_ms: int, record: str) -> None:
+        self._put(
+            "INSERT INTO audit", (max(self._highest("line", "audit") + 1, self.first_number), now_ms, record)
+        )
+
     def put_state(self, key: str, state: object) -> None:
         """Bytes, or whatever JSON can hold."""
         data = state if isinstance(state, bytes) else json.dumps(state)

@@ -200,6 +200,7 @@ class Floor(NamedTuple):
     readings_ms: int = 0
     report: int = 0  # the last that has gone
     question: int = 0  # likewise
+    alarm_event: int = 0  # likewise, though those of open alarms stay
 
 
 class Notice(NamedTuple):

@@ -2,6 +2,7 @@
 
 const ROOT = "/api/v1";
 const SILENT_STREAM_MS = 20_000;
+const HEALTH_MS = 4_000;
 const ANSWER_MS = 120_000; // the base may be planning
 // Under this name the base holds the console's place, also between one stream and the next.
 const READER = `console-${crypto.getRandomValues(new BigUint64Array(1))[0]}`;
@@ -22,9 +23,40 @@ export const token = {
 const FIELD = /(?:body|query|path)\.(?:[^:;]*\.)?([a-z]\w*?)(?:_m|_s)?(?:\.\d+)?: (?:Input|String|List)\b/g;
 const inWords = (reason) => reason.replace(FIELD, (_, name) => `The ${name === "sql" ? "text" : name}`);
 
+// A deployment may have several bases, which each names. Requests go to the first of these, until it fails.
+let bases = [location.origin];
+let atThisBase = new AbortController();
+
+function leaveBase(base) {
+  if (bases.length === 1 || bases[0] !== base) return;
+  bases = [...bases.slice(1), base];
+  atThisBase.abort();
+  atThisBase = new AbortController();
+}
+
+// A frozen base says nothing, just like one that is planning. Only the latter answers for its health.
+async function fetchFromABase(path, options) {
+  const [base] = bases;
+  const signal = AbortSignal.any([atThisBase.signal, options.signal].filter(Boolean));
+  const check = () =>
+    bases.length > 1 && fetch(`${base}/healthz`, { signal: AbortSignal.timeout(HEALTH_MS) }).catch(() => leaveBase(base));
+  const doubt = setInterval(check, HEALTH_MS / 2);
+  try {
+    const response = await fetch(base + ROOT + path, { ...options, signal });
+    bases = [...new Set([...bases, ...(response.headers.get("Meshjoin-Bases")?.split(",") ?? [])])];
+    if (response.status === 503 && response.headers.has("Retry-After")) leaveBase(base);
+    return response;
+  } catch (error) {
+    leaveBase(base);
+    throw error;
+  } finally {
+    clearInterval(doubt);
+  }
+}
+
 async function request(method, path, { body, headers: more, ...options } = {}) {
   const headers = { Authorization: `Bearer ${token.get()}`, "Content-Type": "application/json", ...more };
-  const response = await fetch(ROOT + path, { method, headers, ...options, body: JSON.stringify(body) });
+  const response = await fetchFromABase(path, { method, headers, ...options, body: JSON.stringify(body) });
   if (response.ok) return response;
   const { reason } = await response.json();
   throw new ApiError(response.status, response.status === 422 ? inWords(reason) : reason);

@@ -8,7 +8,7 @@ download must not do that.
 import asyncio
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from concurrent.futures import Future
 from dataclasses import dataclass
 from math import inf
@@ -19,10 +19,10 @@ from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from meshjoin.serve.access import Role
 from meshjoin.serve.backend import VIEWERS_AT_ONCE, Backend
-from meshjoin.serve.guard import READING_METHODS, replaying
+from meshjoin.serve.guard import READING_METHODS, not_active, replaying
 from meshjoin.serve.host import NeedsTheBase
 from meshjoin.serve.logs import log_failure
-from meshjoin.serve.processes.line import HungUp
+from meshjoin.serve.processes.line import HungUp, Line
 
 SHARED_PATHS = {f"/api/v1/{name}" for name in ("status", "emulator", "queries", "matches", "deployment")}
 """Every console asks for these, and all get the same."""
@@ -57,8 +57,8 @@ class _Shared:
 class Relay:
     """In an API process, behind the guard."""
 
-    def __init__(self, app: ASGIApp, pass_on: Callable[[Passed], Future[Answer]], backend: Backend) -> None:
-        self._app, self._pass_on, self._backend = app, pass_on, backend
+    def __init__(self, app: ASGIApp, ask: Callable[[Passed], Awaitable[Answer]], backend: Backend) -> None:
+        self._app, self._ask, self._backend = app, ask, backend
         self._turns = {role: asyncio.Semaphore(VIEWERS_AT_ONCE) for role in (*Role, None)}
         self._shared: dict[str, _Shared] = {}
 
@@ -83,12 +83,6 @@ class Relay:
                     answer = HAS_GONE if await request.is_disconnected() else await self._ask(passed)
         await send({"type": "http.response.start", "status": answer.status, "headers": answer.headers})
         return await send({"type": "http.response.body", "body": answer.body})
-
-    async def _ask(self, passed: Passed) -> Answer:
-        try:
-            return await asyncio.wrap_future(self._pass_on(passed))
-        except HungUp:
-            return NO_ANSWER
 
     async def _share(self, scope: Scope, passed: Passed) -> Answer:
         """One client waits for a new answer. Meanwhile others get the last, unless a change came since."""
@@ -115,11 +109,24 @@ class Relay:
         return await self._ask(passed) if answer.status == 401 and not is_own else answer
 
 
+def turned_away(reason: str) -> Answer:
+    response = not_active(reason)
+    return Answer(response.status_code, response.raw_headers, bytes(response.body))
+
+
+async def ask_own_base(line: Line, passed: Passed) -> Answer:
+    try:
+        return await asyncio.wrap_future(line.ask("request", passed))
+    except HungUp:
+        return NO_ANSWER
+
+
 class Reception:
     """In the base's process, whose interpreter these requests share with its loop. So they are spaced out."""
 
-    def __init__(self, app: ASGIApp, announce_change: Callable[[], None]) -> None:
-        self._app, self._announce_change = app, announce_change
+    def __init__(self, app: ASGIApp, announce_change: Callable[[], None], is_open: bool) -> None:
+        """That of a standby is opened once it has taken over."""
+        self._app, self._announce_change, self.is_open = app, announce_change, is_open
         self._events = asyncio.new_event_loop()
         self._turns_s = dict.fromkeys((*Role, None), 0.0)
 
@@ -135,6 +142,8 @@ class Reception:
         return asyncio.run_coroutine_threadsafe(self._answer(passed), self._events)
 
     async def _answer(self, passed: Passed) -> Answer:
+        if not self.is_open:
+            return turned_away("this base has yet to take over")
         now_s = time.monotonic()
         self._turns_s[passed.role] = max(self._turns_s[passed.role], now_s - BURST * SPACING_S) + SPACING_S
         await asyncio.sleep(self._turns_s[passed.role] - now_s)

@@ -9,13 +9,16 @@ from contextlib import ExitStack, suppress
 from functools import partial
 from multiprocessing.connection import Connection
 from pathlib import Path
-from typing import NamedTuple, NoReturn
+from typing import Any, NamedTuple, NoReturn
+
+from starlette.middleware.cors import CORSMiddleware
 
 from meshjoin.deployment import Deployment
 from meshjoin.scenario.model import Origin
 from meshjoin.serve.access import Access
 from meshjoin.serve.app import build_app
 from meshjoin.serve.backend import Backend
+from meshjoin.serve.bases import Bases
 from meshjoin.serve.connections import Https, Server
 from meshjoin.serve.guard import Guard
 from meshjoin.serve.host import NeedsTheBase
@@ -23,9 +26,12 @@ from meshjoin.serve.logs import log_failure, log_to
 from meshjoin.serve.metrics import Metrics
 from meshjoin.serve.parts import in_a_thread, run_together
 from meshjoin.serve.processes.line import HungUp, Line
-from meshjoin.serve.processes.relay import Relay
+from meshjoin.serve.processes.peers import InStep, Peers
+from meshjoin.serve.processes.relay import Relay, ask_own_base
 from meshjoin.store.borrowed import Borrowed
 from meshjoin.store.errors import UnreadableStore
+
+ON_LOOPBACK = r"http://(127\.0\.0\.1|localhost):\d+"
 
 
 class Setup(NamedTuple):
@@ -33,6 +39,7 @@ class Setup(NamedTuple):
     access: Access
     origin: Origin | None
     make_tls: Callable[[], ssl.SSLContext] | None  # for the second listener
+    bases: Bases | None
 
 
 class News(NamedTuple):
@@ -108,13 +115,18 @@ def _serve(
     stop: threading.Event,
     settle: Callable[[], None] | None,
 ) -> None:
-    host.store_path, access, origin, make_tls = line.ask("setup").result()
+    host.store_path, access, origin, make_tls, bases = line.ask("setup").result()
     log_to(host.store_path.parent)
     store = Borrowed(host.store_path, lambda *seen: line.ask("vouch", *seen).result())
     host.backend = backend = Backend(host, access, origin, store, lambda: host.is_unwritable, line.ask)
-    app = build_app(backend, Metrics(backend, None))
-    app.add_middleware(Relay, lambda passed: line.ask("request", passed), backend)
-    app.add_middleware(Guard, access)
+    app, ask = build_app(backend, Metrics(backend, None), bool(bases)), partial(ask_own_base, line)
+    peers = Peers(bases, backend, ask) if bases else None
+    app.add_middleware(Relay, peers.ask_active if peers else ask, backend)
+    app.add_middleware(Guard, access, bases.urls if bases else ())
+    if peers:  # whose consoles may come here. No request has a cookie, so that lets no page act for its user
+        app.add_middleware(InStep, peers)
+        everything: dict[str, Any] = {"allow_methods": ["*"], "allow_headers": ["*"], "expose_headers": ["*"]}
+        app.add_middleware(CORSMiddleware, peers.bases.urls, allow_origin_regex=ON_LOOPBACK, **everything)
     server = Server(app, access, stop, make_tls and Https(listeners[1], make_tls))
     line.ask("ready").result()  # from now on, no change is confirmed before this process has heard of it
     backend.note_change()

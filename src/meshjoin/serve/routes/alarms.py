@@ -17,6 +17,7 @@ from meshjoin.serve.callouts import cap
 from meshjoin.serve.host import NoEmulator
 from meshjoin.serve.routes.needs import OPERATOR, Served, problems
 from meshjoin.serve.routes.queries import admitted
+from meshjoin.serve.routes.reports import REMOVED
 
 router = APIRouter(tags=["alarms"])
 
@@ -51,13 +52,19 @@ def get_alarm_history(backend: Served, number: Numbered) -> list[Event]:
     raise HTTPException(404, f"there is no alarm {number}")
 
 
-@router.get("/alarm-events")
+@router.get("/alarm-events", responses=REMOVED)
 def list_alarm_events(
     backend: Served, after: Annotated[int, Query(ge=0, le=LAST_NUMBER)] = 0, limit: Limit = 100
 ) -> list[Event]:
     """Of all alarms, in order."""
     board = Board(backend.results)
-    return [board.event(event) for event in board.read(records.events, after, limit)]
+    events = board.read(records.events, after, limit)
+    last = backend.archive.floor().alarm_event
+    if 0 < after < last:
+        raise HTTPException(410, f"the events up to {last} have been removed, as older than the base keeps")
+    return [
+        board.event(event) for event in (board.read(records.events, last, limit) if after < last else events)
+    ]
 
 
 @router.post("/alarms/acknowledge", dependencies=[OPERATOR], responses=REFUSED)

@@ -1,0 +1,188 @@
+"""Two services, each on a store of its own, before one base in virtual time. A test says which is active."""
+
+import json
+import shutil
+import socket
+import sqlite3
+import ssl
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing
+from dataclasses import replace
+from itertools import islice
+
+import pytest
+from playwright.sync_api import expect
+
+from meshjoin.lab.served import ServedSimulation
+from meshjoin.serve.access import LOOPBACK, Role, reserve_port, take_port
+from meshjoin.serve.bases import BROKER_CURSOR
+from meshjoin.serve.broker import Broker
+from meshjoin.serve.client import Client
+from meshjoin.serve.errors import ApiError, Unreachable
+from meshjoin.serve.users import USERS_NAME, AccessWithUsers
+from meshjoin.store.errors import NotActive
+from tests.serve.test_mqtt import Consumer, Mosquitto
+from tests.support.browser import browsing, tile
+from tests.support.served import WARMUP_S, Served, eventually, flood
+
+_seats = {}
+
+
+class Seat:
+    """The `Bases` of one of the two."""
+
+    def __init__(self, pair, url):
+        self._pair, self._url, self.urls = pair, url, pair.urls
+        _seats[url] = self
+
+    def __reduce__(self):
+        return _seat_at, (self._url,)
+
+    def tls(self):
+        return ssl.create_default_context()
+
+    def catch_up(self):
+        if self._url in self._pair.cut_off:
+            raise NotActive("this base is cut off")
+        self._pair.copy_store()
+        return None if self._pair.active == self._url else self._pair.active
+
+
+def _seat_at(url):
+    return _seats[url]
+
+
+class Second(Served, ServedSimulation):
+    def __init__(self, pair, access, folder):
+        self._pair, self.access, self.store_path = pair, access, folder / "base.sqlite"
+        self._simulation, self.deployment = pair.first._simulation, pair.first.deployment
+        self._origin, self._broker, self._processes = pair.first._origin, pair.first._broker, 0
+
+    def call(self, function):
+        if self._pair.active != self.access.url:
+            raise NotActive("this base is a standby")
+        result = self._pair.first.call(function)
+        self._pair.copy_store()
+        return result
+
+    @property
+    def emulator(self):
+        return self._pair.first
+
+
+class Pair:
+    def __init__(self, mesh, stack, broker=None):
+        mesh.stop_service()
+        (folder := mesh.folder / "second").mkdir()
+        port = stack.enter_context(reserve_port(LOOPBACK, 0)).getsockname()[1]
+        self.first, self.active, self.cut_off, mesh._broker = mesh, mesh.access.url, set(), broker
+        self.second = second = Second(self, AccessWithUsers(replace(mesh.access, port=port)), folder)
+        self.urls, self._copying = [mesh.access.url, second.access.url], threading.Lock()
+        mesh.access = AccessWithUsers(mesh.access)
+        mesh.start_service(bases=Seat(self, mesh.access.url))
+        shutil.copy(mesh.folder / USERS_NAME, folder)
+        second.start_service(bases=Seat(self, second.access.url))
+        stack.callback(second.stop_service)
+
+    def copy_store(self):
+        with (
+            self._copying,
+            closing(sqlite3.connect(f"{self.first.store_path.as_uri()}?mode=ro", uri=True)) as store,
+            closing(sqlite3.connect(self.second.store_path)) as copy,
+        ):
+            store.backup(copy)
+
+    def fail_over(self):
+        self.first.stop_service()
+        self.active = self.second.access.url
+
+
+@pytest.fixture
+def pair(flooded):
+    with ExitStack() as stack:
+        yield Pair(flooded, stack)
+
+
+def test_either_base_takes_a_change_and_both_show_it_at_once(pair, client):
+    with pair.second.client() as standby:
+        assert standby.query("flood").state == client.query("flood").state == "running"
+        client.pause("flood")
+        assert [query.state for query in standby.queries()] == ["paused"]
+        standby.resume("flood")
+        assert client.query("flood").state == "running" and len(standby.status().nodes) == 20
+        with Client(pair.second.access.url, standby.add_user("ann", Role.VIEWER).token) as ann:
+            assert list(ann.rows(1)) == list(client.rows(1)) != []
+            client.remove_user("ann")
+            with pytest.raises(ApiError, match="valid token"):
+                ann.latest()
+    pair.fail_over()
+    audit = pair.second.http("GET", "/api/v1/audit").json()
+    assert [line["path"].rpartition("/")[2] for line in audit[::2]] == ["pause", "resume", "users", "ann"]
+    assert pair.second.http("GET", "/api/v1/audit", pair.second.access.viewer_token).status_code == 403
+
+
+@pytest.mark.parametrize("fault", ["killed", "frozen", "cut off"])
+def test_a_client_that_was_given_one_address_carries_on_at_the_other(pair, client, fault):
+    stream, mesh = client.watch(), pair.first
+    reports = list(islice(stream, 3))
+    user = client.add_user("ann", Role.OPERATOR)
+    with ExitStack() as stack:
+        if fault == "cut off":
+            pair.cut_off, pair.active = {mesh.access.url}, pair.second.access.url
+        else:
+            pair.fail_over()
+        if fault == "frozen":
+            stack.enter_context(take_port(LOOPBACK, mesh.access.port)).listen(socket.SOMAXCONN)
+        mesh.advance(120)
+        reports += islice(stream, 5)
+        assert [each.window_start_ms // 1000 for each in reports] == [WARMUP_S + 30 * n for n in range(8)]
+        with Client(",".join(pair.urls), user.token) as newcomer:
+            assert newcomer.submit(flood("other")).admitted
+
+
+def test_a_base_that_is_cut_off_answers_nothing_and_ends_its_streams(pair, client):
+    stream = client._stream("", 0)
+    assert next(stream)
+    pair.cut_off = set(pair.urls)
+    with pytest.raises(Exception, match="peer closed connection"):
+        list(stream)
+    for ask in client.latest, lambda: client.drop("flood"):
+        with pytest.raises(Unreachable):
+            ask()
+    pair.cut_off = set()
+    assert client.query("flood").state == "running"
+
+
+def test_a_change_waits_at_a_standby_until_some_base_is_active(pair):
+    pair.first.stop_service()
+    with ThreadPoolExecutor(1) as pool:
+        dropped = pool.submit(pair.second.http, "DELETE", "/api/v1/queries/flood")
+        assert pair.second.http("GET", "/api/v1/queries/flood").json()["state"] == "running"
+        pair.fail_over()
+        assert dropped.result().json()["state"] == "dropped"
+
+
+def test_the_base_that_takes_over_goes_on_from_the_brokers_cursor(flooded, client, tmp_path_factory):
+    with ExitStack() as stack:
+        broker = stack.enter_context(closing(Mosquitto(tmp_path_factory.mktemp("broker"))))
+        consumer = stack.enter_context(closing(Consumer(broker.port)))
+        pair = Pair(flooded, stack, Broker.parse(f"mqtt://{LOOPBACK}:{broker.port}/basin"))
+        [last] = client.latest()
+        eventually(lambda: flooded.call(lambda base, _: base.store.state(BROKER_CURSOR)) == last.report)
+        pair.fail_over()
+        flooded.advance(90)
+        numbers = [report.report for report in client.reports()]
+        eventually(lambda: len(consumer.reports()) == len(numbers))
+        assert [json.loads(each.payload)["report"] for each in consumer.messages] == numbers
+
+
+def test_the_console_carries_on_at_the_other_base(mesh):
+    with ExitStack() as stack, browsing(mesh, (pair := Pair(mesh, stack)).second) as page:
+        mesh.advance(WARMUP_S + 70)
+        page.goto(mesh.access.console_url)
+        expect(tile(page, "Matches")).to_have_text("None")
+        pair.fail_over()
+        mesh.rain()
+        mesh.advance(120)
+        expect(tile(page, "Matches")).to_contain_text("1 of 1")
