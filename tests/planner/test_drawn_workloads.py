@@ -12,7 +12,6 @@ from meshjoin.planner.workload import Workload
 from meshjoin.query.pushdown.driver import plan_query
 from meshjoin.verify.verdict import verify
 from tests.planner.drawn import FIRST_TIGHT_SEED, drawn_workload
-from tests.support.known_issues import known_issue, promised
 
 
 def budgets_exceeded(seed, longest_s, names, folder):
@@ -56,10 +55,9 @@ def test_a_mesh_that_speaks_twice_an_hour_lasts_the_season_on_small_batteries(tm
     assert verdict.delivery.windows and verdict.energy.days > 180
 
 
-@known_issue("orders-outweigh-a-slow-radio")
 def test_a_quiet_mesh_on_a_slow_radio_does_not_spend_its_season_on_orders(tmp_path):
     scenario = drawn_workload(1253, tmp_path / "scenario", for_s=3_360)
     simulate(scenario, tmp_path / "run", "auto", 1253)
     verdict = verify(scenario, tmp_path / "run")
     assert verdict.delivery.windows
-    promised(verdict.ok, verdict.violations)
+    assert verdict.ok, verdict.violations

@@ -74,5 +74,5 @@ def test_in_harsh_air_a_move_must_gain_much_more_to_be_worth_its_order():
         wear = {"parent": parent, "spent_mj": spent_mj * is_worn, "is_harsh": is_harsh}
         return make_plan(WORKLOAD, snapshot_of(TOTAL, effort=Effort.ADJUST, **wear)).parent != parent
 
-    assert moves(40, is_harsh=False) and not moves(40, is_harsh=True)
+    assert moves(60, is_harsh=False) and not moves(60, is_harsh=True)
     assert moves(5e3, is_harsh=True)

@@ -171,7 +171,7 @@ def test_a_gateway_needs_its_token_and_a_base_must_be_the_latest(folder):
     earlier, later = Loop(opened := Folder.open(folder)), Loop(opened)
     hello = g.Hello(g.VERSION, 9, 0, 1, 0, 0, Credentials.load(opened.credentials_path).token.encode())
     assert isinstance(welcome := later.judge(hello), g.Welcome)
-    for wrong in ({"token": b""}, {"token": hello.token[:-1]}, {"node": 1}, {"version": 2}):
+    for wrong in ({"token": b""}, {"token": hello.token[:-1]}, {"node": 1}, {"version": g.VERSION - 1}):
         assert isinstance(later.judge(hello._replace(**wrong)), g.Goodbye)
     assert earlier.judge(hello._replace(epoch=welcome.epoch)) == (b"it has obeyed a base that started later",)
 

@@ -6,7 +6,7 @@
 
 **Cause.** The planner prices an order at 2.6 mJ for each node, which is right at 20 kbit/s. Here it costs nearly four times that, as do the waves that a move is to spare. So it moved paths every few rounds. It also takes a summary's sources to speak in every round, and these spoke in one of four.
 
-**Fix.** Orders are priced by the bit rate. That gives 193 days, and 264 for workload 1259, which had 195. Over their first six minutes they still count 159 and 171. With the later mends for lateness, 1253 gives 169 over the hour, so the bug is **still open**, and its test is expected to fail.
+**Fix.** Orders are priced by the bit rate. That gives 193 days, and 264 for workload 1259, which had 195. Over their first six minutes they still count 159 and 171. With the later mends for lateness, 1253 gave 169 over the hour. It lasts the season with [the range coder, and a move priced at three dispatches](../../decisions/range-coder.md).
 
 **Test.** `tests/planner/test_drawn_workloads.py::test_a_quiet_mesh_on_a_slow_radio_does_not_spend_its_season_on_orders`
 

@@ -37,7 +37,8 @@ HORIZON_ROUNDS = 20  # over which a node's past wear is to be evened out
 LEAST_GAIN_MJ = 6.0  # in a round, for a move to be worth its part of a dispatch
 REPAID_ROUNDS = 6  # within which the moves together must repay that dispatch, as weather does not last
 DISPATCH_MJ = 2.6  # that it costs each node on its way, on the default radio
-HARSH_DISPATCHES = 10  # that one is worth in harsh air, with its repeats and the repairs when it fails
+CALM_DISPATCHES = 3  # that one is worth, with its reply and all that the new links must learn afresh
+HARSH_DISPATCHES = 10  # and in harsh air, with its repeats and the repairs when it fails
 MOVES_WEIGHED, ROUTES_WEIGHED = 120, 16  # in a round
 ANNEALING_PASSES = 24
 WAVE_SHARE = 0.26  # of the time to the deadline, that the deepest path may take
@@ -172,7 +173,7 @@ def _tree(mesh: Mesh, snapshot: Snapshot, load: Load, round_ms: int) -> Tree:
             random.sample(ranked[:MOVES_WEIGHED], min(ROUTES_WEIGHED, len(ranked))), least_mj
         )
         moved = [node for node, above in enumerate(mended) if above != tree.parent[node]]
-        dispatches = slowness * (HARSH_DISPATCHES if snapshot.is_harsh else 1)
+        dispatches = slowness * (HARSH_DISPATCHES if snapshot.is_harsh else CALM_DISPATCHES)
         if moved and gain_mj * REPAID_ROUNDS < dispatches * _dispatch_mj(mesh, price, moved):
             return tree_of(mended)
     return tree
