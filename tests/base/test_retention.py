@@ -7,13 +7,14 @@ import pytest
 
 from meshjoin.alarms import records
 from meshjoin.alarms.model import Rule
+from meshjoin.base.catalog import Catalog, queries
 from meshjoin.base.past.questions import Asked
 from meshjoin.base.results import windows
 from meshjoin.base.retention import Keeping
 from meshjoin.store import retention
 from meshjoin.store.errors import Removed
 from meshjoin.store.paths import log_of
-from tests.support.mesh import DRY, FLASH_FLOOD, STORM, TOTAL, complete, line_of
+from tests.support.mesh import DRY, FLASH_FLOOD, STORM, TOTAL, complete, line_of, query
 
 KEEP_MS = 600_000
 
@@ -128,3 +129,14 @@ def test_only_the_history_of_an_alarm_that_has_ended_goes(mesh):
     assert changes() == ["raised", "cleared", "raised"]
     mesh.run_to(3_000).measure(**DRY)
     assert changes() == ["raised"]
+
+
+def test_a_start_plans_no_text_that_has_ended(mesh, monkeypatch):
+    for mm in range(3):
+        mesh.run_to(600 * (mm + 1)).base.desk.replace(
+            mesh.simulation.now_ms, sql := query(where=f"r.mm > {mm}")
+        )
+    planned, plan_query = [], queries.plan_query
+    monkeypatch.setattr(queries, "plan_query", lambda *a, **k: planned.append(a[0]) or plan_query(*a, **k))
+    Catalog(mesh.deployment, mesh.run_to(2_400).base.store)
+    assert planned == [TOTAL, sql]

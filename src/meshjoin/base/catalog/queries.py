@@ -24,6 +24,7 @@ from meshjoin.query.logical import Query
 from meshjoin.query.model import TS_LIMIT_MS, QueryError
 from meshjoin.query.pushdown.driver import as_refusals, plan_query
 from meshjoin.query.sandbox.process import allowance
+from meshjoin.query.sql.statement import read_windows
 from meshjoin.query.windowing import Windowing
 from meshjoin.store.store import CatalogCopy, QueryRecord, Store, TableVersion
 
@@ -141,7 +142,7 @@ class Catalog:
         self._wipe = self._store.wipe
         for query_id, entry in self._entries.items():
             entry.record = self._records[query_id]
-        admitted = (record for record in self.records if record.admitted)
+        admitted = (record for record in self.records if record.admitted and not self._is_over(record))
         self.owing = [entry for record in admitted if self._may_owe(entry := self.entry(record.id))]
         """The queries that have windows still to report, in the order of their admission."""
 
@@ -311,6 +312,14 @@ class Catalog:
                 record = later
         has_ended = record.dropped_ms is not None and record.dropped_ms <= self._wipe.ended_ms
         return has_ended and record.id not in self._wipe.outliving
+
+    def _is_over(self, record: QueryRecord) -> bool:
+        """It surely owes nothing, so a start need not plan it. A season may leave thousands of those."""
+        if record.dropped_ms is None or self._wipe.ended_ms:
+            return False
+        windows, reported_ms = read_windows(record.sql), self._store.last_window_start(record.id)
+        next_ms = self.first_start_ms(record, windows) if reported_ms is None else windows.after(reported_ms)
+        return record.dropped_ms < windows.end_of(next_ms)
 
     def _may_owe(self, entry: Entry) -> bool:
         return entry.record.dropped_ms is None or self.owes(entry, entry.next_start_ms)

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from typing import Any, NamedTuple
 
 from meshjoin.lab.bench import limits, retries, strategies
-from meshjoin.lab.bench.speed import admission, api, crowd, downloads, rounds
+from meshjoin.lab.bench.speed import admission, api, crowd, downloads, rounds, start
 from meshjoin.lab.bench.suite import Job, Options, Outcome, Suite, Table
 from meshjoin.lab.spread import Mapper
 
@@ -27,6 +27,7 @@ STUDIES = {
     "download-speed": Study("a window's rows, in each format", downloads.SUITE),
     "api-speed": Study("what consoles and programs read most", api.SUITE),
     "crowd-speed": Study("200 clients, while the mesh runs", crowd.SUITE),
+    "start-speed": Study("a start on a season's store", start.SUITE),
 }
 
 
