@@ -11,6 +11,7 @@ with ST_Distance it tries them all.
 
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
+from dataclasses import replace
 from math import ceil, inf, prod
 from typing import NamedTuple
 
@@ -191,7 +192,8 @@ class Counter:
     def _run(self, select: str) -> pa.Table:
         if select not in self._answers:
             sandbox = self._sandbox
-            self._answers[select] = sandbox.run(sandbox.prepare(select), sandbox.no_readings)
+            prepared = sandbox.prepare(f"FROM ({select}) WHERE false")  # or that would count it all too
+            self._answers[select] = sandbox.run(replace(prepared, select=select), sandbox.no_readings)
         return self._answers[select]
 
 
