@@ -1,12 +1,18 @@
-"""A base and its gateway as one `Program`, with no wire between them: events in, frames out, like a node."""
+"""A base and its gateway as one `Program`, with no wire between them: events in, frames out, like a node.
+
+Any other gateways are at the ends of wires, which the driver tends through `on_wire` and `remotes`.
+"""
 
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
 from meshjoin.base.program import Base
-from meshjoin.deployment import Deployment
+from meshjoin.deployment import BASE, Deployment
+from meshjoin.gateway import messages as g
 from meshjoin.gateway.radio import Radio
+from meshjoin.gateway.remote import RemoteGateway
+from meshjoin.gateway.several import Gateways
 from meshjoin.net.ports import Outbox
 from meshjoin.wire.frame import Frame
 
@@ -27,17 +33,33 @@ class BaseWithRadio(Base):
     ) -> None:
         """`seed` is the radio's. All else is as for `Base`."""
 
-        def connect(log: bytes, on_later_life: Callable[[], None]) -> Radio:
+        def connect(log: bytes, on_later_life: Callable[[], None]) -> Gateways:
             self._radio = Radio(deployment.settings, key, self.outbox, now_ms, seed, log, on_later_life)
-            return self._radio
+            for node in deployment.registry.nodes_at(deployment.gateways[1:]):
+                self.remotes[node] = RemoteGateway(deployment.settings, now_ms, log, on_later_life, node)
+            return Gateways({BASE: self._radio, **self.remotes}, now_ms)
 
+        self.remotes: dict[int, RemoteGateway] = {}
+        self.epoch = now_ms
         self.outbox, self.wake_at_ms = Outbox(), now_ms
         super().__init__(deployment, key, store_path, strategy, now_ms, connect, *args, **options)
 
     def on_timer(self, now_ms: int, battery_mj: float) -> None:
         self._radio.on_timer(now_ms)
+        self._radio.confirm_plan(now_ms, now_ms)
         self.step(now_ms)
+        for remote in self.remotes.values():
+            remote.note_saved(now_ms, self.has_saved_all)
         self._rearm()
+
+    def on_wire(self, now_ms: int, gateway: int, message: g.Message) -> None:
+        remote = self.remotes[gateway]
+        if isinstance(message, g.Hello):
+            remote.on_hello(now_ms, message)
+        elif isinstance(message, g.Goodbye):
+            remote.on_goodbye()
+        else:
+            remote.on_message(now_ms, message, self)
 
     def on_frame(self, now_ms: int, frame: Frame) -> None:
         if arrival := self._radio.on_frame(now_ms, frame):

@@ -39,7 +39,7 @@ def verify(
     with Console(stderr=True).status("Checking the run"):
         planned = scenario_of(run, scenario)
         loaded = as_it_happened(planned, run)
-        faults = read_faults(also_faults, loaded.deployment.index_of) if also_faults else ()
+        faults = read_faults(also_faults, loaded.deployment) if also_faults else ()
         verdict = verify_run(loaded, run, faults, threads=min(os.cpu_count() or 1, MOST_THREADS))
     print(_as_json(verdict) if as_json else _as_text(verdict))
     if not as_json and (outages := len(loaded.faults) - len(planned.faults)):

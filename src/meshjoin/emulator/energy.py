@@ -8,7 +8,7 @@ from collections.abc import Mapping
 from math import inf
 from typing import NamedTuple
 
-from meshjoin.deployment import BASE, Deployment
+from meshjoin.deployment import Deployment
 from meshjoin.emulator.medium import Transceiver
 
 SECONDS_PER_DAY = 86_400
@@ -33,8 +33,9 @@ class Batteries:
         self._idle_mw = deployment.settings.hardware.idle_mw
         self._transceivers, self._age_ms = transceivers, deployment.settings.age_ms
         self._capacity_mj = {s.node: deployment.battery_j(s) * 1000 for s in deployment.stations}
-        self._capacity_mj[BASE] = inf
-        self._live = [(transceivers[node], mj) for node, mj in self._capacity_mj.items() if node != BASE]
+        self._on_mains = set(deployment.registry.nodes_at(deployment.gateways))
+        self._capacity_mj |= dict.fromkeys(self._on_mains, inf)
+        self._live = [(transceivers[node], mj) for node, mj in self._capacity_mj.items() if mj < inf]
         radio = deployment.settings.radio
         radio_mw = max(radio.tx_mw, radio.rx_mw)
         # No radio draws more than one that is woken for one empty frame after another.
@@ -79,7 +80,7 @@ class Batteries:
         start_ms, before = self._meter_start
         stop_ms, after = self._meter_stop or (now_ms, self.spent_mj())
         accounts = []
-        for node in sorted(self._capacity_mj.keys() - {BASE}):
+        for node in sorted(self._capacity_mj.keys() - self._on_mains):
             radio_mj = after[node] - before[node]
             radio_mw = radio_mj * 1000 / max(1, stop_ms - start_ms)
             draw_mw, usable_mj = radio_mw + self._idle_mw, max(0.0, self._capacity_mj[node] - before[node])

@@ -80,6 +80,8 @@ class Field(ABC):
             raise ValueError("a fault needs at least one node")
         if unknown := sorted(set(fault.nodes) - self.motes.keys()):
             raise ValueError(f"there is no node {unknown[0]}")
+        if problem := fault.misfit(self.scenario.deployment):
+            raise ValueError(problem)
         if not 0 <= fault.back_ms <= (most_ms := self.scenario.longest_back_ms):
             raise ValueError(f"this run can roll back by at most {most_ms / 1000:g} s")
         start_ms = max(fault.start_ms, self.agenda.now_ms)

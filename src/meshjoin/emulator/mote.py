@@ -77,6 +77,11 @@ class Mote:
         if self.sensor:
             self._agenda.first_at(self.sensor.due_ms * 1000, self.node, self._tick)
 
+    @property
+    def is_wire_cut(self) -> bool:
+        """Of a gateway. No program is told."""
+        return self._faults["backhaul"] > 0
+
     def take_effects(self, at_us: int, outbox: Iterable[Frame], wake_at_ms: int) -> None:
         for frame in outbox:
             self._medium.hand_over(self._radio, frame, at_us)

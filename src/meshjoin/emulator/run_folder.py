@@ -23,7 +23,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from meshjoin import disk
-from meshjoin.deployment import BASE, Deployment
+from meshjoin.deployment import Deployment
 from meshjoin.emulator.board import Software, Usage
 from meshjoin.emulator.energy import Account
 from meshjoin.emulator.found import Found
@@ -301,7 +301,7 @@ class RunFolder:
         self.frames.close()
         self.saved.close()
         self._flush()
-        memory = ((node, *used) for node, used in usage.items() if node != BASE)
+        memory = ((account.node, *usage[account.node]) for account in accounts)
         self._write_csv("memory.csv", ("node", *Usage._fields), memory)
         self._write_csv("energy.csv", Account._fields, ([round(v, 4) for v in row] for row in accounts))
         write_faults(self.path / "outages.csv", outages)

@@ -15,13 +15,15 @@ from typing import Any
 from meshjoin import disk
 from meshjoin.deployment import BASE, Values
 from meshjoin.emulator.agenda import Agenda
+from meshjoin.emulator.backhaul import Backhaul
 from meshjoin.emulator.base_mote import BaseMote
 from meshjoin.emulator.board import MESHJOIN, Board, Firmware, Software, Usage, witnessed_by
 from meshjoin.emulator.flash import Chip
 from meshjoin.emulator.huge_pages import gather_heap
-from meshjoin.emulator.mote import Mote, Reading
+from meshjoin.emulator.mote import Device, Mote, Reading
 from meshjoin.emulator.run_folder import RunFolder, Summary
 from meshjoin.emulator.world import World
+from meshjoin.gateway.program import GatewayProgram, Kept
 from meshjoin.scenario.model import Fault, Scenario
 from meshjoin.wire.frame import Frame
 
@@ -73,17 +75,23 @@ class Simulation:
             return make(deployment, self.key, self.store_path, strategy, now_ms, base_seed, durable=False)
 
         # All at once, since each chip that lay between two parts of the heap would keep them on small pages.
-        flash_bytes, nodes = deployment.settings.hardware.flash_bytes, self.world.motes.keys() - {BASE}
-        chips = {node: Chip.in_memory(flash_bytes, firmware.history_ms) for node in nodes}
-        self.world.start(
-            lambda mote: (
-                _VirtualBase(mote, self.world.agenda, self.nodes, boot_base)
-                if mote.node == BASE
-                else _VirtualNode(
-                    mote, self.world.agenda, self.nodes, Board(mote.station, firmware, chips[mote.node])
-                )
-            )
+        flash_bytes, nodes = (
+            deployment.settings.hardware.flash_bytes,
+            deployment.registry.nodes_at(deployment.on_battery),
         )
+        chips = {node: Chip.in_memory(flash_bytes, firmware.history_ms) for node in nodes}
+        agenda, motes = self.world.agenda, self.world.motes
+        wired = deployment.registry.nodes_at(deployment.gateways[1:])
+        wires = {node: Backhaul(agenda, motes[node], motes[BASE], self.nodes) for node in wired}
+
+        def device_for(mote: Mote) -> Device:
+            if mote.node == BASE:
+                return _VirtualBase(mote, agenda, self.nodes, boot_base, wires)
+            if mote.node in wires:
+                return _VirtualGateway(mote, agenda, self.nodes, firmware, wires[mote.node])
+            return _VirtualNode(mote, agenda, self.nodes, Board(mote.station, firmware, chips[mote.node]))
+
+        self.world.start(device_for)
         if len(nodes) >= LARGE_MESH_NODES:
             self._gather_heap()
 
@@ -228,13 +236,62 @@ class _VirtualNode(_VirtualDevice):
         return self._board.usage()
 
 
+class _VirtualGateway(_VirtualDevice):
+    def __init__(
+        self, mote: Mote, agenda: Agenda, programs: dict[int, Any], firmware: Firmware, wire: Backhaul
+    ) -> None:
+        super().__init__(mote, agenda, programs)
+        self._firmware, self._wire = firmware, wire
+        self._kept: list[tuple[int, Kept]] = []  # all that it has written to its flash, and when
+
+    def boot(self, now_ms: int) -> None:
+        firmware, node = self._firmware, self._mote.node
+        seed, kept = firmware.seed_for(node, now_ms), self._kept_at(now_ms)
+        self._begin_life(
+            GatewayProgram(firmware.settings, firmware.key, now_ms, seed, kept, self._keep, node)
+        )
+
+    def call(self, method: str, now_ms: int, *args: Any) -> None:
+        with witnessed_by([]):  # it is no battery node
+            super().call(method, now_ms, *args)
+
+    def collect(self) -> None:
+        self._wire.to_base(self._program.take_messages(self._agenda.now_ms))
+        super().collect()
+
+    def cut_power(self, while_writing: Reading | None) -> None:
+        self._end_life()
+
+    def sample(self, now_ms: int, values: Values | None) -> None:
+        raise AssertionError("a gateway has no sensor")
+
+    def spoil_flash(self, fault: Fault) -> None:
+        self._keep(Kept() if fault.kind == "wipe" else self._kept_at(fault.start_ms - fault.back_ms))
+
+    def _keep(self, kept: Kept) -> None:
+        self._kept.append((self._agenda.now_ms, kept))
+
+    def _kept_at(self, time_ms: int) -> Kept:
+        return next((kept for at_ms, kept in reversed(self._kept) if at_ms <= time_ms), Kept())
+
+
 class _VirtualBase(_VirtualDevice):
     def __init__(
-        self, mote: Mote, agenda: Agenda, programs: dict[int, Any], make: Callable[[int], Any]
+        self,
+        mote: Mote,
+        agenda: Agenda,
+        programs: dict[int, Any],
+        make: Callable[[int], Any],
+        wires: dict[int, Backhaul],
     ) -> None:
         super().__init__(mote, agenda, programs)
         assert isinstance(mote, BaseMote)
-        self._make, self._losses = make, mote.losses
+        self._make, self._losses, self._wires = make, mote.losses, wires
+
+    def collect(self) -> None:
+        super().collect()
+        for node, wire in self._wires.items():
+            wire.to_gateway(self._program.remotes[node].take_messages(self._agenda.now_ms))
 
     def boot(self, now_ms: int) -> None:
         self._begin_life(self._make(now_ms))

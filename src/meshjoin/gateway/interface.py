@@ -29,16 +29,26 @@ class Arrival(NamedTuple):
 
 class Gateway(Protocol):
     timing: Timing
-    last_heard_ms: int
-    """When any frame last came."""
-    last_frame_ms: int
-    """When one for this gateway did."""
-    batch_frame_ms: int
-    """When a frame last came of a packet so long that it can only hold a batch."""
-    heard_flood: m.Flood
-    """The latest that the neighbours know of: its stamp, and whether the air is harsh."""
-    survey_frames: list[tuple[int, int]]
-    """How long after the survey began each came, and from which node."""
+
+    @property
+    def last_heard_ms(self) -> int:
+        """When any frame last came."""
+
+    @property
+    def last_frame_ms(self) -> int:
+        """When one for this gateway did."""
+
+    @property
+    def batch_frame_ms(self) -> int:
+        """When a frame last came of a packet so long that it can only hold a batch."""
+
+    @property
+    def heard_flood(self) -> m.Flood:
+        """The latest that the neighbours know of: its stamp, and whether the air is harsh."""
+
+    @property
+    def survey_frames(self) -> list[tuple[int, int]]:
+        """How long after the survey began each came, and from which node."""
 
     def publish(self, now_ms: int, plan: Fragments, log: bytes) -> None:
         """Spreads this query plan, and reads the children's waves by it."""

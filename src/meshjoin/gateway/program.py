@@ -3,6 +3,8 @@
 It keeps the tree's root going whether a base is there or not, so the mesh cannot tell that one restarts.
 What the rounds bring waits here until a base has committed it. That only saves asking the nodes again:
 their logs remain the truth, so a gateway may lose its buffer, and may tell the same thing twice.
+One of several that has no session, and hears of a flood which it did not start, knows that the base is
+running and that its own wire is cut. It then runs as an ordinary relay, until it has a session again.
 Like a node's program, it does no I/O and reads no clock.
 """
 
@@ -12,14 +14,15 @@ from contextlib import suppress
 from random import Random
 from typing import NamedTuple
 
-from meshjoin.deployment import BASE, Settings
+from meshjoin.deployment import BASE, GATEWAY, Settings, Station
 from meshjoin.gateway import messages as g
 from meshjoin.gateway.interface import Arrival
-from meshjoin.gateway.radio import Radio
-from meshjoin.net.dissemination import plan_room_bytes
+from meshjoin.gateway.radio import Radio, Shelf
+from meshjoin.net.dissemination import plan_area_bytes, plan_room_bytes
 from meshjoin.net.ports import NEVER, Outbox
 from meshjoin.net.timing import usual_shape
 from meshjoin.node import fragments
+from meshjoin.node.program import Node
 from meshjoin.node.waves import pack
 from meshjoin.wire import codec
 from meshjoin.wire import messages as m
@@ -29,6 +32,8 @@ from meshjoin.wire.frame import Frame
 BUFFER_BYTES = 1 << 18  # a serial line at 115,200 bit/s carries it in 25 s. The oldest packets go first
 ORDER_LIFE_MS = 5_000  # either side of the gateway's clock. By then the base has other plans for the air
 LINKS_EVERY_MS = 1_000  # at most
+DIALLING_MS = 3_000  # after a boot or a session's end, before it concludes anything from having none
+UNNOTICED_MS = 6_500  # for which a wire may have been cut, when the session ends
 MOST_AWAITED = 8
 MOST_SURVEY_FRAMES = 20_000  # so that they fit one message
 _HEARD_BYTES = 23  # on the wire, besides its packet
@@ -43,7 +48,14 @@ class Kept(NamedTuple):
 
 class GatewayProgram:
     def __init__(
-        self, settings: Settings, key: bytes, now_ms: int, seed: int, kept: Kept, keep: Callable[[Kept], None]
+        self,
+        settings: Settings,
+        key: bytes,
+        now_ms: int,
+        seed: int,
+        kept: Kept,
+        keep: Callable[[Kept], None],
+        node: int = BASE,
     ) -> None:
         """`keep` returns once that is durable."""
         self.outbox = Outbox()
@@ -51,7 +63,12 @@ class GatewayProgram:
         self.kept, self._keep = kept, keep
         self.stale_orders = 0
         self._settings, self._shape = settings, usual_shape(settings)
-        self._radio = Radio(settings, key, self.outbox, now_ms, seed, kept.plan, lambda: None)
+        self._node, self._key, self._seeds = node, key, Random(f"roles/{seed}")
+        self._shelf = Shelf(plan_area_bytes(settings.hardware.flash_bytes))
+        self._radio = self._as_root(now_ms, seed)
+        self._relay: Node | None = None  # which runs instead of the radio
+        self._alone_ms = now_ms  # since when it has had no session
+        self._unpublished: fragments.Fragments | None = None
         self._buffer, self._buffer_bytes, self._number = deque[g.Heard](), 0, 0
         self._orders = deque[g.Flood | g.Send]()  # from a base whose clock is ahead
         self._unsent: list[g.Message] | None = None  # while there is a session
@@ -63,11 +80,17 @@ class GatewayProgram:
     def rejected_frames(self) -> int:
         return self._radio.rejected_frames
 
+    @property
+    def is_relaying(self) -> bool:
+        return self._relay is not None
+
     def on_welcome(self, now_ms: int, welcome: g.Welcome) -> bool:
         """Returns whether the session may go on. A base that has been superseded is not obeyed."""
         if welcome.epoch < self.kept.epoch:
             return False
         self._note(self.kept._replace(epoch=welcome.epoch))
+        if self._relay:
+            self._relay, self._radio = None, self._as_root(now_ms, self._seeds.getrandbits(63))
         self._tick_ms = max(welcome.tick_ms, 1)
         self._unsent, self._told = list(self._buffer), {}
         self._orders.clear()
@@ -75,19 +98,20 @@ class GatewayProgram:
         self._rearm()
         return True
 
-    def on_goodbye(self) -> None:
-        self._unsent, self._state_at_ms = None, NEVER
+    def on_goodbye(self, now_ms: int = 0) -> None:
+        self._unsent, self._state_at_ms, self._alone_ms = None, NEVER, now_ms
+        self._rearm()
 
     def on_message(self, now_ms: int, message: g.Message) -> None:
         match message:
-            case g.Progress(committed=committed):
+            case g.Progress(at_ms, committed):
+                self._radio.confirm_plan(now_ms, at_ms)
                 while self._buffer and self._buffer[0].number <= committed:
                     self._forget_oldest()
             case g.Publish(plan) if len(plan) <= plan_room_bytes(self._settings.hardware.flash_bytes):
                 with suppress(Malformed):
-                    loaded = fragments.load(plan, self._settings)
+                    self._unpublished = fragments.load(plan, self._settings)
                     self._note(self.kept._replace(plan=plan))
-                    self._radio.publish(now_ms, loaded, plan)
             case g.Flood() | g.Send() if abs(message.at_ms - now_ms) > ORDER_LIFE_MS:
                 self.stale_orders += 1
             case g.Flood() | g.Send():
@@ -106,7 +130,10 @@ class GatewayProgram:
         if has_changed or self._links_at_ms <= now_ms:
             self._links_at_ms = now_ms + LINKS_EVERY_MS
             self._tell_if_new(g.Links(*self._radio.hello()[1:]))
-            self._tell_if_new(g.Holds(self._radio.log))
+            if not (self._settings.has_gateways and (state.is_soliciting or state.is_fetching)):
+                self._tell_if_new(
+                    g.Holds(self._radio.log)
+                )  # the others may have spread a later one meanwhile
             if not state.is_soliciting:
                 self._tell_if_new(g.Surveyed(tuple(self._radio.survey_frames[:MOST_SURVEY_FRAMES])))
         self._tell_if_new(state)
@@ -115,12 +142,19 @@ class GatewayProgram:
         return messages
 
     def on_timer(self, now_ms: int, battery_mj: float) -> None:
-        self._radio.on_timer(now_ms)
-        self._obey(now_ms)
+        if self._step_down_at_ms <= now_ms:
+            self._step_down(now_ms)
+        if self._relay:
+            self._relay.on_timer(now_ms, 1000 * self._settings.hardware.battery_j)
+        else:
+            self._radio.on_timer(now_ms)
+            self._obey(now_ms)
         self._rearm()
 
     def on_frame(self, now_ms: int, frame: Frame) -> None:
-        if arrival := self._radio.on_frame(now_ms, frame):
+        if self._relay:
+            self._relay.on_frame(now_ms, frame)
+        elif arrival := self._radio.on_frame(now_ms, frame):
             heard = g.Heard(now_ms, 0, frame.src, b"")
             if packet := self._packet(now_ms, arrival):
                 heard = self._buffered(heard._replace(packet=packet))
@@ -128,9 +162,36 @@ class GatewayProgram:
         self._rearm()
 
     def on_sent(self, now_ms: int, dst: int, acked: bool) -> None:
-        for broken in self._radio.on_sent(now_ms, dst, acked):
-            self._tell(g.Unreached(now_ms, broken.neighbour, broken.probed))
+        if self._relay:
+            self._relay.on_sent(now_ms, dst, acked)
+        else:
+            for broken in self._radio.on_sent(now_ms, dst, acked):
+                self._tell(g.Unreached(now_ms, broken.neighbour, broken.probed))
         self._rearm()
+
+    def _as_root(self, now_ms: int, seed: int) -> Radio:
+        arguments = self._settings, self._key, self.outbox, now_ms, seed, self.kept.plan
+        return Radio(*arguments, lambda: None, self._node, self._shelf)
+
+    @property
+    def _step_down_at_ms(self) -> int:
+        if self._unsent is not None or self._relay or not self._settings.has_gateways:
+            return NEVER
+        return self._alone_ms + DIALLING_MS if self._radio.is_bypassed else NEVER
+
+    def _step_down(self, now_ms: int) -> None:
+        """To its neighbours that is a reboot. The batches that the wire may have lost go on by air."""
+        station, seed = Station(self._node, GATEWAY, 0, 0), self._seeds.getrandbits(63)
+        self._relay = relay = Node(station, self._settings, self._key, self._shelf, now_ms, seed)
+        self._unpublished = None
+        self._orders.clear()
+        since_ms = max(self._alone_ms - UNNOTICED_MS, now_ms - self._settings.deadline_ms)
+        for heard in (heard for heard in self._buffer if heard.at_ms >= since_ms):
+            message = codec.decode(heard.packet, heard.at_ms, self._shape)
+            assert isinstance(message, m.Upward | m.Detour | m.Reply)
+            relay.collection.send_up(
+                now_ms, [fact for fact in message.facts if isinstance(fact, m.Packed)], 0
+            )
 
     def _packet(self, now_ms: int, arrival: Arrival) -> bytes:
         """As a relay would pass it on. A batch is packed, so that a base needs no other to read it."""
@@ -155,13 +216,18 @@ class GatewayProgram:
         self._buffer_bytes -= _HEARD_BYTES + len(self._buffer.popleft().packet)
 
     def _obey(self, now_ms: int) -> None:
-        """No order goes on the air before its own time, since nodes read its stamp as one of the past."""
+        """No order goes on the air before its own time, since nodes read its stamp as one of the past.
+
+        One of several first learns from its neighbours whether the mesh has the plan already."""
+        if self._unpublished and not (self._settings.has_gateways and self._radio.is_catching_up(now_ms)):
+            self._radio.publish(now_ms, self._unpublished, self.kept.plan)
+            self._unpublished = None
         while self._orders and (order := self._orders[0]).at_ms <= now_ms:
             self._orders.popleft()
             packets = order.packets if isinstance(order, g.Flood) else [order.packet]
             with suppress(Malformed):
                 match order, [codec.decode(packet, order.at_ms, self._shape) for packet in packets]:
-                    case g.Send(neighbour=node), [m.Dispatch() as dispatch] if node != BASE:
+                    case g.Send(neighbour=node), [m.Dispatch() as dispatch] if node != self._node:
                         self._radio.send(now_ms, node, dispatch)
                     case g.Flood(), [m.Beacon(flood=flood), *rest]:
                         pages = [page for page in rest if isinstance(page, m.FloodedRequest)]
@@ -202,5 +268,10 @@ class GatewayProgram:
             self._tell(message)
 
     def _rearm(self) -> None:
+        if self._relay:
+            self.outbox += self._relay.outbox
+            self._relay.outbox.clear()
+            self.wake_at_ms = self._relay.wake_at_ms
+            return
         order_ms = self._orders[0].at_ms if self._orders else NEVER
-        self.wake_at_ms = min(self._radio.wake_at_ms, self._state_at_ms, order_ms)
+        self.wake_at_ms = min(self._radio.wake_at_ms, self._state_at_ms, order_ms, self._step_down_at_ms)

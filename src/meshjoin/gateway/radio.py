@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterator, Sequence
 from random import Random
 
 from meshjoin.deployment import BASE, Settings
+from meshjoin.gateway.hearing import Hearing
 from meshjoin.gateway.interface import FETCHING_MS, Arrival, flood_after
 from meshjoin.net.children import Children
 from meshjoin.net.discovery import Discovery
@@ -24,7 +25,7 @@ from meshjoin.wire.seal import sealed_ms
 RAM_BYTES = 1 << 26
 
 
-class _Shelf:
+class Shelf:
     """Holds the query plan where a node has flash."""
 
     def __init__(self, size_bytes: int) -> None:
@@ -43,6 +44,8 @@ class _Shelf:
 class Radio:
     """A `Gateway`."""
 
+    is_connected = True
+
     def __init__(
         self,
         settings: Settings,
@@ -52,24 +55,29 @@ class Radio:
         seed: int,
         log: bytes,
         on_later_life: Callable[[], None],
+        node: int = BASE,
+        shelf: Shelf | None = None,
     ) -> None:
         """`log` is the stored query plan. If a neighbour holds another, this base cannot have made it: then
         `on_later_life` is called, and that plan is fetched, so that the next one can be added to it."""
         self._transport = transport = Transport(
-            BASE, settings, key, mac, Memory(RAM_BYTES), Random(seed), now_ms
+            node, settings, key, mac, Memory(RAM_BYTES), Random(seed), now_ms
         )
         flash_bytes = settings.hardware.flash_bytes
-        self._plans = Dissemination(transport, _Shelf(plan_area_bytes(flash_bytes)), flash_bytes)
-        if log:
+        transport.neighbours.is_root, self._is_one_of_several = True, settings.has_gateways
+        self._plans = Dissemination(transport, shelf or Shelf(plan_area_bytes(flash_bytes)), flash_bytes)
+        if log and not self._plans.held.size_bytes:
             self._plans.publish(0, log)
         self._flooding = Flooding(transport, lambda: self._plans.held)
         self._discovery = Discovery(transport, self._flooding, now_ms)
         self._children = Children(transport)
+        self._hearing = Hearing(transport)
         self._plan: Fragments | None = None
+        self._rival: tuple[int, m.Version] | None = None  # a later version, and when it was first heard of
         self._on_later_life = on_later_life
         self.survey_frames: list[tuple[int, int]] = []
         self._started_ms, self.timing = now_ms, transport.timing
-        self.batch_frame_ms = 0
+        self.batch_frame_ms = self._dispatched_s = 0
         self.heard_flood = m.Flood(0)
         self.last_frame_ms = self.last_heard_ms = now_ms
 
@@ -77,7 +85,7 @@ class Radio:
     def wake_at_ms(self) -> int:
         return min(
             self._transport.wake_at_ms, self._flooding.wake_at_ms, self._discovery.wake_at_ms,
-            self._children.wake_at_ms, self._plans.wake_at_ms,
+            self._children.wake_at_ms, self._plans.wake_at_ms, self._hearing.wake_at_ms,
         )  # fmt: skip
 
     @property
@@ -90,7 +98,7 @@ class Radio:
 
     @property
     def is_soliciting(self) -> bool:
-        return self._discovery.is_soliciting
+        return self._discovery.is_soliciting or self._hearing.is_deaf
 
     @property
     def log(self) -> bytes:
@@ -106,11 +114,16 @@ class Radio:
         return self._flooding.flood.stamp_s
 
     @property
+    def is_bypassed(self) -> bool:
+        """Since its own latest flood, the base has sent a flood or a dispatch through another gateway."""
+        return max(self.heard_flood.stamp_s, self._dispatched_s) > self.flood_s
+
+    @property
     def plan(self) -> Fragments | None:
         return self._plan
 
     def is_catching_up(self, now_ms: int) -> bool:
-        return self.is_soliciting or (self.is_fetching and now_ms - self._started_ms < FETCHING_MS)
+        return self._discovery.is_soliciting or (self.is_fetching and now_ms - self._started_ms < FETCHING_MS)
 
     def hello(self) -> m.Hello:
         return self._discovery.hello()
@@ -131,6 +144,15 @@ class Radio:
             self._plans.publish(max(now_ms // 1000, self._plans.newest.stamp_s + 1), log)
             self._discovery.pass_on(now_ms, self._plans.tail)
 
+    def confirm_plan(self, now_ms: int, as_of_ms: int) -> None:
+        """The base had published no other by then. So a later version that was about is from an earlier life,
+        and must not win. Until that is known, it may be one that another gateway was given first."""
+        if self._rival and self._rival[0] <= as_of_ms:
+            (_, version), self._rival, held = self._rival, None, self._plans.held
+            if version != held and version.stamp_s >= held.stamp_s:
+                self._plans.publish(max(now_ms // 1000, version.stamp_s + 1), self.log)
+                self._discovery.pass_on(now_ms, b"")
+
     def next_flood(self, now_ms: int, is_harsh: bool, is_thorough: bool = True) -> m.Flood:
         return flood_after(self.flood_s, now_ms, is_harsh, is_thorough)
 
@@ -143,6 +165,8 @@ class Radio:
         )
 
     def on_timer(self, now_ms: int) -> None:
+        if self._hearing.wake_at_ms <= now_ms:
+            self._hearing.on_timer(now_ms)
         for part in (self._transport, self._flooding, self._discovery, self._children, self._plans):
             if part.wake_at_ms <= now_ms:
                 part.on_timer(now_ms)
@@ -154,7 +178,9 @@ class Radio:
                 self._transport.broadcast(now_ms, m.Alert(dst))
                 self._transport.broadcast(now_ms, m.Alert(dst))
             if has_orphans is not None and not isinstance(message, m.Beacon):
-                yield m.Broken(BASE, dst, tries == PROBE_TRIES)
+                yield m.Broken(self._transport.node, dst, tries == PROBE_TRIES)
+            if self._is_one_of_several:
+                self._hearing.doubt(now_ms)
         if dst == BROADCAST:
             self._plans.serve(now_ms)
 
@@ -163,6 +189,7 @@ class Radio:
         if (data := self._transport.on_frame(now_ms, frame)) is None:
             return None
         self.last_heard_ms = now_ms
+        self._hearing.on_heard()
         if frame.dst != BROADCAST:
             self.last_frame_ms = now_ms
             if not data and self._transport.latest_part > PACKET_FRAMES:
@@ -192,6 +219,8 @@ class Radio:
                 return Arrival(facts, is_detour=isinstance(message, m.Detour))
             case m.Reply(facts=facts):
                 return Arrival(facts, reply=message)
+            case m.Dispatch(issued_ms):
+                self._dispatched_s = issued_ms // 1000
             case m.Enrol(end_ms, due_ms):
                 self._children.enrol(now_ms, src, end_ms, due_ms)
             case m.Survey():
@@ -220,9 +249,12 @@ class Radio:
             if plans.is_fetching:
                 self._on_later_life()
         elif version != plans.held and version.stamp_s >= plans.held.stamp_s and self._plan:
-            # It is from an earlier life, and must not win.
-            plans.publish(max(now_ms // 1000, version.stamp_s + 1), self.log)
-            self._discovery.pass_on(now_ms, b"")
+            if self._is_one_of_several and version[1:] == plans.held[1:]:  # another has stamped it later
+                plans.publish(version.stamp_s, self.log)
+            elif not self._rival or self._rival[1] < version:
+                self._rival = now_ms, version
+            if not self._is_one_of_several:
+                self.confirm_plan(now_ms, now_ms)
         if frame.wants_ack and version != plans.held and not self._transport.holds(frame.src, m.Beacon):
             self._transport.deliver(
                 now_ms, frame.src, self._flooding.beacon(now_ms)._replace(tail=plans.tail)

@@ -34,8 +34,9 @@ class RemoteGateway:
     """A `Gateway`."""
 
     def __init__(
-        self, settings: Settings, now_ms: int, log: bytes, on_later_life: Callable[[], None]
+        self, settings: Settings, now_ms: int, log: bytes, on_later_life: Callable[[], None], node: int = BASE
     ) -> None:
+        self.node = node
         self.timing, self._shape, self._settings = Timing.of(settings), usual_shape(settings), settings
         self.log, self._on_later_life = log, on_later_life
         self.last_heard_ms = self.last_frame_ms = self._started_ms = self._met_ms = now_ms
@@ -77,7 +78,7 @@ class RemoteGateway:
                     if arrival.facts or now_ms - at_ms <= NEWS_MS:
                         base.on_arrival(now_ms, neighbour, arrival)
             case g.Unreached(at_ms, neighbour, probed) if now_ms - at_ms <= NEWS_MS:
-                base.on_unreached(now_ms, m.Broken(BASE, neighbour, probed))
+                base.on_unreached(now_ms, m.Broken(self.node, neighbour, probed))
             case g.State():
                 self._take_state(now_ms, message)
             case g.Links():
@@ -109,6 +110,10 @@ class RemoteGateway:
     # What the base does
 
     @property
+    def is_connected(self) -> bool:
+        return self.state is not None
+
+    @property
     def is_soliciting(self) -> bool:
         if self.state:
             return self.state.is_soliciting
@@ -120,7 +125,7 @@ class RemoteGateway:
         return not state or state.is_soliciting or (state.is_fetching and now_ms - self._met_ms < FETCHING_MS)
 
     def hello(self) -> m.Hello:
-        return m.Hello(BASE, *self._links)
+        return m.Hello(self.node, *self._links)
 
     def due_ms(self, end_ms: int) -> int | None:
         return dict(self.state.awaited).get(end_ms) if self.state else None

@@ -124,7 +124,7 @@ class Discovery:
             self._solicit_at_ms = now_ms + SOLICIT_GAP_TRIES * try_ms if self._solicits_left else NEVER
             if self._solicits_left and not transport.is_busy(BROADCAST):
                 self._solicits_left -= 1
-                transport.broadcast(now_ms, Solicit(self._neighbours.best(now_ms)[0] < NO_ROUTE))
+                transport.broadcast(now_ms, Solicit(self._claims_a_route(now_ms)))
         if self._look_at_ms <= now_ms:  # it cannot tell when its sleep, or a partition, has ended
             self._look_at_ms = NEVER
             if self._neighbours.best(now_ms)[0] == NO_ROUTE and now_ms < self._look_until_ms:
@@ -194,6 +194,12 @@ class Discovery:
             if is_likely or self._prove_at_ms == NEVER:
                 self._unproven, self._prove_at_ms = src, min(self._prove_at_ms, at_ms)
                 self._rearm()
+
+    def _claims_a_route(self, now_ms: int) -> bool:
+        """By claiming none, a gateway shows its children that it has started again. Node 0 need not."""
+        if self._neighbours.is_root:
+            return self._transport.node == BASE
+        return self._neighbours.best(now_ms)[0] < NO_ROUTE
 
     def _needs_proof(self, now_ms: int, node: int) -> bool:
         """It offers a route or a flood that no proven neighbour has brought, and has seldom failed."""

@@ -50,8 +50,8 @@ class Neighbours:
         self.table: dict[int, Neighbour] = {}
         self.flood_s = 0
         self._fresh_cost = 0  # the least that the latest flood has offered
-        self.is_root = node == BASE
-        """This is a gateway, so its cost is 0."""
+        self.is_root = node == BASE and not has_gateways
+        """Its cost is 0. One of several gateways says for itself whether it is, as it may have to relay."""
         self._sure_root = -1 if has_gateways else BASE  # which has begun every flood, heard or not
         self._capacity = capacity
 

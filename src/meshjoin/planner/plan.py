@@ -23,7 +23,7 @@ from meshjoin.planner import rounds, shapes
 from meshjoin.planner.bounds import Bands
 from meshjoin.planner.compiler import Compiled, compile_plan
 from meshjoin.planner.load import Load, Observed, leads_of, load_of
-from meshjoin.planner.mesh import Mesh, route
+from meshjoin.planner.mesh import NO_PARENT, Mesh, route
 from meshjoin.planner.outlook import Outlook
 from meshjoin.planner.placement import BlockKey, Placement, peaks, place
 from meshjoin.planner.strategy import Strategy
@@ -51,6 +51,7 @@ class Effort(Enum):
     KEEP = 0.5  # only mend it
     ADJUST = 1.5  # the few moves that repay their orders
     SKETCH = 5.0  # a first tree
+    DISTRICTS = 8.0  # lay afresh those of the gateways that have failed or returned
     LAY = 30.0  # search afresh, whatever the orders cost
 
 
@@ -86,6 +87,7 @@ class Snapshot:
     is_harsh: bool = False  # links fail in spells, so that every hop is slow
     staying: frozenset[BlockKey] = frozenset()  # see `in_mid_pane`
     roots: tuple[int, ...] = ()  # the gateways that work, by default all
+    changed_roots: frozenset[int] = frozenset()  # that have failed or returned since the paths were laid
 
 
 def make_plan(workload: Workload, snapshot: Snapshot) -> Plan:
@@ -152,7 +154,11 @@ def _tree(mesh: Mesh, snapshot: Snapshot, load: Load, round_ms: int) -> Tree:
     if strategy in (Strategy.CENTROID, Strategy.REGION) and is_fresh:
         gathering = shapes.gathering(mesh, load, shunned, by_region=strategy == Strategy.REGION)
         return tree_of(shapes.shortened(mesh, gathering, shunned, USABLE_ETX, deepest + 1))
-    sound = shapes.mended(mesh, snapshot.parent or shapes.shortest(mesh, shunned), shunned, USABLE_ETX)
+    before = list(snapshot.parent or shapes.shortest(mesh, shunned))
+    moving = shapes.districts(mesh, snapshot.changed_roots, shunned) if effort == Effort.DISTRICTS else []
+    for node in moving:
+        before[node] = NO_PARENT
+    sound = shapes.mended(mesh, before, shunned, USABLE_ETX)
     tree = tree_of(shapes.shortened(mesh, sound, shunned, USABLE_ETX, deepest + 1))
     if is_fresh and Timing.of(settings).is_crowd:  # each hop takes its air, so only moves that repay are made
         return tree
@@ -161,6 +167,10 @@ def _tree(mesh: Mesh, snapshot: Snapshot, load: Load, round_ms: int) -> Tree:
         tree.anneal(ANNEALING_PASSES if effort == Effort.LAY else 2, random)
         tree.reroute(tree.hottest_first()[: MOVES_WEIGHED // 2], 0.0)
         tree.improve(mesh.others, 0.0)
+    elif moving:
+        tree.anneal(ANNEALING_PASSES, random, moving)
+        tree.reroute(tree.hottest_first()[: MOVES_WEIGHED // 2], LEAST_GAIN_MJ)
+        tree.improve(tree.hottest_first()[:MOVES_WEIGHED], LEAST_GAIN_MJ)
     elif effort == Effort.ADJUST and strategy not in (Strategy.CENTROID, Strategy.REGION):
         ranked = tree.hottest_first()
         others = random.sample(ranked, min(MOVES_WEIGHED // 2, len(ranked)))

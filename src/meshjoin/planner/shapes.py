@@ -85,6 +85,14 @@ def mended(mesh: Mesh, parent: list[int], shunned: Collection[int], usable_etx: 
     ]
 
 
+def districts(mesh: Mesh, gateways: Collection[int], shunned: Collection[int]) -> list[int]:
+    """The nodes within reach to which one of these gateways is the nearest, or would be if it worked."""
+    nearest = np.array(Mesh(mesh.deployment, mesh.quality, sorted({*mesh.roots, *gateways})).shortest)
+    is_theirs = sums_to_root(nearest, np.isin(np.arange(mesh.size), list(gateways)).astype(int)) > 0
+    is_theirs &= np.array(shortest(mesh, shunned)) != NO_PARENT
+    return [node for node in np.flatnonzero(is_theirs).tolist() if node not in shunned]
+
+
 def shortened(
     mesh: Mesh, parent: list[int], shunned: Collection[int], usable_etx: float, deepest: int
 ) -> list[int]:

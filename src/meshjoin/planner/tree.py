@@ -108,8 +108,8 @@ class Tree:
             self._subtree[node], self._held[node], self._base_bits[node]
         )
 
-    def anneal(self, passes: int, random: Random) -> None:
-        nodes = self._mesh.others
+    def anneal(self, passes: int, random: Random, only: Iterable[int] | None = None) -> None:
+        nodes = self._mesh.others if only is None else list(only)
         for step in range(passes):
             progress = step / max(passes - 1, 1)
             temperature_mj = FIRST_TEMPERATURE_MJ * (LAST_TEMPERATURE_MJ / FIRST_TEMPERATURE_MJ) ** progress

@@ -35,7 +35,7 @@ from meshjoin.wire.codec import MOST_TABLES
 from meshjoin.wire.series import MAX_COLUMNS
 
 RESERVED_COLUMNS = frozenset({"node", "ts", "pos", "kind", "x", "y"})
-RESERVED_KINDS = frozenset({"base", "relay"})
+RESERVED_KINDS = frozenset({"base", "gateway", "relay"})
 NAME = re.compile(r"[A-Za-z_][A-Za-z0-9_]*")
 _DECIMAL = re.compile(r"DECIMAL\s*\(\s*(\d{1,9})\s*(?:,\s*(\d{1,9})\s*)?\)", re.IGNORECASE)
 _MAX_PRECISION = 38

@@ -13,13 +13,13 @@ from datetime import datetime, timedelta
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from meshjoin.deployment import Deployment
+from meshjoin.deployment import GATEWAY, Deployment
 
 if TYPE_CHECKING:
     import numpy as np
     from numpy.typing import NDArray
 
-FAULT_KINDS = ("crash", "sleep", "pause", "partition", "wipe", "rollback")
+FAULT_KINDS = ("crash", "sleep", "pause", "partition", "wipe", "rollback", "backhaul")
 DEFAULT_BACK_MS = 600_000  # how far a rollback goes, unless it says otherwise
 LEAST_RAM_BYTES, LEAST_FLASH_BYTES, LEAST_PAYLOAD_BYTES = 512, 512, 16  # with less, a node cannot start
 MOST_PAYLOAD_BYTES = 2_047  # the longest frame of IEEE 802.15.4. The medium keeps figures for every length
@@ -58,6 +58,13 @@ class Fault:
     kind: str
     nodes: tuple[int, ...]
     back_ms: int = DEFAULT_BACK_MS
+
+    def misfit(self, deployment: Deployment) -> str | None:
+        """Why it cannot strike these nodes, which the deployment has."""
+        for node in self.nodes if self.kind == "backhaul" else ():
+            if deployment.stations[deployment.index_of[node]].kind != GATEWAY:
+                return f"node {node} has no backhaul to cut: its kind is not gateway"
+        return None
 
 
 @dataclass(frozen=True)

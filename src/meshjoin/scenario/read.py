@@ -71,13 +71,14 @@ def read_scenario(folder: Path | str, tables: Tables | None = None) -> Scenario:
         if past.exists():
             history[name] = as_history(read_measurements(past, table, sensors, earliest_ms=-math.inf))
     faults, links = folder / "faults.csv", folder / "links.csv"
+    deployment = Deployment(manifest.settings, stations, history, lookups)
     return Scenario(
         folder=folder,
-        deployment=Deployment(manifest.settings, stations, history, lookups),
+        deployment=deployment,
         seed=manifest.seed,
         may_refuse=manifest.may_refuse,
         queries=_scheduled(read_queries(folder / "queries.sql"), folder / "schedule.csv"),
-        faults=read_faults(faults, nodes) if faults.exists() else (),
+        faults=read_faults(faults, deployment) if faults.exists() else (),
         links=_read_links(links, nodes) if links.exists() else None,
         readings=readings,
         origin=manifest.origin,
@@ -92,7 +93,7 @@ def as_it_happened(scenario: Scenario, run: Path) -> Scenario:
         sensors = [station.node for station in deployment.stations if station.kind == name]
         if (path := run / "readings" / f"{name}.parquet").exists():
             readings.update(read_measurements(path, table, sensors, earliest_ms=0).traces(sensors))
-    unplanned = read_faults(outages, deployment.index_of) if outages.exists() else ()
+    unplanned = read_faults(outages, deployment) if outages.exists() else ()
     return replace(scenario, readings=readings, faults=(*scenario.faults, *unplanned))
 
 
@@ -136,10 +137,15 @@ def _read_stations(path: Path, settings: Settings, text_columns: Container[str])
         if node in stations:
             raise row.error(f"node {node} is listed twice")
         if kind not in settings.tables and kind not in RESERVED_KINDS:
-            raise row.error(f"kind must be base, relay or a table in scenario.toml, not {kind!r}")
+            raise row.error(f"kind must be base, gateway, relay or a table in scenario.toml, not {kind!r}")
         if (kind == "base") != (node == BASE):
             raise row.error(f"node {BASE}, and no other, must be the base")
-        if row.cells.get("battery_j") and row.number("battery_j", most=LARGEST_SETTING) <= 0 and node != BASE:
+        is_on_battery = kind not in ("base", "gateway")
+        if (
+            row.cells.get("battery_j")
+            and row.number("battery_j", most=LARGEST_SETTING) <= 0
+            and is_on_battery
+        ):
             raise row.error("battery_j must be more than 0")
         x, y = (row.integer(axis, -MAX_COORDINATE_M, MAX_COORDINATE_M) for axis in "xy")
         stations[node] = Station(node, kind, x, y, {name: static[name][index] for name in names})
@@ -172,9 +178,9 @@ def _scheduled(queries: Sequence[ScheduledQuery], schedule: Path) -> tuple[Sched
     )
 
 
-def read_faults(path: Path | str, nodes: Container[int] | None = None) -> tuple[Fault, ...]:
-    """Faults in order of their start. Given `nodes`, a fault may name no others."""
-    faults = []
+def read_faults(path: Path | str, deployment: Deployment | None = None) -> tuple[Fault, ...]:
+    """Faults in order of their start. Given a deployment, they must fit it."""
+    faults, nodes = [], deployment.index_of if deployment else None
     for row in read_rows(Path(path), FAULT_COLUMNS):
         start_ms, end_ms, kind = row.time_ms("start_s"), row.time_ms("end_s"), row.cells["kind"]
         if start_ms is None:
@@ -184,6 +190,8 @@ def read_faults(path: Path | str, nodes: Container[int] | None = None) -> tuple[
         if kind not in FAULT_KINDS:
             raise row.error(f"kind must be one of {', '.join(FAULT_KINDS)}, not {kind!r}")
         fault = Fault(start_ms, end_ms, kind, row.nodes("nodes", nodes))
+        if deployment and (problem := fault.misfit(deployment)):
+            raise row.error(problem)
         back_ms = row.time_ms("back_s") if kind == "rollback" and "back_s" in row.cells else None
         faults.append(fault if back_ms is None else replace(fault, back_ms=back_ms))
     return tuple(sorted(faults, key=lambda fault: fault.start_ms))

@@ -43,17 +43,19 @@ def working_links(ratios: csr_array) -> csr_array:
     return good.multiply(good.T).tocsr()
 
 
-def reaches_base(links: csr_array, usable: NDArray[np.bool_]) -> NDArray[np.bool_]:
-    """Which nodes have a route to the base through `usable` nodes alone."""
+def reaches_base(
+    links: csr_array, usable: NDArray[np.bool_], gateways: Sequence[int] = (0,)
+) -> NDArray[np.bool_]:
+    """Which nodes have a route to any of these gateways through `usable` nodes alone."""
     reached = np.zeros(len(usable), dtype=bool)
-    if usable[0]:
+    if (is_root := np.isin(np.flatnonzero(usable), gateways)).any():
         _, component = connected_components(links[usable][:, usable], directed=False)
-        reached[usable] = component == component[0]
+        reached[usable] = np.isin(component, component[is_root])
     return reached
 
 
-def hops_to_base(links: csr_array) -> NDArray[np.float64]:
-    return shortest_path(links, unweighted=True, indices=0)
+def hops_to_base(links: csr_array, gateways: Sequence[int] = (0,)) -> NDArray[np.float64]:
+    return shortest_path(links, unweighted=True, indices=list(gateways)).min(axis=0)
 
 
 @dataclass(frozen=True)
@@ -72,16 +74,17 @@ class Survey:
 def survey(scenario: Scenario) -> Survey:
     ids = np.array([station.node for station in scenario.deployment.stations])
     links = working_links(delivery_ratios(scenario))
-    hops, neighbours = hops_to_base(links), links.sum(axis=1)
+    gateways = scenario.deployment.gateways
+    hops, neighbours = hops_to_base(links, gateways), links.sum(axis=1)
     reached = np.isfinite(hops)
     single_points = {}
     for index in np.flatnonzero(reached)[1:]:
         others = reached.copy()
         others[index] = False
-        if len(stranded := ids[others & ~reaches_base(links, others)]):
+        if len(stranded := ids[others & ~reaches_base(links, others, gateways)]):
             single_points[int(ids[index])] = tuple(stranded.tolist())
     return Survey(
-        nodes=len(ids) - 1,
+        nodes=len(ids) - len(gateways),
         mean_neighbours=float(neighbours.mean()),
         base_neighbours=int(neighbours[0]),
         most_hops=int(hops[reached].max()),

@@ -32,7 +32,7 @@ def _complain(node: int, ts: Integers, problem: str) -> Iterator[Violation]:
 
 def check_memory(scenario: Scenario, record: Record) -> Iterator[Violation]:
     hardware = scenario.deployment.settings.hardware
-    for station in scenario.deployment.stations[1:]:
+    for station in (scenario.deployment.stations[index] for index in scenario.deployment.on_battery):
         if station.node not in record.peaks_bytes:
             yield Violation(Promise.WITHIN_BUDGET, f"memory.csv has no line for node {station.node}")
             continue

@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy.sparse import csr_array
 
-from meshjoin.deployment import BASE, Deployment
+from meshjoin.deployment import Deployment
 from meshjoin.scenario.model import Fault
 from meshjoin.verify.outages import Outages
 from meshjoin.verify.record import EVERYONE, Frames, Integers
@@ -70,7 +70,7 @@ def flat_batteries(charges: Charges, deployment: Deployment) -> list[Fault]:
     faults = []
     for index, station in enumerate(deployment.stations):
         battery_j = deployment.battery_j(station)
-        if station.node == BASE or spent_j[index] + idle_j_per_ms * settings.finish_ms < battery_j:
+        if index in deployment.gateways or spent_j[index] + idle_j_per_ms * settings.finish_ms < battery_j:
             continue
         mine = np.flatnonzero(charges.payer == index)
         mine = mine[np.argsort(charges.at_us[mine])]
@@ -82,9 +82,11 @@ def flat_batteries(charges: Charges, deployment: Deployment) -> list[Fault]:
 
 
 def energy_of(charges: Charges, deployment: Deployment) -> Energy:
-    settings, nodes = deployment.settings, deployment.stations[1:]
+    settings, nodes = deployment.settings, [deployment.stations[index] for index in deployment.on_battery]
     counted = (charges.at_us >= settings.warmup_ms * 1000) & (charges.at_us < settings.duration_ms * 1000)
-    radio_j = np.bincount(charges.payer[counted], charges.joules[counted], len(nodes) + 1)[1:]
+    radio_j = np.bincount(charges.payer[counted], charges.joules[counted], len(deployment.stations))[
+        deployment.on_battery
+    ]
     radio_mw = 1e6 * radio_j / max(settings.duration_ms - settings.warmup_ms, 1)
     days = [
         1000 * deployment.battery_j(station) / power_mw / SECONDS_PER_DAY if power_mw else math.inf
@@ -105,7 +107,7 @@ def days_once_recovered(charges: Charges, deployment: Deployment, starts_ms: Seq
 
     None if there is none after warm-up. The drain is quiet, so it must not thin the rate: its end can only
     lower the days, or make up a sample that would be too short."""
-    settings, nodes = deployment.settings, deployment.stations[1:]
+    settings, nodes = deployment.settings, [deployment.stations[index] for index in deployment.on_battery]
     is_recovery = np.zeros(settings.finish_ms // 1000 + 1, bool)  # by second
     for at_ms in starts_ms:
         is_recovery[at_ms // 1000 : (at_ms + RECOVERY_MS) // 1000] = True
@@ -117,7 +119,9 @@ def days_once_recovered(charges: Charges, deployment: Deployment, starts_ms: Seq
     second = charges.at_us[counted] // 1_000_000
 
     def spent_j(seconds: Integers) -> NDArray[np.float64]:
-        return np.bincount(payer, joules * np.isin(second, seconds), len(nodes) + 1)[1:].astype(float)
+        return np.bincount(payer, joules * np.isin(second, seconds), len(deployment.stations))[
+            deployment.on_battery
+        ].astype(float)
 
     settled = np.flatnonzero(~is_recovery[:-1])
     settled = settled[settled >= settings.warmup_ms // 1000]

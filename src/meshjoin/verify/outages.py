@@ -12,6 +12,7 @@ from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 import numpy as np
+from scipy.sparse import csr_array
 
 from meshjoin.deployment import BASE
 from meshjoin.scenario.model import Fault, Scenario
@@ -34,6 +35,9 @@ class Spell(NamedTuple):
     gap_from_ms: int
     """Where the gap begins that it leaves in a log, or in the base's store."""
 
+    def covers(self, time_ms: int) -> bool:
+        return self.start_ms <= time_ms < self.end_ms
+
 
 class Outages:
     """Time is cut into epochs at every fault's edges. Nothing changes within one."""
@@ -54,10 +58,13 @@ class Outages:
         self._period_ms = {station.node: periods_ms.get(station.kind, 0) for station in deployment.stations}
         self._spells: dict[int, list[Spell]] = defaultdict(list)
         self._partitions: list[tuple[Spell, Mask]] = []
+        self._cuts: list[tuple[Spell, list[int]]] = []  # of these gateways' wires
         for fault in sorted(faults, key=lambda fault: fault.start_ms):
             spell = _spell_of(fault)
             if fault.kind == "partition":
                 self._partitions.append((spell, np.isin([s.node for s in deployment.stations], fault.nodes)))
+            elif fault.kind == "backhaul":
+                self._cuts.append((spell, deployment.registry.indices_of(fault.nodes)))
             else:
                 for node in fault.nodes:
                     self._spells[node].append(spell)
@@ -65,7 +72,7 @@ class Outages:
         self._base_absences = sorted(_as_remembered(spell, deployment.settings.finish_ms) for spell in stops)
         unwritable = (Spell(from_ms, until_ms, "pause", from_ms) for from_ms, until_ms in unwritable_ms)
         self._base_delays = sorted([*self._base_absences, *unwritable])
-        spells = [spell for spell, _ in self._partitions] + self._base_absences
+        spells = [spell for spell, _ in (*self._partitions, *self._cuts)] + self._base_absences
         spells += [spell for mine in self._spells.values() for spell in mine]
         self._epochs_ms = np.unique([-FOREVER_MS, *(edge for spell in spells for edge in spell[:2])])
         self._radio_off = np.zeros((len(self._epochs_ms), len(deployment.stations)), dtype=bool)
@@ -78,14 +85,18 @@ class Outages:
 
     def _find_cut_off(self, scenario: Scenario) -> Mask:
         links = working_links(delivery_ratios(scenario))
-        cut_off = []
+        (one, other), cut_off = links.nonzero(), []
         for start_ms, radio_off in zip(self._epochs_ms, self._radio_off, strict=True):
-            usable = ~radio_off
-            usable[0] &= not any(spell.start_ms <= start_ms < spell.end_ms for spell in self._base_absences)
+            wired = set(scenario.deployment.gateways)
+            wired.difference_update(*(cut for spell, cut in self._cuts if spell.covers(start_ms)))
+            if any(spell.covers(start_ms) for spell in self._base_absences):
+                wired.clear()
+            works = np.ones(len(one), dtype=bool)
             for spell, side in self._partitions:
-                if spell.start_ms <= start_ms < spell.end_ms:
-                    usable &= side == side[0]
-            cut_off.append(~reaches_base(links, usable))
+                if spell.covers(start_ms):
+                    works &= side[one] == side[other]
+            left = csr_array((works[works], (one[works], other[works])), shape=links.shape)
+            cut_off.append(~reaches_base(left, ~radio_off, sorted(wired)))
         return np.array(cut_off)
 
     def _epoch(self, time_ms: Integers) -> Integers:
@@ -112,6 +123,12 @@ class Outages:
             during = np.flatnonzero(_within(time_ms, spell, stretch_ms))
             apart[during] |= side[one[during]] != side[other[during]]
         return apart
+
+    @property
+    def wires_surely_cut(self) -> list[tuple[int, int, int]]:
+        """(the gateway's index, from_ms, until_ms)"""
+        slack_ms = self.slack_ms
+        return [(each, s.start_ms + slack_ms, s.end_ms - slack_ms) for s, cut in self._cuts for each in cut]
 
     def not_sampling(self, node: int, ts: Integers, stretch_ms: int) -> Mask:
         stopped = np.zeros(len(ts), dtype=bool)

@@ -30,7 +30,8 @@ class ResultCheck:
         self._tables_version = 0
         self._truth = Truth(scenario, record.saved, threads)
         moments_ms = {report.reported_at for report in record.reports}
-        self._word = word_at_base(frames, len(self._deployment.stations), moments_ms)
+        size, gateways = len(self._deployment.stations), self._deployment.gateways
+        self._word = word_at_base(frames, size, moments_ms, gateways, outages.wires_surely_cut)
         self._rows = RowCheck(self._truth, outages, self._word)
 
     def check(self, history: History) -> Iterator[Violation]:

@@ -31,23 +31,34 @@ class World(NamedTuple):
     variant: Variant
 
 
-def word_at_base(frames: Frames, stations: int, moments_ms: Iterable[int]) -> Word:
+def word_at_base(
+    frames: Frames,
+    stations: int,
+    moments_ms: Iterable[int],
+    gateways: Sequence[int] = (0,),
+    cuts: Sequence[tuple[int, int, int]] = (),
+) -> Word:
+    """The base knows what its gateways know, but of one whose wire is cut only what that knew before.
+
+    Each of the `cuts` is a gateway, and from when until when."""
     telling = np.flatnonzero(~frames.ack[frames.heard_frame])
     telling = telling[np.argsort(frames.end_us[frames.heard_frame[telling]], kind="stable")]
     frame = frames.heard_frame[telling]
     hearings = np.column_stack([frames.src[frame], frames.heard_by[telling], frames.queued_us[frame] // 1000])
     arrived_ms = frames.end_us[frame] // 1000
     clocks = list(np.full((stations, stations), -1, dtype=np.int64))
-    known, done = {}, 0
-    for moment_ms in sorted(moments_ms):
+    known, done, at_base, asked_ms = {}, 0, clocks[0].copy(), set(moments_ms)
+    for moment_ms in sorted(asked_ms | {from_ms for _, from_ms, _ in cuts}):
         upto = int(np.searchsorted(arrived_ms, moment_ms, side="right"))
         for src, listener, queued_ms in hearings[done:upto].tolist():
             clock = clocks[listener]
             np.maximum(clock, clocks[src], out=clock)
             if clock[src] < queued_ms:
                 clock[src] = queued_ms
-        known[moment_ms], done = clocks[0].copy(), upto
-    return known
+        wired = set(gateways) - {each for each, from_ms, until_ms in cuts if from_ms < moment_ms < until_ms}
+        at_base = np.max([at_base, *(clocks[gateway] for gateway in wired)], axis=0)
+        known[moment_ms], done = at_base, upto
+    return {moment_ms: known[moment_ms] for moment_ms in asked_ms}
 
 
 def check_listing_word(

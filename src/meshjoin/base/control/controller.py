@@ -7,6 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from meshjoin.base.catalog import Catalog
+from meshjoin.base.control.districts import Districts
 from meshjoin.base.control.reconciler import Reconciler
 from meshjoin.base.control.runner import Runner
 from meshjoin.base.control.statistics import Statistics
@@ -64,6 +65,7 @@ class Controller:
         self._ready: Plan | None = None
         self._observed_rounds = self._asked_ms = self._released_ms = 0
         self._is_laid = self.reconciler.parent is not None
+        self._districts = Districts(self.reconciler.parent)
 
     @property
     def queries(self) -> dict[int, Query]:
@@ -161,6 +163,8 @@ class Controller:
             effort = Effort.SKETCH
         elif effort == Effort.ADJUST and not self._is_laid and self._observed_rounds >= OBSERVED_ROUNDS:
             effort, self._is_laid = Effort.LAY, True
+        if self._settings.has_gateways and mesh.quality is not None:
+            effort = self._districts.effort(now_ms, mesh.roots, effort)
         self.is_planning, self._planned_for, self._asked_ms = True, list(self.queries), now_ms
         self._runner.start(self.snapshot(now_ms, end_ms, mesh, effort))
 
@@ -182,6 +186,7 @@ class Controller:
             bands=list(self.reconciler.bands),
             is_harsh=mesh.is_harsh,
             roots=mesh.roots,
+            changed_roots=self._districts.laying,
             staying=in_mid_pane(self.plan.placed if self.plan else {}, end_ms),
         )
 

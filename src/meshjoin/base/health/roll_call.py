@@ -49,6 +49,7 @@ class RollCall:
         self.answered_ms = self.crowded_out_ms = 0
         """When an answer last came, and when anything did that answers queue behind: a detour, or a wave."""
         self._stamp_s = 0
+        self._has_new_roots = False
         self._unheard_ms: list[int] = []  # the latest calls, if they were
         self._patience = 1  # doubles with each call in a row that is not echoed, though frames are heard
         self._deployment, self._monitor, self._timing = deployment, monitor, Timing.of(deployment.settings)
@@ -64,8 +65,8 @@ class RollCall:
 
     def is_due(self, now_ms: int, is_air_free: bool, is_stuck: bool = False) -> bool:
         """Twice the damage cuts a long rest short, and half is enough while many requests are stuck."""
-        if self.called_ms is not None:
-            return False
+        if self.called_ms is not None or self._has_new_roots:
+            return self.called_ms is None
         damage = self._monitor.recent_failures(now_ms) * (1 + is_stuck) / self._wide
         if now_ms < min(self._rested_ms, self._next_at_ms):
             return damage >= 2 and now_ms - self._ended_ms >= REST_MS and not self._unheard_ms
@@ -74,6 +75,9 @@ class RollCall:
         )
         is_damaged = damage >= 1
         return self._next_at_ms <= now_ms or is_isolated or is_damaged or (is_air_free and self._has_healed())
+
+    def note_new_roots(self) -> None:
+        self._has_new_roots = self.has_ended_once or self.called_ms is not None
 
     def on_heard(self, now_ms: int) -> None:
         """A base that was cut off calls at once."""
@@ -97,6 +101,7 @@ class RollCall:
         )  # windows need air too
         wait_ms = timing.turn_ms(farthest_etx) + LEAST_TRIES * timing.crowded_ms * (1 + flood.is_harsh)
         self.called_ms, self._next_at_ms, self._stamp_s = now_ms, NEVER, flood.stamp_s
+        self._has_new_roots = False
         self._earliest_end_ms = now_ms + 1000 * spread_s + wait_ms
         self._latest_end_ms = self._earliest_end_ms + 500 * spread_s + wait_ms
         # After damage the air is short, and the base still knows what the sources measure.

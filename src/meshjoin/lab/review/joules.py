@@ -45,8 +45,9 @@ def by_kind(scenario: Scenario, run: Path, tapped: Iterable[Tapped]) -> dict[str
 
 def by_hops(scenario: Scenario, energy: Energy) -> list[Ring]:
     """By the shortest working route. Nodes that have none are left out."""
-    hops = hops_to_base(working_links(delivery_ratios(scenario)))[1:]
-    radio_j = np.array([energy.radio_j_by_node[station.node] for station in scenario.deployment.stations[1:]])
+    deployment = scenario.deployment
+    hops = hops_to_base(working_links(delivery_ratios(scenario)), deployment.gateways)[deployment.on_battery]
+    radio_j = np.array([energy.radio_j_by_node[deployment.stations[i].node] for i in deployment.on_battery])
     rings = {int(distance): radio_j[hops == distance] for distance in np.unique(hops[np.isfinite(hops)])}
     return [
         Ring(distance, len(ring), float(ring.sum()), float(ring.max())) for distance, ring in rings.items()

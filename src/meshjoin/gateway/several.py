@@ -1,0 +1,107 @@
+"""All of a base's gateways, as one `Gateway`.
+
+Plans and floods go out through all of them at once, so the gradient leads each node to the nearest that
+works. A dispatch goes through the one at the head of its route. It makes no difference which has heard a
+fact.
+"""
+
+from collections.abc import Mapping, Sequence
+from typing import Literal
+
+from meshjoin.deployment import BASE
+from meshjoin.gateway.radio import Radio
+from meshjoin.gateway.remote import DIALLING_MS, RemoteGateway
+from meshjoin.node.fragments import Fragments
+from meshjoin.wire import messages as m
+
+REDIAL_MS = 1_500  # a session that is taken up again so soon does not count as a loss
+
+Condition = Literal["working", "deaf", "disconnected"]
+
+
+class Gateways:
+    """A `Gateway`."""
+
+    def __init__(self, members: Mapping[int, Radio | RemoteGateway], now_ms: int) -> None:
+        """By their ids."""
+        self.members, self.timing = members, members[BASE].timing
+        self._stored_log = members[BASE].log
+        self._connected_ms = dict.fromkeys(members, now_ms)
+        self.conditions: dict[int, Condition] = dict.fromkeys(members, "working")
+        self._awaited_until_ms: int | None = max(now_ms, self.timing.surveyed_ms) + DIALLING_MS
+
+    def review(self, now_ms: int) -> None:
+        """Brings `conditions` up to date, once all have had the time to dial a base that is starting."""
+        if self._awaited_until_ms and now_ms < self._awaited_until_ms and self.is_soliciting:
+            return
+        self._awaited_until_ms = None
+        for node, member in self.members.items():
+            if member.is_connected:
+                self._connected_ms[node] = now_ms
+                self.conditions[node] = "deaf" if member.is_soliciting else "working"
+            elif now_ms - self._connected_ms[node] > REDIAL_MS:
+                self.conditions[node] = "disconnected"
+
+    def publish(self, now_ms: int, plan: Fragments, log: bytes) -> None:
+        for member in self.members.values():
+            member.publish(now_ms, plan, log)
+
+    def flood(self, now_ms: int, flood: m.Flood, pages: Sequence[m.FloodedRequest] = ()) -> None:
+        for member in self.members.values():
+            member.flood(now_ms, flood, pages)
+
+    def send(self, now_ms: int, node: int, dispatch: m.Dispatch, gateway: int = BASE) -> None:
+        self.members[gateway].send(now_ms, node, dispatch)
+
+    def next_flood(self, now_ms: int, is_harsh: bool, is_thorough: bool = True) -> m.Flood:
+        return max(member.next_flood(now_ms, is_harsh, is_thorough) for member in self.members.values())
+
+    def hello(self) -> m.Hello:
+        return self.members[BASE].hello()
+
+    def due_ms(self, end_ms: int) -> int | None:
+        each_ms = (member.due_ms(end_ms) for member in self.members.values())
+        return max((ms for ms in each_ms if ms is not None), default=None)
+
+    def is_catching_up(self, now_ms: int) -> bool:
+        members = list(self.members.values())
+        working = [member for member in members if member.is_connected and not member.is_soliciting]
+        return self.is_soliciting or any(member.is_catching_up(now_ms) for member in working or members[:1])
+
+    @property
+    def is_soliciting(self) -> bool:
+        each = (member.is_soliciting for member in self.members.values())
+        return any(each) if self._awaited_until_ms else all(each)
+
+    @property
+    def log(self) -> bytes:
+        logs = {member.log for member in self.members.values()} - {self._stored_log}
+        return max(sorted(logs), key=len, default=self._stored_log)
+
+    @property
+    def last_heard_ms(self) -> int:
+        return max(member.last_heard_ms for member in self.members.values())
+
+    @property
+    def last_frame_ms(self) -> int:
+        return max(member.last_frame_ms for member in self.members.values())
+
+    @property
+    def batch_frame_ms(self) -> int:
+        return max(member.batch_frame_ms for member in self.members.values())
+
+    @property
+    def heard_flood(self) -> m.Flood:
+        return max(member.heard_flood for member in self.members.values())
+
+    @property
+    def survey_frames(self) -> list[tuple[int, int]]:
+        return self.members[BASE].survey_frames
+
+    @property
+    def rejected_frames(self) -> int:
+        return sum(member.rejected_frames for member in self.members.values())
+
+    @property
+    def repeated_frames(self) -> int:
+        return sum(member.repeated_frames for member in self.members.values())
