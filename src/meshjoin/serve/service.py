@@ -16,7 +16,9 @@ from meshjoin.serve.access import Access, take_port
 from meshjoin.serve.app import build_app
 from meshjoin.serve.audit import Auditor
 from meshjoin.serve.backend import FOLLOW_EVERY_S, STATUS_KEPT_S, Backend, Recent
+from meshjoin.serve.board import Board
 from meshjoin.serve.broker import Broker
+from meshjoin.serve.callouts.dispatcher import dispatch
 from meshjoin.serve.connections import Https, listen
 from meshjoin.serve.cursors import ClientCursors
 from meshjoin.serve.host import Host
@@ -73,6 +75,7 @@ def serve(
             reception.run,
             backend.follow,
             partial(_keep_records, backend, cursors),
+            partial(dispatch, host, Board(backend.results)),
         ]
         if publisher:
             parts.append(publisher.run)
