@@ -22,6 +22,7 @@ CROWD_US = 4_000_000  # of air for one frame from each node. With less, the usua
 CROWD_FULL_FRAMES = 24  # and so they do with less than this, as they count in full frames
 USUAL_FRAME_BYTES = 40  # few are longer, however much the radio allows
 MAX_NODE_ID = 65_534
+MOST_GATEWAYS = 100  # besides node 0
 VALUE_MIN, VALUE_MAX = -32_768, 32_767
 NULL_VALUE = VALUE_MIN  # only in a nullable column. To a node, it is a number like any other
 

@@ -7,6 +7,7 @@ from meshjoin.base.health.air import Spells
 from meshjoin.base.health.batteries import Batteries
 from meshjoin.base.health.detector import ALIVE
 from meshjoin.base.health.monitor import Monitor
+from meshjoin.base.health.roots import Roots
 from meshjoin.base.health.topology import Topology
 from meshjoin.base.overview import Overview
 from meshjoin.base.repair.repair import Repair
@@ -23,6 +24,7 @@ class MeshKnowledge:
     monitor: Monitor
     batteries: Batteries
     repair: Repair
+    roots: Roots
 
     @property
     def topology(self) -> Topology:
@@ -47,7 +49,14 @@ class MeshKnowledge:
     def overview(self, now_ms: int) -> Overview:
         controller = self.controller
         known = self.monitor.presence(), controller.statistics.activity(), self.batteries.gauges(now_ms)
-        return Overview(now_ms, controller.strategy.value, controller.round_ms, controller.parent, *known)
+        return Overview(
+            now_ms,
+            controller.strategy.value,
+            controller.round_ms,
+            controller.parent,
+            *known,
+            self.roots.states(),
+        )
 
     def mesh_state(self) -> MeshState:
         is_surveyed = self.topology.knows_a_node and not self.repair.is_calling_roll

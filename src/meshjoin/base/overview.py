@@ -8,10 +8,16 @@ import numpy as np
 from meshjoin.base.control.statistics import Activity
 from meshjoin.base.health.batteries import Gauges
 from meshjoin.base.health.monitor import Presence
-from meshjoin.deployment import Deployment, Table
-from meshjoin.planner.mesh import NO_PARENT
+from meshjoin.base.health.roots import GatewayState
+from meshjoin.deployment import GATEWAY, Deployment, Table
+from meshjoin.planner.mesh import NO_PARENT, sums_to_root
 
 FORECAST_AFTER_MS = 600_000  # of measured drain, before it is worth a warning
+GATEWAY_TROUBLES = {
+    "deaf": "is connected, but its radio has yet to hear a neighbour",
+    "disconnected": "is not connected, and is not heard by radio: check its power",
+    "relaying": "is not connected, but is heard by radio: check its wire",
+}
 SKIPPED_SAMPLES = 3  # a working sensor may skip one or two
 READING_FRESH_MS = 4_200_000  # every node reports hourly, and a report may take a few rounds to come
 
@@ -27,6 +33,7 @@ class Overview:
     presence: Presence
     activity: Activity
     gauges: Gauges
+    gateways: tuple[GatewayState, ...] = ()
 
 
 def describe_mesh(deployment: Deployment, overview: Overview) -> dict[str, Any]:
@@ -38,6 +45,9 @@ def describe_mesh(deployment: Deployment, overview: Overview) -> dict[str, Any]:
             f"at the drain measured so far, node {deployment.stations[weakest].node} has "
             f"{days[weakest]:.0f} days left, and will not last the season of {settings.season_days:g}"
         )
+    if settings.has_gateways:
+        lost = (each for each in overview.gateways if each.state in GATEWAY_TROUBLES)
+        warnings += [f"gateway {node} {GATEWAY_TROUBLES[state]}" for node, state in lost]
     return {
         "now_ms": now_ms,
         "strategy": overview.strategy,
@@ -47,7 +57,23 @@ def describe_mesh(deployment: Deployment, overview: Overview) -> dict[str, Any]:
         "weakest_node": deployment.stations[weakest].node,
         "warnings": warnings,
         "nodes": _describe_nodes(deployment, overview),
+        "gateways": _describe_gateways(deployment, overview),
     }
+
+
+def _describe_gateways(deployment: Deployment, overview: Overview) -> list[dict[str, Any]]:
+    ids = np.array(deployment.registry.nodes)
+    parent = np.array(overview.parent or [NO_PARENT] * len(ids))
+    ends_at = sums_to_root(parent, ids * (parent == NO_PARENT))[deployment.on_battery]
+    return [
+        {
+            "node": node,
+            "state": state,
+            "parent": None if (above := parent[deployment.index_of[node]]) == NO_PARENT else int(ids[above]),
+            "nodes": int((ends_at == node).sum()),
+        }
+        for node, state in overview.gateways
+    ]
 
 
 def _describe_nodes(deployment: Deployment, overview: Overview) -> list[dict[str, Any]]:
@@ -68,6 +94,7 @@ def _describe_nodes(deployment: Deployment, overview: Overview) -> list[dict[str
             "days_left": round(float(gauges.days_left[i]), 1),
         }
         for i, station in enumerate(stations[1:], start=1)
+        if station.kind != GATEWAY
     ]
 
 

@@ -18,7 +18,7 @@ from meshjoin.base.evidence.subscriptions import Subscriptions
 from meshjoin.base.explanation import InAnotherProcess, InThisProcess
 from meshjoin.base.health.batteries import Batteries
 from meshjoin.base.health.monitor import Monitor
-from meshjoin.base.health.roots import follow_gateways
+from meshjoin.base.health.roots import Roots
 from meshjoin.base.health.topology import Topology
 from meshjoin.base.inbox import Inbox
 from meshjoin.base.knowledge import MeshKnowledge
@@ -29,7 +29,7 @@ from meshjoin.base.results.publisher import Publisher
 from meshjoin.base.results.windows import Windows
 from meshjoin.base.results.workers import AtOnce, OnThreads, Workers
 from meshjoin.base.round import Round
-from meshjoin.deployment import Deployment
+from meshjoin.deployment import BASE, Deployment
 from meshjoin.gateway.interface import Arrival, Connect
 from meshjoin.gateway.several import Gateways
 from meshjoin.net.timing import Timing, next_multiple
@@ -74,10 +74,11 @@ class Base:
         self.monitor.air.resume(now_ms, store.state("harsh air"))
         self.batteries = Batteries(deployment, store.state("batteries"))
         radio = connect(self.controller.log, self._note_later_life)
-        self._gateways = radio if isinstance(radio, Gateways) else None
         round_, controller, monitor = Round(timing, size), self.controller, self.monitor
         self.repair = repair = Repair(workload, round_, controller, monitor, self.batteries, radio, now_ms)
-        knowledge = MeshKnowledge(round_, controller, monitor, self.batteries, repair)
+        gateways = radio if isinstance(radio, Gateways) else Gateways({BASE: radio}, now_ms)
+        self.roots = Roots(deployment, gateways, monitor, repair.roll_call)
+        knowledge = MeshKnowledge(round_, controller, monitor, self.batteries, repair, self.roots)
         explainer = InAnotherProcess(deployment) if durable else InThisProcess(workload)
         has_survey = bool(store.state("hellos") and store.state("parents"))
         self.desk = Desk(workload, self.catalog, Strategy(strategy), knowledge, explainer, has_survey)
@@ -164,8 +165,7 @@ class Base:
         if self.step_at_ms <= now_ms:
             if not (is_free := self.orders.retry(now_ms)) or now_ms - self.step_at_ms > FROZEN_MS:
                 self.windows.back_ms = now_ms
-            if self._gateways:
-                follow_gateways(now_ms, self._deployment, self._gateways, self.monitor, self.repair.roll_call)
+            self.roots.follow(now_ms)
             step_ms = BUSY_STEP_MS if is_free and self._cycle.step(now_ms) else IDLE_STEP_MS
             self.step_at_ms = min(now_ms + step_ms, next_multiple(now_ms, self.controller.round_ms))
 

@@ -38,6 +38,7 @@ def new(
     preset: Annotated[str, Option(help=f"What to start from: {', '.join(PRESETS)}.")] = "storm",
     seed: Annotated[int | None, Option(help="Another seed gives another map, weather and queries.")] = None,
     nodes: Annotated[int | None, _map("Nodes besides the base.")] = None,
+    gateways: Annotated[int | None, _map("Gateways besides the base, on top of the nodes.")] = None,
     shape: Annotated[Shape | None, _map("How the nodes are laid out.")] = None,
     distance_m: Annotated[int | None, _map("Length of the gorge, or distance to the regions.")] = None,
     separation_m: Annotated[int | None, _map("Distance between the two regions.")] = None,
@@ -72,6 +73,7 @@ def new(
     repeated_rows: Annotated[bool | None, _load("Include queries whose rows repeat.")] = None,
     faults: Annotated[int | None, _load("How many faults.")] = None,
     mass_failures: Annotated[int | None, _load("How often 10 to 25% of nodes fail at once.")] = None,
+    gateway_faults: Annotated[int | None, _load("How often gateways or their wires fail.")] = None,
     late_share: Annotated[float | None, _load("Share of nodes switched on after the warm-up.")] = None,
     base_disk_faults: Annotated[
         int | None, _load("How often the base's store is wiped or rolled back.")
@@ -248,9 +250,10 @@ def _overload(scenario: Scenario) -> str | None:
 
 
 def _describe(scenario: Scenario) -> str:
-    settings = scenario.deployment.settings
+    deployment, settings = scenario.deployment, scenario.deployment.settings
+    gateways = f"{len(deployment.gateways)} gateways with the base's own, " * settings.has_gateways
     return (
-        f"{scenario.folder}: {len(scenario.deployment.stations) - 1} nodes, "
+        f"{scenario.folder}: {len(deployment.on_battery)} nodes, {gateways}"
         f"{sum(len(trace.ts) for trace in scenario.readings.values()):,} readings over "
         f"{settings.duration_ms / 60_000:.0f} minutes, {len(scenario.queries)} queries, "
         f"{len(scenario.faults)} faults."

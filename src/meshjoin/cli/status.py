@@ -24,6 +24,8 @@ def status(run: Run = None, as_json: Json = False) -> None:
         rounds = f"rounds of {now.round_ms / 1000:g} s" if now.commissioned else "still surveying its links"
         print(f"Clock    {clock(now.now_ms, start)}, strategy {now.strategy}, {rounds}")
         print("Nodes   ", ", ".join(f"{count} {state}" for state, count in states))
+        if len(now.gateways) > 1:
+            print("Gateways", ", ".join(f"{g.node} {g.state} ({g.nodes:,} nodes)" for g in now.gateways))
         print(f"Cut off  {listed(unreachable) or 'none'}")
         sensors = Counter(node.sensor for node in now.nodes if node.sensor in ("ok", "unknown"))
         dead = f", NO READINGS from {listed(blind)}" if blind else ""

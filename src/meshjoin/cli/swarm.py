@@ -58,6 +58,11 @@ def swarm(
         bool,
         Option("--odd", help="Add uneven sampling, unusual SQL, changes of round length and long absences."),
     ] = False,
+    # Gains trials of failover between gateways. Off, so that each seed keeps its meaning. Turn it on after a
+    # change to gateways, routing or repair. See journal/decisions/several-gateways.md.
+    gateways: Annotated[
+        bool, Option("--gateways", help="Add one to four gateways, and faults of them and their wires.")
+    ] = False,
     workers: Annotated[int | None, Option(min=1, help="Processes to use.", show_default="all cores")] = None,
     cluster: Cluster = None,
     as_json: Annotated[bool, Option("--json", help="Print a line of JSON for each seed.")] = False,
@@ -88,8 +93,9 @@ def swarm(
         raise typer.BadParameter(
             "draws small trials, so it goes with neither --full-size nor --replay", param_hint="--odd"
         )
-    if save and replay:
-        raise typer.BadParameter("is for trials that are drawn, not for --replay", param_hint="--save")
+    if (save or gateways) and replay:
+        option = "--save" if save else "--gateways"
+        raise typer.BadParameter("is for trials that are drawn, not for --replay", param_hint=option)
     mapper = on_cluster(cluster) if cluster else on_local_cores(workers)
     outcomes: Iterable[Outcome]
     if len(replays) == 1:
@@ -97,10 +103,10 @@ def swarm(
     elif replays:
         outcomes, count = mapper(lab.run_saved, replays), len(replays)
     elif seed is not None:
-        outcomes, count = [lab.run_seed(seed, full_size, keep, odd, bool(save))], 1
+        outcomes, count = [lab.run_seed(seed, full_size, keep, odd, bool(save), gateways)], 1
     else:
         seeds = islice(hard_seeds(first), count) if hard else range(first, first + count)
-        outcomes = lab.swarm(seeds, mapper, full_size, odd, bool(save))
+        outcomes = lab.swarm(seeds, mapper, full_size, odd, bool(save), gateways)
     raise typer.Exit(0 if follow(outcomes, count, as_json, save or failures) else 1)
 
 
@@ -142,6 +148,6 @@ def _save(outcome: Outcome, failures: Path) -> Path | None:
     if outcome.archive is None:
         return None
     failures.mkdir(parents=True, exist_ok=True)
-    path = failures / archive_name(outcome.seed, outcome.full_size, outcome.is_odd)
+    path = failures / archive_name(outcome.seed, outcome.full_size, outcome.is_odd, outcome.has_gateways)
     path.write_bytes(outcome.archive)
     return path

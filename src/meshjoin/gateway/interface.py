@@ -70,6 +70,9 @@ class Gateway(Protocol):
         """It has yet to find its neighbours, or the plan that they run."""
 
     @property
+    def is_connected(self) -> bool: ...
+
+    @property
     def is_soliciting(self) -> bool: ...
 
     @property

@@ -9,8 +9,8 @@ from collections.abc import Mapping, Sequence
 from typing import Literal
 
 from meshjoin.deployment import BASE
-from meshjoin.gateway.radio import Radio
-from meshjoin.gateway.remote import DIALLING_MS, RemoteGateway
+from meshjoin.gateway.interface import Gateway
+from meshjoin.gateway.remote import DIALLING_MS
 from meshjoin.node.fragments import Fragments
 from meshjoin.wire import messages as m
 
@@ -22,7 +22,7 @@ Condition = Literal["working", "deaf", "disconnected"]
 class Gateways:
     """A `Gateway`."""
 
-    def __init__(self, members: Mapping[int, Radio | RemoteGateway], now_ms: int) -> None:
+    def __init__(self, members: Mapping[int, Gateway], now_ms: int) -> None:
         """By their ids."""
         self.members, self.timing = members, members[BASE].timing
         self._stored_log = members[BASE].log
@@ -67,6 +67,10 @@ class Gateways:
         members = list(self.members.values())
         working = [member for member in members if member.is_connected and not member.is_soliciting]
         return self.is_soliciting or any(member.is_catching_up(now_ms) for member in working or members[:1])
+
+    @property
+    def is_connected(self) -> bool:
+        return any(member.is_connected for member in self.members.values())
 
     @property
     def is_soliciting(self) -> bool:

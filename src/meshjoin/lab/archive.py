@@ -35,8 +35,8 @@ class Notes:
     rehearsal_draws: int | None = None
 
 
-def archive_name(seed: int, full_size: bool, is_odd: bool = False) -> str:
-    return f"{seed}{'-full' * full_size}{'-odd' * is_odd}{SUFFIX}"
+def archive_name(seed: int, full_size: bool, is_odd: bool = False, has_gateways: bool = False) -> str:
+    return f"{seed}{'-full' * full_size}{'-odd' * is_odd}{'-gateways' * has_gateways}{SUFFIX}"
 
 
 def archives_in(folder: Path, full_size: bool) -> list[Path]:

@@ -92,6 +92,12 @@ def draw_odd_trial(seed: int) -> Trial:
     return replace(trial, recipe=recipe, is_odd=True)
 
 
+def with_gateways(trial: Trial) -> Trial:
+    dice = Random(f"gateways {trial.recipe.seed}")
+    gateways, faults = dice.choice((1, 1, 2, 3, 4)), dice.choice((1, 2, 4, 6, 9))
+    return replace(trial, recipe=replace(trial.recipe, gateways=gateways, gateway_faults=faults))
+
+
 def _sometimes(dice: Random, share: float, *values: float) -> float:
     return dice.choice(values) if dice.random() < share else 0
 

@@ -18,7 +18,7 @@ from meshjoin.emulator.virtual import Simulation
 from meshjoin.lab.aim import TALLY, TARGETS, with_aimed_faults, with_faults
 from meshjoin.lab.alarms import AlarmTrial
 from meshjoin.lab.archive import Notes, pack, unpack
-from meshjoin.lab.draw import Trial, draw_odd_trial, draw_trial
+from meshjoin.lab.draw import Trial, draw_odd_trial, draw_trial, with_gateways
 from meshjoin.lab.oddities import with_oddities
 from meshjoin.lab.rehearsal import Rehearsal
 from meshjoin.lab.spread import Mapper
@@ -65,6 +65,7 @@ class Outcome:
     waits: tuple[Wait, ...] = ()
     hottest_mw: float = 0
     radio_j: float = 0
+    has_gateways: bool = False
 
     @property
     def name(self) -> str:
@@ -97,21 +98,32 @@ def swarm(
     full_size: bool = False,
     is_odd: bool = False,
     save: bool = False,
+    has_gateways: bool = False,
 ) -> Iterable[Outcome]:
-    return mapper(partial(run_seed, full_size=full_size, is_odd=is_odd, save=save), seeds)
+    return mapper(
+        partial(run_seed, full_size=full_size, is_odd=is_odd, save=save, has_gateways=has_gateways), seeds
+    )
 
 
 def run_seed(
-    seed: int, full_size: bool = False, keep: Path | None = None, is_odd: bool = False, save: bool = False
+    seed: int,
+    full_size: bool = False,
+    keep: Path | None = None,
+    is_odd: bool = False,
+    save: bool = False,
+    has_gateways: bool = False,
 ) -> Outcome:
     """With `keep`, the trial leaves `scenario/` and `run/` in that folder. With `save`, it comes with its
     archive even if it passes."""
     trial = draw_odd_trial(seed) if is_odd else draw_trial(seed, full_size)
+    trial = with_gateways(trial) if has_gateways else trial
     notes = Notes(trial.strategy, _summary(trial), full_size)
     with tempfile.TemporaryDirectory(prefix="meshjoin-swarm-") as scratch:
         folder = keep or Path(scratch)
         prepare = partial(_write_trial, trial, folder / "scenario", Path(scratch, "rehearsal"))
-        outcome = replace(_judge(seed, notes, prepare, folder / "run"), is_odd=is_odd)
+        outcome = replace(
+            _judge(seed, notes, prepare, folder / "run"), is_odd=is_odd, has_gateways=has_gateways
+        )
         if (outcome.ok and not save) or not (folder / "scenario").is_dir():
             return outcome
         return replace(outcome, archive=pack(folder / "scenario", notes))
@@ -196,6 +208,7 @@ def _summary(trial: Trial) -> str:
         f"really {air.loss or 0:.0%}": air.loss is not None and not recipe.patchy,
         f"{air.burst_ms} ms bursts": air.burst_ms,
         f"{recipe.misleading_share:.0%} misleading links": recipe.misleading_share,
+        f"{recipe.gateways} more gateways with {recipe.gateway_faults} faults": recipe.gateways,
         "a mast": recipe.mast,
         f"{recipe.hardware.ram_bytes} bytes of RAM": recipe.hardware.ram_bytes < Hardware.ram_bytes,
         f"{recipe.queries} {recipe.workload} queries": True,

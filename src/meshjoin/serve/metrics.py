@@ -20,6 +20,7 @@ from meshjoin.serve.backend import Backend
 from meshjoin.serve.mqtt import Publisher
 
 NODE_STATES = ("dormant", "quiet", "sending", "doubted", "unreachable")
+GATEWAY_STATES = ("working", "deaf", "disconnected", "relaying")
 STATUSES = ("complete", "incomplete")
 SENSOR_STATES = ("ok", "no readings", "unknown")
 
@@ -56,6 +57,8 @@ class Metrics(Collector):
             "incomplete_windows", "Windows that are waiting for a source.", status.incomplete_windows
         )
         yield _family(GaugeMetricFamily, "nodes", "Nodes, as the base sees them.", ["state"], states)
+        gateways = dict.fromkeys(GATEWAY_STATES, 0) | Counter(each.state for each in status.gateways)
+        yield _family(GaugeMetricFamily, "gateways", "Gateways, with node 0's.", ["state"], gateways)
         sensors = dict.fromkeys(SENSOR_STATES, 0) | Counter(
             node.sensor for node in status.nodes if node.sensor
         )

@@ -23,7 +23,7 @@ NodeId = Annotated[  # JSON does not tell 7.0 from 7
 ]
 Metres = Annotated[float, Field(ge=-1e8, le=1e8)]
 Seconds = Annotated[float, Field(ge=1, le=1e7)]
-FaultKind = Literal["crash", "sleep", "pause", "partition", "wipe", "rollback"]
+FaultKind = Literal["crash", "sleep", "pause", "partition", "wipe", "rollback", "backhaul"]
 QueryState = Literal["running", "paused", "dropped", "refused"]
 Scope = Literal["window", "report"]
 Format = Literal["csv", "geojson", "parquet"]
@@ -106,6 +106,16 @@ class Node(BaseModel):
     days_left: Days
 
 
+class Gateway(BaseModel):
+    node: int
+    state: Literal["working", "deaf", "disconnected", "relaying"] = Field(
+        description="One that is deaf has a wire, but hears nobody or has just started. "
+        "One that is relaying has lost its wire, and sends by radio to its parent."
+    )
+    parent: int | None
+    nodes: int = Field(description="How many battery nodes have planned paths that end at it.")
+
+
 class Delay(BaseModel):
     """From the end of a window to its first report, over recent windows."""
 
@@ -136,7 +146,8 @@ class Status(BaseModel):
     rejected_frames: int = Field(description="Forged, stale or broken frames that reached the base.")
     repeated_frames: int = Field(description="Fresh copies of frames that it had: retries, or replays.")
     delay: Delay | None
-    nodes: list[Node]
+    nodes: list[Node] = Field(description="Those on batteries.")
+    gateways: list[Gateway] = Field(description="Node 0 is the first.")
 
 
 class Missing(BaseModel):

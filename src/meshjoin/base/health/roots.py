@@ -5,6 +5,7 @@ has the children of a dead gateway send their rounds another way, and shows one 
 relay.
 """
 
+from dataclasses import dataclass
 from typing import Literal, NamedTuple
 
 from meshjoin.base.health.detector import ALIVE
@@ -19,25 +20,29 @@ class GatewayState(NamedTuple):
     state: Condition | Literal["relaying"]
 
 
-def follow_gateways(
-    now_ms: int, deployment: Deployment, gateways: Gateways, monitor: Monitor, roll_call: RollCall
-) -> None:
-    """If none works, no other roots would be better, so they stay."""
-    gateways.review(now_ms)
-    topology = monitor.topology
-    working = [deployment.index_of[node] for node, each in gateways.conditions.items() if each == "working"]
-    if working and sorted(working) != topology.roots:
-        monitor.set_roots(now_ms, sorted(working))
-        roll_call.note_new_roots()
-    for root in () if gateways.is_soliciting else working:
-        if root != BASE and not (root in topology.hellos and topology.hellos[root].heard):
-            topology.add_hello(root, gateways.members[deployment.stations[root].node].hello())
+@dataclass(frozen=True)
+class Roots:
+    deployment: Deployment
+    gateways: Gateways
+    monitor: Monitor
+    roll_call: RollCall
 
+    def follow(self, now_ms: int) -> None:
+        """If no gateway works, no other roots would be better, so they stay."""
+        gateways, topology, index_of = self.gateways, self.monitor.topology, self.deployment.index_of
+        gateways.review(now_ms)
+        working = {index_of[node]: node for node, each in gateways.conditions.items() if each == "working"}
+        if working and sorted(working) != topology.roots:
+            self.monitor.set_roots(now_ms, sorted(working))
+            self.roll_call.note_new_roots()
+        for root, node in () if gateways.is_soliciting else working.items():
+            if root != BASE and not (root in topology.hellos and topology.hellos[root].heard):
+                topology.add_hello(root, gateways.members[node].hello())
 
-def gateway_states(deployment: Deployment, gateways: Gateways, monitor: Monitor) -> tuple[GatewayState, ...]:
-    detector, states = monitor.detector, []
-    is_relay = (detector.state == ALIVE) & ~detector.is_root
-    for node, condition in gateways.conditions.items():
-        is_relaying = condition == "disconnected" and is_relay[deployment.index_of[node]]
-        states.append(GatewayState(node, "relaying" if is_relaying else condition))
-    return tuple(states)
+    def states(self) -> tuple[GatewayState, ...]:
+        detector, states = self.monitor.detector, []
+        is_relay = (detector.state == ALIVE) & ~detector.is_root
+        for node, condition in self.gateways.conditions.items():
+            is_relaying = condition == "disconnected" and is_relay[self.deployment.index_of[node]]
+            states.append(GatewayState(node, "relaying" if is_relaying else condition))
+        return tuple(states)

@@ -23,10 +23,24 @@ _TURNS = (
     "crash",
     "crash",
 )
+_GATEWAY_TURNS = (
+    "backhaul",
+    "crash",
+    "sleep",
+    "backhaul",
+    "pause",
+    "wipe",
+    "backhaul",
+    "partition",
+    "rollback",
+)
 SHORTEST_S, LONGEST_S = 3, 420
 LONGEST_BASE_OUTAGE_S = 150
 LONGEST_BACK_S = 1_200
 FOR_GOOD_SHARE = 0.05
+GATEWAY_ODDITY_SHARE = (
+    0.15  # each: of their faults, that last for good, begin in the survey, or strike several
+)
 PATCH_SHARE = 0.2  # of faults, which take a node's nearest neighbours with it
 NEAR_BASE_SHARE = 0.25  # of faults, which strike the relays that carry the most
 MASS_SHARES = (0.1, 0.25)  # of nodes, the least and the most that a mass failure takes
@@ -40,6 +54,7 @@ def draw_faults(recipe: Recipe, deployment: Deployment) -> tuple[Fault, ...]:
         *_mass_failures(deployment, recipe.mass_failures, Random(f"mass failures {recipe.seed}")),
         *_late_joiners(deployment, recipe.late_share, Random(f"late joiners {recipe.seed}")),
         *_base_disk_faults(deployment.settings, recipe.base_disk_faults, Random(f"base disk {recipe.seed}")),
+        *_gateway_faults(deployment, recipe.gateway_faults, Random(f"gateway faults {recipe.seed}")),
     ]
     return tuple(sorted(map(with_random_back, faults), key=lambda fault: fault.start_ms))
 
@@ -79,6 +94,21 @@ def _base_disk_faults(settings: Settings, count: int, dice: Random) -> Iterator[
     for _ in range(count):
         start_ms, kind = _after_warmup_ms(settings, dice), dice.choice(("wipe", "rollback"))
         yield Fault(start_ms, start_ms + _length_ms(LONGEST_BASE_OUTAGE_S, dice), kind, (BASE,))
+
+
+def _gateway_faults(deployment: Deployment, count: int, dice: Random) -> Iterator[Fault]:
+    """Node 0 is among them for the kinds that touch only its radio."""
+    settings, gateways = deployment.settings, deployment.registry.nodes_at(deployment.gateways)
+    first = dice.randrange(len(_GATEWAY_TURNS))
+    for turn in range(first, first + count):
+        kind = _GATEWAY_TURNS[turn % len(_GATEWAY_TURNS)]
+        is_for_good, is_early, is_wide = (dice.random() < GATEWAY_ODDITY_SHARE for _ in range(3))
+        among = gateways if kind in ("sleep", "partition") else gateways[1:]
+        victims = dice.sample(among, dice.randint(1, len(among)) if is_wide else 1)
+        start_ms = dice.randint(0, settings.warmup_ms // 8) if is_early else _after_warmup_ms(settings, dice)
+        is_for_good &= kind not in ("wipe", "rollback")
+        end_ms = None if is_for_good else start_ms + _length_ms(LONGEST_S, dice)
+        yield Fault(start_ms, end_ms, kind, tuple(sorted(victims)))
 
 
 def _ordinary(deployment: Deployment, count: int, dice: Random) -> Iterator[Fault]:

@@ -11,7 +11,7 @@ from numpy.random import Generator
 from numpy.typing import NDArray
 from scipy.spatial import KDTree
 
-from meshjoin.deployment import MAX_NODE_ID, Station
+from meshjoin.deployment import GATEWAY, MAX_NODE_ID, Station
 from meshjoin.scenario.generate.recipe import Recipe, Shape
 from meshjoin.scenario.model import ScenarioError
 from meshjoin.scenario.topology import reaches_base, within
@@ -24,6 +24,7 @@ EVEN_NEIGHBOURS = 12.3  # if nodes were spread evenly; clusters bring the mean t
 CLUSTERED_SHARE = 0.3  # of gauges
 GAUGES_PER_CLUSTER = 12
 NODES_PER_CATCHMENT = 110
+CENTRING_PASSES = 10
 RELAY_STEP = 0.48  # of the range, so that a chain of relays survives the loss of any one
 
 
@@ -35,19 +36,36 @@ def place_stations(recipe: Recipe, rng: Generator) -> tuple[Station, ...]:
     cluster = _clusters(kinds)
     scatter = _SCATTERS[recipe.shape](recipe, kinds, cluster, rng)
     xy = _connected(np.vstack([[(0, 0)], relays]).round(), scatter, len(kinds), recipe.radio.range_m)
-    static = _terrain(xy, rng) | {"cluster": [0] * (1 + len(relays)) + cluster.tolist()}
+    xy = np.vstack([xy, _gateways(xy, recipe)])
+    static = _terrain(xy, rng) | {
+        "cluster": [0] * (1 + len(relays)) + cluster.tolist() + [0] * recipe.gateways
+    }
     if recipe.battery_spread:
         charge = rng.uniform(1 - recipe.battery_spread, 1, len(xy))
         static["battery_j"] = np.ceil(charge * recipe.hardware.battery_j).astype(int).tolist()
     ids = list(range(len(xy)))
     if recipe.sparse_ids:
-        ids[1:] = sorted((1 + rng.choice(MAX_NODE_ID, recipe.nodes, replace=False)).tolist())
+        ids[1:] = sorted((1 + rng.choice(MAX_NODE_ID, len(xy) - 1, replace=False)).tolist())
     return tuple(
         Station(
             ids[i], kind, int(xy[i, 0]), int(xy[i, 1]), {name: column[i] for name, column in static.items()}
         )
-        for i, kind in enumerate(["base", *["relay"] * len(relays), *kinds.tolist()])
+        for i, kind in enumerate(
+            ["base", *["relay"] * len(relays), *kinds.tolist(), *[GATEWAY] * recipe.gateways]
+        )
     )
+
+
+def _gateways(xy: Points, recipe: Recipe) -> Points:
+    """Each stands beside the node in the middle of its district: k-means, with the base held in its place."""
+    sites = xy[:1].copy()
+    for _ in range(recipe.gateways):
+        sites = np.vstack([sites, xy[KDTree(sites).query(xy)[0].argmax()]])
+    for _ in range(CENTRING_PASSES):
+        nearest = KDTree(sites).query(xy)[1]
+        for site in np.unique(nearest[nearest > 0]):
+            sites[site] = xy[nearest == site].mean(axis=0)
+    return xy[KDTree(xy).query(sites[1:])[1]] + recipe.radio.range_m // 10
 
 
 def _sensor_kinds(recipe: Recipe, count: int, rng: Generator) -> NDArray[np.str_]:

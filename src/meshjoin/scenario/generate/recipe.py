@@ -5,7 +5,7 @@ from dataclasses import dataclass, replace
 from enum import StrEnum
 from itertools import chain
 
-from meshjoin.deployment import Hardware, Radio, Settings
+from meshjoin.deployment import MOST_GATEWAYS, Hardware, Radio, Settings
 from meshjoin.scenario.model import LARGEST_SETTING, LEAST_RAM_BYTES, Air, ScenarioError
 
 MIN_NODES, MAX_NODES = 5, 10_000
@@ -48,6 +48,7 @@ class Recipe:
     seed: int = 1
 
     nodes: int = 900  # not counting the base
+    gateways: int = 0  # besides the base, and not counted among the nodes either
     shape: Shape = Shape.BASIN
     distance_m: int = 1500  # from the base to the head of the gorge, or to where the regions' roads part
     separation_m: int = 1000  # between the centres of the two regions
@@ -91,12 +92,15 @@ class Recipe:
     mass_failures: int = 0  # each takes down 10 to 25% of the nodes at once, scattered over the map
     late_share: float = 0  # of nodes that are first switched on after the warm-up
     base_disk_faults: int = 0  # the base comes back with an empty store, or an old one
+    gateway_faults: int = 0  # of their wires, their power and their radios
 
     def __post_init__(self) -> None:
         limits = {
             "nodes": (MIN_NODES, MAX_NODES),
             "duration_s": (self.warmup_s + 1, min(LARGEST_SETTING, MOST_NODE_SECONDS // max(1, self.nodes))),
             **dict.fromkeys(("queries", "faults", "mass_failures", "base_disk_faults"), (0, MOST_DRAWN)),
+            "gateways": (0, min(MOST_GATEWAYS, self.nodes)),
+            "gateway_faults": (0, MOST_DRAWN * bool(self.gateways)),
             "jitter_ms": (0, 4000),
             "burst": (1, 100),
             "deadline_s": (1, LARGEST_SETTING),
@@ -129,5 +133,6 @@ _RECIPES = {
     "crosscheck": Recipe(workload=Workload.CROSSCHECK, queries=4),
     "varied": Recipe(nodes=120, workload=Workload.VARIED, queries=24, stream_share=0.1, duration_s=2100),
     "chaos": Recipe(faults=80, scheduled_share=0.1, duration_s=5100),
+    "gateways": Recipe(gateways=3, gateway_faults=6),
 }
 PRESETS = {name: replace(recipe, name=name) for name, recipe in _RECIPES.items()}

@@ -13,7 +13,7 @@ ABSENT = problems(http_404="This base reaches its mesh through gateways, and has
 router = APIRouter(prefix="/emulator", tags=["emulator"], responses=ABSENT)
 
 UNFIT = problems(http_409="This deployment has no such node, table or column, or the value does not fit.")
-LEAVE_THE_API_UP = ("sleep", "partition")
+LEAVE_THE_API_UP = ("sleep", "partition", "backhaul")
 
 
 @router.get("")
