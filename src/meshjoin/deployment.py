@@ -18,6 +18,7 @@ from meshjoin.registry import Registry, StaticValue, Station
 BASE = 0
 GATEWAY = "gateway"  # the kind of a radio with mains power and a wire to the base. Node 0 has one too
 DAY_MS = 86_400_000
+FOR_EVER_MS = 10**12  # the duration of a deployment: 31 years, which the engine's times span
 CROWD_US = 4_000_000  # of air for one frame from each node. With less, the usual times leave room enough
 CROWD_FULL_FRAMES = 24  # and so they do with less than this, as they count in full frames
 USUAL_FRAME_BYTES = 40  # few are longer, however much the radio allows
@@ -181,6 +182,45 @@ class History:
 
 
 @dataclass(frozen=True)
+class Fleet:
+    """Every state that a station has had. Versions are in the same sequence as those of lookup tables."""
+
+    first: tuple[Station, ...]
+    first_tables: int  # how many
+    changes: tuple[tuple[int, Station], ...] = ()  # oldest first, each with its version
+    version: int = 0
+    """Of the last change that has happened."""
+
+    @cached_property
+    def enrolled(self) -> tuple[Station, ...]:
+        """Those that there have been so far, by index."""
+        happened = (station for version, station in self.changes if version <= self.version)
+        return tuple({station.node: station for station in (*self.first, *happened)}.values())
+
+    @cached_property
+    def added_ms(self) -> dict[int, int]:
+        """By id."""
+        oldest_last = reversed([*self.first, *(station for _, station in self.changes)])
+        return {station.node: station.fitted_ms for station in oldest_last}
+
+    @cached_property
+    def moved(self) -> set[int]:
+        """The ids of those that have ever been."""
+        places: dict[int, tuple[int, int]] = {}
+        states = *self.first, *(station for _, station in self.changes)
+        return {s.node for s in states if places.setdefault(s.node, (s.x, s.y)) != (s.x, s.y)}
+
+    @property
+    def stations(self) -> tuple[Station, ...]:
+        """With a blank for each that is added later, so that arrays are as long in every version."""
+        stations = {station.node: station for station in self.enrolled}
+        for _, later in self.changes:
+            blank = replace(later, static=dict.fromkeys(later.static), is_absent=True)
+            stations.setdefault(later.node, blank)
+        return tuple(stations.values())
+
+
+@dataclass(frozen=True)
 class Deployment:
     """The base comes first in `stations`. Arrays are indexed by that order: see `registry`."""
 
@@ -188,9 +228,10 @@ class Deployment:
     stations: tuple[Station, ...]
     history: Mapping[str, History] = field(default_factory=dict)
     lookups: Mapping[str, Lookup] = field(default_factory=dict)
+    changed_fleet: Fleet | None = field(default=None, repr=False)
 
     def __post_init__(self) -> None:
-        radio, stations = self.settings.radio, self.stations
+        radio, stations = self.settings.radio, self.fleet.first
         away_m = [math.hypot(each.x - stations[0].x, each.y - stations[0].y) for each in stations[1:]]
         near = sum(each <= radio.range_m for each in away_m)
         least_us = max(CROWD_US, CROWD_FULL_FRAMES * radio.airtime_us(radio.payload_bytes))
@@ -206,9 +247,25 @@ class Deployment:
         return [index for index, each in enumerate(self.stations) if index == BASE or each.kind == GATEWAY]
 
     @cached_property
+    def present_gateways(self) -> list[int]:
+        return [index for index in self.gateways if not self.stations[index].is_absent]
+
+    @cached_property
     def on_battery(self) -> list[int]:
-        """The indices of all the others."""
+        """The indices of the stations that are no gateways."""
         return sorted(set(range(len(self.stations))).difference(self.gateways))
+
+    @cached_property
+    def fleet(self) -> Fleet:
+        return self.changed_fleet or Fleet(self.stations, len(self.settings.tables))
+
+    def as_of(self, version: int) -> "Deployment":
+        """With the fleet that there was once that version had been loaded."""
+        version = max((each for each, _ in self.fleet.changes if each <= version), default=0)
+        if version == self.fleet.version:
+            return self
+        fleet = replace(self.fleet, version=version)
+        return replace(self, stations=fleet.stations, changed_fleet=fleet)
 
     @cached_property
     def registry(self) -> Registry:
@@ -233,4 +290,4 @@ class Deployment:
 
     def battery_j(self, station: Station) -> float:
         """A `battery_j` column in nodes.csv gives nodes unequal batteries."""
-        return float(station.static.get("battery_j") or self.settings.hardware.battery_j)
+        return float(station.fitted_j or station.static.get("battery_j") or self.settings.hardware.battery_j)

@@ -19,7 +19,7 @@ class Checkpoint:
     ) -> None:
         self._alarms = alarms
         self._store, self._knowledge, self._inbox, self._radio = store, knowledge, inbox, radio
-        self._frames_before = self.stored_frames
+        self.frames_before = self.stored_frames
 
     @property
     def frames(self) -> tuple[int, int]:
@@ -40,7 +40,7 @@ class Checkpoint:
             store.put_state("parents", known.controller.parent)
             store.put_state("unplaced", known.controller.reconciler.state(now_ms))
             store.put_state("harsh air", known.monitor.air.state)
-            store.put_state("frames", list(map(sum, zip(self._frames_before, self.frames, strict=True))))
+            store.put_state("frames", list(map(sum, zip(self.frames_before, self.frames, strict=True))))
             self._alarms.note_round(known.overview(now_ms))
             if joined:
                 store.add_batches(min(joined).start_ms, known.round.end_ms, pack_batches(joined))

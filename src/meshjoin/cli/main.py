@@ -19,6 +19,7 @@ from meshjoin.cli import (
     compile,
     explain,
     fault,
+    fleet,
     query,
     receiver,
     review,
@@ -59,6 +60,7 @@ app.add_typer(query.app, name="query")
 app.add_typer(alarm.app, name="alarm")
 app.add_typer(receiver.app, name="receiver")
 app.add_typer(table.app, name="table")
+app.add_typer(fleet.app, name="fleet")
 app.add_typer(user.app, name="user")
 app.command()(explain.explain)
 app.command()(status.status)

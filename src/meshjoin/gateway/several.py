@@ -30,17 +30,24 @@ class Gateways:
         self.conditions: dict[int, Condition] = dict.fromkeys(members, "working")
         self._awaited_until_ms: int | None = max(now_ms, self.timing.surveyed_ms) + DIALLING_MS
 
-    def review(self, now_ms: int) -> None:
-        """Brings `conditions` up to date, once all have had the time to dial a base that is starting."""
+    def review(self, now_ms: int) -> bool:
+        """Brings `conditions` up to date, once all have had the time to dial a base that is starting.
+
+        Returns whether any has begun to work, or ceased to."""
         if self._awaited_until_ms and now_ms < self._awaited_until_ms and self.is_soliciting:
-            return
-        self._awaited_until_ms = None
+            return False
+        self._awaited_until_ms, before = None, self.working
         for node, member in self.members.items():
             if member.is_connected:
                 self._connected_ms[node] = now_ms
                 self.conditions[node] = "deaf" if member.is_soliciting else "working"
             elif now_ms - self._connected_ms[node] > REDIAL_MS:
                 self.conditions[node] = "disconnected"
+        return self.working != before
+
+    @property
+    def working(self) -> list[int]:
+        return [node for node, condition in self.conditions.items() if condition == "working"]
 
     def publish(self, now_ms: int, plan: Fragments, log: bytes) -> None:
         for member in self.members.values():

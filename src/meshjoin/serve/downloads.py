@@ -87,13 +87,17 @@ def _geojson(results: Results, report: Report, status: str, table: pa.Table) -> 
 
 def _features(results: Results, report: Report, status: str, table: pa.Table) -> Iterator[list[str]]:
     def feature(node: int, properties: dict[str, Any]) -> str:
-        geometry = {"type": "MultiPoint", "coordinates": [results.position(node)]}
+        geometry = {"type": "MultiPoint", "coordinates": [results.position(node, report.query_id)]}
         return to_json(
             {"type": "Feature", "geometry": geometry, "properties": properties | {"window_status": status}}
         )
 
     def point(node: Any) -> str:
-        return f"{json.dumps(results.position(node))}," if results.is_node(node) else ""
+        return (
+            f"{json.dumps(results.position(node, report.query_id))},"
+            if results.is_node(node, report.query_id)
+            else ""
+        )
 
     for missing in report.missing:
         gaps = [gap.model_dump(mode="json") for gap in report.gaps if gap.node == missing.node]

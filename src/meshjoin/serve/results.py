@@ -4,7 +4,7 @@ Everything here is read from the base's store and never from its memory. So read
 round, and gives the same answer after a restart. A report never changes, so it is safe to cache.
 """
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from functools import lru_cache
 
 import pyarrow as pa
@@ -27,8 +27,8 @@ CACHED_REPORTS = 2_000
 class Results:
     def __init__(self, archive: Archive, deployment: Deployment, origin: Origin | None, run_id: str) -> None:
         self.archive, self.origin, self.run_id = archive, origin, run_id
-        self._deployment = deployment
         self.time_of = origin.time_of if origin else deployment.settings.time_of
+        self.present: Callable[[], Deployment] = lambda: deployment
         self._encoded: dict[int, str] = {}
         self.matches = lru_cache(CACHED_QUERIES)(self._find_matches)
         self._version = lru_cache(CACHED_REPORTS)(lambda query_id: version_of(archive.query(query_id).sql))
@@ -78,13 +78,16 @@ class Results:
         """The items of the select list that say which node a reading came from."""
         return self.archive.answerer(query_id).columns_showing("node")
 
-    def is_node(self, value: object) -> bool:
+    def is_node(self, value: object, query_id: int) -> bool:
         """A column of nodes may also hold NULL, or whatever a subquery has given that name."""
-        return value in self._deployment.index_of
+        return value in self.archive.answerer(query_id).deployment.index_of
 
-    def position(self, node: int) -> tuple[float, float]:
-        """East, then north: in degrees if the scenario has an origin, and otherwise in metres."""
-        station = self._deployment.stations[self._deployment.index_of[node]]
+    def position(self, node: int, query_id: int | None = None) -> tuple[float, float]:
+        """East, then north: in degrees if the scenario has an origin, and otherwise in metres.
+
+        It is where the node stood in that text's fleet, or else where it stands now."""
+        fleet = self.present() if query_id is None else self.archive.answerer(query_id).deployment
+        station = fleet.stations[fleet.index_of[node]]
         if self.origin is None:
             return station.x, station.y
         latitude, longitude = self.origin.lat_lon_of(station.x, station.y)
@@ -92,6 +95,7 @@ class Results:
 
     def _stored(self, number: int) -> store.Report:
         report = self.archive.report(number)
+        self.archive.require_kept(number)
         assert report, "callers name only reports that they have seen"
         return report
 
@@ -120,7 +124,8 @@ class Results:
         for name in self.node_columns(query_id) if self.origin else ():
             nodes = table[name].combine_chunks().dictionary_encode()
             places = [
-                self.position(node) if self.is_node(node) else None for node in nodes.dictionary.to_pylist()
+                self.position(node, query_id) if self.is_node(node, query_id) else None
+                for node in nodes.dictionary.to_pylist()
             ]
             for suffix, axis in (("latitude", 1), ("longitude", 0)):
                 degrees = pa.array([place and place[axis] for place in places], pa.float64())

@@ -130,7 +130,8 @@ class Alarms:
         """Inside a transaction."""
         register, cause = self._register, Cause(now_ms := overview.now_ms)
         self._equipment.check_nodes(overview)
-        self._equipment.check_gateways(now_ms, self.gateways())
+        works = {str(node): state == "working" for node, state in overview.gateways}
+        self._equipment.check_gateways(now_ms, works if len(works) > 1 else self.gateways())
         for alarm in register.all():
             if alarm.shelved_until_ms is not None and alarm.shelved_until_ms <= now_ms:
                 register.change(cause, alarm, Change.UNSHELVED)

@@ -30,9 +30,9 @@ class Roots:
     def follow(self, now_ms: int) -> None:
         """If no gateway works, no other roots would be better, so they stay."""
         gateways, topology, index_of = self.gateways, self.monitor.topology, self.deployment.index_of
-        gateways.review(now_ms)
-        working = {index_of[node]: node for node, each in gateways.conditions.items() if each == "working"}
-        if working and sorted(working) != topology.roots:
+        has_changed = gateways.review(now_ms) and self.deployment.settings.has_gateways
+        working = {index_of[node]: node for node in gateways.working}
+        if working and (has_changed or sorted(working) != topology.roots):
             self.monitor.set_roots(now_ms, sorted(working))
             self.roll_call.note_new_roots()
         for root, node in () if gateways.is_soliciting else working.items():
