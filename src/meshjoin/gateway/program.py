@@ -69,6 +69,7 @@ class GatewayProgram:
         self._relay: Node | None = None  # which runs instead of the radio
         self._alone_ms = now_ms  # since when it has had no session
         self._unpublished: fragments.Fragments | None = None
+        self._is_opening = False  # nothing has come in this session yet
         self._buffer, self._buffer_bytes, self._number = deque[g.Heard](), 0, 0
         self._orders = deque[g.Flood | g.Send]()  # from a base whose clock is ahead
         self._unsent: list[g.Message] | None = None  # while there is a session
@@ -91,7 +92,7 @@ class GatewayProgram:
         self._note(self.kept._replace(epoch=welcome.epoch))
         if self._relay:
             self._relay, self._radio = None, self._as_root(now_ms, self._seeds.getrandbits(63))
-        self._tick_ms = max(welcome.tick_ms, 1)
+        self._tick_ms, self._is_opening = max(welcome.tick_ms, 1), True
         self._unsent, self._told = list(self._buffer), {}
         self._orders.clear()
         self._state_at_ms = self._links_at_ms = now_ms
@@ -111,11 +112,15 @@ class GatewayProgram:
             case g.Publish(plan) if len(plan) <= plan_room_bytes(self._settings.hardware.flash_bytes):
                 with suppress(Malformed):
                     self._unpublished = fragments.load(plan, self._settings)
+                    has_missed_it = self._is_opening and self._radio.plan and plan != self.kept.plan
                     self._note(self.kept._replace(plan=plan))
+                    if has_missed_it and self._settings.has_gateways:  # the others have spread it meanwhile
+                        self._radio = self._as_root(now_ms, self._seeds.getrandbits(63))
             case g.Flood() | g.Send() if abs(message.at_ms - now_ms) > ORDER_LIFE_MS:
                 self.stale_orders += 1
             case g.Flood() | g.Send():
                 self._orders.append(message)
+        self._is_opening = False
         self._obey(now_ms)
         self._rearm()
 
