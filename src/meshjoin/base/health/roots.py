@@ -20,12 +20,13 @@ class GatewayState(NamedTuple):
     state: Condition | Literal["relaying"]
 
 
-@dataclass(frozen=True)
+@dataclass
 class Roots:
     deployment: Deployment
     gateways: Gateways
     monitor: Monitor
     roll_call: RollCall
+    _changed_ms: int | None = None  # until a roll call has begun since
 
     def follow(self, now_ms: int) -> None:
         """If no gateway works, no other roots would be better, so they stay."""
@@ -34,7 +35,12 @@ class Roots:
         working = {index_of[node]: node for node in gateways.working}
         if working and (has_changed or sorted(working) != topology.roots):
             self.monitor.set_roots(now_ms, sorted(working))
-            self.roll_call.note_new_roots()
+            self._changed_ms = now_ms
+        if self._changed_ms is not None:
+            if self.roll_call.called_ms is None:
+                self.roll_call.hasten(now_ms)
+            elif self.roll_call.called_ms >= self._changed_ms:
+                self._changed_ms = None
         for root, node in () if gateways.is_soliciting else working.items():
             if root != BASE and not (root in topology.hellos and topology.hellos[root].heard):
                 topology.add_hello(root, gateways.members[node].hello())
