@@ -80,6 +80,10 @@ class RollCall:
         if self._unheard_ms and self.called_ms is None:
             self._unheard_ms, self._next_at_ms = [], now_ms
 
+    def hasten(self, now_ms: int) -> None:
+        if self.has_ended_once:
+            self._next_at_ms = min(self._next_at_ms, now_ms)
+
     def begin(self, now_ms: int, flood: Flood) -> Flood:
         """Returns the flood with the call in it."""
         timing, topology = self._timing, self._monitor.topology

@@ -27,7 +27,7 @@ class Topology:
             for station, (node, surveyed, heard) in state or ()
         }
         self.is_saved = True
-        self.roots = deployment.gateways
+        self.roots = deployment.present_gateways
         """The gateways that work."""
         self.is_known = np.isin(np.arange(len(deployment.stations)), list(self.hellos))
         """By station: its hello has come."""
@@ -51,7 +51,7 @@ class Topology:
 
     @property
     def mesh(self) -> Mesh:
-        if self._surveyed is None and not self._poorer and self.roots == self._deployment.gateways:
+        if self._surveyed is None and not self._poorer and self.roots == self._deployment.present_gateways:
             self._mesh = self._surveyed = Mesh.surveyed(self._deployment, self.hellos)
         if self._mesh is None:
             self._surveyed = self._surveyed or Mesh.surveyed(self._deployment, self.hellos)

@@ -1,0 +1,29 @@
+# Several gateways
+
+## The problem
+
+There could be one radio with a wire, and its few neighbours carried everything: `front` lasted 323 days. A scenario with a `gateway` in it was refused.
+
+## What a gateway does when its wire is cut
+
+It sees only silence, and a base that is down looks the same. The right things to do are opposite.
+
+| it could | if its wire is cut | if the base is down |
+|---|---|---|
+| stay a root, and buffer | it swallows its district's rounds, and acknowledges them | right: nothing has to be asked for again |
+| switch its radio off | its children find out as from a crash. But a node whose only way out leads through it is reachable, by the promises, and would be named | the whole mesh looks for detours |
+| always turn into a relay | right | the same |
+| **turn into a relay on hearing a flood that it did not start** | right, since the base floods as soon as it has lost one | right: nobody floods |
+
+Only the last was built. The others were judged on paper. The relay is the node's program, unchanged, on the same flash. To the neighbours, each change of role is a reboot.
+
+## What else had to change
+
+- **Nodes took node 0 to have begun every flood,** heard or not. A dead root's neighbours would then pass each flood on with a cost of one hop, and draw the district's detours.
+  With gateways no root has that favour. This is the only use that a node makes of `Settings.has_gateways`: dropping the favour everywhere would change the frames of one base.
+- **A gateway that hears nobody reports its children as broken.** The base would have blamed them one by one. So it tests its own hearing, and says so with the flag that it already had for soliciting.
+- **A gateway outbid any version of the plan that it did not hold,** as being from an earlier life of the base. Two would have outbid each other for ever, even over the same plan stamped a second apart.
+- **Nonces needed nothing.** The sender's id is in each, and each life and role draws a new counter.
+- **The join needed nothing.** Batches that come through two gateways are like those of two children of one.
+
+Neither the frames' format nor the gateway's protocol changed.
