@@ -21,6 +21,7 @@ from meshjoin.base.evidence.subscriptions import Subscriptions
 from meshjoin.base.explanation import InAnotherProcess, InThisProcess
 from meshjoin.base.health.batteries import Batteries
 from meshjoin.base.health.monitor import Monitor
+from meshjoin.base.health.roots import Roots
 from meshjoin.base.health.topology import Topology
 from meshjoin.base.inbox import Inbox
 from meshjoin.base.knowledge import MeshKnowledge
@@ -32,8 +33,9 @@ from meshjoin.base.results.windows import Windows
 from meshjoin.base.results.workers import AtOnce, OnThreads, Workers
 from meshjoin.base.retention import Retention
 from meshjoin.base.round import Phase, Round
-from meshjoin.deployment import Deployment
+from meshjoin.deployment import BASE, Deployment
 from meshjoin.gateway.interface import Arrival, Connect
+from meshjoin.gateway.several import Gateways
 from meshjoin.net.timing import Timing, next_multiple
 from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.workload import Workload
@@ -98,7 +100,9 @@ class Base:
         self._connect = lambda *_: radio
         round_, controller, monitor = Round(timing, size), self.controller, self.monitor
         self.repair = repair = Repair(workload, round_, controller, monitor, self.batteries, radio, now_ms)
-        knowledge = MeshKnowledge(round_, controller, monitor, self.batteries, repair)
+        gateways = radio if isinstance(radio, Gateways) else Gateways({BASE: radio}, now_ms)
+        self.roots = Roots(deployment, gateways, monitor, repair.roll_call)
+        knowledge = MeshKnowledge(round_, controller, monitor, self.batteries, repair, self.roots)
         explainer = InAnotherProcess(deployment) if durable else InThisProcess(workload)
         has_survey = bool(store.state("hellos") and store.state("parents"))
         self.desk = Desk(workload, self.catalog, Strategy(strategy), knowledge, explainer, has_survey)
@@ -202,6 +206,7 @@ class Base:
         if self.step_at_ms <= now_ms:
             if not (is_free := self.orders.retry(now_ms)) or now_ms - self.step_at_ms > FROZEN_MS:
                 self.windows.back_ms = now_ms
+            self.roots.follow(now_ms)
             if is_free:
                 self.alarms.set_given_rules(now_ms)
             step_ms = BUSY_STEP_MS if is_free and self._cycle.step(now_ms) else IDLE_STEP_MS

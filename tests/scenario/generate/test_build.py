@@ -132,7 +132,7 @@ def test_a_misleading_history_is_wet_where_a_typical_one_is_dry():
 
 def test_a_dozen_faults_cover_every_kind_and_the_base():
     faults = small(faults=12).faults
-    assert {fault.kind for fault in faults} == set(FAULT_KINDS)
+    assert {fault.kind for fault in faults} == set(FAULT_KINDS) - {"backhaul"}  # it has no gateway
     assert any(fault.nodes == (0,) for fault in faults)
 
 
