@@ -69,6 +69,12 @@ class Monitor:
         """A mask: no neighbour has given it up since it was last heard. It may be silent only for a queue."""
         return self._missed_ms <= self.detector.heard_ms
 
+    @property
+    def is_probe_conclusive(self) -> np.ndarray:
+        """A mask. It is not over a link that only the map suggests. Nor is it with several roots: both sides
+        of a partition can then be reached, and the probe may have come from the other."""
+        return self.topology.is_known & (len(self.topology.roots) == 1)
+
     def set_roots(self, now_ms: int, roots: list[int]) -> None:
         """A gateway that has ceased to be one is a suspect, until it is heard as a relay."""
         detector, before = self.detector, self.topology.roots

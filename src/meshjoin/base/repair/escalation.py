@@ -54,7 +54,7 @@ class Escalation:
         over links that the map suggests, is given up only once it has ignored a flood as well."""
         detector = self.monitor.detector
         has_ignored = self.flooded.ignored(now_ms, detector.heard_ms) > 0
-        was_probed = (detector.state >= DOWN) & self.monitor.topology.is_known
+        was_probed = (detector.state >= DOWN) & self.monitor.is_probe_conclusive
         return self.monitor.reach.cut_off & (was_probed | has_ignored)
 
     def lost_district(self, needs: Needs) -> set[int]:
