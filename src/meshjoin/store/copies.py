@@ -2,6 +2,7 @@
 
 A transaction runs on the store, and its statements are noted. They go to the log as one entry, and only then
 does the store commit. So the log is never behind, and what has been confirmed is in both.
+Where several bases share a log, the entry goes there before either.
 
 A copy is lost when its `Watch` says so, or when reading it finds damage. It is rebuilt there and then, by
 whichever thread noticed, and the statement or the read is done again. Its caller notices only the pause.
@@ -12,14 +13,14 @@ import sqlite3
 import threading
 import weakref
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import closing, contextmanager, suppress
+from contextlib import AbstractContextManager, closing, contextmanager, suppress
 from itertools import islice
 from pathlib import Path
 from shutil import disk_usage
 from typing import TypeVar
 
 from meshjoin.store import paths
-from meshjoin.store.entries import Entry, Position, Statement, pack, position_of, put_position
+from meshjoin.store.entries import Entry, Position, SharedEntry, SharedLog, Statement, total_of, unpack, version_of, pack, position_of, put_position
 from meshjoin.store.errors import DamagedStore, StoreError, UncertainCommit
 from meshjoin.store.file import (
     connect_to_read,
@@ -49,6 +50,7 @@ AFTER_THE_LAST_FRAME = (
 logger = logging.getLogger(__name__)
 T = TypeVar("T")
 _open: "weakref.WeakValueDictionary[Path, Copies]" = weakref.WeakValueDictionary()
+_shared: dict[Path, SharedLog] = {}
 
 
 class Copies:
@@ -87,6 +89,17 @@ class Copies:
         """If this process writes that store."""
         copies = _open.get(path.absolute())
         return None if copies is None or copies._closed.is_set() else copies
+
+    @staticmethod
+    def share(path: Path, log: SharedLog | None) -> None:
+        """From now on, whoever opens that store in this process commits to that log first."""
+        _shared.pop(path.absolute(), None)
+        if log:
+            _shared[path.absolute()] = log
+
+    @property
+    def shared(self) -> SharedLog | None:
+        return _shared.get(self._store.path.absolute()) if _shared else None
 
     @property
     def db(self) -> sqlite3.Connection:
@@ -174,9 +187,23 @@ class Copies:
 
     # Writing
 
-    @contextmanager
-    def transaction(self, now_ms: int) -> Iterator[None]:
+    def transaction(self, now_ms: int) -> AbstractContextManager[None]:
         """Commits to both copies, or raises StoreError and changes neither."""
+        return self._transaction(lambda: self._commit(now_ms))
+
+    def follow(self, shared: SharedEntry) -> None:
+        """Commits what another base has. Raises DamagedStore if that gives other rows than it did there."""
+        with damage_explained(self._store.path), self._transaction(lambda: self._keep(shared.entry)):
+            self._require_room(shared.entry)
+            with suppress(sqlite3.IntegrityError):  # which the total then shows
+                for statement in unpack(shared.entry.data):
+                    self.write(*statement)
+            if total_of(self.db) != shared.total:
+                raise sqlite3.DatabaseError("its rows are not those of the active base")
+        self._opened_at = self.position
+
+    @contextmanager
+    def _transaction(self, commit: Callable[[], None]) -> Iterator[None]:
         with self._lock:
             try:
                 with disk_errors_explained("written"):
@@ -186,7 +213,7 @@ class Copies:
                         self._statements = []
                         self._again_once_mended(self._begin)
                         yield
-                        self._commit(now_ms)
+                        commit()
             except StoreError as error:
                 self.failure = str(error)
                 raise
@@ -249,8 +276,22 @@ class Copies:
         if self.position == self._opened_at:
             self._again_once_mended(self._begin_life)
         entry = Entry.after(self.position, now_ms, pack(self._statements))
+        self._require_room(entry)
+        if shared := self.shared:
+            shared.append(SharedEntry(entry, version_of(self.db), total_of(self.db)))
+        try:
+            self._keep(entry)
+        except Exception as error:
+            if not shared:
+                raise
+            shared.abandon(reason := f"the base's store cannot be written: {error}")
+            raise UncertainCommit(reason) from error
+
+    def _require_room(self, entry: Entry) -> None:
         if self._durable and disk_usage(self._store.path.parent).free < SPARE_BYTES + 3 * len(entry.data):
             raise StoreError("the base's store cannot be written: its disk is full")
+
+    def _keep(self, entry: Entry) -> None:
         try:
             self._append(entry)
             self._apply(entry)

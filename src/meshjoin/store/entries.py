@@ -9,7 +9,7 @@ import sqlite3
 import zlib
 from collections.abc import Iterator, Sequence
 from hashlib import blake2b
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, Protocol
 
 from meshjoin.store.file import count_commit, require_whole
 from meshjoin.store.migrations import FIRST_WITH_CHECKSUMS
@@ -41,6 +41,28 @@ class Entry(NamedTuple):
     def follows(self, last: Position) -> bool:
         is_well_formed = isinstance(self.position.at_ms, int) and isinstance(self.data, bytes)
         return is_well_formed and self == Entry.after(last, self.position.at_ms, self.data)
+
+
+class SharedEntry(NamedTuple):
+    """With what another base needs to be sure that its replay has done the same."""
+
+    entry: Entry
+    version: int  # of the store
+    total: int  # of the store's checksums, after the entry's statements
+
+
+class SharedLog(Protocol):
+    """One that several bases follow. What it has taken cannot be retracted."""
+
+    def append(self, shared: SharedEntry) -> None:
+        """Returns once it is durable. After UncertainCommit, it takes no more."""
+
+    def abandon(self, reason: str) -> None:
+        """The store lacks what the log has taken, so the base must not go on."""
+
+
+def total_of(db: sqlite3.Connection) -> int:
+    return db.execute("SELECT sum(total) FROM checksums").fetchone()[0]
 
 
 def pack(statements: Sequence[Statement]) -> bytes:

@@ -95,7 +95,7 @@ class Store:
         self._path, self._now_ms = path, now_ms
         self._unsaved_notices: list[Notice] = []
         self._unsaved_leg = leg
-        if now_ms > (written_ms := self.written_ms):
+        if now_ms > (written_ms := self.written_ms) and not self._copies.shared:  # which proves it whole
             self.note_lost(_start_notice(now_ms, written_ms or None, time_of))
 
     def close(self) -> None:

@@ -1,0 +1,192 @@
+"""A standby: it replays the shared log into its own store, until the active base falls silent.
+
+| its store is                                          | so it                        |
+|-------------------------------------------------------|------------------------------|
+| at the head                                           | may take over                |
+| behind, and the log has the rest                      | replays that                 |
+| missing, damaged, or behind what the log can replay   | copies another base's        |
+| ahead of the log, or on another history               | refuses to serve             |
+
+It never discards a commit that the others lack: it may be etcd that has lost it.
+"""
+
+import logging
+import sqlite3
+import threading
+import time
+from collections.abc import Callable
+from contextlib import closing, suppress
+from pathlib import Path
+from typing import NoReturn
+
+from meshjoin import disk
+from meshjoin.standby.etcd import Etcd, NoAnswer
+from meshjoin.standby.log import EtcdLog, Head, Holding, Sight
+from meshjoin.standby.roster import Roster
+from meshjoin.standby.term import LEASE_S, Term, uptime_s
+from meshjoin.standby.transfer import Sender, fetch
+from meshjoin.store import migrations, paths
+from meshjoin.store.copies import Copies
+from meshjoin.store.entries import SharedEntry
+from meshjoin.store.errors import DamagedStore, NotActive, StoreError, UnreadableStore
+from meshjoin.store.file import connect
+from meshjoin.store.lineage import Lineage
+
+LOOK_EVERY_S, ANNOUNCE_EVERY_S = 0.1, 1.0
+
+logger = logging.getLogger(__name__)
+
+
+class Follower:
+    """While it exists, this process can commit to that store only in a term."""
+
+    def __init__(self, roster: Roster, store_path: Path, key: bytes) -> None:
+        self.log = EtcdLog(Etcd(roster))
+        self.term: Term | None = None
+        self._roster, self._path, self._key = roster, store_path, key
+        self._sender = Sender(roster, store_path)
+        self._copying_after: int | None = None
+        self._beat, self._said = (0, 0.0), ""
+        self._has_caught_up = self._is_stopping = False
+        Copies.share(store_path, self)
+        threading.Thread(target=self._keep_announcing, name="announcer", daemon=True).start()
+
+    def append(self, shared: SharedEntry) -> None:
+        if not self.term:
+            raise NotActive("this base is a standby")
+        self.term.append(shared)
+
+    def abandon(self, reason: str) -> None:
+        if self.term:
+            self.term.abandon(reason)
+
+    def stop(self) -> None:
+        """Ends any wait for a quorum. Safe in a signal handler."""
+        self._is_stopping = True
+        self.abandon("this base is stopping")
+
+    def close(self) -> None:
+        self.stop()
+        if self.term:
+            self.term.resign()
+        self._sender.close()
+        if copies := Copies.of(self._path):
+            copies.close()
+        Copies.share(self._path, None)
+
+    def catch_up(self) -> Sight | None:
+        """One try. Returns a sight at whose head the store now is. Raises UnreadableStore."""
+        try:
+            sight = self.log.look(is_sure=not self._has_caught_up)
+            if sight.beat != self._beat[0]:
+                self._beat = sight.beat, uptime_s()
+            if self._reach(sight):
+                self._has_caught_up, self._copying_after = True, None
+                self._say(f"This base is a standby, and {sight.active.name or 'none'} was last active")
+                return sight
+        except NoAnswer as error:
+            if uptime_s() - self._beat[1] > LEASE_S:
+                self._say("This base cannot reach a quorum of etcd", error)
+        except (StoreError, OSError, sqlite3.Error) as error:
+            self._say("This base cannot catch up", error)
+            time.sleep(ANNOUNCE_EVERY_S)
+        return None
+
+    def take_over(self, sight: Sight) -> Term | None:
+        """If the active base has resigned, or has let its lease run out. Raises Deposed if it is stopped."""
+        if sight.active.name and uptime_s() - self._beat[1] < LEASE_S:
+            return None
+        self.term = term = Term(self._roster, self.log)
+        has_room = disk.if_there_is_room(lambda: disk.require_room(self._path.parent))
+        if self._is_stopping or not (has_room and term.begin(sight)):
+            self.term = None
+        return self.term
+
+    def _reach(self, sight: Sight) -> bool:
+        if sight.head.version > migrations.SCHEMA_VERSION:
+            raise UnreadableStore("another base runs a newer release of meshjoin: upgrade this one")
+        try:
+            copies = Copies.of(self._path)
+            if not (copies or paths.are_both_lost(self._path)):
+                copies = Copies(self._path, self._key, durable=True)
+            if copies and self._replay(copies, sight.head):
+                return copies.position == sight.head.position
+        except DamagedStore as error:
+            self._say("This base's store is set aside", error)
+            self._put_away(paths.set_aside)
+        self._copy_from_another(sight)
+        return False
+
+    def _replay(self, copies: Copies, head: Head) -> bool:
+        """Returns whether the log was enough."""
+        if copies.position.number >= head.number:
+            if copies.position != head.position:
+                head = self.log.look(is_sure=True).head
+                if copies.position.number >= head.number and copies.position != head.position:
+                    self._refuse()
+            return True
+        for shared in self.log.read(copies.position.number, head.number):
+            if not shared.entry.follows(copies.position):
+                self._refuse()
+            if self._is_stopping or shared.version != migrations.SCHEMA_VERSION:
+                return self._is_stopping
+            copies.follow(shared)
+        return copies.position == head.position
+
+    def _copy_from_another(self, sight: Sight) -> None:
+        """A standby is asked before the active base, which has more to do."""
+        sources = {
+            name: each.number
+            for name, each in self.log.holdings()[0].items()
+            if name != self._roster.name and each.version == migrations.SCHEMA_VERSION and not each.is_copying
+        }
+        if not sources:
+            raise StoreError("it needs a copy of the store, and no other base of this release has one")
+        name = max(sources, key=lambda name: (name != sight.active.name, sources[name]))
+        self._say(f"This base is copying the store of {name}")
+        self._copying_after = sources[name]
+        self._announce()
+        draft = Path(f"{self._path}.fetched")
+        try:
+            fetch(self._roster, self._roster.machine(name), draft)
+            if copies := Copies.of(self._path):
+                with closing(connect(draft)) as db:
+                    own, other = copies.read_here(lambda: Lineage.of(copies.db)), Lineage.of(db)
+                if other.leads_to(own):
+                    raise StoreError(f"the store of {name} is no further on")
+                if not own.leads_to(other):
+                    self._refuse()
+            self._put_away(paths.remove)
+            draft.replace(self._path)
+        finally:
+            paths.remove(draft)
+
+    def _put_away(self, how: Callable[[Path], None]) -> None:
+        if copies := Copies.of(self._path):
+            copies.close()
+        for path in paths.log_of(self._path), self._path:
+            how(path)
+            disk.sync(path.parent)
+
+    def _refuse(self) -> NoReturn:
+        raise UnreadableStore(
+            f"{self._path} holds commits that the other bases' log lacks, so this base will not serve. If they "
+            "are not wanted, move base.sqlite* and base.commits* away. Otherwise see docs/standby.md"
+        )
+
+    def _keep_announcing(self) -> None:
+        while not self._is_stopping:
+            with suppress(NoAnswer):
+                self._announce()
+            time.sleep(ANNOUNCE_EVERY_S)
+
+    def _announce(self) -> None:
+        if (after := self._copying_after) is not None:
+            self.log.announce(self._roster.name, Holding(after, migrations.SCHEMA_VERSION, is_copying=True))
+        elif self._has_caught_up and (copies := Copies.of(self._path)):
+            self.log.announce(self._roster.name, Holding(copies.position.number, migrations.SCHEMA_VERSION))
+
+    def _say(self, text: str, cause: Exception | None = None) -> None:
+        if text != self._said:
+            self._said = text
+            logger.log(logging.WARNING if cause else logging.INFO, "%s.", f"{text}: {cause}" if cause else text)

@@ -1,0 +1,140 @@
+"""The commit log as it lies in etcd, and how any base reads it. Only a `Term` writes it.
+
+| key              | holds                                                                  |
+|------------------|------------------------------------------------------------------------|
+| head             | the last entry's position, and the version of the store that goes on   |
+| active           | who may append. It is put again as a heartbeat                         |
+| log/N            | entry N, or the first part of it                                       |
+| parts/N/DIGEST/I | its other parts, which are put before it                               |
+| holds/NAME       | how far that base's disk has come                                      |
+| beliefs/...      | see `Term.leave_beliefs`                                               |
+
+etcd does not check what it reads from its disk, so every value here has a checksum.
+"""
+
+import zlib
+from collections.abc import Iterator
+from typing import Any, NamedTuple
+
+import msgpack
+
+from meshjoin.standby.etcd import Etcd, NoAnswer, Outcome, delete, get, is_unchanged, put
+from meshjoin.store.entries import Entry, Position, SharedEntry
+from meshjoin.store.errors import UnreadableStore
+
+HEAD, ACTIVE, HOLDS, BELIEFS, LAST = "head", "active", "holds/", "beliefs/", "~"
+PART_BYTES = 256 << 10  # etcd takes 1.5 MiB, but a large request holds up the heartbeats behind it
+READ_AT_ONCE = 16  # entries
+RECENT_REVISIONS = 40  # about ten seconds. A base that has been silent for longer may have lost its disk
+
+
+class Head(NamedTuple):
+    at_ms: int
+    number: int
+    digest: str
+    version: int
+
+    @property
+    def position(self) -> Position:
+        return Position(self.at_ms, self.number, self.digest)
+
+
+class Active(NamedTuple):
+    name: str  # empty once it has resigned
+    token: str  # drawn for each term
+
+
+class Holding(NamedTuple):
+    number: int
+    version: int
+    is_copying: bool = False  # it holds nothing yet, and will need what follows that number
+
+
+class Sight(NamedTuple):
+    head: Head
+    active: Active
+    beat: int  # another with each heartbeat
+
+
+class EtcdLog:
+    """Each method may raise NoAnswer."""
+
+    def __init__(self, etcd: Etcd) -> None:
+        self.etcd = etcd
+
+    def found(self, head: Head) -> None:
+        steps = [put(HEAD, packed(head)), put(ACTIVE, packed(Active("", "")))]
+        self.etcd.transact([is_unchanged(HEAD, 0)], steps)
+
+    def look(self, is_sure: bool = False) -> Sight:
+        """A member that was frozen may answer a mere read from the past, but never one with a write in it."""
+        found = self.etcd.transact([], [get(HEAD), get(ACTIVE), *[delete(LAST)] * is_sure]).values
+        if HEAD not in found or ACTIVE not in found:
+            raise UnreadableStore("etcd holds no commit log: see docs/standby.md, on the loss of two machines")
+        head, active = self.unpacked(found[HEAD].data), self.unpacked(found[ACTIVE].data)
+        return Sight(Head(*head), Active(*active), found[ACTIVE].revision)
+
+    def read(self, after: int, until: int) -> Iterator[SharedEntry]:
+        """It ends early if the next has been trimmed away."""
+        for first in range(after + 1, until + 1, READ_AT_ONCE):
+            numbers = range(first, min(first + READ_AT_ONCE, until + 1))
+            found = self.etcd.transact([], [get(entry_key(first), entry_key(numbers.stop))]).values
+            for number in numbers:
+                if entry_key(number) not in found:
+                    return
+                position, version, total, others, data = self.unpacked(found[entry_key(number)].data)
+                keys = [part_key(Position(*position), index) for index in range(others)]
+                if (rest := self._joined(keys)) is None:
+                    return
+                yield SharedEntry(Entry(Position(*position), zlib.decompress(data + rest)), version, total)
+
+    def beliefs(self) -> bytes | None:
+        found = self.etcd.transact([], [get(BELIEFS)]).values
+        return self._joined(self.unpacked(found[BELIEFS].data)) if found else None
+
+    def announce(self, name: str, holding: Holding) -> None:
+        self.etcd.transact([], [put(HOLDS + name, packed(holding))])
+
+    def holdings(self) -> tuple[dict[str, Holding], int]:
+        """Of the bases that have lately spoken, and etcd's revision."""
+        outcome: Outcome = self.etcd.transact([], [get(HOLDS, HOLDS + LAST)])
+        return {
+            key.removeprefix(HOLDS): Holding(*self.unpacked(data))
+            for key, (data, revision) in outcome.values.items()
+            if outcome.revision - revision < RECENT_REVISIONS
+        }, outcome.revision
+
+    def unpacked(self, data: bytes) -> Any:
+        if zlib.crc32(data[4:]).to_bytes(4) != data[:4]:
+            self.etcd.distrust()
+            raise NoAnswer("a member of etcd has given a damaged value")
+        return msgpack.unpackb(data[4:])
+
+    def _joined(self, keys: list[str]) -> bytes | None:
+        parts = []
+        for key in keys:
+            if not (found := self.etcd.transact([], [get(key)]).values):
+                return None
+            parts.append(self.unpacked(found[key].data))
+        return b"".join(parts)
+
+
+def packed(value: object) -> bytes:
+    data = msgpack.packb(value)
+    return zlib.crc32(data).to_bytes(4) + data
+
+
+def split(data: bytes) -> list[bytes]:
+    return [data[at : at + PART_BYTES] for at in range(0, len(data), PART_BYTES)]
+
+
+def entry_key(number: int) -> str:
+    return f"log/{number:016}"
+
+
+def parts_key(number: int) -> str:
+    return f"parts/{number:016}"
+
+
+def part_key(position: Position, index: int) -> str:
+    return f"{parts_key(position.number)}/{position.digest}/{index}"

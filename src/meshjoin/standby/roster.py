@@ -1,0 +1,89 @@
+"""bases/bases.toml: the machines that serve a deployment together, and which of them this folder is."""
+
+import json
+import ssl
+import tomllib
+from pathlib import Path
+from typing import Annotated, Literal, Self
+
+from pydantic import BaseModel, ConfigDict, Field, model_validator
+
+BASES_NAME, ROSTER_NAME, KEY_NAME, CERTIFICATE_NAME = "bases", "bases.toml", "tls.pem", "certificate.pem"
+KEPT_COMMITS = 2_000  # some hours. A base that has been away for longer copies another's store
+
+Port = Annotated[int, Field(ge=1, le=65_535)]
+
+
+class Machine(BaseModel):
+    model_config = ConfigDict(extra="forbid", frozen=True)
+
+    name: Annotated[str, Field(pattern="^[a-z]$")]
+    host: str  # by which the others reach it
+    listen: str
+    etcd_port: Port
+    peer_port: Port  # between the members of etcd
+    copy_port: Port
+    gateway_port: Port
+    api_port: Port
+    api_url: str
+    has_base: bool = True  # or else it only votes
+
+    def url(self, port: int) -> str:
+        return f"https://{self.host}:{port}"
+
+
+class Roster(BaseModel):
+    model_config = ConfigDict(extra="forbid", frozen=True)
+
+    home: Path  # the folder that holds the file
+    version: Literal[1] = 1
+    name: str
+    kept_commits: Annotated[int, Field(ge=1)] = KEPT_COMMITS
+    machines: tuple[Machine, ...]
+
+    @model_validator(mode="after")
+    def _is_listed(self) -> Self:
+        if [each.name for each in self.machines].count(self.name) != 1:
+            raise ValueError(f"exactly one of the machines must be named {self.name}")
+        return self
+
+    @classmethod
+    def of(cls, folder: Path) -> Self | None:
+        """None for a base that runs alone."""
+        if not (home := folder.absolute() / BASES_NAME).exists():
+            return None
+        try:
+            return cls.model_validate(
+                tomllib.loads((home / ROSTER_NAME).read_text("utf-8-sig")) | {"home": home}
+            )
+        except ValueError as error:
+            raise OSError(f"{home / ROSTER_NAME} is damaged: {error}") from None
+
+    @property
+    def own(self) -> Machine:
+        return self.machine(self.name)
+
+    @property
+    def others(self) -> list[Machine]:
+        return [each for each in self.machines if each.name != self.name]
+
+    @property
+    def bases(self) -> list[Machine]:
+        return [each for each in self.machines if each.has_base]
+
+    def machine(self, name: str) -> Machine:
+        return next(each for each in self.machines if each.name == name)
+
+    def tls(self, is_server: bool = False) -> ssl.SSLContext:
+        """All the machines have one key, and each end demands it of the other."""
+        purpose = ssl.Purpose.CLIENT_AUTH if is_server else ssl.Purpose.SERVER_AUTH
+        tls = ssl.create_default_context(purpose, cadata=(self.home / CERTIFICATE_NAME).read_text())
+        tls.load_cert_chain(self.home / KEY_NAME, password="")
+        tls.verify_mode = ssl.CERT_REQUIRED
+        return tls
+
+    def as_toml(self) -> str:
+        tables = [self.model_dump(exclude={"home", "machines"}), *(m.model_dump() for m in self.machines)]
+        return "\n[[machines]]\n".join(
+            "".join(f"{key} = {json.dumps(value)}\n" for key, value in table.items()) for table in tables
+        )
