@@ -29,10 +29,12 @@ from meshjoin.store.snapshot import Snapshot
 
 SCENARIO_NAME, DRAFT_NAME = "scenario", "restore.draft"
 SCENARIO_FILES = "*.toml", "*.csv", "*.sql", "readings/*", "history/*", "tables/*"
-LEFT_OUT = re.compile(r"base\.(sqlite|commits|backups).*|emulator|scenario|(users|writer)\.id|.*\.(pid|new)")
+LEFT_OUT = re.compile(
+    r"base\.(sqlite|commits|backups).*|bases|emulator|scenario|(users|writer)\.id|.*\.(pid|new)"
+)
 """The store, which is read through SQLite, and its copies; the emulated nodes of a deployment, which are not
-the base's; a run's scenario, which is taken from wherever it lies; what is of use only for a moment; and what
-would let in users who are removed after the backup."""
+the base's; what ties it to other bases; a run's scenario, which is taken from wherever it lies; what is of
+use only for a moment; and what would let in users who are removed after the backup."""
 REBUILT_FROM_THE_LOG = "frames.parquet", "saved.parquet"
 
 

@@ -24,6 +24,7 @@ from meshjoin.cli import (
     scenario,
     service,
     soak,
+    standby,
     status,
     swarm,
     table,
@@ -51,6 +52,7 @@ app.add_typer(scenario.app, name="scenario")
 app.command()(service.init)
 app.command()(service.serve)
 app.command()(service.emulate)
+app.add_typer(standby.app, name="standby")
 app.command()(run.run)
 app.command()(run.simulate)
 app.add_typer(query.app, name="query")

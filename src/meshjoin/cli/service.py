@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import logging
+import os
 import re
 import sys
 from contextlib import closing
@@ -108,7 +109,7 @@ def serve(
     from meshjoin.service.main import Service
 
     broker, deployed = broker_at(mqtt), Folder.open(folder)
-    _log_to_terminal()
+    log_to_terminal(deployed.roster.name if deployed.roster else "")
     service = Service(deployed, broker, commit_log, start_empty)
     with closing(service), stopped_by_signals(service.stop):
         access, gateways = service.access, deployed.config.gateways
@@ -123,6 +124,8 @@ def serve(
                 "The clock is emulated, so the base starts once `meshjoin emulate` has dialled.", flush=True
             )
         service.run()
+    if service.is_deposed:  # none of its threads may live on
+        os.execv(sys.executable, sys.orig_argv)
 
 
 def emulate(
@@ -148,14 +151,16 @@ def emulate(
         raise typer.BadParameter(problem, param_hint="--speed")
     certificate, port = Credentials.load(deployed.credentials_path).certificate, deployed.config.gateways.port
     wire = over_serial(serial) if serial else over_tls(host, port, certificate)
-    emulation = Emulation(read_scenario(scenario), deployed, out or base / "emulator", wire, speed)
+    others = deployed.roster.others if deployed.roster else []
+    standbys = [over_tls(each.host, each.gateway_port, certificate) for each in others if each.has_base]
+    emulation = Emulation(read_scenario(scenario), deployed, out or base / "emulator", wire, speed, *standbys)
     settings = emulation.field.settings
     first, last = (clock(ms, deployed.config.start) for ms in (settings.switched_on_ms, settings.finish_ms))
     if emulation.is_over:
         anew = "choose another --out" if deployed.config.clock == ClockKind.WALL else "make a new deployment"
         raise FileExistsError(f"{scenario} ended at {last}. To play it again, {anew}")
     print(f"Playing {scenario} from {first} until {last}. Ctrl-C stops its nodes.", flush=True)
-    _log_to_terminal()
+    log_to_terminal()
     with stopped_by_signals(emulation.stop):
         emulation.run()
     if emulation.most_behind_ms > NOTICEABLE_LAG_MS:
@@ -191,9 +196,11 @@ def _tables(columns: list[str], periods: list[str]) -> dict[str, Table]:
     return {kind: Table(kind, 1000 * period_s[kind], 1, tuple(each)) for kind, each in measured.items()}
 
 
-def _log_to_terminal() -> None:
+def log_to_terminal(machine: str = "") -> None:
     handler = logging.StreamHandler()
-    handler.setFormatter(logging.Formatter("%(asctime)s %(message)s", "%H:%M:%S"))
+    handler.setFormatter(
+        logging.Formatter(f"%(asctime)s {machine and machine + ': '}%(message)s", "%H:%M:%S")
+    )
     logger = logging.getLogger("meshjoin")
     logger.addHandler(handler)
     logger.setLevel(logging.INFO)

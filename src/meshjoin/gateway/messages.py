@@ -11,6 +11,7 @@ from typing import Any, NamedTuple
 from meshjoin.wire.bits import Malformed
 
 VERSION = 1
+STANDBY_EPOCH = 0  # a session that is welcomed with it carries only pings, until its base takes over
 
 
 class Ping(NamedTuple):

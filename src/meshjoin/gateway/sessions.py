@@ -15,6 +15,7 @@ import threading
 from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Sequence
 from contextlib import AbstractAsyncContextManager, asynccontextmanager, suppress
+from functools import partial
 from queue import SimpleQueue
 from typing import Any
 
@@ -26,7 +27,7 @@ from meshjoin.gateway.framing import COUNTS, Deframer, framed
 from meshjoin.wire.bits import Malformed
 
 PING_EVERY_S, SILENCE_S = 1.0, 5.0
-REDIAL_S = 0.5
+REDIAL_S, WATCH_EVERY_S = 0.5, 0.1
 BAUD = 115_200
 MOST_STRANGERS = 32  # connections that have yet to show a token. The oldest makes way
 MOST_WAITING = 4_096  # messages that the loop has yet to take. Then reading waits
@@ -196,7 +197,7 @@ class Wires:
                 while not (isinstance(reply := (await wire.read())[1], g.Welcome) and reply[0] == hello[1]):
                     if isinstance(reply, g.Goodbye) and reply.reason:
                         raise ConnectionRefusedError(f"the base says that {_text(reply)}")
-            await self._converse(wire, reply)
+            await (self._stand_by(wire) if reply.epoch == g.STANDBY_EPOCH else self._converse(wire, reply))
 
     async def _receive(self, visitor: Visitor, judge: Judge) -> None:
         def known(hello: g.Hello) -> g.Welcome | g.Goodbye:
@@ -225,7 +226,24 @@ class Wires:
             if isinstance(verdict, g.Goodbye):
                 self._complain(f"a gateway was turned away, as {_text(verdict)}")
                 return
-            hello = await self._converse(wire, hello)
+            if verdict.epoch == g.STANDBY_EPOCH:
+                hello = await self._stand_by(wire, partial(_has_taken_over, judge, hello))
+            else:
+                hello = await self._converse(wire, hello)
+
+    async def _stand_by(self, wire: Wire, is_over: Callable[[], bool] = lambda: False) -> g.Hello | None:
+        """A session of which neither loop hears. It keeps the wire ready for the next."""
+
+        async def watch() -> None:
+            while not is_over():
+                await asyncio.sleep(WATCH_EVERY_S)
+            session.end("its base has taken over")
+
+        session, watching = Session(wire), asyncio.create_task(watch())
+        try:
+            return await session.run(lambda _: asyncio.sleep(0))
+        finally:
+            watching.cancel()
 
     async def _converse(self, wire: Wire, greeting: g.Message) -> g.Hello | None:
         async def take(message: g.Message) -> None:
@@ -280,6 +298,10 @@ def over_serial(device: str) -> Open:
                     writing.abort()
 
     return open_wire
+
+
+def _has_taken_over(judge: Judge, hello: g.Hello) -> bool:
+    return judge(hello) != g.Welcome(hello.session, g.STANDBY_EPOCH)
 
 
 def _text(goodbye: g.Goodbye) -> str:

@@ -4,12 +4,14 @@ import json
 import tomllib
 from pathlib import Path
 from typing import Annotated, Literal, Self
+from urllib.parse import urlsplit
 
 from pydantic import AwareDatetime, BaseModel, ConfigDict, Field, ValidationError, model_validator
 
 from meshjoin.scenario.model import ScenarioError
 from meshjoin.scenario.rows import read_text
 from meshjoin.serve.access import LOOPBACK
+from meshjoin.standby.roster import BASES_NAME, KEY_NAME, Roster
 
 API_PORT, GATEWAY_PORT, HTTPS_PORT = 8470, 8471, 8443
 
@@ -62,6 +64,17 @@ class Config(_Section):
             first = error.errors()[0]
             where = "".join(f"{key}: " for key in [".".join(map(str, first["loc"]))] if key)
             raise ScenarioError.at(path, None, where + first["msg"].lower()) from None
+
+    def on(self, roster: Roster) -> Self:
+        """For one of several bases, which listens where the others expect it."""
+        own, url, https = roster.own, urlsplit(roster.own.api_url), self.https
+        gateways = Gateways(host=own.listen, port=own.gateway_port, serial=self.gateways.serial)
+        if url.scheme == "https" and url.port:
+            both = f"{BASES_NAME}/{KEY_NAME}"
+            https = https or Https(certificate=both, key=both, host=own.listen, port=url.port)
+        elif own != roster.machines[0]:  # on whose machine it runs
+            https, gateways = None, Gateways(host=own.listen, port=own.gateway_port)
+        return self.model_copy(update={"api": Api(port=own.api_port), "https": https, "gateways": gateways})
 
     def as_toml(self) -> str:
         return f"""\

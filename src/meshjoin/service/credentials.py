@@ -2,6 +2,7 @@
 
 import secrets
 import ssl
+from collections.abc import Sequence
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import Annotated, Self
@@ -43,13 +44,15 @@ class Credentials(BaseModel):
         return secrets.compare_digest(token, self.token.encode()) and node == self.node
 
 
-def make_certificate(path: Path) -> str:
+def make_certificate(path: Path, hosts: Sequence[x509.GeneralName] = ()) -> str:
     """Writes a new key, with its self-signed certificate. Returns the certificate."""
     key = ec.generate_private_key(ec.SECP256R1())
     name = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, "meshjoin base")])
     builder = x509.CertificateBuilder(
         name, name, key.public_key(), x509.random_serial_number(), VALID_FROM, VALID_UNTIL
     )
+    if hosts:
+        builder = builder.add_extension(x509.SubjectAlternativeName(hosts), critical=False)
     pem = serialization.Encoding.PEM
     certificate = builder.sign(key, hashes.SHA256()).public_bytes(pem)
     secret = key.private_bytes(pem, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())

@@ -23,6 +23,7 @@ from meshjoin.serve.access import LOOPBACK, Access
 from meshjoin.service.config import Config
 from meshjoin.service.credentials import Credentials, make_certificate
 from meshjoin.service.systemd import unit_for
+from meshjoin.standby.roster import Roster
 from meshjoin.store.paths import are_both_lost
 from meshjoin.store.store import Store
 
@@ -34,7 +35,8 @@ _MARKS = "deployment"
 
 class Folder:
     def __init__(self, path: Path, config: Config) -> None:
-        self.path, self.config = path, config
+        self.path, self.roster = path, Roster.of(path)
+        self.config = config.on(self.roster) if self.roster else config
         self.store_path, self.tls_path = path / STORE_NAME, path / "gateways" / "tls.pem"
         self.credentials_path = path / "gateways" / f"{BASE}.json"
         self._described = described = read_as_kept(path / "deployment", path)

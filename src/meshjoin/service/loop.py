@@ -53,9 +53,13 @@ class Loop:
         self.is_stopping = self._is_closed = False
         self._folder, self._credentials = folder, Credentials.load(folder.credentials_path)
         self._is_emulated = folder.config.clock == "emulated"
-        start_unix_ms = self.deployment.settings.start_unix_ms or 0
         self._session: Session | None = None
         self._told_ms = self._ahead_ms = 0
+        self._open()
+
+    def _open(self) -> None:
+        """Takes an epoch, and sets the clock."""
+        folder, start_unix_ms = self._folder, self.deployment.settings.start_unix_ms or 0
         with closing(folder.open_store()) as store:
             self._written_ms = store.written_ms
             # From the calendar, so that it rises even if the store is an old copy.
@@ -77,10 +81,8 @@ class Loop:
 
     def judge(self, hello: g.Hello) -> g.Welcome | g.Goodbye:
         """On the wires' thread."""
-        if hello.version != g.VERSION:
-            return g.Goodbye(b"it speaks version %d, and the base %d" % (hello.version, g.VERSION))
-        if not self._credentials.admit(hello.node, hello.token):
-            return g.Goodbye(b"its token is wrong")
+        if goodbye := self._turn_away(hello):
+            return goodbye
         if hello.epoch > self._epoch:
             return g.Goodbye(b"it has obeyed a base that started later")
         if self._is_emulated and hello.at_ms < max(self.now_ms, self._written_ms) - CLOCK_SKEW_MS:
@@ -149,6 +151,13 @@ class Loop:
             if isinstance(call := self.inbox.get(), _Call):
                 call.outcome.set_exception(Stopping())
         self._base.close()
+
+    def _turn_away(self, hello: g.Hello) -> g.Goodbye | None:
+        if hello.version != g.VERSION:
+            return g.Goodbye(b"it speaks version %d, and the base %d" % (hello.version, g.VERSION))
+        if not self._credentials.admit(hello.node, hello.token):
+            return g.Goodbye(b"its token is wrong")
+        return None
 
     def _take(self, item: Any) -> None:
         self.now_ms = self._clock.now_ms()

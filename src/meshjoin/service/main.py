@@ -22,7 +22,9 @@ from meshjoin.serve.users import AccessWithUsers
 from meshjoin.service.credentials import server_tls
 from meshjoin.service.folder import UNIT_NAME, Folder
 from meshjoin.service.loop import Loop
+from meshjoin.service.standby import StandbyLoop
 from meshjoin.service.systemd import Watchdog, require_mounts
+from meshjoin.standby.term import Deposed
 from meshjoin.store.paths import share_a_disk
 from meshjoin.store.recovery import place_log
 
@@ -42,9 +44,15 @@ class Service:
         start_empty: bool = False,
     ) -> None:
         self._folder, self._broker = folder, broker
+        self.is_deposed = False
+        """Another base has taken over, so this process must begin again."""
         config = folder.config
         with ExitStack() as held:
             held.enter_context(closing(FolderLock(folder.path)))
+            if start_empty and folder.roster:
+                raise OSError(
+                    "one of several bases copies another's store by itself: leave out --start-empty"
+                )
             if start_empty and not (commit_log and commit_log.exists()):  # which would be a copy
                 folder.open_store(may_create=True).close()
             if commit_log:
@@ -56,8 +64,14 @@ class Service:
                 tls = partial(server_tls, folder.path / https.certificate, folder.path / https.key)
                 tls()
                 self._https = Https(held.enter_context(_listen(https.host, https.port)), tls)
-            self._tls, self._loop = server_tls(folder.tls_path), Loop(folder)
-            self.access = Access.load(folder.path).resumed(LOOPBACK, config.api.port)
+            self._tls, access = server_tls(folder.tls_path), Access.load(folder.path)
+            self._loop: Loop
+            if roster := folder.roster:
+                self._loop = standby = StandbyLoop(folder, roster)
+                held.callback(standby.follower.close)
+            else:
+                self._loop = Loop(folder)
+            self.access = access.resumed(LOOPBACK, config.api.port)
             self.access.save(folder.path)
             self.close: Callable[[], None] = held.pop_all().close
 
@@ -77,6 +91,9 @@ class Service:
                 return
             try:
                 self._serve()
+            except Deposed as error:
+                log.warning("This base is no longer the active one: %s.", error)
+                self.is_deposed = not loop.is_stopping
             finally:
                 loop.close()
                 for child in multiprocessing.active_children():  # nobody waits for its plan any more

@@ -14,29 +14,37 @@ from meshjoin import disk
 
 WATCHDOG_S = 120  # several times the longest round that has been seen, at 400 queries
 FEED_EVERY_S = 1.0
+ETCD_UNIT_NAME = "meshjoin-etcd.service"
 
 
 def unit_for(folder: Path, name: str, commit_log: Path | None = None) -> str:
     """For this user and this interpreter. Only the base is signalled: it ends its own processes.
 
     A start has no limit, since it may have to rebuild a season's store."""
-    words = [sys.executable, "-P", "-m", "meshjoin.cli.main", "serve", folder.resolve()]
+    watched = f"Type=notify\nTimeoutStartSec=infinity\nWatchdogSec={WATCHDOG_S}"
+    return _unit(f"base for {_quoted(name)}", ["serve"], watched, folder, commit_log)
+
+
+def etcd_unit_for(folder: Path) -> str:
+    return _unit("member of etcd", ["standby", "etcd"], "Type=exec", folder, None)
+
+
+def _unit(what: str, command: list[str], kind: str, folder: Path, commit_log: Path | None) -> str:
+    words = [sys.executable, "-P", "-m", "meshjoin.cli.main", *command, folder.resolve()]
     return f"""\
 [Unit]
-Description=meshjoin base for {_quoted(name)}
+Description=meshjoin {what}
 Wants=network-online.target time-sync.target
 After=network-online.target time-sync.target
 {_mounts(folder, commit_log)}
 StartLimitIntervalSec=0
 
 [Service]
-Type=notify
+{kind}
 User={getpass.getuser()}
 ExecStart={" ".join(map(_quoted, words)).replace("$", "$$")}
 Restart=always
 RestartSec=1
-TimeoutStartSec=infinity
-WatchdogSec={WATCHDOG_S}
 KillMode=mixed
 UMask=0077
 NoNewPrivileges=yes

@@ -24,24 +24,26 @@ PATIENCE_S, RETRY_EVERY_S = 3.0, 0.01
 
 
 class Barrier:
-    def __init__(self, roster: Roster, store_path: Path) -> None:
+    def __init__(self, roster: Roster, store_path: Path, certificate: Path | None = None) -> None:
+        """The other bases' APIs may show that certificate, as this one's does."""
+        self._certificate = certificate
         self.urls = [each.api_url for each in roster.bases]
         self._roster, self._path, self._log = roster, store_path, EtcdLog(Etcd(roster))
         self._lock = threading.Lock()
         self._asked_s, self._active, self._reached = 0.0, "", -1
 
     def __reduce__(self) -> tuple[object, ...]:
-        return Barrier, (self._roster, self._path)
+        return Barrier, (self._roster, self._path, self._certificate)
 
     def tls(self) -> ssl.SSLContext:
         """For the other bases' APIs."""
         tls = ssl.create_default_context()
-        tls.load_verify_locations(self._roster.home / CERTIFICATE_NAME)
+        tls.load_verify_locations(self._certificate or self._roster.home / CERTIFICATE_NAME)
         return tls
 
     def catch_up(self) -> str | None:
-        """Returns once the store holds all that was confirmed before the call: None if this base is the active
-        one, or else that one's URL, which is empty if there is none. Raises NotActive.
+        """Returns once the store holds all that was confirmed before the call: None if this base is the
+        active one, or else that one's URL, which is empty if there is none. Raises NotActive.
 
         Those who wait together share one question to etcd."""
         called_s = uptime_s()

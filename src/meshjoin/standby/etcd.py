@@ -61,9 +61,13 @@ class Etcd:
         self, conditions: Sequence[Json], then: Sequence[Json], otherwise: Sequence[Json] = ()
     ) -> Outcome:
         sent_bytes = sum(len(step.get("request_put", {}).get("value", "")) for step in then)
-        answer = self.call("kv/txn", {"compare": conditions, "success": then, "failure": otherwise}, sent_bytes)
+        answer = self.call(
+            "kv/txn", {"compare": conditions, "success": then, "failure": otherwise}, sent_bytes
+        )
         values = {
-            b64decode(each["key"]).decode(): Value(b64decode(each.get("value", "")), int(each["mod_revision"]))
+            b64decode(each["key"]).decode(): Value(
+                b64decode(each.get("value", "")), int(each["mod_revision"])
+            )
             for response in answer.get("responses", ())
             for each in response.get("response_range", {}).get("kvs", ())
         }

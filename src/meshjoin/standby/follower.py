@@ -33,6 +33,7 @@ from meshjoin.store.file import connect
 from meshjoin.store.lineage import Lineage
 
 LOOK_EVERY_S, ANNOUNCE_EVERY_S = 0.1, 1.0
+WINDING_UP_S = 6.0
 
 logger = logging.getLogger(__name__)
 
@@ -51,6 +52,11 @@ class Follower:
         Copies.share(store_path, self)
         threading.Thread(target=self._keep_announcing, name="announcer", daemon=True).start()
 
+    @property
+    def failure(self) -> str | None:
+        """Of the latest commit."""
+        return copies.failure if (copies := Copies.of(self._path)) else None
+
     def append(self, shared: SharedEntry) -> None:
         if not self.term:
             raise NotActive("this base is a standby")
@@ -63,7 +69,8 @@ class Follower:
     def stop(self) -> None:
         """Ends any wait for a quorum. Safe in a signal handler."""
         self._is_stopping = True
-        self.abandon("this base is stopping")
+        if self.term:
+            self.term.give_up_s = uptime_s() + WINDING_UP_S
 
     def close(self) -> None:
         self.stop()
@@ -170,8 +177,8 @@ class Follower:
 
     def _refuse(self) -> NoReturn:
         raise UnreadableStore(
-            f"{self._path} holds commits that the other bases' log lacks, so this base will not serve. If they "
-            "are not wanted, move base.sqlite* and base.commits* away. Otherwise see docs/standby.md"
+            f"{self._path} holds commits that the other bases' log lacks, so this base will not serve. "
+            "If they are not wanted, move base.sqlite* and base.commits* away. Otherwise see docs/standby.md"
         )
 
     def _keep_announcing(self) -> None:
@@ -189,4 +196,6 @@ class Follower:
     def _say(self, text: str, cause: Exception | None = None) -> None:
         if text != self._said:
             self._said = text
-            logger.log(logging.WARNING if cause else logging.INFO, "%s.", f"{text}: {cause}" if cause else text)
+            logger.log(
+                logging.WARNING if cause else logging.INFO, "%s.", f"{text}: {cause}" if cause else text
+            )

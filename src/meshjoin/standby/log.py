@@ -70,7 +70,9 @@ class EtcdLog:
         """A member that was frozen may answer a mere read from the past, but never one with a write in it."""
         found = self.etcd.transact([], [get(HEAD), get(ACTIVE), *[delete(LAST)] * is_sure]).values
         if HEAD not in found or ACTIVE not in found:
-            raise UnreadableStore("etcd holds no commit log: see docs/standby.md, on the loss of two machines")
+            raise UnreadableStore(
+                "etcd holds no commit log: see docs/standby.md, on the loss of two machines"
+            )
         head, active = self.unpacked(found[HEAD].data), self.unpacked(found[ACTIVE].data)
         return Sight(Head(*head), Active(*active), found[ACTIVE].revision)
 

@@ -131,7 +131,9 @@ class Member:
             **{f"peer-{name}": value for name, value in tls.items()},
         }
         environment = {name: value for name, value in os.environ.items() if "proxy" not in name.lower()}
-        return subprocess.Popen(["etcd", *(f"--{k}={value}" for k, value in options.items())], env=environment)
+        return subprocess.Popen(
+            ["etcd", *(f"--{k}={value}" for k, value in options.items())], env=environment
+        )
 
 
 def end(process: subprocess.Popen[bytes], patience_s: float = WINDING_UP_S) -> None:

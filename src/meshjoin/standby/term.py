@@ -8,7 +8,7 @@ base knows that it is the only one, and only then does it give orders.
 An outcome that is unknown is never guessed. The same bytes are sent until etcd answers.
 """
 
-import logging
+import math
 import secrets
 import threading
 import time
@@ -24,12 +24,12 @@ from meshjoin.store import migrations
 from meshjoin.store.entries import SharedEntry
 from meshjoin.store.errors import UncertainCommit
 
-LEASE_S = 4.0  # longer than etcd takes to choose a leader, so that the loss of a standby's machine moves nothing
+LEASE_S = (
+    4.0  # longer than etcd takes to choose a leader, so that the loss of a standby's machine moves nothing
+)
 SURE_SHARE = 0.9  # of that, since two machines' clocks do not run quite alike
 BEAT_EVERY_S, RETRY_EVERY_S, TRIM_EVERY_S = 0.5, 0.05, 5.0
 HUNG_S = 30.0  # for which the loop may be busy, before the heartbeats stop. The longest round seen took 20
-
-logger = logging.getLogger(__name__)
 
 
 class Deposed(UncertainCommit):
@@ -41,6 +41,8 @@ class Term:
 
     def __init__(self, roster: Roster, log: EtcdLog) -> None:
         self.name, self.ending = roster.name, ""
+        self.give_up_s = math.inf
+        """When it stops waiting for a quorum."""
         self.absent: list[str] = []
         """The other bases that are not following."""
         self._roster, self._log = roster, log
@@ -66,14 +68,15 @@ class Term:
             self._insist([holds(ACTIVE, self._active)], [put(keys.part_key(position, index), packed(part))])
         head, entry = Head(*position, version), packed((position, version, total, len(others), first))
         conditions = holds(ACTIVE, self._active), holds(HEAD, packed(self._head))
-        outcome = self._insist(conditions, [put(keys.entry_key(position.number), entry), put(HEAD, packed(head))])
+        outcome = self._insist(
+            conditions, [put(keys.entry_key(position.number), entry), put(HEAD, packed(head))]
+        )
         if not (outcome.has_succeeded or outcome.values[HEAD].data == packed(head)):
             self.abandon("another base has taken over")
             raise Deposed(self.ending)
         self._head = head
 
     def abandon(self, reason: str) -> None:
-        """Safe in a signal handler."""
         self.ending = self.ending or reason
 
     def resign(self) -> None:
@@ -106,6 +109,8 @@ class Term:
             time.sleep(RETRY_EVERY_S)
 
     def _go_on(self) -> float:
+        if uptime_s() > self.give_up_s:
+            self.abandon("this base is stopping")
         if self.ending:
             raise Deposed(self.ending)
         self._alive_s = uptime_s()
@@ -124,7 +129,9 @@ class Term:
 
     def _beat(self) -> None:
         if (sent_s := uptime_s()) - self._alive_s < HUNG_S:
-            if self._log.etcd.transact([holds(ACTIVE, self._active)], [put(ACTIVE, self._active)]).has_succeeded:
+            if self._log.etcd.transact(
+                [holds(ACTIVE, self._active)], [put(ACTIVE, self._active)]
+            ).has_succeeded:
                 self._sure_until_s = sent_s + SURE_SHARE * LEASE_S
             else:
                 self.abandon("another base has taken over")
@@ -136,7 +143,9 @@ class Term:
         self.absent = [each.name for each in self._roster.bases if each.name not in (*held, self.name)]
         if len(held) >= 2:
             needed = (each.number for each in holdings.values() if each.is_copying)
-            floor = max(min(sorted(held.values())[-2], self._head.number - self._roster.kept_commits, *needed), 0)
+            floor = max(
+                min(sorted(held.values())[-2], self._head.number - self._roster.kept_commits, *needed), 0
+            )
             steps = [delete(key(0), key(floor + 1)) for key in (keys.entry_key, keys.parts_key)]
             self._log.etcd.transact([holds(ACTIVE, self._active)], steps)
         self._log.etcd.call("kv/compaction", {"revision": revision})  # nobody reads an earlier one

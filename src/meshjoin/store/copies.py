@@ -20,8 +20,20 @@ from shutil import disk_usage
 from typing import TypeVar
 
 from meshjoin.store import paths
-from meshjoin.store.entries import Entry, Position, SharedEntry, SharedLog, Statement, total_of, unpack, version_of, pack, position_of, put_position
-from meshjoin.store.errors import DamagedStore, StoreError, UncertainCommit
+from meshjoin.store.entries import (
+    Entry,
+    Position,
+    SharedEntry,
+    SharedLog,
+    Statement,
+    pack,
+    position_of,
+    put_position,
+    total_of,
+    unpack,
+    version_of,
+)
+from meshjoin.store.errors import DamagedStore, NotActive, StoreError, UncertainCommit
 from meshjoin.store.file import (
     connect_to_read,
     damage_explained,
@@ -214,6 +226,8 @@ class Copies:
                         self._again_once_mended(self._begin)
                         yield
                         commit()
+            except NotActive:
+                raise
             except StoreError as error:
                 self.failure = str(error)
                 raise

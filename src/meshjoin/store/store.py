@@ -27,6 +27,7 @@ import numpy as np
 
 from meshjoin.query.sql.statement import MAX_WINDOW_MS
 from meshjoin.store.copies import Copies
+from meshjoin.store.entries import Position
 from meshjoin.store.errors import StoreError
 from meshjoin.store.file import require_whole
 from meshjoin.store.renumbering import renumber
@@ -87,7 +88,8 @@ class Store:
         that may have been used although the mesh's clock does not show it, since that has been set back.
         `leg` names the part of the run since it was last resumed, and goes in with the first commit.
         `time_of` gives the date of a mesh's time, for notices, if it has a calendar."""
-        self._copies = Copies(path, key, durable)
+        followed = Copies.of(path)  # whoever follows a shared log keeps the store open
+        self._copies = followed if followed and followed.shared else Copies(path, key, durable)
         self.refusal: str | None = None
         """While it is set, every write fails for that reason."""
         self.first_number = max(now_ms * NUMBERS_PER_MS, given_out) + 1
@@ -99,7 +101,12 @@ class Store:
             self.note_lost(_start_notice(now_ms, written_ms or None, time_of))
 
     def close(self) -> None:
-        self._copies.close()
+        if not self._copies.shared:
+            self._copies.close()
+
+    @property
+    def position(self) -> Position:
+        return self._copies.position
 
     @property
     def failure(self) -> str | None:

@@ -96,6 +96,8 @@ class GatewayDevice:
         elif not self._program.on_welcome(self._agenda.now_ms, welcome):
             session.end("the gateway has obeyed a base that started later")
         else:
+            if self._session:
+                self._session.end("the gateway obeys a base that started later")
             log.info("The gateway is connected to the base.")
             self._session, self.base_ms = session, self._agenda.now_ms
 

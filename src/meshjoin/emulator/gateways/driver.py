@@ -70,9 +70,11 @@ class Notes(BaseModel):
 class Emulation:
     """In a folder that holds an earlier one, it carries on. To the mesh, every node has then lost power."""
 
-    def __init__(self, scenario: Scenario, deployed: Folder, out: Path, wire: Open, speed: float) -> None:
+    def __init__(
+        self, scenario: Scenario, deployed: Folder, out: Path, wire: Open, speed: float, *standbys: Open
+    ) -> None:
         require_same_mesh(scenario, deployed.deployment)
-        self._out, self._wire, self._speed, self._key = out, wire, speed, deployed.key
+        self._out, self._wires, self._speed, self._key = out, (wire, *standbys), speed, deployed.key
         self._token = Credentials.load(deployed.credentials_path).token
         start_unix_ms = deployed.deployment.settings.start_unix_ms or 0
         self._wall = WallClock(start_unix_ms) if deployed.config.clock == "wall" else None
@@ -130,7 +132,8 @@ class Emulation:
             field.start(lambda mote: self._devices.get(mote.node) or self._gateway)
             self._wait_until(self._all_settled)
             held.enter_context(closing(wires := Wires(self._gateway.inbox)))
-            wires.dial(self._wire, self._gateway.hello)
+            for wire in self._wires:
+                wires.dial(wire, self._gateway.hello)
             self._keep_pace()
             self._wait_until(self._all_settled)
 

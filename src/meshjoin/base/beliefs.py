@@ -1,0 +1,120 @@
+"""What a base believes of its mesh, as bytes from which a successor carries on as if it had only been paused.
+
+A base that starts cold calls the roll, plans anew, and has to find out again who is awake and who is down.
+That takes air just when it is behind. So the active base leaves its beliefs for a standby every few seconds.
+
+They may be some seconds old, so nothing that a proof rests on is among them, unless it stays true for good:
+an edition of the plan, and a series that was received. The rest comes from the store, as at any start. So
+do `Subscriptions`, which must know of every band that was given, or else of none.
+
+The parts are found by following the attributes of a new base, and are filled in place. Whatever else they
+refer to is only named. The bytes are a pickle, so they are signed, and taken only by the very same program.
+"""
+
+import hmac
+import io
+import pickle
+import zlib
+from enum import Enum
+from functools import cache
+from hashlib import sha256
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from meshjoin.base.program import Base
+
+FRESH_MS = 60_000  # after a longer outage, the roll is worth calling
+SIGNATURE_BYTES = 32
+
+_BELIEVED = tuple(
+    f"meshjoin.base.{name}"
+    for name in (
+        *("health.", "repair.", "round", "replanning", "inbox", "knowledge", "cycle"),
+        *("control.controller", "control.reconciler", "control.statistics"),
+        *("evidence.intake", "evidence.chains"),
+    )
+)
+_ONLY_NAMED = tuple(f"meshjoin.{name}" for name in ("base", "store", "gateway", "alarms", "planner.workload"))
+
+
+class Beliefs:
+    def __init__(self, base: Base, key: bytes) -> None:
+        """Before the base's first step."""
+        self._base, self.controller = base, base.controller
+        self._parts: dict[str, object] = {"deployment": base.workload.deployment}
+        self._names = {id(base.workload.deployment): "deployment"}
+        self._find_parts("", base)
+        stations = repr(base.workload.deployment.stations).encode()
+        self._key = hmac.digest(key, b"beliefs" + program_mark() + stations, "sha256")
+
+    def dump(self, now_ms: int) -> bytes:
+        believed = {name: vars(part) for name, part in self._parts.items() if _is_in(part, _BELIEVED)}
+        _Pickler(file := io.BytesIO(), self._names).dump((now_ms, self._base.windows.back_ms, believed))
+        data = zlib.compress(file.getbuffer(), 1)
+        return self._signature(data) + data
+
+    def take_up(self, now_ms: int, signed: bytes) -> bool:
+        """Unless they are old, or another program's, or from before the plan or the tree in the store."""
+        base, data = self._base, signed[SIGNATURE_BYTES:]
+        if not hmac.compare_digest(signed[:SIGNATURE_BYTES], self._signature(data)):
+            return False
+        at_ms, back_ms, believed = _Unpickler(io.BytesIO(zlib.decompress(data)), self._parts).load()
+        if not 0 <= now_ms - at_ms < FRESH_MS:
+            return False
+        for name, fields in believed.items():
+            vars(self._parts[name]).update(fields)
+            getattr(self._parts[name], "note_takeover", lambda: None)()
+        base.windows.back_ms = back_ms  # so no deadline is put off
+        return True
+
+    @property
+    def plan(self) -> tuple[bytes, list[int] | None]:
+        """When this changes, the beliefs that were left are of no more use."""
+        return self.controller.log, self.controller.parent
+
+    def _signature(self, data: bytes) -> bytes:
+        return hmac.digest(self._key, repr(self.plan).encode() + data, "sha256")
+
+    def _find_parts(self, path: str, whole: object) -> None:
+        for field, part in vars(whole).items():
+            is_part = _is_in(part, _ONLY_NAMED) and hasattr(part, "__dict__") and not isinstance(part, Enum)
+            if (is_part or callable(part)) and id(part) not in self._names:
+                self._parts[name := f"{path}.{field}"], self._names[id(part)] = part, f"{path}.{field}"
+                if _is_in(part, _BELIEVED):
+                    self._find_parts(name, part)
+
+
+@cache
+def program_mark() -> bytes:
+    """Call it as the process starts, before an upgrade can change the files."""
+    files = sorted(Path(__file__).parents[1].rglob("*.py"))
+    return sha256(b"".join([np.__version__.encode(), *(file.read_bytes() for file in files)])).digest()
+
+
+def _is_in(value: object, modules: tuple[str, ...]) -> bool:
+    return type(value).__module__.startswith(modules)
+
+
+def _part(name: str) -> None:
+    """Stands for the successor's own."""
+
+
+class _Pickler(pickle.Pickler):
+    def __init__(self, file: io.BytesIO, names: dict[int, str]) -> None:
+        super().__init__(file, pickle.HIGHEST_PROTOCOL)
+        self._names = names
+
+    def reducer_override(self, value: Any) -> Any:
+        return (_part, (self._names[id(value)],)) if id(value) in self._names else NotImplemented
+
+
+class _Unpickler(pickle.Unpickler):
+    def __init__(self, file: io.BytesIO, parts: dict[str, object]) -> None:
+        super().__init__(file)
+        self._parts = parts
+
+    def find_class(self, module: str, name: str) -> Any:
+        found = super().find_class(module, name)
+        return self._parts.__getitem__ if found is _part else found

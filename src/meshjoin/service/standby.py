@@ -1,0 +1,131 @@
+"""The loop of one base among several. It follows the active one until it can take over, and is then a `Loop`.
+
+There is no way back: once its term is over, it raises `Deposed`, and the process must begin again.
+"""
+
+import logging
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from queue import Empty
+from typing import TypeVar
+
+from meshjoin.base.beliefs import Beliefs, program_mark
+from meshjoin.base.program import Base
+from meshjoin.gateway import messages as g
+from meshjoin.service.clock import WallClock
+from meshjoin.service.folder import Folder
+from meshjoin.service.loop import Loop
+from meshjoin.standby.etcd import NoAnswer
+from meshjoin.standby.follower import LOOK_EVERY_S, Follower
+from meshjoin.standby.log import Sight
+from meshjoin.standby.roster import Roster
+from meshjoin.standby.term import Term
+from meshjoin.store.errors import NotActive
+
+BELIEFS_EVERY_S = 3.0
+BELIEFS_REST = 30  # times as long as it took to leave them, so they have a thirtieth of the loop at most
+
+T = TypeVar("T")
+log = logging.getLogger(__name__)
+
+
+class StandbyLoop(Loop):
+    _term: Term
+    _beliefs: Beliefs
+
+    def __init__(self, folder: Folder, roster: Roster) -> None:
+        self._is_welcoming = self._is_active = False
+        super().__init__(folder)
+        program_mark()
+        self.follower = Follower(roster, folder.store_path, folder.key)
+        self._wall = WallClock(self.deployment.settings.start_unix_ms or 0)
+        self._beliefs_due_s, self._plan = 0.0, object()
+
+    def judge(self, hello: g.Hello) -> g.Welcome | g.Goodbye:
+        if self._is_welcoming:
+            return super().judge(hello)
+        return self._turn_away(hello) or g.Welcome(hello.session, g.STANDBY_EPOCH)
+
+    def call(self, function: Callable[[Base, int], T]) -> T:
+        if not self._is_active:
+            raise NotActive("this base is a standby")
+        return super().call(function)
+
+    def stop(self) -> None:
+        self.follower.stop()
+        super().stop()
+
+    def start(self) -> bool:
+        """Returns once it has caught up."""
+        while not self._follow():
+            if self.is_stopping:
+                return False
+            self._rest()
+        self._folder.open_store().close()  # which checks that the folder is the deployment's
+        return True
+
+    def run_until(self, is_done: Callable[[], bool]) -> None:
+        while not (self._is_active or is_done()):
+            sight = self._follow()
+            if sight and self.now_ms >= sight.head.at_ms and (term := self.follower.take_over(sight)):
+                self._take_over(term)
+            else:
+                self._rest()
+        if self._is_active:
+            super().run_until(is_done)
+
+    def close(self) -> None:
+        if self._is_active:
+            super().close()
+
+    def _open(self) -> None:
+        """Not until it takes over."""
+
+    def _follow(self) -> Sight | None:
+        self.now_ms = self._wall.machine_ms()
+        return self.follower.catch_up()
+
+    def _rest(self) -> None:
+        with suppress(Empty):
+            if isinstance(item := self.inbox.get(timeout=LOOK_EVERY_S), BaseException):
+                raise item
+
+    def _take_over(self, term: Term) -> None:
+        self._term, began_s = term, time.monotonic()
+        super()._open()
+        self._make_sure()  # that its epoch has been committed
+        self._is_welcoming = True
+        if not super().start():
+            return
+        self._beliefs, is_warm = Beliefs(self._base, self._folder.key), False
+        with suppress(NoAnswer):
+            is_warm = self._beliefs.take_up(self._clock.now_ms(), self.follower.log.beliefs() or b"")
+        self._base.store.note_lost(
+            f"base {term.name} took over at {time.strftime('%F %T UTC', time.gmtime())}"
+        )
+        self._is_active = True
+        log.info(
+            "This base has taken over, %s, in %.1f s.",
+            "warm" if is_warm else "cold",
+            time.monotonic() - began_s,
+        )
+
+    def _speak(self) -> None:
+        if self._beliefs.controller is not self._base.controller:
+            self._beliefs = Beliefs(self._base, self._folder.key)
+        if (began_s := time.monotonic()) >= self._beliefs_due_s or self._beliefs.plan != self._plan:
+            data, self._plan = self._beliefs.dump(self.now_ms), self._beliefs.plan
+            self._beliefs_due_s = began_s + max(BELIEFS_EVERY_S, BELIEFS_REST * (time.monotonic() - began_s))
+            self._term.leave_beliefs(data)
+        self._make_sure()
+        super()._speak()
+
+    def _make_sure(self) -> None:
+        if failure := self.follower.failure:  # a standby's disk may be better
+            self._term.abandon(failure)
+        self._term.make_sure()
+
+    def _warnings(self) -> list[str]:
+        absent = (f"base {name} is not following, so it could not take over" for name in self._term.absent)
+        return [*super()._warnings(), *absent]
