@@ -46,8 +46,9 @@ class Follower:
         self.term: Term | None = None
         self._roster, self._path, self._key = roster, store_path, key
         self._sender = Sender(roster, store_path)
+        self._copies: Copies | None = None
         self._copying_after: int | None = None
-        self._beat, self._said = (0, 0.0), ""
+        self._beat, self._said = (0, uptime_s()), ""
         self._has_caught_up = self._is_stopping = False
         Copies.share(store_path, self)
         threading.Thread(target=self._keep_announcing, name="announcer", daemon=True).start()
@@ -55,7 +56,7 @@ class Follower:
     @property
     def failure(self) -> str | None:
         """Of the latest commit."""
-        return copies.failure if (copies := Copies.of(self._path)) else None
+        return copies.failure if (copies := self._copies) else None
 
     def append(self, shared: SharedEntry) -> None:
         if not self.term:
@@ -77,7 +78,7 @@ class Follower:
         if self.term:
             self.term.resign()
         self._sender.close()
-        if copies := Copies.of(self._path):
+        if copies := self._copies:
             copies.close()
         Copies.share(self._path, None)
 
@@ -113,9 +114,9 @@ class Follower:
         if sight.head.version > migrations.SCHEMA_VERSION:
             raise UnreadableStore("another base runs a newer release of meshjoin: upgrade this one")
         try:
-            copies = Copies.of(self._path)
+            copies = self._copies
             if not (copies or paths.are_both_lost(self._path)):
-                copies = Copies(self._path, self._key, durable=True)
+                copies = self._copies = Copies(self._path, self._key, durable=True)
             if copies and self._replay(copies, sight.head):
                 return copies.position == sight.head.position
         except DamagedStore as error:
@@ -156,7 +157,7 @@ class Follower:
         draft = Path(f"{self._path}.fetched")
         try:
             fetch(self._roster, self._roster.machine(name), draft)
-            if copies := Copies.of(self._path):
+            if copies := self._copies:
                 with closing(connect(draft)) as db:
                     own, other = copies.read_here(lambda: Lineage.of(copies.db)), Lineage.of(db)
                 if other.leads_to(own):
@@ -169,8 +170,9 @@ class Follower:
             paths.remove(draft)
 
     def _put_away(self, how: Callable[[Path], None]) -> None:
-        if copies := Copies.of(self._path):
+        if copies := self._copies:
             copies.close()
+            self._copies = None
         for path in paths.log_of(self._path), self._path:
             how(path)
             disk.sync(path.parent)
@@ -190,7 +192,7 @@ class Follower:
     def _announce(self) -> None:
         if (after := self._copying_after) is not None:
             self.log.announce(self._roster.name, Holding(after, migrations.SCHEMA_VERSION, is_copying=True))
-        elif self._has_caught_up and (copies := Copies.of(self._path)):
+        elif self._has_caught_up and (copies := self._copies):
             self.log.announce(self._roster.name, Holding(copies.position.number, migrations.SCHEMA_VERSION))
 
     def _say(self, text: str, cause: Exception | None = None) -> None:
