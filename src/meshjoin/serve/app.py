@@ -13,12 +13,24 @@ from starlette.exceptions import HTTPException
 from starlette.routing import compile_path
 
 from meshjoin import __version__
+from meshjoin.alarms.model import AlarmRefused
 from meshjoin.base.catalog import NoSuchQuery
 from meshjoin.serve.backend import Backend
 from meshjoin.serve.guard import problem
 from meshjoin.serve.host import NoEmulator
 from meshjoin.serve.metrics import Metrics
-from meshjoin.serve.routes import emulator, mesh, past, queries, reports, tables, users
+from meshjoin.serve.routes import (
+    alarms,
+    emulator,
+    fleet,
+    mesh,
+    past,
+    queries,
+    receivers,
+    reports,
+    tables,
+    users,
+)
 from meshjoin.serve.routes.needs import ANY_TOKEN, problems
 from meshjoin.serve.schemas import Health
 from meshjoin.serve.users import AccessWithUsers
@@ -48,13 +60,21 @@ def build_app(backend: Backend, metrics: Metrics) -> FastAPI:
         generate_unique_id_function=lambda route: route.name,
     )
     app.state.backend = backend
-    for subject in (queries, tables, reports, past, mesh, emulator):
+    for subject in (queries, tables, reports, past, alarms, receivers, mesh, fleet, emulator):
         app.include_router(subject.router, prefix="/api/v1", dependencies=[ANY_TOKEN], responses=ANY_PROBLEM)
     if isinstance(backend.access, AccessWithUsers):
         app.include_router(users.router, prefix="/api/v1", responses=ANY_PROBLEM)
     app.include_router(_operations(backend, metrics))
     app.include_router(_console())
-    for kind in (HTTPException, RequestValidationError, NoSuchQuery, NoEmulator, StoreError, Exception):
+    for kind in (
+        HTTPException,
+        RequestValidationError,
+        NoSuchQuery,
+        AlarmRefused,
+        NoEmulator,
+        StoreError,
+        Exception,
+    ):
         app.add_exception_handler(kind, _explain_failure)
     return app
 
@@ -110,7 +130,7 @@ async def _explain_failure(request: Request, error: Exception) -> Response:
         return problem(422, "; ".join(complaints))
     if isinstance(error, NoEmulator):
         return problem(404, str(error))
-    if isinstance(error, NoSuchQuery):  # another operator got there first
+    if isinstance(error, NoSuchQuery | AlarmRefused):  # as when another operator got there first
         return problem(409, str(error))
     if isinstance(error, UnreadableStore):
         request.app.state.backend.damage = error

@@ -20,6 +20,7 @@ from meshjoin.serve.logs import Audit
 HAS_ENDED = "the run has ended, so nothing can be changed"
 PREVIEW_PATH = "/api/v1/preview"  # a POST that changes nothing
 CATALOG_PATHS = ("/api/v1/queries", "/api/v1/tables", "/api/v1/questions")  # changed only through the store
+SECRET_PATH = "/receiver"  # its bodies hold passwords
 NOT_AUDITED = "the audit log cannot be written"
 
 is_unaudited = ContextVar("is_unaudited", default=False)
@@ -40,7 +41,9 @@ class Auditor:
         if self._has_ended():
             return await problem(409, HAS_ENDED)(scope, receive, send)
         body, facts = await request.body(), scope["facts"]
-        text = self._access.without_tokens(body.decode(errors="replace"))
+        text = (
+            "" if SECRET_PATH in scope["path"] else self._access.without_tokens(body.decode(errors="replace"))
+        )
         is_audited = await run_in_threadpool(self._audit.record, "asked", **facts, body=text)
         is_unaudited.set(not is_audited)
         if not is_audited and not scope["path"].startswith(CATALOG_PATHS):

@@ -107,6 +107,7 @@ class Backend:
         self.archive = Archive(host.store_path, host.deployment, borrowed)
         self.is_unwritable = is_unwritable or self._has_commit_failed
         self.results = Results(self.archive, host.deployment, origin, access.run_id)
+        self.results.present = lambda: host.deployment
         self.tally = Tally(self.archive)
         self._statuses, self._plans = Recent(STATUS_KEPT_S), Recent(PLAN_KEPT_S, PLAN_REST)
         self._queries, self._matches = Recent(STATUS_KEPT_S), Recent(STATUS_KEPT_S)
@@ -133,6 +134,7 @@ class Backend:
         self.tally.catch_up()
         self._queries.forget()
         self._matches.forget()
+        self._statuses.forget()
         if isinstance(self.access, AccessWithUsers):
             with self._reloading:
                 self.access.load_users(self.archive.state, self.host.store_path.parent)
@@ -285,7 +287,9 @@ class Backend:
 
     def _first_end_ms(self, record: QueryRecord, windows: Windowing) -> int:
         submitted = self.archive.query(record.renews) if record.renews else record
-        return windows.end_of(first_start_ms(self.host.deployment.settings, windows, submitted.submitted_ms))
+        return windows.end_of(
+            first_start_ms(self.host.deployment.settings, windows, submitted.submitted_ms, record.at_once)
+        )
 
     def _ask_status(self) -> schemas.Status:
         windows = self.tally.windows()

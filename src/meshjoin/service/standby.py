@@ -11,11 +11,13 @@ from queue import Empty
 from typing import TypeVar
 
 from meshjoin.base.beliefs import Beliefs, program_mark
+from meshjoin.base.catalog.fleet import with_changes
 from meshjoin.base.program import Base
 from meshjoin.gateway import messages as g
 from meshjoin.service.clock import WallClock
 from meshjoin.service.folder import Folder
 from meshjoin.service.loop import Loop
+from meshjoin.standby.barrier import Barrier
 from meshjoin.standby.etcd import NoAnswer
 from meshjoin.standby.follower import LOOK_EVERY_S, Follower
 from meshjoin.standby.log import Sight
@@ -39,6 +41,9 @@ class StandbyLoop(Loop):
         super().__init__(folder)
         program_mark()
         self.follower = Follower(roster, folder.store_path, folder.key)
+        https = folder.config.https
+        self.bases = Barrier(roster, folder.store_path, folder.path / https.certificate if https else None)
+        self._noted: tuple[object, int] = None, 0  # the store's position, and its tables' version
         self._wall = WallClock(self.deployment.settings.start_unix_ms or 0)
         self._beliefs_due_s, self._plan = 0.0, object()
 
@@ -62,12 +67,13 @@ class StandbyLoop(Loop):
             if self.is_stopping:
                 return False
             self._rest()
-        self._folder.open_store().close()  # which checks that the folder is the deployment's
+        self._note_fleet()
         return True
 
     def run_until(self, is_done: Callable[[], bool]) -> None:
         while not (self._is_active or is_done()):
-            sight = self._follow()
+            if sight := self._follow():
+                self._note_fleet()
             if sight and self.now_ms >= sight.head.at_ms and (term := self.follower.take_over(sight)):
                 self._take_over(term)
             else:
@@ -85,6 +91,13 @@ class StandbyLoop(Loop):
     def _follow(self) -> Sight | None:
         self.now_ms = self._wall.machine_ms()
         return self.follower.catch_up()
+
+    def _note_fleet(self) -> None:
+        if (position := self.follower.position) != self._noted[0]:
+            store = self._folder.open_store()  # which also checks that the folder is the deployment's
+            if (version := store.next_table_version) != self._noted[1]:
+                self.deployment = with_changes(self.deployment, store.table_versions())
+            self._noted = position, version
 
     def _rest(self) -> None:
         with suppress(Empty):

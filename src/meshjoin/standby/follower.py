@@ -27,7 +27,7 @@ from meshjoin.standby.term import LEASE_S, Term, uptime_s
 from meshjoin.standby.transfer import Sender, fetch
 from meshjoin.store import migrations, paths
 from meshjoin.store.copies import Copies
-from meshjoin.store.entries import SharedEntry
+from meshjoin.store.entries import Position, SharedEntry
 from meshjoin.store.errors import DamagedStore, NotActive, StoreError, UnreadableStore
 from meshjoin.store.file import connect
 from meshjoin.store.lineage import Lineage
@@ -52,6 +52,10 @@ class Follower:
         self._has_caught_up = self._is_stopping = False
         Copies.share(store_path, self)
         threading.Thread(target=self._keep_announcing, name="announcer", daemon=True).start()
+
+    @property
+    def position(self) -> Position | None:
+        return self._copies.position if self._copies else None
 
     @property
     def failure(self) -> str | None:

@@ -32,7 +32,9 @@ from meshjoin.store.errors import StoreError
 from meshjoin.store.file import require_whole
 from meshjoin.store.renumbering import renumber
 from meshjoin.store.tables import (
+    ALARM_RULES,
     CATALOG_VERSION,
+    FIRST_WIDTH,
     LEG,
     NO_WIPE,
     RECENT_NOTICES,
@@ -44,6 +46,7 @@ from meshjoin.store.tables import (
     TableVersion,
     Wipe,
     last_words,
+    pack_readings,
     query_records,
     recent_notices,
     state_of,
@@ -195,6 +198,7 @@ class Store:
         with self.transaction(now_ms):
             if copy.version > self.catalog_version:
                 self.put_state(CATALOG_VERSION, copy.version)
+                self.put_state(ALARM_RULES, copy.alarm_rules)
                 for row in copy.queries:
                     self.put_query(QueryRecord._make(row))
                 for row in copy.tables:
@@ -275,7 +279,7 @@ class Store:
         return sorted(found, key=lambda report: (report.window_start, report.report))
 
     def add_readings(self, rows: np.ndarray) -> None:
-        number, data = max(self.last_chunk + 1, self.first_number), zlib.compress(rows.tobytes(), ZLIB_LEVEL)
+        number, data = max(self.last_chunk + 1, self.first_number), self._packed(rows)
         self._put("INSERT INTO readings", (number, int(rows[:, 1].min()), int(rows[:, 1].max()), data))
 
     def readings_since(self, since_ms: int, width: int, until_ms: int = LATEST_MS) -> Iterator[np.ndarray]:
@@ -333,7 +337,7 @@ class Store:
         """Kept for good, but outside the chunks that reports are made from."""
         self._put(
             "INSERT INTO recalled",
-            (None, first_ms, last_ms, zlib.compress(rows.tobytes(), ZLIB_LEVEL), evidence),
+            (None, first_ms, last_ms, self._packed(rows), evidence),
         )
 
     def recalled_evidence(self, start_ms: int, end_ms: int) -> Iterator[bytes]:
@@ -354,6 +358,15 @@ class Store:
     @_reads
     def state(self, key: str) -> Any:
         return state_of(self._db, key)
+
+    @_reads
+    def read(self, read: Callable[[sqlite3.Connection], T]) -> T:
+        """For the tables whose SQL is elsewhere, as the alarms' is. It may be called again."""
+        return read(self._db)
+
+    def write(self, sql: str, parameters: Sequence[object]) -> None:
+        """Likewise. Replayed on the same rows, it must do the same."""
+        self._write(sql, parameters)
 
     def note_lost(self, text: str) -> None:
         """Leaves the operator a notice, once. It never fails: without room, it waits for the next write."""
@@ -392,7 +405,11 @@ class Store:
     def _chunks(
         self, width: int, sql: str, parameters: Sequence[object], *parts: str
     ) -> Iterator[np.ndarray]:
-        return self._checked(sql, parameters, *parts, decode=lambda data: unpack_readings(data, width))
+        first = self.state(FIRST_WIDTH)
+        return self._checked(sql, parameters, *parts, decode=lambda data: unpack_readings(data, width, first))
+
+    def _packed(self, rows: np.ndarray) -> bytes:
+        return zlib.compress(pack_readings(rows, self.state(FIRST_WIDTH)), ZLIB_LEVEL)
 
     def _write(self, sql: str, parameters: Sequence[object]) -> None:
         """Every write goes through here, and so into the commit log."""

@@ -59,6 +59,7 @@ class Controller:
         self.editions: dict[int, Edition] = {}  # by checksum, the present one last
         self._workload, self._store, self._catalog, self._runner = workload, store, catalog, runner
         self._settings = workload.deployment.settings
+        self._retired = frozenset(i for i, each in enumerate(workload.deployment.stations) if each.is_absent)
         self.is_planning = False
         self._planned_for: list[int] | None = None
         self._ready: Plan | None = None
@@ -172,7 +173,7 @@ class Controller:
             queries=self.queries,
             effort=effort,
             quality=mesh.quality,
-            shunned=frozenset(np.flatnonzero(~mesh.is_alive).tolist()),
+            shunned=frozenset(np.flatnonzero(~mesh.is_alive).tolist()) | self._retired,
             spent_mj=mesh.spent_mj,
             observed=statistics.observed(end_ms, self.round_ms),
             outlook=deepcopy(statistics.outlook),
@@ -238,6 +239,11 @@ class Controller:
         skips_a_round = now_ms - end_ms >= round_ms and self.round_ms <= 2 * round_ms
         has_time = now_ms % round_ms < (1 - SPREADING_SHARE) * round_ms or now_ms - self._asked_ms > round_ms
         return not is_collecting and not skips_a_round and has_time
+
+    def note_takeover(self) -> None:
+        """A plan that another base was making will never come. See `beliefs`."""
+        if self.is_planning and not self._ready:
+            self.is_planning, self._planned_for = False, None
 
     def close(self) -> None:
         self._runner.close()
