@@ -30,6 +30,7 @@ from meshjoin.base.replanning import Replanning
 from meshjoin.base.results.publisher import Publisher
 from meshjoin.base.results.windows import Windows
 from meshjoin.base.results.workers import AtOnce, OnThreads, Workers
+from meshjoin.base.retention import Retention
 from meshjoin.base.round import Phase, Round
 from meshjoin.deployment import Deployment
 from meshjoin.gateway.interface import Arrival, Connect
@@ -113,6 +114,7 @@ class Base:
             self.desk.enforces_season,
             self._workers,
         )
+        self.retention = Retention(deployment, store, self.windows, self.past)
         self.desk.fetch_objections = self.past.objections_to_fetching
         self._inbox = inbox = Inbox(
             deployment, workload.station_of, intake, subscriptions, self.past, controller, monitor,

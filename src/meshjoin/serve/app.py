@@ -34,7 +34,7 @@ from meshjoin.serve.routes import (
 from meshjoin.serve.routes.needs import ANY_TOKEN, problems
 from meshjoin.serve.schemas import Health
 from meshjoin.serve.users import AccessWithUsers
-from meshjoin.store.errors import StoreError, UncertainCommit, UnreadableStore
+from meshjoin.store.errors import Removed, StoreError, UncertainCommit, UnreadableStore
 
 CONSOLE = Path(__file__).parent / "console"
 MOST_COMPLAINTS = 5
@@ -70,8 +70,9 @@ def build_app(backend: Backend, metrics: Metrics) -> FastAPI:
         HTTPException,
         RequestValidationError,
         NoSuchQuery,
-        AlarmRefused,
         NoEmulator,
+        Removed,
+        AlarmRefused,
         StoreError,
         Exception,
     ):
@@ -130,6 +131,8 @@ async def _explain_failure(request: Request, error: Exception) -> Response:
         return problem(422, "; ".join(complaints))
     if isinstance(error, NoEmulator):
         return problem(404, str(error))
+    if isinstance(error, Removed):
+        return problem(410, str(error))
     if isinstance(error, NoSuchQuery | AlarmRefused):  # as when another operator got there first
         return problem(409, str(error))
     if isinstance(error, UnreadableStore):
