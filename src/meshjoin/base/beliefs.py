@@ -24,6 +24,8 @@ from typing import Any
 import numpy as np
 
 from meshjoin.base.program import Base
+from meshjoin.node.fragments import Fragments
+from meshjoin.planner.mesh import Mesh
 
 FRESH_MS = 60_000  # after a longer outage, the roll is worth calling
 SIGNATURE_BYTES = 32
@@ -51,6 +53,8 @@ class Beliefs:
 
     def dump(self, now_ms: int) -> bytes:
         believed = {name: vars(part) for name, part in self._parts.items() if _is_in(part, _BELIEVED)}
+        links = self._names[id(self._base.topology)]  # whose matrices are large, and are made when needed
+        believed[links] = {field: None if isinstance(v, Mesh) else v for field, v in believed[links].items()}
         _Pickler(file := io.BytesIO(), self._names).dump((now_ms, self._base.windows.back_ms, believed))
         data = zlib.compress(file.getbuffer(), 1)
         return self._signature(data) + data
@@ -107,6 +111,8 @@ class _Pickler(pickle.Pickler):
         self._names = names
 
     def reducer_override(self, value: Any) -> Any:
+        if isinstance(value, Fragments):  # which holds compiled code
+            return Fragments, value.made_of
         return (_part, (self._names[id(value)],)) if id(value) in self._names else NotImplemented
 
 

@@ -106,6 +106,7 @@ def _joins_in_mesh(fragment: Fragment) -> bool:
 class Fragments:
     def __init__(self, log: bytes, shapes: tuple[Shape, ...]) -> None:
         """Raises Malformed."""
+        self.made_of = log, shapes
         try:
             nodes, more_tables, _ = (plan := records.decode(log)).directory
             shapes = (*shapes[: len(nodes)], *(Shape(ms, columns) for ms, columns in more_tables))

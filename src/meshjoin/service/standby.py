@@ -5,8 +5,8 @@ There is no way back: once its term is over, it raises `Deposed`, and the proces
 
 import logging
 import time
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from queue import Empty
 from typing import TypeVar
 
@@ -18,7 +18,6 @@ from meshjoin.service.clock import WallClock
 from meshjoin.service.folder import Folder
 from meshjoin.service.loop import Loop
 from meshjoin.standby.barrier import Barrier
-from meshjoin.standby.etcd import NoAnswer
 from meshjoin.standby.follower import LOOK_EVERY_S, Follower
 from meshjoin.standby.log import Sight
 from meshjoin.standby.roster import Roster
@@ -112,8 +111,9 @@ class StandbyLoop(Loop):
         if not super().start():
             return
         self._beliefs, is_warm = Beliefs(self._base, self._folder.key), False
-        with suppress(NoAnswer):
-            is_warm = self._beliefs.take_up(self._clock.now_ms(), self.follower.log.beliefs() or b"")
+        left = term.beliefs()
+        with _only_a_warning("taken up"):
+            is_warm = self._beliefs.take_up(self._clock.now_ms(), left)
         self._base.store.note_lost(
             f"base {term.name} took over at {time.strftime('%F %T UTC', time.gmtime())}"
         )
@@ -128,7 +128,9 @@ class StandbyLoop(Loop):
         if self._beliefs.controller is not self._base.controller:
             self._beliefs = Beliefs(self._base, self._folder.key)
         if (began_s := time.monotonic()) >= self._beliefs_due_s or self._beliefs.plan != self._plan:
-            data, self._plan = self._beliefs.dump(self.now_ms), self._beliefs.plan
+            data, self._plan = b"?", self._beliefs.plan
+            with _only_a_warning("left for a standby"):
+                data = self._beliefs.dump(self.now_ms)
             self._beliefs_due_s = began_s + max(BELIEFS_EVERY_S, BELIEFS_REST * (time.monotonic() - began_s))
             self._term.leave_beliefs(data)
         self._make_sure()
@@ -142,3 +144,12 @@ class StandbyLoop(Loop):
     def _warnings(self) -> list[str]:
         absent = (f"base {name} is not following, so it could not take over" for name in self._term.absent)
         return [*super()._warnings(), *absent]
+
+
+@contextmanager
+def _only_a_warning(done: str) -> Iterator[None]:
+    """A cold start is always right."""
+    try:
+        yield
+    except Exception:
+        log.exception("The beliefs about the mesh could not be %s.", done)

@@ -90,6 +90,14 @@ class Term:
         while self._go_on() >= self._sure_until_s:
             time.sleep(RETRY_EVERY_S / 5)
 
+    def beliefs(self) -> bytes:
+        """That the last active base has left. Raises Deposed."""
+        while True:
+            self._go_on()
+            with suppress(NoAnswer):
+                return self._log.beliefs() or b""
+            time.sleep(RETRY_EVERY_S)
+
     def leave_beliefs(self, data: bytes) -> None:
         """For a successor, in the place of the last. They only save time, so they are no part of the log."""
         self._beliefs += 1

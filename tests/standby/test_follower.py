@@ -1,0 +1,262 @@
+"""Three stores in this process, and a real member of etcd."""
+
+import socket
+import sqlite3
+import ssl
+import threading
+from contextlib import ExitStack, closing, suppress
+from random import Random
+
+import pytest
+
+from meshjoin.service.config import Api, Config, Gateways
+from meshjoin.service.folder import Folder
+from meshjoin.service.founding import found, on_one_machine
+from meshjoin.standby import log as keys
+from meshjoin.standby import term
+from meshjoin.standby.barrier import Barrier
+from meshjoin.standby.etcd import NoAnswer, get, put
+from meshjoin.standby.follower import Follower
+from meshjoin.standby.member import Member
+from meshjoin.standby.term import Deposed
+from meshjoin.store import migrations, paths
+from meshjoin.store.copies import Copies
+from meshjoin.store.errors import NotActive, UncertainCommit, UnreadableStore
+from tests.support.deployments import free_ports, once, showers
+from tests.support.installed import program
+
+DAY = "2027-01-01T00:00:00Z"
+
+
+class OneBase:
+    def __init__(self, path):
+        self.folder = Folder.open(path)
+        self.start()
+
+    def start(self):
+        self.follower = Follower(self.folder.roster, self.folder.store_path, self.folder.key)
+        self.log = self.follower.log
+        return self
+
+    def stop(self):
+        self.follower.close()
+
+    def caught_up(self):
+        once(self.follower.catch_up)
+        return self
+
+    def take_over(self):
+        return once(lambda: (sight := self.follower.catch_up()) and self.follower.take_over(sight))
+
+    def say(self, *words):
+        for word in words:
+            with closing(self.folder.open_store()) as store:
+                store.put_state("said", word)
+
+    @property
+    def said(self):
+        with closing(self.folder.open_store()) as store:
+            return store.state("said")
+
+
+@pytest.fixture
+def bases(tmp_path, monkeypatch):
+    """The first is active. Any may take over at once, and none gives up on a slow etcd."""
+    program("etcd")
+    for name, value in {
+        "follower.LEASE_S": 0,
+        "follower.ANNOUNCE_EVERY_S": 0.1,
+        "term.TRIM_EVERY_S": 0.2,
+    }.items():
+        monkeypatch.setattr(f"meshjoin.standby.{name}", value)
+    for name in "LEAST", "MOST":
+        monkeypatch.setattr(f"meshjoin.standby.etcd.{name}_PATIENCE_S", 60)
+    api, gateways, *ports = free_ports(15)
+    config = Config(start=DAY, commissioned=DAY, api=Api(port=api), gateways=Gateways(port=gateways))
+    folder = Folder.create(tmp_path / "a", showers(tmp_path / "scenario", 1), config)
+    with closing(folder.open_store()) as store:
+        store.put_state("said", "alone")
+    found(folder, on_one_machine(config, 3, ports))
+    roster = Folder.open(folder.path).roster.model_copy(update={"kept_commits": 3})
+    (roster.home / "bases.toml").write_text(roster.as_toml())
+    with ExitStack() as held:
+        (running := threading.Thread(target=(member := Member(roster)).run)).start()
+        held.callback(running.join)
+        held.callback(member.stop)
+        made = [OneBase(path) for path in (folder.path, roster.home / "b", roster.home / "c")]
+        for each in made:
+            held.callback(each.stop)
+        made[0].take_over()
+        yield made
+
+
+def entries_in(base):
+    return len(base.log.etcd.transact([], [get("log/", "log/~")]).values)
+
+
+def test_a_deployment_keeps_what_it_had_and_only_the_active_base_commits(bases):
+    a, b, _ = bases
+    assert a.said == b.caught_up().said == "alone"
+    a.say(large := Random(1).randbytes(3_000_000))
+    assert b.caught_up().said == large
+    with pytest.raises(NotActive):
+        b.say("unasked")
+    assert b.said == large and b.follower.failure is None
+
+
+def test_a_base_that_has_not_noticed_its_successor_can_commit_nothing(bases, monkeypatch):
+    a, b, c = bases
+    monkeypatch.setattr(term, "HUNG_S", 0)  # so that no heartbeat tells it
+    b.take_over()
+    with pytest.raises(Deposed):
+        a.say("too late")
+    with pytest.raises(Deposed):
+        a.follower.term.make_sure()
+    assert a.said == c.caught_up().said == "alone"
+
+
+def test_nor_give_an_order_once_its_lease_may_have_run_out(bases, monkeypatch):
+    a, *_ = bases
+    a.follower.term.make_sure()
+
+    def cut_off(*_):
+        raise NoAnswer
+
+    monkeypatch.setattr(a.log.etcd, "call", cut_off)
+    now_s = term.uptime_s
+    monkeypatch.setattr(term, "uptime_s", lambda: now_s() + term.LEASE_S)
+    a.follower.term.give_up_s = term.uptime_s() + 0.3
+    with pytest.raises(Deposed):
+        a.follower.term.make_sure()
+
+
+def test_a_standby_that_is_behind_cannot_take_over(bases):
+    a, b, _ = bases
+    stale = once(b.follower.catch_up)
+    a.say("since")
+    a.stop()
+    assert not b.follower.take_over(b.log.look()._replace(head=stale.head))
+    assert b.take_over() and b.said == "since"
+
+
+def test_a_commit_whose_answer_is_lost_counts_once_even_if_it_comes_again_later(bases, monkeypatch):
+    a, b, _ = bases
+    transact, sent = a.log.etcd.transact, []
+
+    def losing_the_first(conditions, *steps):
+        outcome = transact(conditions, *steps)
+        if len(conditions) == 2 and not sent:
+            sent.append((conditions, *steps))
+            raise NoAnswer
+        return outcome
+
+    before = b.caught_up().follower.position.number
+    monkeypatch.setattr(a.log.etcd, "transact", losing_the_first)
+    a.say("first", "second")
+    assert not transact(*sent[0]).has_succeeded
+    assert (b.caught_up().said, b.follower.position.number) == ("second", before + 2)
+
+
+def test_a_base_whose_disk_fails_after_the_log_took_a_commit_goes_no_further(bases, monkeypatch):
+    a, *_ = bases
+
+    def fail(*_):
+        raise sqlite3.OperationalError("disk I/O error")
+
+    with monkeypatch.context() as patched, pytest.raises(UncertainCommit):
+        patched.setattr(Copies, "_apply", fail)
+        a.say("in doubt")
+    with pytest.raises(Deposed):
+        a.say("on top")
+    a.stop()
+    assert a.start().caught_up().said == "in doubt"
+
+
+def test_a_flipped_bit_in_etcd_is_not_replayed(bases):
+    a, b, _ = bases
+    b.caught_up()
+    a.say("whole")
+    whole = a.log.etcd.transact([], [get(key := keys.entry_key(a.follower.position.number))]).values[key].data
+    a.log.etcd.transact([], [put(key, whole[:-9] + bytes([whole[-9] ^ 1]) + whole[-8:])])
+    assert not b.follower.catch_up() and b.said == "alone"
+    a.log.etcd.transact([], [put(key, whole)])
+    assert b.caught_up().said == "whole"
+
+
+def test_the_log_is_trimmed_only_as_far_as_two_bases_hold_it(bases):
+    a, b, c = bases
+    c.caught_up().stop()
+    a.say(*range(12))
+    with suppress(NoAnswer):  # its own thread may just have compacted
+        a.follower.term._trim()
+    assert entries_in(a) == 12
+    b.caught_up()
+    once(lambda: entries_in(a) == 3)
+    assert c.start().caught_up().said == 11
+
+
+@pytest.mark.parametrize(("alone", "together"), [(2, 1), (1, 1), (1, 2), (1, 12)])
+def test_a_base_with_commits_that_the_log_lacks_refuses_and_keeps_them(bases, alone, together):
+    a, b, c = bases
+    b.caught_up().stop()
+    b.say(*["by itself"] * alone)
+    a.say(*range(together))
+    c.caught_up()
+    once(lambda: entries_in(a) <= 3)
+    with pytest.raises(UnreadableStore, match="log lacks"):
+        b.start().caught_up()
+    assert b.said == "by itself"
+
+
+def test_a_standby_whose_rows_come_out_differently_copies_another_store(bases, monkeypatch):
+    a, b, _ = bases
+    b.caught_up()
+    a.say("the same")
+    monkeypatch.setattr("meshjoin.store.copies.unpack", lambda _: [])
+    assert b.caught_up().said == "the same" and (b.folder.path / "base.sqlite.replaced").exists()
+
+
+def test_so_does_one_whose_two_copies_are_damaged(bases):
+    _, b, _ = bases
+    b.caught_up().stop()
+    for path in b.folder.store_path, paths.log_of(b.folder.store_path):
+        path.write_bytes(b"rubbish" * 1000)
+    assert b.start().caught_up().said == "alone"
+
+
+def test_an_older_release_does_not_follow_a_newer(bases, monkeypatch):
+    b = bases[1].caught_up()
+    monkeypatch.setattr(migrations, "SCHEMA_VERSION", migrations.SCHEMA_VERSION - 1)
+    with pytest.raises(UnreadableStore, match="upgrade this one"):
+        b.caught_up()
+
+
+def test_no_base_answers_until_it_has_all_that_was_confirmed(bases):
+    a, b, _ = bases
+    at_a, at_b = (Barrier(each.folder.roster, each.folder.store_path) for each in (a, b.caught_up()))
+    a.say("confirmed")
+    with pytest.raises(NotActive):
+        at_b.catch_up()
+    b.caught_up()
+    assert (at_a.catch_up(), at_b.catch_up()) == (None, at_a.urls[0])
+
+
+def test_only_the_latest_beliefs_are_kept(bases):
+    a, b, _ = bases
+    for seed in range(11):
+        a.follower.term.leave_beliefs(last := Random(seed).randbytes(300_000))
+    assert b.take_over().beliefs() == last
+    assert len(a.log.etcd.transact([], [get(keys.BELIEFS, keys.BELIEFS + keys.LAST)]).values) == 3
+
+
+def test_nothing_is_said_to_whoever_lacks_the_key(bases):
+    own = bases[0].folder.roster.own
+    tls = ssl.create_default_context(cafile=bases[0].folder.roster.home / "certificate.pem")
+    for port in own.etcd_port, own.peer_port, own.copy_port:
+        with (
+            suppress(ssl.SSLError, ConnectionResetError, BrokenPipeError),
+            socket.create_connection((own.host, port)) as plain,
+        ):
+            line = tls.wrap_socket(plain, server_hostname=own.host)
+            line.sendall(b"GET /version HTTP/1.0\r\n\r\n")
+            assert not line.recv(1)
