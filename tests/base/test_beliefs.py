@@ -8,9 +8,9 @@ from tests.support.mesh import FLASH_FLOOD, STORM, TOTAL, WETTER, columns_of
 from tests.support.wired import WIRED
 
 
-def storm(*queries, **options):
+def storm(*queries):
     mesh = columns_of("base", "relay relay", "rain soil soil").noisy(3).with_software(WIRED)
-    mesh.running(*queries, **options).measure(**STORM)
+    mesh.running(*queries).measure(**STORM)
     return mesh.run_to(400)
 
 
@@ -49,7 +49,7 @@ def test_a_plan_that_was_being_made_is_begun_again():
 
 
 def test_a_band_that_was_given_since_is_not_mistaken_for_the_one_before():
-    mesh = storm(WETTER, strategy="sens-join")
+    mesh = storm(WETTER)
     left = mesh.base.beliefs.dump(400_000)
     assert fail_over(mesh, 405, left)
     subscriptions = mesh.base.base._inbox.subscriptions

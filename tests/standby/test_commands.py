@@ -38,13 +38,12 @@ def test_one_command_runs_two_bases_and_a_third_vote(site, tmp_path):
 
 
 def test_the_folders_for_three_machines_are_private_and_listen_for_the_others(site):
+    anew = site.with_name("a")
     hosts = "127.0.0.1", "127.0.0.2", "localhost"
     assert "three different machines" in meshjoin("standby", "init", site, *hosts[:2]).stderr
     assert meshjoin("standby", "init", site, *hosts, "--first-port", free_port()).returncode == 0
     assert "already" in meshjoin("standby", "init", site, *hosts).stderr
-    assert (
-        meshjoin("standby", "folder", site / "bases" / "c", "a", anew := site.with_name("a")).returncode == 0
-    )
+    assert meshjoin("standby", "folder", site / "bases" / "c", "a", anew).returncode == 0
     for path, name in (site / "bases" / "b", "b"), (anew, "a"):
         folder = Folder.open(path)
         assert (folder.roster.name, folder.key) == (name, Folder.open(site).key)

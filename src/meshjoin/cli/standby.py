@@ -2,9 +2,11 @@
 
 from __future__ import annotations
 
+import os
 import subprocess
 import sys
 import threading
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -13,6 +15,7 @@ from typer import Argument, Option
 
 from meshjoin.cli.run import Mqtt, broker_at, stopped_by_signals
 from meshjoin.cli.service import Deployed, log_to_terminal
+from meshjoin.lifeline import die_with
 
 if TYPE_CHECKING:
     from meshjoin.standby.roster import Roster
@@ -94,7 +97,9 @@ def local(folder: Deployed, bases: Bases = 3, first_port: FirstPort = FIRST_PORT
                     name for name in commands if name not in running or running[name].poll() is not None
                 ):
                     command = [sys.executable, "-P", "-m", "meshjoin.cli.main", *map(str, commands[name])]
-                    running[name] = subprocess.Popen(command, process_group=0)
+                    running[name] = subprocess.Popen(
+                        command, process_group=0, preexec_fn=partial(die_with, os.getpid())
+                    )
                     print(f"Started {name}, as process {running[name].pid}.", flush=True)
         finally:
             for name in sorted(running):  # the bases first, which need a quorum to finish

@@ -14,6 +14,7 @@ from pathlib import Path
 from meshjoin.folder_lock import FolderLock
 from meshjoin.gateway.sessions import Wires, over_serial
 from meshjoin.serve.access import LOOPBACK, Access, reserve_port
+from meshjoin.serve.bases import Bases
 from meshjoin.serve.broker import Broker
 from meshjoin.serve.connections import Https
 from meshjoin.serve.host import THREAD_SWITCH_S
@@ -66,12 +67,14 @@ class Service:
                 self._https = Https(held.enter_context(_listen(https.host, https.port)), tls)
             self._tls, access = server_tls(folder.tls_path), Access.load(folder.path)
             self._loop: Loop
+            self._bases: Bases | None
             if roster := folder.roster:
                 self._loop = standby = StandbyLoop(folder, roster)
                 held.callback(standby.follower.close)
+                self._bases, self.access = standby.bases, standby.shared(access)
             else:
                 self._loop = Loop(folder)
-            self.access = access.resumed(LOOPBACK, config.api.port)
+                self._bases, self.access = None, access.resumed(LOOPBACK, config.api.port)
             self.access.save(folder.path)
             self.close: Callable[[], None] = held.pop_all().close
 
@@ -115,6 +118,7 @@ class Service:
                     self._broker,
                     stop,
                     self._https,
+                    bases=self._bases,
                     keep_ms=self._folder.config.keep_ms,
                 )
             except BaseException as error:

@@ -7,13 +7,18 @@ import logging
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
+from dataclasses import replace
 from queue import Empty
 from typing import TypeVar
+
+from cryptography import x509
+from cryptography.hazmat.primitives.serialization import Encoding
 
 from meshjoin.base.beliefs import Beliefs, program_mark
 from meshjoin.base.catalog.fleet import with_changes
 from meshjoin.base.program import Base
 from meshjoin.gateway import messages as g
+from meshjoin.serve.access import Access
 from meshjoin.service.clock import WallClock
 from meshjoin.service.folder import Folder
 from meshjoin.service.loop import Loop
@@ -45,6 +50,13 @@ class StandbyLoop(Loop):
         self._noted: tuple[object, int] = None, 0  # the store's position, and its tables' version
         self._wall = WallClock(self.deployment.settings.start_unix_ms or 0)
         self._beliefs_due_s, self._plan = 0.0, object()
+
+    def shared(self, access: Access) -> Access:
+        """Its temporary tokens are not renewed, since a client takes them from base to base."""
+        shown = x509.load_pem_x509_certificates(self.bases.certificate.read_bytes())  # and no key beside them
+        certificates = "".join(each.public_bytes(Encoding.PEM).decode() for each in shown)
+        port, urls = self._folder.config.api.port, ",".join(self.bases.urls)
+        return replace(access, port=port, bases=urls, certificates=certificates)
 
     def judge(self, hello: g.Hello) -> g.Welcome | g.Goodbye:
         if self._is_welcoming:

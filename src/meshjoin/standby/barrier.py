@@ -26,19 +26,19 @@ PATIENCE_S, RETRY_EVERY_S = 3.0, 0.01
 class Barrier:
     def __init__(self, roster: Roster, store_path: Path, certificate: Path | None = None) -> None:
         """The other bases' APIs may show that certificate, as this one's does."""
-        self._certificate = certificate
+        self.certificate = certificate or roster.home / CERTIFICATE_NAME
         self.urls = [each.api_url for each in roster.bases]
         self._roster, self._path, self._log = roster, store_path, EtcdLog(Etcd(roster))
         self._lock = threading.Lock()
         self._asked_s, self._active, self._reached = 0.0, "", -1
 
     def __reduce__(self) -> tuple[object, ...]:
-        return Barrier, (self._roster, self._path, self._certificate)
+        return Barrier, (self._roster, self._path, self.certificate)
 
     def tls(self) -> ssl.SSLContext:
         """For the other bases' APIs."""
         tls = ssl.create_default_context()
-        tls.load_verify_locations(self._certificate or self._roster.home / CERTIFICATE_NAME)
+        tls.load_verify_locations(self.certificate)
         return tls
 
     def catch_up(self) -> str | None:

@@ -13,7 +13,9 @@ import subprocess
 import threading
 import time
 from contextlib import suppress
+from functools import partial
 
+from meshjoin.lifeline import die_with
 from meshjoin.standby.etcd import Etcd, Json, NoAnswer
 from meshjoin.standby.log import EtcdLog, Head
 from meshjoin.standby.roster import CERTIFICATE_NAME, KEY_NAME, Roster
@@ -132,7 +134,9 @@ class Member:
         }
         environment = {name: value for name, value in os.environ.items() if "proxy" not in name.lower()}
         return subprocess.Popen(
-            ["etcd", *(f"--{k}={value}" for k, value in options.items())], env=environment
+            ["etcd", *(f"--{k}={value}" for k, value in options.items())],
+            env=environment,
+            preexec_fn=partial(die_with, os.getpid()),
         )
 
 
