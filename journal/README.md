@@ -51,7 +51,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | the service and its store | |
 |---|---|
 | [seams](decisions/seams.md) | splitting the base's program |
-| [gateway](decisions/gateway.md), [service](decisions/service.md), [fleet](decisions/fleet.md) | a base that runs for ever, behind a gateway |
+| [gateway](decisions/gateway.md), [service](decisions/service.md), [fleet](decisions/fleet.md), [standby](decisions/standby.md) | a base that runs for ever, behind a gateway |
 | [serving](decisions/serving.md), [console](decisions/console.md) | the API and the console |
 | [alarms](decisions/alarms.md), [beginning-at-once](decisions/beginning-at-once.md) | what raises and clears an alarm, and how people are told; no waiting for a long window |
 | [replays](decisions/replays.md) | turning replays away when the nonce does not come from the clock |

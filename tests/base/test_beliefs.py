@@ -15,7 +15,11 @@ def storm(*queries):
 
 
 def fail_over(mesh, at_s, left=None, gap_s=6):
-    left = mesh.run_to(at_s - 3).base.beliefs.dump(1000 * (at_s - 3)) if left is None else left
+    """Beliefs are left every three seconds, and whenever the plan changes."""
+    if left is None:
+        beliefs = mesh.run_to(at_s - 3).base.beliefs
+        left, plan = beliefs.dump(1000 * (at_s - 3)), beliefs.plan
+        left = left if mesh.run_to(at_s).base.beliefs.plan == plan else beliefs.dump(1000 * at_s)
     mesh.run_to(at_s).base.kill_base()
     mesh.run_to(at_s + gap_s).base.start_base(1000 * (at_s + gap_s), left)
     return mesh.base.is_warm
@@ -37,6 +41,16 @@ def test_it_does_notice_a_cold_start():
     assert not fail_over(mesh, 410, b"")
     mesh.run_to(520)
     assert m.Beacon in {type(message) for _, message in said}
+
+
+@pytest.mark.parametrize("at_s", [424, 428, 433, 440, 455])
+def test_a_repair_goes_on_from_where_it_was(at_s):
+    mesh = storm(FLASH_FLOOD, TOTAL)
+    mesh.fault("crash", mesh.base.base.controller.parent[3], 4, for_s=100)
+    for tenth in range(4000, 10 * (at_s - 3), 2):
+        assert mesh.run_to(tenth / 10).base.beliefs.dump(100 * tenth)
+    assert fail_over(mesh, at_s)
+    assert mesh.verdict().violations == ()
 
 
 def test_a_plan_that_was_being_made_is_begun_again():

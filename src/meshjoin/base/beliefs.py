@@ -18,6 +18,7 @@ import zlib
 from enum import Enum
 from functools import cache
 from hashlib import sha256
+from operator import methodcaller
 from pathlib import Path
 from typing import Any
 
@@ -25,7 +26,8 @@ import numpy as np
 
 from meshjoin.base.program import Base
 from meshjoin.node.fragments import Fragments
-from meshjoin.planner.mesh import Mesh
+from meshjoin.planner.workload import Workload
+from meshjoin.query.join import Join
 
 FRESH_MS = 60_000  # after a longer outage, the roll is worth calling
 SIGNATURE_BYTES = 32
@@ -52,10 +54,13 @@ class Beliefs:
         self._key = hmac.digest(key, b"beliefs" + program_mark() + stations, "sha256")
 
     def dump(self, now_ms: int) -> bytes:
+        base = self._base
         believed = {name: vars(part) for name, part in self._parts.items() if _is_in(part, _BELIEVED)}
-        links = self._names[id(self._base.topology)]  # whose matrices are large, and are made when needed
-        believed[links] = {field: None if isinstance(v, Mesh) else v for field, v in believed[links].items()}
-        _Pickler(file := io.BytesIO(), self._names).dump((now_ms, self._base.windows.back_ms, believed))
+        for part, caches in (base.topology, ("_surveyed", "_mesh")), (base.monitor, ("_reach",)):
+            believed[self._names[id(part)]] = vars(part) | dict.fromkeys(caches)  # matrices of all the links
+        _Pickler(file := io.BytesIO(), self._names, base.workload).dump(
+            (now_ms, base.windows.back_ms, believed)
+        )
         data = zlib.compress(file.getbuffer(), 1)
         return self._signature(data) + data
 
@@ -106,12 +111,14 @@ def _part(name: str) -> None:
 
 
 class _Pickler(pickle.Pickler):
-    def __init__(self, file: io.BytesIO, names: dict[int, str]) -> None:
+    def __init__(self, file: io.BytesIO, names: dict[int, str], workload: Workload) -> None:
         super().__init__(file, pickle.HIGHEST_PROTOCOL)
-        self._names = names
+        self._names, self._workload = names, workload
 
     def reducer_override(self, value: Any) -> Any:
-        if isinstance(value, Fragments):  # which holds compiled code
+        if isinstance(value, Join):  # these two hold compiled code
+            return methodcaller("join", value.block), (self._workload,)
+        if isinstance(value, Fragments):
             return Fragments, value.made_of
         return (_part, (self._names[id(value)],)) if id(value) in self._names else NotImplemented
 

@@ -14,10 +14,11 @@ from tests.support.deployments import once
 SILENCE_S, ANSWER_S = 3.0, 30.0
 CHANGE_EVERY_S, READ_EVERY_S = 1.0, 0.5
 CHANGES_AFTER_A_FAULT = 6
+EXPECTED = ("GET", 503), ("PUT", 503), ("PUT", 502)  # the last if the base that it was passed to has gone
 
 
 class Unavailable(Exception):
-    """503, which is the only refusal that a failover may cause."""
+    """The base has answered with an error."""
 
 
 class Clients:
@@ -79,7 +80,7 @@ class Clients:
 
     def _checked(self, response):
         if response.is_error:
-            if response.status_code != httpx.codes.SERVICE_UNAVAILABLE:
+            if (response.request.method, response.status_code) not in EXPECTED:
                 self.note(
                     "error", url=str(response.url), status=response.status_code, text=response.read().decode()
                 )
@@ -121,18 +122,21 @@ class Clients:
     def _read_tables(self, http, base):
         sent_s, tables = time.time(), self._checked(http.get("/tables")).json()
         self.note(
-            "read tables", base=base, sent_s=sent_s, seen={each["name"]: each["rows"] for each in tables}
+            "read tables",
+            base=base,
+            sent_s=sent_s,
+            seen={each["name"]: each["rows"][0][0] for each in tables},
         )
 
     def _writer(self, base):
-        """Each load has a row more. It reads first, or the next load would hide the loss of the last."""
+        """Each load counts higher. It reads first, or the next load would hide the loss of the last."""
         name, counts = f"tally_{base}", itertools.count(1)
 
         def write(http):
             self._read_tables(http, base)
-            sent_s, rows = time.time(), next(counts)
-            self._checked(http.put(f"/tables/{name}", json={"text": "n\n" + "1\n" * rows, "format": "csv"}))
-            self.note("confirmed", base=base, sent_s=sent_s, seen={name: rows})
+            sent_s, count = time.time(), next(counts)
+            self._checked(http.put(f"/tables/{name}", json={"text": f"n\n{count}\n", "format": "csv"}))
+            self.note("confirmed", base=base, sent_s=sent_s, seen={name: count})
             self._confirmed_s.append(sent_s)
             time.sleep(CHANGE_EVERY_S)
 
