@@ -21,7 +21,7 @@ WHOLE = BeforeValidator(lambda n: int(n) if type(n) is float and n.is_integer() 
 NodeId = Annotated[int, Field(ge=0, le=MAX_NODE_ID), WHOLE]
 Metres = Annotated[float, Field(ge=-1e8, le=1e8)]
 Seconds = Annotated[float, Field(ge=1, le=1e7)]
-FaultKind = Literal["crash", "sleep", "pause", "partition", "wipe", "rollback"]
+FaultKind = Literal["crash", "sleep", "pause", "partition", "wipe", "rollback", "backhaul"]
 QueryState = Literal["running", "paused", "dropped", "refused"]
 Scope = Literal["window", "report"]
 Format = Literal["csv", "geojson", "parquet"]
@@ -106,6 +106,16 @@ class Node(BaseModel):
     days_left: Days
 
 
+class Gateway(BaseModel):
+    node: int
+    state: Literal["working", "deaf", "disconnected", "relaying"] = Field(
+        description="One that is deaf has a wire, but hears nobody or has just started. "
+        "One that is relaying has lost its wire, and sends by radio to its parent."
+    )
+    parent: int | None
+    nodes: int = Field(description="How many battery nodes have planned paths that end at it.")
+
+
 class Delay(BaseModel):
     """From the end of a window to its first report, over recent windows."""
 
@@ -136,7 +146,8 @@ class Status(BaseModel):
     rejected_frames: int = Field(description="Forged, stale or broken frames that reached the base.")
     repeated_frames: int = Field(description="Fresh copies of frames that it had: retries, or replays.")
     delay: Delay | None
-    nodes: list[Node]
+    nodes: list[Node] = Field(description="Those on batteries.")
+    gateways: list[Gateway] = Field(description="Node 0 is the first.")
     fleet_version: int = Field(0, description="When it changes, read the deployment again.")
 
 
