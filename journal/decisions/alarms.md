@@ -57,3 +57,10 @@ What was read, and what it changed:
 - CAP 1.2 forbids `Z`, and gives UTC as `-00:00`. Only excerpts of the standard were at hand, so the feed has not been validated against its XSD.
 - Apprise calls a message failed if any one recipient refuses it. One mistyped address would so have sent the others the same mail every 30 s, and no later one. An address may name only one.
 - The fuzzer of the API may not set receivers, as the base would call the addresses that it makes up.
+
+## Checks
+
+The swarm gives up to three queries of each trial a rule, and `lab/alarms.py` judges the events from the reports. Seeds 880001 to 880038 raised 260 alarms, 15 of them late, and cleared 89, with no complaint.
+The model catches a judge that ignores doubt, one that never clears, and one that ignores revisions.
+
+One bug came from a merge. A change of the fleet builds the base's parts anew, and the call-outs went on with the old list of receivers, so one that was added later was told nothing. The list now outlives the rebuild.

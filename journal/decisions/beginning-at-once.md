@@ -12,3 +12,6 @@
 | a running query that has yet to report is submitted again when it is made an alarm | to move its first window in place would change what its record has always meant |
 
 `meshjoin verify` works out the same hand-over by itself, and the stories check the first windows against the truth.
+So did 24 random sequences of submissions, replacements, pauses and resumptions, with and without `at_once`, which broke no promise.
+
+On a dry mesh of 300 nodes, a total of six hours for each of 100 gauges was submitted 350 s before a window's end. Its first report came 6 s after that end, complete and exact. A day on 900 nodes in a storm has not been measured.
