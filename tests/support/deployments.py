@@ -60,6 +60,13 @@ def free_port():
             return bound.getsockname()[1]
 
 
+def free_ports(count):
+    found = set()
+    while len(found) < count:
+        found.add(free_port())
+    return list(found)
+
+
 def ports():
     return "--port", free_port(), "--gateway-port", free_port()
 
