@@ -50,6 +50,10 @@ class Inbox:
     """Those that have yet to be saved."""
     _early: list[m.Packed] = field(default_factory=list)
 
+    def note_takeover(self) -> None:
+        """The other base may since have stored these. See `beliefs`."""
+        self.malformed, self.joined = 0, []
+
     def open_early(self, now_ms: int) -> None:
         """The batches that came before a base which has just started knew any plan."""
         early, self._early = self._early, []

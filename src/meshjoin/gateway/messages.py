@@ -11,6 +11,7 @@ from typing import Any, NamedTuple
 from meshjoin.wire.bits import Malformed
 
 VERSION = 2  # it rises with `seal.WIRE_VERSION` too, since packets cross as they are
+STANDBY_EPOCH = 0  # a session that is welcomed with it carries only pings, until its base takes over
 
 
 class Ping(NamedTuple):
