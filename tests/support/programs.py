@@ -11,14 +11,20 @@ import time
 from collections import deque
 from contextlib import closing
 from pathlib import Path
+from types import SimpleNamespace
 from zlib import crc32
 
 from meshjoin.emulator.board import Software
+from meshjoin.gateway.messages import Heard
 from meshjoin.net.ports import NEVER
 from meshjoin.store.store import CatalogCopy, QueryRecord
+from meshjoin.wire import codec
 from meshjoin.wire.frame import BROADCAST, Frame
+from meshjoin.wire.messages import Packed, Upward
 
-RELAYS = Software(*(f"{__name__}:{name}" for name in ("Relay", "saved_times", "Sink", "Archive")))
+RELAYS = Software(
+    *(f"{__name__}:{name}" for name in ("Relay", "saved_times", "Sink", "WiredSink", "Forwarder", "Archive"))
+)
 RECORD = struct.Struct("<II")
 READING = struct.Struct("<HIh")
 BEACON_MS = 60_000
@@ -154,12 +160,56 @@ class Sink:
         self.store.execute("INSERT INTO notes VALUES (?)", [json.dumps(entry)])
 
 
-class SlowSink(Sink):
+class Forwarder:
+    """A gateway that passes on each frame for it while it has a base, and keeps them while it has none."""
+
+    boot, rejected_frames, wake_at_ms = 0, 0, NEVER
+
+    def __init__(self, settings, key, now_ms, seed, kept, keep, node=0):
+        self.outbox, self.kept, self.heard = [], kept, []
+
+    def on_frame(self, now_ms, frame):
+        if frame.dst != BROADCAST:
+            self.heard.append(frame)
+
+    def take_messages(self, now_ms):
+        frames, self.heard, at_ms = self.heard, [], now_ms + 1  # after the hello, so that it is no repeat
+        packets = (Upward(0, [Packed(each.src, now_ms // 1000 * 1000, 0, each.payload)]) for each in frames)
+        return [Heard(at_ms, 0, 1, codec.encode(packet, at_ms)) for packet in packets]
+
+    def on_welcome(self, now_ms, welcome):
+        return True
+
+    def on_message(self, now_ms, message):
+        pass
+
+    def on_goodbye(self):
+        pass
+
+
+class WiredSink(Sink):
+    """Behind a `Forwarder`."""
+
+    step_at_ms, has_saved_all, is_outgrown = NEVER, True, False
+
+    def __init__(self, deployment, key, store_path, strategy, now_ms, connect, **options):
+        super().__init__(deployment, key, store_path, strategy, now_ms, 0, **options)
+        self.desk, self.alarms = SimpleNamespace(), SimpleNamespace()
+        connect(b"", None)
+
+    def on_arrival(self, now_ms, neighbour, arrival, *_):
+        self._note("reading", now_ms, *READING.unpack(arrival.facts[0].data))
+
+    def step(self, now_ms):
+        pass
+
+
+class SlowSink(WiredSink):
     def submit(self, now_ms, sql, submitted_ms=None):
         time.sleep(1)
 
 
-class SinkWithPlanner(Sink):
+class SinkWithPlanner(WiredSink):
     """Has a child process, which does nothing but wait for its parent to end."""
 
     def __init__(self, deployment, key, store_path, *others, **options):

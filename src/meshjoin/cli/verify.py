@@ -5,8 +5,10 @@ from __future__ import annotations
 import json
 import math
 import os
+from contextlib import ExitStack
 from dataclasses import asdict
 from pathlib import Path
+from tempfile import TemporaryDirectory
 from typing import TYPE_CHECKING, Annotated
 
 import typer
@@ -23,22 +25,35 @@ MOST_THREADS = 8
 
 def verify(
     scenario: Annotated[Path, Argument(help="The scenario folder.")],
-    run: Annotated[Path, Argument(help="The run folder that came of it.")],
+    run: Annotated[
+        Path, Argument(help="The run folder that came of it, or the deployment on which it was emulated.")
+    ],
     also_faults: Annotated[
         Path | None, Option(help="Faults that neither the scenario nor outages.csv lists.")
+    ] = None,
+    emulator: Annotated[
+        Path | None, Option(help="For a deployment, the --out of `emulate`.", show_default="RUN/emulator")
     ] = None,
     as_json: Annotated[bool, Option("--json", help="Print the verdict as JSON.")] = False,
 ) -> None:
     """Check that a run kept every promise. Exits 1 if it did not."""
     from rich.console import Console
 
+    from meshjoin.emulator.gateways.export import export
     from meshjoin.emulator.upgrade import scenario_of
-    from meshjoin.scenario.read import as_it_happened, read_faults
+    from meshjoin.scenario.read import as_it_happened, read_faults, read_scenario
+    from meshjoin.service.folder import CONFIG_NAME, Folder
     from meshjoin.verify.verdict import verify as verify_run
 
-    with Console(stderr=True).status("Checking the run"):
-        planned = scenario_of(run, scenario)
-        loaded = as_it_happened(planned, run)
+    with Console(stderr=True).status("Checking the run"), ExitStack() as held:
+        if (run / CONFIG_NAME).exists():
+            deployed, run = Folder.open(run), Path(held.enter_context(TemporaryDirectory(prefix="meshjoin-")))
+            planned = loaded = export(
+                read_scenario(scenario), deployed, emulator or deployed.path / "emulator", run
+            )
+        else:
+            planned = scenario_of(run, scenario)
+            loaded = as_it_happened(planned, run)
         faults = read_faults(also_faults, loaded.deployment.index_of) if also_faults else ()
         verdict = verify_run(loaded, run, faults, threads=min(os.cpu_count() or 1, MOST_THREADS))
     print(_as_json(verdict) if as_json else _as_text(verdict))

@@ -17,7 +17,7 @@ from meshjoin.emulator.agenda import Agenda
 from meshjoin.emulator.backups import BACK_UP_EVERY_MS, Backups
 from meshjoin.emulator.energy import Batteries
 from meshjoin.emulator.losses import Losses, Progress, ends_of, key_of
-from meshjoin.emulator.medium import Medium
+from meshjoin.emulator.medium import Medium, Transceiver
 from meshjoin.emulator.mote import Device, Mote
 from meshjoin.emulator.orders import Confirmed, Order
 from meshjoin.emulator.readers import unsettled
@@ -63,6 +63,9 @@ class BaseMote(Mote):
     def start(self, device: Device) -> None:
         super().start(device)
         self._agenda.at(self._agenda.now_us + BACK_UP_EVERY_MS * 1000, self._back_up)
+
+    def give_up_radio(self) -> None:
+        self._radio = Transceiver(self.node, {})
 
     def order(self, order: Order) -> None:
         self.orders.append(order)

@@ -35,6 +35,9 @@ class Software:
     node: str = "meshjoin.node.program:Node"
     saved_times: str = "meshjoin.node.log:saved_times"
     base: str = "meshjoin.base.with_radio:BaseWithRadio"
+    """In virtual time. In real time the next two take its place, with a wire between them."""
+    served: str = "meshjoin.base.program:Base"
+    gateway: str = "meshjoin.gateway.program:GatewayProgram"
     archive: str = "meshjoin.base.results.archive:Archive"
 
 

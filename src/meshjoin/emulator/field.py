@@ -18,6 +18,7 @@ from meshjoin.emulator.links import links_of
 from meshjoin.emulator.medium import LoggedFrame, Medium
 from meshjoin.emulator.mote import Device, Mote
 from meshjoin.emulator.sensor import Sensor
+from meshjoin.gateway.program import Kept
 from meshjoin.scenario.model import FAULT_KINDS, Fault, Scenario
 
 BATTERY_CHECK_MS = 1_000  # a node can outlive its battery by this: less than a fault's edges may be out
@@ -51,6 +52,9 @@ class Field(ABC):
             else Mote(s, self._sensor_of(s), *surroundings, saved)
             for s in scenario.deployment.stations
         }
+        self._only: dict[int, Mote] = {}  # by the number of an outage
+        self.kept: dict[int, Kept] = {}
+        """What each gateway has in its flash, in real time."""
         self.until_healed: list[int] = []
         """The outages that an operator has injected with no end."""
         self.storms: list[Storm] = []
@@ -66,14 +70,20 @@ class Field(ABC):
         """Returns where."""
 
     @abstractmethod
+    def write_ahead(self) -> None:
+        """Records all that has happened, before anything is done that rests on it."""
+
+    @abstractmethod
     def _first_mote(self, station: Station) -> Mote: ...
 
     @abstractmethod
     def _spill(self) -> None:
         """Empty the lists of records, if they are long."""
 
-    def inject(self, fault: Fault) -> int:
-        """Add an outage, from now if its start has passed. Returns its number, for `end`."""
+    def inject(self, fault: Fault, only: Mote | None = None) -> int:
+        """Add an outage, from now if its start has passed. Returns its number, for `end`.
+
+        It may strike `only` one of the motes that go by its node's id."""
         if fault.kind not in FAULT_KINDS:
             raise ValueError(f"unknown fault {fault.kind!r}: expected one of {', '.join(FAULT_KINDS)}")
         if not fault.nodes:
@@ -85,6 +95,8 @@ class Field(ABC):
         start_ms = max(fault.start_ms, self.agenda.now_ms)
         if fault.end_ms is not None and fault.end_ms <= start_ms:
             raise ValueError("a fault must end after it starts")
+        if only:
+            self._only[len(self._faults)] = only
         self._faults.append(replace(fault, start_ms=start_ms))
         self._schedule(len(self._faults) - 1)
         return len(self._faults) - 1
@@ -124,7 +136,7 @@ class Field(ABC):
 
     def _boot(self, device_for: Callable[[Mote], Device]) -> None:
         """Every node. The faults that are not past are put on the agenda."""
-        for mote in self.motes.values():
+        for mote in (mote for node in self.motes for mote in self._motes_of(node)):
             mote.start(device_for(mote))
         for number, fault in enumerate(self._faults):
             if fault.end_ms is None or fault.end_ms >= self.agenda.now_ms:
@@ -155,7 +167,8 @@ class Field(ABC):
             if fault.kind == "partition":
                 self.medium.transceivers[node].partitions |= 1 << number
             else:
-                self.motes[node].strike(fault)
+                for mote in self._struck(number, node):
+                    mote.strike(fault)
 
     def _release(self, number: int) -> None:
         fault = self._faults[number]
@@ -163,7 +176,14 @@ class Field(ABC):
             if fault.kind == "partition":
                 self.medium.transceivers[node].partitions &= ~(1 << number)
             else:
-                self.motes[node].release(fault.kind)
+                for mote in self._struck(number, node):
+                    mote.release(fault.kind)
+
+    def _struck(self, number: int, node: int) -> list[Mote]:
+        return [self._only[number]] if number in self._only else self._motes_of(node)
+
+    def _motes_of(self, node: int) -> list[Mote]:
+        return [self.motes[node]]
 
     def _change_kind(self, number: int, kind: str) -> None:
         fault = self._faults[number]

@@ -55,6 +55,8 @@ class Losses:
     legs: list[tuple[int, ...]] = field(default_factory=list)  # the fields of each `Leg`
     unwritable_ms: list[tuple[int, int]] = field(default_factory=list)
     """The spans in which the base could not commit, by its own word."""
+    alone_ms: list[int] = field(default_factory=list)
+    """The starts of the outages of node 0 that were only its process's, while its gateway went on."""
 
     def note_unwritable(self, now_ms: int) -> None:
         goes_on = self.unwritable_ms and now_ms - self.unwritable_ms[-1][1] <= 2 * UNWRITABLE_STEP_MS

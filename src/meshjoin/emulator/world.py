@@ -10,8 +10,9 @@ from dataclasses import replace
 from os.path import relpath
 from pathlib import Path
 
-from meshjoin.deployment import Station
+from meshjoin.deployment import BASE, Station
 from meshjoin.emulator.base_mote import BaseMote
+from meshjoin.emulator.board import Usage
 from meshjoin.emulator.field import Field, Storm
 from meshjoin.emulator.losses import Leg
 from meshjoin.emulator.mote import Device, Mote
@@ -31,6 +32,12 @@ class World(Field):
         self.leg = 0
         self.has_ended = False
 
+    def part_base_from_radio(self) -> None:
+        """Before all else. Node 0's radio becomes a gateway. A fault of node 0 strikes that and the base."""
+        base = self.base
+        self.motes[base.node] = Mote(base.station, None, self.agenda, self.medium, self.batteries, [])
+        base.give_up_radio()
+
     def resume(self, stopped_ms: int, outages: Sequence[Fault], storms: Sequence[Storm]) -> None:
         """Before `start`: take up a run that stopped then. The stop is an outage, a crash of every node.
 
@@ -49,7 +56,7 @@ class World(Field):
             self._skip_sensors_past(storm.from_ms)
             self._raise(storm)
         self._skip_sensors_past(stopped_ms)
-        for mote in self.motes.values():  # until that outage strikes
+        for mote in (each for node in self.motes for each in self._motes_of(node)):  # until that strikes
             mote.strike(Fault(stopped_ms, None, "crash", (mote.node,)))
             self.agenda.at(self.agenda.now_us + 1, mote.release, "crash")
         self.base.losses.legs.append(tuple(Leg(self.leg, stopped_ms, stopped_ms + RESUME_AFTER_MS)))
@@ -73,6 +80,14 @@ class World(Field):
         unless_past(settings.warmup_ms, self.batteries.start_meter, settings.warmup_ms)
         unless_past(settings.duration_ms, self.batteries.stop_meter, settings.duration_ms)
         self._begin_chores()
+
+    @property
+    def usage(self) -> dict[int, Usage]:
+        """The base's counts what its gateway has told it."""
+        return {node: mote.device.usage() for node, mote in (self.motes | {BASE: self.base}).items()}
+
+    def write_ahead(self) -> None:
+        self.folder.write_ahead()
 
     def note_found(self, matches: list[tuple[int, ...]]) -> None:
         self.folder.found.unsaved += matches
@@ -99,14 +114,19 @@ class World(Field):
             facts["resumed_ms"] = [Leg._make(leg).stopped_ms for leg in legs]
         if unwritable_ms := self.base.losses.unwritable_ms:
             facts["unwritable_ms"] = unwritable_ms
-        now_ms = self.agenda.now_ms
-        usage = {node: mote.device.usage() for node, mote in self.motes.items()}
+        if alone_ms := self.base.losses.alone_ms:
+            facts["base_alone_ms"] = alone_ms
+        now_ms, usage = self.agenda.now_ms, self.usage
         return self.folder.finish(now_ms, usage, self.batteries.accounts(now_ms), self.outages, traces, facts)
 
     def _first_mote(self, station: Station) -> Mote:
         surroundings = self.agenda, self.medium, self.batteries
         self.base = BaseMote(station, *surroundings, self.folder, self.scenario, self._faults.append)
         return self.base
+
+    def _motes_of(self, node: int) -> list[Mote]:
+        mote = self.motes[node]
+        return [self.base, mote] if node == BASE and mote is not self.base else [mote]
 
     def _spill(self) -> None:
         self.folder.spill()

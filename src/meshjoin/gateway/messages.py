@@ -6,7 +6,7 @@ that was sealed at the `at_ms` beside it. So the wire needs no code of its own f
 
 import struct
 from collections.abc import Callable
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, Protocol
 
 from meshjoin.wire.bits import Malformed
 
@@ -116,6 +116,14 @@ Message = (
     | Heard | Unreached | State | Links | Surveyed | Holds
     | Progress | Publish | Flood | Send
 )  # fmt: skip
+
+
+class Peer(Protocol):
+    """The other end of a session, over whatever wire."""
+
+    def send(self, messages: list[Message]) -> None: ...
+
+    def end(self, reason: str) -> None: ...
 
 
 class _Tail(NamedTuple):

@@ -10,5 +10,5 @@ from tests.support.scenarios import fault, line
 
 if __name__ == "__main__":
     scenario = line(seconds=600, faults=[fault("pause", 0, None, 2)])
-    software = replace(RELAYS, base="tests.support.programs:SinkWithPlanner")
+    software = replace(RELAYS, served="tests.support.programs:SinkWithPlanner")
     LiveRun(scenario, Path(sys.argv[1]), Options(speed=1, software=software)).run()

@@ -10,7 +10,7 @@ from meshjoin.base.results.archive import Archive
 from meshjoin.base.with_radio import BaseWithRadio
 from meshjoin.emulator.board import MESHJOIN, Firmware
 from meshjoin.emulator.processes.base_process import BaseProcess, BaseSetup
-from meshjoin.emulator.processes.service import BaseHandle, Service
+from meshjoin.emulator.processes.service import Service
 from tests.support.disk import Disk
 from tests.support.mesh import FLASH_FLOOD, deployment_of
 from tests.support.served import eventually
@@ -31,7 +31,7 @@ def test_the_service_starts_only_once_the_store_holds_the_changes_that_it_had_lo
         base.submit(0, FLASH_FLOOD)
     copy = Archive(tmp_path / "lost.sqlite", DEPLOYMENT).catalog(0)
     path, shown = tmp_path / "base.sqlite", []
-    monkeypatch.setattr(BaseHandle, "start", lambda *_: shown.append(Archive(path, DEPLOYMENT).catalog(0)))
+    monkeypatch.setattr(BaseProcess, "_start", lambda *_: shown.append(Archive(path, DEPLOYMENT).catalog(0)))
     firmware = Firmware(MESHJOIN, DEPLOYMENT.settings, KEY, 1, 0)
     process = BaseProcess(BaseSetup(DEPLOYMENT, firmware, "auto", path, tmp_path, Service("unused"), None))
     with Disk().mounted() as disk:
@@ -43,7 +43,7 @@ def test_the_service_starts_only_once_the_store_holds_the_changes_that_it_had_lo
         process.respond("poll", 10_000)
         assert shown == ([] if is_full else [copy])
         disk.make_room()
-        process.respond("on_timer", 30_000, 0)
+        process.respond("step", 30_000)
         process.respond("poll", 30_000)
         process.respond("close", 30_000)
     assert shown == [copy]
@@ -63,13 +63,14 @@ def test_a_base_whose_disk_fills_as_it_starts_waits_for_room(tmp_path, monkeypat
 
 
 def test_a_change_is_confirmed_only_once_the_emulator_has_noted_it(tmp_path):
-    handle = BaseHandle(DEPLOYMENT, tmp_path / "base.sqlite", tmp_path)
-    with base_at(handle.store_path) as base, ThreadPoolExecutor() as service:
-        answer = service.submit(handle.call, lambda base, now_ms: base.desk.submit(now_ms, FLASH_FLOOD))
-        requests = eventually(
-            lambda: handle.run_calls(base) or handle.emulator.take_requests() or answer.done()
-        )
+    firmware, path = Firmware(MESHJOIN, DEPLOYMENT.settings, KEY, 1, 0), tmp_path / "base.sqlite"
+    process = BaseProcess(BaseSetup(DEPLOYMENT, firmware, "auto", path, tmp_path, None, None))
+    process.respond("boot", 0, (0, 0))
+    with ThreadPoolExecutor() as service:
+        answer = service.submit(process.call, lambda base, now_ms: base.desk.submit(now_ms, FLASH_FLOOD))
+        requests = eventually(lambda: process.respond("poll", 0)[-1] or answer.done())
         assert not answer.done()
         [(ticket, what, _)] = requests
-        handle.emulator.resolve(ticket, None, None)
+        process.respond("resolve", 0, ticket, None, None)
         assert what == "note_changes" and answer.result().admitted
+    process.respond("close", 0)

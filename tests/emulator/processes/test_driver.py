@@ -94,7 +94,7 @@ def test_a_process_that_stays_silent_is_paused_until_it_answers(run):
 
 
 def test_a_slow_base_slows_the_clock_and_not_the_mesh(run):
-    slow = replace(RELAYS, base="tests.support.programs:SlowSink")
+    slow = replace(RELAYS, served="tests.support.programs:SlowSink")
     scenario = line(seconds=10, queries=[ScheduledQuery("a", "A", 1_000)])
     LiveRun(scenario, run, replace(FAST, software=slow)).run()
     facts = json.loads((run / "run.json").read_text())
@@ -155,7 +155,7 @@ def test_a_service_steers_the_base_and_the_world_and_returns_after_a_crash(run):
 
 
 def test_a_process_that_the_base_has_started_dies_with_it_even_if_it_is_stuck(run):
-    software = replace(RELAYS, base="tests.support.programs:SinkWithPlanner")
+    software = replace(RELAYS, served="tests.support.programs:SinkWithPlanner")
     live = LiveRun(
         line(seconds=20, faults=[fault("crash", 5, None, 0)]), run, replace(FAST, software=software)
     )

@@ -47,7 +47,7 @@ class FreezingMachine(ThisMachine, LocalHost):
 def test_a_node_that_was_in_the_middle_of_an_event_when_its_machine_froze_wakes_with_it(tmp_path):
     """It is still busy as the machine wakes, and the base holds the clock just then."""
     software = replace(
-        RELAYS, node="tests.support.programs:SlowRelay", base="tests.support.programs:SlowSink"
+        RELAYS, node="tests.support.programs:SlowRelay", served="tests.support.programs:SlowSink"
     )
     machine, scenario = (
         FreezingMachine(tmp_path),

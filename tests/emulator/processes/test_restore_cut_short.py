@@ -10,8 +10,8 @@ from pkgutil import resolve_name
 
 import pytest
 
+from meshjoin.base.program import Base
 from meshjoin.base.results.archive import Archive
-from meshjoin.base.with_radio import BaseWithRadio
 from meshjoin.emulator.board import Software
 from meshjoin.emulator.processes.driver import LiveRun, Options
 from meshjoin.scenario.model import Fault
@@ -98,25 +98,25 @@ def test_confirmed_changes_outlast_a_restore_after_which_the_base_never_returns(
     assert verify(as_it_happened(scenario, run), run, operated=True).violations == ()
 
 
-class StuckOverTheEnd(BaseWithRadio):
-    def on_timer(self, now_ms, battery_mj):
+class StuckOverTheEnd(Base):
+    def step(self, now_ms):
         self.store._db.execute(f"PRAGMA query_only = {300_000 < now_ms < 500_000}")
-        super().on_timer(now_ms, battery_mj)
+        super().step(now_ms)
 
 
 def test_a_run_does_not_end_while_its_store_takes_no_commit(tmp_path, caplog):
     scenario = with_a_late_query()
-    LiveRun(scenario, tmp_path, Options(200, software=Software(base=f"{__name__}:StuckOverTheEnd"))).run()
+    LiveRun(scenario, tmp_path, Options(200, software=Software(served=f"{__name__}:StuckOverTheEnd"))).run()
     reports = Archive(tmp_path / "base.sqlite", scenario.deployment).reports(query="wet")
     assert [r.window_start // 1000 for r in reports if r.status == "complete"] == [*range(120, 390, 30)]
     assert caplog.text.count("store cannot be written") == 1
 
 
-class StuckWithNothingToDo(BaseWithRadio):
+class StuckWithNothingToDo(Base):
     has_failed = False
 
-    def on_timer(self, now_ms, battery_mj):
-        super().on_timer(now_ms, battery_mj)
+    def step(self, now_ms):
+        super().step(now_ms)
         if now_ms > 380_000 and not self.has_failed:
             self.store._copies.failure, self.has_failed = "a change was refused", True
         elif 400_000 < now_ms < 700_000:
@@ -124,7 +124,7 @@ class StuckWithNothingToDo(BaseWithRadio):
 
 
 def test_but_a_write_that_failed_once_does_not_keep_it_from_ending(tmp_path):
-    software = Software(base=f"{__name__}:StuckWithNothingToDo")
+    software = Software(served=f"{__name__}:StuckWithNothingToDo")
     live = LiveRun(with_a_late_query(), tmp_path, Options(400, software=software))
     script(live, (2_000, live.stop))
     assert live.is_over
@@ -149,11 +149,11 @@ def test_a_loss_that_the_scenario_puts_over_its_end_leaves_the_queries_on_record
     assert verify(as_it_happened(scenario, tmp_path), tmp_path).violations == ()
 
 
-class ChangedEveryMinute(BaseWithRadio):
+class ChangedEveryMinute(Base):
     changed_ms = 0
 
-    def on_timer(self, now_ms, battery_mj):
-        super().on_timer(now_ms, battery_mj)
+    def step(self, now_ms):
+        super().step(now_ms)
         if now_ms > self.changed_ms + 60_000:
             self.changed_ms = now_ms
             with self.store.transaction(now_ms):
@@ -161,7 +161,7 @@ class ChangedEveryMinute(BaseWithRadio):
 
 
 def test_changes_of_the_catalog_do_not_prolong_the_extra_time(tmp_path):
-    software = Software(base=f"{__name__}:ChangedEveryMinute")
+    software = Software(served=f"{__name__}:ChangedEveryMinute")
     live = LiveRun(with_a_late_query(), tmp_path, Options(400, software=software))
     drill = Fault(300_000, 310_000, "rollback", (0,), 30_000)
     script(live, (300, lambda: live.world.inject(drill)), (1_200, live.stop))

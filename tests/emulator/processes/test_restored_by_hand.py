@@ -16,8 +16,8 @@ from types import SimpleNamespace
 import pyarrow.parquet as pq
 import pytest
 
+from meshjoin.base.program import Base
 from meshjoin.base.results.archive import Archive
-from meshjoin.base.with_radio import BaseWithRadio
 from meshjoin.emulator.backups import Backups
 from meshjoin.emulator.board import Software
 from meshjoin.emulator.flash_migrations import LABEL
@@ -184,12 +184,12 @@ def test_a_store_that_is_found_damaged_as_the_run_ends_is_made_good_from_a_backu
     assert_ends_with_every_window(scenario, run)
 
 
-class StuckLater(BaseWithRadio):
+class StuckLater(Base):
     """Its store takes back the catalog, and then nothing for longer than the extra time."""
 
-    def on_timer(self, now_ms, battery_mj):
+    def step(self, now_ms):
         self.store._db.execute(f"PRAGMA query_only = {now_ms < 1_100_000}")
-        super().on_timer(now_ms, battery_mj)
+        super().step(now_ms)
 
 
 class StuckAtOnce(StuckLater):
@@ -207,7 +207,7 @@ def restored_near_the_end(run, **options):
 
 @pytest.mark.parametrize("base", ["StuckAtOnce", "StuckLater"])
 def test_time_in_which_a_restored_store_takes_no_commit_does_not_count(tmp_path, base):
-    live = restored_near_the_end(run := tmp_path / "run", software=Software(base=f"{__name__}:{base}"))
+    live = restored_near_the_end(run := tmp_path / "run", software=Software(served=f"{__name__}:{base}"))
     live.run()
     reports = pq.read_table(run / "reports.parquet").to_pylist()
     assert {r["window_start"] for r in reports if r["query"] == "late"} == {330_000, 360_000}

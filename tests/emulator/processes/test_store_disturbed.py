@@ -10,8 +10,8 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from meshjoin.base.program import Base
 from meshjoin.base.results.archive import Archive
-from meshjoin.base.with_radio import BaseWithRadio
 from meshjoin.cli.run_display import RunDisplay
 from meshjoin.emulator.board import Software
 from meshjoin.emulator.processes.driver import LiveRun, Options
@@ -93,12 +93,12 @@ def test_a_wipe_strikes_a_log_on_a_second_disk_too(tmp_path):
     assert not list(tmp_path.glob("far*"))
 
 
-class CopiedOver(BaseWithRadio):
+class CopiedOver(Base):
     """A backup lands on its store as a checkpoint begins, which then puts its own first page back.
     All that the backup lacks, and the checkpoint does not write, is a row that no export reads."""
 
-    def on_timer(self, now_ms, battery_mj):
-        super().on_timer(now_ms, battery_mj)
+    def step(self, now_ms):
+        super().step(now_ms)
         store, backup = self.store, self.store._path.parent.with_suffix(".sqlite")
         if now_ms > 300_000 and not backup.exists():
             with closing(sqlite3.connect(backup)) as copy:
@@ -114,13 +114,13 @@ class CopiedOver(BaseWithRadio):
 
 def test_a_run_does_not_finish_on_a_store_that_a_copy_has_spoilt_in_a_checkpoint(tmp_path):
     scenario, run = with_time_to_finish(), tmp_path / "run"
-    LiveRun(scenario, run, Options(200, software=Software(base=f"{__name__}:CopiedOver"))).run()
+    LiveRun(scenario, run, Options(200, software=Software(served=f"{__name__}:CopiedOver"))).run()
     assert_has_every_window(scenario, run)
     with closing(sqlite3.connect(run / "base.sqlite")) as store:
         assert store.execute("SELECT count(*) FROM recalled").fetchall() == [(1,)]
 
 
-class SwappedWhileStarting(BaseWithRadio):
+class SwappedWhileStarting(Base):
     """Its store is open by then."""
 
     def __init__(self, deployment, key, store_path, strategy, now_ms, *others, **options):
@@ -141,7 +141,7 @@ def test_the_loss_of_both_copies_while_the_base_is_starting_is_made_good(tmp_pat
         boot(base, now_ms)
 
     monkeypatch.setattr(RemoteBase, "boot", boot_on_another_store)
-    software = Software(base=f"{__name__}:{'SwappedWhileStarting' if 'open' in how else 'BaseWithRadio'}")
+    software = Software(served=f"{__name__}:{'SwappedWhileStarting' if 'open' in how else 'Base'}")
     script(live := LiveRun(scenario, run, Options(200, software=software)), (160, lambda: back_up(run)))
     assert live.failures == 0
     assert_has_every_window(scenario, run, unexplained="open" not in how)

@@ -1,41 +1,32 @@
-"""A gateway as a `Device`: its program runs in the medium's process, and dials a base over a real wire."""
+"""A gateway as a `Device`: its program runs in the medium's process, and dials a base."""
 
 import logging
-import secrets
-from collections.abc import Callable
+from pkgutil import resolve_name
 from queue import SimpleQueue
 from typing import Any
 
 from meshjoin.deployment import Values
-from meshjoin.emulator.agenda import Agenda
 from meshjoin.emulator.board import Firmware, Usage
+from meshjoin.emulator.field import Field
 from meshjoin.emulator.mote import Mote, Reading
 from meshjoin.gateway import messages as g
 from meshjoin.gateway.program import GatewayProgram, Kept
-from meshjoin.gateway.sessions import Session
 from meshjoin.scenario.model import Fault
 
 log = logging.getLogger(__name__)
 
 
 class GatewayDevice:
-    def __init__(
-        self,
-        mote: Mote,
-        agenda: Agenda,
-        firmware: Firmware,
-        token: str,
-        kept: Kept,
-        keep: Callable[[Kept], None],
-    ) -> None:
+    def __init__(self, mote: Mote, field: Field, firmware: Firmware, token: str = "") -> None:
+        self.node = mote.node
         self.inbox: SimpleQueue[Any] = SimpleQueue()
         """For its wires."""
         self.base_ms: int | None = None
         """What the base's clock showed last, while there is a session."""
-        self._mote, self._agenda, self._firmware, self._token = mote, agenda, firmware, token.encode()
-        self._kept, self._keep = kept, keep
+        self._mote, self._agenda, self._firmware, self._token = mote, field.agenda, firmware, token.encode()
+        self._field = field
         self._program: GatewayProgram | None = None
-        self._session: Session | None = None
+        self._session: g.Peer | None = None
 
     def hello(self, session: int) -> g.Hello | None:
         """On the wires' thread."""
@@ -63,7 +54,10 @@ class GatewayDevice:
 
     def boot(self, now_ms: int) -> None:
         settings, key = self._firmware.settings, self._firmware.key
-        self._program = GatewayProgram(settings, key, now_ms, secrets.randbits(63), self._kept, self._note)
+        make, kept = resolve_name(self._firmware.software.gateway), self._field.kept.get(self.node, Kept())
+        self._program = make(
+            settings, key, now_ms, self._firmware.seed_for(self.node, now_ms), kept, self._note
+        )
         self._collect()
 
     def call(self, method: str, now_ms: int, *args: Any) -> None:
@@ -90,7 +84,7 @@ class GatewayDevice:
     def usage(self) -> Usage:
         return Usage(rejected_frames=self._program.rejected_frames if self._program else 0)
 
-    def _meet(self, session: Session, welcome: g.Welcome) -> None:
+    def _meet(self, session: g.Peer, welcome: g.Welcome) -> None:
         if not (self._program and self._mote.running):
             session.end("the gateway is down")
         elif not self._program.on_welcome(self._agenda.now_ms, welcome):
@@ -101,18 +95,19 @@ class GatewayDevice:
 
     def _hang_up(self, reason: str) -> None:
         if self._session and self._program:
-            log.warning("The session with the base has ended: %s.", reason)
+            log.info("The session with the base has ended: %s.", reason)
             self._session.end(reason)
             self._program.on_goodbye()
         self._session = self.base_ms = None
 
     def _note(self, kept: Kept) -> None:
-        self._keep(kept)
-        self._kept = kept
+        self._field.kept[self.node] = kept
+        self._field.write_ahead()
 
     def _collect(self) -> None:
         if (program := self._program) and self._mote.running:
-            if self._session:
-                self._session.send(program.take_messages(self._agenda.now_ms))
+            if self._session and (messages := program.take_messages(self._agenda.now_ms)):
+                self._field.write_ahead()
+                self._session.send(messages)
             self._mote.take_effects(self._agenda.now_us, program.outbox, program.wake_at_ms)
             program.outbox.clear()

@@ -8,7 +8,6 @@ connected, so that speed alone makes nothing late. It never waits for a base tha
 import math
 import secrets
 import time
-from collections.abc import Callable
 from contextlib import ExitStack, closing
 from pathlib import Path
 from typing import Self
@@ -18,19 +17,21 @@ from pydantic import BaseModel, ValidationError
 from meshjoin import disk
 from meshjoin.deployment import BASE
 from meshjoin.emulator.board import MESHJOIN, Firmware
-from meshjoin.emulator.gateways.device import GatewayDevice
+from meshjoin.emulator.drills import Drills, DrillSocket
 from meshjoin.emulator.gateways.field import GatewayField, played_on, require_same_mesh
+from meshjoin.emulator.gateways.records import RECORDS_NAME, legs_in
+from meshjoin.emulator.log_entries import Entry
 from meshjoin.emulator.mote import BROWN_OUT_MS
-from meshjoin.emulator.processes.host import LOOPBACK, Died, LocalHost, Share, Spoilt
+from meshjoin.emulator.processes.host import ThisMachine
+from meshjoin.emulator.processes.mesh import PATIENCE_S, SHORTEST_SLEEP_S, EmulatedMesh
 from meshjoin.emulator.processes.pace import Pace
-from meshjoin.emulator.processes.remote import Context, RemoteDevice
-from meshjoin.emulator.processes.switchboard import Switchboard
-from meshjoin.emulator.run_folder import NODES_NAME
+from meshjoin.emulator.processes.run_log import Past
 from meshjoin.folder_lock import FolderLock
 from meshjoin.gateway.program import Kept
 from meshjoin.gateway.sessions import Open, Wires
 from meshjoin.net.ports import NEVER
 from meshjoin.net.timing import next_multiple
+from meshjoin.scenario.fingerprint import fingerprint
 from meshjoin.scenario.model import Scenario
 from meshjoin.service.clock import EMULATED_TICK_MS, WallClock
 from meshjoin.service.credentials import Credentials
@@ -42,10 +43,8 @@ NOTE_EVERY_MS = 30_000
 AHEAD_OF_BASE_MS = 3 * EMULATED_TICK_MS  # that an emulated clock may run
 BOOT_MS, BOOT_MS_PER_NODE = 2_000, 5  # for the processes to start, before the survey does
 LONGEST_GRID_MS = 60_000
-PATIENCE_S = 20.0  # the silence after which a node's process counts as paused
-LAST_ANSWERS_S = 3.0
-WATCH_HOST_EVERY_S = 0.02
-SHORTEST_SLEEP_S, LONGEST_SLEEP_S = 0.001, 0.005  # an order from the base waits no longer
+LONGEST_SLEEP_S = 0.005  # an order from the base waits no longer
+IN_DOUBT_MS = 30_000  # either side of a kill, in which a reading may have been saved and not recorded
 
 
 class Notes(BaseModel):
@@ -58,6 +57,7 @@ class Notes(BaseModel):
     spoilt: list[tuple[int, int, str, int]] = []
     epoch: int = 0
     plan: str = ""
+    others: dict[int, tuple[int, str]] = {}  # those two of each gateway but node 0
 
     @classmethod
     def load(cls, path: Path) -> Self:
@@ -67,7 +67,7 @@ class Notes(BaseModel):
             raise OSError(f"{path} is damaged") from None
 
 
-class Emulation:
+class Emulation(EmulatedMesh[GatewayField]):
     """In a folder that holds an earlier one, it carries on. To the mesh, every node has then lost power."""
 
     def __init__(self, scenario: Scenario, deployed: Folder, out: Path, wire: Open, speed: float) -> None:
@@ -88,51 +88,49 @@ class Emulation:
         self.field.batteries.restore(self._notes.spent_mj, self.field.batteries.meter)
         self.most_behind_ms = 0
         """That the medium has been of the wall clock."""
-        self._devices: dict[int, RemoteDevice] = {}
-        self._give_up_at_s, self._watch_at_s = math.inf, 0.0
-
-    @property
-    def failures(self) -> int:
-        """How often a node's program has raised an exception."""
-        return sum(device.failures for device in self._devices.values())
+        kept = {BASE: (self._notes.epoch, self._notes.plan), **self._notes.others}
+        self.field.kept = {node: Kept(epoch, bytes.fromhex(plan)) for node, (epoch, plan) in kept.items()}
+        self._kept, self._deployed, self._fingerprint = (
+            dict(self.field.kept),
+            deployed.path,
+            fingerprint(scenario),
+        )
+        super().__init__(self.field, ThisMachine(), PATIENCE_S, Past())
 
     @property
     def is_over(self) -> bool:
         return self.field.agenda.now_ms >= self.field.settings.finish_ms
 
-    def stop(self) -> None:
-        """Safe in a signal handler."""
-        self._give_up_at_s = min(self._give_up_at_s, time.monotonic() + LAST_ANSWERS_S)
-
     def run(self) -> None:
         """To the scenario's end, or until `stop`. However that goes, no process is left."""
-        field, notes = self.field, self._notes
+        field = self.field
         firmware = Firmware(
             MESHJOIN, field.settings, self._key, secrets.randbits(63), field.scenario.longest_back_ms
         )
         with ExitStack() as held:
             held.callback(self._lock.close)
-            self._switchboard = held.enter_context(
-                closing(Switchboard((LOOPBACK, 0), secrets.token_bytes(32)))
+            held.callback(self._switchboard.close)
+            held.callback(field.write_ahead, with_usage=True)
+            held.callback(lambda: self._shut_down(list(self._hosts)))
+            self._start_nodes(self._out, firmware, {BASE: self._token})
+            self._boot()
+            for gateway in self._gateways.values():
+                held.enter_context(closing(wires := Wires(gateway.inbox)))
+                wires.dial(self._wire, gateway.hello)
+            self._keep_pace(
+                held.enter_context(closing(DrillSocket(self._deployed, Drills(field, self._speed))))
             )
-            stations = {node: mote.station for node, mote in field.motes.items() if node != BASE}
-            share = Share(stations, firmware, self._out / NODES_NAME, self._switchboard.rendezvous)
-            self._host = held.enter_context(closing(LocalHost(share)))
-            context = Context(field, self._switchboard, self._wait_until)
-            self._devices = {
-                n: RemoteDevice(field.motes[n], self._host, context, PATIENCE_S) for n in stations
-            }
-            kept = Kept(notes.epoch, bytes.fromhex(notes.plan))
-            self._gateway = GatewayDevice(
-                field.motes[BASE], field.agenda, firmware, self._token, kept, self._keep
-            )
-            self._note_time(field.agenda.now_ms)
-            field.start(lambda mote: self._devices.get(mote.node) or self._gateway)
             self._wait_until(self._all_settled)
-            held.enter_context(closing(wires := Wires(self._gateway.inbox)))
-            wires.dial(self._wire, self._gateway.hello)
-            self._keep_pace()
-            self._wait_until(self._all_settled)
+
+    def _boot(self) -> None:
+        field, devices, legs = self.field, self._devices | self._gateways, legs_in(self._out / RECORDS_NAME)
+        for node, trace in field.scenario.readings.items() if legs else ():
+            self._devices[node].audit(trace.ts[abs(trace.ts - legs[-1].end_ms) < IN_DOUBT_MS].tolist())
+        is_whole = bool(legs) or not self._notes.until_ms  # an earlier release kept no records
+        self._note_time(field.agenda.now_ms)
+        field.more = self._more
+        field.start(lambda mote: devices[mote.node], {"scenario": is_whole and self._fingerprint})
+        self._wait_until(self._all_settled)
 
     def _first_notes(self, scenario: Scenario) -> Notes:
         path, mesh = self._out / NOTES_NAME, mark_of(self._key).hex()
@@ -149,11 +147,13 @@ class Emulation:
         ready_ms = self._wall.now_ms() + BOOT_MS + BOOT_MS_PER_NODE * len(deployment.stations)
         return Notes(mesh=mesh, switched_on_ms=next_multiple(ready_ms, min(grid_ms, LONGEST_GRID_MS)))
 
-    def _keep_pace(self) -> None:
+    def _keep_pace(self, drills: DrillSocket) -> None:
         agenda, finish_us = self.field.agenda, self.field.settings.finish_ms * 1000
         pace = Pace(self._speed, agenda.now_ms)
-        while agenda.now_us < finish_us and self._give_up_at_s == math.inf:
-            self._gateway.attend()
+        while agenda.now_us < finish_us and self._give_up_at_s is None:
+            drills.attend()
+            for gateway in self._gateways.values():
+                gateway.attend()
             due_us = min(self._wall.now_ms() * 1000 if self._wall else pace.due_us, finish_us)
             if self._wall:
                 self.most_behind_ms = max(self.most_behind_ms, due_us // 1000 - agenda.now_ms)
@@ -167,33 +167,17 @@ class Emulation:
     def _horizon_us(self) -> int:
         if self._wall:
             return NEVER
-        base_ms = self._gateway.base_ms
-        return min(
-            self._switchboard.horizon_us, NEVER if base_ms is None else (base_ms + AHEAD_OF_BASE_MS) * 1000
-        )
+        told_ms = (each.base_ms for each in self._gateways.values() if each.base_ms is not None)
+        return min([self._switchboard.horizon_us, *((ms + AHEAD_OF_BASE_MS) * 1000 for ms in told_ms)])
 
-    def _attend(self, timeout_s: float) -> float:
-        """Returns how long it waited."""
-        waited_s = self._switchboard.listen(timeout_s)
-        if (now_s := time.monotonic()) >= self._watch_at_s:
-            self._watch_at_s = now_s + WATCH_HOST_EVERY_S
-            for notice in self._host.notices():
-                if isinstance(notice, Died):
-                    self._devices[notice.node].died(notice)
-                elif isinstance(notice, Spoilt):
-                    self.field.spoilt_flashes.append(notice[:])
-        return waited_s
-
-    def _wait_until(self, done: Callable[[], bool]) -> None:
-        while not done() and time.monotonic() < self._give_up_at_s:
-            self._attend(WATCH_HOST_EVERY_S)
-
-    def _all_settled(self) -> bool:
-        return all(device.settled for device in self._devices.values())
-
-    def _keep(self, kept: Kept) -> None:
-        self._notes.epoch, self._notes.plan = kept.epoch, kept.plan.hex()
-        self._write_notes()
+    def _more(self) -> Entry:
+        if self._kept != self.field.kept:
+            self._kept, notes = dict(self.field.kept), self._notes
+            notes.others = {node: (kept.epoch, kept.plan.hex()) for node, kept in self._kept.items()}
+            notes.epoch, notes.plan = notes.others.pop(BASE)
+            self._write_notes()
+        wired = tuple(node for node, gateway in self._gateways.items() if gateway.base_ms is not None)
+        return {"failures": self.failures, "wired": wired}
 
     def _note_time(self, now_ms: int) -> None:
         self._notes.until_ms = now_ms + NOTE_EVERY_MS + BROWN_OUT_MS

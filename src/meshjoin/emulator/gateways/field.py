@@ -1,32 +1,56 @@
 """A scenario that is played from some date of a deployment's calendar, with a gateway for node 0."""
 
 import secrets
+import time
 from collections.abc import Callable
-from dataclasses import replace
+from dataclasses import astuple, replace
 from pathlib import Path
 
 from meshjoin import disk
 from meshjoin.deployment import Deployment, Station
 from meshjoin.emulator.field import Field
+from meshjoin.emulator.gateways.records import RECORDS_NAME, Recorder
+from meshjoin.emulator.log_entries import Entry
 from meshjoin.emulator.medium import LoggedFrame
 from meshjoin.emulator.mote import Device, Mote
 from meshjoin.emulator.run_folder import FAILURES_NAME
 from meshjoin.scenario.model import Scenario, ScenarioError, Trace
 
+RECORD_EVERY_MS, USAGE_EVERY_MS = 1_000, 30_000
+
 
 class GatewayField(Field):
-    """It keeps no records: the base's store has the results, and the nodes' flash the readings."""
-
     def __init__(self, scenario: Scenario, folder: Path) -> None:
         self._frames, self._saved = list[LoggedFrame](), list[tuple[int, int]]()
-        self._failures = folder / FAILURES_NAME
+        self._folder, self._failures = folder, folder / FAILURES_NAME
         super().__init__(scenario, secrets.randbits(63), self._frames, self._saved)
+        self._recorder: Recorder | None = None
+        self._usage_due_ms = 0
+        self.more: Callable[[], Entry] = dict
+        """Saves what else its driver keeps, and gives what else is to be recorded."""
 
-    def start(self, device_for: Callable[[Mote], Device]) -> None:
+    def start(self, device_for: Callable[[Mote], Device], first: Entry) -> None:
         if self.agenda.now_ms:
             self._skip_sensors_past(self.agenda.now_ms)
         self._boot(device_for)
+        self._recorder = Recorder(self._folder / RECORDS_NAME, {"leg": self.agenda.now_ms, **first})
         self._begin_chores()
+        self._keep_recording()
+
+    def write_ahead(self, with_usage: bool = False) -> None:
+        if not self._recorder:
+            return
+        now_ms, outages = self.agenda.now_ms, tuple(map(astuple, self.outages))
+        entry = {"now_ms": now_ms, "outages": outages, "frames": self._frames, "saved": self._saved}
+        if self.storms:
+            entry["measured"] = [(node, ts, self._measured(node, ts)) for node, ts in self._saved]
+        if with_usage or now_ms >= self._usage_due_ms:
+            self._usage_due_ms = now_ms + USAGE_EVERY_MS
+            entry["usage"] = {node: tuple(mote.device.usage()) for node, mote in self.motes.items()}
+        self._recorder.add(entry | self.more())
+        self._frames.clear()
+        self._saved.clear()
+        disk.once_there_is_room(self._recorder.flush, lambda _: time.sleep(disk.RETRY_EVERY_S))
 
     def note_found(self, matches: list[tuple[int, ...]]) -> None:
         pass
@@ -40,8 +64,16 @@ class GatewayField(Field):
         return Mote(station, None, self.agenda, self.medium, self.batteries, self._saved)
 
     def _spill(self) -> None:
-        self._frames.clear()
-        self._saved.clear()
+        self.write_ahead()
+
+    def _keep_recording(self) -> None:
+        self.write_ahead()
+        self.agenda.at(self.agenda.now_us + 1000 * RECORD_EVERY_MS, self._keep_recording)
+
+    def _measured(self, node: int, ts: int) -> tuple[int, ...]:
+        sensor = self.motes[node].sensor
+        assert sensor
+        return tuple(sensor.trace.values[sensor.trace.ts.searchsorted(ts)].tolist())
 
 
 def require_same_mesh(scenario: Scenario, deployment: Deployment) -> None:

@@ -10,7 +10,7 @@ import logging
 import os
 import secrets
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -21,32 +21,23 @@ import numpy as np
 
 from meshjoin import disk
 from meshjoin.deployment import BASE
-from meshjoin.emulator.board import MESHJOIN, Firmware, Software, Usage
+from meshjoin.emulator.board import MESHJOIN, Firmware, Software
 from meshjoin.emulator.flash import last_change_ms
 from meshjoin.emulator.losses import Progress, ends_of
 from meshjoin.emulator.processes.base_process import BaseSetup
 from meshjoin.emulator.processes.host import (
-    Died,
-    Health,
-    Host,
     Machines,
-    Notice,
-    Saved,
     Share,
-    Spoilt,
     ThisMachine,
     Weigh,
-    Weight,
 )
-from meshjoin.emulator.processes.machine import Machine
 from meshjoin.emulator.processes.memory import proportional_bytes
+from meshjoin.emulator.processes.mesh import PATIENCE_S, SHORTEST_SLEEP_S, WATCH_HOSTS_EVERY_S, EmulatedMesh
 from meshjoin.emulator.processes.overtime import finish_ms, with_overtime
 from meshjoin.emulator.processes.pace import Account, Pace
-from meshjoin.emulator.processes.remote import Context, RemoteDevice
 from meshjoin.emulator.processes.remote_base import POLL_EVERY_S, BaseHost, RemoteBase
 from meshjoin.emulator.processes.run_log import Past, RunLog
 from meshjoin.emulator.processes.service import Service
-from meshjoin.emulator.processes.switchboard import Switchboard
 from meshjoin.emulator.processes.whereabouts import require_home
 from meshjoin.emulator.run_folder import NODES_NAME, STORE_NAME, RunFolder, Summary, key_of, stopped_run
 from meshjoin.emulator.standstill import stand_still_if_asked
@@ -57,10 +48,7 @@ from meshjoin.scenario.model import Fault, Scenario
 from meshjoin.store.errors import UnreadableStore
 from meshjoin.store.recovery import place_log
 
-WATCH_HOSTS_EVERY_S = 0.02
 PROGRESS_EVERY_S = 0.25
-SHORTEST_SLEEP_S = 0.001  # events that fall due within it are sent together
-LAST_ANSWERS_S = 3.0  # how long a run that is told to stop still waits for its processes
 NODES_PER_CORE_IN_REAL_TIME = 4_500
 FASTEST_DEFAULT_SPEED = 20
 BASE_PATIENCE_FACTOR = 6  # the base may plan for many seconds on a loaded machine
@@ -81,7 +69,7 @@ class Options:
     strategy: str = "auto"
     seed: int = 1
     service: Service | None = None
-    patience_s: float = 20
+    patience_s: float = PATIENCE_S
     software: Software = MESHJOIN
     machines: Machines = field(default_factory=ThisMachine)
     resume: bool = False
@@ -117,7 +105,7 @@ def _take_over(out: Path, scenario: Scenario, options: Options) -> tuple[FolderL
         raise
 
 
-class LiveRun:
+class LiveRun(EmulatedMesh[World]):
     def __init__(self, scenario: Scenario, out: Path, options: Options) -> None:
         self._options = options
         # The checks allow more around a fault's edges in a faster run, so the fastest part is what counts.
@@ -129,30 +117,16 @@ class LiveRun:
         if options.commit_log and not options.resume:
             place_log(folder.store_path, options.commit_log, b"")
         self._log = earlier_log or RunLog(out, scenario)
-        self.world = World(scenario, folder, options.seed)
-        self._past = self._log.restore(self.world) if options.resume else Past()
-        self._switchboard = Switchboard(options.machines.medium_address, secrets.token_bytes(32))
+        (world := World(scenario, folder, options.seed)).part_base_from_radio()
+        past = self._log.restore(world) if options.resume else Past()
+        super().__init__(world, options.machines, options.patience_s, past)
         self.pace = Pace(options.speed)
-        self._context = Context(self.world, self._switchboard, self._wait_until)
-        self._hosts: dict[Host, Machine] = {}
-        self._devices: dict[int, RemoteDevice] = {}
-        self._start_up_s = self._watch_at_s = 0.0
-        self._memory_bytes = self._machines = 0
-        self._give_up_at_s: float | None = None
+        self._start_up_s, self._machines_used = 0.0, 0
         self._full_at_ms: int | None = None
-
-    @property
-    def failures(self) -> int:
-        """How often a program has raised an exception."""
-        return self._past.failures + sum(device.failures for device in self._devices.values())
 
     @property
     def is_over(self) -> bool:
         return self.world.agenda.now_ms >= finish_ms(self.world)
-
-    def stop(self) -> None:
-        """End the run early and in good order. Safe to call from a signal handler or another thread."""
-        self._give_up_at_s = self._give_up_at_s or time.monotonic() + LAST_ANSWERS_S
 
     def run(
         self, progress: Callable[[int], None] | None = None, linger: Callable[[Summary], None] | None = None
@@ -169,7 +143,7 @@ class LiveRun:
                 self._boot(base)
                 self._start_up_s = time.monotonic() - began_s
                 self._keep_pace(progress)
-                lingers = bool(linger and self._give_up_at_s is None and self.world.motes[BASE].running)
+                lingers = bool(linger and self._give_up_at_s is None and self.world.base.running)
                 self._settle(base, closing=not lingers)
             finally:
                 self._weigh()
@@ -233,9 +207,11 @@ class LiveRun:
             raise OSError(f"{self.world.folder.store_path} is not the store that the run left")
         log.warning("The base's process has stopped, and is started again.")
         base.boot(self.world.agenda.now_ms)
+        for cable in base.cables:
+            cable.dial()
 
     def _settle(self, base: RemoteBase, closing: bool) -> None:
-        if self.world.motes[BASE].running:
+        if self.world.base.running:
             base.call("close" if closing else "scrub", self.world.agenda.now_ms)
         self._wait_until(self._all_settled)
 
@@ -247,17 +223,8 @@ class LiveRun:
         # A copy of the folder may have been resumed before, with the same key. Its nonces must not recur.
         seed = secrets.randbits(63) if options.resume else options.seed
         firmware = Firmware(options.software, self.world.settings, folder.kept_key(), seed, history_ms)
-        node_folder = folder.path / NODES_NAME
-        node_folder.mkdir(exist_ok=True)
-        disk.sync(folder.path)
-        for stale in node_folder.glob("*.pid"):
-            stale.unlink()
-        stations = {s.node: s for s in self.world.scenario.deployment.stations if s.node != BASE}
-        share = Share(stations, firmware, node_folder, self._switchboard.rendezvous)
-        for host in options.machines.start(share, options.patience_s):
-            motes = (self.world.motes[node] for node in host.nodes)
-            self._adopt(host, [RemoteDevice(mote, host, self._context, options.patience_s) for mote in motes])
-        self._machines = len(self._hosts)
+        share = self._start_nodes(folder.path, firmware)
+        self._machines_used = len(self._hosts)
         return self._add_base(share)
 
     def _add_base(self, share: Share) -> RemoteBase:
@@ -275,19 +242,16 @@ class LiveRun:
         )
         host = BaseHost(setup, share.node_folder / f"{BASE}.pid")
         patience_s = options.patience_s * BASE_PATIENCE_FACTOR
-        base = RemoteBase(self.world.motes[BASE], host, self._context, patience_s, options.speed)
+        base = RemoteBase(self.world.base, host, self._context, patience_s, options.speed)
         self._adopt(host, [base])
+        for gateway in self._gateways.values():
+            base.plug_in(gateway)
         return base
-
-    def _adopt(self, host: Host, devices: Sequence[RemoteDevice]) -> None:
-        self._hosts[host] = Machine(self.world, devices)
-        for device in devices:
-            self._devices[device.node] = device
-            device.past_lives = self._past.usage.get(device.node, Usage())
 
     def _boot(self, base: RemoteBase) -> None:
         """A host none of whose nodes answers at the start is behind a firewall, not in an outage."""
-        self.world.start(lambda mote: self._devices[mote.node])
+        devices = self._devices | self._gateways
+        self.world.start(lambda mote: base if mote is self.world.base else devices[mote.node])
         self._log.follow(self.world, lambda: self.failures)
         if self._options.resume:
             self._take_up_flash()
@@ -302,7 +266,7 @@ class LiveRun:
     def _take_up_flash(self) -> None:
         """A reading may have reached a flash as the run was killed, and so be missing from the log."""
         world, now_ms = self.world, self.world.agenda.now_ms
-        nodes = [node for node in world.motes if node != BASE]
+        nodes = [node for node in world.motes if node not in self._gateways]
         if lost := tuple(
             n for n in nodes if now_ms and not (world.folder.path / NODES_NAME / f"{n}.flash").exists()
         ):
@@ -345,56 +309,17 @@ class LiveRun:
                 timeout_s = max(((agenda.next_us or finish_us) - due_us) / 1e6 / pace.speed, SHORTEST_SLEEP_S)
             pace.charge(awaited, self._attend(timeout_s), agenda.now_ms)
 
-    def _attend(self, timeout_s: float) -> float:
-        """Returns how long it waited."""
-        waited_s = self._switchboard.listen(timeout_s)
-        if (now_s := time.monotonic()) >= self._watch_at_s:
-            self._watch_at_s = now_s + WATCH_HOSTS_EVERY_S
-            for host, machine in self._hosts.items():
-                self._heed(machine, host.notices())
-        return waited_s
-
-    def _heed(self, machine: Machine, notices: Iterable[Notice]) -> None:
-        for notice in notices:
-            match notice:
-                case Died():
-                    self._devices[notice.node].died(notice)
-                case Saved(node, times):
-                    for ts in times:
-                        self.world.motes[node].note_saved(ts)
-                case Spoilt():
-                    self.world.spoilt_flashes.append(notice[:])
-                case Health():
-                    machine.heed(notice)
-                case Weight(memory_bytes):
-                    self._memory_bytes += memory_bytes
-
-    def _wait_until(self, done: Callable[[], bool]) -> None:
-        while not done() and (self._give_up_at_s is None or time.monotonic() < self._give_up_at_s):
-            self._attend(WATCH_HOSTS_EVERY_S)
-
-    def _all_settled(self) -> bool:
-        return all(device.settled for device in self._devices.values())
-
     def _weigh(self) -> None:
         self._memory_bytes += proportional_bytes([os.getpid()])
         for host in self._hosts:
             host.post(Weigh())
-
-    def _shut_down(self, hosts: Sequence[Host]) -> None:
-        for node in (node for host in hosts for node in host.nodes):
-            self._devices[node].kill()
-        for host in hosts:
-            self._heed(self._hosts.pop(host), host.close())
-        for host, machine in self._hosts.items():  # one that stays has been weighed too
-            self._heed(machine, host.notices())
 
     def _facts(self) -> dict[str, object]:
         return {
             "finished": self.is_over,
             "finish_ms": finish_ms(self.world),
             "fingerprint": fingerprint(self.world.scenario),
-            "machines": self._machines,
+            "machines": self._machines_used,
             "start_up_s": round(self._start_up_s, 1),
             "memory_mib": self._memory_bytes >> 20,
             "program_failures": self.failures,

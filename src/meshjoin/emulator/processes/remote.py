@@ -126,7 +126,7 @@ class RemoteDevice:
     def silence_changed(self, silent: bool) -> None:
         world = self._context.world
         if silent:
-            self._silence = world.inject(Fault(self._agenda.now_ms, None, "pause", (self.node,)))
+            self._silence = self._suffer(Fault(self._agenda.now_ms, None, "pause", (self.node,)))
         elif self._silence is not None:
             world.end(self._silence)
             self._silence = None
@@ -151,7 +151,10 @@ class RemoteDevice:
     def _crash(self) -> None:
         self._end_life()
         now_ms = self._agenda.now_ms
-        self._context.world.inject(Fault(now_ms, now_ms + RESTART_AFTER_MS, "crash", (self.node,)))
+        self._suffer(Fault(now_ms, now_ms + RESTART_AFTER_MS, "crash", (self.node,)))
+
+    def _suffer(self, fault: Fault) -> int:
+        return self._context.world.inject(fault)
 
     def _send(self, method: str, now_ms: int, args: tuple[Any, ...], lookahead_us: int) -> None:
         if self._line:

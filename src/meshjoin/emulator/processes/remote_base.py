@@ -3,14 +3,16 @@
 import os
 import signal
 from contextlib import suppress
-from dataclasses import astuple
 from pathlib import Path
 from typing import Any
 
 from meshjoin import disk
 from meshjoin.deployment import BASE
+from meshjoin.emulator.drills import Drills
+from meshjoin.emulator.gateways.device import GatewayDevice
 from meshjoin.emulator.mote import Mote
 from meshjoin.emulator.processes.base_process import BaseSetup
+from meshjoin.emulator.processes.cable import Cable
 from meshjoin.emulator.processes.children import Child, note_pid
 from meshjoin.emulator.processes.host import Command, Died, Freeze, Kill, Notice, Start, Weigh, Weight
 from meshjoin.emulator.processes.memory import proportional_bytes
@@ -19,11 +21,11 @@ from meshjoin.emulator.processes.remote import Context, RemoteDevice
 from meshjoin.emulator.processes.switchboard import Event
 from meshjoin.emulator.processes.worker import Answer
 from meshjoin.emulator.world import World
+from meshjoin.net.ports import NEVER
 from meshjoin.scenario.model import Fault
 
 POLL_EVERY_S = 0.025  # real time: the longest that a call from the service waits for an idle base
-# Real time for the service to tell its client of a fault, which may well kill the service.
-FAULT_NOTICE_S = 0.2
+STEPPING = -1  # in place of an alarm, until the base says when its next step is due
 
 
 class BaseHost:
@@ -83,12 +85,33 @@ class RemoteBase(RemoteDevice):
         self._is_polled = False  # in this life: so it has had all that must come before its service
         self._unconfirmed: list[tuple[int, object]] = []  # results that the log must hold first
         self._told_finish_ms = context.world.settings.finish_ms
+        self._drills, self._alarm_ms = Drills(context.world, speed), NEVER
+        self.cables: list[Cable] = []
+
+    def plug_in(self, gateway: GatewayDevice) -> None:
+        self.cables.append(Cable(self._agenda, gateway, self._mote))
 
     def boot(self, now_ms: int) -> None:
         self._is_polled, self._unconfirmed = False, []
         self._folder.insist(disk.prove_room, self._folder.path)
         self._told_finish_ms = self._context.world.settings.finish_ms
+        self._alarm_ms = NEVER
         super().boot(now_ms)
+        for cable in self.cables:
+            cable.dial_soon()
+
+    def kill(self) -> None:
+        super().kill()
+        self._hang_up("the base has stopped")
+
+    def freeze(self, frozen: bool) -> None:
+        super().freeze(frozen)
+        if frozen:
+            self._hang_up("the base does not answer")
+        else:
+            self._set_alarm(self._agenda.now_ms)
+            for cable in self.cables:
+                cable.dial_soon()
 
     def call(self, method: str, now_ms: int, *args: Any) -> None:
         self._folder.write_ahead()
@@ -112,15 +135,20 @@ class RemoteBase(RemoteDevice):
 
     def answered(self, event: Event, answer: Answer) -> None:
         """In the midst of taking in answers, so it must not wait for room."""
-        super().answered(event, answer)
-        if event.method == "on_timer" and answer[-1]:
+        said, step_at_ms, self._since_boot, *_ = answer
+        for cable in self.cables if said else ():
+            cable.to_gateway(said)
+        if event.method == "step":
+            self._alarm_ms = NEVER
+        self._set_alarm(step_at_ms)
+        if event.method == "step" and answer[-1]:
             self._context.world.base.losses.note_unwritable(self._agenda.now_ms)
             note_stuck(self._context.world)
         if event.method != "poll":
             return
         for ticket, what, args in answer[-1]:
             try:
-                result = getattr(self, f"_{what}")(*args)
+                result = self._carry_out(what, args)
             except ValueError as error:
                 self._resolve(ticket, None, str(error))
             else:
@@ -138,39 +166,32 @@ class RemoteBase(RemoteDevice):
         if silent:
             note_stuck(self._context.world, "process does not answer")
 
+    def _carry_out(self, what: str, args: tuple[Any, ...]) -> object:
+        if what != "note_changes":
+            return getattr(self._drills, what)(*args)
+        self._context.world.base.note_changes()
+        return None
+
     def _resolve(self, ticket: int, result: object, error: str | None) -> None:
         super().call("resolve", self._agenda.now_ms, ticket, result, error)
 
-    def _inject(self, kind: str, nodes: list[int], duration_ms: int | None, back_ms: int) -> object:
-        start_ms = self._in_a_moment_ms()
-        end_ms = None if duration_ms is None else start_ms + duration_ms
-        number = self._context.world.inject(Fault(start_ms, end_ms, kind, tuple(nodes), back_ms))
-        if end_ms is None:
-            self._context.world.until_healed.append(number)
-        return start_ms, end_ms
+    def _suffer(self, fault: Fault) -> int:
+        """Its gateway goes on."""
+        self._context.world.base.losses.alone_ms.append(fault.start_ms)
+        return self._context.world.inject(fault, self._mote)
 
-    def _note_changes(self) -> None:
-        self._context.world.base.note_changes()
+    def _hang_up(self, reason: str) -> None:
+        for cable in self.cables:
+            cable.pull_out(reason)
 
-    def _heal(self) -> object:
-        """With the same notice as a fault, so that none ends before it starts."""
-        world = self._context.world
-        numbers, world.until_healed = world.until_healed, []
-        for number in numbers:
-            world.end(number, self._in_a_moment_ms() - self._agenda.now_ms + 1)
-        return len(numbers)
+    def _set_alarm(self, step_at_ms: int) -> None:
+        if (step_at_ms := max(step_at_ms, self._agenda.now_ms)) < self._alarm_ms:
+            self._alarm_ms = step_at_ms
+            self._agenda.at(step_at_ms * 1000, self._ring, step_at_ms)
 
-    def _observe(self) -> object:
-        world, now_ms = self._context.world, self._agenda.now_ms
-        faults = (*world.scenario.faults, *world.outages)
-        in_force = [
-            astuple(f) for f in faults if f.start_ms <= now_ms and (f.end_ms is None or now_ms < f.end_ms)
-        ]
-        motes = (mote for mote in world.motes.values() if mote.node != BASE)
-        return in_force, {mote.node: mote.device.usage().peak_ram_bytes for mote in motes}
-
-    def _in_a_moment_ms(self) -> int:
-        return self._agenda.now_ms + round(FAULT_NOTICE_S * self._speed * 1000)
-
-    def _storm(self, x: float, y: float, radius_m: float, duration_ms: int, values: Any) -> object:
-        return self._context.world.storm(x, y, radius_m, self._agenda.now_ms + duration_ms, values)
+    def _ring(self, alarm_ms: int) -> None:
+        if alarm_ms == self._alarm_ms:
+            self._alarm_ms = NEVER
+            if self._mote.running and self._line:
+                self._alarm_ms = STEPPING
+                self.call("step", self._agenda.now_ms)

@@ -31,6 +31,7 @@ from meshjoin.emulator.orders import Order
 from meshjoin.emulator.processes.number_clock import NumberClock
 from meshjoin.emulator.run_folder import KEY_NAME, LOG_NAME
 from meshjoin.emulator.world import RESUME_AFTER_MS, World
+from meshjoin.gateway.program import Kept
 from meshjoin.scenario.fingerprint import fingerprint, require_scenario
 from meshjoin.scenario.model import Fault, Scenario
 from meshjoin.store.store import CatalogCopy
@@ -109,6 +110,7 @@ class RunLog:
         world.base.losses = Losses(**{name: copy(state[name]) for name in vars(Losses()) if name in state})
         self.numbers = NumberClock.after(state.get("number", 0))
         world.base.number_now = self.numbers.now
+        world.kept = {node: Kept(*kept) for node, *kept in state.get("kept", ())}
         world.until_healed = list(state.get("until_healed", ()))
         outages = [Fault(*fields) for fields in state.get("outages", ())]
         self._world, folder.write_log = world, self.write
@@ -128,6 +130,7 @@ class RunLog:
             "outages": world.outages,
             "storms": world.storms,
             "orders": world.base.orders,
+            "kept": [(node, *kept) for node, kept in world.kept.items()],
         }
         for name, items in lists.items():
             if items != self._objects.get(name):
@@ -148,7 +151,7 @@ class RunLog:
             changes["flashes"], self._flashes = flashes, len(world.spoilt_flashes)
         if with_accounts or now_ms >= self._accounts_due_ms:
             self._accounts_due_ms = now_ms + ACCOUNTS_EVERY_MS
-            usage = {node: tuple(mote.device.usage()) for node, mote in world.motes.items()}
+            usage = {node: tuple(used) for node, used in world.usage.items()}
             spent_mj = _changed(world.batteries.spent_mj(), self._spent_mj)
             changes["accounts"] = spent_mj, _changed(usage, self._usage), self._count_failures()
         if changes:

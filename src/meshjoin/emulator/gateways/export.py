@@ -1,0 +1,93 @@
+"""Writes an emulated deployment as a run folder, for the verifier. Its base and its emulator may go on."""
+
+import json
+from contextlib import closing
+from dataclasses import replace
+from functools import reduce
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.csv
+import pyarrow.parquet as pq
+
+from meshjoin.base.results.archive import Archive
+from meshjoin.emulator.board import Usage
+from meshjoin.emulator.gateways.driver import NOTES_NAME, Notes
+from meshjoin.emulator.gateways.field import played_on
+from meshjoin.emulator.gateways.records import RECORDS_NAME, Leg, legs_in, outages_of, unwired_ms
+from meshjoin.emulator.log_entries import entries
+from meshjoin.emulator.run_folder import FRAMES, ROW_GROUP_ROWS, SAVED, STORE_NAME, ParquetStream
+from meshjoin.scenario.fingerprint import require_scenario
+from meshjoin.scenario.model import Fault, Scenario, Trace
+from meshjoin.service.folder import Folder
+from meshjoin.store.snapshot import Snapshot
+
+
+def export(scenario: Scenario, deployed: Folder, emulator: Path, run: Path) -> Scenario:
+    """Returns the scenario as it has happened, on the deployment's calendar. Raises OSError."""
+    with closing(Snapshot(deployed.store_path, deployed.key, is_stopped=False)) as snapshot:
+        legs = legs_in(emulator / RECORDS_NAME)  # after the store, so that they hold all that it rests on
+        if not legs or not all(leg.state["scenario"] for leg in legs):
+            raise FileNotFoundError(
+                f"{emulator} lacks the records of `meshjoin emulate`, which a verdict needs"
+            )
+        for noted in {leg.state["scenario"] for leg in legs}:
+            require_scenario(emulator, noted, scenario)
+        snapshot.copy_to(run / STORE_NAME)
+    (archive := Archive(run / STORE_NAME, deployed.deployment)).export(run)
+    ended_ms, made = archive.progress()[0], deployed.deployment
+    played = played_on(scenario, deployed.switched_on_at(Notes.load(emulator / NOTES_NAME).switched_on_ms))
+    deployment = played.deployment
+    gateways = set(deployment.registry.nodes_at(deployment.gateways))
+    faults = [*played.faults, *outages_of(legs, tuple(deployment.index_of), ended_ms)]
+    faults += [Fault(*span, "backhaul", (g,)) for g in gateways for span in unwired_ms(legs, {g}, ended_ms)]
+    facts = {
+        "strategy": "auto",
+        "speed": 1,
+        "program_failures": sum(leg.state.get("failures", 0) for leg in legs),
+        "first_fleet": made.registry.nodes,
+        "unwired_ms": unwired_ms(legs, gateways, ended_ms),
+    }
+    (run / "run.json").write_text(json.dumps(facts))
+    _write_memory(legs, run)
+    settings = replace(
+        deployment.settings,
+        warmup_ms=made.settings.warmup_ms,
+        duration_ms=ended_ms,
+        drain_ms=0,
+        must_last_season=made.settings.must_last_season and ended_ms >= deployment.settings.duration_ms,
+    )
+    return replace(
+        played,
+        deployment=replace(deployment, settings=settings, lookups=made.lookups),
+        queries=(),
+        faults=tuple(fault for fault in faults if fault.start_ms <= ended_ms),
+        readings=_write_long_records(played, emulator / RECORDS_NAME, run, ended_ms),
+    )
+
+
+def _write_long_records(scenario: Scenario, path: Path, run: Path, ended_ms: int) -> dict[int, Trace]:
+    """Returns what the sensors measured, which a storm may have changed."""
+    frames, saved = ParquetStream(run / "frames.parquet", FRAMES), ParquetStream(run / "saved.parquet", SAVED)
+    traces = {node: Trace(each.ts, each.values.copy()) for node, each in scenario.readings.items()}
+    for entry in entries(path):
+        frames.rows += (frame for frame in entry.get("frames", ()) if frame[1] <= 1000 * ended_ms)
+        saved.rows += (reading for reading in entry.get("saved", ()) if reading[1] <= ended_ms)
+        for node, ts, values in entry.get("measured", ()):
+            traces[node].values[traces[node].ts.searchsorted(ts)] = values
+        for stream in (stream for stream in (frames, saved) if len(stream.rows) >= ROW_GROUP_ROWS):
+            stream.flush()
+            stream.spool.flush()
+    for stream in frames, saved:
+        stream.close()
+        stream.spool.flush()
+    once = pq.read_table(run / "saved.parquet").group_by(SAVED.names).aggregate([])  # an audit repeats some
+    pq.write_table(once, run / "saved.parquet")
+    return traces
+
+
+def _write_memory(legs: list[Leg], run: Path) -> None:
+    lives = [leg.state["usage"] for leg in legs if "usage" in leg.state]
+    peaks = {node: reduce(Usage.followed_by, (Usage(*each[node]) for each in lives)) for node in lives[0]}
+    rows = [{"node": node, **used._asdict()} for node, used in peaks.items()]
+    pyarrow.csv.write_csv(pa.Table.from_pylist(rows), run / "memory.csv")

@@ -1,0 +1,149 @@
+"""The base's loop: one thread that hands the base what its gateways say, its timer, and the API's calls.
+
+Everything reaches it through one queue. It holds nothing that matters, so the process may be killed at any
+moment: the gateways keep what has not been committed, and the nodes' logs keep all.
+`serve` and `run` differ only in where its time and its sessions come from.
+"""
+
+import logging
+from collections.abc import Callable
+from concurrent.futures import Future
+from contextlib import suppress
+from pathlib import Path
+from queue import Empty, SimpleQueue
+from typing import Any, NamedTuple, TypeVar
+
+from meshjoin.base.program import Base
+from meshjoin.deployment import BASE, Deployment
+from meshjoin.gateway import messages as g
+from meshjoin.gateway.interface import Connect, Gateway
+from meshjoin.gateway.remote import RemoteGateway
+from meshjoin.service.clock import Clock
+from meshjoin.wire.frame import CLOCK_SKEW_MS
+
+T = TypeVar("T")
+
+LONGEST_WAIT_S = 0.5  # after which the machine's clock is read again, as it may have been set
+
+log = logging.getLogger(__name__)
+
+
+class Stopping(Exception):
+    """The base takes no more calls."""
+
+
+class _Call(NamedTuple):
+    function: Callable[[Base, int], Any]
+    outcome: Future[Any]
+
+
+class BaseLoop:
+    """With an `emulator`, it is the API's `Host`."""
+
+    _base: Base
+    _clock: Clock
+    now_ms = 0
+
+    def __init__(self, deployment: Deployment, store_path: Path) -> None:
+        self.deployment, self.store_path = deployment, store_path
+        self.inbox: SimpleQueue[Any] = SimpleQueue()
+        """Takes calls, a session's messages, and failures that must end the base. None only wakes it."""
+        self.is_stopping = self._is_closed = False
+        self._gateways: dict[int, RemoteGateway] = {}
+        self._sessions: dict[g.Peer, int] = {}  # each with its gateway
+        self._ahead_ms: dict[int, int] = {}
+
+    def call(self, function: Callable[[Base, int], T]) -> T:
+        self.inbox.put(call := _Call(function, Future()))
+        if self._is_closed:
+            raise Stopping
+        return call.outcome.result()
+
+    def stop(self) -> None:
+        """Safe in a signal handler."""
+        self.is_stopping = True
+        self.inbox.put(None)
+
+    def run_until(self, is_done: Callable[[], bool]) -> None:
+        while not is_done():
+            wait_s = min(self._clock.seconds_until(self._base.step_at_ms), LONGEST_WAIT_S)
+            with suppress(Empty):
+                self._take(self.inbox.get(timeout=wait_s))
+            self._take_all()  # that has been heard, before anyone is taken for silent
+            self.now_ms = self._clock.now_ms()
+            self._base.step(self.now_ms)
+            self._speak()
+
+    def close(self) -> None:
+        self._is_closed = True
+        while not self.inbox.empty():
+            if isinstance(call := self.inbox.get(), _Call):
+                call.outcome.set_exception(Stopping())
+        self._base.close()
+
+    def _begin(self, make_base: Callable[[Connect], Base]) -> None:
+        def connect(plan: bytes, on_later_life: Callable[[], None]) -> Gateway:
+            self._gateways[BASE] = RemoteGateway(self.deployment.settings, self.now_ms, plan, on_later_life)
+            return self._gateways[BASE]
+
+        self._base = base = make_base(connect)
+        base.desk.host_warnings = lambda: self._clock.warnings + self._warnings()
+        base.alarms.gateways = lambda: {str(node): node in self._sessions.values() for node in self._gateways}
+
+    def _take_all(self) -> None:
+        for _ in range(self.inbox.qsize()):
+            self._take(self.inbox.get())
+
+    def _take(self, item: Any) -> None:
+        self.now_ms = self._clock.now_ms()
+        match item:
+            case _Call(function, outcome):
+                try:
+                    result = function(self._base, self.now_ms)
+                except Exception as error:
+                    outcome.set_exception(error)
+                else:
+                    if self._base.is_outgrown:
+                        self._base.rebuild(self.now_ms)
+                        self.deployment = self._base.deployment
+                    outcome.set_result(result)
+            case (session, g.Hello() as hello):
+                self._meet(session, hello)
+            case (session, g.Goodbye(reason)) if session in self._sessions:
+                log.warning("Gateway %d has gone: %s.", self._sessions[session], reason.decode())
+                self._gateways[self._sessions.pop(session)].on_goodbye()
+            case (session, message) if session in self._sessions:
+                node = self._sessions[session]
+                if isinstance(message, g.State | g.Heard | g.Unreached):
+                    self._clock.note_stamp(message.at_ms)
+                    self._ahead_ms[node] = message.at_ms - self._clock.now_ms()
+                self._gateways[node].on_message(self._clock.now_ms(), message, self._base)
+            case BaseException():
+                raise item
+
+    def _meet(self, session: g.Peer, hello: g.Hello) -> None:
+        """The newest session wins, since a gateway that has restarted cannot end its old one."""
+        for old in [old for old, node in self._sessions.items() if node == hello.node]:
+            old.end("its gateway has dialled again")
+            del self._sessions[old]
+        log.info("Gateway %d is connected.", hello.node)
+        self._sessions[session] = hello.node
+        self._clock.note_stamp(hello.at_ms)
+        self._gateways[hello.node].on_hello(self._clock.now_ms(), hello)
+
+    def _warnings(self) -> list[str]:
+        if not self._sessions:
+            return ["no gateway is connected, so nothing is heard from the mesh"]
+        ahead_ms = max((self._ahead_ms.get(node, 0) for node in self._sessions.values()), key=abs)
+        if abs(ahead_ms) > CLOCK_SKEW_MS:
+            how = f"{abs(ahead_ms) / 1000:,.0f} s {'ahead' if ahead_ms > 0 else 'late'}"
+            return [f"the gateway's messages come {how}: a clock is wrong, or something is overloaded"]
+        return []
+
+    def _speak(self) -> None:
+        messages = {}
+        for node, gateway in self._gateways.items():
+            gateway.note_saved(self.now_ms, self._base.has_saved_all)
+            messages[node] = gateway.take_messages(self.now_ms)
+        for session, node in self._sessions.items():
+            session.send(messages[node])
