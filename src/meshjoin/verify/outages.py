@@ -8,7 +8,7 @@ the base counts as having been down for all the time that it forgot, although it
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from typing import NamedTuple
 
 import numpy as np
@@ -44,8 +44,13 @@ class Outages:
         faults: Iterable[Fault],
         slack_ms: int,
         unwritable_ms: Iterable[tuple[int, int]] = (),
+        base_alone_ms: Collection[int] = (),
+        is_base_apart: bool = False,
     ) -> None:
-        """While the base's store is `unwritable` it is given more time, and is excused nothing else."""
+        """While the base's store is `unwritable` it is given more time, and is excused nothing else.
+
+        A fault of node 0 stops both the base and its gateway, unless it is one of those that began at
+        `base_alone_ms`. If the base is apart, as in a deployment, it stops only the gateway."""
         self.slack_ms = slack_ms
         deployment = scenario.deployment
         # A log covers a window only from the sample before it to the sample after it.
@@ -61,7 +66,9 @@ class Outages:
             else:
                 for node in fault.nodes:
                     self._spells[node].append(spell)
-        self._base_stops = stops = [spell for spell in self._spells[BASE] if spell.kind in NOT_SAMPLING]
+        stops = [spell for spell in self._spells[BASE] if spell.kind in NOT_SAMPLING and not is_base_apart]
+        self._base_stops = stops
+        self._spells[BASE] = [spell for spell in self._spells[BASE] if spell.start_ms not in base_alone_ms]
         self._base_absences = sorted(_as_remembered(spell, deployment.settings.finish_ms) for spell in stops)
         unwritable = (Spell(from_ms, until_ms, "pause", from_ms) for from_ms, until_ms in unwritable_ms)
         self._base_delays = sorted([*self._base_absences, *unwritable])

@@ -126,6 +126,8 @@ class Record:
     ]  # by query id: the windows that its readers lacked at a wipe
     outlived_wipe: frozenset[int | None]  # the ids of the queries that owe their windows, even if dropped
     first_fleet: list[int] | None = None  # the nodes that the base knew at first, if not all
+    base_alone_ms: Sequence[int] = ()  # the starts of the outages of node 0 in which its gateway went on
+    unwired_ms: list[tuple[int, int]] | None = None  # of a deployment: when no gateway had a session
 
     @cached_property
     def tables(self) -> list[dict[str, Any]]:
@@ -207,6 +209,8 @@ def read_record(folder: Path) -> Record:
         owed_again_ms=owed_again_ms,
         outlived_wipe=outlived_wipe,
         first_fleet=run.get("first_fleet"),
+        base_alone_ms=run.get("base_alone_ms", ()),
+        unwired_ms=run.get("unwired_ms"),
     )
 
 

@@ -45,6 +45,7 @@ class Verdict:
     restored_ms: tuple[int, ...]  # when the store lost commits, which is put down to an operator
     unwritable_ms: tuple[tuple[int, int], ...] = ()  # when the base said that its store took no commits
     settled_days: float | None = None  # if the season is judged by these, and not by `energy.days`
+    unwired_ms: int = 0  # for which a deployment's base had no gateway, after its warm-up
 
     @property
     def ok(self) -> bool:
@@ -64,6 +65,10 @@ class Verdict:
         for from_ms, until_ms in self.unwritable_ms:
             span = f"From {seconds(from_ms)} to {seconds(until_ms)} the base could not write to its store"
             caveats.append(f"{span}. Reports may wait for that. If its disk had room, it is a bug.")
+        if self.unwired_ms:
+            caveats.append(
+                f"For {seconds(self.unwired_ms)} in all, no gateway reached the base. Reports may wait for that."
+            )
         if self.settled_days is not None:
             caveats.append(
                 f"The first battery lasts {self.settled_days:.0f} days if the base need not learn the mesh "
@@ -103,10 +108,16 @@ def verify(
     frames = read_frames(run, deployment)
     slack_ms = max(SLACK_MS, round(1000 * (record.speed or 0)))
     unwritable_ms = tuple(record.unwritable_ms if operated else ())
-    outages = Outages(scenario, faults, slack_ms, unwritable_ms)
+    # An emulator cannot tell a base that is down from a wire that is cut.
+    of_the_base = (
+        (*unwritable_ms, *(record.unwired_ms or ())),
+        record.base_alone_ms,
+        record.unwired_ms is not None,
+    )
+    outages = Outages(scenario, faults, slack_ms, *of_the_base)
     charges = charges_for(frames, deployment, ratios, outages)
     if flat := flat_batteries(charges, deployment):
-        outages = Outages(scenario, [*faults, *flat], slack_ms, unwritable_ms)
+        outages = Outages(scenario, [*faults, *flat], slack_ms, *of_the_base)
         charges = charges_for(frames, deployment, ratios, outages)
     energy = energy_of(charges, deployment)
     settled_days = None
@@ -130,7 +141,9 @@ def verify(
     peak_ram_bytes = max((ram_bytes for ram_bytes, _ in record.peaks_bytes.values()), default=0)
     delivery = delivery_of(record.reports)
     stopped_ms = record.ended_ms if deployment.settings.finish_ms < planned_ms else None
-    on_trust = history.live_changes, stopped_ms, excused_ms, unwritable_ms, settled_days
+    warmup_ms = deployment.settings.warmup_ms
+    unwired_ms = sum(max(until_ms - max(ms, warmup_ms), 0) for ms, until_ms in record.unwired_ms or ())
+    on_trust = history.live_changes, stopped_ms, excused_ms, unwritable_ms, settled_days, unwired_ms
     return Verdict(violations, energy, delivery, len(frames.src), peak_ram_bytes, *on_trust)
 
 
