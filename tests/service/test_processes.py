@@ -1,12 +1,14 @@
 """`serve` and `emulate` as real processes, seen through a client."""
 
 import os
+import re
 import signal
 from dataclasses import replace
 from datetime import UTC, datetime, timedelta
 
 import pytest
 
+from meshjoin.emulator.log_entries import encode, entries
 from meshjoin.scenario.write import write_scenario
 from meshjoin.serve.access import Access, Role
 from meshjoin.serve.client import Client
@@ -216,3 +218,34 @@ def test_a_probe_is_added_and_another_retired_while_everything_runs(tmp_path):
         true = [pair for pair in true_pairs(scenario, ms, ms + 30_000) if pair[1] in probes]
         assert sorted(record.pairs[ms]) == true and report.status == "complete"
     assert len(ids) == 3 and "Traceback" not in (tmp_path / "log").read_text()
+    assert (verdict := meshjoin("verify", scenario.folder, folder)).returncode == 0, verdict
+
+
+def test_an_emulated_deployment_takes_faults_and_is_verified_through_kills_of_either_side(tmp_path):
+    scenario, folder = showers(tmp_path / "scenario"), tmp_path / "base"
+    meshjoin("init", folder, "--scenario", scenario.folder, "--clock", "emulated", *ports())
+    emulate = "emulate", scenario.folder, "--base", folder, "--speed", 40
+    with commands(tmp_path / "log") as start, Client.for_run(folder) as client:
+        base, mesh, record = start("serve", folder), start(*emulate), Record(client)
+        record.wait_for_a_new_window()
+        assert meshjoin("fault", "sleep", 4, "--run", folder).returncode == 0
+        once(lambda: any(report.missing for report in record.catch_up().reports))
+        with pytest.raises(ApiError, match="there is no node 9"):
+            client.inject("crash", [9], 5)
+        assert client.heal().faults == 1
+        assert client.storm(360, 0, 5, 9_000, {"rain": {"mm": 50}}).sensors == 1
+        record.wait_for_a_new_window()
+        base.kill()
+        start("serve", folder)
+        record.wait_for_a_new_window()
+        os.killpg(mesh.pid, signal.SIGKILL)
+        mesh.wait()
+        with pytest.raises(ApiError, match="no `meshjoin emulate` answers"):
+            client.heal()
+        start(*emulate)
+        record.wait_for_a_new_window()
+        verdict = meshjoin("verify", scenario.folder, folder)
+        assert verdict.returncode == 0 and "no gateway reached the base" in verdict.stdout, verdict
+    log = folder / "emulator" / "records.log"
+    log.write_bytes(b"".join(encode(entry | {"measured": ()}) for entry in list(entries(log))))
+    assert re.search("exact +BROKEN", meshjoin("verify", scenario.folder, folder).stdout, re.IGNORECASE)

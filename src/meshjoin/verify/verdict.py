@@ -67,7 +67,7 @@ class Verdict:
             caveats.append(f"{span}. Reports may wait for that. If its disk had room, it is a bug.")
         if self.unwired_ms:
             caveats.append(
-                f"For {seconds(self.unwired_ms)} in all, no gateway reached the base. Reports may wait for that."
+                f"For {seconds(self.unwired_ms)}, no gateway reached the base. Reports may wait for that."
             )
         if self.settled_days is not None:
             caveats.append(

@@ -1,7 +1,9 @@
 """One copy of the store is lost in a live run, with the operator's display on. It costs only a pause."""
 
 import json
+import os
 import shutil
+import signal
 import sqlite3
 import subprocess
 from contextlib import closing
@@ -17,6 +19,9 @@ from meshjoin.emulator.board import Software
 from meshjoin.emulator.processes.driver import LiveRun, Options
 from meshjoin.emulator.processes.remote_base import RemoteBase
 from meshjoin.emulator.run_folder import clear
+from meshjoin.scenario.read import as_it_happened
+from meshjoin.verify.verdict import verify
+from meshjoin.verify.violation import Promise
 from tests.emulator.processes.test_restored_by_hand import (
     assert_has_every_window,
     back_up,
@@ -24,8 +29,8 @@ from tests.emulator.processes.test_restored_by_hand import (
     with_a_late_query,
 )
 from tests.support.copies import COPIES, LOSSES, keep_a_copy
-from tests.support.processes import eventually, script
-from tests.support.scenarios import fault, table
+from tests.support.processes import eventually, pid_of, script
+from tests.support.scenarios import fault, frames, table
 
 
 def with_time_to_finish(*faults):
@@ -159,3 +164,14 @@ def test_a_backup_that_is_copied_over_it_then_is_not_opened_under_the_old_log(tm
     script(LiveRun(scenario, run, Options(200)), (160, lambda: back_up(run)))
     assert_has_every_window(scenario, run)
     assert (run / "base.sqlite.replaced").read_bytes() == run.with_suffix(".sqlite").read_bytes()
+
+
+def test_the_gateway_goes_on_while_only_the_base_is_down(tmp_path, monkeypatch):
+    monkeypatch.setattr("meshjoin.emulator.processes.remote.RESTART_AFTER_MS", 40_000)
+    scenario, run = with_time_to_finish(), tmp_path / "run"
+    script(LiveRun(scenario, run, Options(200)), (200, lambda: os.kill(pid_of(run, 0), signal.SIGKILL)))
+    assert any(f["src"] == 0 and 205e6 < f["start_us"] < 235e6 for f in frames(run))
+    assert_has_every_window(scenario, run)
+    facts = json.loads((run / "run.json").read_text())
+    (run / "run.json").write_text(json.dumps(facts | {"base_alone_ms": []}))
+    assert list(verify(as_it_happened(scenario, run), run).broken()) == [Promise.OVER_THE_AIR]
