@@ -68,10 +68,10 @@ class Base:
         """For the fleet that the store now holds, since every part has arrays of its size. The store and the
         gateway stay. If this raises, the base is of no more use."""
         warnings, frames_before = self.desk.host_warnings, self._checkpoint.frames_before
-        gateways = self.alarms.gateways
+        gateways, receivers = self.alarms.gateways, self.alarms.receivers  # which other threads hold
         self._close_parts()
         self._build(now_ms)
-        self.alarms.gateways = gateways
+        self.alarms.gateways, self.alarms.receivers = gateways, receivers
         self.desk.host_warnings, self._checkpoint.frames_before = warnings, frames_before
 
     def _build(self, now_ms: int) -> None:
@@ -114,7 +114,7 @@ class Base:
             self.desk.enforces_season,
             self._workers,
         )
-        self.retention = Retention(deployment, store, self.windows, self.past)
+        self.retention = Retention(deployment, store, self.windows, self.past, self.alarms.receivers)
         self.desk.fetch_objections = self.past.objections_to_fetching
         self._inbox = inbox = Inbox(
             deployment, workload.station_of, intake, subscriptions, self.past, controller, monitor,
@@ -202,6 +202,8 @@ class Base:
         if self.step_at_ms <= now_ms:
             if not (is_free := self.orders.retry(now_ms)) or now_ms - self.step_at_ms > FROZEN_MS:
                 self.windows.back_ms = now_ms
+            if is_free:
+                self.alarms.set_given_rules(now_ms)
             step_ms = BUSY_STEP_MS if is_free and self._cycle.step(now_ms) else IDLE_STEP_MS
             self.step_at_ms = min(now_ms + step_ms, next_multiple(now_ms, self.controller.round_ms))
 
