@@ -19,7 +19,7 @@ def test_receivers_outlast_a_change_of_the_fleet_and_a_retired_gauge_gives_no_al
         start("emulate", scenario, "--base", folder, "--speed", 30)
         gone = once(client.alarms)[0]
         assert gone.rule == "flood_warning" and " gauge " in gone.name
-        assert b"<status>Actual<" in LiveMesh(folder).http("GET", "/api/v1/cap").content
+        assert b"<status>Exercise<" in LiveMesh(folder).http("GET", "/api/v1/cap").content
 
         client.change_fleet({"do": "retire", "node": gone.nodes[0]})
         once(lambda: any("no longer reads" in (each.unknown_because or "") for each in client.alarms()))

@@ -17,6 +17,8 @@ from meshjoin.cli.main import app
 from meshjoin.emulator.gateways.driver import Emulation
 from meshjoin.gateway import messages as g
 from meshjoin.scenario.model import ScenarioError
+from meshjoin.serve.client import Client
+from meshjoin.serve.errors import ApiError
 from meshjoin.service.clock import WallClock
 from meshjoin.service.credentials import Credentials
 from meshjoin.service.folder import Folder
@@ -25,7 +27,7 @@ from meshjoin.service.main import Service
 from meshjoin.store import paths
 from meshjoin.store.errors import StoreError
 from meshjoin.store.recovery import place_log
-from tests.support.deployments import ports, showers
+from tests.support.deployments import once, ports, showers
 
 STATIONS = """station,kind,latitude,longitude,river
 Depot,base,54.0,-2.0,
@@ -234,6 +236,8 @@ def test_the_loop_feeds_the_watchdog_until_it_hangs(folder, monkeypatch):
         with subprocess.Popen([sys.executable, "-c", HANGING, folder], stdin=subprocess.PIPE) as base:
             try:
                 assert systemd.recv(99) == systemd.recv(99) == b"READY=1\nWATCHDOG=1"
+                with pytest.raises(ApiError, match="has no emulator"):  # so its alerts are no exercise
+                    once(Client.for_run(folder).heal)
                 base.stdin.close()
                 while systemd.recv(99) != b"hung":
                     pass

@@ -132,8 +132,7 @@ def test_a_mesh_on_a_serial_port_is_commissioned_on_the_wall_clock_in_its_calend
         assert now < client.deployment().start + timedelta(milliseconds=status.now_ms) < datetime.now(UTC)
         assert status.days_left > 700 and status.notices == []
         assert f"Clock    {now:%Y-}" in meshjoin("status", "--run", folder).stdout
-        with pytest.raises(ApiError, match="has no emulator"):
-            client.inject("crash", [1])
+        assert not client.emulated().faults
     cable.unplug()
 
 

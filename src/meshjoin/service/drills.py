@@ -4,6 +4,7 @@ That is a socket in the deployment's folder, which only its owner can reach, wit
 It is no part of the gateway protocol, so no real gateway has to know of it, and no fault can cut it.
 """
 
+import errno
 import json
 import os
 import socket
@@ -69,6 +70,13 @@ def socket_in(folder: Path) -> Iterator[str]:
         yield f"/proc/self/fd/{descriptor}/{SOCKET_NAME}"
     finally:
         os.close(descriptor)
+
+
+def has_emulator(folder: Path) -> bool:
+    """One that was killed leaves its socket behind, with nobody listening."""
+    with socket_in(folder) as address, socket.socket(socket.AF_UNIX) as line:
+        line.setblocking(False)
+        return line.connect_ex(address) in (0, errno.EAGAIN)
 
 
 def ask_emulator_of(folder: Path, *request: object) -> Any:

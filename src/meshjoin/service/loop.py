@@ -9,10 +9,11 @@ from meshjoin.base.catalog.fleet import with_changes
 from meshjoin.base.program import Base
 from meshjoin.gateway import messages as g
 from meshjoin.gateway.remote import DIALLING_MS
+from meshjoin.serve.host import NoEmulator
 from meshjoin.service.base_loop import BaseLoop
 from meshjoin.service.clock import EMULATED_TICK_MS, EmulatedClock, WallClock
 from meshjoin.service.credentials import Credentials
-from meshjoin.service.drills import EmulatorHandle, ask_emulator_of
+from meshjoin.service.drills import EmulatorHandle, ask_emulator_of, has_emulator
 from meshjoin.service.folder import Folder
 from meshjoin.store.store import NUMBERS_PER_MS, StoreError
 from meshjoin.wire.frame import CLOCK_SKEW_MS
@@ -43,6 +44,8 @@ class Loop(BaseLoop):
 
     @property
     def emulator(self) -> EmulatorHandle:
+        if not (self._is_emulated or has_emulator(self._folder.path)):
+            raise NoEmulator("this base has no emulator: `meshjoin emulate` is not running on its machine")
         return EmulatorHandle(self.deployment, partial(ask_emulator_of, self._folder.path))
 
     def judge(self, hello: g.Hello) -> g.Welcome | g.Goodbye:

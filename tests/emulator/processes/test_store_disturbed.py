@@ -170,7 +170,7 @@ def test_the_gateway_goes_on_while_only_the_base_is_down(tmp_path, monkeypatch):
     monkeypatch.setattr("meshjoin.emulator.processes.remote.RESTART_AFTER_MS", 40_000)
     scenario, run = with_time_to_finish(), tmp_path / "run"
     script(LiveRun(scenario, run, Options(200)), (200, lambda: os.kill(pid_of(run, 0), signal.SIGKILL)))
-    assert any(f["src"] == 0 and 205e6 < f["start_us"] < 235e6 for f in frames(run))
+    assert any(0 in f["heard"] and 205e6 < f["start_us"] < 235e6 for f in frames(run))
     assert_has_every_window(scenario, run)
     facts = json.loads((run / "run.json").read_text())
     (run / "run.json").write_text(json.dumps(facts | {"base_alone_ms": []}))
