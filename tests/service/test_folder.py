@@ -287,3 +287,13 @@ def test_the_store_of_a_copy_of_the_folder_that_has_run_later_does_not_displace_
     shutil.copyfile(drill.store_path, site.store_path)
     with closing(site.open_store()) as store:
         assert store.state("said") == folder.name
+
+
+def test_a_list_of_stations_takes_the_options_that_its_errors_name(tmp_path):
+    (path := tmp_path / "stations.csv").write_bytes(STATIONS.replace("Mill", "M\xfchle").encode("cp1252"))
+    command = "init", tmp_path / "base", "--stations", path, *COLUMNS
+    assert "--encoding" in typed(*command)[1]
+    assert typed(*command, "--encoding", "cp1252", "--skip-column", "river", "--warmup-s", 300)[0] == 0
+    deployment = Folder.open(tmp_path / "base").deployment
+    assert deployment.stations[1].static == {"station": "M\xfchle"}
+    assert deployment.settings.age_ms(deployment.settings.warmup_ms) == 300_000

@@ -46,7 +46,8 @@ def fault(
             struck += [s.node for s in stations if math.dist((s.x, s.y), area[:2]) <= area[2]]
         if not struck:
             raise typer.BadParameter("name some, or give an --area that holds some", param_hint="NODES")
+        start = mesh.deployment().start
         begun = mesh.inject(kind, struck, duration_s, back_s)
-    until = "healed" if begun.end_ms is None else clock(begun.end_ms)
-    text = f"{kind} of {listed(begun.nodes)} from {clock(begun.start_ms)} until {until}"
+    until = "healed" if begun.end_ms is None else clock(begun.end_ms, start)
+    text = f"{kind} of {listed(begun.nodes)} from {clock(begun.start_ms, start)} until {until}"
     return print_json(begun) if as_json else print(text)

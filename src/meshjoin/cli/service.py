@@ -9,7 +9,7 @@ from contextlib import closing
 from datetime import UTC, datetime
 from enum import StrEnum
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 from typer import Argument, Option
@@ -17,6 +17,7 @@ from typer import Argument, Option
 from meshjoin.cli.run import INTERRUPTED, CommitLog, Mqtt, ScenarioFolder, broker_at, stopped_by_signals
 from meshjoin.cli.text import clock
 from meshjoin.deployment import Column, Radio, Table
+from meshjoin.scenario.importer.sources import DecimalMark, Sources
 from meshjoin.serve.access import ACCESS_NAME, LOOPBACK
 
 if TYPE_CHECKING:
@@ -39,6 +40,10 @@ class ClockKind(StrEnum):
     EMULATED = "emulated"
 
 
+def _of_file(text: str, *names: str) -> Any:
+    return Option(*names, help=text, rich_help_panel="How the file of --stations is written")
+
+
 def init(
     folder: Deployed,
     scenario: Annotated[
@@ -55,7 +60,25 @@ def init(
         list[str] | None,
         Option(metavar="KIND:SECONDS", help="How often they do.", show_default=f"{USUAL_PERIOD_S} s"),
     ] = None,
-    range_m: Annotated[float, Option("--range", min=1, help="The radios', in metres.")] = Radio.range_m,
+    range_m: Annotated[
+        float, Option("--range", "--range-m", min=1, help="The radios', in metres.")
+    ] = Radio.range_m,
+    warmup_s: Annotated[
+        int, Option(min=0, max=86_400, help="For the mesh to form before its first window.")
+    ] = Sources.warmup_s,
+    encoding: Annotated[str, _of_file("If it is not UTF-8, such as cp1252.")] = Sources.encoding,
+    decimal: Annotated[
+        DecimalMark | None, _of_file("The decimal mark, if the numbers do not show it.")
+    ] = None,
+    # Each of these gains a file that is otherwise refused. All are off, since each changes answers, so the
+    # choice is the user's. Make it when an error names it. See journal/decisions/import.md.
+    missing: Annotated[list[str] | None, _of_file("This text stands for no value.")] = None,
+    measured: Annotated[list[str] | None, _of_file("This column has no codes such as -999.")] = None,
+    may_round: Annotated[
+        list[str] | None, _of_file("This column may lose decimal places.", "--round")
+    ] = None,
+    skip_column: Annotated[list[str] | None, _of_file("Leave this column out.")] = None,
+    text: Annotated[list[str] | None, _of_file("This column is text.")] = None,
     # Gains hours of mesh time in minutes. Off, since a gateway then sets the base's clock, and reports have
     # dates that have yet to come. Turn it on for tests and drills. See journal/decisions/service.md.
     kind: Annotated[
@@ -72,12 +95,16 @@ def init(
 
     now = datetime.now(UTC).replace(microsecond=0)
     start = now.replace(hour=0, minute=0, second=0)
-    if scenario and not (stations or column or period) and range_m == Radio.range_m:
+    sources = Sources(
+        stations or Path(), {}, None, range_m, warmup_s, encoding=encoding, decimal=decimal, text=text or (),
+        missing=missing or (), measured=measured or (), may_round=may_round or (), skipped=skip_column or (),
+    )  # fmt: skip
+    if scenario and not (column or period) and sources == Sources(Path(), {}):
         from meshjoin.scenario.read import read_scenario
 
         source = read_scenario(scenario)
     elif stations and column and not scenario:
-        source = _of_stations(stations, folder, tables_of(column, period or []), range_m, start)
+        source = _of_stations(sources, folder, tables_of(column, period or []), start)
     else:
         raise typer.BadParameter("give either --scenario alone, or --stations with at least one --column")
     if kind == ClockKind.EMULATED:
@@ -166,12 +193,10 @@ def emulate(
     raise typer.Exit(INTERRUPTED if not emulation.is_over else 1 if emulation.failures else 0)
 
 
-def _of_stations(
-    path: Path, folder: Path, tables: dict[str, Table], range_m: float, start: datetime
-) -> Scenario:
+def _of_stations(sources: Sources, folder: Path, tables: dict[str, Table], start: datetime) -> Scenario:
     from meshjoin.service.stations import scenario_of
 
-    scenario, changes = scenario_of(path, folder.resolve().name, tables, range_m, start)
+    scenario, changes = scenario_of(sources, folder.resolve().name, tables, start)
     for change in changes:
         print(change)
     return scenario

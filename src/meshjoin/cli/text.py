@@ -41,6 +41,8 @@ def listed(names: Sequence[object], most: int = MOST_LISTED) -> str:
 
 
 def gap_text(gap: "Gap") -> str:
+    if gap.start and gap.end:
+        return f"{gap.node} from {gap.start:%H:%M:%S} to {gap.end:%H:%M:%S}"
     return f"{gap.node} from {clock(gap.start_ms)} to {clock(gap.end_ms)}"
 
 

@@ -1,6 +1,7 @@
 """A deployment from nothing but a list of stations, and what their sensors measure."""
 
 from collections.abc import Mapping
+from dataclasses import replace
 from datetime import datetime
 from pathlib import Path
 
@@ -13,10 +14,13 @@ from meshjoin.scenario.model import Origin, Scenario, ScenarioError, Trace
 
 
 def scenario_of(
-    path: Path, name: str, tables: Mapping[str, Table], range_m: float, start: datetime
+    sources: Sources, name: str, tables: Mapping[str, Table], start: datetime
 ) -> tuple[Scenario, list[str]]:
     """With what was renamed or taken as missing. A gauge is never left out: a bad line is an error."""
-    sources, remarks = Sources(path, dict.fromkeys(tables, path), range_m=range_m), Remarks(may_skip=True)
+    sources, remarks = (
+        replace(sources, readings=dict.fromkeys(tables, sources.stations)),
+        Remarks(may_skip=True),
+    )
     listed = usable_stations(sources, remarks)
     if remarks.unused:
         raise ScenarioError(remarks.unused[0].replace("no readings were given", "no --column was given"))
@@ -24,7 +28,7 @@ def scenario_of(
     measured = [column.name for table in tables.values() for column in table.columns]
     stations = as_stations(listed, origin, measured, sources, remarks)
     warmup_ms = 1000 * sources.warmup_s
-    settings = Settings(name, tables, warmup_ms, warmup_ms, radio=Radio(range_m=range_m))
+    settings = Settings(name, tables, warmup_ms, warmup_ms, radio=Radio(range_m=sources.range_m))
     readings = {
         each.node: Trace(np.zeros(0, np.int64), np.zeros((0, len(tables[each.kind].columns)), np.int16))
         for each in stations
