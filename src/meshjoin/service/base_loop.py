@@ -13,11 +13,13 @@ from pathlib import Path
 from queue import Empty, SimpleQueue
 from typing import Any, NamedTuple, TypeVar
 
+from meshjoin.base.catalog.fleet import with_changes
 from meshjoin.base.program import Base
-from meshjoin.deployment import BASE, Deployment
+from meshjoin.deployment import Deployment
 from meshjoin.gateway import messages as g
 from meshjoin.gateway.interface import Connect, Gateway
 from meshjoin.gateway.remote import RemoteGateway
+from meshjoin.gateway.several import Gateways
 from meshjoin.service.clock import Clock
 from meshjoin.wire.frame import CLOCK_SKEW_MS
 
@@ -82,13 +84,28 @@ class BaseLoop:
         self._base.close()
 
     def _begin(self, make_base: Callable[[Connect], Base]) -> None:
-        def connect(plan: bytes, on_later_life: Callable[[], None]) -> Gateway:
-            self._gateways[BASE] = RemoteGateway(self.deployment.settings, self.now_ms, plan, on_later_life)
-            return self._gateways[BASE]
-
-        self._base = base = make_base(connect)
+        self._base = base = make_base(self._connect)
         base.desk.host_warnings = lambda: self._clock.warnings + self._warnings()
         base.alarms.gateways = lambda: {str(node): node in self._sessions.values() for node in self._gateways}
+
+    def _connect(self, plan: bytes, on_later_life: Callable[[], None]) -> Gateway:
+        """Those that stay through a change of the fleet keep their sessions."""
+        deployment, before = self.deployment, self._gateways
+        self._gateways = {
+            node: before.get(node)
+            or RemoteGateway(deployment.settings, self.now_ms, plan, on_later_life, node)
+            for node in deployment.registry.nodes_at(deployment.present_gateways)
+        }
+        for session in [session for session, node in self._sessions.items() if node not in self._gateways]:
+            session.end("it has been retired")
+            del self._sessions[session]
+        return Gateways(self._gateways, self.now_ms)
+
+    def _rebuild(self) -> None:
+        before = self.deployment
+        self.deployment = with_changes(before, self._base.store.table_versions())
+        is_same = before.present_gateways == self.deployment.present_gateways
+        self._base.rebuild(self.now_ms, None if is_same else self._connect)
 
     def _take_all(self) -> None:
         for _ in range(self.inbox.qsize()):
@@ -104,8 +121,7 @@ class BaseLoop:
                     outcome.set_exception(error)
                 else:
                     if self._base.is_outgrown:
-                        self._base.rebuild(self.now_ms)
-                        self.deployment = self._base.deployment
+                        self._rebuild()
                     outcome.set_result(result)
             case (session, g.Hello() as hello):
                 self._meet(session, hello)
@@ -123,6 +139,9 @@ class BaseLoop:
 
     def _meet(self, session: g.Peer, hello: g.Hello) -> None:
         """The newest session wins, since a gateway that has restarted cannot end its old one."""
+        if hello.node not in self._gateways:
+            session.end("it has been retired")
+            return
         for old in [old for old, node in self._sessions.items() if node == hello.node]:
             old.end("its gateway has dialled again")
             del self._sessions[old]

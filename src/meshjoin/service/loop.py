@@ -12,7 +12,6 @@ from meshjoin.gateway.remote import DIALLING_MS
 from meshjoin.serve.host import NoEmulator
 from meshjoin.service.base_loop import BaseLoop
 from meshjoin.service.clock import EMULATED_TICK_MS, EmulatedClock, WallClock
-from meshjoin.service.credentials import Credentials
 from meshjoin.service.drills import EmulatorHandle, ask_emulator_of, has_emulator
 from meshjoin.service.folder import Folder
 from meshjoin.store.store import NUMBERS_PER_MS, StoreError
@@ -24,13 +23,18 @@ EPOCH = "epoch"
 class Loop(BaseLoop):
     def __init__(self, folder: Folder) -> None:
         super().__init__(folder.deployment, folder.store_path)
-        self._folder, self._credentials = folder, Credentials.load(folder.credentials_path)
+        self._folder, self._credentials = folder, folder.equip_gateways(folder.deployment)
         self._is_emulated = folder.config.clock == "emulated"
-        start_unix_ms = self.deployment.settings.start_unix_ms or 0
         self._told_ms = 0
+        self._open()
+
+    def _open(self) -> None:
+        """Takes an epoch, and sets the clock."""
+        folder, start_unix_ms = self._folder, self.deployment.settings.start_unix_ms or 0
         with closing(folder.open_store()) as store:
             self._written_ms = store.written_ms
             self.deployment = with_changes(folder.deployment, store.table_versions())
+            self._credentials = folder.equip_gateways(self.deployment)
             # From the calendar, so that it rises even if the store is an old copy.
             self._epoch = max(time.time_ns() // 1_000_000, (store.state(EPOCH) or 0) + 1)
             self._is_first_life = store.state(EPOCH) is None
@@ -50,10 +54,8 @@ class Loop(BaseLoop):
 
     def judge(self, hello: g.Hello) -> g.Welcome | g.Goodbye:
         """On the wires' thread."""
-        if hello.version != g.VERSION:
-            return g.Goodbye(b"it speaks version %d, and the base %d" % (hello.version, g.VERSION))
-        if not self._credentials.admit(hello.node, hello.token):
-            return g.Goodbye(b"its token is wrong")
+        if goodbye := self._turn_away(hello):
+            return goodbye
         if hello.epoch > self._epoch:
             return g.Goodbye(b"it has obeyed a base that started later")
         if self._is_emulated and hello.at_ms < max(self.now_ms, self._written_ms) - CLOCK_SKEW_MS:
@@ -90,6 +92,17 @@ class Loop(BaseLoop):
                 base.submit(now_ms, query.sql)
         self._take(first)
         return True
+
+    def _turn_away(self, hello: g.Hello) -> g.Goodbye | None:
+        if hello.version != g.VERSION:
+            return g.Goodbye(b"it speaks version %d, and the base %d" % (hello.version, g.VERSION))
+        if not (known := self._credentials.get(hello.node)) or not known.admit(hello.node, hello.token):
+            return g.Goodbye(b"its token is wrong")
+        return None
+
+    def _rebuild(self) -> None:
+        super()._rebuild()
+        self._credentials = self._folder.equip_gateways(self.deployment)
 
     def _speak(self) -> None:
         if self._is_emulated and self._told_ms != self.now_ms:  # the emulator waits for that

@@ -30,7 +30,7 @@ class GatewayDevice:
 
     def hello(self, session: int) -> g.Hello | None:
         """On the wires' thread."""
-        if not ((program := self._program) and self._mote.running):
+        if not ((program := self._program) and self._mote.running) or self._mote.is_wire_cut:
             return None
         node, now_ms = self._mote.node, self._agenda.now_ms
         return g.Hello(g.VERSION, session, node, program.boot, program.kept.epoch, now_ms, self._token)
@@ -38,6 +38,7 @@ class GatewayDevice:
     def attend(self) -> None:
         """Takes in what has come over the wire."""
         now_ms = self._agenda.now_ms
+        self._heed_cut()
         for _ in range(self.inbox.qsize()):
             match self.inbox.get():
                 case BaseException() as error:
@@ -56,7 +57,7 @@ class GatewayDevice:
         settings, key = self._firmware.settings, self._firmware.key
         make, kept = resolve_name(self._firmware.software.gateway), self._field.kept.get(self.node, Kept())
         self._program = make(
-            settings, key, now_ms, self._firmware.seed_for(self.node, now_ms), kept, self._note
+            settings, key, now_ms, self._firmware.seed_for(self.node, now_ms), kept, self._note, self.node
         )
         self._collect()
 
@@ -90,7 +91,9 @@ class GatewayDevice:
         elif not self._program.on_welcome(self._agenda.now_ms, welcome):
             session.end("the gateway has obeyed a base that started later")
         else:
-            log.info("The gateway is connected to the base.")
+            if self._session:
+                self._session.end("the gateway obeys a base that started later")
+            log.info("Gateway %d is connected to the base.", self.node)
             self._session, self.base_ms = session, self._agenda.now_ms
 
     def _hang_up(self, reason: str) -> None:
@@ -104,7 +107,12 @@ class GatewayDevice:
         self._field.kept[self.node] = kept
         self._field.write_ahead()
 
+    def _heed_cut(self) -> None:
+        if self._session and self._mote.is_wire_cut:
+            self._hang_up("its wire is cut")
+
     def _collect(self) -> None:
+        self._heed_cut()
         if (program := self._program) and self._mote.running:
             if self._session and (messages := program.take_messages(self._agenda.now_ms)):
                 self._field.write_ahead()

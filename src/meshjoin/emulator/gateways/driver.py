@@ -34,7 +34,6 @@ from meshjoin.net.timing import next_multiple
 from meshjoin.scenario.fingerprint import fingerprint
 from meshjoin.scenario.model import Scenario
 from meshjoin.service.clock import EMULATED_TICK_MS, WallClock
-from meshjoin.service.credentials import Credentials
 from meshjoin.service.folder import Folder
 from meshjoin.store.tables import mark_of
 
@@ -70,10 +69,13 @@ class Notes(BaseModel):
 class Emulation(EmulatedMesh[GatewayField]):
     """In a folder that holds an earlier one, it carries on. To the mesh, every node has then lost power."""
 
-    def __init__(self, scenario: Scenario, deployed: Folder, out: Path, wire: Open, speed: float) -> None:
+    def __init__(
+        self, scenario: Scenario, deployed: Folder, out: Path, wire: Open, speed: float, *standbys: Open
+    ) -> None:
         require_same_mesh(scenario, deployed.deployment)
-        self._out, self._wire, self._speed, self._key = out, wire, speed, deployed.key
-        self._token = Credentials.load(deployed.credentials_path).token
+        self._out, self._wires, self._speed, self._key = out, (wire, *standbys), speed, deployed.key
+        gateways = scenario.deployment.registry.nodes_at(scenario.deployment.gateways)
+        self._tokens = {node: deployed.credentials_of(node).token for node in gateways}
         start_unix_ms = deployed.deployment.settings.start_unix_ms or 0
         self._wall = WallClock(start_unix_ms) if deployed.config.clock == "wall" else None
         out.mkdir(parents=True, exist_ok=True)
@@ -112,11 +114,12 @@ class Emulation(EmulatedMesh[GatewayField]):
             held.callback(self._switchboard.close)
             held.callback(field.write_ahead, with_usage=True)
             held.callback(lambda: self._shut_down(list(self._hosts)))
-            self._start_nodes(self._out, firmware, {BASE: self._token})
+            self._start_nodes(self._out, firmware, self._tokens)
             self._boot()
             for gateway in self._gateways.values():
                 held.enter_context(closing(wires := Wires(gateway.inbox)))
-                wires.dial(self._wire, gateway.hello)
+                for wire in self._wires:
+                    wires.dial(wire, gateway.hello)
             self._keep_pace(
                 held.enter_context(closing(DrillSocket(self._deployed, Drills(field, self._speed))))
             )
