@@ -261,7 +261,7 @@ def with_a_far_gateway(scenario, folder):
     return more
 
 
-def test_a_gateway_is_added_carries_the_mesh_while_the_first_is_cut_off_and_is_retired(tmp_path):
+def test_a_gateway_is_added_carries_the_mesh_while_the_first_is_down_and_is_retired(tmp_path):
     scenario, folder = with_a_far_gateway(showers(tmp_path / "first"), tmp_path / "whole"), tmp_path / "base"
     meshjoin("init", folder, "--scenario", tmp_path / "first", "--clock", "emulated", *ports())
     with commands(tmp_path / "log") as start, Client.for_run(folder) as client:
@@ -276,14 +276,14 @@ def test_a_gateway_is_added_carries_the_mesh_while_the_first_is_cut_off_and_is_r
         assert (folder / "gateways" / "6.json").exists()
         record.wait_for_a_new_window()
         once(lambda: states() == {0: "working", 6: "working"})
-        cut = client.inject("backhaul", [0])
+        cut = client.inject("crash", [0], 400)
         once(lambda: states() == {0: "disconnected", 6: "working"})
         once(
             lambda: any(
                 r.status == "complete" and r.window_start_ms > cut.start_ms for r in record.catch_up().reports
             )
         )
-        client.heal()
+        once(lambda: states() == {0: "working", 6: "working"})
         client.change_fleet({"do": "retire", "node": 6})
         record.wait_for_a_new_window()
         once(lambda: states() == {0: "working"})
@@ -294,7 +294,8 @@ def test_a_gateway_is_added_carries_the_mesh_while_the_first_is_cut_off_and_is_r
 
 def test_a_run_has_several_gateways_too(tmp_path):
     scenario = replace(
-        showers(tmp_path / "first", hours=1), faults=(Fault(400_000, 600_000, "backhaul", (0,)),)
+        showers(tmp_path / "first", hours=1),
+        faults=(Fault(400_000, 600_000, "sleep", (0,)), Fault(660_000, 700_000, "backhaul", (6,))),
     )
     settings = replace(scenario.deployment.settings, duration_ms=720_000)
     readings = {node: Trace(each.ts[:80], each.values[:80]) for node, each in scenario.readings.items()}

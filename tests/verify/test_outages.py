@@ -8,6 +8,7 @@ import pytest
 from meshjoin.scenario.model import Fault, ScheduledQuery
 from meshjoin.verify.outages import Outages
 from meshjoin.verify.violation import Promise
+from tests.support import scenarios
 from tests.support.handmade import PROBE, word_at
 from tests.support.mesh import line_of
 
@@ -111,3 +112,12 @@ def test_a_radio_that_ran_between_two_outages_is_not_surely_off():
     outages = Outages(line_of("base", "rain").running().scenario, faults, slack_ms=12_000)
     is_off = outages.radio_surely_off(np.ones(4, int), np.array([24_000, 35_999, 36_000, 48_000]))
     assert is_off.tolist() == [False, False, True, False]
+
+
+@pytest.mark.parametrize(
+    ("alone_ms", "is_apart", "stopped"),
+    [((), False, (True, True)), ((10_000,), False, (True, False)), ((), True, (False, True))],
+)
+def test_a_crash_of_node_0_stops_the_base_or_its_gateway_or_both(alone_ms, is_apart, stopped):
+    outages = Outages(scenarios.line(), [scenarios.fault("crash", 10, 30, 0)], 2_000, (), alone_ms, is_apart)
+    assert (outages.base_surely_absent(20_000), outages.radio_surely_off(0, 20_000)) == stopped

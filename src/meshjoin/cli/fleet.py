@@ -27,7 +27,7 @@ Cells = Annotated[
 @app.command()
 def add(
     node: Node,
-    kind: Annotated[str, Argument(help="A sensor table, or relay.")],
+    kind: Annotated[str, Argument(help="A sensor table, relay or gateway.")],
     metres: Metres = None,
     degrees: Degrees = None,
     cells: Cells = None,

@@ -4,7 +4,17 @@ from collections.abc import Mapping
 from dataclasses import replace
 
 from meshjoin.base.catalog.fleet import FLEET, as_lookup
-from meshjoin.deployment import BASE, MAX_NODE_ID, Deployment, Lookup, StaticValue, Station, Table, type_of
+from meshjoin.deployment import (
+    BASE,
+    GATEWAY,
+    MAX_NODE_ID,
+    Deployment,
+    Lookup,
+    StaticValue,
+    Station,
+    Table,
+    type_of,
+)
 from meshjoin.scenario.model import ScenarioError
 from meshjoin.scenario.static_columns import first_rounded, typed
 
@@ -24,7 +34,7 @@ class Edits:
         return as_lookup(list(self.stations.values()), list(self.tables.values()))
 
     def add(self, node: int, kind: str, place: tuple[int, int], cells: Mapping[str, str] = {}) -> None:
-        if kind not in (kinds := ["relay", *self._deployment.settings.tables, *self.tables]):
+        if kind not in (kinds := ["relay", GATEWAY, *self._deployment.settings.tables, *self.tables]):
             raise ScenarioError(f"kind must be one of {', '.join(kinds)}, not {kind!r}")
         static = dict.fromkeys(self._all[BASE].static) | self._typed(cells)
         self._enrol(Station(node, kind, *place, static))
@@ -47,9 +57,8 @@ class Edits:
         self.retire(node)
 
     def fit_battery(self, node: int, joules: int | None = None) -> None:
-        if node == BASE:
+        if node == BASE or (station := self._present(node)).kind == GATEWAY:
             raise ScenarioError(f"node {node} has mains power")
-        station = self._present(node)
         self._note(replace(station, fitted_ms=self._now_ms, fitted_j=joules or station.fitted_j))
 
     def add_table(self, table: Table) -> None:

@@ -26,7 +26,7 @@ class Placed(_Request):
 
 class Add(Placed):
     do: Literal["add"]
-    kind: str = Field(description="A sensor table, or relay.")
+    kind: str = Field(description="A sensor table, relay or gateway.")
 
 
 class Move(Placed):

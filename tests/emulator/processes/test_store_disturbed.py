@@ -19,9 +19,6 @@ from meshjoin.emulator.board import Software
 from meshjoin.emulator.processes.driver import LiveRun, Options
 from meshjoin.emulator.processes.remote_base import RemoteBase
 from meshjoin.emulator.run_folder import clear
-from meshjoin.scenario.read import as_it_happened
-from meshjoin.verify.verdict import verify
-from meshjoin.verify.violation import Promise
 from tests.emulator.processes.test_restored_by_hand import (
     assert_has_every_window,
     back_up,
@@ -172,6 +169,4 @@ def test_the_gateway_goes_on_while_only_the_base_is_down(tmp_path, monkeypatch):
     script(LiveRun(scenario, run, Options(200)), (200, lambda: os.kill(pid_of(run, 0), signal.SIGKILL)))
     assert any(0 in f["heard"] and 205e6 < f["start_us"] < 235e6 for f in frames(run))
     assert_has_every_window(scenario, run)
-    facts = json.loads((run / "run.json").read_text())
-    (run / "run.json").write_text(json.dumps(facts | {"base_alone_ms": []}))
-    assert list(verify(as_it_happened(scenario, run), run).broken()) == [Promise.OVER_THE_AIR]
+    assert len(json.loads((run / "run.json").read_text())["base_alone_ms"]) == 1
