@@ -5,11 +5,13 @@ list of nodes, the tables and the calendar that they were taken with. So the sto
 no base starts on a folder in which they have been edited.
 """
 
+import hmac
 import secrets
 import shutil
 from contextlib import closing
 from dataclasses import replace
 from datetime import datetime
+from functools import partial
 from hashlib import sha256
 from pathlib import Path
 from typing import Self
@@ -77,6 +79,21 @@ class Folder:
             raise OSError(f"{path} is damaged: it should hold the mesh's key, in {2 * KEY_BYTES} hex digits")
         return key
 
+    def credentials_of(self, gateway: int) -> Credentials:
+        """Its file. Until it has one, they follow from the base's TLS key, so that every base agrees."""
+        if (path := self.credentials_path.with_stem(str(gateway))).exists() or gateway == BASE:
+            return Credentials.load(path)
+        token = hmac.digest(self.tls_path.read_bytes(), b"gateway %d" % gateway, "sha256")[:16].hex()
+        return self.credentials_of(BASE).model_copy(update={"node": gateway, "token": token})
+
+    def equip_gateways(self, deployment: Deployment) -> dict[int, Credentials]:
+        """Those that are in use. Each is given its file, if there is room."""
+        known = {n: self.credentials_of(n) for n in deployment.registry.nodes_at(deployment.present_gateways)}
+        for node, credentials in known.items():
+            if not (path := self.credentials_path.with_stem(str(node))).exists():
+                disk.if_there_is_room(partial(credentials.save, path))
+        return known
+
     def switched_on_at(self, at_ms: int) -> Deployment:
         """With that date for the survey, and no end."""
         deployment = self._described.deployment
@@ -130,6 +147,7 @@ class Folder:
         keep_tables(self.path, self._described)
         self.tls_path.parent.mkdir(mode=0o700)
         Credentials.new(BASE, make_certificate(self.tls_path)).save(self.credentials_path)
+        self.equip_gateways(self.deployment)
         Access.new(LOOPBACK, self.config.api.port).save(self.path)
         disk.put(self.path / UNIT_NAME, unit_for(self.path, self.deployment.settings.name).encode())
         with closing(self.open_store(may_create=True)):

@@ -1,7 +1,9 @@
 """One copy of the store is lost in a live run, with the operator's display on. It costs only a pause."""
 
 import json
+import os
 import shutil
+import signal
 import sqlite3
 import subprocess
 from contextlib import closing
@@ -10,8 +12,8 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from meshjoin.base.program import Base
 from meshjoin.base.results.archive import Archive
-from meshjoin.base.with_radio import BaseWithRadio
 from meshjoin.cli.run_display import RunDisplay
 from meshjoin.emulator.board import Software
 from meshjoin.emulator.processes.driver import LiveRun, Options
@@ -24,8 +26,8 @@ from tests.emulator.processes.test_restored_by_hand import (
     with_a_late_query,
 )
 from tests.support.copies import COPIES, LOSSES, keep_a_copy
-from tests.support.processes import eventually, script
-from tests.support.scenarios import fault, table
+from tests.support.processes import eventually, pid_of, script
+from tests.support.scenarios import fault, frames, table
 
 
 def with_time_to_finish(*faults):
@@ -93,12 +95,12 @@ def test_a_wipe_strikes_a_log_on_a_second_disk_too(tmp_path):
     assert not list(tmp_path.glob("far*"))
 
 
-class CopiedOver(BaseWithRadio):
+class CopiedOver(Base):
     """A backup lands on its store as a checkpoint begins, which then puts its own first page back.
     All that the backup lacks, and the checkpoint does not write, is a row that no export reads."""
 
-    def on_timer(self, now_ms, battery_mj):
-        super().on_timer(now_ms, battery_mj)
+    def step(self, now_ms):
+        super().step(now_ms)
         store, backup = self.store, self.store._path.parent.with_suffix(".sqlite")
         if now_ms > 300_000 and not backup.exists():
             with closing(sqlite3.connect(backup)) as copy:
@@ -114,13 +116,13 @@ class CopiedOver(BaseWithRadio):
 
 def test_a_run_does_not_finish_on_a_store_that_a_copy_has_spoilt_in_a_checkpoint(tmp_path):
     scenario, run = with_time_to_finish(), tmp_path / "run"
-    LiveRun(scenario, run, Options(200, software=Software(base=f"{__name__}:CopiedOver"))).run()
+    LiveRun(scenario, run, Options(200, software=Software(served=f"{__name__}:CopiedOver"))).run()
     assert_has_every_window(scenario, run)
     with closing(sqlite3.connect(run / "base.sqlite")) as store:
         assert store.execute("SELECT count(*) FROM recalled").fetchall() == [(1,)]
 
 
-class SwappedWhileStarting(BaseWithRadio):
+class SwappedWhileStarting(Base):
     """Its store is open by then."""
 
     def __init__(self, deployment, key, store_path, strategy, now_ms, *others, **options):
@@ -141,7 +143,7 @@ def test_the_loss_of_both_copies_while_the_base_is_starting_is_made_good(tmp_pat
         boot(base, now_ms)
 
     monkeypatch.setattr(RemoteBase, "boot", boot_on_another_store)
-    software = Software(base=f"{__name__}:{'SwappedWhileStarting' if 'open' in how else 'BaseWithRadio'}")
+    software = Software(served=f"{__name__}:{'SwappedWhileStarting' if 'open' in how else 'Base'}")
     script(live := LiveRun(scenario, run, Options(200, software=software)), (160, lambda: back_up(run)))
     assert live.failures == 0
     assert_has_every_window(scenario, run, unexplained="open" not in how)
@@ -159,3 +161,12 @@ def test_a_backup_that_is_copied_over_it_then_is_not_opened_under_the_old_log(tm
     script(LiveRun(scenario, run, Options(200)), (160, lambda: back_up(run)))
     assert_has_every_window(scenario, run)
     assert (run / "base.sqlite.replaced").read_bytes() == run.with_suffix(".sqlite").read_bytes()
+
+
+def test_the_gateway_goes_on_while_only_the_base_is_down(tmp_path, monkeypatch):
+    monkeypatch.setattr("meshjoin.emulator.processes.remote.RESTART_AFTER_MS", 40_000)
+    scenario, run = with_time_to_finish(), tmp_path / "run"
+    script(LiveRun(scenario, run, Options(200)), (200, lambda: os.kill(pid_of(run, 0), signal.SIGKILL)))
+    assert any(0 in f["heard"] and 205e6 < f["start_us"] < 235e6 for f in frames(run))
+    assert_has_every_window(scenario, run)
+    assert len(json.loads((run / "run.json").read_text())["base_alone_ms"]) == 1
