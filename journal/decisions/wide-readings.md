@@ -15,6 +15,7 @@ The wire takes any value of 32 bits, since a relay may not know a table that was
 A band's open edge still takes one bit, and its count of columns says which limit is meant.
 
 **Checked.** Twelve saved trials have the same frames before and after. `tests/stories/test_wide_readings.py` puts both limits of 32 bits through listings, flags and totals, with a partition.
+Sixteen fresh trials of the swarm, half with oddities, were given four more places of noise, and kept every promise.
 
 **A wrong guess.** The first test summed a product of two such readings, which fits 64 bits. But DuckDB multiplies two `DECIMAL(10)` in 18 digits, and raises an error past those,
 so that statement has no answer to check against. It takes two values of about a thousand million.

@@ -66,14 +66,14 @@ def test_nodes_too_small_to_join_or_to_remember_a_round_are_priced_in_full(sql, 
     assert_priced_in_full(mesh_of(*FIELD, ram_bytes=ram_bytes).sampling_late(2_000), sql)
 
 
-def admitted_of(mesh, *queries):
+def admitted_of(mesh, *queries, seed=1):
     """Runs those that fit the air. The batteries are no obstacle."""
     settings = mesh.deployment.settings
     hardware = replace(settings.hardware, battery_j=1e9)
     mesh.deployment = replace(
         mesh.deployment, settings=replace(settings, must_last_season=True, hardware=hardware)
     )
-    mesh.running(*queries).measure(**STORM)
+    mesh.running(*queries, seed=seed).measure(**STORM)
     return [record.name for record in mesh.archive.queries() if record.admitted]
 
 
@@ -89,6 +89,15 @@ def test_readings_off_the_grid_that_the_air_could_not_carry_are_refused(period_m
     mesh.sampling_every(period_ms, "soil").sampling_late(period_ms // 4)
     assert "dry" in admitted_of(mesh, summary("dry", "SELECT node, ts, mm FROM rain WHERE mm > 50"), PROBES)
     promised(not (late := late_windows(mesh)), late)
+
+
+@known_issue("admitted-at-the-edge-of-the-air")
+def test_a_listing_that_is_only_just_admitted_is_on_time_whichever_frames_are_lost():
+    for seed in range(2, 12):
+        mesh = mesh_of("base", *["relay"] * 4, "rain " + "soil " * 15, seconds=120)
+        mesh.sampling_every(200, "soil").sampling_late(50)
+        admitted_of(mesh, summary("dry", "SELECT node, ts, mm FROM rain WHERE mm > 50"), PROBES, seed=seed)
+        promised(not (late := late_windows(mesh)), late)
 
 
 def test_summaries_that_the_air_could_not_carry_in_the_round_when_all_fall_due_are_refused():

@@ -3,8 +3,8 @@
 A base that starts cold calls the roll, plans anew, and has to find out again who is awake and who is down.
 That takes air just when it is behind. So the active base leaves its beliefs for a standby every few seconds.
 
-They may be some seconds old, so nothing that a proof rests on is among them, unless it stays true for good:
-an edition of the plan, and a series that was received. The rest comes from the store, as at any start. So
+They may be some seconds old, so nothing that a proof rests on is among them, unless it stays true for good,
+as an edition of the plan does. The rest comes from the store, as at any start. So
 do `Subscriptions`, which must know of every band that was given, or else of none.
 
 The parts are found by following the attributes of a new base, and are filled in place. Whatever else they
@@ -37,7 +37,7 @@ _BELIEVED = tuple(
     for name in (
         *("health.", "repair.", "round", "replanning", "inbox", "knowledge", "cycle"),
         *("control.controller", "control.reconciler", "control.statistics"),
-        *("evidence.intake", "evidence.chains"),
+        "evidence.intake",
     )
 )
 _ONLY_NAMED = tuple(f"meshjoin.{name}" for name in ("base", "store", "gateway", "alarms", "planner.workload"))

@@ -29,7 +29,7 @@ from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.workload import Workload
 from meshjoin.query.logical import Query
 
-ENERGY_MARGIN = 2.5  # on the radio: history shows neither a sensor's noise, nor orders, nor repairs
+ENERGY_MARGIN = 1.75  # on the radio: the forecast has neither orders, nor news of health, nor repairs
 AIR_MARGIN = 2.5  # on the time that a round takes, for the same reasons
 BURST_CROSSINGS = 1.5  # the dearest burst upsets the round's timing, and some of it is sent again
 OVERLAP_ROUNDS = 1.1  # that a round may take while old texts still run: its wave is then late, but in time
