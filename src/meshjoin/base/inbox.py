@@ -102,6 +102,9 @@ class Inbox:
                 statistics.note_status(now_ms, station, values if fits else None)
             case m.Alive():
                 statistics.note_calm(now_ms, station)
+            case m.Present():
+                for each in self._present(fact):
+                    statistics.note_calm(now_ms, each)
             case m.Spell():
                 self.monitor.spell(now_ms, station)
             case m.Hello():

@@ -59,7 +59,7 @@ class Round:
         self._heavy_round = -1, 0  # the end of the latest such round, and until when its wave is awaited
         self._came_ms: dict[int, int] = {}  # by the end of a recent round: when its latest batch came
         self._delays_ms: list[list[int]] = [[], [], []]  # one for each source, of the latest three rounds
-        self._usual_delay_ms = self._batch_ms = self._opened_ms = self._held_up_ms = 0
+        self._usual_delay_ms = self.batch_ms = self._opened_ms = self._held_up_ms = 0
         self._covered: dict[int, set[int]] = {}  # by the end of a recent round
 
     @property
@@ -93,7 +93,7 @@ class Round:
         self._came_ms[end_ms] = now_ms
         self._covered.setdefault(end_ms, set()).update(sources)
         if end_ms == self.end_ms and sources:
-            self._batch_ms = now_ms
+            self.batch_ms = now_ms
 
     def covered_in(self, end_ms: int) -> set[int]:
         """The stations whose batches of that round have come."""
@@ -101,7 +101,7 @@ class Round:
 
     def note_part_of_batch(self, came_ms: int) -> None:
         """A large batch takes seconds to arrive."""
-        self._batch_ms = max(self._batch_ms, came_ms)
+        self.batch_ms = max(self.batch_ms, came_ms)
 
     def note_held_up(self, now_ms: int) -> None:
         """The wave stands in the queues behind answers that the base has asked for."""
@@ -130,12 +130,12 @@ class Round:
         if now_ms - self._came_ms.get(end_ms, -flowing_ms) >= flowing_ms:
             usual_ms = min(usual_ms, LONGEST_QUIET_DELAY_MS)
         is_early = now_ms < max(end_ms + usual_ms, self._held_up_ms * (end_ms == self.end_ms)) + SPARE_MS
-        is_coming_in = now_ms - self._batch_ms < flowing_ms
+        is_coming_in = now_ms - self.batch_ms < flowing_ms
         is_early |= failed_ms < end_ms == self._heavy_round[0] and now_ms < self._heavy_round[1]
         return is_early or (is_coming_in and end_ms == self.end_ms)
 
     def is_wave_trickling(self, now_ms: int, end_ms: int) -> bool:
         """Where nothing has failed, relays have only stopped waiting, and the rest comes by itself. The later
         a wave, the fuller the air, and the longer the gaps between its batches."""
-        came_ms = max(self._came_ms.get(end_ms, 0), self._batch_ms * (end_ms == self.end_ms))
+        came_ms = max(self._came_ms.get(end_ms, 0), self.batch_ms * (end_ms == self.end_ms))
         return now_ms - came_ms < min((came_ms - end_ms) // 2, TRICKLING_TRIES * self._timing.crowded_ms)

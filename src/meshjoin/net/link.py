@@ -233,7 +233,7 @@ class Link:
 
     def _note_sign_of_life(self, now_ms: int, node: int) -> None:
         given_up_ms = self._neighbours.on_heard(now_ms, node)
-        if given_up_ms is not None and given_up_ms < TOO_SOON_MS:
+        if given_up_ms is not None and given_up_ms < TOO_SOON_MS and not self._neighbours.was_away(node):
             self.has_seen_spell |= self._neighbours.table[node].etx < SPELL_ETX
 
     def _transmit(self, frame: Frame) -> None:

@@ -20,7 +20,7 @@ UNTRIED_ETX = 6.0  # of a neighbour that has been heard, but may not hear this n
 PROVEN_ETX, WORST_ETX = 8.0, 24.0
 ECHOING_ETX = 4.5  # over a poorer link, a copy of a flood is not missed
 ENOUGH_ECHOES = 4
-SPELL_TRIES = 7
+SPELL_TRIES, AWAY_FAILURES = 7, 3
 ETX_MEMORY = 12  # frames
 SHUNNED_MS, STALLED_MS = 50_000, 10_000
 SPARE_ETX = 1.0  # that a way may cost above the best, and still share its load
@@ -76,7 +76,11 @@ class Neighbours:
 
     def is_spell(self, node: int, failures: int) -> bool:
         """Whether so many tries in a row would hardly have failed by chance, on a link like this one."""
-        return failures >= SPELL_TRIES * max(self.etx(node) / GOOD_ETX, 1) ** 2
+        return failures >= SPELL_TRIES * max(self.etx(node) / GOOD_ETX, 1) ** 2 and not self.was_away(node)
+
+    def was_away(self, node: int) -> bool:
+        """It has been given up again and again, so the end of its silence is a return, and ends no spell."""
+        return node in self.table and self.table[node].failures >= AWAY_FAILURES
 
     def on_heard(self, now_ms: int, node: int) -> int | None:
         """If it had been given up: how long ago."""

@@ -81,6 +81,8 @@ class Detours:
                 fact = self._with_those_waiting(fact)
             elif isinstance(fact, Packed) and setbacks <= MOST_SETBACKS:
                 fact = self._with_a_waiting_batch(fact, setbacks)
+            elif any(_says(each.fact, fact) and each.setbacks <= setbacks for each in self._evidence):
+                continue
             if setbacks > MOST_SETBACKS and isinstance(fact, Packed) and now_ms < self._renewed_until_ms:
                 self.post(now_ms, [fact])
             elif setbacks > (MOST_ANSWER_SETBACKS if isinstance(fact, _Answer) else MOST_SETBACKS):
@@ -92,9 +94,14 @@ class Detours:
                     self.wake_at_ms = min(self.wake_at_ms, ready_ms)
 
     def on_detour(self, now_ms: int, src: int, detour: Detour) -> None:
-        neighbours = self._transport.neighbours
+        """A sender that takes this node for nearer than it is gets a detour with nothing in it but the cost.
+        Round a loop of three or more, each would otherwise learn only the cost of the node before it."""
+        transport, neighbours = self._transport, self._transport.neighbours
         neighbours.on_detour(now_ms, src, detour.cost)
-        has_turned_back = neighbours.best(now_ms)[0] >= detour.cost
+        cost, next_hop = neighbours.best(now_ms)
+        has_turned_back = cost >= detour.cost
+        if has_turned_back and detour.facts and next_hop not in (src, None) and not transport.is_busy(src):
+            transport.mention(now_ms, src, Detour(cost, 0, []))
         self.post(now_ms, detour.facts, detour.setbacks + TURN_BACK * has_turned_back)
 
     def on_flood(self, now_ms: int) -> None:
@@ -234,3 +241,12 @@ class Detours:
                 else:
                     queue.append(each)
         return sorted(packet, key=lambda each: -each.setbacks), packet_bytes
+
+
+def _says(fact: Fact, other: Fact) -> bool:
+    """Whether it makes the other needless."""
+    if fact.node != other.node or type(fact) is not type(other):
+        return False
+    if isinstance(fact, Logged) and isinstance(other, Logged):
+        return fact.start_ms <= other.start_ms and other.end_ms <= fact.end_ms
+    return fact == other

@@ -80,8 +80,7 @@ class Node:
         )
         self._plea_gap_ms = FIRST_PLEA_MS
         self.collection.health_at_ms = next_multiple(now_ms, HEALTH_MS) - HEALTH_AHEAD_MS
-        self._answer_at_ms, self._is_call_brief = NEVER, False
-        self._check_at_ms = NEVER
+        self._answer_at_ms = self._check_at_ms = NEVER
         self._owes_hello, self._compare_at_ms = False, now_ms
         self._alerts = Alerts(transport)
         self._reserve_told_mj: float | None = None
@@ -295,25 +294,21 @@ class Node:
             flood = m.Flood(flood.stamp_s)
         if flood.roll_call or flood.is_replay or self._flooding.has_missed_one:
             self._check_at_ms = now_ms + ANSWER_TRIES * self._transport.timing.crowded_ms
-        if not (flood.roll_call or self._flooding.has_missed_one):
-            return
-        transport, collection, wait_ms = (
-            self._transport,
-            self.collection,
-            self._turn_ms(now_ms, flood.roll_call),
-        )
-        self._detours.news_held_until_ms = now_ms + wait_ms
-        self._is_call_brief = not flood.roll_call
-        self._answer_at_ms = now_ms + wait_ms + transport.random.randrange(1000 * flood.hellos_over_s + 1)
-        self._owes_hello |= flood.hellos_over_s > 0 or (
-            self._discovery.owes_survey and collection.parent is None
-        )
+        if flood.roll_call or self._flooding.has_missed_one:
+            self._answer_in_turn(now_ms, flood.roll_call, 1000 * flood.hellos_over_s)
+            is_stranger = self._discovery.owes_survey and self.collection.parent is None
+            self._owes_hello |= flood.hellos_over_s > 0 or is_stranger
+
+    def _answer_in_turn(self, now_ms: int, farthest_etx: int, spread_ms: int = 0) -> None:
+        self._detours.news_held_until_ms = turn_ms = now_ms + self._turn_ms(now_ms, farthest_etx)
+        if not self._owes_hello or spread_ms:  # a hello keeps its moment, as all at once would fill the air
+            self._answer_at_ms = turn_ms + self._transport.random.randrange(spread_ms + 1)
 
     def _check_parent(self, now_ms: int) -> None:
         """A moment after a flood. A parent that has passed it on is alive, and has a way to the base."""
         self._check_at_ms, neighbours = NEVER, self._transport.neighbours
         known = neighbours.table.get(self.collection.parent)  # type: ignore[arg-type]
-        if self._answer_at_ms != NEVER or not known or known.flood_s < neighbours.flood_s:
+        if self._flooding.has_missed_one or not known or known.failures or known.flood_s < neighbours.flood_s:
             self.collection.check_parent(now_ms)
 
     def _turn_ms(self, now_ms: int, farthest_etx: int) -> int:
@@ -326,20 +321,31 @@ class Node:
     def _answer(self, now_ms: int) -> m.Fact:
         if self._owes_hello:
             return self._hello()
-        return (self._source and self._is_call_brief and self._source.presence()) or self._health(now_ms)
+        source = self._source
+        return (source and (source.status(now_ms) or source.presence())) or m.Alive(self._node)
 
     def _on_page(self, now_ms: int, src: int, page: m.FloodedRequest) -> None:
         if self._flooding.on_heard(now_ms, src, page.cost, page.flood):
             self._on_flood(now_ms, page.flood)
         if self._flooding.on_page(now_ms, src, page):
-            if page.farthest:
-                self._detours.batches_held_until_ms = now_ms + self._turn_ms(now_ms, page.farthest)
-            if self._source:
-                wait_ms = ANSWER_TRIES * self._transport.timing.crowded_ms
-                self._detours.post(now_ms, self._source.answer_page(now_ms, page), wait_ms=wait_ms)
-                if page.farthest:
-                    self.collection.reschedule(now_ms)
+            self._answer_page(now_ms, page)
         self._discovery.consider_proving(now_ms, src)
+
+    def _answer_page(self, now_ms: int, page: m.FloodedRequest) -> None:
+        source, detours = self._source, self._detours
+        if page.is_for_presence:
+            if source.is_named_by(page) if source else page.farthest:
+                self._answer_in_turn(now_ms, page.farthest)
+            elif page.farthest:
+                detours.news_held_until_ms = now_ms + self._turn_ms(now_ms, page.farthest)
+            return
+        if page.farthest:
+            detours.batches_held_until_ms = now_ms + self._turn_ms(now_ms, page.farthest)
+        if source:
+            wait_ms = ANSWER_TRIES * self._transport.timing.crowded_ms
+            detours.post(now_ms, source.answer_page(now_ms, page), wait_ms=wait_ms)
+            if page.farthest:
+                self.collection.reschedule(now_ms)
 
     def _compare_plans(self, now_ms: int, neighbour: int) -> None:
         """Whichever of the two has the older one will fetch the other's."""

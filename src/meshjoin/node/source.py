@@ -110,7 +110,10 @@ class Source:
                     self._transport.deliver(now_ms, node, Wake())
 
     def end_round(self, now_ms: int, end_ms: int) -> tuple[Batch | None, list[Fact]]:
-        """No batch if the log has a hole in what is due, or too many readings: then they go as they are."""
+        """No batch if the log has a hole in what is due, or too many readings: then they go as they are.
+
+        A hole in this very round goes alone. Reports name the source anyway, so its readings can wait until
+        they are asked for, and a district that returns does not crowd out the wave."""
         plan, number = self._plan, self._number
         assert plan
         start_ms, readings, batch = end_ms - plan.round_ms, *self._batch(now_ms, plan, end_ms, self._band)
@@ -121,11 +124,10 @@ class Source:
         if batch:
             return batch, notes
         request = Request(plan.tuple_start_ms(number, end_ms), end_ms, band.NOTHING)
-        return None, [
-            *notes,
-            *subtotals(plan, number, self.log, end_ms, now_ms),
-            *self.answer(now_ms, request),
-        ]
+        notes += subtotals(plan, number, self.log, end_ms, now_ms)
+        holes = [fact for fact in self._evidence(now_ms, request) if isinstance(fact, Hole)]
+        is_just_back = any(hole.end_ms > start_ms for hole in holes)
+        return None, [*notes, *(holes if is_just_back else self.answer(now_ms, request))]
 
     def _batch(
         self, now_ms: int, plan: Fragments, end_ms: int, held: band.Band | None
@@ -216,13 +218,15 @@ class Source:
             yield Logged(self._node, from_ms, end_ms, coded)
             end_ms, readings = from_ms, readings[:-most]
 
+    def is_named_by(self, page: FloodedRequest) -> bool:
+        """A source with no plan cannot tell, so it answers once for each span."""
+        return bool(page.sources >> self._number & 1) if self._plan else page.end_ms > self._volunteered_ms
+
     def answer_page(self, now_ms: int, page: FloodedRequest) -> list[Fact]:
-        """A source with no plan cannot tell whether it is meant, so it answers once for each span.
-        Readings that are probably still on their way to the base are not sent again."""
-        is_meant = page.sources >> self._number & 1 if self._plan else page.end_ms > self._volunteered_ms
+        """Readings that are probably still on their way to the base are not sent again."""
         bands = page.bands or (band.NOTHING,) * (self._table + 1)
         own_band = bands[self._table] if self._table < len(bands) else None
-        if not is_meant or own_band is None:
+        if not self.is_named_by(page) or own_band is None:
             return []
         self._volunteered_ms = page.end_ms
         if not page.bands and (batch := self._round_again(now_ms, page)):

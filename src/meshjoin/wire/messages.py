@@ -96,7 +96,7 @@ class Battery(NamedTuple):
 
 
 class Present(NamedTuple):
-    """These sources, by their numbers in the directory, are back in reach. The node is any of them."""
+    """These sources, by their numbers in the directory, are `Alive`. The node is any of them."""
 
     node: int
     sources: int
@@ -287,7 +287,8 @@ class Request(NamedTuple):
 class FloodedRequest(NamedTuple):
     """One page of a request that takes every working route at once. The answers come by detours.
 
-    With no bands at all, it asks for the batches of the round that is its span."""
+    With no bands at all, it asks for the batches of the round that is its span. If that is empty too, it
+    asks only who is there."""
 
     cost: int
     flood: Flood
@@ -296,7 +297,11 @@ class FloodedRequest(NamedTuple):
     end_ms: int
     bands: tuple[Band | None, ...]  # by table, or None if none of its sources is named
     sources: int  # a bit for each, by its number in the directory
-    farthest: int = 0  # for batches: the highest cost of those named, in whole transmissions
+    farthest: int = 0  # with no bands: the highest cost of those named, in whole transmissions
+
+    @property
+    def is_for_presence(self) -> bool:
+        return not self.bands and self.start_ms == self.end_ms
 
 
 class Order(NamedTuple):

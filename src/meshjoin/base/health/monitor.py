@@ -18,6 +18,7 @@ FAILED_LINK_ETX = 6.0  # added for each recent failure, so that the next try com
 FALSE_ALARM_MS = 20_000
 FAILURES_KEPT_MS, RECENT_MS = 100_000, 30_000
 WIDE_SHARE, WIDE_NODES = 0.05, 20  # of the mesh, that make damage wide
+RETURNING_MS = 6_000
 LONG_SILENCE_MS = 3 * SILENT_PARENT_MS // 2
 
 
@@ -87,6 +88,10 @@ class Monitor:
         """The same, but of the last half minute, in whichever round."""
         since_ms = max(now_ms - RECENT_MS, self._called_ms)
         return int(((self.detector.state != ALIVE) & (self.detector.suspected_ms > since_ms)).sum())
+
+    def is_returning(self, now_ms: int) -> bool:
+        """Many suspects have just been heard again, so the word of others may be queued behind theirs."""
+        return bool((self.detector.returned_ms > max(now_ms - RETURNING_MS, 0)).sum() >= WIDE_NODES)
 
     def heard(self, now_ms: int, stations: list[int], rebooted: Collection[int] = ()) -> None:
         suspected_ms = self.detector.suspected_ms

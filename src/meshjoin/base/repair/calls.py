@@ -1,4 +1,4 @@
-"""The call: one flood that fetches whatever the windows lack, by every route that works.
+"""The call: one flood that reaches sources by every route that works, where source routes will not do.
 
 A call names sources, and `Pages` says what it asks of them. It may also be a *replay*: each node whose parent
 is gone then sends its latest wave another way. And every node that missed the flood before says that it is
@@ -6,14 +6,19 @@ back, so those that are long dead need not be named.
 
 Each source that is lacking has one state. It is the first of these that fits:
 
-    state      the source                                      source routes   cause for a call
-    CALLED     was named by a call that has not had its time   no              no
-    DEAF       is one of many suspects, and has ignored one    no              once in a round
-    IN_CROWD   is one of too many for source routes            no              yes
-    OVERDUE    should have answered a source route by now      yes             twice in a round
-    NEW        any other                                       yes             no
+    state      the source                                           source routes      cause for a call
+    CALLED     was named by a call that has not had its time        no                 no
+    DEAF       is one of a crowd out of reach, and ignores calls    no                 once in a round
+    HIDDEN     is one of a crowd out of reach                       no                 yes
+    COMING     is one of a crowd whose round is still coming in     no                 no
+    IN_CROWD   is one of a crowd that is missing from a live round  unless it is named yes
+    OVERDUE    should have answered a source route by now           yes                twice in a round
+    NEW        any other                                            yes                no
+
+So a source within reach waits only for its own call or its own wave, and never for another's.
 """
 
+from collections import Counter
 from dataclasses import dataclass
 from enum import IntEnum
 
@@ -33,6 +38,7 @@ from meshjoin.wire.messages import Flood
 
 HOP_TRIES, PAGE_TRIES, LEAST_HOPS = 4, 30, 12  # for a call to cross the mesh and its answers to come back
 STALLED_TRIES = 40  # without an answer to a source route
+ROUTED_SHARE = 0.25  # of the time to the deadline, that source routes have to themselves at most
 FLOWING_TRIES = 70  # in which more than a few sources come, while a queue drains
 DEAF_CALLS = 2  # that a source ignores, before it is taken to be cut off
 STRANDED = 2 * CROWD  # sources behind failed nodes, that are worth a replay
@@ -42,8 +48,14 @@ class State(IntEnum):
     NEW = 0
     OVERDUE = 1
     IN_CROWD = 2
-    DEAF = 3
-    CALLED = 4
+    COMING = 3
+    HIDDEN = 4
+    DEAF = 5
+    CALLED = 6
+
+    @property
+    def is_routed(self) -> bool:
+        return self <= State.IN_CROWD
 
 
 @dataclass
@@ -61,14 +73,15 @@ class Calls:
         self._pages = Pages(self.workload, self.round, self.controller, self.monitor)
         self.sent_ms = self._until_ms = 0
         """When the latest flood went, and when it will have had its time."""
-        self._named: list[int] = []  # by the latest call, until it has had its time
+        self._named: dict[int, int] = {}  # by the latest call, until it has had its time; and for which round
         self._called_ms, self._routed_ms = np.full((2, size), -1)
         self._ignored = np.zeros(size, int)  # calls, since it was last heard
         self._listened_ms = 0  # when the latest flood went that has had its time
         self._serial = self._replayed_ms = 0
         self.is_flowing = False
+        self._coming: set[int] = set()  # the ends of the rounds whose sources keep coming with no route
         self._lacked: Needs = {}
-        self._came: list[tuple[int, int]] = []  # when so many ceased to be lacking
+        self._came: list[tuple[int, int]] = []  # when a source ceased to be lacking, and its round or 0
 
     def is_ready(self, now_ms: int) -> bool:
         return now_ms >= self._until_ms
@@ -100,28 +113,45 @@ class Calls:
         return self.is_ready(now_ms) and self.radio.last_heard_ms <= self.sent_ms > 0
 
     def observe(self, now_ms: int, lacking: Lacking, is_last_chance: bool) -> None:
-        """In every step: whether data keep coming, and who has ignored the latest call.
-
-        The base cannot tell slow from lost. But while a crowd's data keep coming, the rest is queued."""
-        detector, urgent, try_ms = self.monitor.detector, lacking.urgent, self.radio.timing.crowded_ms
-        came = sum(s not in urgent or urgent[s].start_ms > need.start_ms for s, need in self._lacked.items())
-        since_ms = now_ms - FLOWING_TRIES * try_ms
-        self._came = [each for each in (*self._came, (now_ms, came)) if each[0] > since_ms and each[1]]
-        self._routed_ms[list(self._lacked.keys() - urgent.keys())] = -1
-        self._lacked = urgent
-        awaited = (detector.state[list(lacking.earliest if is_last_chance else urgent)] == ALIVE).sum()
-        self.is_flowing = awaited > (2 * CROWD if is_last_chance else FEW_SOURCES) and (
-            sum(count for _, count in self._came) > FEW_SOURCES
-            or now_ms - self.radio.batch_frame_ms < FLOWING_TRIES * try_ms // 4
-        )
+        """In every step: whether data keep coming, and who has ignored the latest call."""
+        detector = self.monitor.detector
+        self._watch_flow(now_ms, lacking, is_last_chance)
         self._ignored[detector.heard_ms >= self._called_ms] = 0
-        if self._listened_ms < self.sent_ms and self.is_ready(now_ms) and not self.is_flowing:
-            self._listened_ms, named, self._named = self.sent_ms, set(self._named), []
-            self.note_ignored(self.sent_ms, [s for s in named if detector.heard_ms[s] < self.sent_ms])
-            deaf = [s for s in urgent if self._ignored[s] >= DEAF_CALLS]
+        is_answering = self.monitor.is_returning(now_ms) and not is_last_chance
+        is_answering |= not self._coming.isdisjoint(self._named.values())
+        if self._listened_ms < self.sent_ms and self.is_ready(now_ms) and not is_answering:
+            self._listened_ms, named, self._named = self.sent_ms, self._named, {}
+            if not self.is_flowing:  # or silence may be only a queue
+                self.note_ignored(self.sent_ms, [s for s in named if detector.heard_ms[s] < self.sent_ms])
+            deaf = [s for s in lacking.urgent if self._ignored[s] >= DEAF_CALLS]
             if self.sent_ms >= self.round.end_ms and detector.returned_ms.max() < self.sent_ms:
                 detector.apply(now_ms, deaf, Event.PROBE_FAILED)
             detector.apply(now_ms, deaf, Event.MISSED)
+
+    def _watch_flow(self, now_ms: int, lacking: Lacking, is_last_chance: bool) -> None:
+        """The base cannot tell slow from lost. But while a crowd's data keep coming, the rest is queued."""
+        timing, urgent, round_ms = self.radio.timing, lacking.urgent, self.controller.round_ms
+        flowing_ms, is_alive = FLOWING_TRIES * timing.crowded_ms, self.monitor.detector.state == ALIVE
+        self._came = [each for each in self._came if now_ms - each[0] < flowing_ms]
+        first = urgent | lacking.earliest
+        self._came += [
+            (now_ms, need.round_end_ms(round_ms) if self._routed_ms[s] < 0 else 0)
+            for s, need in self._lacked.items()
+            if is_alive[s] and (s not in first or first[s].start_ms > need.start_ms)
+        ]
+        self._routed_ms[list(self._lacked.keys() - urgent.keys())] = -1
+        self._lacked = first
+        awaited = Counter(
+            need.round_end_ms(round_ms)
+            for s, need in (lacking.earliest if is_last_chance else first).items()
+            if is_alive[s] and need.end_ms > timing.live_from_ms(now_ms)
+        )
+        is_wave = now_ms - self.round.batch_ms < flowing_ms // 4
+        is_many = awaited.total() > (2 * CROWD if is_last_chance else FEW_SOURCES)
+        self.is_flowing = is_many and (len(self._came) > FEW_SOURCES or is_wave)
+        came = Counter(end_ms for _, end_ms in self._came if end_ms)
+        self._coming = {ms for ms in came if came[ms] > FEW_SOURCES} | {self.round.end_ms * is_wave}
+        self._coming -= set() if is_many else awaited.keys() if is_last_chance else self._coming
 
     def replay_after_damage(self, now_ms: int) -> None:
         """Before any window is opened. One failure is left to the nodes around it."""
@@ -138,24 +168,32 @@ class Calls:
             self._replayed_ms, flood = now_ms, self.next_flood(now_ms, self.monitor.air.is_harsh)
             self.radio.flood(now_ms, flood._replace(is_replay=True))
 
-    def states(self, now_ms: int, needs: Needs, is_last_chance: bool) -> dict[int, State]:
+    def states(self, now_ms: int, needs: Needs, lacking: Lacking, is_last_chance: bool) -> dict[int, State]:
         monitor, timing, stations = self.monitor, self.radio.timing, np.array(list(needs), int)
-        is_suspect = monitor.detector.state[stations] != ALIVE
-        stalled_ms = STALLED_TRIES * timing.crowded_ms
-        stalled_ms += timing.give_up_ms(monitor.air.is_harsh, is_probe=True) * (not is_last_chance)
-        routed_ms = self._routed_ms[stations]
-        is_overdue = (routed_ms >= 0) & (now_ms - routed_ms > stalled_ms) | monitor.reach.cut_off[stations]
-        is_damaged = monitor.recent_failures(now_ms) > 1 or is_suspect.sum() > CROWD
-        is_crowd = (~is_suspect & (is_damaged | self.round.due[stations])).sum() > CROWD
-        is_crowd = np.where(is_suspect, is_suspect.sum() > CROWD, is_crowd)
-        ignored, was_down = self._ignored[stations], monitor.detector.found_down_since()[stations]
-        is_hopeful = (ignored < DEAF_CALLS) & (
-            is_last_chance | ~was_down | (ignored == 0) & monitor.reach.cut_off[stations]
+        is_hidden, is_cut_off = ~monitor.reach.reachable[stations], monitor.reach.cut_off[stations]
+        is_alive, ignored = monitor.detector.state[stations] == ALIVE, self._ignored[stations]
+        round_ms, routed_ms = self.controller.round_ms, self._routed_ms[stations]
+        ends_ms = np.array([self._lacked[s].round_end_ms(round_ms) for s in needs])
+        is_damaged = monitor.recent_failures(now_ms) > 1 or is_hidden.sum() > CROWD
+        is_missing = (
+            is_alive & (is_damaged | self.round.due[stations]) & (ends_ms > timing.live_from_ms(now_ms))
         )
+        missing = Counter(ends_ms[is_missing].tolist())
+        is_crowd = is_missing & np.isin(ends_ms, [ms for ms in missing if missing[ms] > CROWD])
+        is_replaying = self._replayed_ms == self.sent_ms and not self.is_ready(now_ms)
+        is_lost = is_hidden & ((~is_alive).sum() > CROWD)
+        stalled_ms = STALLED_TRIES * timing.crowded_ms
+        probing_ms = stalled_ms + timing.give_up_ms(monitor.air.is_harsh, is_probe=True)
+        stalled_ms = max(stalled_ms, min(probing_ms, int(ROUTED_SHARE * (lacking.deadline_ms - now_ms))))
+        is_overdue = (routed_ms >= 0) & (now_ms - routed_ms > stalled_ms) | is_cut_off
+        was_down = monitor.detector.found_down_since()[stations]
+        is_hopeful = (ignored < DEAF_CALLS) & (is_last_chance | ~was_down | (ignored == 0) & is_cut_off)
         table = {
-            State.CALLED: np.isin(stations, self._named),
-            State.DEAF: is_crowd & is_suspect & (ignored > 0),
-            State.IN_CROWD: is_crowd,
+            State.CALLED: np.isin(stations, list(self._named)),
+            State.DEAF: is_lost & (ignored >= DEAF_CALLS),
+            State.HIDDEN: is_lost & ~is_crowd,
+            State.COMING: is_crowd & (is_replaying | np.isin(ends_ms, list(self._coming))),
+            State.IN_CROWD: is_crowd & ~is_overdue,
             State.OVERDUE: is_overdue & is_hopeful,
         }
         states = np.select(list(table.values()), list(table), State.NEW)
@@ -167,31 +205,36 @@ class Calls:
         """Calls, if there is cause and the answers to the last call are in. Returns whom it has named."""
         if not self.is_ready(now_ms) or self._listened_ms < self.sent_ms or self.is_flowing:
             return []
-        round_, is_alive = self.round, self.monitor.detector.state == ALIVE
+        round_, is_alive, is_harsh = (
+            self.round,
+            self.monitor.detector.state == ALIVE,
+            self.monitor.air.is_harsh,
+        )
         is_wave_in = bool(is_alive[list(lacking.urgent.keys() - needs.keys())].sum() <= FEW_SOURCES)
-        is_rested = is_last_chance or 2 * (now_ms - self.sent_ms) >= self.controller.round_ms
         is_cause = np.zeros((len(State), len(is_alive)), bool)
         is_cause[State.DEAF] = is_wave_in and self.sent_ms < round_.end_ms
-        is_cause[State.IN_CROWD] = is_wave_in | is_alive
-        is_cause[State.OVERDUE] = is_rested
+        is_cause[State.IN_CROWD] = True
+        is_cause[State.OVERDUE] = is_last_chance or 2 * (now_ms - self.sent_ms) >= self.controller.round_ms
         is_cause &= ~self.confirmed_cut_off()
+        is_cause[State.HIDDEN] = is_wave_in or is_last_chance
         if not (causes := [station for station, state in states.items() if is_cause[state, station]]):
             return []
-        hopeful = {s: lacking.earliest.get(s, needs[s]) for s in causes if states[s] != State.DEAF}
-        if is_alive[list(hopeful)].sum() > CROWD:
-            hopeful = {s: need for s, need in hopeful.items() if is_alive[s]}
-        is_thorough = bool(is_alive[list(hopeful)].sum() > CROWD or self._ignored[list(hopeful)].any())
-        flood = self.next_flood(now_ms, self.monitor.air.is_harsh, is_thorough)
-        if self._replayed_ms < round_.end_ms and (is_alive & round_.due)[list(hopeful)].sum() > CROWD:
-            flood, self._replayed_ms = flood._replace(is_replay=True), now_ms
+        hopeful = {s: needs[s] for s in causes if states[s] != State.DEAF}
         others = {s: needs[s] for s in needs if not self.monitor.reach.reachable[s] and s not in hopeful}
-        others = others or {s: needs[s] for s in causes if s not in hopeful}
-        pages = self._pages.asking(flood, hopeful, others, self._called_ms)
-        self._until_ms = now_ms + self._crossing_ms(len(pages))
-        self._named = sorted(self._pages.named_by(pages) & needs.keys())
-        self._routed_ms[self._named] = -1
-        self.radio.flood(now_ms, flood, pages)
-        return self._named
+        is_replay = self._replayed_ms < round_.end_ms and (is_alive & round_.due)[list(hopeful)].sum() > CROWD
+        draft = self.radio.next_flood(now_ms, is_harsh)
+        pages = self._pages.asking(draft, hopeful, others, lacking.earliest, self._called_ms)
+        if not (pages or is_replay):
+            return []
+        is_thorough = bool(is_alive[list(hopeful)].sum() > CROWD or self._ignored[list(hopeful)].any())
+        flood = self.next_flood(now_ms, is_harsh, is_thorough)._replace(is_replay=bool(is_replay))
+        self._replayed_ms = now_ms if is_replay else self._replayed_ms
+        self._until_ms = now_ms + self._crossing_ms(max(len(pages), 1))
+        named = sorted(self._pages.named_by(pages) & needs.keys())
+        self._named = {s: self._lacked[s].round_end_ms(self.controller.round_ms) for s in named}
+        self._routed_ms[named] = -1
+        self.radio.flood(now_ms, flood, [page._replace(flood=flood) for page in pages])
+        return named
 
     def _crossing_ms(self, pages: int) -> int:
         tries = HOP_TRIES * max(self.monitor.reach.mesh.deepest, LEAST_HOPS) + PAGE_TRIES * pages

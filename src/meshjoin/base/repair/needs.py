@@ -10,6 +10,7 @@ import numpy as np
 from meshjoin.base.health.detector import ALIVE, Detector
 from meshjoin.base.health.monitor import Reach
 from meshjoin.net.ports import NEVER
+from meshjoin.net.timing import next_multiple
 from meshjoin.node.program import HEALTH_MS
 from meshjoin.planner.workload import Workload
 from meshjoin.query.join import Join
@@ -29,6 +30,15 @@ class Need(NamedTuple):
     start_ms: int
     end_ms: int
     joins: frozenset[Join]
+
+    @property
+    def has_hole(self) -> bool:
+        """For a window: the source has lost a part of it, so that no join's band will do."""
+        return not self.joins
+
+    def round_end_ms(self, round_ms: int) -> int:
+        """Of the round in which it ends."""
+        return next_multiple(self.end_ms - 1, round_ms)
 
     def outside(self, start_ms: int, end_ms: int) -> "Need | None":
         """Its part before that span, or else its part after it."""

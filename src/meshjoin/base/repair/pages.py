@@ -1,7 +1,12 @@
 """What a call asks for, and of whom, in one or two frames.
 
-A crowd that is missing from a round *runs the round again*: each source makes its batch afresh from its log,
-and the batches are merged and joined on their way home, like a wave. Others are asked for their readings.
+Nothing paces the answers to a flood, so a call never asks for more than the air near the base can carry:
+
+    those named                                   are asked for     which come home
+    a crowd that is missing from a live round     its batches       merged and joined, like a wave
+    any others, if they are not too many          their readings    one by one
+    too many, and out of reach                    their presence    merged into one set
+    too many, and within reach                    nothing           they get source routes, which are paced
 
 Sources are named in runs. A gap between two runs can be bridged, which saves its bits, and makes the
 *bystanders* in it answer for nothing. If even that is not enough, some sources are left for the next call.
@@ -22,7 +27,6 @@ from meshjoin.base.repair.needs import CROWD, Needs
 from meshjoin.base.round import Round
 from meshjoin.deployment import BASE
 from meshjoin.net.link import longest_packet_bytes
-from meshjoin.net.timing import next_multiple
 from meshjoin.planner.workload import Workload
 from meshjoin.wire import band, codec
 from meshjoin.wire.messages import Flood, FloodedRequest
@@ -31,6 +35,7 @@ from meshjoin.wire.sets import members
 MOST_PAGES = 1 << codec.PAGE_BITS
 BRIDGED_GAPS = (0, 1, 2, 4, 8, 16, 64)
 LONGEST_SPAN_MS = 90_000
+MOST_READ = 4 * CROWD  # sources, whose readings take some five seconds of the air near the base
 FEW_BYSTANDERS = 16  # are always allowed. Beyond that, one for so many that are wanted:
 PER_BATCH_BYSTANDER, PER_READINGS_BYSTANDER = 3, 4
 
@@ -53,16 +58,23 @@ class Pages:
         self._frame_bytes = self.workload.deployment.settings.radio.payload_bytes
 
     def asking(
-        self, flood: Flood, hopeful: Needs, others: Needs, called_ms: np.ndarray
+        self, flood: Flood, hopeful: Needs, others: Needs, earliest: Needs, called_ms: np.ndarray
     ) -> list[FloodedRequest]:
         """The others are named too if that takes no page more. Those called longest ago come first."""
-        question = self._for_batches(flood, hopeful) or self._for_readings(flood, hopeful or others, others)
-        blank, wanted, most = question
-        bystanders = self._numbered(np.flatnonzero(self.monitor.reach.reachable).tolist())
-        options = (wanted | self._numbered(others), wanted)
-        pages = min(
-            (pages_for(blank, each, bystanders, most, self._frame_bytes) for each in options), key=len
-        )
+        reachable = self.monitor.reach.reachable
+        hidden = [station for station in hopeful if not reachable[station]]
+        pressed = {s: need for s, need in hopeful.items() if s in earliest}
+        few = next((each for each in (hopeful, pressed) if 0 < len(each) <= MOST_READ), {})
+        if question := self._for_batches(flood, {s: earliest.get(s, need) for s, need in hopeful.items()}):
+            pages = self._paged(question, others)
+        elif few:
+            others = others if len(few) + len(others) <= MOST_READ else {}
+            pages = self._paged(question := self._for_readings(flood, few, others), others)
+        if not question or (question.blank.bands and len(pages) > MOST_PAGES and len(hidden) > CROWD):
+            if not (stations := hidden if hopeful else list(others)):
+                return []
+            pages = self._paged(question := self._for_presence(flood, stations, bool(hopeful)), {})
+        wanted = question.wanted
 
         def mean_called_ms(page: FloodedRequest) -> float:
             stations = self.workload.station_of[members(page.sources & wanted)]
@@ -72,15 +84,26 @@ class Pages:
         return [page._replace(number=number) for number, page in enumerate(pages)]
 
     def named_by(self, pages: list[FloodedRequest]) -> set[int]:
-        return set(self.workload.station_of[members(sum(page.sources for page in pages))].tolist())
+        """Whose answers will help. The presence of one that is within reach does not."""
+        stations = self.workload.station_of[members(sum(page.sources for page in pages))]
+        if pages and pages[0].is_for_presence:
+            stations = stations[~self.monitor.reach.reachable[stations]]
+        return set(stations.tolist())
+
+    def _paged(self, question: _Question, others: Needs) -> list[FloodedRequest]:
+        blank, wanted, most = question
+        bystanders = self._numbered(np.flatnonzero(self.monitor.reach.reachable).tolist())
+        options = dict.fromkeys((wanted | self._numbered(others), wanted))
+        return min((pages_for(blank, each, bystanders, most, self._frame_bytes) for each in options), key=len)
 
     def _for_batches(self, flood: Flood, needs: Needs) -> _Question | None:
-        """Of the earliest round from which a crowd is missing. Not if it has sums: a new batch might overlap
-        one that the base has or will get, and then only one of them could count."""
+        """Of the earliest live round from which a crowd is missing. Not if it has sums: a new batch might
+        overlap one that the base has or will get, and then only one of them could count."""
         round_ms, edition, missing = self.controller.round_ms, self.controller.edition, dict[int, list[int]]()
+        live_from_ms = 1000 * flood.stamp_s - self.workload.deployment.settings.deadline_ms
         for station in (station for station in needs if self.monitor.detector.state[station] == ALIVE):
-            end_ms = next_multiple(needs[station].end_ms - 1, round_ms)
-            if end_ms <= self.round.end_ms and station not in self.round.covered_in(end_ms):
+            end_ms = needs[station].round_end_ms(round_ms)
+            if live_from_ms < end_ms <= self.round.end_ms and station not in self.round.covered_in(end_ms):
                 missing.setdefault(end_ms, []).append(station)
         end_ms = min((ms for ms, stations in missing.items() if len(stations) > CROWD), default=0)
         if not (end_ms and edition) or edition.plan.has_sums(end_ms):
@@ -89,6 +112,12 @@ class Pages:
         blank = FloodedRequest(0, flood, 0, end_ms - round_ms, end_ms, (), 0, self._farthest_etx(stations))
         most = max(FEW_BYSTANDERS, len(stations) // PER_BATCH_BYSTANDER)
         return _Question(blank, self._numbered(stations), most)
+
+    def _for_presence(self, flood: Flood, stations: list[int], is_pressing: bool) -> _Question:
+        """A bystander's answer is one bit in a set, so if it is pressing any number of them may answer."""
+        at_ms = 1000 * flood.stamp_s
+        blank = FloodedRequest(0, flood, 0, at_ms, at_ms, (), 0, self._farthest_etx(stations) * is_pressing)
+        return _Question(blank, self._numbered(stations), len(self._number_of) * is_pressing)
 
     def _for_readings(self, flood: Flood, needs: Needs, others: Needs) -> _Question:
         """Of a short span around the earliest window's end. Whoever answers can be asked for the rest."""

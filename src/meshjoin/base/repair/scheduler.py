@@ -45,6 +45,7 @@ ROLL_CALL_AIR_MS = 30_000  # for which its answers go before requests. A whole m
 UNHEARD_PRICE = 10  # of a link to a node that has yet to answer a roll call
 MANY_ORDERS_MS = 10_000  # of the round, that must be left for so many to arrive before the next wave
 MENDING_PATIENCE_MS = 30_000  # unless they have waited for this long
+SCOUTS, SCOUT_REST_MS = 4, 5_000
 LOT_PATIENCE_MS = 20_000  # at most, between two lots of the parents that can wait
 
 
@@ -64,6 +65,7 @@ class Scheduler:
         self._backlog = Backlog(self.workload, self.controller, self.monitor, self.rechecks)
         self._roll_call_ms: int | None = None
         self._called_ms = 0  # when the latest roll call began, though it may have ended with no verdict
+        self._scouted_ms = 0
         self._lot_ms = 0  # when parents that can wait last went, or none was owed
 
     def step(
@@ -79,7 +81,9 @@ class Scheduler:
             self.round.note_held_up(now_ms)
         if needs := self._up_to_date(self._not_merely_slow(now_ms, lacking, urgency)):
             self._serve_live_windows(now_ms, needs, lacking, urgency == Urgency.LAST_CHANCE)
-        self._mend(now_ms, lacking)
+        if roll_call_ms is None and not self.monitor.is_returning(now_ms):
+            self._scout(now_ms)
+        self._mend(now_ms, lacking, urgency)
         is_pressed = self._within_reach(needs) > 0 and urgency >= Urgency.LATE
         self._serve_backlog(now_ms, lacking, backlog, is_pressed)
 
@@ -92,7 +96,7 @@ class Scheduler:
 
     # In order of priority
 
-    def _mend(self, now_ms: int, lacking: Lacking) -> None:
+    def _mend(self, now_ms: int, lacking: Lacking, urgency: Urgency) -> None:
         """A node with no working parent sends every round by a detour. The others can wait."""
         controller, reconciler = self.controller, self.controller.reconciler
         owed = reconciler.parents_due(now_ms)
@@ -107,7 +111,9 @@ class Scheduler:
         pressing = reconciler.orphans(self.monitor.detector.state == ALIVE) | reconciler.unplaced
         pressing = pressing & routes.keys() if is_between_waves and is_quiet else set()
         is_quiet &= self.round.phase == Phase.REPAIRING and not self.downlink.is_loaded
-        is_lot_due = is_quiet or now_ms - self._lot_ms > LOT_PATIENCE_MS
+        is_lot_due = is_quiet or now_ms - self._lot_ms > LOT_PATIENCE_MS * (
+            1 + (urgency == Urgency.LAST_CHANCE)
+        )
         if pressing:
             owed = {hop: owed[hop] for station in pressing for hop in routes[station] if hop in owed}
         elif controller.is_planning or not (is_between_waves and is_lot_due):
@@ -120,18 +126,29 @@ class Scheduler:
 
     def _serve_live_windows(self, now_ms: int, needs: Needs, lacking: Lacking, is_last_chance: bool) -> None:
         is_air_taken = self._is_wave_near(now_ms) or self._is_roll_call_fresh(now_ms)
-        states = self.calls.states(now_ms, needs, is_last_chance)
-        if named := self.calls.step(now_ms, needs, states, lacking, is_last_chance):
+        states = self.calls.states(now_ms, needs, lacking, is_last_chance)
+        may_call = is_last_chance or not self._is_roll_call_fresh(now_ms)
+        if may_call and (named := self.calls.step(now_ms, needs, states, lacking, is_last_chance)):
             self.rechecks.note_try(now_ms, named)
             states |= dict.fromkeys(named, State.CALLED)
-        reachable, is_few = self.monitor.reach.reachable, self._within_reach(needs) <= FEW_SOURCES
-        routed = {
-            station: need
-            for station, need in needs.items()
-            if states[station] in (State.NEW, State.OVERDUE)
-            or (is_few and is_last_chance and reachable[station])
-        }
+        is_alive, live_from_ms = self.monitor.detector.state == ALIVE, self.radio.timing.live_from_ms(now_ms)
+        last = {s for s, need in lacking.earliest.items() if is_alive[s] and need.end_ms > live_from_ms}
+        last = last if is_last_chance and len(last) <= FEW_SOURCES else set()
+        routed = {s: need for s, need in needs.items() if states[s].is_routed or s in last}
         self._request(now_ms, routed, lacking, is_last_chance, is_air_taken)
+
+    def _scout(self, now_ms: int) -> None:
+        """A node that is heard from behind suspects has a way. One ping through them clears all on it."""
+        reach, detector = self.monitor.reach, self.monitor.detector
+        if now_ms - self._scouted_ms < SCOUT_REST_MS:
+            return
+        heard = np.flatnonzero(~reach.reachable & (detector.heard_ms > self._scouted_ms))
+        failed_ms = np.zeros(reach.mesh.size, int)
+        np.maximum.at(failed_ms, reach.beyond, detector.suspected_ms)
+        heard = heard[detector.heard_ms[heard] > failed_ms[reach.beyond[heard]]]
+        if len(heard):
+            self._scouted_ms, scouts = now_ms, heard[:: -(-len(heard) // SCOUTS)].tolist()
+            self._send(now_ms, dict.fromkeys(scouts, Order(ping=True)))
 
     def _request(
         self, now_ms: int, needs: Needs, lacking: Lacking, is_last_chance: bool, is_air_taken: bool
@@ -144,12 +161,15 @@ class Scheduler:
         since_ms = now_ms - hedge_ms if is_hedged else 0
         asked = self.downlink.awaited(is_urgent=True, since_ms=since_ms)
         is_saving = is_last_chance and self._within_reach(lacking.earliest) > 0
-        awaited, turns = set(asked), [lacking.earliest, needs]
+        newest_ms = max((need.end_ms for s, need in lacking.earliest.items() if s in needs), default=0)
+        # One that lacks only an earlier part of its window was most likely away then, and may be named.
+        first = {s: need for s, need in lacking.earliest.items() if need.end_ms >= newest_ms}
+        awaited, turns = set(asked), [first, lacking.earliest, needs]
         if self._within_reach(needs) <= 2 * MANY_SOURCES:  # then what has fallen due since need not wait
             rest = {s: need for s in awaited & needs.keys() if (need := needs[s].outside(*asked[s]))}
             awaited, turns = awaited - rest.keys(), [needs | rest]
         for turn, each in enumerate(turns):
-            self.downlink.is_narrow = (is_air_taken or is_saving) and not (is_last_chance and turn == 0)
+            self.downlink.is_narrow = (is_air_taken or is_saving) and not (is_last_chance and turn < 2)
             orders = orders_for({s: each[s] for s in each if s in needs}, reach, self.workload)
             awaited |= self._send(now_ms, {s: order for s, order in orders.items() if s not in awaited})
         sought = [s for s in needs if s in awaited or not (reach.reachable[s] or reach.border[s])]

@@ -52,7 +52,9 @@ class Standings:
             return Standing(~np.zeros_like(due), np.zeros_like(due), *known, severed, due)
         reach = self._monitor.reach
         self._failed_ms[~reach.reachable] = self._reached_ms[reach.reachable] = now_ms
-        self._away_ms[now_ms - self._reached_ms > 2 * AWAY_MS] = now_ms - AWAY_MS
+        if not self._monitor.is_returning(now_ms):
+            silent_ms = now_ms - np.maximum(self._reached_ms, self._monitor.detector.heard_ms)
+            self._away_ms[silent_ms > 2 * AWAY_MS] = now_ms - AWAY_MS
         # A node whose links are unknown is given a round, in which it would have made itself known.
         until_ms = self._round.end_ms - self._controller.round_ms * ~topology.is_known
         is_confirmed = self._calls.confirmed_cut_off()
