@@ -23,6 +23,7 @@ ENOUGH_ECHOES = 4
 SPELL_TRIES, AWAY_FAILURES = 7, 3
 ETX_MEMORY = 12  # frames
 SHUNNED_MS, STALLED_MS = 50_000, 10_000
+DEAD_END_MS = 12_000  # for which a detour's cost is believed. Nothing tells of a way that has opened again
 SPARE_ETX = 1.0  # that a way may cost above the best, and still share its load
 STALE_ETX = 2.0  # that such a neighbour costs above the best one, at least
 
@@ -124,7 +125,7 @@ class Neighbours:
 
     def on_detour(self, now_ms: int, node: int, cost: int) -> None:
         known = self.entry(node)
-        known.raised_cost, known.raised_until_ms = cost, now_ms + SHUNNED_MS
+        known.raised_cost, known.raised_until_ms = cost, now_ms + DEAD_END_MS
 
     def has_failed(self, now_ms: int, node: int) -> bool:
         return node in self.table and now_ms < self.table[node].failed_until_ms

@@ -15,7 +15,7 @@ from meshjoin.net.timing import ANSWER_TRIES, LONGEST_SPELL_MS, PACKET_LIFE_MS
 from meshjoin.net.transport import Transport
 from meshjoin.node.waves import as_copies
 from meshjoin.wire.facts import held_bytes
-from meshjoin.wire.messages import COST_STEPS, NO_ROUTE, Fact, Packed, Solicit
+from meshjoin.wire.messages import COST_STEPS, NO_ROUTE, Evidence, Fact, Solicit
 
 PARKED_SHARE = 0.25  # of the queue, at most
 RETRY_MS, SPELL_FAILURES = 1_000, 5  # after so many in a row, each doubles the pause, up to 8 s
@@ -23,7 +23,7 @@ BRIEF_TRIES = 5
 
 
 class _Parked(NamedTuple):
-    batch: Packed
+    batch: Evidence
     behind: tuple[int, ...]  # the failed neighbours that it waits for, the likeliest first
 
 
@@ -38,7 +38,7 @@ class Parking:
 
     def park(self, now_ms: int, fact: Fact, behind: tuple[int, ...] = ()) -> None:
         """If there is no room for it, the base will ask."""
-        if not isinstance(fact, Packed) or self.useless_ms(fact) <= now_ms:
+        if not isinstance(fact, Evidence) or self.useless_ms(fact) <= now_ms:
             return
         held = held_bytes(fact) + sum(held_bytes(each.batch) for each in self._parked)
         fits = held <= PARKED_SHARE * self._pool.capacity_bytes
@@ -103,7 +103,7 @@ class Parking:
             self._pool.give_back(held_bytes(each.batch))
         return [each.batch for each in leaving]
 
-    def useless_ms(self, batch: Packed) -> int:
+    def useless_ms(self, batch: Evidence) -> int:
         """A moment before its deadline."""
         timing = self._transport.timing
         return batch.end_ms + 2 * timing.longest_round_ms - ANSWER_TRIES * timing.crowded_ms

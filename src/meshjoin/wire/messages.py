@@ -146,6 +146,9 @@ class Subtotal(NamedTuple):
     row: tuple[int, ...]
 
 
+Evidence = Packed | Logged | Bounded | Hole
+"""The facts that a window waits for."""
+
 Fact = (
     Logged
     | Bounded

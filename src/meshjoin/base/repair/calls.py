@@ -7,7 +7,7 @@ back, so those that are long dead need not be named.
 Each source that is lacking has one state. It is the first of these that fits:
 
     state      the source                                           source routes      cause for a call
-    CALLED     was named by a call that has not had its time        no                 no
+    CALLED     is one of a crowd whose call has not had its time    no                 no
     DEAF       is one of a crowd out of reach, and ignores calls    no                 once in a round
     HIDDEN     is one of a crowd out of reach                       no                 yes
     COMING     is one of a crowd whose round is still coming in     no                 no
@@ -189,7 +189,7 @@ class Calls:
         was_down = monitor.detector.found_down_since()[stations]
         is_hopeful = (ignored < DEAF_CALLS) & (is_last_chance | ~was_down | (ignored == 0) & is_cut_off)
         table = {
-            State.CALLED: np.isin(stations, list(self._named)),
+            State.CALLED: np.isin(stations, list(self._named)) & (is_lost | (len(self._named) > CROWD)),
             State.DEAF: is_lost & (ignored >= DEAF_CALLS),
             State.HIDDEN: is_lost & ~is_crowd,
             State.COMING: is_crowd & (is_replaying | np.isin(ends_ms, list(self._coming))),
