@@ -102,7 +102,7 @@ class Inbox:
                 statistics.note_status(now_ms, station, values if fits else None)
             case m.Alive():
                 statistics.note_calm(now_ms, station)
-            case m.Present():
+            case m.Present() if self.roll_call.called_ms is not None:
                 for each in self._present(fact):
                     statistics.note_calm(now_ms, each)
             case m.Spell():

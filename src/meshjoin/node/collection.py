@@ -99,14 +99,21 @@ class Collection:
                 self._open(now_ms, batch.end_ms)
             if self.round.is_gathering_for(batch.end_ms):
                 self._add(now_ms, batch, 0)
-            elif plan and batch.covered:  # it is late, and may yet meet others that are
-                self._detours.post(now_ms, [wave.packed or pack(batch, plan)])
+            elif plan and batch.covered:
+                self._send_late(now_ms, wave.packed or pack(batch, plan))
         elif batch:
             self.send_up(now_ms, [batch], 0)
         if batch and wave.notes:
             self.on_upward(now_ms, Upward(0, wave.notes))
         self.reschedule(now_ms)
         self.on_timer(now_ms)
+
+    def _send_late(self, now_ms: int, batch: Packed) -> None:
+        """If it has to queue in any case, it does so where it may meet others that are late."""
+        if self.parent is not None and self._transport.is_busy(self.parent):
+            self._detours.post(now_ms, [batch])
+        else:
+            self.send_up(now_ms, [batch], 0)
 
     def on_upward(self, now_ms: int, upward: Upward) -> None:
         plan, hops = self._plan, upward.hops + 1

@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 from meshjoin.net.discovery import Discovery
 from meshjoin.net.link import PACKETS_IN_FLIGHT
+from meshjoin.net.neighbours import DEAD_END_MS
 from meshjoin.net.ports import NEVER
 from meshjoin.net.timing import ANSWER_TRIES, DETOUR_REST_MS, PACKET_LIFE_MS
 from meshjoin.net.transport import Transport
@@ -21,6 +22,8 @@ from meshjoin.node.parking import Parking
 from meshjoin.node.waves import merged
 from meshjoin.wire.facts import held_bytes, size_bytes
 from meshjoin.wire.messages import (
+    COST_STEPS,
+    NO_ROUTE,
     Alive,
     Battery,
     Bounded,
@@ -36,6 +39,7 @@ from meshjoin.wire.messages import (
 MOST_SETBACKS = 8
 MOST_ANSWER_SETBACKS = 24  # an answer shows that the base was heard a moment ago, so there is a way to it
 TURN_BACK = 3  # setbacks, for a hop that led no nearer the base. A neighbour that fails is one
+DEAD_END_COST = 4 * COST_STEPS  # that a node adds to its own, when it warns of one
 PACKET_FRAMES = 6
 WAVE_SHARE = 0.35  # of a round, for which evidence rests if its deadline has passed
 MERGED_PACKETS = 2  # that a batch may grow to on its way
@@ -58,6 +62,7 @@ class Detours:
         """In a roll call, a node waits for the answers of those behind it, and sends them all together."""
         self.batches_held_until_ms = 0
         """The same when a round is run again, unless they fill a packet."""
+        self._warned_until_ms = 0
         self.parking = Parking(transport)
         self.plan: Fragments | None = None
         self._transport, self._discovery, self._pool = transport, discovery, transport.memory.queue
@@ -95,13 +100,22 @@ class Detours:
 
     def on_detour(self, now_ms: int, src: int, detour: Detour) -> None:
         """A sender that takes this node for nearer than it is gets a detour with nothing in it but the cost.
-        Round a loop of three or more, each would otherwise learn only the cost of the node before it."""
+        Round a loop of three or more, each would otherwise learn only the cost of the node before it.
+        If the facts have turned back before, they are in a dead end, and all its nodes are told at once."""
         transport, neighbours = self._transport, self._transport.neighbours
         neighbours.on_detour(now_ms, src, detour.cost)
         cost, next_hop = neighbours.best(now_ms)
         has_turned_back = cost >= detour.cost
-        if has_turned_back and detour.facts and next_hop not in (src, None) and not transport.is_busy(src):
-            transport.mention(now_ms, src, Detour(cost, 0, []))
+        if has_turned_back and detour.facts:
+            if (
+                detour.setbacks >= TURN_BACK
+                and now_ms >= self._warned_until_ms
+                and not transport.timing.is_crowd
+            ):
+                self._warned_until_ms = now_ms + DEAD_END_MS // 2
+                transport.broadcast(now_ms, Detour(min(cost + DEAD_END_COST, NO_ROUTE), 0, []))
+            elif next_hop not in (src, None) and not transport.is_busy(src):
+                transport.mention(now_ms, src, Detour(cost, 0, []))
         self.post(now_ms, detour.facts, detour.setbacks + TURN_BACK * has_turned_back)
 
     def on_flood(self, now_ms: int) -> None:

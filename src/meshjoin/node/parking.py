@@ -88,6 +88,9 @@ class Parking:
                         self._try(now_ms, each, now_ms + BRIEF_TRIES * transport.timing.try_ms)
             elif now_ms - tried_ms >= RETRY_MS << max(failures[node] - SPELL_FAILURES, 0):
                 self._try(now_ms, node, NEVER)
+        for node in self._awaited_ms:
+            if not transport.neighbours.table[node].failed_until_ms:  # it has been heard since
+                self._try(now_ms, node, NEVER)
         useless_ms = min((self.useless_ms(each.batch) for each in self._parked), default=NEVER)
         self.wake_at_ms = now_ms + RETRY_MS if copies else useless_ms
         return back

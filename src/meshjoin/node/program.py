@@ -81,7 +81,7 @@ class Node:
         self._plea_gap_ms = FIRST_PLEA_MS
         self.collection.health_at_ms = next_multiple(now_ms, HEALTH_MS) - HEALTH_AHEAD_MS
         self._answer_at_ms = self._check_at_ms = NEVER
-        self._owes_hello, self._compare_at_ms = False, now_ms
+        self._owes_hello, self._owes_status, self._compare_at_ms = False, False, now_ms
         self._alerts = Alerts(transport)
         self._reserve_told_mj: float | None = None
         self._etx_told, self._spell_news_ms = POOR_ETX, now_ms
@@ -148,7 +148,7 @@ class Node:
             self._check_parent(now_ms)
         if self._answer_at_ms <= now_ms:
             self._detours.post(now_ms, [self._answer(now_ms)])
-            self._answer_at_ms, self._owes_hello = NEVER, False
+            self._answer_at_ms, self._owes_hello, self._owes_status = NEVER, False, False
         if self._alerts.wake_at_ms <= now_ms:
             self._alerts.on_timer(now_ms)
         if self.collection.health_at_ms <= now_ms:
@@ -296,6 +296,7 @@ class Node:
             self._check_at_ms = now_ms + ANSWER_TRIES * self._transport.timing.crowded_ms
         if flood.roll_call or self._flooding.has_missed_one:
             self._answer_in_turn(now_ms, flood.roll_call, 1000 * flood.hellos_over_s)
+            self._owes_status |= flood.roll_call > 0
             is_stranger = self._discovery.owes_survey and self.collection.parent is None
             self._owes_hello |= flood.hellos_over_s > 0 or is_stranger
 
@@ -322,7 +323,8 @@ class Node:
         if self._owes_hello:
             return self._hello()
         source = self._source
-        return (source and (source.status(now_ms) or source.presence())) or m.Alive(self._node)
+        status = source.status(now_ms) if source and self._owes_status else None
+        return status or (source and source.presence()) or m.Alive(self._node)
 
     def _on_page(self, now_ms: int, src: int, page: m.FloodedRequest) -> None:
         if self._flooding.on_heard(now_ms, src, page.cost, page.flood):

@@ -96,7 +96,9 @@ class Battery(NamedTuple):
 
 
 class Present(NamedTuple):
-    """These sources, by their numbers in the directory, are `Alive`. The node is any of them."""
+    """These sources, by their numbers in the directory, are in reach. The node is any of them.
+
+    In answer to a roll call, it also says that they have no `Status` to tell."""
 
     node: int
     sources: int

@@ -89,6 +89,12 @@ class Monitor:
         since_ms = max(now_ms - RECENT_MS, self._called_ms)
         return int(((self.detector.state != ALIVE) & (self.detector.suspected_ms > since_ms)).sum())
 
+    def farthest_etx(self) -> int:
+        """Of those within reach. The ways round wide damage can be twice as long as the mesh is deep."""
+        mesh, reachable = self.reach.mesh, self.reach.reachable
+        costs = mesh.tree(BASE, np.where(reachable[mesh.dst], mesh.tries, np.inf))[0]
+        return int(costs[np.isfinite(costs) & self.topology.is_known].max(initial=0))
+
     def is_returning(self, now_ms: int) -> bool:
         """Many suspects have just been heard again, so the word of others may be queued behind theirs."""
         return bool((self.detector.returned_ms > max(now_ms - RETURNING_MS, 0)).sum() >= WIDE_NODES)

@@ -181,6 +181,7 @@ class Calls:
         missing = Counter(ends_ms[is_missing].tolist())
         is_crowd = is_missing & np.isin(ends_ms, [ms for ms in missing if missing[ms] > CROWD])
         is_replaying = self._replayed_ms == self.sent_ms and not self.is_ready(now_ms)
+        coming = [*self._coming, self._replayed_ms // round_ms * round_ms * is_replaying]
         is_lost = is_hidden & ((~is_alive).sum() > CROWD)
         stalled_ms = STALLED_TRIES * timing.crowded_ms
         probing_ms = stalled_ms + timing.give_up_ms(monitor.air.is_harsh, is_probe=True)
@@ -192,7 +193,7 @@ class Calls:
             State.CALLED: np.isin(stations, list(self._named)) & (is_lost | (len(self._named) > CROWD)),
             State.DEAF: is_lost & (ignored >= DEAF_CALLS),
             State.HIDDEN: is_lost & ~is_crowd,
-            State.COMING: is_crowd & (is_replaying | np.isin(ends_ms, list(self._coming))),
+            State.COMING: is_crowd & np.isin(ends_ms, coming),
             State.IN_CROWD: is_crowd & ~is_overdue,
             State.OVERDUE: is_overdue & is_hopeful,
         }
@@ -220,6 +221,8 @@ class Calls:
         if not (causes := [station for station, state in states.items() if is_cause[state, station]]):
             return []
         hopeful = {s: needs[s] for s in causes if states[s] != State.DEAF}
+        if is_last_chance and (last := {s for s in needs.keys() & lacking.earliest.keys() if is_alive[s]}):
+            hopeful = {s: needs[s] for s in sorted(last | hopeful.keys() & lacking.earliest.keys())}
         others = {s: needs[s] for s in needs if not self.monitor.reach.reachable[s] and s not in hopeful}
         is_replay = self._replayed_ms < round_.end_ms and (is_alive & round_.due)[list(hopeful)].sum() > CROWD
         draft = self.radio.next_flood(now_ms, is_harsh)
@@ -237,5 +240,7 @@ class Calls:
         return named
 
     def _crossing_ms(self, pages: int) -> int:
-        tries = HOP_TRIES * max(self.monitor.reach.mesh.deepest, LEAST_HOPS) + PAGE_TRIES * pages
+        deepest = self.monitor.reach.mesh.deepest
+        hops = max(deepest, min(2 * self.monitor.farthest_etx() // 3, 2 * deepest), LEAST_HOPS)
+        tries = HOP_TRIES * hops + PAGE_TRIES * pages
         return tries * self.radio.timing.crowded_ms * (2 + self.monitor.air.is_harsh) // 2

@@ -120,6 +120,7 @@ def orders_for(needs: Mapping[int, Need], reach: Reach, workload: Workload) -> d
         if not (reach.reachable[station] or reach.border[station] or reach.cut_off[station]):
             hidden.append(station)
     in_the_way = reach.border & np.isin(reach.area, reach.area[hidden])
+    in_the_way &= in_the_way.sum() <= CROWD or not is_asked[hidden].all()
     return dict.fromkeys(np.flatnonzero(in_the_way).tolist(), Order(ping=True)) | orders
 
 

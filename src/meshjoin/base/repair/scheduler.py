@@ -106,14 +106,14 @@ class Scheduler:
             return
         has_time = len(routes) <= MANY_SOURCES or self.round.next_end_ms - now_ms >= MANY_ORDERS_MS
         has_time |= now_ms - reconciler.mending_since_ms > MENDING_PATIENCE_MS
+        if urgency == Urgency.LAST_CHANCE and self._within_reach(lacking.earliest):
+            has_time &= now_ms - self._lot_ms > 2 * LOT_PATIENCE_MS
         is_between_waves = has_time and not self._is_wave_near(now_ms)
         is_quiet = self._within_reach(lacking.urgent) <= FEW_SOURCES and self._roll_call_ms is None
         pressing = reconciler.orphans(self.monitor.detector.state == ALIVE) | reconciler.unplaced
         pressing = pressing & routes.keys() if is_between_waves and is_quiet else set()
         is_quiet &= self.round.phase == Phase.REPAIRING and not self.downlink.is_loaded
-        is_lot_due = is_quiet or now_ms - self._lot_ms > LOT_PATIENCE_MS * (
-            1 + (urgency == Urgency.LAST_CHANCE)
-        )
+        is_lot_due = is_quiet or now_ms - self._lot_ms > LOT_PATIENCE_MS
         if pressing:
             owed = {hop: owed[hop] for station in pressing for hop in routes[station] if hop in owed}
         elif controller.is_planning or not (is_between_waves and is_lot_due):

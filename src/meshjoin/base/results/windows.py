@@ -230,7 +230,9 @@ class Windows:
                     from_ms = self._examiner.watched_from_ms(window)
                     was_away = (standing.away_ms[stations] >= from_ms) & standing.reachable[stations]
                     was_away |= np.array([need.has_hole for need in window.needs.values()], bool)
+                    was_away |= may_name & standing.reachable[stations]
                     may_name &= ~is_hoped_for[stations] | (may_name.sum() > MANY_SOURCES)
+                    may_name &= ~standing.reachable[stations]
                     may_name |= was_away & (was_away.sum() > MANY_SOURCES)  # a few are not worth the risk
                     may_name |= from_ms < self.back_ms
                     needs, excuses = window.needs, may_name.tolist()
