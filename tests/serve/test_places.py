@@ -8,7 +8,7 @@ import sys
 import threading
 import weakref
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, contextmanager
 from pathlib import Path
 
 import pytest
@@ -18,6 +18,7 @@ from meshjoin.serve import cursors
 from meshjoin.serve.backend import Backend
 from meshjoin.serve.client import Client
 from meshjoin.serve.cursors import CLIENTS_NAME, HOLD_MS, ClientCursors, Cursors, Reader
+from meshjoin.serve.processes.notes import note_taking
 from tests.support.browser import browsing
 from tests.support.commands import meshjoin
 from tests.support.known_issues import known_issue, promised
@@ -75,13 +76,13 @@ def test_a_client_that_has_gone_brings_back_no_window_for_the_others(mesh, monke
 
 def test_silence_counts_from_the_request_however_long_ago_the_service_looked_at_the_clock(mesh, monkeypatch):
     monkeypatch.setattr(cursors, "HOLD_MS", 60_000)
-    backend, looked_ms = Backend(mesh, mesh.access, None), mesh.now_ms
+    noted = ClientCursors(mesh.folder, looked_ms := mesh.now_ms)
     mesh.advance(90)
-    backend.note_reader("", 0, Reader("slow"))
-    backend.cursors.note_time(looked_ms)
-    backend.cursors.note_said("", 0, Reader("other"))
-    backend.cursors.note_time(mesh.now_ms + 60_000)
-    backend.cursors.save()
+    note_taking(Backend(mesh, mesh.access, None), noted, set())["said"]("", 0, Reader("slow"))
+    noted.note_time(looked_ms)
+    noted.note_said("", 0, Reader("other"))
+    noted.note_time(mesh.now_ms + 60_000)
+    noted.save()
     assert Cursors.of_run(mesh.folder).clients.places == {"slow/": 0, "other/": 0}
 
 
@@ -154,11 +155,18 @@ def test_a_passing_client_does_not_take_the_cursor_of_another_with_it(tmp_path):
     assert Cursors.of_run(tmp_path).of("other") is Cursors.of_run(tmp_path).at_best("other") is None
 
 
+@contextmanager
+def streaming(noted, *place):
+    noted.note_opened("stream", *place)
+    yield
+    noted.note_closed("stream")
+
+
 def test_neither_an_open_stream_nor_the_bases_absence_counts_as_silence(tmp_path):
     noted = ClientCursors(tmp_path)
     noted.note_said("", 9)
     noted.note_said("", 3, slow := Reader("slow"))
-    with noted.streaming("", 3, slow):
+    with streaming(noted, "", 3, slow):
         noted.note_time(2 * HOLD_MS)
     noted.note_time(3 * HOLD_MS)
     assert cursor_after(noted, tmp_path) == 3
@@ -200,7 +208,7 @@ def test_a_place_that_a_client_no_longer_asks_about_lapses_while_it_follows_anot
     noted.note_said("", 2, one := Reader("one"))
     noted.note_said("flood", 9, Reader("two"))
     noted.note_said("other", 8, one)
-    with noted.streaming("other", 8, one):
+    with streaming(noted, "other", 8, one):
         noted.note_time(HOLD_MS)
         noted.note_said("flood", 9, Reader("two"))
         assert cursor_after(noted, tmp_path) == 2

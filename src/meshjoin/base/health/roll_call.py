@@ -15,7 +15,7 @@ from typing import NamedTuple
 import numpy as np
 
 from meshjoin.base.health.monitor import WIDE_NODES, Monitor
-from meshjoin.deployment import BASE, USUAL_FRAME_BYTES, Deployment
+from meshjoin.deployment import USUAL_FRAME_BYTES, Deployment
 from meshjoin.net.ports import NEVER
 from meshjoin.net.timing import PACKET_LIFE_MS, Timing
 from meshjoin.planner.mesh import Mesh
@@ -63,8 +63,8 @@ class RollCall:
         """`is_unechoed` if no neighbour has passed the latest flood on."""
         if self.called_ms is not None or now_ms < min(self._rested_ms, self._next_at_ms):
             return False
-        is_isolated = self.has_ended_once and (is_unechoed or self._monitor.reach.reachable.sum() == 1)
-        return self._next_at_ms <= now_ms or is_isolated
+        is_alone = self._monitor.reach.reachable.sum() == len(self._monitor.topology.roots)
+        return self._next_at_ms <= now_ms or (self.has_ended_once and (is_unechoed or is_alone))
 
     def on_heard(self, now_ms: int) -> None:
         """A base that was cut off calls at once."""
@@ -76,7 +76,7 @@ class RollCall:
         timing, topology = self._timing, self._monitor.topology
         wants_hellos = not topology.is_mostly_known
         mesh = Mesh.mapped(self._deployment) if wants_hellos else topology.mesh
-        costs = mesh.tree(BASE, mesh.tries)[0]
+        costs = mesh.forest(mesh.tries)[0]
         known = np.isfinite(costs) & (wants_hellos | topology.is_known)
         farthest_etx = min(int(costs[known].max(initial=0)), 3 * mesh.deepest) + 1
         settings = self._deployment.settings  # a hello is as short on a radio that allows long frames
@@ -112,7 +112,7 @@ class RollCall:
             if is_isolated:
                 monitor.note_isolation(now_ms)
             return Outcome(called_ms, nobody, is_isolated)
-        silent = np.flatnonzero(monitor.detector.heard_ms < called_ms)[1:]
+        silent = np.flatnonzero((monitor.detector.heard_ms < called_ms) & ~monitor.detector.is_root)
         flowing_ms = FLOWING_TRIES * try_ms * (1 + monitor.air.is_harsh)
         is_flowing = now_ms - self.answered_ms < flowing_ms
         has_everyone = not len(silent) and len(monitor.topology.hellos) == stations

@@ -25,7 +25,6 @@ from meshjoin.base.health.detector import ALIVE
 from meshjoin.base.health.monitor import Monitor
 from meshjoin.base.repair.needs import CROWD, Needs
 from meshjoin.base.round import Round
-from meshjoin.deployment import BASE
 from meshjoin.net.link import longest_packet_bytes
 from meshjoin.planner.workload import Workload
 from meshjoin.wire import band, codec
@@ -139,7 +138,7 @@ class Pages:
 
     def _farthest_etx(self, stations: list[int]) -> int:
         mesh = self.monitor.reach.mesh
-        costs = mesh.tree(BASE, mesh.tries)[0][stations]
+        costs = mesh.forest(mesh.tries)[0][stations]
         return min(int(costs[np.isfinite(costs)].max(initial=0)), 2 * int(mesh.deepest)) + 1
 
     def _numbered(self, stations: Iterable[int]) -> int:
