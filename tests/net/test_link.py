@@ -157,7 +157,7 @@ def test_the_receiver_of_an_unacknowledged_packet_knows_which_frames_it_lacks():
         0b1101,
         True,
     )
-    pair.links[SENDER].repeat(frames[1:2])
+    pair.links[SENDER].repeat(0, frames[1:2])
     assert pair.settle() == [2 * LONG, LONG] and pair.held_bytes() == 0
 
 

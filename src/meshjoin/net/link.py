@@ -63,7 +63,9 @@ class _Flow:
     packets: deque[_Packet] = field(default_factory=deque)
     with_radio: deque[Frame] = field(default_factory=deque)
     failures: int = 0  # since the last acknowledgement
+    misses: int = 0  # the same, but of every frame, where a whole train is one failure
     failing_since_ms: int = 0
+    handed_ms: int = 0  # since when the radio has been busy with its first frame
     retry_ms: int = NEVER
     has_stalled: bool = False
 
@@ -96,6 +98,8 @@ class Link:
         self.latest_part = 0
         """The number, within its packet, of the latest frame that was part of a longer one."""
         self.harsh_until_ms = 0
+        self.jammed_ms = NEVER
+        """A frame that waits so long for the air has stood behind dozens of others."""
         self.has_seen_spell = False
         """A good link has come back after a silence for which it would be given up in calm air."""
         self.stalled: int | None = None
@@ -135,14 +139,14 @@ class Link:
         """No frames if it does not fit: their numbers would wrap, and a part could pass for the whole."""
         fits = len(data) <= longest_packet_bytes(self.payload_bytes)
         frames = self._frames(now_ms, dst, data, wants_ack=False) if fits else []
-        self.repeat(frames)
+        self.repeat(now_ms, frames)
         return frames
 
-    def repeat(self, frames: list[Frame]) -> None:
+    def repeat(self, now_ms: int, frames: list[Frame]) -> None:
         """Frames that want no acknowledgement. One for which there is no room is lost, as on the air."""
         for frame in frames:
             if self._memory.queue.take(len(frame.payload) + _FRAME_BYTES, may_borrow=True):
-                self._transmit(frame)
+                self._transmit(now_ms, frame)
 
     def withdraw(self, now_ms: int, is_meant: Callable[[object], bool]) -> None:
         """The packets that are about such things expire now."""
@@ -190,6 +194,9 @@ class Link:
         if flow is None or not flow.with_radio:
             return []
         frame = flow.with_radio.popleft()
+        if not acked and now_ms - flow.handed_ms > self.jammed_ms:
+            self._neighbours.on_jam(now_ms, dst)
+        flow.handed_ms, flow.misses = now_ms, flow.misses + (frame.wants_ack and not acked)
         if not frame.wants_ack:
             self._memory.queue.give_back(len(frame.payload) + _FRAME_BYTES)
         elif acked and (packet := next((p for p in flow.packets if frame in p.unacknowledged), None)):
@@ -198,8 +205,10 @@ class Link:
             self.has_seen_spell |= is_harsh and self._neighbours.is_spell(dst, flow.failures)
             self._note_sign_of_life(now_ms, dst)
             # Tries in one bad spell say nothing of the link's quality.
-            self._neighbours.on_delivered(dst, min(flow.failures + 1, 4 if is_harsh else TRIES))
-            flow.failures, flow.has_stalled = 0, False
+            self._neighbours.on_delivered(
+                dst, min(flow.failures + 1, 4) if is_harsh else min(flow.misses + 1, TRIES)
+            )
+            flow.failures, flow.misses, flow.has_stalled = 0, 0, False
             if not packet.unacknowledged:
                 self._release(flow, packet)
         elif not any(other.wants_ack for other in flow.with_radio):
@@ -229,6 +238,8 @@ class Link:
             self.repeated_frames += 1
             return None
         self._note_sign_of_life(now_ms, frame.src)
+        if frame.dst != BROADCAST and self._neighbours.is_ignored(now_ms, frame.src):
+            self._neighbours.table[frame.src].ignored_until_ms = 0
         return self._assemble(now_ms, frame, payload) if payload[0] & _MORE else payload
 
     def _note_sign_of_life(self, now_ms: int, node: int) -> None:
@@ -236,8 +247,10 @@ class Link:
         if given_up_ms is not None and given_up_ms < TOO_SOON_MS and not self._neighbours.was_away(node):
             self.has_seen_spell |= self._neighbours.table[node].etx < SPELL_ETX
 
-    def _transmit(self, frame: Frame) -> None:
-        self._flows.setdefault(frame.dst, _Flow()).with_radio.append(frame)
+    def _transmit(self, now_ms: int, frame: Frame) -> None:
+        flow = self._flows.setdefault(frame.dst, _Flow())
+        flow.handed_ms = flow.handed_ms if flow.with_radio else now_ms
+        flow.with_radio.append(frame)
         self._mac.transmit(frame)
 
     def _retry_or_give_up(self, now_ms: int, dst: int, flow: _Flow) -> list[tuple[object, int]]:
@@ -246,7 +259,8 @@ class Link:
 
         def is_worth_a_try(packet: _Packet) -> bool:
             patience_ms = HARSH_SPELL_MS + PROBE_MS * (packet.tries > TRIES) if is_harsh else 0
-            return effort < packet.tries or now_ms - flow.failing_since_ms < patience_ms
+            is_early = effort < packet.tries or now_ms - flow.failing_since_ms < patience_ms
+            return is_early and (packet.rank > 0 or not self._neighbours.is_ignored(now_ms, dst))
 
         if not flow.packets:
             return self._go_on(now_ms, dst, flow)
@@ -275,12 +289,12 @@ class Link:
         train = self._admit(now_ms, dst, flow, older)
         if self._neighbours.is_in_doubt(dst):  # one frame is enough to find out whether it is back
             train = [(older + train)[0]]
-        elif flow.failures <= 1:
+        elif flow.failures <= max(self._neighbours.etx(dst) - 1, 1):  # so many fail by chance
             train = older + train
         elif not train:  # it may be only the acknowledgements that are lost, so the frames take turns
             train = [older[flow.failures % len(older)]]
         for frame in train[:FRAMES_IN_FLIGHT]:
-            self._transmit(frame)
+            self._transmit(now_ms, frame)
         return []
 
     def _admit(self, now_ms: int, dst: int, flow: _Flow, older: list[Frame]) -> list[Frame]:

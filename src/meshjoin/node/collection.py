@@ -149,7 +149,9 @@ class Collection:
     def on_nack(self, now_ms: int, src: int, received: int) -> None:
         sent = self.round.sent
         if self._is_expected_by(now_ms, src) and sent and not self._transport.is_busy(src):
-            self._transport.repeat([f for number, f in enumerate(sent.frames) if not received >> number & 1])
+            self._transport.repeat(
+                now_ms, [f for number, f in enumerate(sent.frames) if not received >> number & 1]
+            )
 
     def on_poll(self, now_ms: int, src: int, packed: bool) -> None:
         if not self._is_expected_by(now_ms, src):

@@ -109,7 +109,10 @@ class Node:
         self._do_what_is_due(now_ms)
 
     def on_frame(self, now_ms: int, frame: Frame) -> None:
-        if self._discovery.is_base_deaf and (frame.src, frame.dst) == (BASE, BROADCAST):
+        if frame.dst == BROADCAST and (
+            (self._discovery.is_base_deaf and frame.src == BASE)
+            or self._transport.neighbours.is_ignored(now_ms, frame.src)
+        ):
             return  # or hundreds of nodes would try to answer it at once, and take the air that it hears by
         data = self._transport.on_frame(now_ms, frame)
         if data is None:

@@ -75,7 +75,8 @@ class Calls:
         """When the latest flood went, and when it will have had its time."""
         self._named: dict[int, int] = {}  # by the latest call, until it has had its time; and for which round
         self._called_ms, self._routed_ms = np.full((2, size), -1)
-        self._ignored = np.zeros(size, int)  # calls, since it was last heard
+        self._ignored = np.zeros(size, int)  # calls, since it was last heard or a way to it opened
+        self._is_hidden = np.zeros(size, bool)
         self._listened_ms = 0  # when the latest flood went that has had its time
         self._serial = self._replayed_ms = 0
         self.is_flowing = False
@@ -116,7 +117,8 @@ class Calls:
         """In every step: whether data keep coming, and who has ignored the latest call."""
         detector = self.monitor.detector
         self._watch_flow(now_ms, lacking, is_last_chance)
-        self._ignored[detector.heard_ms >= self._called_ms] = 0
+        was_hidden, self._is_hidden = self._is_hidden, ~self.monitor.reach.reachable
+        self._ignored[(detector.heard_ms >= self._called_ms) | (was_hidden & ~self._is_hidden)] = 0
         is_answering = self.monitor.is_returning(now_ms) and not is_last_chance
         is_answering |= not self._coming.isdisjoint(self._named.values())
         if self._listened_ms < self.sent_ms and self.is_ready(now_ms) and not is_answering:
