@@ -162,8 +162,8 @@ class Detours:
             ways = neighbours.nearly_best(now_ms) or [next_hop]
             next_hop = transport.random.choice([way for way in ways if not transport.is_busy(way)] or ways)
         facts, setbacks = [each.fact for each in packet], packet[0].setbacks
-        if setbacks < TURN_BACK and self.parking.keep_copies(now_ms, facts, next_hop):
-            setbacks = TURN_BACK  # so that it leaves no other copy
+        if self.parking.keep_copies(now_ms, facts, next_hop, setbacks >= TURN_BACK):
+            setbacks = max(setbacks, TURN_BACK)  # so that it leaves no other copy
             if self.parking.is_cut_off(now_ms):
                 facts = [fact for fact in facts if not isinstance(fact, Packed)]
         if facts:

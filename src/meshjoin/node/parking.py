@@ -47,12 +47,22 @@ class Parking:
             self._parked.append(_Parked(fact, behind))
             self.wake_at_ms = min(self.wake_at_ms, now_ms + RETRY_MS)
 
-    def keep_copies(self, now_ms: int, facts: list[Fact], next_hop: int) -> bool:
+    def keep_copies(self, now_ms: int, facts: list[Fact], next_hop: int, has_turned_back: bool) -> bool:
         """If the next hop is farther from the base than this node was by way of a neighbour that has failed.
         A child is, whatever it last advertised: that may have been the cost of a detour. Returns whether any
-        is kept."""
-        table, before = self._transport.neighbours.table, len(self._parked)
-        next_cost = NO_ROUTE if next_hop in self.children else table[next_hop].cost
+        is kept.
+
+        Facts that have turned back may have left a copy already. They leave another only where no
+        flood has come for long, since somebody there must watch the ways out."""
+        neighbours, table, before = (
+            self._transport.neighbours,
+            self._transport.neighbours.table,
+            len(self._parked),
+        )
+        is_forgotten = now_ms - 1000 * neighbours.flood_s > LONGEST_SPELL_MS
+        if has_turned_back and (not is_forgotten or any(each.behind for each in self._parked)):
+            return False
+        next_cost = NO_ROUTE if next_hop in self.children else neighbours.cost_of(now_ms, next_hop)
         failed = sorted(
             (known.failures, known.cost, node)
             for node, known in table.items()
