@@ -23,7 +23,7 @@ def without_parents(*chains):
 
 
 def way(air):
-    return list(dict.fromkeys(sent.frame[:2] for sent in air.said(m.Detour)))
+    return list(dict.fromkeys(sent.frame[:2] for sent in air.said(m.Detour) if sent.message.facts))
 
 
 def covered(air):

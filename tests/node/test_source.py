@@ -1,6 +1,7 @@
 """Gauges lead, and probes follow."""
 
 from meshjoin.wire import messages as m
+from meshjoin.wire.band import NOTHING
 from meshjoin.wire.sets import members
 from tests.support.basin import ROUND_MS, compiled
 from tests.support.channel import Air
@@ -62,10 +63,17 @@ def test_a_follower_that_is_woken_with_a_band_just_after_a_round_still_speaks_in
     assert sum(batch.covered.bit_count() for batch in air.root.batches if batch.end_ms == 3 * ROUND_MS) == 2
 
 
-def test_a_round_with_a_hole_in_the_log_is_not_covered_and_its_readings_go_as_they_are():
+def test_a_round_with_a_hole_in_the_log_is_not_covered_and_its_readings_wait_to_be_asked_for():
     air = dry()
     air.frozen.add(GAUGE)
     air.run_for(25_000).frozen.clear()
     air.root.facts.clear()
     assert speakers(air) == []
-    assert sorted(type(fact).__name__ for fact in air.root.facts) == ["Hole", "Logged", "Logged"]
+    [hole] = air.root.facts
+    air.order([GAUGE], m.Order(request=m.Request(hole.start_ms - 1, hole.end_ms + 1, NOTHING)))
+    assert [type(fact).__name__ for fact in air.run_for(5_000).root.facts] == [
+        "Hole",
+        "Logged",
+        "Hole",
+        "Logged",
+    ]

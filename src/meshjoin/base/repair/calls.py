@@ -26,7 +26,7 @@ import numpy as np
 
 from meshjoin.base.control.controller import Controller
 from meshjoin.base.health.detector import ALIVE, DOWN, Event
-from meshjoin.base.health.monitor import Monitor
+from meshjoin.base.health.monitor import Monitor, Reach
 from meshjoin.base.repair.needs import CROWD, FEW_SOURCES, Lacking, Needs
 from meshjoin.base.repair.pages import Pages
 from meshjoin.base.round import Round
@@ -76,7 +76,8 @@ class Calls:
         self._named: dict[int, int] = {}  # by the latest call, until it has had its time; and for which round
         self._called_ms, self._routed_ms = np.full((2, size), -1)
         self._ignored = np.zeros(size, int)  # calls, since it was last heard or a way to it opened
-        self._is_hidden = np.zeros(size, bool)
+        self._is_reopened = np.zeros(size, bool)  # and it has not been called since that way opened
+        self._reach: Reach | None = None
         self._listened_ms = 0  # when the latest flood went that has had its time
         self._serial = self._replayed_ms = 0
         self.is_flowing = False
@@ -117,8 +118,7 @@ class Calls:
         """In every step: whether data keep coming, and who has ignored the latest call."""
         detector = self.monitor.detector
         self._watch_flow(now_ms, lacking, is_last_chance)
-        was_hidden, self._is_hidden = self._is_hidden, ~self.monitor.reach.reachable
-        self._ignored[(detector.heard_ms >= self._called_ms) | (was_hidden & ~self._is_hidden)] = 0
+        self._renew_hope()
         is_answering = self.monitor.is_returning(now_ms) and not is_last_chance
         is_answering |= not self._coming.isdisjoint(self._named.values())
         if self._listened_ms < self.sent_ms and self.is_ready(now_ms) and not is_answering:
@@ -129,6 +129,17 @@ class Calls:
             if self.sent_ms >= self.round.end_ms and detector.returned_ms.max() < self.sent_ms:
                 detector.apply(now_ms, deaf, Event.PROBE_FAILED)
             detector.apply(now_ms, deaf, Event.MISSED)
+
+    def _renew_hope(self) -> None:
+        """Calls that were ignored say nothing of a source once it is heard, or a new way into its area opens."""
+        before, reach = self._reach or self.monitor.reach, self.monitor.reach
+        self._reach = reach
+        self._ignored[self.monitor.detector.heard_ms >= self._called_ms] = 0
+        if reach is not before:
+            ways_in = reach.edge & ~(before.edge | before.reachable)
+            is_reopened = np.isin(reach.beyond, reach.beyond[ways_in])
+            self._is_reopened = (self._is_reopened | is_reopened) & ~reach.reachable
+            self._ignored[reach.reachable & ~before.reachable] = 0
 
     def _watch_flow(self, now_ms: int, lacking: Lacking, is_last_chance: bool) -> None:
         """The base cannot tell slow from lost. But while a crowd's data keep coming, the rest is queued."""
@@ -148,12 +159,14 @@ class Calls:
             for s, need in (lacking.earliest if is_last_chance else first).items()
             if is_alive[s] and need.end_ms > timing.live_from_ms(now_ms)
         )
-        is_wave = now_ms - self.round.batch_ms < flowing_ms // 4
+        batch_ms = max(self.radio.batch_frame_ms, self.round.batch_ms * (not is_last_chance))
+        is_wave = now_ms - batch_ms < flowing_ms // 4
         is_many = awaited.total() > (2 * CROWD if is_last_chance else FEW_SOURCES)
         self.is_flowing = is_many and (len(self._came) > FEW_SOURCES or is_wave)
         came = Counter(end_ms for _, end_ms in self._came if end_ms)
         self._coming = {ms for ms in came if came[ms] > FEW_SOURCES} | {self.round.end_ms * is_wave}
-        self._coming -= set() if is_many else awaited.keys() if is_last_chance else self._coming
+        if not is_many:
+            self._coming = self._coming - awaited.keys() if is_last_chance else set()
 
     def replay_after_damage(self, now_ms: int) -> None:
         """Before any window is opened. One failure is left to the nodes around it."""
@@ -191,9 +204,10 @@ class Calls:
         is_overdue = (routed_ms >= 0) & (now_ms - routed_ms > stalled_ms) | is_cut_off
         was_down = monitor.detector.found_down_since()[stations]
         is_hopeful = (ignored < DEAF_CALLS) & (is_last_chance | ~was_down | (ignored == 0) & is_cut_off)
+        is_hopeful |= self._is_reopened[stations]
         table = {
             State.CALLED: np.isin(stations, list(self._named)) & (is_lost | (len(self._named) > CROWD)),
-            State.DEAF: is_lost & (ignored >= DEAF_CALLS),
+            State.DEAF: is_lost & (ignored >= DEAF_CALLS) & ~is_hopeful,
             State.HIDDEN: is_lost & ~is_crowd,
             State.COMING: is_crowd & np.isin(ends_ms, coming),
             State.IN_CROWD: is_crowd & ~is_overdue,
@@ -237,7 +251,7 @@ class Calls:
         self._until_ms = now_ms + self._crossing_ms(max(len(pages), 1))
         named = sorted(self._pages.named_by(pages) & needs.keys())
         self._named = {s: self._lacked[s].round_end_ms(self.controller.round_ms) for s in named}
-        self._routed_ms[named] = -1
+        self._routed_ms[named], self._is_reopened[named] = -1, False
         self.radio.flood(now_ms, flood, [page._replace(flood=flood) for page in pages])
         return named
 
