@@ -24,7 +24,9 @@ from pydantic import TypeAdapter
 from meshjoin.query.statements import NAME, version_of
 from meshjoin.serve import schemas
 from meshjoin.serve.access import Access, Role
-from meshjoin.serve.errors import ApiError, Failed, NotFound, Refused, Superseded, Unreachable
+from meshjoin.serve.alarm_client import AlarmCalls
+from meshjoin.serve.errors import ApiError, Failed, Gone, NotFound, Refused, Superseded, Unreachable
+from meshjoin.serve.fleet_schemas import FleetChange, FleetVersion
 from meshjoin.serve.questions import Answer, Asking, Question, QuestionPreview
 from meshjoin.serve.signing import Proving
 from meshjoin.serve.values import from_json
@@ -40,6 +42,7 @@ PATIENCE_S = 120.0
 ERRORS: dict[int, type[ApiError]] = {
     404: NotFound,
     409: Refused,
+    410: Gone,
     412: Superseded,
     500: Failed,
     503: Failed,
@@ -47,7 +50,7 @@ ERRORS: dict[int, type[ApiError]] = {
 }
 
 
-class Client:
+class Client(AlarmCalls):
     """Raises `Refused` if the base says no, `Unreachable` if it says nothing, or else `ApiError`."""
 
     def __init__(self, url: str, token: str, reader: str = "") -> None:
@@ -107,13 +110,20 @@ class Client:
     def query(self, name: str) -> schemas.Query:
         return self._seen(self._get(schemas.Query, _query_path(name)))
 
-    def submit(self, sql: str, override_energy: bool = False) -> schemas.Decision:
-        decision = self._send(schemas.Decision, "POST", "/queries", sql=sql, **_override(override_energy))
+    def submit(self, sql: str, override_energy: bool = False, at_once: bool = False) -> schemas.Decision:
+        decision = self._send(
+            schemas.Decision, "POST", "/queries", sql=sql, **_override(override_energy, at_once)
+        )
         self._note_version(decision.query, version_of(sql))
         return decision
 
     def replace(
-        self, name: str, sql: str, override_energy: bool = False, version: str | None = None
+        self,
+        name: str,
+        sql: str,
+        override_energy: bool = False,
+        version: str | None = None,
+        at_once: bool = False,
     ) -> schemas.Replacement:
         """Raises `Refused` unless the query's text is still that `version`. With "*", it may be any.
 
@@ -125,7 +135,7 @@ class Client:
             if version and self._get(schemas.Query, _query_path(name)).state == "paused":
                 raise Refused(f"{name} is paused: resume it first, or give its version to keep it paused")
         headers = {"If-Match": "*" if version == "*" else json.dumps(version)} if version is not None else {}
-        body = json.dumps({"sql": sql, **_override(override_energy)})
+        body = json.dumps({"sql": sql, **_override(override_energy, at_once)})
         try:
             answer = self._request("PUT", _query_path(name), content=body, headers=headers)
         except Superseded:
@@ -141,9 +151,9 @@ class Client:
     def pause(self, name: str) -> schemas.Query:
         return self._send(schemas.Query, "POST", f"{_query_path(name)}/pause")
 
-    def resume(self, name: str, override_energy: bool = False) -> schemas.Decision:
+    def resume(self, name: str, override_energy: bool = False, at_once: bool = False) -> schemas.Decision:
         path = f"{_query_path(name)}/resume"
-        return self._send(schemas.Decision, "POST", path, **_override(override_energy))
+        return self._send(schemas.Decision, "POST", path, **_override(override_energy, at_once))
 
     def preview(self, sql: str) -> schemas.Explanation:
         return self._send(schemas.Explanation, "POST", "/preview", sql=sql)
@@ -167,6 +177,13 @@ class Client:
         """A column keeps its type, unless `types` says "integer", "decimal" or "text" for it."""
         file = {"text": text, "format": format} | ({"types": dict(types)} if types else {})
         return self._send(schemas.TableChange, "PUT", f"/tables/{_named(name)}", **file)
+
+    def change_fleet(self, *steps: Mapping[str, Any]) -> FleetChange:
+        """All of them or none, such as `{"do": "retire", "node": 7}`. To repeat one changes nothing."""
+        return self._send(FleetChange, "POST", "/fleet/changes", steps=list(map(dict, steps)))
+
+    def fleet_changes(self) -> list[FleetVersion]:
+        return self._get(list[FleetVersion], "/fleet/changes")
 
     def reports(self, query: str = "", after: int = 0) -> Iterator[schemas.Report]:
         """Those that have been published so far."""
@@ -392,9 +409,9 @@ def _first_word(stream: Iterator[list[str]]) -> list[str]:
     return []
 
 
-def _override(is_asked: bool) -> dict[str, bool]:
+def _override(is_asked: bool, at_once: bool) -> dict[str, bool]:
     """So that the audit log mentions an override only where one was asked for."""
-    return {"override_energy": True} if is_asked else {}
+    return ({"override_energy": True} if is_asked else {}) | ({"at_once": True} if at_once else {})
 
 
 def _query_path(name: str) -> str:

@@ -19,6 +19,7 @@ import numpy as np
 import pyarrow as pa
 
 from meshjoin.base.catalog import Catalog, Decision, Entry, base_objections, decide
+from meshjoin.base.catalog.budget import Overrun
 from meshjoin.base.evidence.dossier import Dossier
 from meshjoin.base.evidence.intake import Intake
 from meshjoin.base.health.batteries import Batteries
@@ -111,14 +112,26 @@ class Questions:
         self._unfinished = [question_of(record) for record in self._store.questions(unfinished=True)]
         self._work: _Work | None = None  # on the first of them
 
+    @property
+    def first_asked_about_ms(self) -> int | None:
+        """By those that are unfinished."""
+        return min((each.asked.from_ms for each in self._unfinished), default=None)
+
     def preview(
         self, now_ms: int, asked: Asked, override_energy: bool = False
     ) -> tuple[Decision, Cost | None]:
         """Changes nothing. There is no cost if the question makes no sense."""
         if problem := _problem_with_span(asked, now_ms):
             return Decision(NAME, False, problem), None
+        if asked.from_ms < (kept_ms := self._store.floor.readings_ms):
+            hours = (now_ms - kept_ms) // 3_600_000
+            return Decision(
+                NAME, False, f"the span must lie in the last {hours:,} hours: the base keeps no more"
+            ), None
         try:
-            entry = self._catalog.candidate(_as_query(asked, self._catalog.tables_version))
+            entry = self._catalog.candidate(
+                _as_query(asked, self._catalog.tables_version), end_ms=asked.to_ms
+            )
             objections = base_objections(entry, [])
         except QueryError as error:
             return Decision(NAME, False, str(_placed_in(asked.sql, error))), None
@@ -131,6 +144,20 @@ class Questions:
                 NAME, False, f"{MOST_UNFINISHED} questions are waiting: cancel one, or wait"
             ), cost
         return decide(NAME, objections, self._enforces_season, override_energy), cost
+
+    def objections_to_fetching(self, entry: Entry) -> list[Overrun]:
+        """The part of a query's first window that has passed is priced as a question would be."""
+        now_ms, deployment = entry.record.submitted_ms, entry.deployment
+        if (span_ms := now_ms - entry.next_start_ms) <= 0:
+            return []
+        _, joules = estimate(
+            entry, span_ms, np.full(len(deployment.stations), span_ms), self._topology.mesh, now_ms
+        )
+        promised_j = sum(question.cost.hottest_j for question in self._unfinished)
+        found = energy_objections(deployment, self._batteries, joules, promised_j, now_ms)
+        return [
+            Overrun(budget, f"{why}. That is to read its first window from the logs") for budget, why in found
+        ]
 
     def ask(self, now_ms: int, asked: Asked, override_energy: bool = False) -> Question | Decision:
         """The question, or its refusal. Raises StoreError.
@@ -254,7 +281,7 @@ class Questions:
 
     def _entry(self, asked: Asked, tables_version: int) -> Entry:
         """One that the catalog does not hold. Raises QueryError."""
-        return self._catalog.draft(_as_query(asked, tables_version))
+        return self._catalog.draft(_as_query(asked, tables_version), asked.to_ms)
 
 
 def _as_query(asked: Asked, tables_version: int) -> QueryRecord:
