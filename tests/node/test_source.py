@@ -71,9 +71,5 @@ def test_a_round_with_a_hole_in_the_log_is_not_covered_and_its_readings_wait_to_
     assert speakers(air) == []
     [hole] = air.root.facts
     air.order([GAUGE], m.Order(request=m.Request(hole.start_ms - 1, hole.end_ms + 1, NOTHING)))
-    assert [type(fact).__name__ for fact in air.run_for(5_000).root.facts] == [
-        "Hole",
-        "Logged",
-        "Hole",
-        "Logged",
-    ]
+    answer = [fact for reply in air.run_for(5_000).root.replies for fact in reply.facts]
+    assert [type(fact) for fact in answer] == [m.Logged, m.Hole, m.Logged]

@@ -131,7 +131,7 @@ class Calls:
             detector.apply(now_ms, deaf, Event.MISSED)
 
     def _renew_hope(self) -> None:
-        """Calls that were ignored say nothing of a source once it is heard, or a new way into its area opens."""
+        """Ignored calls say nothing of a source once it is heard, or a new way into its area opens."""
         before, reach = self._reach or self.monitor.reach, self.monitor.reach
         self._reach = reach
         self._ignored[self.monitor.detector.heard_ms >= self._called_ms] = 0
