@@ -24,7 +24,7 @@ SPELL_TRIES, AWAY_FAILURES = 7, 3
 ETX_MEMORY = 12  # frames
 SHUNNED_MS, STALLED_MS = 50_000, 10_000
 DEAD_END_MS = 12_000  # for which a detour's cost is believed. Nothing tells of a way that has opened again
-IGNORED_MS = 1_800_000
+IGNORED_MS, ALERTED_MS = 1_800_000, 15_000
 SPARE_ETX = 1.0  # that a way may cost above the best, and still share its load
 STALE_ETX = 2.0  # that such a neighbour costs above the best one, at least
 
@@ -143,6 +143,14 @@ class Neighbours:
 
     def has_failed(self, now_ms: int, node: int) -> bool:
         return node in self.table and now_ms < self.table[node].failed_until_ms
+
+    def is_alerted(self, node: int | None, since_ms: int) -> bool:
+        """Its own parent has given it up since then, and has told the base."""
+        return (
+            node is not None
+            and node in self.table
+            and self.table[node].alerted_until_ms - ALERTED_MS >= since_ms
+        )
 
     def is_in_doubt(self, node: int) -> bool:
         """It has been given up, and has acknowledged nothing since."""

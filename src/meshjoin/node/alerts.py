@@ -5,8 +5,8 @@ twice, which it notes in its entry for that relay: however many alerts cross, ev
 """
 
 from meshjoin.net.discovery import ENOUGH_COPIES
+from meshjoin.net.neighbours import ALERTED_MS
 from meshjoin.net.ports import NEVER
-from meshjoin.net.timing import PACKET_LIFE_MS
 from meshjoin.net.transport import Transport
 from meshjoin.wire.messages import Alert
 
@@ -25,7 +25,7 @@ class Alerts:
         if now_ms < known.alerted_until_ms:
             known.alerts_wanted = max(known.alerts_wanted - 1, 0)
             return False
-        known.alerted_until_ms, known.alerts_wanted = now_ms + PACKET_LIFE_MS // 2, ENOUGH_COPIES
+        known.alerted_until_ms, known.alerts_wanted = now_ms + ALERTED_MS, ENOUGH_COPIES
         wait_ms = transport.random.randrange(transport.timing.exchange_ms)
         self.wake_at_ms = min(self.wake_at_ms, now_ms + wait_ms)
         return True

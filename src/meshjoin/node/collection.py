@@ -189,17 +189,23 @@ class Collection:
     def on_parent_failure(self, now_ms: int) -> None:
         self._enrolment.told = None
         if sent := self.round.sent:
-            self._detours.post(now_ms, as_copies([sent.packed(), *sent.wave.notes]))
+            self._send_round(now_ms, sent)
         self.round.apply(Event.PARENT_FAILS)
 
     def on_parent_stall(self, now_ms: int, parent: int) -> None:
         """The wave takes a detour, and the parent is told of the next one instead."""
         if sent := self.round.sent:
-            self._detours.post(now_ms, as_copies([sent.packed(), *sent.wave.notes]))
+            self._send_round(now_ms, sent)
             self.round.apply(Event.PARENT_FAILS)
             if self._transport.take_back(parent, Wave):
                 self._context.forget()
                 self._enrolment.repeat(now_ms, parent)
+
+    def _send_round(self, now_ms: int, sent: SentWave) -> None:
+        """Round the parent. After an alert it is no copy, as the parent's own wave has not come either."""
+        facts: list[Fact] = [sent.packed(), *sent.wave.notes]
+        is_alerted = self._transport.neighbours.is_alerted(self.parent, sent.batch.end_ms)
+        self._detours.post(now_ms, facts if is_alerted else as_copies(facts))
 
     @property
     def _needs_parent(self) -> bool:

@@ -11,7 +11,7 @@ from meshjoin.net.discovery import Discovery
 from meshjoin.net.dissemination import NO_PLAN, Dissemination
 from meshjoin.net.flooding import Flooding
 from meshjoin.net.link import PROBE_TRIES
-from meshjoin.net.neighbours import POOR_ETX
+from meshjoin.net.neighbours import ALERTED_MS, POOR_ETX
 from meshjoin.net.pools import Memory
 from meshjoin.net.ports import NEVER, Flash, Outbox
 from meshjoin.net.timing import ANSWER_TRIES, PACKET_LIFE_MS, next_multiple
@@ -250,7 +250,8 @@ class Node:
                 elif has_orphans is not None:
                     self.collection.note(now_ms, [broken])
         if dst == self.collection.parent and isinstance(message, m.Wave | m.Enrol | m.Upward):
-            self._detours.post(now_ms, [broken])
+            if not self._transport.neighbours.is_alerted(dst, now_ms - ALERTED_MS):
+                self._detours.post(now_ms, [broken])
             self.collection.on_parent_failure(now_ms)
         self.collection.on_timer(now_ms)
 

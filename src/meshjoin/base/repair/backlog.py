@@ -34,13 +34,16 @@ class Backlog:
 
     def is_starved(self, now_ms: int, is_pressed: bool) -> bool:
         """`is_pressed` if a live window needs all the air just now."""
-        is_overdue = now_ms - min(self._owing_ms.values(), default=now_ms) > PATIENCE_MS
-        return now_ms - self._fed_ms >= STARVED_MS or (is_overdue and not is_pressed)
+        return now_ms - self._fed_ms >= STARVED_MS or (bool(self.overdue(now_ms)) and not is_pressed)
 
-    def take_turn(self, now_ms: int, needs: Needs, is_roll_call: bool) -> dict[int, Order]:
+    def overdue(self, now_ms: int) -> list[int]:
+        """The sources that have waited for long. They go first, or newer trouble could starve them."""
+        return [station for station, since_ms in self._owing_ms.items() if now_ms - since_ms > PATIENCE_MS]
+
+    def take_turn(self, now_ms: int, old: Needs, excused: Needs, is_roll_call: bool) -> dict[int, Order]:
         """In a roll call, nodes whose links are unknown may be about to introduce themselves unasked."""
         controller, reach, detector = self.controller, self.monitor.reach, self.monitor.detector
-        self._fed_ms = now_ms
+        self._fed_ms, needs = now_ms, old | excused | {s: old[s] for s in self.overdue(now_ms) if s in old}
         self._owing_ms = {s: self._owing_ms.get(s, now_ms) for s in needs if reach.reachable[s]}
         is_owing = np.isin(reach.beyond, reach.beyond[list(needs)])  # and so is whatever lies in the way
         is_due = self.rechecks.due(now_ms, detector, is_owing)

@@ -21,6 +21,7 @@ So a source within reach waits only for its own call or its own wave, and never 
 from collections import Counter
 from dataclasses import dataclass
 from enum import IntEnum
+from itertools import compress
 
 import numpy as np
 
@@ -40,6 +41,7 @@ HOP_TRIES, PAGE_TRIES, LEAST_HOPS = 4, 30, 12  # for a call to cross the mesh an
 STALLED_TRIES = 40  # without an answer to a source route
 ROUTED_SHARE = 0.25  # of the time to the deadline, that source routes have to themselves at most
 FLOWING_TRIES = 70  # in which more than a few sources come, while a queue drains
+FEW_FAILURES = 4  # in half a minute, that give no cause to expect more
 DEAF_CALLS = 2  # that a source ignores, before it is taken to be cut off
 STRANDED = 2 * CROWD  # sources behind failed nodes, that are worth a replay
 
@@ -74,7 +76,7 @@ class Calls:
         self.sent_ms = self._until_ms = 0
         """When the latest flood went, and when it will have had its time."""
         self._named: dict[int, int] = {}  # by the latest call, until it has had its time; and for which round
-        self._called_ms, self._routed_ms = np.full((2, size), -1)
+        self._named_ms, self._called_ms, self._routed_ms = np.full((3, size), -1)
         self._ignored = np.zeros(size, int)  # calls, since it was last heard or a way to it opened
         self._is_reopened = np.zeros(size, bool)  # and it has not been called since that way opened
         self._reach: Reach | None = None
@@ -110,6 +112,14 @@ class Calls:
         has_ignored = (self._ignored > 0) & (detector.heard_ms < self._called_ms)
         was_probed = (detector.state >= DOWN) & self.monitor.topology.is_known
         return self.monitor.reach.cut_off & (was_probed | has_ignored)
+
+    def doubted(self, now_ms: int) -> np.ndarray:
+        """A mask. After damage, those that have missed a round or a call may be among the dead."""
+        round_, spoke_ms, round_ms = self.round, self.controller.statistics.spoke_ms, self.controller.round_ms
+        since_ms = round_.end_ms - round_ms * round_.is_collecting
+        is_silent = round_.due & (np.maximum(spoke_ms, self.monitor.detector.heard_ms) < since_ms)
+        is_silent[list(self._lacked)] |= self.monitor.detector.heard_ms[list(self._lacked)] < since_ms
+        return (is_silent | (self._ignored > 0)) & (self.monitor.recent_failures(now_ms) > FEW_FAILURES)
 
     def is_unechoed(self, now_ms: int) -> bool:
         return self.is_ready(now_ms) and self.radio.last_heard_ms <= self.sent_ms > 0
@@ -236,7 +246,13 @@ class Calls:
         is_cause[State.HIDDEN] = is_wave_in or is_last_chance
         if not (causes := [station for station, state in states.items() if is_cause[state, station]]):
             return []
-        hopeful = {s: needs[s] for s in causes if states[s] != State.DEAF}
+        overdue = [station for station, state in states.items() if state == State.OVERDUE]
+        overdue = list(compress(overdue, is_alive[overdue]))
+        hopeful = {s: needs[s] for s in causes + overdue if states[s] != State.DEAF}
+        # A call asks for one thing. So none is called twice for a span, while another has yet to be.
+        uncalled = {s: need for s, need in hopeful.items() if self._named_ms[s] < self._lacked[s].end_ms}
+        if len(hopeful) > CROWD and is_alive[list(uncalled)].any():
+            hopeful = uncalled
         if is_last_chance and (last := {s for s in needs.keys() & lacking.earliest.keys() if is_alive[s]}):
             hopeful = {s: needs[s] for s in sorted(last | hopeful.keys() & lacking.earliest.keys())}
         others = {s: needs[s] for s in needs if not self.monitor.reach.reachable[s] and s not in hopeful}
@@ -251,7 +267,7 @@ class Calls:
         self._until_ms = now_ms + self._crossing_ms(max(len(pages), 1))
         named = sorted(self._pages.named_by(pages) & needs.keys())
         self._named = {s: self._lacked[s].round_end_ms(self.controller.round_ms) for s in named}
-        self._routed_ms[named], self._is_reopened[named] = -1, False
+        self._named_ms[named], self._routed_ms[named], self._is_reopened[named] = now_ms, -1, False
         self.radio.flood(now_ms, flood, [page._replace(flood=flood) for page in pages])
         return named
 

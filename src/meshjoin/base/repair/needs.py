@@ -31,11 +31,6 @@ class Need(NamedTuple):
     end_ms: int
     joins: frozenset[Join]
 
-    @property
-    def has_hole(self) -> bool:
-        """For a window: the source has lost a part of it, so that no join's band will do."""
-        return not self.joins
-
     def round_end_ms(self, round_ms: int) -> int:
         """Of the round in which it ends."""
         return next_multiple(self.end_ms - 1, round_ms)

@@ -42,7 +42,7 @@ from meshjoin.wire.messages import Order
 
 HEDGE_TRIES = 30  # in the last chance, a few sources are asked again by another route this often
 ROLL_CALL_AIR_MS = 30_000  # for which its answers go before requests. A whole mesh's hellos take minutes
-UNHEARD_PRICE = 10  # of a link to a node that has yet to answer a roll call
+DOUBTED_PRICE = 10  # of a link to a node that may be dead, such as one that has yet to answer a roll call
 MANY_ORDERS_MS = 10_000  # of the round, that must be left for so many to arrive before the next wave
 MENDING_PATIENCE_MS = 30_000  # unless they have waited for this long
 SCOUTS, SCOUT_REST_MS = 4, 5_000
@@ -185,10 +185,14 @@ class Scheduler:
         is_spare &= self._within_reach(lacking.urgent) <= FEW_SOURCES
         if not (self._backlog.is_ready(now_ms) and (is_starved or is_spare)):
             return
-        orders = self._backlog.take_turn(now_ms, backlog() | lacking.excused, self._roll_call_ms is not None)
+        orders = self._backlog.take_turn(now_ms, backlog(), lacking.excused, self._roll_call_ms is not None)
         awaited, left_ms = self.downlink.awaited(), round_.next_end_ms - now_ms
         orders = {station: order for station, order in orders.items() if station not in awaited}
-        self._send(now_ms, orders, self.downlink.spare_bytes(left_ms, is_starved))
+        first = {
+            station: orders.pop(station) for station in self._backlog.overdue(now_ms) if station in orders
+        }
+        for each in (first, orders):
+            self._send(now_ms, each, self.downlink.spare_bytes(left_ms, is_starved))
 
     # What they go by
 
@@ -237,13 +241,16 @@ class Scheduler:
 
     def _send(self, now_ms: int, orders: dict[int, Order], spare_bytes: float | None = None) -> set[int]:
         """They are urgent, unless they are confined to `spare_bytes`. Returns whose have gone."""
+        if not orders:
+            return set()
         controller, reach = self.controller, self.monitor.reach
         orders = controller.reconciler.added_to(orders)
         price = controller.plan.price if controller.plan else np.ones(reach.mesh.size)
         is_unheard = self.monitor.detector.heard_ms < self._called_ms
-        if self._roll_call_ms is not None:  # whoever has yet to answer it may be dead
-            link_etx = reach.link_etx * np.where(is_unheard[reach.mesh.dst], UNHEARD_PRICE, 1)
-            reach = reach._replace(link_etx=link_etx)
+        is_doubted = self.calls.doubted(now_ms) if self._roll_call_ms is None else is_unheard
+        reach = reach._replace(
+            link_etx=reach.link_etx * np.where(is_doubted[reach.mesh.dst], DOUBTED_PRICE, 1)
+        )
         return self._put_on_air(
             now_ms,
             self.downlink.send(now_ms, orders, reach, price, self._plan_check, spare_bytes, is_unheard),

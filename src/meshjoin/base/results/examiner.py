@@ -54,6 +54,7 @@ class Window:
     latest: Report | None = None
     unsettled: list[Unsettled | None] = field(default_factory=list)  # by block
     needs: Needs = field(default_factory=dict)  # of the sources that may yet settle them
+    holed: list[int] = field(default_factory=list)  # those of them whose logs are known to have a hole in it
     involved: np.ndarray | None = None  # the stations whose word could change what is unsettled
     judged_at: int = -1  # the version of the dossier's news
     held_since_ms: int = NEVER  # since when its revision has waited for a source that is within reach
@@ -88,6 +89,7 @@ class Examiner:
                     # No band settles a source that has lost part of the window, so it must send its readings.
                     needs.append((station, Need(*span, frozenset() if view.has_lost[station] else only)))
         window.needs = gathered(needs) if len(joins) > 1 else dict(needs)
+        window.holed = [s for s in window.needs if joins[0][1].was_down[s] or joins[0][1].has_lost[s]]
         involved = [side for pairs in window.unsettled if pairs for side in pairs[:2]]
         # A partial sum can be displaced by a larger one that overlaps it, so any word may unsettle a pair.
         sums = (join for join, _ in joins if isinstance(join.block.result, Totals))

@@ -229,7 +229,7 @@ class Windows:
                     held_ms[name] = min(window.end_ms, held_ms.get(name, NEVER))
                     from_ms = self._examiner.watched_from_ms(window)
                     was_away = (standing.away_ms[stations] >= from_ms) & standing.reachable[stations]
-                    was_away |= np.array([need.has_hole for need in window.needs.values()], bool)
+                    was_away |= np.isin(stations, window.holed)
                     was_away |= may_name & standing.reachable[stations]
                     may_name &= ~is_hoped_for[stations] | (may_name.sum() > MANY_SOURCES)
                     may_name &= ~standing.reachable[stations]
