@@ -247,3 +247,25 @@ def test_no_part_of_a_broadcast_that_is_too_long_to_number_is_taken_for_a_packet
     pair = Pair()
     pair.links[SENDER].send_once(pair.now_ms, BROADCAST, bytes(70 * PAYLOAD_BYTES))
     assert pair.settle() == []
+
+
+def test_a_busy_link_that_loses_every_other_frame_is_known_to_cost_two_transmissions():
+    pair = Pair(lose=lambda number: number % 2 == 0)
+    for _ in range(20):
+        pair.send(LONG)
+        pair.settle()
+    assert pair.links[SENDER].neighbours.etx(RECEIVER) == pytest.approx(2, abs=0.05)
+
+
+@pytest.mark.parametrize("times_given_up", [1, 5])
+def test_a_neighbour_that_returns_after_a_long_absence_has_not_come_out_of_a_spell(times_given_up):
+    (pair := Pair()).send(b"\1")
+    pair.settle()
+    pair.lose = lambda number: True
+    for _ in range(times_given_up):
+        pair.send(b"\1")
+        pair.settle()
+    pair.lose = lambda number: False
+    pair.send(b"\1")
+    pair.settle()
+    assert pair.links[SENDER].has_seen_spell == (times_given_up == 1)

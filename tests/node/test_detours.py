@@ -1,5 +1,7 @@
 """A gauge that has no parent sends every round on a detour. The probes here are dormant, and only relay."""
 
+from itertools import combinations
+
 import pytest
 
 from meshjoin.node.detours import MOST_SETBACKS, TURN_BACK
@@ -189,3 +191,20 @@ def test_a_step_to_a_child_is_backwards_although_the_parent_last_advertised_the_
     node.collection.children.enrol(air.now_ms, 4, 3 * END_MS, 0)
     air.lose = lambda sent: 2 in sent.frame[:2] and sent.at_ms < END_MS + 10_000
     assert covered(air.run_to(END_MS + 20_000)) == [5]
+
+
+def test_it_finds_the_long_way_out_of_a_dead_end_whose_nodes_all_hear_each_other():
+    pocket = (4, 5, 6, 8, 10, 12)
+    ways = *((2, node) for node in pocket), *combinations(pocket, 2), (0, 14, 16, 18, 20, 12)
+    air = without_parents((0, 2), *ways)
+    air.crash(2)
+    assert covered(air.run_to(END_MS + 25_000)) == [5]
+
+
+def test_an_answer_waits_out_a_spell_of_its_only_link_as_a_batch_does():
+    air = without_parents((0, 2, 4, 6))
+    air.links -= (cut := {(2, 4), (4, 2)})
+    air.programs[4]._detours.post(air.now_ms, [hole := m.Hole(4, 1_000, air.now_ms, False)])
+    air.programs[4].wake_at_ms = air.now_ms
+    air.run_for(8_000).links |= cut
+    assert hole in air.run_for(5_000).root.facts

@@ -5,13 +5,13 @@ from random import Random
 import numpy as np
 import pytest
 
-from meshjoin.base.health.detector import ALIVE
-from meshjoin.base.repair.needs import CROWD
+from meshjoin.base.health.detector import ALIVE, Event
+from meshjoin.base.repair.needs import CROWD, Lacking
 from meshjoin.base.repair.pages import pages_for
 from meshjoin.wire import codec
 from meshjoin.wire.messages import Flood, FloodedRequest
 from meshjoin.wire.sets import members
-from tests.base.crowd import GAUGES
+from tests.base.crowd import GAUGES, RELAYS, needs
 from tests.support.scheduling import END_S, ROUND_S, Station
 
 BLANK = FloodedRequest(0, Flood(300), 0, 270_000, 300_000, (), 0, 20)
@@ -68,3 +68,51 @@ def test_a_crowd_that_ignores_its_calls_is_suspected_and_then_costs_one_frame_a_
     base.radio.pages.clear()
     base.run_to(END_S + 7 * ROUND_S, lambda: base.lack(base.due, base.round.end_ms // 1000, 9_000))
     assert np.diff([page.flood.stamp_s // ROUND_S for page in base.radio.pages]).tolist() == [1, 1, 1]
+
+
+def lack(base, urgent, deadline_s=END_S + 60):
+    base.lacking = Lacking(urgent, urgent, 1000 * deadline_s, {})
+
+
+def round_of(stations, end_s):
+    return needs(stations, 1000 * (end_s - ROUND_S), 1000 * end_s)
+
+
+def suspect(base, stations):
+    base.scheduler.monitor.detector.apply(base.now_ms, stations, Event.MISSED)
+
+
+def test_one_that_lacks_the_latest_round_does_not_wait_for_a_crowd_that_lacks_the_one_before(base):
+    *crowd, straggler = base.due = GAUGES
+    base.controller.statistics.spoke_ms[:] = 1000 * END_S
+    lack(base.run_to(END_S + 10), round_of(crowd, END_S - ROUND_S) | round_of([straggler], END_S))
+    assert (END_S + 10, straggler) in base.run_to(END_S + 11).requests()
+    assert 1000 * END_S in [page.end_ms for page in base.run_to(END_S + 40).radio.pages]
+
+
+def test_a_crowd_gets_source_routes_for_a_round_whose_deadline_has_passed(base):
+    base.due = GAUGES
+    base.controller.statistics.spoke_ms[:] = 1000 * END_S
+    lack(base.run_to(END_S + 10), round_of(GAUGES, END_S - 3 * ROUND_S))
+    assert len(base.run_to(END_S + 12).requests()) > CROWD and not base.radio.pages
+
+
+@pytest.mark.parametrize("are_suspects", [False, True])
+def test_no_call_asks_for_more_readings_than_the_air_carries(base, monkeypatch, are_suspects):
+    monkeypatch.setattr("meshjoin.base.repair.pages.MOST_READ", len(GAUGES) - 1)
+    base.due = GAUGES
+    base.controller.statistics.spoke_ms[:] = 1000 * END_S
+    base.run_to(END_S + 1).round.note_batch(base.now_ms, 1000 * END_S, GAUGES)
+    suspect(base, GAUGES * are_suspects)
+    base.run_to(END_S + 10).lack(GAUGES)
+    pages = base.run_to(END_S + 25).radio.pages
+    assert all(page.is_for_presence for page in pages)
+    assert (bool(pages), bool(base.requests())) == (are_suspects, not are_suspects)
+
+
+def test_a_node_that_is_heard_from_behind_suspects_is_pinged_through_them(base):
+    suspect(base.run_to(END_S + 1), RELAYS)
+    base.scheduler.monitor.heard(base.run_to(END_S + 2).now_ms, [GAUGES[-1]])
+    assert [(node, order.ping) for _, node, order in base.run_to(END_S + 3).radio.orders] == [
+        (GAUGES[-1], True)
+    ]
