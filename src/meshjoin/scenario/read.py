@@ -22,6 +22,7 @@ from meshjoin.deployment import (
     Station,
 )
 from meshjoin.query.statements import split_statements
+from meshjoin.scenario.alarm_rules import read_alarm_rules
 from meshjoin.scenario.lookups import read_lookups
 from meshjoin.scenario.manifest import (
     RESERVED_COLUMNS,
@@ -30,7 +31,7 @@ from meshjoin.scenario.manifest import (
     read_manifest,
     repeated_name,
 )
-from meshjoin.scenario.measurements import Measurements, read_measurements
+from meshjoin.scenario.measurements import Measurements, read_measurements, widened
 from meshjoin.scenario.model import (
     FAULT_KINDS,
     LARGEST_SETTING,
@@ -63,20 +64,26 @@ def read_scenario(folder: Path | str, tables: Tables | None = None) -> Scenario:
     nodes = {station.node for station in stations}
     readings: dict[int, Trace] = {}
     history: dict[str, History] = {}
-    for name, table in manifest.settings.tables.items():
+    measured = dict(manifest.settings.tables)
+    for name, declared in manifest.settings.tables.items():
         sensors = [station.node for station in stations if station.kind == name]
         present, past = (folder / part / f"{name}.parquet" for part in ("readings", "history"))
+        measured[name] = table = widened(declared, [present, past] if sensors else [past])
         if sensors:
             readings.update(read_measurements(present, table, sensors, earliest_ms=0).traces(sensors))
         if past.exists():
             history[name] = as_history(read_measurements(past, table, sensors, earliest_ms=-math.inf))
     faults, links = folder / "faults.csv", folder / "links.csv"
+    queries = read_queries(folder / "queries.sql")
+    rules = read_alarm_rules(folder, [query.name for query in queries])
     return Scenario(
         folder=folder,
-        deployment=Deployment(manifest.settings, stations, history, lookups),
+        deployment=Deployment(
+            replace(manifest.settings, tables=measured), stations, history, lookups, alarm_rules=rules
+        ),
         seed=manifest.seed,
         may_refuse=manifest.may_refuse,
-        queries=_scheduled(read_queries(folder / "queries.sql"), folder / "schedule.csv"),
+        queries=_scheduled(queries, folder / "schedule.csv"),
         faults=read_faults(faults, nodes) if faults.exists() else (),
         links=_read_links(links, nodes) if links.exists() else None,
         readings=readings,

@@ -12,7 +12,7 @@ from meshjoin.net.timing import next_multiple, usual_shape
 from meshjoin.node.fragments import Fragments
 from meshjoin.planner.placement import BlockKey
 from meshjoin.wire import series
-from meshjoin.wire.band import NOTHING
+from meshjoin.wire.band import NOTHING, around, contains
 from meshjoin.wire.batch import Batch, Readings, since
 from meshjoin.wire.bits import Malformed
 from meshjoin.wire.messages import Bounded, Hole, Logged, Subtotal
@@ -54,7 +54,8 @@ class Intake:
             )
             dossier.add_readings(station, start_ms, end_ms, readings)
         elif isinstance(fact, Bounded):
-            if len(fact.band) not in (0, dossier.ledger.columns[station]):
+            anything = dossier.ledger.anything[station]
+            if len(fact.band) not in (0, len(anything)) or not contains(anything, fact.band):
                 raise Malformed("a band that does not fit its source's table")
             dossier.narrow(station, Span(start_ms, end_ms, fact.band))
         else:
@@ -87,9 +88,12 @@ class Intake:
         )
 
     def take_batch(self, now_ms: int, batch: Batch, edition: Edition) -> Taken:
+        """Raises Malformed."""
         plan, dossier, end_ms = edition.plan, self._dossier, batch.end_ms
         start_ms, index_of = end_ms - plan.round_ms, self._deployment.index_of
         station_of = {source: index_of[plan.nodes[source]] for source in members(batch.covered)}
+        for source, kept in batch.tuples.items():
+            self._checked(station_of[source], kept, plan.tuple_start_ms(source, end_ms), end_ms)
         ran = {key: plan.running[numbers[0]] for key, numbers in edition.serves.items()}
         blocks = {key: (fragment.mode, fragment.window_ms) for key, fragment in ran.items()}
         readings, peaks, unread, shipped_bits = {}, {}, [], {}
@@ -150,12 +154,10 @@ class Intake:
         return coder.length + 1
 
     def _checked(self, station: int, readings: Readings | list, start_ms: int, end_ms: int) -> Readings:
-        columns = self._dossier.ledger.columns[station]
-        for ts, values in readings:
-            if (
-                not start_ms <= ts < end_ms
-                or len(values) != columns
-                or not -32_768 <= min(values) <= max(values) < 32_768
-            ):
-                raise Malformed("a reading that its source cannot have taken")
+        anything = self._dossier.ledger.anything[station]
+        if not (
+            all(start_ms <= ts < end_ms and len(values) == len(anything) for ts, values in readings)
+            and contains(anything, around(values for _, values in readings))
+        ):
+            raise Malformed("a reading that its source cannot have taken")
         return tuple(readings)
