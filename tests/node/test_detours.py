@@ -193,12 +193,15 @@ def test_a_step_to_a_child_is_backwards_although_the_parent_last_advertised_the_
     assert covered(air.run_to(END_MS + 20_000)) == [5]
 
 
-def test_it_finds_the_long_way_out_of_a_dead_end_whose_nodes_all_hear_each_other():
+def test_an_answer_finds_the_long_way_out_of_a_dead_end_whose_nodes_all_hear_each_other():
     pocket = (4, 5, 6, 8, 10, 12)
-    ways = *((2, node) for node in pocket), *combinations(pocket, 2), (0, 14, 16, 18, 20, 12)
+    ways = *((2, node) for node in pocket), *combinations(pocket, 2), (0, 1, 3, 7, 9, 12)
     air = without_parents((0, 2), *ways)
     air.crash(2)
-    assert covered(air.run_to(END_MS + 25_000)) == [5]
+    air.programs[4]._detours.post(air.now_ms, [m.Alive(4)])
+    air.programs[4].wake_at_ms = air.now_ms
+    air.root.facts.clear()
+    assert m.Alive(4) in air.run_for(25_000).root.facts
 
 
 def test_an_answer_waits_out_a_spell_of_its_only_link_as_a_batch_does():

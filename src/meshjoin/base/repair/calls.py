@@ -21,7 +21,6 @@ So a source within reach waits only for its own call or its own wave, and never 
 from collections import Counter
 from dataclasses import dataclass
 from enum import IntEnum
-from itertools import compress
 
 import numpy as np
 
@@ -76,12 +75,12 @@ class Calls:
         self.sent_ms = self._until_ms = 0
         """When the latest flood went, and when it will have had its time."""
         self._named: dict[int, int] = {}  # by the latest call, until it has had its time; and for which round
-        self._named_ms, self._called_ms, self._routed_ms = np.full((3, size), -1)
+        self._called_ms, self._routed_ms = np.full((2, size), -1)
         self._ignored = np.zeros(size, int)  # calls, since it was last heard or a way to it opened
         self._is_reopened = np.zeros(size, bool)  # and it has not been called since that way opened
         self._reach: Reach | None = None
         self._listened_ms = 0  # when the latest flood went that has had its time
-        self._serial = self._replayed_ms = 0
+        self._serial = self._replayed_ms = self._replay_settled_ms = 0
         self.is_flowing = False
         self._coming: set[int] = set()  # the ends of the rounds whose sources keep coming with no route
         self._lacked: Needs = {}
@@ -178,20 +177,16 @@ class Calls:
         if not is_many:
             self._coming = self._coming - awaited.keys() if is_last_chance else set()
 
-    def replay_after_damage(self, now_ms: int) -> None:
+    def _is_wave_stranded(self, now_ms: int) -> bool:
         """Before any window is opened. One failure is left to the nodes around it."""
         detector, parent, end_ms = self.monitor.detector, self.controller.parent, self.round.end_ms
-        if not parent or not self.is_ready(now_ms) or self._replayed_ms >= end_ms:
-            return
-        since_ms = max(now_ms - self.controller.round_ms, self._replayed_ms + self._crossing_ms(2))
+        since_ms = max(now_ms - self.controller.round_ms, self._replay_settled_ms)
         has_failed = (detector.state != ALIVE) & (detector.suspected_ms > since_ms) & (self._ignored == 0)
-        if has_failed.sum() <= 1:
-            return
+        if not parent or self._replayed_ms >= end_ms or has_failed.sum() <= 1:
+            return False
         is_behind = sums_to_root(np.array(parent), has_failed.astype(int)) > 0
         is_missing = self.round.due & (self.controller.statistics.spoke_ms < end_ms)
-        if (is_behind & is_missing & (detector.state == ALIVE)).sum() > STRANDED:
-            self._replayed_ms, flood = now_ms, self.next_flood(now_ms, self.monitor.air.is_harsh)
-            self.radio.flood(now_ms, flood._replace(is_replay=True))
+        return bool((is_behind & is_missing & (detector.state == ALIVE)).sum() > STRANDED)
 
     def states(self, now_ms: int, needs: Needs, lacking: Lacking, is_last_chance: bool) -> dict[int, State]:
         monitor, timing, stations = self.monitor, self.radio.timing, np.array(list(needs), int)
@@ -230,46 +225,55 @@ class Calls:
         self, now_ms: int, needs: Needs, states: dict[int, State], lacking: Lacking, is_last_chance: bool
     ) -> list[int]:
         """Calls, if there is cause and the answers to the last call are in. Returns whom it has named."""
-        if not self.is_ready(now_ms) or self._listened_ms < self.sent_ms or self.is_flowing:
+        if not self.is_ready(now_ms):
             return []
-        round_, is_alive, is_harsh = (
-            self.round,
-            self.monitor.detector.state == ALIVE,
-            self.monitor.air.is_harsh,
+        round_, monitor, is_alive = self.round, self.monitor, self.monitor.detector.state == ALIVE
+        has_listened, is_stranded = self._listened_ms >= self.sent_ms, self._is_wave_stranded(now_ms)
+        is_quiet = has_listened and not self.is_flowing
+        causes = self._causes(now_ms, states, lacking, is_last_chance) if is_quiet and states else []
+        if not (causes or is_stranded):
+            return []
+        # After damage a source route is a gamble, so the few who have only that go along in any call.
+        is_damaged = monitor.recent_failures(now_ms) > FEW_FAILURES
+        along = (State.NEW, State.OVERDUE) if is_damaged or is_last_chance else (State.OVERDUE,)
+        few = {s: needs[s] for s, state in states.items() if state in along and is_alive[s]}
+        few |= {s: needs[s] for s in causes if states[s] == State.OVERDUE}
+        crowd = {s: needs[s] for s in causes if states[s] in (State.IN_CROWD, State.HIDDEN)}
+        hopeful = list(few | crowd)
+        others = {s: needs[s] for s in needs.keys() - hopeful if not monitor.reach.reachable[s]}
+        is_missing = (is_alive & round_.due)[causes].sum() > CROWD
+        is_replay = is_stranded or bool(self._replayed_ms < round_.end_ms and is_missing)
+        draft = self.radio.next_flood(now_ms, monitor.air.is_harsh)
+        others = others if causes else {}
+        pages = self._pages.asking(draft, crowd, few, others, lacking.earliest, self._called_ms)
+        if not (pages or is_replay):
+            return []
+        is_thorough = is_replay or is_alive[hopeful].sum() > CROWD * (not is_damaged and not is_last_chance)
+        flood = self.next_flood(
+            now_ms, monitor.air.is_harsh, bool(is_thorough or self._ignored[hopeful].any())
         )
-        is_wave_in = bool(is_alive[list(lacking.urgent.keys() - needs.keys())].sum() <= FEW_SOURCES)
+        self._until_ms = now_ms + self._crossing_ms(max(len(pages), 1))
+        if is_replay:
+            self._replayed_ms, self._replay_settled_ms = now_ms, now_ms + self._crossing_ms(2)
+        named = sorted(self._pages.named_by(pages) & needs.keys())
+        self._named |= {s: self._lacked[s].round_end_ms(self.controller.round_ms) for s in named}
+        self._routed_ms[named], self._is_reopened[named] = -1, False
+        flood = flood._replace(is_replay=is_replay)
+        self.radio.flood(now_ms, flood, [page._replace(flood=flood) for page in pages])
+        return named
+
+    def _causes(
+        self, now_ms: int, states: dict[int, State], lacking: Lacking, is_last_chance: bool
+    ) -> list[int]:
+        is_alive = self.monitor.detector.state == ALIVE
+        is_wave_in = bool(is_alive[list(lacking.urgent.keys() - states.keys())].sum() <= FEW_SOURCES)
         is_cause = np.zeros((len(State), len(is_alive)), bool)
-        is_cause[State.DEAF] = is_wave_in and self.sent_ms < round_.end_ms
+        is_cause[State.DEAF] = is_wave_in and self.sent_ms < self.round.end_ms
         is_cause[State.IN_CROWD] = True
         is_cause[State.OVERDUE] = is_last_chance or 2 * (now_ms - self.sent_ms) >= self.controller.round_ms
         is_cause &= ~self.confirmed_cut_off()
         is_cause[State.HIDDEN] = is_wave_in or is_last_chance
-        if not (causes := [station for station, state in states.items() if is_cause[state, station]]):
-            return []
-        overdue = [station for station, state in states.items() if state == State.OVERDUE]
-        overdue = list(compress(overdue, is_alive[overdue]))
-        hopeful = {s: needs[s] for s in causes + overdue if states[s] != State.DEAF}
-        # A call asks for one thing. So none is called twice for a span, while another has yet to be.
-        uncalled = {s: need for s, need in hopeful.items() if self._named_ms[s] < self._lacked[s].end_ms}
-        if len(hopeful) > CROWD and is_alive[list(uncalled)].any():
-            hopeful = uncalled
-        if is_last_chance and (last := {s for s in needs.keys() & lacking.earliest.keys() if is_alive[s]}):
-            hopeful = {s: needs[s] for s in sorted(last | hopeful.keys() & lacking.earliest.keys())}
-        others = {s: needs[s] for s in needs if not self.monitor.reach.reachable[s] and s not in hopeful}
-        is_replay = self._replayed_ms < round_.end_ms and (is_alive & round_.due)[list(hopeful)].sum() > CROWD
-        draft = self.radio.next_flood(now_ms, is_harsh)
-        pages = self._pages.asking(draft, hopeful, others, lacking.earliest, self._called_ms)
-        if not (pages or is_replay):
-            return []
-        is_thorough = bool(is_alive[list(hopeful)].sum() > CROWD or self._ignored[list(hopeful)].any())
-        flood = self.next_flood(now_ms, is_harsh, is_thorough)._replace(is_replay=bool(is_replay))
-        self._replayed_ms = now_ms if is_replay else self._replayed_ms
-        self._until_ms = now_ms + self._crossing_ms(max(len(pages), 1))
-        named = sorted(self._pages.named_by(pages) & needs.keys())
-        self._named = {s: self._lacked[s].round_end_ms(self.controller.round_ms) for s in named}
-        self._named_ms[named], self._routed_ms[named], self._is_reopened[named] = now_ms, -1, False
-        self.radio.flood(now_ms, flood, [page._replace(flood=flood) for page in pages])
-        return named
+        return [station for station, state in states.items() if is_cause[state, station]]
 
     def _crossing_ms(self, pages: int) -> int:
         deepest = self.monitor.reach.mesh.deepest

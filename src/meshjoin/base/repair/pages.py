@@ -57,43 +57,60 @@ class Pages:
         self._frame_bytes = self.workload.deployment.settings.radio.payload_bytes
 
     def asking(
-        self, flood: Flood, hopeful: Needs, others: Needs, earliest: Needs, called_ms: np.ndarray
+        self, flood: Flood, crowd: Needs, few: Needs, others: Needs, earliest: Needs, called_ms: np.ndarray
     ) -> list[FloodedRequest]:
-        """The others are named too if that takes no page more. Those called longest ago come first."""
-        reachable = self.monitor.reach.reachable
+        """A question that only a crowd is asked leaves a page for the readings of the few. The `others`,
+        which are most likely dead, are named only if that takes no page more."""
+        reachable, hopeful = self.monitor.reach.reachable, crowd | few
         hidden = [station for station in hopeful if not reachable[station]]
-        pressed = {s: need for s, need in hopeful.items() if s in earliest}
-        few = next((each for each in (hopeful, pressed) if 0 < len(each) <= MOST_READ), {})
-        if question := self._for_batches(flood, {s: earliest.get(s, need) for s, need in hopeful.items()}):
-            pages = self._paged(question, others)
-        elif few:
-            others = others if len(few) + len(others) <= MOST_READ else {}
-            pages = self._paged(question := self._for_readings(flood, few, others), others)
-        if not question or (question.blank.bands and len(pages) > MOST_PAGES and len(hidden) > CROWD):
-            if not (stations := hidden if hopeful else list(others)):
-                return []
-            pages = self._paged(question := self._for_presence(flood, stations, bool(hopeful)), {})
-        wanted = question.wanted
+        if not hopeful:
+            return self._paged(self._for_presence(flood, list(others), False), {}, called_ms)[: bool(others)]
+        question = self._for_batches(flood, {s: earliest.get(s, need) for s, need in hopeful.items()})
+        if not question:
+            pages = self._reading(flood, hopeful, others, earliest, called_ms)
+            if pages and (len(pages) <= MOST_PAGES or len(hidden) <= CROWD):
+                return _numbered_pages(pages)
+            question = self._for_presence(flood, hidden, True) if hidden else None
+        pages = self._paged(question, others, called_ms) if question else []
+        wanted = question.wanted if question else 0
+        rest = {s: need for s, need in few.items() if not wanted & self._numbered([s])}
+        last = self._reading(flood, rest, {}, earliest, called_ms)[: MOST_PAGES - bool(pages)]
+        return _numbered_pages(pages[: MOST_PAGES - len(last)] + last)
+
+    def named_by(self, pages: list[FloodedRequest]) -> set[int]:
+        """Whose answers will help. The presence of one that is within reach does not."""
+        named = set[int]()
+        for page in pages:
+            stations = self.workload.station_of[members(page.sources)]
+            named.update(stations[~(self.monitor.reach.reachable[stations] & page.is_for_presence)].tolist())
+        return named
+
+    def _reading(
+        self, flood: Flood, needs: Needs, others: Needs, earliest: Needs, called_ms: np.ndarray
+    ) -> list[FloodedRequest]:
+        """If they are too many: those with the earliest deadline, or those of them that lack a live round."""
+        live_from_ms = 1000 * flood.stamp_s - self.workload.deployment.settings.deadline_ms
+        pressed = {s: need for s, need in needs.items() if s in earliest}
+        live = {s: need for s, need in pressed.items() if earliest[s].end_ms > live_from_ms}
+        if not (needs := next((each for each in (needs, pressed, live) if len(each) <= MOST_READ), {})):
+            return []
+        others = others if len(needs) + len(others) <= MOST_READ else {}
+        return self._paged(self._for_readings(flood, needs, others), others, called_ms)
+
+    def _paged(self, question: _Question, others: Needs, called_ms: np.ndarray) -> list[FloodedRequest]:
+        """Those called longest ago come first."""
+        blank, wanted, most = question
+        bystanders = self._numbered(np.flatnonzero(self.monitor.reach.reachable).tolist())
+        options = dict.fromkeys((wanted | self._numbered(others), wanted))
+        pages = min(
+            (pages_for(blank, each, bystanders, most, self._frame_bytes) for each in options), key=len
+        )
 
         def mean_called_ms(page: FloodedRequest) -> float:
             stations = self.workload.station_of[members(page.sources & wanted)]
             return float(called_ms[stations].sum() / max(len(stations), 1))
 
-        pages = sorted(pages, key=mean_called_ms)[: MOST_PAGES if hopeful else 1]
-        return [page._replace(number=number) for number, page in enumerate(pages)]
-
-    def named_by(self, pages: list[FloodedRequest]) -> set[int]:
-        """Whose answers will help. The presence of one that is within reach does not."""
-        stations = self.workload.station_of[members(sum(page.sources for page in pages))]
-        if pages and pages[0].is_for_presence:
-            stations = stations[~self.monitor.reach.reachable[stations]]
-        return set(stations.tolist())
-
-    def _paged(self, question: _Question, others: Needs) -> list[FloodedRequest]:
-        blank, wanted, most = question
-        bystanders = self._numbered(np.flatnonzero(self.monitor.reach.reachable).tolist())
-        options = dict.fromkeys((wanted | self._numbered(others), wanted))
-        return min((pages_for(blank, each, bystanders, most, self._frame_bytes) for each in options), key=len)
+        return sorted(pages, key=mean_called_ms)
 
     def _for_batches(self, flood: Flood, needs: Needs) -> _Question | None:
         """Of the earliest live round from which a crowd is missing. Not if it has sums: a new batch might
@@ -120,7 +137,9 @@ class Pages:
 
     def _for_readings(self, flood: Flood, needs: Needs, others: Needs) -> _Question:
         """Of a short span around the earliest window's end. Whoever answers can be asked for the rest."""
-        workload, first_end_ms = self.workload, min(need.end_ms for need in needs.values())
+        workload, ends_ms = self.workload, [need.end_ms for need in needs.values()]
+        live_from_ms = 1000 * flood.stamp_s - workload.deployment.settings.deadline_ms
+        first_end_ms = min([ms for ms in ends_ms if ms > live_from_ms] or ends_ms)
         span_ms = LONGEST_SPAN_MS * (4 if len(needs) <= CROWD else 1)
         start_ms = max(min(need.start_ms for need in needs.values()), first_end_ms - span_ms)
         end_ms = min(max(need.end_ms for need in needs.values()), first_end_ms + LONGEST_SPAN_MS)
@@ -143,6 +162,10 @@ class Pages:
 
     def _numbered(self, stations: Iterable[int]) -> int:
         return sum(1 << self._number_of[station] for station in stations if station in self._number_of)
+
+
+def _numbered_pages(pages: list[FloodedRequest]) -> list[FloodedRequest]:
+    return [page._replace(number=number) for number, page in enumerate(pages[:MOST_PAGES])]
 
 
 def pages_for(

@@ -75,12 +75,12 @@ class Scheduler:
         urgency = lacking.urgency(now_ms, self.workload.deployment.settings.deadline_ms)
         self._roll_call_ms, self._called_ms = roll_call_ms, roll_call_ms or self._called_ms
         self.calls.observe(now_ms, lacking, urgency == Urgency.LAST_CHANCE)
-        if roll_call_ms is None:
-            self.calls.replay_after_damage(now_ms)
         if self.downlink.is_draining(now_ms, self.round.end_ms):
             self.round.note_held_up(now_ms)
         if needs := self._up_to_date(self._not_merely_slow(now_ms, lacking, urgency)):
             self._serve_live_windows(now_ms, needs, lacking, urgency == Urgency.LAST_CHANCE)
+        elif roll_call_ms is None:  # a wave may be stranded before its windows are opened
+            self.calls.step(now_ms, {}, {}, lacking, is_last_chance=False)
         if roll_call_ms is None and not self.monitor.is_returning(now_ms):
             self._scout(now_ms)
         self._mend(now_ms, lacking, urgency)
