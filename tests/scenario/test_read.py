@@ -134,7 +134,7 @@ def test_faults_come_in_order_of_time(folder):
         ("nodes.csv", "kind,x", "kind,east", "1: the header lacks x"),
         ("nodes.csv", "height", "mm", "1: mm is already the name"),
         ("nodes.csv", "9,rain", "40,rain", "4: node 40 is listed twice"),
-        ("nodes.csv", "9,rain", "9,snow", "4: kind must be base, relay or a table"),
+        ("nodes.csv", "9,rain", "9,snow", "4: kind must be base, gateway, relay or a table"),
         ("nodes.csv", "9,rain", "9,base", "4: node 0, and no other, must be the base"),
         ("nodes.csv", "9,rain", "70000,rain", "4: node must be between 0 and 65534"),
         ("nodes.csv", "rain,5,5", "rain,5.5,5", "4: x must be a whole number"),

@@ -36,7 +36,7 @@ class Mesh:
 
     def __init__(self, deployment: Deployment, quality: np.ndarray, roots: Sequence[int] = ()) -> None:
         self.deployment = deployment
-        self.roots = list(roots or deployment.gateways)
+        self.roots = list(roots or deployment.present_gateways)
         self.size = len(quality)
         self.quality = quality
         self.src, self.dst = np.divmod(np.flatnonzero(quality != 0), self.size)

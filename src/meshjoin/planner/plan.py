@@ -23,7 +23,7 @@ from meshjoin.planner import rounds, shapes
 from meshjoin.planner.bounds import Bands
 from meshjoin.planner.compiler import Compiled, compile_plan
 from meshjoin.planner.load import Load, Observed, leads_of, load_of
-from meshjoin.planner.mesh import Mesh, route
+from meshjoin.planner.mesh import NO_PARENT, Mesh, route
 from meshjoin.planner.outlook import Outlook
 from meshjoin.planner.placement import BlockKey, Placement, peaks, place
 from meshjoin.planner.strategy import Strategy
@@ -37,7 +37,8 @@ HORIZON_ROUNDS = 20  # over which a node's past wear is to be evened out
 LEAST_GAIN_MJ = 6.0  # in a round, for a move to be worth its part of a dispatch
 REPAID_ROUNDS = 6  # within which the moves together must repay that dispatch, as weather does not last
 DISPATCH_MJ = 2.6  # that it costs each node on its way, on the default radio
-HARSH_DISPATCHES = 10  # that one is worth in harsh air, with its repeats and the repairs when it fails
+CALM_DISPATCHES = 3  # that one is worth, with its reply and all that the new links must learn afresh
+HARSH_DISPATCHES = 10  # and in harsh air, with its repeats and the repairs when it fails
 MOVES_WEIGHED, ROUTES_WEIGHED = 120, 16  # in a round
 ANNEALING_PASSES = 24
 WAVE_SHARE = 0.26  # of the time to the deadline, that the deepest path may take
@@ -51,6 +52,7 @@ class Effort(Enum):
     KEEP = 0.5  # only mend it
     ADJUST = 1.5  # the few moves that repay their orders
     SKETCH = 5.0  # a first tree
+    DISTRICTS = 8.0  # lay afresh those of the gateways that have failed or returned
     LAY = 30.0  # search afresh, whatever the orders cost
 
 
@@ -86,6 +88,7 @@ class Snapshot:
     is_harsh: bool = False  # links fail in spells, so that every hop is slow
     staying: frozenset[BlockKey] = frozenset()  # see `in_mid_pane`
     roots: tuple[int, ...] = ()  # the gateways that work, by default all
+    changed_roots: frozenset[int] = frozenset()  # that have failed or returned since the paths were laid
 
 
 def make_plan(workload: Workload, snapshot: Snapshot) -> Plan:
@@ -152,7 +155,11 @@ def _tree(mesh: Mesh, snapshot: Snapshot, load: Load, round_ms: int) -> Tree:
     if strategy in (Strategy.CENTROID, Strategy.REGION) and is_fresh:
         gathering = shapes.gathering(mesh, load, shunned, by_region=strategy == Strategy.REGION)
         return tree_of(shapes.shortened(mesh, gathering, shunned, USABLE_ETX, deepest + 1))
-    sound = shapes.mended(mesh, snapshot.parent or shapes.shortest(mesh, shunned), shunned, USABLE_ETX)
+    before = list(snapshot.parent or shapes.shortest(mesh, shunned))
+    moving = shapes.districts(mesh, snapshot.changed_roots, shunned) if effort == Effort.DISTRICTS else []
+    for node in moving:
+        before[node] = NO_PARENT
+    sound = shapes.mended(mesh, before, shunned, USABLE_ETX)
     tree = tree_of(shapes.shortened(mesh, sound, shunned, USABLE_ETX, deepest + 1))
     if is_fresh and Timing.of(settings).is_crowd:  # each hop takes its air, so only moves that repay are made
         return tree
@@ -161,6 +168,10 @@ def _tree(mesh: Mesh, snapshot: Snapshot, load: Load, round_ms: int) -> Tree:
         tree.anneal(ANNEALING_PASSES if effort == Effort.LAY else 2, random)
         tree.reroute(tree.hottest_first()[: MOVES_WEIGHED // 2], 0.0)
         tree.improve(mesh.others, 0.0)
+    elif moving:
+        tree.anneal(ANNEALING_PASSES, random, moving)
+        tree.reroute(tree.hottest_first()[: MOVES_WEIGHED // 2], LEAST_GAIN_MJ)
+        tree.improve(tree.hottest_first()[:MOVES_WEIGHED], LEAST_GAIN_MJ)
     elif effort == Effort.ADJUST and strategy not in (Strategy.CENTROID, Strategy.REGION):
         ranked = tree.hottest_first()
         others = random.sample(ranked, min(MOVES_WEIGHED // 2, len(ranked)))
@@ -172,7 +183,7 @@ def _tree(mesh: Mesh, snapshot: Snapshot, load: Load, round_ms: int) -> Tree:
             random.sample(ranked[:MOVES_WEIGHED], min(ROUTES_WEIGHED, len(ranked))), least_mj
         )
         moved = [node for node, above in enumerate(mended) if above != tree.parent[node]]
-        dispatches = slowness * (HARSH_DISPATCHES if snapshot.is_harsh else 1)
+        dispatches = slowness * (HARSH_DISPATCHES if snapshot.is_harsh else CALM_DISPATCHES)
         if moved and gain_mj * REPAID_ROUNDS < dispatches * _dispatch_mj(mesh, price, moved):
             return tree_of(mended)
     return tree

@@ -1,0 +1,54 @@
+"""Keeps the roots of the mesh to the gateways that work.
+
+Any change is cause for a roll call. Its flood starts from the new roots, so it turns the gradient round. It
+has the children of a dead gateway send their rounds another way, and shows one whose wire is cut that it must
+relay.
+"""
+
+from dataclasses import dataclass
+from typing import Literal, NamedTuple
+
+from meshjoin.base.health.detector import ALIVE
+from meshjoin.base.health.monitor import Monitor
+from meshjoin.base.health.roll_call import RollCall
+from meshjoin.deployment import BASE, Deployment
+from meshjoin.gateway.several import Condition, Gateways
+
+
+class GatewayState(NamedTuple):
+    node: int
+    state: Condition | Literal["relaying"]
+
+
+@dataclass
+class Roots:
+    deployment: Deployment
+    gateways: Gateways
+    monitor: Monitor
+    roll_call: RollCall
+    _changed_ms: int | None = None  # until a roll call has begun since
+
+    def follow(self, now_ms: int) -> None:
+        """If no gateway works, no other roots would be better, so they stay."""
+        gateways, topology, index_of = self.gateways, self.monitor.topology, self.deployment.index_of
+        has_changed = gateways.review(now_ms) and self.deployment.settings.has_gateways
+        working = {index_of[node]: node for node in gateways.working}
+        if working and (has_changed or sorted(working) != topology.roots):
+            self.monitor.set_roots(now_ms, sorted(working))
+            self._changed_ms = now_ms
+        if self._changed_ms is not None:
+            if self.roll_call.called_ms is None:
+                self.roll_call.hasten(now_ms)
+            elif self.roll_call.called_ms >= self._changed_ms:
+                self._changed_ms = None
+        for root, node in () if gateways.is_soliciting else working.items():
+            if root != BASE and not (root in topology.hellos and topology.hellos[root].heard):
+                topology.add_hello(root, gateways.members[node].hello())
+
+    def states(self) -> tuple[GatewayState, ...]:
+        detector, states = self.monitor.detector, []
+        is_relay = (detector.state == ALIVE) & ~detector.is_root
+        for node, condition in self.gateways.conditions.items():
+            is_relaying = condition == "disconnected" and is_relay[self.deployment.index_of[node]]
+            states.append(GatewayState(node, "relaying" if is_relaying else condition))
+        return tuple(states)
