@@ -114,6 +114,7 @@ class Fragments:
     def __init__(self, log: bytes, shapes: tuple[Shape, ...], model_bytes: int) -> None:
         """Raises Malformed."""
         self.model_bytes = model_bytes
+        self.made_of = log, shapes, model_bytes
         try:
             nodes, more_tables, _ = (plan := records.decode(log)).directory
             shapes = (*shapes[: len(nodes)], *(Shape(ms, columns) for ms, columns in more_tables))

@@ -245,5 +245,10 @@ class Controller:
         has_time = now_ms % round_ms < (1 - SPREADING_SHARE) * round_ms or now_ms - self._asked_ms > round_ms
         return not is_collecting and not skips_a_round and has_time
 
+    def note_takeover(self) -> None:
+        """A plan that another base was making will never come. See `beliefs`."""
+        if self.is_planning and not self._ready:
+            self.is_planning, self._planned_for = False, None
+
     def close(self) -> None:
         self._runner.close()

@@ -109,7 +109,7 @@ class Calls:
         over links that the map suggests, is given up only once it has ignored a call as well."""
         detector = self.monitor.detector
         has_ignored = (self._ignored > 0) & (detector.heard_ms < self._called_ms)
-        was_probed = (detector.state >= DOWN) & self.monitor.topology.is_known
+        was_probed = (detector.state >= DOWN) & self.monitor.is_probe_conclusive
         return self.monitor.reach.cut_off & (was_probed | has_ignored)
 
     def doubted(self, now_ms: int) -> np.ndarray:
