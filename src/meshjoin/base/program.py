@@ -66,11 +66,12 @@ class Base:
         self._key = key
         self._build(now_ms)
 
-    def rebuild(self, now_ms: int) -> None:
+    def rebuild(self, now_ms: int, connect: Connect | None = None) -> None:
         """For the fleet that the store now holds, since every part has arrays of its size. The store and the
-        gateway stay. If this raises, the base is of no more use."""
+        gateways stay, unless it is to connect others. If this raises, the base is of no more use."""
         warnings, frames_before = self.desk.host_warnings, self._checkpoint.frames_before
         gateways, receivers = self.alarms.gateways, self.alarms.receivers  # which other threads hold
+        self._connect = connect or self._connect
         self._close_parts()
         self._build(now_ms)
         self.alarms.gateways, self.alarms.receivers = gateways, receivers
