@@ -22,6 +22,7 @@
 | [lost-parent-order](lost-parent-order.md) | Lost parent orders left the base with a wrong picture of the tree, and closed loops | Protocol: a new fact, a shorter code for a parent, and a reply for each dispatch of parents. |
 | [lost-total-is-fetched-raw](lost-total-is-fetched-raw.md) | When the totals of a long window are lost, every reading of it is fetched | None. |
 | [many-reboots-never-answered](many-reboots-never-answered.md) | An answer with a fact for each of many reboots outgrew a packet, and was dropped at every try | A span with many holes takes more requests. |
+| [mast-jams-the-mesh](mast-jams-the-mesh.md) | A base on a mast that missed the survey jammed its mesh for good | Its first solicitation still takes 23 s of air. |
 | [new-query-moves-long-totals](new-query-moves-long-totals.md) | A new query made an hourly total late, with no fault | Beside such a listing, each source sends its totals once more. |
 | [noisy-backlog-never-answered](noisy-backlog-never-answered.md) | A piece of an answer was cut by its number of values, so noisy readings fitted no small queue or packet | Such a backlog takes more requests, and each piece pays for a span and a first value. |
 | [orders-waste-harsh-air](orders-waste-harsh-air.md) | In air with spells, evening out wear cost more than it saved | In harsh air, wear is evened out later. |
