@@ -38,6 +38,7 @@ Sets = tuple[int, int, int]
 ALL_ROOM = 16
 BRANCHES = 6  # a link that carries one in so many of the sources has all the room that any link may
 _WINDOW_BYTES = 7  # to name a fragment and the start of a window
+LONG_TUPLE = 64  # readings
 NOISY_BITS = 4  # a total is taken to change from one window to the next in all but so many of its bits
 
 
@@ -86,7 +87,7 @@ class Batch:
     @property
     def air_bytes(self) -> int:
         """Roughly what it takes on the air, in full."""
-        bits = sum(16 + 4 * len(kept) * len(kept[0][1]) for kept in self.tuples.values())
+        bits = sum(_air_bits(kept, bool(self.held >> source & 1)) for source, kept in self.tuples.items())
         return bits // 8 + sum(3 * len(row) for groups in self.totals.values() for row in groups.values())
 
 
@@ -342,6 +343,12 @@ def _passing_bytes(kept: Readings) -> int:
             least = min(steps)
             bits += 11 + least.bit_length() + len(steps) * (max(steps) - least).bit_length()
     return _tuple_bytes(kept[:1]) - 2 + (bits + 7) // 8
+
+
+def _air_bits(kept: Readings, is_held: bool) -> int:
+    """A long tuple that is kept as steps has been measured by them. Jitter may have tripled its length."""
+    bits = 16 + 4 * len(kept) * len(kept[0][1])
+    return bits if is_held or len(kept) < LONG_TUPLE else max(bits, 8 * _passing_bytes(kept))
 
 
 def _subset_bytes(covered: int) -> int:
