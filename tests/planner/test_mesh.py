@@ -18,12 +18,12 @@ def test_a_link_is_believed_only_if_both_its_ends_have_counted_it():
     quality = surveyed({0: {1: 16}, 1: {0: 16, 2: 16}, 2: {0: 16, 1: 16}, 3: {}}).quality
     assert min(quality[0, 1], quality[1, 2]) > 0.9
     assert quality[0, 2] == quality[2, 0] == np.float32(WEAK / 2), "out of range, it may work one way only"
-    assert not quality[3].any(), "it is only on the map"
+    assert not quality.toarray()[3].any(), "it is only on the map"
 
 
 def test_the_map_stands_in_for_a_silent_node_and_answers_to_a_late_joiner_count_both_ways():
     counted = {0: {1: 16}, 1: {0: 16, 2: 16}, 2: {1: 16}}
-    assert surveyed(counted).quality[3].tolist() == [0, 0, np.float32(WEAK), 0]
+    assert surveyed(counted).quality.toarray()[3].tolist() == [0, 0, np.float32(WEAK), 0]
     quality = surveyed(counted | {3: {2: 16, 77: 16}}, solicited=[3]).quality
     assert quality[2, 3] == quality[3, 2] > 0.7
 

@@ -8,6 +8,7 @@ import pytest
 from meshjoin.planner import shapes
 from meshjoin.planner.load import IDLE_WEIGHT, Load
 from meshjoin.planner.mesh import Mesh, depths, route
+from meshjoin.planner.quality import Quality
 from meshjoin.planner.tree import USABLE_ETX, Tree
 from tests.support.mesh import deployment_of
 from tests.support.snapshots import COLUMNS, GAUGES, MESH, RELAYS, SIZE, SOURCES, assert_is_a_tree
@@ -50,7 +51,10 @@ def test_whatever_the_load_and_whoever_is_down_it_stays_a_tree_whose_costs_are_t
     seed,
 ):
     random, rng = Random(seed), np.random.default_rng(seed)
-    mesh = Mesh(MESH.deployment, MESH.quality * rng.uniform(0.55, 1.15, (SIZE, SIZE)).astype(np.float32))
+    mesh = Mesh(
+        MESH.deployment,
+        Quality.of_matrix(MESH.quality.toarray() * rng.uniform(0.55, 1.15, (SIZE, SIZE)).astype(np.float32)),
+    )
     parent, moves = shapes.shortest(mesh), 0
     for _ in range(6):
         load, shunned = random_load(random), random.sample(range(1, SIZE), random.randint(0, 3))

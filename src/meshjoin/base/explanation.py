@@ -12,8 +12,6 @@ from concurrent.futures.process import BrokenProcessPool
 from dataclasses import dataclass, replace
 from typing import Any, Protocol, TypeVar
 
-import numpy as np
-
 from meshjoin.base.catalog import Decision, decide
 from meshjoin.base.control.runner import kill_stopped_pools, new_pool, with_workload
 from meshjoin.deployment import Deployment
@@ -30,6 +28,7 @@ from meshjoin.planner.forecast import season_days
 from meshjoin.planner.mesh import Mesh
 from meshjoin.planner.placement import keyed_blocks
 from meshjoin.planner.plan import Snapshot, make_plan
+from meshjoin.planner.quality import Quality
 from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.workload import Workload
 from meshjoin.query.logical import Query
@@ -51,13 +50,17 @@ class Study:
     is_running: bool
     wear: Wear = UNWORN
     ending: Sequence[Query] = ()  # texts that have been replaced, and still run
-    judged_quality: np.ndarray | None = None  # of the links, as admission takes them
+    judged_quality: Quality | None = None  # of the links, as admission takes them
 
 
 def explain(workload: Workload, study: Study) -> dict[str, Any]:
     """The paths are those that the mesh has. Before its survey, they are sketched on the map."""
     deployment, snapshot, strategy = workload.deployment, study.snapshot, study.snapshot.strategy
-    mesh = Mesh.mapped(deployment) if snapshot.quality is None else Mesh(deployment, snapshot.quality)
+    mesh = (
+        Mesh.mapped(deployment)
+        if snapshot.quality is None
+        else Mesh(deployment, snapshot.quality, snapshot.roots)
+    )
     others = dict(snapshot.queries)
     query = others.pop(study.query_id)
     judged = mesh if study.judged_quality is None else Mesh(deployment, study.judged_quality)
@@ -102,7 +105,7 @@ class Application:
     ending: Sequence[Query]
     strategy: Strategy
     wear: Wear
-    quality: np.ndarray | None  # of the links, as admission takes them. None before the survey
+    quality: Quality | None  # of the links, as admission takes them. None before the survey
 
 
 def price(workload: Workload, applied: Application) -> list[Objection]:

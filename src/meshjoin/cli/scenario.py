@@ -234,17 +234,18 @@ def _overload(scenario: Scenario) -> str | None:
     """Admission's objection if all the queries ran at once, but on the true links, which no base is told."""
     from meshjoin.planner.admission import objections
     from meshjoin.planner.mesh import Mesh
+    from meshjoin.planner.quality import Quality
     from meshjoin.planner.strategy import Strategy
     from meshjoin.planner.workload import Workload
     from meshjoin.query.model import QueryError
     from meshjoin.query.pushdown.driver import plan_query
     from meshjoin.scenario.topology import delivery_ratios
 
-    deployment, ratios, queries = scenario.deployment, delivery_ratios(scenario).toarray(), []
+    deployment, ratios, queries = scenario.deployment, delivery_ratios(scenario), []
     for query in scenario.queries:
         with suppress(QueryError):  # admission will say what is wrong with it
             queries.append(plan_query(query.sql, deployment))
-    mesh = Mesh(deployment, ratios * (ratios.T > 0))
+    mesh = Mesh(deployment, Quality.of_matrix(ratios * (ratios.T > 0)))
     found = objections(Workload(deployment), mesh, queries, Strategy.AUTO) if queries else []
     return next((each.reason for each in found if each.budget == "air time"), None)
 

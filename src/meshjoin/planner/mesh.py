@@ -8,15 +8,18 @@ reported, the map stands in: such a link is a last resort, and trying it shows w
 from collections.abc import Mapping, Sequence
 from functools import cached_property, lru_cache
 from itertools import pairwise
+from typing import NamedTuple
 
 import numpy as np
 from scipy.sparse import csr_matrix
 from scipy.sparse.csgraph import connected_components, dijkstra
+from scipy.spatial import KDTree
 
 from meshjoin.deployment import BASE, MAX_NODE_ID, Deployment
 from meshjoin.net.discovery import MOST_LISTED
 from meshjoin.net.pools import Budget
 from meshjoin.planner.energy import LinkCost
+from meshjoin.planner.quality import Quality
 from meshjoin.wire.messages import QUALITY_STEPS, Hello
 
 WEAK = 0.2  # the quality given to a link that only one end, or only the map, speaks for
@@ -34,35 +37,31 @@ class Mesh:
 
     The `roots` are the gateways that work, by default all. A route to any of them is a route to the base."""
 
-    def __init__(self, deployment: Deployment, quality: np.ndarray, roots: Sequence[int] = ()) -> None:
+    def __init__(self, deployment: Deployment, quality: Quality, roots: Sequence[int] = ()) -> None:
         self.deployment = deployment
         self.roots = list(roots or deployment.present_gateways)
-        self.size = len(quality)
+        self.size = quality.size
         self.quality = quality
-        self.src, self.dst = np.divmod(np.flatnonzero(quality != 0), self.size)
-        self.tries = 1 / (quality[self.src, self.dst] * quality[self.dst, self.src]).astype(float)
+        self.src, self.dst = np.divmod(quality.links, self.size)
+        self.tries = 1 / (quality.shares * quality[self.dst, self.src]).astype(float)
         self._row_starts = np.searchsorted(self.src, np.arange(self.size + 1))
         self._usable: dict[float, list[list[int]]] = {}
 
     @classmethod
     def mapped(cls, deployment: Deployment) -> "Mesh":
         """From the map and the data sheet alone, for judging queries before anything has been measured."""
-        loss = deployment.settings.radio.loss
-        quality = _table(len(deployment.stations), _in_range(deployment), max(1 - loss, WEAK))
-        np.fill_diagonal(quality, 0)
-        return cls(deployment, quality)
+        size, near = len(deployment.stations), _in_range(deployment)
+        return cls(
+            deployment, Quality.of(size, near, _on_the_data_sheet(deployment) * (near // size != near % size))
+        )
 
     @classmethod
     def surveyed(cls, deployment: Deployment, hellos: Mapping[int, Hello]) -> "Mesh":
         """`hellos` is by station index."""
-        size, (listed, shares, counted) = len(deployment.stations), _listed(deployment, hellos)
-        near = _in_range(deployment)
-        links = np.sort(np.concatenate([near, listed, _reversed(listed, size)]))
-        links = links[np.diff(links, prepend=-1) > 0]
-        src, dst = np.divmod(links, size)
-        back = np.argsort(dst.astype(np.min_scalar_type(size)), kind="stable")  # each link's reverse
-        heard, in_range = np.zeros(len(links), np.float32), np.zeros(len(links), bool)
-        heard[np.searchsorted(links, listed)], in_range[np.searchsorted(links, near)] = shares, True
+        size, (links, src, dst, back, heard, in_range, counted) = (
+            len(deployment.stations),
+            _counts(deployment, hellos),
+        )
         solicited = np.isin(np.arange(size), list(hellos)) & ~counted
         measured, (x, y) = (heard > 0) & counted[dst], positions(deployment).astype(np.float32).T
         heard[measured] = _shrink(heard[measured], np.hypot(x[src] - x[dst], y[src] - y[dst])[measured])
@@ -78,39 +77,38 @@ class Mesh:
         is_one_way = (is_unheard | is_unheard[back]) & ~in_range & (quality == 0)
         linked = (is_heard | is_heard[back] | on_map) & (src != dst)
         quality = linked * np.maximum(quality, np.where(is_one_way, WEAK / 2, WEAK))
-        return cls(deployment, _table(size, links, quality))
+        return cls(deployment, Quality.of(size, links, quality.astype(np.float32)))
 
     @classmethod
     def at_best(cls, deployment: Deployment, hellos: Mapping[int, Hello]) -> "Mesh":
         """The survey, less what a passing fault could explain. Sleep, a pause or a partition thins the counts
         between some stations and all the rest. So a link that was heard is as good as the mesh's good ones,
         and one that was not is missing only if sound links join its ends by another way."""
-        mapped, (heard, counted) = cls.mapped(deployment).quality, _counts(deployment, hellos)
-        both_ways = (heard + heard.T) / 2 * ((heard > 0) & (heard.T > 0) & counted & counted[:, None])
+        counts = _counts(deployment, hellos)
+        heard, back, mapped = counts.heard, counts.back, cls.mapped(deployment).quality.at(counts.links)
+        both_ways = (heard + heard[back]) / 2 * ((heard > 0) & (heard[back] > 0) & counts.is_counted)
         is_heard = both_ways > 0
         good = min(np.quantile(both_ways[is_heard], GOOD_QUANTILE) if is_heard.any() else 1, mapped.max())
-        part = connected_components(both_ways > SOUND_SHARE * good)[1]
-        may_be_good = (mapped > 0) & (is_heard | (part != part[:, None]))
+        may_be_good = (mapped > 0) & (is_heard | counts.between_parts(both_ways > SOUND_SHARE * good))
         quality = cls.surveyed(deployment, hellos).uninterrupted(hellos).quality
-        return cls(deployment, np.maximum(quality, good * may_be_good))
+        return cls(deployment, quality.at_least(Quality.of(quality.size, counts.links, good * may_be_good)))
 
     @property
     def is_mostly_thin(self) -> bool:
         """Whether most links deliver under half of what the data sheet says."""
-        heard = self.quality[self.quality > 0]
+        heard = self.quality.shares
         return 2 * int((heard < (1 - self.deployment.settings.radio.loss) / 2).sum()) > len(heard)
 
     def as_the_base_hears(self, hellos: Mapping[int, Hello]) -> "Mesh":
         """Of a base that missed the survey or has lost its counts: without those of its links that neither
         end lists. That is no proof, since either may have been asleep when the other asked."""
-        heard, counted = _counts(self.deployment, hellos)
-        is_listed = heard[BASE] + heard[:, BASE] > 0
-        is_missing = (self.quality[BASE] > 0) & ~is_listed & np.isin(np.arange(self.size), list(hellos))
-        if counted[BASE] or not (is_listed.any() and is_missing.any()):
+        counts = _counts(self.deployment, hellos)
+        listed = counts.dst[(counts.src == BASE) & (counts.heard + counts.heard[counts.back] > 0)]
+        far_end, is_its_own = self.src + self.dst, (self.src == BASE) | (self.dst == BASE)
+        is_missing = is_its_own & ~np.isin(far_end, listed) & np.isin(far_end, list(hellos))
+        if counts.counted[BASE] or not (len(listed) and is_missing.any()):
             return self
-        quality = self.quality.copy()
-        quality[BASE, is_missing] = quality[is_missing, BASE] = 0
-        return Mesh(self.deployment, quality, self.roots)
+        return Mesh(self.deployment, self.quality.where(~is_missing), self.roots)
 
     def uninterrupted(self, hellos: Mapping[int, Hello], undercounted: Sequence[int] = ()) -> "Mesh":
         """With the data sheet's quality for the links whose counts show that the survey was interrupted.
@@ -120,21 +118,24 @@ class Mesh:
 
         The base's own links are too few to tell by, but it knows whom it has `undercounted`. And one that has
         lost its counts is taken to hear those that answered it as well as they once heard it."""
-        mapped, (heard, counted) = Mesh.mapped(self.deployment).quality, _counts(self.deployment, hellos)
-        part = connected_components(heard + heard.T > 2 * SOUND_SHARE * mapped.max())[1]
-        is_thin = (heard + heard.T > 0) & counted & counted[:, None] & (part != part[:, None])
-        better = mapped * is_thin * _are_alike(heard, is_thin)
+        links, src, dst, back, heard, _, counted = counts = _counts(self.deployment, hellos)
+        mapped, both_ways = Mesh.mapped(self.deployment).quality.at(links), heard + heard[back]
+        is_sound = both_ways > 2 * SOUND_SHARE * mapped.max()
+        is_thin = (both_ways > 0) & counts.is_counted & counts.between_parts(is_sound)
+        better, own = mapped * is_thin * _are_alike(counts, is_thin), np.flatnonzero(src == BASE)
         if not counted[BASE]:
-            recalled = np.minimum(heard[BASE], mapped[BASE]) * counted * (heard[:, BASE] > 0)
-            better[BASE] = better[:, BASE] = recalled
-        for station in undercounted:
-            better[BASE, station] = better[station, BASE] = mapped[BASE, station]
-        return Mesh(self.deployment, np.maximum(self.quality, better), self.roots) if better.any() else self
+            recalled = np.minimum(heard, mapped) * counted[dst] * (heard[back] > 0)
+            better[own] = better[back[own]] = recalled[own]
+        own = own[np.isin(dst[own], undercounted)]
+        better[own] = better[back[own]] = mapped[own]
+        if not better.any():
+            return self
+        return Mesh(self.deployment, self.quality.at_least(Quality.of(self.size, links, better)), self.roots)
 
     def without(self, is_gone: np.ndarray) -> "Mesh | None":
         """None if another station would lose its way to the base."""
         stays = ~is_gone | self.is_root
-        rest = Mesh(self.deployment, self.quality * (stays & stays[:, None]), self.roots)
+        rest = Mesh(self.deployment, self.quality.where(stays[self.src] & stays[self.dst]), self.roots)
         is_cut_off = (np.array(rest.shortest) == NO_PARENT) & (np.array(self.shortest) != NO_PARENT)
         return None if (is_cut_off & stays).any() else rest
 
@@ -204,9 +205,10 @@ class Mesh:
         return int(depths(np.array(self.shortest)).max())
 
 
-def lengths_m(deployment: Deployment) -> np.ndarray:
-    x, y = positions(deployment).astype(np.float32).T
-    return np.hypot(x[:, None] - x, y[:, None] - y)
+def within_range(deployment: Deployment) -> csr_matrix:
+    """By the map. Each station is of itself."""
+    size, near = len(deployment.stations), _in_range(deployment)
+    return csr_matrix((np.ones(len(near), bool), np.divmod(near, size)), shape=(size, size))
 
 
 def positions(deployment: Deployment) -> np.ndarray:
@@ -236,14 +238,42 @@ def depths(parent: np.ndarray) -> np.ndarray:
     return sums_to_root(parent, np.ones(len(parent), int)) - 1
 
 
-def _counts(deployment: Deployment, hellos: Mapping[int, Hello]) -> tuple[np.ndarray, np.ndarray]:
-    """By [a, b], the share of a's frames that b says it heard. By station, whether it was in the survey."""
-    links, shares, counted = _listed(deployment, hellos)
-    return _table(len(counted), links, shares), counted
+class _Counts(NamedTuple):
+    """Of the links that a hello or the map speaks for, and their reverses. All but `counted` are by link."""
+
+    links: np.ndarray
+    src: np.ndarray
+    dst: np.ndarray
+    back: np.ndarray  # the place of its reverse
+    heard: np.ndarray  # the share of its frames that the far end says it heard
+    in_range: np.ndarray
+    counted: np.ndarray  # by station: it was in the survey
+
+    @property
+    def is_counted(self) -> np.ndarray:
+        return self.counted[self.src] & self.counted[self.dst]
+
+    def between_parts(self, is_sound: np.ndarray) -> np.ndarray:
+        """The links whose ends no sound ones join."""
+        size, ends = len(self.counted), (self.src[is_sound], self.dst[is_sound])
+        part = connected_components(csr_matrix((is_sound[is_sound], ends), shape=(size, size)))[1]
+        return part[self.src] != part[self.dst]
+
+
+def _counts(deployment: Deployment, hellos: Mapping[int, Hello]) -> _Counts:
+    size, (listed, shares, counted) = len(deployment.stations), _listed(deployment, hellos)
+    near = _in_range(deployment)
+    links = np.sort(np.concatenate([near, listed, _reversed(listed, size)]))
+    links = links[np.diff(links, prepend=-1) > 0]
+    src, dst = np.divmod(links, size)
+    back = np.argsort(dst.astype(np.min_scalar_type(size)), kind="stable")
+    heard, in_range = np.zeros(len(links), np.float32), np.zeros(len(links), bool)
+    heard[np.searchsorted(links, listed)], in_range[np.searchsorted(links, near)] = shares, True
+    return _Counts(links, src, dst, back, heard, in_range, counted)
 
 
 def _listed(deployment: Deployment, hellos: Mapping[int, Hello]) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
-    """The same, for only the links that the hellos list. The link from a to b is `a * size + b`."""
+    """The links that the hellos list, how well each is heard, and by station who was in the survey."""
     size, nodes = len(deployment.stations), np.fromiter(deployment.index_of, int)
     lists = [_as_array(hello.heard) for hello in hellos.values()]
     (heard, counts), index_of = np.concatenate([_as_array(()), *lists]).T, np.full(MAX_NODE_ID + 1, -1)
@@ -268,29 +298,30 @@ def _in_range(deployment: Deployment) -> np.ndarray:
 
 @lru_cache(maxsize=4)
 def _within(range_m: float, places: bytes) -> np.ndarray:
-    x, y = np.frombuffer(places, np.float32).reshape(-1, 2).T
-    rows = (np.flatnonzero(np.hypot(x[a] - x, y[a] - y) <= range_m) + a * len(x) for a in range(len(x)))
-    return np.concatenate(list(rows))
+    xy = np.frombuffer(places, np.float32).reshape(-1, 2)
+    a, b = KDTree(xy).query_pairs(range_m + 1, output_type="ndarray").T
+    links = (a * len(xy) + b)[np.hypot(*(xy[a] - xy[b]).T) <= range_m]
+    return np.sort(np.concatenate([links, _reversed(links, len(xy)), np.arange(len(xy)) * (len(xy) + 1)]))
 
 
 def _reversed(links: np.ndarray, size: int) -> np.ndarray:
     return links % size * size + links // size
 
 
-def _table(size: int, links: np.ndarray, values: np.ndarray | float) -> np.ndarray:
-    table = np.zeros(size * size, np.float32)
-    table[links] = values
-    return table.reshape(size, size)
+def _on_the_data_sheet(deployment: Deployment) -> np.float32:
+    return np.float32(max(1 - deployment.settings.radio.loss, WEAK))
 
 
-def _are_alike(heard: np.ndarray, links: np.ndarray) -> bool:
+def _are_alike(counts: _Counts, links: np.ndarray) -> bool:
     """Whether the two counts of these links differ less than loss would make them."""
-    least = np.where(heard > 0, heard, 1).min(axis=0)
-    lists_all = ((heard > 0).sum(axis=0) < MOST_LISTED) | (least <= UNLISTED + 1 / QUALITY_STEPS)
-    compared = np.triu(links & lists_all & lists_all[:, None])
+    _, src, dst, back, heard, _, counted = counts
+    least, listed = np.ones(len(counted), np.float32), np.bincount(dst[heard > 0], minlength=len(counted))
+    np.minimum.at(least, dst[heard > 0], heard[heard > 0])
+    lists_all = (listed < MOST_LISTED) | (least <= UNLISTED + 1 / QUALITY_STEPS)
+    compared = links & lists_all[src] & lists_all[dst] & (src <= dst)
     if not compared.any():
         return False
-    there, back = (np.maximum(way[compared], UNLISTED) for way in (heard, heard.T))
+    there, back = (np.maximum(way[compared], UNLISTED) for way in (heard, heard[back]))
     mean = (there + back).mean() / 2
     by_loss = np.sqrt(4 / np.pi * mean * (1 - mean) / QUALITY_STEPS)
     by_loss *= min(0.25 + 1.5 * mean, 1)  # low counts differ less, as those that are unlisted are all alike

@@ -26,6 +26,7 @@ from meshjoin.planner.load import Load, Observed, leads_of, load_of
 from meshjoin.planner.mesh import NO_PARENT, Mesh, route
 from meshjoin.planner.outlook import Outlook
 from meshjoin.planner.placement import BlockKey, Placement, peaks, place
+from meshjoin.planner.quality import Quality
 from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.tree import USABLE_ETX, Tree
 from meshjoin.planner.workload import Workload
@@ -75,7 +76,7 @@ class Snapshot:
     strategy: Strategy
     queries: Mapping[int, Query]
     effort: Effort
-    quality: np.ndarray | None  # of the links, once they have been surveyed
+    quality: Quality | None  # of the links, once they have been surveyed
     shunned: frozenset[int]
     spent_mj: np.ndarray
     observed: Observed

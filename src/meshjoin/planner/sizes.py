@@ -11,7 +11,7 @@ import numpy as np
 
 from meshjoin.net.pools import Budget
 from meshjoin.planner.load import SERIES_BITS, VALUE_BITS, full_bits, rows_of
-from meshjoin.planner.mesh import lengths_m
+from meshjoin.planner.mesh import within_range
 from meshjoin.planner.placement import BlockKey, Placement, longest_tuple_ms, peaks
 from meshjoin.planner.workload import Workload
 from meshjoin.query.logical import Query
@@ -81,7 +81,7 @@ class Sizer:
         is_held = np.zeros(len(tuple_bytes), bool)
         for block, mode, *_ in self._placed.values():
             is_held |= workload.join(block).sources & (mode >= Mode.MATCHES and len(block.tables) == 2)
-        near_bytes = (lengths_m(workload.deployment) <= settings.radio.range_m) @ (is_held * tuple_bytes)
+        near_bytes = within_range(workload.deployment) @ (is_held * tuple_bytes)
         ram_bytes = settings.hardware.ram_bytes
         return (
             ram_bytes < ROOMY_RAM_BYTES

@@ -18,6 +18,7 @@ from meshjoin.planner import rounds
 from meshjoin.planner.compiler import served_by
 from meshjoin.planner.placement import in_mid_pane
 from meshjoin.planner.plan import Effort, Plan, Snapshot
+from meshjoin.planner.quality import Quality
 from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.workload import Workload
 from meshjoin.query.logical import Query
@@ -33,7 +34,7 @@ EDITIONS_KEPT, EARLIER_EDITIONS = 8, 5  # of which so many are from before this 
 class MeshState(NamedTuple):
     """What the planner needs from the base's health monitor. Arrays are by station."""
 
-    quality: np.ndarray | None
+    quality: Quality | None
     is_alive: np.ndarray
     spent_mj: np.ndarray
     is_harsh: bool = False

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Sequence
+from dataclasses import replace
 from itertools import pairwise
 from typing import Any
 
@@ -55,10 +56,11 @@ class Topology:
             self._mesh = self._surveyed = Mesh.surveyed(self._deployment, self.hellos)
         if self._mesh is None:
             self._surveyed = self._surveyed or Mesh.surveyed(self._deployment, self.hellos)
-            quality = self._surveyed.quality.copy()
+            quality = replace(self._surveyed.quality, shares=self._surveyed.quality.shares.copy())
             for (one, other), (most, _) in self._poorer.items():
                 for link in ((one, other), (other, one)):
-                    quality[link] = min(quality[link], max(most, WEAK))
+                    if (at := self._surveyed.link_index(*link)) is not None:
+                        quality.shares[at] = min(quality.shares[at], max(most, WEAK))
             self._mesh = Mesh(self._deployment, quality, self.roots)
         return self._mesh
 
