@@ -17,6 +17,7 @@ from meshjoin.registry import Registry, StaticValue, Station
 
 BASE = 0
 GATEWAY = "gateway"  # the kind of a radio with mains power and a wire to the base. Node 0 has one too
+MOST_NODES = 10_000  # on batteries
 DAY_MS = 86_400_000
 FOR_EVER_MS = 10**12  # the duration of a deployment: 31 years, which the engine's times span
 CROWD_US = 4_000_000  # of air for one frame from each node. With less, the usual times leave room enough
@@ -33,6 +34,19 @@ GEOMETRY_COLUMN = "geometry"
 Values = tuple[int, ...]
 ColumnType = Literal["integer", "decimal", "text"]
 _TYPES: dict[type, ColumnType] = {str: "text", Decimal: "decimal", int: "integer"}
+
+
+def beyond_limits(stations: Iterable[Station]) -> str | None:
+    """Why no base would take on this mesh."""
+    kinds = [station.kind for station in stations if station.node != BASE and not station.is_absent]
+    gateways = kinds.count(GATEWAY)
+    for what, count, most in (
+        ("gateways", gateways, MOST_GATEWAYS),
+        ("nodes", len(kinds) - gateways, MOST_NODES),
+    ):
+        if count > most:
+            return f"that is {count:,} {what} besides the base, and one base takes {most:,}: divide the mesh"
+    return None
 
 
 def type_of(cells: Iterable[StaticValue]) -> ColumnType | None:

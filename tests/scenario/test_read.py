@@ -290,3 +290,15 @@ RAIN = "[tables.rain]"
 def test_what_the_engine_could_not_run_with_is_a_mistake_too(folder, file, old, new, expected):
     (folder / file).write_text(FILES[file].replace(old, new))
     assert complaint(folder).startswith(f"{file}:{expected}")
+
+
+@pytest.mark.parametrize(("kind", "count", "limit"), [("gateway", 101, "100"), ("relay", 10_000, "10,000")])
+def test_a_mesh_beyond_the_limits_is_refused_with_the_reason(folder, kind, count, limit):
+    rows = "".join(f"{100 + n},{kind},{n},0\n" for n in range(count))
+    (folder / "nodes.csv").write_text(f"node,kind,x,y\n0,base,0,0\n9,rain,0,0\n{rows}")
+    assert complaint(folder).endswith(f"besides the base, and one base takes {limit}: divide the mesh")
+
+
+def test_only_a_gateway_has_a_backhaul(folder):
+    (folder / "faults.csv").write_text("start_s,end_s,kind,nodes\n5,9,backhaul,9\n")
+    assert complaint(folder).startswith("faults.csv:2: node 9 has no backhaul")

@@ -31,19 +31,22 @@ class Gateways:
         self._awaited_until_ms: int | None = max(now_ms, self.timing.surveyed_ms) + DIALLING_MS
 
     def review(self, now_ms: int) -> bool:
-        """Brings `conditions` up to date, once all have had the time to dial a base that is starting.
-
-        Returns whether any has begun to work, or ceased to."""
-        if self._awaited_until_ms and now_ms < self._awaited_until_ms and self.is_soliciting:
-            return False
-        self._awaited_until_ms, before = None, self.working
+        """Brings `conditions` up to date. Returns whether any has begun to work, or ceased to."""
+        before, was_settled = self.working, self.is_settled
+        if self._awaited_until_ms and not (now_ms < self._awaited_until_ms and self.is_soliciting):
+            self._awaited_until_ms = None
         for node, member in self.members.items():
             if member.is_connected:
                 self._connected_ms[node] = now_ms
-                self.conditions[node] = "deaf" if member.is_soliciting else "working"
+                self.conditions[node] = "deaf" if member.is_soliciting and self.is_settled else "working"
             elif now_ms - self._connected_ms[node] > REDIAL_MS:
                 self.conditions[node] = "disconnected"
-        return self.working != before
+        return was_settled and self.working != before
+
+    @property
+    def is_settled(self) -> bool:
+        """All have had the time to dial a base that is starting, and to find their neighbours."""
+        return self._awaited_until_ms is None
 
     @property
     def working(self) -> list[int]:
@@ -82,7 +85,7 @@ class Gateways:
     @property
     def is_soliciting(self) -> bool:
         each = (member.is_soliciting for member in self.members.values())
-        return any(each) if self._awaited_until_ms else all(each)
+        return all(each) if self.is_settled else any(each)
 
     @property
     def log(self) -> bytes:

@@ -199,6 +199,13 @@ class Mesh:
         """By station: the next hop of its best route to the base."""
         return self.forest(self.tries)[1].tolist()
 
+    @property
+    def largest_district(self) -> int:
+        """The most stations to which one root is the nearest, with all those that have no route."""
+        nearest = sums_to_root(np.array(self.shortest), self.is_root * np.arange(1, self.size + 1))
+        astray, *sizes = np.bincount(nearest).tolist()
+        return astray + max(sizes)
+
     @cached_property
     def deepest(self) -> int:
         """The most hops on any station's best route to the base."""

@@ -20,6 +20,7 @@ from meshjoin.deployment import (
     Settings,
     StaticValue,
     Station,
+    beyond_limits,
 )
 from meshjoin.query.statements import split_statements
 from meshjoin.scenario.alarm_rules import read_alarm_rules
@@ -154,6 +155,8 @@ def _read_stations(path: Path, settings: Settings, text_columns: Container[str])
         stations[node] = Station(node, kind, x, y, {name: static[name][index] for name in names})
     if BASE not in stations:
         raise ScenarioError.at(path, 1, f"there is no node {BASE}, the base")
+    if problem := beyond_limits(stations.values()):
+        raise ScenarioError.at(path, None, problem)
     return tuple(stations[node] for node in sorted(stations))
 
 

@@ -95,7 +95,7 @@ class RollCall:
         settings = self._deployment.settings  # a hello is as short on a radio that allows long frames
         usual = replace(settings.radio, payload_bytes=min(settings.radio.payload_bytes, USUAL_FRAME_BYTES))
         hello_ms = Timing.of(replace(settings, radio=usual)).crowded_ms
-        spread_s = (int(HELLO_TRIES * hello_ms * mesh.size) // 1000 + 1) * wants_hellos
+        spread_s = (int(HELLO_TRIES * hello_ms * mesh.largest_district) // 1000 + 1) * wants_hellos
         spread_s *= 1 + (
             now_ms + 1000 * spread_s > self._deployment.settings.warmup_ms
         )  # windows need air too

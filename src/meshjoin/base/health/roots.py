@@ -32,6 +32,8 @@ class Roots:
         """If no gateway works, no other roots would be better, so they stay."""
         gateways, topology, index_of = self.gateways, self.monitor.topology, self.deployment.index_of
         has_changed = gateways.review(now_ms) and self.deployment.settings.has_gateways
+        if not gateways.is_settled:
+            return
         working = {index_of[node]: node for node in gateways.working}
         if working and (has_changed or sorted(working) != topology.roots):
             self.monitor.set_roots(now_ms, sorted(working))
@@ -41,7 +43,7 @@ class Roots:
                 self.roll_call.hasten(now_ms)
             elif self.roll_call.called_ms >= self._changed_ms:
                 self._changed_ms = None
-        for root, node in () if gateways.is_soliciting else working.items():
+        for root, node in working.items():
             if root != BASE and not (root in topology.hellos and topology.hellos[root].heard):
                 topology.add_hello(root, gateways.members[node].hello())
 

@@ -5,10 +5,10 @@ from dataclasses import dataclass, replace
 from enum import StrEnum
 from itertools import chain
 
-from meshjoin.deployment import MOST_GATEWAYS, Hardware, Radio, Settings
+from meshjoin.deployment import MOST_GATEWAYS, MOST_NODES, Hardware, Radio, Settings
 from meshjoin.scenario.model import LARGEST_SETTING, LEAST_RAM_BYTES, Air, ScenarioError
 
-MIN_NODES, MAX_NODES = 5, 10_000
+MIN_NODES = 5
 MOST_DRAWN = 100_000  # queries, or faults of one kind
 MOST_NODE_SECONDS = 10**10  # 900 nodes for four months. All their readings are made in memory
 
@@ -99,7 +99,7 @@ class Recipe:
 
     def __post_init__(self) -> None:
         limits = {
-            "nodes": (MIN_NODES, MAX_NODES),
+            "nodes": (MIN_NODES, MOST_NODES),
             "duration_s": (self.warmup_s + 1, min(LARGEST_SETTING, MOST_NODE_SECONDS // max(1, self.nodes))),
             **dict.fromkeys(("queries", "faults", "mass_failures", "base_disk_faults"), (0, MOST_DRAWN)),
             "gateways": (0, min(MOST_GATEWAYS, self.nodes)),
