@@ -10,7 +10,7 @@ from meshjoin.alarms.records import open_alarms
 from meshjoin.base.catalog.fleet import FLEET, with_changes
 from meshjoin.base.evidence.heirs import Heirs
 from meshjoin.base.evidence.rounds import Coverage
-from meshjoin.base.fleet_change import carry_out
+from meshjoin.base.fleet_change import carry_out, propose
 from meshjoin.base.past.questions import Asked
 from meshjoin.base.results.archive import Archive
 from meshjoin.deployment import Column, Table
@@ -268,3 +268,17 @@ def test_only_a_sources_own_word_under_the_same_predicate_is_inherited():
 
     assert inherited(Mode.FILTER, 0) == [(3, 5, 7)], "4 has another threshold, and 6 had no cause to speak"
     assert not inherited(Mode.MATCHES, 30_000)
+
+
+def test_a_change_that_a_running_query_could_not_survive_is_refused():
+    mesh = Mesh(
+        replace(FIRST, stations=tuple(replace(each, static={"code": "07"}) for each in FIRST.stations))
+    )
+    mesh.running(summary("coded", "WITH level AS (FROM rain) SELECT node, code::INT AS n FROM level"))
+
+    def objection(code):
+        (fleet := Edits(mesh.deployment, 0)).add(9, "rain", (0, 9), {"code": code})
+        fleet.add_table(Table("level", 10_000, 1, (Column("n", 5, 1),)))
+        return propose(mesh.base, mesh.simulation.now_ms, fleet.lookup).objection()
+
+    assert objection("12") is None and "coded could not run" in objection("twelve")

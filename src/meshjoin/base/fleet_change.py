@@ -29,7 +29,11 @@ class Proposal(NamedTuple):
     def objection(self) -> str | None:
         """The slow part, which any thread may do. Energy is no ground: the nodes are there in any case."""
         for sql, name in self.texts.items():
-            outcome = plan_and_price(sql, self.deployment).outcome
+            planned = plan_and_price(sql, self.deployment)
+            has_new_flaw = (
+                planned.flaw and not plan_and_price(sql, self.deployment.as_of(self.tables_version)).flaw
+            )
+            outcome = planned.flaw if planned.flaw and has_new_flaw else planned.outcome
             if isinstance(outcome, QueryError):
                 return f"{name} could not run on that fleet: {outcome}"
             if not fits_a_window(outcome[1]):

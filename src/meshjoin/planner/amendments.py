@@ -6,11 +6,12 @@ missing. So a poor choice here cannot change what the nodes run.
 
 from collections import Counter, defaultdict
 from collections.abc import Sequence
+from functools import lru_cache
 from typing import NamedTuple
 
 from meshjoin.planner.workload import Workload
 from meshjoin.wire.amendments import Amendment, Patch
-from meshjoin.wire.plan import MOST_COPIES, Column, Directory, Fragment, QueryPlan, encode, renumbered
+from meshjoin.wire.plan import MOST_COPIES, Column, Directory, Fragment, QueryPlan, decode, encode, renumbered
 from meshjoin.wire.sets import members
 
 SPARED_BYTES = 20  # at least, by not writing out the code and the fragment that use a column
@@ -48,6 +49,16 @@ def extending(held: Directory, wanted: Directory) -> bytes | None:
     if (held.nodes, held.more_tables + tables, held.more_sources + sources) != wanted:
         return None
     return encode(Amendment(tables, sources)) if tables or sources else b""
+
+
+@lru_cache(maxsize=1)
+def worth_extending(workload: Workload, log: bytes, blocks: int) -> bytes:
+    """Nothing, once it has so many copies that the next change of the fleet could not be made by more."""
+    if not (log and workload.deployment.changed_fleet):
+        return log
+    plan = decode(log)
+    is_full = max(len(plan.fragments), len(plan.columns)) + blocks > MOST_COPIES
+    return b"" if is_full and len(plan.fragments) > 2 * blocks else log
 
 
 def copying(held: QueryPlan, wanted: QueryPlan, toggled: int) -> Amendment | None:

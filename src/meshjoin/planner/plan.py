@@ -20,6 +20,7 @@ import numpy as np
 from meshjoin.deployment import Radio
 from meshjoin.net.timing import Timing
 from meshjoin.planner import rounds, shapes
+from meshjoin.planner.amendments import worth_extending
 from meshjoin.planner.bounds import Bands
 from meshjoin.planner.compiler import Compiled, compile_plan
 from meshjoin.planner.load import Load, Observed, leads_of, load_of
@@ -96,7 +97,8 @@ def make_plan(workload: Workload, snapshot: Snapshot) -> Plan:
     placed = place(workload, queries, snapshot.strategy, round_ms, snapshot.is_harsh, snapshot.staying)
     is_baseline = snapshot.strategy in (Strategy.SHIP_ALL, Strategy.FILTER_ONLY)
     thinned = () if is_baseline else peaks(workload, queries, placed, round_ms)
-    compiled = compile_plan(workload, placed, round_ms, thinned, snapshot.log)
+    log = worth_extending(workload, snapshot.log, len(placed))
+    compiled = compile_plan(workload, placed, round_ms, thinned, log)
     leads, size = leads_of(workload, placed), len(deployment.stations)
     plan = Plan(
         round_ms,

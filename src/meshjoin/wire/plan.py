@@ -197,7 +197,8 @@ def _add_fragment(plan: QueryPlan, fragment: Fragment) -> None:
 def _amended(plan: QueryPlan, amendment: Amendment) -> QueryPlan:
     """Its lists grow in place."""
     (nodes, tables, sources), columns, codes = plan.directory, plan.columns, plan.codes
-    if max(len(plan.fragments) + len(amendment.copies), len(columns) + len(amendment.patches)) > MOST_COPIES:
+    most = max(len(plan.fragments) + len(amendment.copies), len(columns) + len(amendment.patches))
+    if (amendment.copies or amendment.patches) and most > MOST_COPIES:
         raise ValueError("too many copies")
     directory = Directory(nodes, tables + amendment.tables, sources + amendment.sources)
     numbers = range(len(sources_of(directory)))
@@ -206,14 +207,16 @@ def _amended(plan: QueryPlan, amendment: Amendment) -> QueryPlan:
     columns[:] = [Column(each.values + (0,) * len(amendment.sources)) for each in columns]
     patched = {patch.column: len(columns) + at for at, patch in enumerate(amendment.patches)}
     columns += [Column(patch.applied_to(columns[patch.column].values)) for patch in amendment.patches]
+    known = {each: number for number, each in enumerate(codes)}
 
     def column(number: int) -> int:
         return patched.get(number, number)
 
     def code(number: int) -> int:
-        if (copy := Code(tuple(map(column, codes[number].columns)), codes[number].program)) not in codes:
+        copy = Code(tuple(map(column, codes[number].columns)), codes[number].program)
+        if known.setdefault(copy, len(codes)) == len(codes):
             codes.append(copy)
-        return codes.index(copy)
+        return known[copy]
 
     for number in amendment.copies:
         _add_fragment(plan, renumbered(plan.fragments[number], code, column))
