@@ -1,12 +1,17 @@
 """`serve` and `emulate` as real processes, seen through a client."""
 
 import os
+import re
 import signal
 from dataclasses import replace
 from datetime import UTC, datetime, timedelta
 
+import pyarrow.parquet as pq
 import pytest
 
+from meshjoin.deployment import Station
+from meshjoin.emulator.log_entries import encode, entries
+from meshjoin.scenario.model import Fault, Trace
 from meshjoin.scenario.write import write_scenario
 from meshjoin.serve.access import Access, Role
 from meshjoin.serve.client import Client
@@ -130,8 +135,7 @@ def test_a_mesh_on_a_serial_port_is_commissioned_on_the_wall_clock_in_its_calend
         assert now < client.deployment().start + timedelta(milliseconds=status.now_ms) < datetime.now(UTC)
         assert status.days_left > 700 and status.notices == []
         assert f"Clock    {now:%Y-}" in meshjoin("status", "--run", folder).stdout
-        with pytest.raises(ApiError, match="has no emulator"):
-            client.inject("crash", [1])
+        assert not client.emulated().faults
     cable.unplug()
 
 
@@ -216,3 +220,93 @@ def test_a_probe_is_added_and_another_retired_while_everything_runs(tmp_path):
         true = [pair for pair in true_pairs(scenario, ms, ms + 30_000) if pair[1] in probes]
         assert sorted(record.pairs[ms]) == true and report.status == "complete"
     assert len(ids) == 3 and "Traceback" not in (tmp_path / "log").read_text()
+    assert (verdict := meshjoin("verify", scenario.folder, folder)).returncode == 0, verdict.stdout
+
+
+def test_an_emulated_deployment_takes_faults_and_is_verified_through_kills_of_either_side(tmp_path):
+    scenario, folder = showers(tmp_path / "scenario"), tmp_path / "base"
+    meshjoin("init", folder, "--scenario", scenario.folder, "--clock", "emulated", *ports())
+    emulate = "emulate", scenario.folder, "--base", folder, "--speed", 40
+    with commands(tmp_path / "log") as start, Client.for_run(folder) as client:
+        base, mesh, record = start("serve", folder), start(*emulate), Record(client)
+        record.wait_for_a_new_window()
+        assert meshjoin("fault", "sleep", 4, "--run", folder).returncode == 0
+        once(lambda: any(report.missing for report in record.catch_up().reports))
+        with pytest.raises(ApiError, match="there is no node 9"):
+            client.inject("crash", [9], 5)
+        assert client.heal().faults == 1
+        assert client.storm(360, 0, 5, 9_000, {"rain": {"mm": 50}}).sensors == 1
+        record.wait_for_a_new_window()
+        base.kill()
+        start("serve", folder)
+        record.wait_for_a_new_window()
+        os.killpg(mesh.pid, signal.SIGKILL)
+        mesh.wait()
+        with pytest.raises(ApiError, match="no `meshjoin emulate` answers"):
+            client.heal()
+        start(*emulate)
+        record.wait_for_a_new_window()
+        verdict = meshjoin("verify", scenario.folder, folder)
+        assert verdict.returncode == 0 and "no gateway reached the base" in verdict.stdout, verdict.stdout
+    log = folder / "emulator" / "records.log"
+    log.write_bytes(b"".join(encode(entry | {"measured": ()}) for entry in list(entries(log))))
+    assert re.search("exact +BROKEN", meshjoin("verify", scenario.folder, folder).stdout, re.IGNORECASE)
+
+
+def with_a_far_gateway(scenario, folder):
+    stations = (*scenario.deployment.stations, Station(6, "gateway", 540, 0))
+    write_scenario(
+        more := replace(scenario, folder=folder, deployment=replace(scenario.deployment, stations=stations))
+    )
+    return more
+
+
+def test_a_gateway_is_added_carries_the_mesh_while_the_first_is_down_and_is_retired(tmp_path):
+    scenario, folder = with_a_far_gateway(showers(tmp_path / "first"), tmp_path / "whole"), tmp_path / "base"
+    meshjoin("init", folder, "--scenario", tmp_path / "first", "--clock", "emulated", *ports())
+    with commands(tmp_path / "log") as start, Client.for_run(folder) as client:
+
+        def states():
+            return {each.node: each.state for each in client.status().gateways}
+
+        base, record = start("serve", folder), Record(client)
+        start("emulate", scenario.folder, "--base", folder, "--speed", 40)
+        record.wait_for_a_new_window()
+        client.change_fleet({"do": "add", "node": 6, "kind": "gateway", "x": 540, "y": 0})
+        assert (folder / "gateways" / "6.json").exists()
+        record.wait_for_a_new_window()
+        once(lambda: states() == {0: "working", 6: "working"})
+        cut = client.inject("crash", [0], 400)
+        once(lambda: states() == {0: "disconnected", 6: "working"})
+        once(
+            lambda: any(
+                r.status == "complete" and r.window_start_ms > cut.start_ms for r in record.catch_up().reports
+            )
+        )
+        once(lambda: states() == {0: "working", 6: "working"})
+        client.change_fleet({"do": "retire", "node": 6})
+        record.wait_for_a_new_window()
+        once(lambda: states() == {0: "working"})
+        assert base.poll() is None
+    assert "Traceback" not in (tmp_path / "log").read_text()
+    assert (verdict := meshjoin("verify", scenario.folder, folder)).returncode == 0, verdict.stdout
+
+
+def test_a_run_has_several_gateways_too(tmp_path):
+    scenario = replace(
+        showers(tmp_path / "first", hours=1),
+        faults=(Fault(400_000, 600_000, "sleep", (0,)), Fault(660_000, 700_000, "backhaul", (6,))),
+    )
+    settings = replace(scenario.deployment.settings, duration_ms=720_000)
+    readings = {node: Trace(each.ts[:80], each.values[:80]) for node, each in scenario.readings.items()}
+    scenario = replace(
+        scenario, deployment=replace(scenario.deployment, settings=settings), readings=readings
+    )
+    folder, run = with_a_far_gateway(scenario, tmp_path / "whole").folder, tmp_path / "run"
+    assert meshjoin("run", folder, "--out", run, "--speed", 100).returncode == 0
+    assert (verdict := meshjoin("verify", folder, run)).returncode == 0, verdict.stdout
+    reports = pq.read_table(run / "reports.parquet").to_pylist()
+    assert any(
+        r["status"] == "complete" and 450_000 <= r["window_start"] < r["reported_at"] < 600_000
+        for r in reports
+    )
