@@ -183,7 +183,7 @@ class Forwarder:
     def on_message(self, now_ms, message):
         pass
 
-    def on_goodbye(self):
+    def on_goodbye(self, now_ms):
         pass
 
 

@@ -60,7 +60,7 @@ class Wired:
         """What is on the wire is lost."""
         if self._wire is not None:
             self._wire = None
-            self.gateway.on_goodbye()
+            self.gateway.on_goodbye(0)  # the time matters only to one of several
             self.remote.on_goodbye()
 
     def submit(self, *arguments):

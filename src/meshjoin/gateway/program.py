@@ -99,7 +99,7 @@ class GatewayProgram:
         self._rearm()
         return True
 
-    def on_goodbye(self, now_ms: int = 0) -> None:
+    def on_goodbye(self, now_ms: int) -> None:
         self._unsent, self._state_at_ms, self._alone_ms = None, NEVER, now_ms
         self._rearm()
 

@@ -11,6 +11,7 @@ from meshjoin.emulator.field import Field
 from meshjoin.emulator.mote import Mote, Reading
 from meshjoin.gateway import messages as g
 from meshjoin.gateway.program import GatewayProgram, Kept
+from meshjoin.gateway.sessions import REDIAL_S, SILENCE_S
 from meshjoin.scenario.model import Fault
 
 log = logging.getLogger(__name__)
@@ -27,6 +28,9 @@ class GatewayDevice:
         self._field = field
         self._program: GatewayProgram | None = None
         self._session: g.Peer | None = None
+        self._cut_ms: int | None = None  # since when this session has carried nothing
+        if firmware.settings.has_gateways:
+            self._agenda.at(self._agenda.now_us, self._watch_wire)
 
     def hello(self, session: int) -> g.Hello | None:
         """On the wires' thread."""
@@ -38,7 +42,6 @@ class GatewayDevice:
     def attend(self) -> None:
         """Takes in what has come over the wire."""
         now_ms = self._agenda.now_ms
-        self._heed_cut()
         for _ in range(self.inbox.qsize()):
             match self.inbox.get():
                 case BaseException() as error:
@@ -50,7 +53,8 @@ class GatewayDevice:
                 case (session, message) if session is self._session and self._program:
                     if isinstance(message, g.Progress):
                         self.base_ms = message.at_ms
-                    self._program.on_message(now_ms, message)
+                    if self._carries():
+                        self._program.on_message(now_ms, message)
             self._collect()
 
     def boot(self, now_ms: int) -> None:
@@ -94,27 +98,38 @@ class GatewayDevice:
             if self._session:
                 self._session.end("the gateway obeys a base that started later")
             log.info("Gateway %d is connected to the base.", self.node)
-            self._session, self.base_ms = session, self._agenda.now_ms
+            self._session, self.base_ms, self._cut_ms = session, self._agenda.now_ms, None
 
     def _hang_up(self, reason: str) -> None:
         if self._session and self._program:
             log.info("The session with the base has ended: %s.", reason)
             self._session.end(reason)
-            self._program.on_goodbye()
-        self._session = self.base_ms = None
+            self._program.on_goodbye(self._agenda.now_ms)
+        self._session = self.base_ms = self._cut_ms = None
 
     def _note(self, kept: Kept) -> None:
         self._field.kept[self.node] = kept
         self._field.write_ahead()
 
-    def _heed_cut(self) -> None:
-        if self._session and self._mote.is_wire_cut:
-            self._hang_up("its wire is cut")
+    def _carries(self) -> bool:
+        """Notes a cut. Nothing follows a loss in the same session."""
+        if self._cut_ms is None and self._mote.is_wire_cut:
+            self._cut_ms = self._agenda.now_ms
+        return self._cut_ms is None
+
+    def _watch_wire(self) -> None:
+        """The session ends when both ends would find out: after the silence, or by the count of the next
+        frame."""
+        self._agenda.at(self._agenda.now_us + int(1e6 * REDIAL_S), self._watch_wire)
+        if self._session and not self._carries():
+            silent_ms = self._agenda.now_ms - (self._cut_ms or 0)
+            if silent_ms >= 1000 * SILENCE_S or not self._mote.is_wire_cut:
+                self._hang_up("its wire has been silent")
+                self._collect()
 
     def _collect(self) -> None:
-        self._heed_cut()
         if (program := self._program) and self._mote.running:
-            if self._session and (messages := program.take_messages(self._agenda.now_ms)):
+            if self._session and (messages := program.take_messages(self._agenda.now_ms)) and self._carries():
                 self._field.write_ahead()
                 self._session.send(messages)
             self._mote.take_effects(self._agenda.now_us, program.outbox, program.wake_at_ms)
