@@ -13,6 +13,7 @@ from meshjoin.deployment import (
     StaticValue,
     Station,
     Table,
+    beyond_limits,
     type_of,
 )
 from meshjoin.scenario.model import ScenarioError
@@ -31,6 +32,9 @@ class Edits:
 
     @property
     def lookup(self) -> Lookup:
+        has_grown = len(self._all) > len(self._deployment.stations)
+        if has_grown and (problem := beyond_limits(self._all.values())):
+            raise ScenarioError(problem)
         return as_lookup(list(self.stations.values()), list(self.tables.values()))
 
     def add(self, node: int, kind: str, place: tuple[int, int], cells: Mapping[str, str] = {}) -> None:
