@@ -20,12 +20,14 @@ import numpy as np
 from meshjoin.deployment import Radio
 from meshjoin.net.timing import Timing
 from meshjoin.planner import rounds, shapes
+from meshjoin.planner.amendments import worth_extending
 from meshjoin.planner.bounds import Bands
 from meshjoin.planner.compiler import Compiled, compile_plan
 from meshjoin.planner.load import Load, Observed, leads_of, load_of
 from meshjoin.planner.mesh import NO_PARENT, Mesh, route
 from meshjoin.planner.outlook import Outlook
 from meshjoin.planner.placement import BlockKey, Placement, peaks, place
+from meshjoin.planner.quality import Quality
 from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.tree import USABLE_ETX, Tree
 from meshjoin.planner.workload import Workload
@@ -76,7 +78,7 @@ class Snapshot:
     strategy: Strategy
     queries: Mapping[int, Query]
     effort: Effort
-    quality: np.ndarray | None  # of the links, once they have been surveyed
+    quality: Quality | None  # of the links, once they have been surveyed
     shunned: frozenset[int]
     spent_mj: np.ndarray
     observed: Observed
@@ -97,7 +99,8 @@ def make_plan(workload: Workload, snapshot: Snapshot) -> Plan:
     placed = place(workload, queries, snapshot.strategy, round_ms, snapshot.is_harsh, snapshot.staying)
     is_baseline = snapshot.strategy in (Strategy.SHIP_ALL, Strategy.FILTER_ONLY)
     thinned = () if is_baseline else peaks(workload, queries, placed, round_ms)
-    compiled = compile_plan(workload, placed, round_ms, thinned, snapshot.log)
+    log = worth_extending(workload, snapshot.log, len(placed))
+    compiled = compile_plan(workload, placed, round_ms, thinned, log)
     leads, size = leads_of(workload, placed), len(deployment.stations)
     plan = Plan(
         round_ms,
