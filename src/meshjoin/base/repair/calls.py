@@ -10,7 +10,7 @@ Each source that is lacking has one state. It is the first of these that fits:
     CALLED     is one of a crowd whose call has not had its time    no                 no
     DEAF       is one of a crowd out of reach, and ignores calls    no                 once in a round
     HIDDEN     is one of a crowd out of reach                       no                 yes
-    COMING     is one of a crowd whose round is still coming in     no                 no
+    COMING     is one of a crowd whose round is coming in, in time  no                 no
     IN_CROWD   is one of a crowd that is missing from a live round  unless it is named yes
     OVERDUE    should have answered a source route by now           yes                twice in a round
     NEW        any other                                            yes                no
@@ -202,6 +202,14 @@ class Calls:
         is_crowd = is_missing & np.isin(ends_ms, [ms for ms in missing if missing[ms] > CROWD])
         is_replaying = self._replayed_ms == self.sent_ms and not self.is_ready(now_ms)
         coming = [*self._coming, self._replayed_ms // round_ms * round_ms * is_replaying]
+        # Others' data say little of a source's own, so it is waited for until half of its time has gone.
+        starts_ms = np.maximum([self._lacked[s].start_ms for s in needs], timing.live_from_ms(now_ms))
+        has_time = (
+            np.minimum((starts_ms // round_ms + 1) * round_ms, ends_ms) > now_ms - timing.longest_round_ms
+        )
+        has_time |= (ends_ms > now_ms - timing.longest_round_ms) & (
+            lacking.deadline_ms > now_ms + timing.longest_round_ms
+        )
         is_lost = is_hidden & ((~is_alive).sum() > CROWD)
         stalled_ms = STALLED_TRIES * timing.crowded_ms
         probing_ms = stalled_ms + timing.give_up_ms(monitor.air.is_harsh, is_probe=True)
@@ -214,7 +222,7 @@ class Calls:
             State.CALLED: np.isin(stations, list(self._named)) & (is_lost | (len(self._named) > CROWD)),
             State.DEAF: is_lost & (ignored >= DEAF_CALLS) & ~is_hopeful,
             State.HIDDEN: is_lost & ~is_crowd,
-            State.COMING: is_crowd & np.isin(ends_ms, coming),
+            State.COMING: is_crowd & has_time & np.isin(ends_ms, coming),
             State.IN_CROWD: is_crowd & ~is_overdue,
             State.OVERDUE: is_overdue & is_hopeful,
         }

@@ -101,7 +101,9 @@ def gathered(each: Iterable[tuple[int, Need]]) -> Needs:
     return needs
 
 
-def orders_for(needs: Mapping[int, Need], reach: Reach, workload: Workload) -> dict[int, Order]:
+def orders_for(
+    needs: Mapping[int, Need], reach: Reach, workload: Workload, most_probes: int = NEVER
+) -> dict[int, Order]:
     """A request for each source that can be reached or probed, and probes that open the way to the others.
 
     A source may answer "nothing that passes my own predicate" in place of its readings.
@@ -115,7 +117,7 @@ def orders_for(needs: Mapping[int, Need], reach: Reach, workload: Workload) -> d
         if not (reach.reachable[station] or reach.border[station] or reach.cut_off[station]):
             hidden.append(station)
     in_the_way = reach.border & np.isin(reach.area, reach.area[hidden])
-    in_the_way &= in_the_way.sum() <= CROWD or not is_asked[hidden].all()
+    in_the_way &= in_the_way.sum() <= (CROWD if is_asked[hidden].all() else most_probes)
     return dict.fromkeys(np.flatnonzero(in_the_way).tolist(), Order(ping=True)) | orders
 
 

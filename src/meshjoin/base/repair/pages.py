@@ -35,6 +35,7 @@ MOST_PAGES = 1 << codec.PAGE_BITS
 BRIDGED_GAPS = (0, 1, 2, 4, 8, 16, 64)
 LONGEST_SPAN_MS = 90_000
 MOST_READ = 4 * CROWD  # sources, whose readings take some five seconds of the air near the base
+SUSPECT_SHARE = 0.5  # that are expected to answer, at most
 FEW_BYSTANDERS = 16  # are always allowed. Beyond that, one for so many that are wanted:
 PER_BATCH_BYSTANDER, PER_READINGS_BYSTANDER = 3, 4
 
@@ -92,7 +93,9 @@ class Pages:
         live_from_ms = 1000 * flood.stamp_s - self.workload.deployment.settings.deadline_ms
         pressed = {s: need for s, need in needs.items() if s in earliest}
         live = {s: need for s, need in pressed.items() if earliest[s].end_ms > live_from_ms}
-        if not (needs := next((each for each in (needs, pressed, live) if len(each) <= MOST_READ), {})):
+        weight = np.where(self.monitor.detector.state == ALIVE, 1, SUSPECT_SHARE)
+        fitting = (each for each in (needs, pressed, live) if weight[list(each)].sum() <= MOST_READ)
+        if not (needs := next(fitting, {})):
             return []
         others = others if len(needs) + len(others) <= MOST_READ else {}
         return self._paged(self._for_readings(flood, needs, others), others, called_ms)

@@ -23,6 +23,7 @@ from meshjoin.base.repair.backlog import Backlog
 from meshjoin.base.repair.calls import Calls, State
 from meshjoin.base.repair.downlink import Downlink, Outgoing
 from meshjoin.base.repair.needs import (
+    CROWD,
     FEW_SOURCES,
     MANY_SOURCES,
     Lacking,
@@ -170,7 +171,7 @@ class Scheduler:
             awaited, turns = awaited - rest.keys(), [needs | rest]
         for turn, each in enumerate(turns):
             self.downlink.is_narrow = (is_air_taken or is_saving) and not (is_last_chance and turn < 2)
-            orders = orders_for({s: each[s] for s in each if s in needs}, reach, self.workload)
+            orders = orders_for({s: each[s] for s in each if s in needs}, reach, self.workload, CROWD)
             awaited |= self._send(now_ms, {s: order for s, order in orders.items() if s not in awaited})
         sought = [s for s in needs if s in awaited or not (reach.reachable[s] or reach.border[s])]
         self.calls.note_routed(now_ms, sought)

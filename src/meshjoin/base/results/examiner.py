@@ -29,6 +29,7 @@ from meshjoin.query.logical import Totals
 from meshjoin.store.store import Report
 
 FEW_AWAITED = 4
+LATELY_MS = 300_000
 
 
 class Standing(NamedTuple):
@@ -176,8 +177,10 @@ class Examiner:
         has_failed = standing.failed_ms >= self.watched_from_ms(window)
         is_silent, is_due = has_failed & ~standing.reachable, standing.is_due
         sure = [wanted & was_cut_off, was_cut_off, wanted & standing.cut_off]
+        was_away = standing.away_ms >= window.end_ms
         likely = [
-            wanted & (standing.away_ms >= window.end_ms),
+            was_away & (standing.given_up_ms > max(window.end_ms - LATELY_MS, 0)),  # not merely suspected
+            wanted & was_away,
             wanted & is_silent & is_due,
             wanted & is_silent,
             is_silent,
