@@ -156,6 +156,8 @@ def test_an_id_is_never_used_again_and_a_column_keeps_its_type():
     ):
         with pytest.raises(ScenarioError):
             fleet.add(node, kind, (0, 0), cells)
+    with pytest.raises(ScenarioError, match="from any other"):
+        fleet.move(4, (0, 90_000))
     fleet.add(6, "soil", (1, 2), {"height": "7"})
     changed = with_changes(deployment, [(1, FLEET, 9, fleet.lookup)])
     assert changed.stations[5:] == tuple(fleet.stations.values()) and changed.stations[6].static == {
@@ -282,3 +284,13 @@ def test_a_change_that_a_running_query_could_not_survive_is_refused():
         return propose(mesh.base, mesh.simulation.now_ms, fleet.lookup).objection()
 
     assert objection("12") is None and "coded could not run" in objection("twelve")
+
+
+def test_no_change_puts_off_the_deadline_of_a_window_that_is_waiting():
+    mesh = Mesh(WHOLE).with_software(replace(MESHJOIN, base=f"{__name__}:Growing")).running(FLAGS)
+    mesh.measure(**STORM)
+    mesh.run_to(385).fault("sleep", 3)
+    for at_s in range(395, 460, 5):
+        change(mesh.run_to(at_s), lambda fleet: fleet.fit_battery(1))
+    first = mesh.run_to(540).reports(360)[0]
+    assert first.missing and first.reported_at <= 450_000

@@ -4,7 +4,7 @@ Every text that reads a table which has changed goes on as a new one, from its f
 minutes or more from now, just as for a lookup table. The others are left alone.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from typing import NamedTuple
 
 from meshjoin.base.catalog.budget import fits_a_window
@@ -13,6 +13,7 @@ from meshjoin.base.catalog.queries import plan_and_price
 from meshjoin.base.catalog.tables import TableChange
 from meshjoin.base.program import Base
 from meshjoin.deployment import Deployment, Lookup, Station
+from meshjoin.query.logical import Query
 from meshjoin.query.model import QueryError
 from meshjoin.store.tables import FIRST_WIDTH
 
@@ -21,6 +22,7 @@ class Proposal(NamedTuple):
     deployment: Deployment  # as it would be
     texts: dict[str, str]  # that would be renewed, each with its query's name
     tables_version: int
+    queries: dict[str, Query]  # by text, once `objection` has planned them
 
     def covers(self, later: "Proposal") -> bool:
         """Whether what was found of this one holds for that."""
@@ -38,6 +40,7 @@ class Proposal(NamedTuple):
                 return f"{name} could not run on that fleet: {outcome}"
             if not fits_a_window(outcome[1]):
                 return f"{name} could not run on that fleet: the base could not work out its windows in time"
+            self.queries[sql] = outcome[0].query
         return None
 
 
@@ -45,10 +48,10 @@ def propose(base: Base, now_ms: int, lookup: Lookup) -> Proposal:
     table = base.catalog.next_version(now_ms, FLEET, lookup)
     renewed = base.desk.texts_reading(now_ms, set(_changed_tables(base.deployment, lookup)))
     texts = {each.record.sql: each.record.name for each in renewed}
-    return Proposal(base.catalog.deployment_with(table), texts, base.catalog.tables_version)
+    return Proposal(base.catalog.deployment_with(table), texts, base.catalog.tables_version, {})
 
 
-def carry_out(base: Base, now_ms: int, lookup: Lookup) -> TableChange:
+def carry_out(base: Base, now_ms: int, lookup: Lookup, planned: Mapping[str, Query] = {}) -> TableChange:
     """Raises StoreError, and then nothing has changed. Otherwise the base must be rebuilt at once."""
     table, before, store = base.catalog.next_version(now_ms, FLEET, lookup), base.deployment, base.store
     renewed = base.desk.texts_reading(now_ms, set(_changed_tables(before, lookup)))
@@ -64,7 +67,7 @@ def carry_out(base: Base, now_ms: int, lookup: Lookup) -> TableChange:
             store.put_query(record)
         store.add_table(table)
         store.raise_catalog_version()
-    base.is_outgrown = True
+    base.is_outgrown, base.renewed = True, {(sql, table.version): query for sql, query in planned.items()}
     return TableChange(table.version, first_windows_ms)
 
 

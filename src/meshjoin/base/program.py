@@ -3,6 +3,7 @@
 It builds the parts, and hands each event to the one that it concerns. `Cycle` has what happens in a round.
 """
 
+from collections.abc import Mapping
 from dataclasses import replace
 from pathlib import Path
 from typing import Any
@@ -39,6 +40,7 @@ from meshjoin.gateway.several import Gateways
 from meshjoin.net.timing import Timing, next_multiple
 from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.workload import Workload
+from meshjoin.query.logical import Query
 from meshjoin.store.store import CatalogCopy, Store
 from meshjoin.wire.messages import Broken
 
@@ -72,18 +74,21 @@ class Base:
         warnings, frames_before = self.desk.host_warnings, self._checkpoint.frames_before
         gateways, receivers = self.alarms.gateways, self.alarms.receivers  # which other threads hold
         self._connect = connect or self._connect
+        known = {(each.record.sql, each.record.tables_version): each.query for each in self.catalog.owing}
+        back_ms = self.windows.back_ms
         self._close_parts()
-        self._build(now_ms)
+        self._build(now_ms, known | self.renewed)
+        self.windows.back_ms = back_ms  # it has not been away, so every deadline stands
         self.alarms.gateways, self.alarms.receivers = gateways, receivers
         self.desk.host_warnings, self._checkpoint.frames_before = warnings, frames_before
 
-    def _build(self, now_ms: int) -> None:
+    def _build(self, now_ms: int, known: Mapping[tuple[str, int], Query] = {}) -> None:
         store, strategy, durable = self.store, self._strategy, self._durable
         self.deployment = deployment = with_changes(self.deployment, store.table_versions())
         settings, size = deployment.settings, len(deployment.stations)
         timing = Timing.of(settings)
         self.workload = workload = Workload(deployment)
-        self.catalog = Catalog(deployment, store)
+        self.catalog = Catalog(deployment, store, known)
         self._workers: Workers = OnThreads() if durable else AtOnce()
         self.alarms = Alarms(deployment, store, self.catalog, self._key, now_ms)
         self._publisher = publisher = Publisher(store, self.catalog, self._workers, self.alarms)
@@ -134,6 +139,8 @@ class Base:
             self.windows, self.past, self.desk, self._checkpoint,
         )  # fmt: skip
         self.step_at_ms = now_ms
+        self.renewed: dict[tuple[str, int], Query] = {}
+        """Texts that have been planned for the next fleet, as `Catalog` takes them."""
         self.is_outgrown = False
         """By the fleet in its store. It must be rebuilt before it is given anything else."""
 

@@ -1,5 +1,6 @@
 """What an operator can do to the fleet, checked against it, and turned into the stations' new states."""
 
+import math
 from collections.abc import Mapping
 from dataclasses import replace
 
@@ -18,6 +19,8 @@ from meshjoin.deployment import (
 )
 from meshjoin.scenario.model import ScenarioError
 from meshjoin.scenario.static_columns import first_rounded, typed
+
+FARTHEST_RANGES = 20  # a mast may be heard from several. Beyond this, latitude and longitude were swapped
 
 
 class Edits:
@@ -86,7 +89,13 @@ class Edits:
             raise ScenarioError(f"node {station.node} {how}. The highest id so far is {max(self._all)}")
 
     def _note(self, station: Station) -> None:
-        if self._all.get(station.node) != station:
+        known, range_m = self._all.get(station.node), self._deployment.settings.radio.range_m
+        if station.kind != GATEWAY and (not known or (known.x, known.y) != (station.x, station.y)):
+            away_m = min(math.hypot(each.x - station.x, each.y - station.y) for each in self._all.values())
+            if away_m > FARTHEST_RANGES * range_m:
+                problem = f"node {station.node} would be {away_m:,.0f} m from any other"
+                raise ScenarioError(f"{problem}, and radios reach {range_m:,.0f} m")
+        if known != station:
             self._all[station.node] = self.stations[station.node] = station
 
     def _known(self, node: int) -> Station:

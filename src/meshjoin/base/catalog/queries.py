@@ -5,7 +5,7 @@ so a write that fails leaves both as they were.
 """
 
 from bisect import bisect_left, bisect_right
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
 from operator import mul
@@ -127,7 +127,11 @@ def _pairs_too_many(joins: Sequence[Join]) -> bool:
 
 
 class Catalog:
-    def __init__(self, deployment: Deployment, store: Store) -> None:
+    def __init__(
+        self, deployment: Deployment, store: Store, known: Mapping[tuple[str, int], Query] = {}
+    ) -> None:
+        """`known` texts have been planned already. Each goes with the version of its tables."""
+        self._known = known
         self._deployment = deployment
         self._store = store
         self._deployments: dict[int, Deployment] = {}  # by the version of their tables
@@ -192,7 +196,10 @@ class Catalog:
     def draft(self, record: QueryRecord, end_ms: int = TS_LIMIT_MS) -> Entry:
         """An entry that the catalog does not hold, perhaps for a span of the past. Raises QueryError."""
         deployment = self._for_a_window(self._deployment_at(record.tables_version), end_ms)
-        return self._entry_of(record, plan_query(record.sql, deployment, is_admitted=True), deployment)
+        known = self._known.get((record.sql, record.tables_version)) if end_ms == TS_LIMIT_MS else None
+        return self._entry_of(
+            record, known or plan_query(record.sql, deployment, is_admitted=True), deployment
+        )
 
     def candidate(
         self, record: QueryRecord, table: TableVersion | None = None, end_ms: int = TS_LIMIT_MS

@@ -61,7 +61,7 @@ def change_fleet(backend: Served, order: f.FleetOrder) -> f.FleetChange:
             )
         if not proposal.covers(propose(base, now_ms, lookup)):
             return None
-        version, first_windows_ms, _ = carry_out(base, now_ms, lookup)
+        version, first_windows_ms, _ = carry_out(base, now_ms, lookup, proposal.queries)
         return f.FleetChange(
             version=version, applies_from_ms=now_ms + INSTALL_MS, first_windows_ms=first_windows_ms
         )
