@@ -27,3 +27,9 @@ Only the last was built. The others were judged on paper. The relay is the node'
 - **The join needed nothing.** Batches that come through two gateways are like those of two children of one.
 
 Neither the frames' format nor the gateway's protocol changed.
+
+## A wrong guess
+
+That a failed probe shows a node to be cut off. With one base it does, even in a partition, as the far side is lost in any case. With gateways both sides can be reached.
+In trial `20-gateways`, a gateway probed its child across a partition, and the window went out naming a node that another gateway could have asked.
+Now, while there are several roots, a source is given up only once it has ignored a flood as well.

@@ -10,7 +10,7 @@ from dataclasses import replace
 import pytest
 from playwright.sync_api import expect
 
-from meshjoin.scenario.model import Trace
+from meshjoin.scenario.model import Fault, Trace
 from meshjoin.serve.errors import Refused
 from meshjoin.serve.logs import AUDIT_NAME, LOG_NAME, Audit, log, log_to
 from meshjoin.store.errors import UncertainCommit, UnreadableStore
@@ -354,3 +354,30 @@ def test_nor_is_it_kept_in_a_text_or_a_readers_name(mesh):
         mesh.http("PUT", f"/api/v1/tables/t{token}", json={"text": "a\n1\n", "format": "csv"}),
     )
     assert [(each.status_code, "Authorization" in each.text) for each in refusals] == [(400, True)] * 4
+
+
+def test_a_gateway_that_has_lost_its_wire_shows_everywhere(tmp_path, command):
+    def with_a_cut_gateway(scenario):
+        stations = scenario.deployment.stations
+        gateway = replace(stations[-1], node=99, kind="gateway", x=stations[-1].x + 30)
+        deployment = replace(scenario.deployment, stations=(*stations, gateway))
+        return replace(
+            scenario, deployment=deployment, faults=(Fault(1000 * WARMUP_S, None, "backhaul", (99,)),)
+        )
+
+    with closing(VirtualMesh(tmp_path, change=with_a_cut_gateway)) as mesh:
+        mesh.advance(WARMUP_S + 180)
+        with mesh.client() as client:
+            status = eventually(lambda: (now := client.status()).now_ms == mesh.now_ms and now)
+            assert [(g.node, g.state, g.nodes) for g in status.gateways] == [
+                (0, "working", 20),
+                (99, "relaying", 0),
+            ]
+            assert len(status.nodes) == 20
+        assert "mesh.lost_gateway" in mesh.http("GET", "/api/v1/alarms").text
+        assert 'meshjoin_gateways{state="relaying"} 1' in mesh.http("GET", "/metrics").text
+        shown = command(mesh, "status")
+        assert shown.returncode == 1 and "Gateways 0 working (20 nodes), 99 relaying" in shown.stdout
+        with browsing(mesh) as page:
+            page.goto(mesh.access.console_url)
+            expect(page.get_by_text("gateway lost")).to_be_visible()

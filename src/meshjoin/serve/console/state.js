@@ -61,6 +61,7 @@ export function updateMap(changes = {}) {
 export const isOperator = () => state.role === "operator";
 export const selectedQuery = () => state.queries.find((query) => query.name === state.selected);
 export const runningQueries = () => state.queries.filter((query) => query.state === "running");
+export const gatewayAt = (node) => state.status.gateways.find((gateway) => gateway.node === node);
 export const deadSensors = () =>
   state.status.nodes.filter(({ sensor }) => sensor === "no readings").map(({ node }) => node);
 

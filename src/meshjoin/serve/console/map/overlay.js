@@ -4,7 +4,7 @@ import { h } from "../dom.js";
 import { clock, count, days, nodeName, percent } from "../format.js";
 import { aimedArea } from "../panels/emulator.js";
 import { choices } from "../panels/parts.js";
-import { state, update } from "../state.js";
+import { gatewayAt, state, update } from "../state.js";
 import { COLOURS, HEAT, NODE_STATES } from "./palette.js";
 import { daysRange } from "./scene.js";
 import { view } from "./view.js";
@@ -77,13 +77,15 @@ function legend(scene) {
     scene.paths.length > 0 && key("━", COLOURS.path, "path: tuples in → out"),
     key("▲", COLOURS.idle, first),
     others.length > 0 && key("●", COLOURS.idle, others.join(", ")),
-    key("◉", COLOURS.base, "base"),
+    key("◉", COLOURS.base, state.status.gateways.length > 1 ? "gateway" : "base"),
+    state.status.gateways.some((gateway) => gateway.state !== "working") &&
+      key("◉", COLOURS.missing, "gateway lost"),
   ];
 }
 
 function card(station, scene) {
   if (!station) return null;
-  const node = state.nodes.get(station.node);
+  const [node, gateway] = [state.nodes.get(station.node), gatewayAt(station.node)];
   const [x, y] = view.pixelOf(station);
   const beside = (atPx, cardPx, roomPx) =>
     `${Math.max(0, atPx + 16 + cardPx > roomPx ? Math.min(atPx - 16, roomPx) - cardPx : atPx + 16)}px`;
@@ -94,7 +96,8 @@ function card(station, scene) {
       station.latitude === null
         ? `${station.x} m, ${station.y} m`
         : `${station.latitude}, ${station.longitude}`,
-    State: node?.state,
+    State: (node ?? gateway)?.state,
+    Serves: gateway && count(gateway.nodes, "node"),
     Matches: matches && count(matches, "query", "queries"),
     Heard: node && (node.heard_ms === null ? "never" : clock(node.heard_ms)),
     Sensor: node?.sensor,

@@ -1,11 +1,10 @@
 // Paints a scene, from the ground up. Shapes of one colour share one path, which keeps it quick.
 
 import { aimedArea } from "../panels/emulator.js";
-import { state } from "../state.js";
+import { gatewayAt, state } from "../state.js";
 import { COLOURS } from "./palette.js";
 import { view } from "./view.js";
 
-const BASE = 0;
 const LABEL_PX = [64, 26]; // the room that the numbers of one path need
 const HALO_RANGES = 0.4; // of the radio's range: about the ground that one node speaks for
 
@@ -91,7 +90,7 @@ function paintRoutes(context) {
   for (let node of state.nodes.values()) {
     for (let hops = 0; node && node.parent !== null && hops < state.nodes.size; hops++) {
       behind.set(node, (behind.get(node) ?? 0) + 1);
-      node = state.nodes.get(node.parent);
+      node = state.nodes.get(node.parent) ?? gatewayAt(node.parent);
     }
   }
   for (const [weight, links] of Map.groupBy(behind, ([, nodes]) =>
@@ -152,9 +151,12 @@ function paintMarks(context, { missing }) {
   }
   stroke(context, crosses, COLOURS.ground, 4.5);
   stroke(context, crosses, COLOURS.missing, 1.8);
-  fill(context, discs([BASE], 9), COLOURS.ground);
-  fill(context, discs([BASE], 4), COLOURS.base);
-  stroke(context, discs([BASE], 8), COLOURS.base, 1.8);
+  for (const gateway of state.status.gateways) {
+    const colour = gateway.state === "working" ? COLOURS.base : COLOURS.missing;
+    fill(context, discs([gateway.node], 9), COLOURS.ground);
+    fill(context, discs([gateway.node], 4), colour);
+    stroke(context, discs([gateway.node], 8), colour, 1.8);
+  }
   const pointed = [state.hovered, state.picked].filter((node) => state.stations.has(node));
   stroke(context, discs(pointed, nodePx() + 5), COLOURS.base, 1.5);
   const aim = aimedArea();

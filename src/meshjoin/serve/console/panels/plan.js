@@ -2,9 +2,9 @@
 
 import { h } from "../dom.js";
 import { count, number, percent, seconds } from "../format.js";
+import { gatewayAt } from "../state.js";
 import { bar, figure, nodeChip, section, table } from "./parts.js";
 
-const BASE = 0;
 const PATHS_SHOWN = 6;
 const PLACES = { mesh: "in the mesh", base: "at the base", both: "partly in the mesh" };
 
@@ -36,10 +36,10 @@ export function planView(plan) {
 function paths({ paths, paths_are_laid }) {
   const sum = (some, tuples) => some.reduce((total, path) => total + tuples(path), 0);
   const finished = sum(paths, (path) => path.tuples_in - path.tuples_out);
-  const unjoined = sum(paths, (path) => (path.nodes.at(-1) === BASE ? path.tuples_out : 0));
+  const unjoined = sum(paths, (path) => (gatewayAt(path.nodes.at(-1))?.parent === null ? path.tuples_out : 0));
   const row = ({ nodes, tuples_in, tuples_out }) => [
     nodeChip(nodes[0]),
-    nodes.at(-1) === BASE ? "base" : nodeChip(nodes.at(-1)),
+    nodes.at(-1) === 0 ? "base" : nodeChip(nodes.at(-1)),
     ...[nodes.length - 1, tuples_in, tuples_out].map((figure) => number(figure)),
   ];
   return section(
