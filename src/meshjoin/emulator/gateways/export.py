@@ -6,11 +6,14 @@ from dataclasses import replace
 from functools import reduce
 from pathlib import Path
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.csv
 import pyarrow.parquet as pq
 
+from meshjoin.base.catalog.fleet import with_changes
 from meshjoin.base.results.archive import Archive
+from meshjoin.deployment import Deployment
 from meshjoin.emulator.board import Usage
 from meshjoin.emulator.gateways.driver import NOTES_NAME, Notes
 from meshjoin.emulator.gateways.field import played_on
@@ -37,6 +40,7 @@ def export(scenario: Scenario, deployed: Folder, emulator: Path, run: Path) -> S
     (archive := Archive(run / STORE_NAME, deployed.deployment)).export(run)
     ended_ms, made = archive.progress()[0], deployed.deployment
     played = played_on(scenario, deployed.switched_on_at(Notes.load(emulator / NOTES_NAME).switched_on_ms))
+    played = _with_the_unbuilt(played, with_changes(made, archive.table_versions()))
     deployment = played.deployment
     gateways = set(deployment.registry.nodes_at(deployment.gateways))
     faults = [*played.faults, *outages_of(legs, tuple(deployment.index_of), ended_ms)]
@@ -49,7 +53,7 @@ def export(scenario: Scenario, deployed: Folder, emulator: Path, run: Path) -> S
         "unwired_ms": unwired_ms(legs, gateways, ended_ms),
     }
     (run / "run.json").write_text(json.dumps(facts))
-    _write_memory(legs, run)
+    _write_memory(legs, deployment.registry.nodes, run)
     settings = replace(
         deployment.settings,
         warmup_ms=made.settings.warmup_ms,
@@ -63,6 +67,25 @@ def export(scenario: Scenario, deployed: Folder, emulator: Path, run: Path) -> S
         queries=(),
         faults=tuple(fault for fault in faults if fault.start_ms <= ended_ms),
         readings=_write_long_records(played, emulator / RECORDS_NAME, run, ended_ms),
+    )
+
+
+def _with_the_unbuilt(scenario: Scenario, known: Deployment) -> Scenario:
+    """A node that was added, and that the scenario lacks, is one that has never had power."""
+    own = scenario.deployment
+    tables = {**own.settings.tables, **known.settings.tables}
+    unbuilt = [replace(each, is_absent=False) for each in known.stations if each.node not in own.index_of]
+    stations = tuple(sorted([*own.stations, *unbuilt], key=lambda each: each.node))
+    silence = {
+        each.node: Trace(np.zeros(0, np.int64), np.zeros((0, len(tables[each.kind].columns)), np.int16))
+        for each in unbuilt
+        if each.kind in tables
+    }
+    return replace(
+        scenario,
+        deployment=replace(own, stations=stations, settings=replace(own.settings, tables=tables)),
+        readings={**scenario.readings, **silence},
+        faults=(*scenario.faults, *(Fault(0, None, "crash", (each.node,)) for each in unbuilt)),
     )
 
 
@@ -86,8 +109,11 @@ def _write_long_records(scenario: Scenario, path: Path, run: Path, ended_ms: int
     return traces
 
 
-def _write_memory(legs: list[Leg], run: Path) -> None:
+def _write_memory(legs: list[Leg], nodes: list[int], run: Path) -> None:
     lives = [leg.state["usage"] for leg in legs if "usage" in leg.state]
-    peaks = {node: reduce(Usage.followed_by, (Usage(*each[node]) for each in lives)) for node in lives[0]}
+    peaks = {
+        node: reduce(Usage.followed_by, (Usage(*each.get(node, ())) for each in lives), Usage())
+        for node in nodes
+    }
     rows = [{"node": node, **used._asdict()} for node, used in peaks.items()]
     pyarrow.csv.write_csv(pa.Table.from_pylist(rows), run / "memory.csv")
