@@ -18,7 +18,7 @@ from fastapi import HTTPException
 from meshjoin.base.catalog.queries import first_start_ms
 from meshjoin.base.desk import Planning, Prices, Unfinished, Unpriced
 from meshjoin.base.program import Base
-from meshjoin.base.results.archive import PAGE_REPORTS, Archive
+from meshjoin.base.results.archive import Archive
 from meshjoin.query.sql.statement import read_windows
 from meshjoin.query.statements import version_of
 from meshjoin.query.windowing import Windowing
@@ -155,12 +155,11 @@ class Backend:
         return self.archive.read(lambda db: db.execute(sql, [CATALOG_VERSION]).fetchall())
 
     def reports(self, after: int, query: str, limit: int) -> list[Report]:
-        """From memory, for a client that is keeping up."""
+        """From memory, for a client that is keeping up with all of them."""
         self.tally.catch_up()
-        last, held = self.tally.last_report, self.tally.following(after, PAGE_REPORTS)
-        if (held[-1].report if held else after) != last:
-            return self.archive.reports(after, query or None, limit)
-        return [report for report in held if query.lower() in ("", report.query.lower())][:limit]
+        last, held = self.tally.last_report, self.tally.following(after, limit)
+        is_held = len(held) == limit or (held[-1].report if held else after) == last
+        return held if is_held and not query else self.archive.reports(after, query or None, limit)
 
     def note_reader(self, query: str, after: int, reader: Reader) -> None:
         """A client has asked for the reports that follow, and so has said that it is past the rest."""

@@ -12,7 +12,7 @@ from typing import Any
 
 from meshjoin.alarms import records
 from meshjoin.alarms.model import RANKS
-from meshjoin.alarms.receivers import Receivers, StoredReceiver
+from meshjoin.alarms.receivers import RECEIVERS, Receivers, StoredReceiver
 from meshjoin.serve.alarms import Event, Message
 from meshjoin.serve.board import Board
 from meshjoin.serve.callouts.senders import SENDERS, send_alerts, why_not
@@ -20,6 +20,7 @@ from meshjoin.serve.callouts.wording import RAISING, is_for_people
 from meshjoin.serve.host import Host
 from meshjoin.serve.logs import log
 from meshjoin.store.errors import StoreError
+from meshjoin.store.tables import state_of
 
 POLL_S = 0.5
 LONGEST_RETRY_S = 30
@@ -30,6 +31,9 @@ EVENTS_IN_A_DIGEST = 20_000
 
 def dispatch(host: Host, board: Board, stop: threading.Event) -> None:
     """Until `stop` is set. Raises if a courier has failed."""
+    while not any(board.read(lambda db: [state_of(db, RECEIVERS)])):
+        if stop.wait(POLL_S):
+            return
     receivers = host.call(lambda base, _: base.alarms.receivers)
     couriers: dict[str, Courier] = {}
     while not stop.wait(POLL_S):

@@ -34,8 +34,7 @@ from meshjoin.serve.host import THREAD_SWITCH_S, NoEmulator
 from meshjoin.serve.parts import in_a_thread
 from meshjoin.serve.service import serve
 from meshjoin.store.entries import position_of, put_position
-from meshjoin.store.file import connect, keep_checksum, with_checksum
-from meshjoin.store.paths import log_of, remove
+from meshjoin.store.file import connect, connect_to_read, keep_checksum, with_checksum
 from meshjoin.store.tables import Report, unpack_readings
 
 T = TypeVar("T")
@@ -56,8 +55,11 @@ def measure(scenario: Scenario, run: Path) -> Timings:
     days = settings.season_days if len(deployment.stations) >= FULL_SIZE else 1
     period_ms = settings.duration_ms - settings.warmup_ms
     repeats = int(days * DAY_MS // period_ms)
+    (path := run.with_name("season") / path.name).parent.mkdir()
+    with closing(connect_to_read(simulation.store_path)) as db:
+        db.execute("VACUUM INTO ?", [str(path)])
     repeat(path, deployment.width, period_ms, repeats)
-    archive.recover(key_of(run))
+    Archive(path, deployment).recover(key_of(run))  # which makes its commit log
     now_ms, wanted = settings.finish_ms + repeats * period_ms, largest.report + repeats * last
     starts_s, turns_s = list[float](), list[float]()
     for _ in range(STARTS):
@@ -71,7 +73,7 @@ def measure(scenario: Scenario, run: Path) -> Timings:
 
 
 def repeat(path: Path, width: int, period_ms: int, times: int) -> None:
-    """It removes the commit log, which is then to be made anew. Only the last day's chunks can be read."""
+    """Only the last day's chunks can be read."""
     with closing(connect(path, isolation_level=None)) as db:
         db.executescript("PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; PRAGMA cache_size = -200000")
         keep_checksum(db)
@@ -93,7 +95,6 @@ def repeat(path: Path, width: int, period_ms: int, times: int) -> None:
         put_position(db, position)
         db.execute("COMMIT")
         db.execute("PRAGMA journal_mode = WAL")
-    remove(log_of(path))
 
 
 def _add_reports(
