@@ -9,3 +9,4 @@
 | [2027-01-08-store](2027-01-08-store.md) | The two copies held through 789 kills and 4,296 flipped bits, but for one. A log on a second disk could be lost or passed over in three ways, and a backup could fail or lack a certificate | A change to a run waits for the emulator's log again. |
 | [2027-01-08-promises](2027-01-08-promises.md) | Records of clients under faults, up to 900 nodes and on a deployment, broke promises only where both copies of the store were lost. A deployment then started empty, and a base could crash as it started | Such a deployment needs a backup, or `--start-empty`. |
 | [2027-01-08-newcomer](2027-01-08-newcomer.md) | A first result in 2 min 24 s, and eight places where the manual or the output left a newcomer guessing | None. |
+| [2027-01-08-together](2027-01-08-together.md) | The standby, gateways, the fleet, retention and alarms, tried together. A superseded base still called out, and a long alarm lost its history | None to speak of. |
