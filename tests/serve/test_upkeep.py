@@ -5,13 +5,14 @@ from datetime import UTC, datetime, timedelta
 
 import pytest
 
+from meshjoin.base.retention import Keeping
 from meshjoin.serve import upkeep
 from meshjoin.serve.errors import Gone
 from meshjoin.serve.logs import AUDIT_NAME, Audit
 from meshjoin.service.config import KEEP_DAYS, Config
 from tests.support.commands import meshjoin
 from tests.support.deployments import showers
-from tests.support.served import eventually, flood, scrape
+from tests.support.served import WARMUP_S, eventually, flood, scrape
 
 
 def test_a_request_below_the_floor_gets_410_and_no_other_notices(flooded, client, monkeypatch):
@@ -38,6 +39,25 @@ def test_a_request_below_the_floor_gets_410_and_no_other_notices(flooded, client
         assert flooded.http("GET", f"/api/v1/stream?query=brief&after={brief.report}&follow=false").is_success
         assert client.status().windows == len(reports) and scrape(flooded)
         flooded.strike_base("crash", 1)
+
+
+def test_an_alarms_history_stays_whole_until_its_end_is_old(mesh, client):
+    def remove_what_is_old():
+        while mesh.call(lambda base, now_ms: base.retention.step(now_ms, Keeping(600_000))):
+            pass
+
+    client.set_alarm("flood", place=["gauge"])
+    mesh.rain(WARMUP_S + 1_500)
+    mesh.advance(WARMUP_S + 1_700)
+    number = client.ended_alarms()[-1].alarm
+    raised, *_ = history = client.alarm_history(number)
+    remove_what_is_old()
+    assert client.alarm_history(number) == history
+    assert f",{raised.id}," in mesh.http("GET", "/api/v1/cap").text, "the all-clear must say what it clears"
+    mesh.advance(1_800)
+    remove_what_is_old()
+    assert mesh.http("GET", f"/api/v1/alarms/{number}/history").status_code == 404
+    assert mesh.http("GET", f"/api/v1/alarm-events?after={number}").status_code == 410
 
 
 def test_the_audit_log_is_kept_for_as_long(tmp_path):

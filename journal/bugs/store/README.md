@@ -54,3 +54,4 @@
 | [wiped-base-never-reports-owed-windows](wiped-base-never-reports-owed-windows.md) | The windows from a wipe of the base until two minutes after it reached nobody | The skipped windows are fetched from the logs, which takes air. |
 | [write-over-is-not-synced](write-over-is-not-synced.md) | After a failed sync, a power cut brought back a refused change, or spoilt the store | One more sync after such an error. |
 | [second-loss-after-a-rebuild](second-loss-after-a-rebuild.md) | A second loss just after a rebuild showed a reader no reports, or killed the base | One more `stat` for each connection. |
+| [long-alarm-loses-its-history](long-alarm-loses-its-history.md) | An alarm that had outlasted `keep_days` lost its raising as it ended, so its CAP all-clear referred to nothing | Its events stay until its end is old. |

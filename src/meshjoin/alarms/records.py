@@ -7,14 +7,14 @@ which gives it a checksum of its own. The events are both the history and the ou
 import sqlite3
 import zlib
 from contextlib import closing
-from itertools import takewhile
+from itertools import islice, takewhile
 
 from meshjoin.alarms.findings import Finding
 from meshjoin.alarms.model import Alarm, Event, Rule
 from meshjoin.store.file import require_whole
 from meshjoin.store.tables import ALARM_RULES, state_of
 
-PAGE_EVENTS = 1_000
+PAGE_EVENTS, REMOVED_AT_ONCE = 1_000, 100
 
 
 def rules(db: sqlite3.Connection) -> list[tuple[str, Rule, int]]:
@@ -53,11 +53,13 @@ def numbers_after(db: sqlite3.Connection, after: int, limit: int) -> list[int]:
 
 
 def past_events(db: sqlite3.Connection, before_ms: int, last: int) -> list[int]:
-    """The numbers of the oldest few, up to that one, whose alarms have ended. Never that of the newest."""
-    is_past = "event <= ? AND event < ? AND alarm NOT IN (SELECT alarm FROM alarms)"
-    require_whole(db, "alarms")
-    oldest = _events(db, f"{is_past} ORDER BY event LIMIT ?", last, last_event(db), PAGE_EVENTS // 10)
-    return [event.event for event in takewhile(lambda event: event.at_ms < before_ms, oldest)]
+    """The numbers of a few, of alarms that had ended before then, and by that event. Never the newest."""
+    is_past = "is_end AND event <= ? AND event < ?"
+    ends = _events(db, f"{is_past} ORDER BY event LIMIT ?", last, last_event(db), REMOVED_AT_ONCE)
+    alarms = (end.alarm.alarm for end in takewhile(lambda end: end.at_ms < before_ms, ends))
+    sql = "SELECT event FROM alarm_events WHERE alarm = ? ORDER BY event LIMIT ?"
+    numbers = (n for alarm in alarms for (n,) in db.execute(sql, [alarm, REMOVED_AT_ONCE]).fetchall())
+    return [*islice(numbers, REMOVED_AT_ONCE)]
 
 
 def history(db: sqlite3.Connection, alarm: int) -> list[Event]:
