@@ -51,3 +51,4 @@
 | [watch-hung-up-on-its-reports](watch-hung-up-on-its-reports.md) | A lagging watcher missed a run's last reports | A watcher has two connections for up to a second, and holds the cursor back for that much longer. |
 | [watch-spoke-for-every-query](watch-spoke-for-every-query.md) | `query watch NAME` set a cursor for every query | None. |
 | [submit-becomes-discard](submit-becomes-discard.md) | The first keystroke turned the editor's Replace button into Discard | None. |
+| [superseded-base-calls-out](superseded-base-calls-out.md) | A base that thawed could make an alert that had ended fire for a day | One read of etcd for each message. |

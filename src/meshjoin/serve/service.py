@@ -93,7 +93,10 @@ def serve(
             backend.follow,
             partial(_keep_records, backend, cursors),
         ]
-        active: list[Callable[[threading.Event], None]] = [partial(dispatch, host, Board(backend.results))]
+        call_out = partial(
+            dispatch, host, Board(backend.results), shared.is_active if shared else lambda: True
+        )
+        active: list[Callable[[threading.Event], None]] = [call_out]
         if publisher:
             active.append(publisher.run)
         if keep_ms:

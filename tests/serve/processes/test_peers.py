@@ -6,6 +6,7 @@ import socket
 import sqlite3
 import ssl
 import threading
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from dataclasses import replace
@@ -18,12 +19,14 @@ from meshjoin.lab.served import ServedSimulation
 from meshjoin.serve.access import LOOPBACK, Role, reserve_port, take_port
 from meshjoin.serve.bases import BROKER_CURSOR
 from meshjoin.serve.broker import Broker
+from meshjoin.serve.callouts import dispatcher
 from meshjoin.serve.client import Client
 from meshjoin.serve.errors import ApiError, Unreachable
 from meshjoin.serve.users import USERS_NAME, AccessWithUsers
 from meshjoin.store.errors import NotActive
 from tests.serve.test_mqtt import Consumer, Mosquitto
 from tests.support.browser import browsing, tile
+from tests.support.receivers import Webhook
 from tests.support.served import WARMUP_S, Served, eventually, flood
 
 _seats = {}
@@ -175,6 +178,31 @@ def test_the_base_that_takes_over_goes_on_from_the_brokers_cursor(flooded, clien
         numbers = [report.report for report in client.reports()]
         eventually(lambda: len(consumer.reports()) == len(numbers))
         assert [json.loads(each.payload)["report"] for each in consumer.messages] == numbers
+
+
+def test_a_base_that_was_superseded_unawares_calls_nobody(flooded, client, monkeypatch):
+    """Its store is old, so it would make an alert that has ended fire for another day."""
+    monkeypatch.setattr(dispatcher, "POLL_S", 0.01)
+    monkeypatch.setattr(dispatcher, "LONGEST_RETRY_S", 0)
+    monkeypatch.setattr(dispatcher, "REPEAT_ALERTS_S", 0)
+    turns, step = Counter(), dispatcher.Courier._step
+    monkeypatch.setattr(
+        dispatcher.Courier, "_step", lambda *both: turns.update([both[0].name]) or step(*both)
+    )
+
+    def tries_after_some_turns():
+        turns.clear()
+        eventually(lambda: min(turns["pager"], turns["hook"]) > 2)
+        return len(manager.tries), len(hook.tries)
+
+    with ExitStack() as stack, closing(Webhook()) as manager, closing(Webhook()) as hook:
+        pair, hook.status = Pair(flooded, stack), 503
+        client.set_alarm("flood", place=["gauge"])
+        client.set_receiver("pager", "alertmanager", manager.url)
+        client.set_receiver("hook", "webhook", hook.url)
+        eventually(lambda: manager.tries[2:] and hook.tries[2:])
+        pair.active = ""
+        assert tries_after_some_turns() == tries_after_some_turns()
 
 
 def test_the_console_carries_on_at_the_other_base(mesh):

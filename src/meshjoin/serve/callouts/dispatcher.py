@@ -1,13 +1,15 @@
 """Takes each receiver through the alarms' events, in order and at least once, on a thread of its own.
 
 The outbox is the events themselves, so a receiver that is slow or down holds up nothing but itself. No new
-message leaves before its span has been committed, which only the active base can do.
+message leaves before its span has been committed, which only the active base can do. What is sent again
+needs no commit, so a base that may have been superseded asks first.
 """
 
 import logging
 import math
 import threading
 import time
+from collections.abc import Callable
 from typing import Any
 
 from meshjoin.alarms import records
@@ -28,7 +30,7 @@ EVENTS_AT_ONCE = 500  # under half a megabyte, which proxies let through
 EVENTS_IN_A_DIGEST = 20_000
 
 
-def dispatch(host: Host, board: Board, stop: threading.Event) -> None:
+def dispatch(host: Host, board: Board, is_active: Callable[[], bool], stop: threading.Event) -> None:
     """Until `stop` is set. Raises if a courier has failed."""
     receivers = host.call(lambda base, _: base.alarms.receivers)
     couriers: dict[str, Courier] = {}
@@ -38,15 +40,24 @@ def dispatch(host: Host, board: Board, stop: threading.Event) -> None:
                 raise courier.error
         couriers = {name: each for name, each in couriers.items() if each.is_alive() or each.error}
         for name in receivers.current.keys() - couriers.keys():
-            couriers[name] = Courier(name, host, board, receivers, stop)
+            couriers[name] = Courier(name, host, board, receivers, is_active, stop)
             couriers[name].start()
 
 
 class Courier(threading.Thread):
-    def __init__(self, name: str, host: Host, board: Board, receivers: Receivers, stop: threading.Event):
+    def __init__(
+        self,
+        name: str,
+        host: Host,
+        board: Board,
+        receivers: Receivers,
+        is_active: Callable[[], bool],
+        stop: threading.Event,
+    ):
         super().__init__(name=name, daemon=True)
         self.error: Exception | None = None
         self._host, self._board, self._receivers, self._stopping = host, board, receivers, stop
+        self._is_active = is_active
         self._taken = ""  # the id of the last message, which the store may have had no room to note
         self._sent_s = self._repeated_s = -math.inf
         self._sent_rank = -1  # of the worst alarm that the last message raised
@@ -103,6 +114,8 @@ class Courier(threading.Thread):
         id_ = f"{self._board.run_id}-{receiver.name}-{last}"
         if events and id_ != self._taken:
             message = Message(id=id_, mesh=self._host.deployment.settings.name, events=events)
+            if not self._is_active():
+                return False
             try:
                 SENDERS[receiver.kind](self._receivers.url_of(receiver), message)
             except Exception as error:
@@ -118,6 +131,8 @@ class Courier(threading.Thread):
     def _repeat_alerts(self, receiver: StoredReceiver) -> bool:
         if receiver.kind == "alertmanager" and time.monotonic() - self._repeated_s >= REPEAT_ALERTS_S:
             alarms = [alarm for alarm in self._board.open_alarms() if receiver.wants(alarm)]
+            if not self._is_active():
+                return False
             try:
                 send_alerts(self._receivers.url_of(receiver), alarms)
             except Exception as error:
