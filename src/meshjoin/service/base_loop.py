@@ -21,6 +21,7 @@ from meshjoin.gateway.interface import Connect, Gateway
 from meshjoin.gateway.remote import RemoteGateway
 from meshjoin.gateway.several import Gateways
 from meshjoin.service.clock import Clock
+from meshjoin.store.errors import UncertainCommit
 from meshjoin.wire.frame import CLOCK_SKEW_MS
 
 T = TypeVar("T")
@@ -30,8 +31,11 @@ LONGEST_WAIT_S = 0.5  # after which the machine's clock is read again, as it may
 log = logging.getLogger(__name__)
 
 
-class Stopping(Exception):
-    """The base takes no more calls."""
+class Stopping(UncertainCommit):
+    """It takes no more calls. An earlier one for the same request may have been committed."""
+
+    def __str__(self) -> str:
+        return "this base is stopping"
 
 
 class _Call(NamedTuple):

@@ -17,12 +17,14 @@ from playwright.sync_api import expect
 
 from meshjoin.lab.served import ServedSimulation
 from meshjoin.serve.access import LOOPBACK, Role, reserve_port, take_port
+from meshjoin.serve.backend import Backend
 from meshjoin.serve.bases import BROKER_CURSOR
 from meshjoin.serve.broker import Broker
 from meshjoin.serve.callouts import dispatcher
 from meshjoin.serve.client import Client
 from meshjoin.serve.errors import ApiError, Unreachable
 from meshjoin.serve.users import USERS_NAME, AccessWithUsers
+from meshjoin.service.base_loop import Stopping
 from meshjoin.store.errors import NotActive
 from tests.serve.test_mqtt import Consumer, Mosquitto
 from tests.support.browser import browsing, tile
@@ -203,6 +205,15 @@ def test_a_base_that_was_superseded_unawares_calls_nobody(flooded, client, monke
         eventually(lambda: manager.tries[2:] and hook.tries[2:])
         pair.active = ""
         assert tries_after_some_turns() == tries_after_some_turns()
+
+
+def test_a_change_that_finds_its_base_closing_gets_503(mesh, monkeypatch):
+    def closing_base(*_):
+        raise Stopping
+
+    monkeypatch.setattr(Backend, "change", closing_base)
+    answer = mesh.http("DELETE", "/api/v1/queries/flood")
+    assert answer.status_code == 503 and "retry-after" not in answer.headers
 
 
 def test_the_console_carries_on_at_the_other_base(mesh):
