@@ -4,11 +4,14 @@
 
 Each archive holds a `scenario`; a run of it that was `killed`, with its store, log and flash; a copy which
 the same commit then resumed until it had `finished`; and in `served.json`, what the API gave before the kill.
+From 8add9a9 on, it also holds a killed deployment, `site`; a backup of that, `site.zip`; and in `site.json`,
+what its API gave before the backup.
 Add one for each release. Never make one again: only what a release really wrote is worth testing.
 """
 
 import json
 import os
+import re
 import shutil
 import socket
 import subprocess
@@ -24,6 +27,8 @@ from tempfile import TemporaryDirectory
 import httpx
 import pyarrow as pa
 import pyarrow.parquet as pq
+
+from tests.support.deployments import free_ports
 
 FIXTURES = Path(__file__).parents[1] / "upgrade" / "fixtures"
 KILLED_MS, DURATION_S = 1_500_000, 1_800  # by the kill, each node's log has wrapped
@@ -46,9 +51,9 @@ columns = {{ wet = "DECIMAL(5,1)" }}
 """
 NODES = """node,kind,x,y,catchment,slope
 0,base,0,0,0,
-1,rain,150,0,1,0.12345
+1,rain,150,0,1,0.123
 2,soil,300,0,1,1.1
-3,rain,150,150,2,1.10
+3,rain,150,150,2,1.2
 4,soil,300,150,2,7
 """
 QUERIES = """
@@ -62,8 +67,14 @@ CREATE QUERY nonsense AS SELECT snow FROM rain WINDOW TUMBLING (SIZE 60 SECONDS)
 """
 INSIDE = """CREATE QUERY inside AS SELECT node, ts, name FROM rain JOIN districts ON ST_Within(pos, geometry)
     WHERE mm > 8 WINDOW TUMBLING (SIZE 60 SECONDS)"""
-RING = [[-500, -50], [500, -50], [500, 50], [-500, 50], [-500, -50]]
+RING = [[-3.11, 54.5995], [-3.09, 54.5995], [-3.09, 54.6005], [-3.11, 54.6005], [-3.11, 54.5995]]
 DISTRICT = {"id": 7, "properties": {"name": "town"}, "geometry": {"type": "Polygon", "coordinates": [RING]}}
+
+
+def start(folder, *words, env=None):
+    with (folder / "output.txt").open("a") as output:
+        command = [sys.executable, "-P", "-m", "meshjoin.cli.main", *words]
+        return subprocess.Popen(command, cwd=folder, env=env, stdout=output, stderr=output)
 
 
 class Served:
@@ -72,19 +83,7 @@ class Served:
     def __init__(self, folder, name, *options, env=None):
         self.out = folder / name
         self._port = options[options.index("--port") + 1] if "--port" in options else None
-        command = [
-            sys.executable,
-            "-P",
-            "-m",
-            "meshjoin.cli.main",
-            "run",
-            "scenario",
-            "--out",
-            name,
-            *options,
-        ]
-        with (folder / "output.txt").open("w") as output:
-            self.process = subprocess.Popen(command, cwd=folder, env=env, stdout=output, stderr=output)
+        self.process = start(folder, "run", "scenario", "--out", name, *options, env=env)
 
     def __enter__(self):
         return self
@@ -126,6 +125,24 @@ class Served:
         return served | {"rows": {path: self.get(path)["rows"] for path in paths}}
 
 
+class Deployed(Served):
+    """`meshjoin serve NAME` on new ports, and the nodes whose flash is in `site`."""
+
+    def __init__(self, folder, name, speed, env=None):
+        self.out, ports = folder / name, free_ports(2)
+        self._port, config = ports[-1], self.out / "service.toml"
+        config.write_text(re.sub(r"(?m)^port = \d+", lambda _: f"port = {ports.pop()}", config.read_text()))
+        self.process = start(folder, "serve", name, env=env)
+        self.until(lambda: json.loads((self.out / "api.json").read_text())["port"] == self._port)
+        options = "--base", name, "--out", "site/emulator", "--speed", str(speed)
+        self.mesh = start(folder, "emulate", "scenario", *options, env=env)
+
+    def __exit__(self, *_):
+        self.mesh.kill()
+        self.mesh.wait()
+        super().__exit__()
+
+
 def unused_port():
     with socket.create_server(("127.0.0.1", 0)) as taken:
         return str(taken.getsockname()[1])
@@ -141,7 +158,7 @@ def write_scenario(folder):
     for part in ("readings", "tables"):
         (folder / part).mkdir(parents=True)
     texts = {"scenario.toml": MANIFEST, "nodes.csv": NODES, "queries.sql": QUERIES}
-    texts["tables/limits.csv"] = "catchment,most\n1,8.0004\n2,9\n"
+    texts["tables/limits.csv"] = "catchment,most\n1,8.004\n2,9\n"
     texts["tables/districts.geojson"] = json.dumps({"features": [DISTRICT]})
     texts["faults.csv"] = "start_s,end_s,kind,nodes\n500,700,partition,3\n1390,1600,partition,4\n"
     for name, text in texts.items():
@@ -155,33 +172,49 @@ def write_scenario(folder):
         pq.write_table(pa.table(columns, schema=schema), folder / "readings" / f"{table}.parquet")
 
 
+def operate(run):
+    run.wait(300_000)
+    run.call("POST", "/queries", sql=INSIDE)
+    run.wait(750_000)
+    run.call("PUT", "/tables/limits", text="catchment,most\n1,10.5\n2,7\n")
+    run.call(
+        "POST",
+        "/questions",
+        sql="SELECT node, max(wet) AS top FROM soil GROUP BY node",
+        from_ms=0,
+        to_ms=600_000,
+    )
+    run.wait(1_200_000)
+    run.call("POST", "/queries/inside/pause")
+    run.wait(KILLED_MS)
+
+
+def deploy(folder, env):
+    assert not start(folder, "init", "site", "--scenario", "scenario", "--clock", "emulated", env=env).wait()
+    (folder / "site" / "meshjoin.service").unlink()  # it names places on this machine
+    with Deployed(folder, "site", 10, env) as site:
+        site.wait(0)
+        ada = site.call("POST", "/users", name="ada", role="viewer")["token"]
+        operate(site)
+        (folder / "site.json").write_text(json.dumps(site.everything() | {"ada": ada}))
+        assert not start(folder, "backup", "site", "site.zip", env=env).wait()
+
+
 def make(commit, folder):
     source = subprocess.run(["git", "archive", commit, "src"], capture_output=True, check=True).stdout
     subprocess.run(["tar", "-x", "-C", folder], input=source, check=True)
     env = os.environ | {"PYTHONPATH": str(folder / "src")}
     write_scenario(folder / "scenario")
     with Served(folder, "killed", "--speed", "30", env=env) as run:
-        run.wait(300_000)
-        run.call("POST", "/queries", sql=INSIDE)
-        run.wait(750_000)
-        run.call("PUT", "/tables/limits", text="catchment,most\n1,10.5\n2,7\n")
-        run.call(
-            "POST",
-            "/questions",
-            sql="SELECT node, max(wet) AS top FROM soil GROUP BY node",
-            from_ms=0,
-            to_ms=600_000,
-        )
-        run.wait(1_200_000)
-        run.call("POST", "/queries/inside/pause")
-        run.wait(KILLED_MS)
+        operate(run)
         (folder / "served.json").write_text(json.dumps(run.everything()))
-    time.sleep(5)  # for its nodes to notice
+    deploy(folder, env)
+    time.sleep(5)  # for their nodes to notice
     shutil.copytree(folder / "killed", folder / "finished")
     with Served(folder, "finished", "--resume", env=env) as run:
         assert run.process.wait() == 0
     with tarfile.open(FIXTURES / f"{commit}.tar.xz", "x:xz") as archive:
-        for name in ("scenario", "killed", "finished", "served.json"):
+        for name in ("scenario", "killed", "finished", "served.json", "site", "site.zip", "site.json"):
             archive.add(folder / name, name, filter=without_owner)
 
 

@@ -7,7 +7,7 @@ from contextlib import closing
 from pathlib import Path
 
 from meshjoin.emulator.flash_migrations import upgrade_flash
-from meshjoin.emulator.migrations import upgrade_folder
+from meshjoin.emulator.migrations import FOLDER_VERSION, upgrade_folder, version_of
 from meshjoin.emulator.processes.run_log import noted_fingerprint
 from meshjoin.emulator.run_folder import NODES_NAME, facts_of, is_a_run
 from meshjoin.folder_lock import FolderLock
@@ -15,11 +15,19 @@ from meshjoin.scenario.fingerprint import require_scenario
 from meshjoin.scenario.kept import read_as_kept
 from meshjoin.scenario.model import Scenario
 
+FINGERPRINTED_AS_NOW = 3  # a folder's version. For an earlier one, its migration checks the scenario
+
 
 def scenario_of(run: Path, folder: Path) -> Scenario:
     """As the run read it. Raises OSError if the run has noted another."""
     if is_a_run(facts := facts_of(run)):
+        if version_of(facts) in range(FINGERPRINTED_AS_NOW, FOLDER_VERSION):
+            _checked(run, folder)
         upgrade_folder(run, facts, folder)
+    return _checked(run, folder)
+
+
+def _checked(run: Path, folder: Path) -> Scenario:
     scenario = read_as_kept(folder, run)
     if noted := noted_fingerprint(run) or facts_of(run).get("fingerprint"):
         require_scenario(run, noted, scenario)

@@ -1,0 +1,38 @@
+"""A deployment that an earlier release really ran goes on, and so does its backup."""
+
+import json
+
+import duckdb
+import pytest
+
+from tests.support.commands import meshjoin
+from tests.support.releases import DURATION_S, KILLED_MS, Deployed, unpack
+from tests.upgrade.test_releases import has_all_of
+
+PAIRS = """SELECT r.node, s.node, r.ts, r.mm::DOUBLE, s.wet::DOUBLE
+FROM read_parquet($folder || '/rain.parquet') r JOIN read_parquet($folder || '/soil.parquet') s
+ON s.node = r.node + 1 WHERE r.mm > 8 AND s.wet > 8 AND r.ts // 60000 = $minute AND s.ts // 60000 = $minute"""
+
+
+@pytest.mark.parametrize("name", ["site", "restored"])
+def test_it_has_all_that_it_had_served_and_completes_its_open_windows_from_the_old_flash(tmp_path, name):
+    unpack("8add9a9", tmp_path)
+    then = json.loads((tmp_path / "site.json").read_text())
+    if name == "restored":
+        assert meshjoin("restore", tmp_path / "site.zip", tmp_path / name).returncode == 0
+    with Deployed(tmp_path, name, speed=20) as site:
+        site.wait(1000 * (DURATION_S + 60))
+        now = site.everything()
+        assert name == "restored" or site.call("GET", "/identity", then["ada"])["role"] == "viewer"
+    assert len(then["reports"]) > 50 and has_all_of(now["reports"][: len(then["reports"])], then["reports"])
+    assert {path: now["rows"][path] for path in then["rows"]} == then["rows"]
+    assert has_all_of(now["tables"], then["tables"]) and has_all_of(now["questions"], then["questions"])
+    texts = [[(q["query_id"], q["sql"], q["state"]) for q in each["queries"]] for each in (then, now)]
+    assert texts[0] == texts[1]
+    for end_ms, was_open in (KILLED_MS - 60_000, True), (1000 * DURATION_S, False):
+        reports = [r for r in now["reports"] if (r["query"], r["window_end_ms"]) == ("pairs", end_ms)]
+        assert reports[-1]["status"] == "complete" and reports[-1]["report"] > then["reports"][-1]["report"]
+        assert (reports[0]["report"] <= then["reports"][-1]["report"]) == was_open
+        rows = [tuple(row[:5]) for row in now["rows"][f"/reports/{reports[-1]['report']}/rows"]]
+        asked = {"folder": str(tmp_path / "scenario" / "readings"), "minute": end_ms // 60_000 - 1}
+        assert sorted(rows) == sorted(duckdb.execute(PAIRS, asked).fetchall()) != []
