@@ -1,48 +1,63 @@
-# Changing the fleet: a first build, which is not merged
-
-Commit `72b91dfd` and its parent add and retire nodes while a deployment runs: `meshjoin node add|retire`, and `POST` and `DELETE /nodes`.
-Its answers were right in every test. It is kept out because **on a large mesh one change costs as much as three whole runs, and breaks "on time".**
+# Changing the fleet
 
 ## The problem
 
 Readings and evidence are stored by a node's index, and a listing's rows are made again on demand. Two short cuts give wrong answers. To append a node, and say that it had no readings before,
 changes the published rows of any listing that joins `nodes`. To retire a node by vouching for its silence is false while it still runs, as the mesh goes on merging its readings into totals.
 
-## What was built
+So a change is a version, in the same sequence as lookup tables, and each text is bound to one. To a text, the other stations are *absent*.
+The first build (`72b91dfd`) did that, and was right. But the directory is the plan's first record, so each change rewrote the plan: 42,839 broadcasts over 159 s on `front`. It was not merged.
 
-- A change is a version in the same sequence as lookup tables, under the name `nodes`, so the store needs no migration. The fleet is every station that there has ever been. To a text that is bound
-  to one version, the others are *absent*: they are in no table, not in `nodes`, and not in the directory.
-- The base commits the change, answers, and starts again in the same process, since its arrays are sized at the start. The gateway keeps the mesh going. At every start it renews
-  each text that is bound to an earlier fleet, as for a new table. So a kill between the two steps does no harm.
-- The mesh runs only texts of the present fleet. An earlier one finishes its windows by requests.
+## From when a change applies
 
-`tests/service/test_fleet.py` there adds two nodes and retires one, alive or dead, under six queries, of which two join `nodes`. It checks every window's rows against DuckDB over the fleet that was in force.
-Another test does it with real processes. Three saved trials have the same frames.
+| option | |
+|---|---|
+| by each reading's time | what a user might expect. But a node that moves would need two indices and two numbers in the directory, and `nodes` has no time |
+| windows that *start* after it | needs no old evidence. But a dead node spoils a day's windows for another day, and a crew's twenty changes leave twenty fleets running in the mesh |
+| **windows that *end* two minutes after it** | as for a lookup table. Old and new overlap for two minutes |
 
-The trap that was met: the completeness check took each block's join from the planner's cache, which is of the present fleet. The test fails without that fix.
-It still passes if old texts are left in the mesh's plan. That exclusion rests on argument alone (flags would include a new node's matches), and needs a test of its own.
+Only the last was built.
+
+## How the mesh hands over
+
+To change the directory in place is smallest on the air. But a flag or a partial sum does not say which sources it came of, so each batch near the handover would be good for one text and in doubt for the other.
+Instead both texts run side by side, as they do for a table, and no rule of proof changes. An *amendment* is only a compression: "those fragments again, with these cells and these sources changed".
+The compiler still looks each fragment up by its contents, so a poor amendment costs bytes and nothing else.
+
+A new name shifts the codes of all later texts. Codes with gaps would avoid that, but change every plan. A patch says "add 2 from here on" instead.
+Copies pile up, so at 2,048 fragments the plan is written afresh: about every 40 changes under 40 queries, for as much as the first build paid each time.
+
+A long window that is under way has its earlier rounds on record under the old text. `evidence/heirs.py` hands on what is a source's own word, if that source runs the same code on the same values.
+
+The base builds all its parts again, and keeps the store and the gateways' sessions. To grow the arrays in place would have touched twenty classes.
 
 ## What it costs
 
-One gauge is retired, with the base away for 5 s. Virtual time, one seed, and the ten minutes that follow:
+`front`, 900 nodes and 40 queries, at 1,910 s, in its storm. Radio energy of the ten minutes that follow, in virtual time, for two seeds where there are two figures:
 
-| | radio J: a restart alone | with the change | windows incomplete at first | latest report |
+| | J | plan, bytes | incomplete at first, of 702 | latest report, s |
 |---|---|---|---|---|
-| `creek`, 60 nodes | 3.0 | 6.9 | 0 of 90 | 9.2 s |
-| `front`, 900 nodes, at 1,010 s | 52 | 597 | 14 of 702 | 59.4 s |
-| `front`, at 1,910 s, in its storm | 51 | 627 | 105 of 702 | 59.4 s |
+| nothing | 39, 39 | 0 | 0, 0 | 13, 11 |
+| a new query | 57, 55 | 38, 38 | 0, 0 | 13, 12 |
+| a new battery: the rebuild and its roll call alone | 53 | 0 | 0 | 11 |
+| **a node is retired** | **81, 79** | 47, 48 | 0, 0 | 19, 16 |
+| **a node is added** | **93** | 70 | 1 | 18 |
+| a node is retired, by the first build | 627 | 5,694 | 105 | 59 |
 
-All were complete in the end. But no node was cut off, so those first reports named nodes that they should not have.
+So a change costs 2.4 to 3 times what a new query does, which misses the aim of one. A third of it is the roll call. The rest is two editions of the plan, one to start the new fragments and one to stop the old.
+The verifier found every promise kept after the first seed's retiring and adding. The one incomplete window lacked the new node's past, which now counts as no loss.
 
-The first guess was that the requests for old texts were the cost. They are the smaller part. At 1,010 s there were 42,839 chunks of the plan, each a broadcast, over 159 s, against 5,743 dispatches and 6,584 replies.
-The directory is the plan's first record, so any change to it rewrites the whole plan. The incomplete windows ended 40 and 70 s after the change. They were of old texts, whose batches
-were still arriving under the old plan, and which the new base no longer recognised.
+Five changes at random were then verified in each of `creek`, `creek-chaos`, `creek-gaps`, `hydrology` and `valley`.
 
-## What is left
+## Wrong guesses
 
-1. **Let the directory grow by appending:** a record that adds sources at the end, and one that retires some, with their cells of each column. That changes the radio format, and belongs with zones.
-   A new text in a static column shifts the codes of `query/statics.py`, and so rewrites that column and its predicates. Give new texts codes that leave the others alone.
-2. **Go on reading the old edition** for old texts: `Controller._recognise`, with a `Workload` of their fleet. Hand over only when the new plan has had time to spread.
-3. A renewal is not judged by admission, and a text that can no longer be planned would stop the base from starting. The answer to a change should state its first windows, as a table's does.
-4. A retired node is hidden from `status`, but health still watches it, and routes may use it. A question about the past sees only the present fleet, so it lacks a retired node's readings.
-5. Not begun: to move or replace a node (a new row for the same index), a new sensor table, a new battery (a date for each station), and the verifier's view of all this.
+- That a rebuild is as good as a restart. A restart is excused its deadlines, so on `creek-chaos` seven reports came up to 20 s late. The deadlines are now carried over.
+- That an old text is planned alike whatever is added later. Derived columns and the dictionary of texts covered every station, so its evidence would have changed its key. They now end at the text's own fleet.
+- That a node which has moved should lose all its links. One whose place was mistyped was then cut off. It keeps those that it hears, near its new place if there are any.
+- That the rebuild must plan again. That held the loop for 3.2 s. The texts are now planned beside it, and the old ones kept: 0.08 s, though each is then made ready at its first window.
+
+## Not done
+
+- To carry the beliefs about health over a rebuild, as a standby does, would save the roll call. Fragments that end by themselves would save the second edition.
+- A change is not judged for energy or memory, though for two minutes every fragment runs twice, or more often after several changes.
+- A retired node that is dead stays suspected for good. A question about the past cannot span a change with both fleets.

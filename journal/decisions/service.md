@@ -60,23 +60,23 @@ Base and emulator were then both started again on the same folder. Over two minu
 The latest of 140 windows came after 9.4 s, so none was delayed. But those requests took 1.2 s at the median and 1.7 s at p99, against a goal of 0.1 s.
 The clients shared one Python process, so some of that is theirs.
 
-## What is left, and how
+## `run` by the same code
 
-In the order in which it is best done.
+`run` had its own host for the base, with the radio inside it. Every feature of the loop had to be written twice, and to kill the base also killed the tree's root.
 
-**1. Changes to the fleet.** Only the seam is merged, `registry.py`, and a base refuses edited files. The engine no longer needs ids in order, though the verifier does.
-[fleet.md](fleet.md) has a first build that adds and retires nodes, what it costs, and what it lacks.
+| option | |
+|---|---|
+| start `serve` and `emulate` as they are, joined by TLS | the truest. But `run` promises that its log is written before the base hears of anything, that the store is at rest when it is copied for a rollback, and that a loaded machine makes nothing late. Each needs the medium to know that the base has finished an event, and a session would time out in real seconds |
+| **the same loop and gateways, with their bytes carried on the medium's line to the base** | all three hold as before. TLS and the epoch are tested only through `serve` |
 
-**2. `run` by the same code.** `run` still has its own base process, with the radio inside it. Start `Service` on an emulated clock from `BaseHost`, and give `World` a `GatewayDevice` for node 0.
-The scenario's orders, `restore`, `prolong` and the number clock then need a channel: keep the present datagram line for those and for `EmulatorHandle`, and have a thread put them into `Loop.inbox`.
-A fault of node 0 must strike both, and the verifier must know `backhaul`. `Emulation` and `LiveRun` then merge, and `emulate` gains the records that `verify` needs, and `meshjoin fault`.
-The work is in the restore tests, which subclass the base and count on the medium waiting for each of its events.
+Only the second was built. The 141 tests of resuming, restoring and full disks passed at the first try, with their stand-ins for the base moved from `on_timer` to `step`.
+`simulate` keeps node 0's radio inside the base, since a wire would change the frames of every saved trial.
 
-**3. The API in its own processes.** Reports, rows, downloads, streams and MQTT read only the store. Run those in worker processes on a shared port, and have them pass every other path to the base's process, over a Unix socket.
-Cursors and the audit log need one writer, so move them into the store, where a standby needs them too. Admission goes to a process as `explain` does, with a check on the loop that the catalog has not changed meanwhile.
+A kill of the base alone is still a `crash` of node 0 in `outages.csv`, and `run.json` says that it spared the gateway. A new kind of fault would have broken readers of that file.
 
-**4. Retention.** Delete below a floor, which is the oldest of the period kept, every window that may still be revised, and every reader's cursor. A listing's rows are made from chunks, so reports go before their chunks.
-`Archive._require_chain` and the checksums must know the floor. A request below it gets 410. Then time the start of a store of 180 days, which has not been done.
+## Faults and verdicts on a deployment
 
-**Smaller things.** A restart still calls the roll ([gateway.md](gateway.md)). The wires' thread answers for a base whose loop has hung, so the unit should have a `WatchdogSec`, fed by the loop.
-`init --stations` lacks the importer's options, such as `--encoding`, though some of its messages name them. The systemd unit passes `systemd-analyze verify`, but has never been run. Notices count in seconds from `start`, and not in dates.
+Faults reach the emulator by a socket in the folder. Over the gateway's session they would have put the emulator into the real protocol, and a fault of the gateway could not have been healed.
+
+The emulator appends what it knows to one log, and `verify` makes a run folder of that and of a snapshot of the store. So it works while both run, and after a kill of either.
+It cannot tell a base that is down from a wire that is cut, and allows for both. A base that was late while its gateway was down would go unnoticed.

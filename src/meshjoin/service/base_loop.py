@@ -106,6 +106,7 @@ class BaseLoop:
         self.deployment = with_changes(before, self._base.store.table_versions())
         is_same = before.present_gateways == self.deployment.present_gateways
         self._base.rebuild(self.now_ms, None if is_same else self._connect)
+        self._base.step_at_ms = self._clock.now_ms()  # or it would take itself for frozen, and relax
 
     def _take_all(self) -> None:
         for _ in range(self.inbox.qsize()):
