@@ -21,6 +21,7 @@ from meshjoin.gateway.interface import Connect, Gateway
 from meshjoin.gateway.remote import RemoteGateway
 from meshjoin.gateway.several import Gateways
 from meshjoin.service.clock import Clock
+from meshjoin.store.errors import UncertainCommit
 from meshjoin.wire.frame import CLOCK_SKEW_MS
 
 T = TypeVar("T")
@@ -30,8 +31,11 @@ LONGEST_WAIT_S = 0.5  # after which the machine's clock is read again, as it may
 log = logging.getLogger(__name__)
 
 
-class Stopping(Exception):
-    """The base takes no more calls."""
+class Stopping(UncertainCommit):
+    """It takes no more calls. An earlier one for the same request may have been committed."""
+
+    def __str__(self) -> str:
+        return "this base is stopping"
 
 
 class _Call(NamedTuple):
@@ -106,6 +110,7 @@ class BaseLoop:
         self.deployment = with_changes(before, self._base.store.table_versions())
         is_same = before.present_gateways == self.deployment.present_gateways
         self._base.rebuild(self.now_ms, None if is_same else self._connect)
+        self._base.step_at_ms = self._clock.now_ms()  # or it would take itself for frozen, and relax
 
     def _take_all(self) -> None:
         for _ in range(self.inbox.qsize()):
