@@ -10,7 +10,7 @@ from meshjoin.alarms.records import open_alarms
 from meshjoin.base.catalog.fleet import FLEET, with_changes
 from meshjoin.base.evidence.heirs import Heirs
 from meshjoin.base.evidence.rounds import Coverage
-from meshjoin.base.fleet_change import carry_out
+from meshjoin.base.fleet_change import carry_out, propose
 from meshjoin.base.past.questions import Asked
 from meshjoin.base.results.archive import Archive
 from meshjoin.deployment import Column, Table
@@ -156,6 +156,8 @@ def test_an_id_is_never_used_again_and_a_column_keeps_its_type():
     ):
         with pytest.raises(ScenarioError):
             fleet.add(node, kind, (0, 0), cells)
+    with pytest.raises(ScenarioError, match="from any other"):
+        fleet.move(4, (0, 90_000))
     fleet.add(6, "soil", (1, 2), {"height": "7"})
     changed = with_changes(deployment, [(1, FLEET, 9, fleet.lookup)])
     assert changed.stations[5:] == tuple(fleet.stations.values()) and changed.stations[6].static == {
@@ -268,3 +270,27 @@ def test_only_a_sources_own_word_under_the_same_predicate_is_inherited():
 
     assert inherited(Mode.FILTER, 0) == [(3, 5, 7)], "4 has another threshold, and 6 had no cause to speak"
     assert not inherited(Mode.MATCHES, 30_000)
+
+
+def test_a_change_that_a_running_query_could_not_survive_is_refused():
+    mesh = Mesh(
+        replace(FIRST, stations=tuple(replace(each, static={"code": "07"}) for each in FIRST.stations))
+    )
+    mesh.running(summary("coded", "WITH level AS (FROM rain) SELECT node, code::INT AS n FROM level"))
+
+    def objection(code):
+        (fleet := Edits(mesh.deployment, 0)).add(9, "rain", (0, 9), {"code": code})
+        fleet.add_table(Table("level", 10_000, 1, (Column("n", 5, 1),)))
+        return propose(mesh.base, mesh.simulation.now_ms, fleet.lookup).objection()
+
+    assert objection("12") is None and "coded could not run" in objection("twelve")
+
+
+def test_no_change_puts_off_the_deadline_of_a_window_that_is_waiting():
+    mesh = Mesh(WHOLE).with_software(replace(MESHJOIN, base=f"{__name__}:Growing")).running(FLAGS)
+    mesh.measure(**STORM)
+    mesh.run_to(385).fault("sleep", 3)
+    for at_s in range(395, 460, 5):
+        change(mesh.run_to(at_s), lambda fleet: fleet.fit_battery(1))
+    first = mesh.run_to(540).reports(360)[0]
+    assert first.missing and first.reported_at <= 450_000

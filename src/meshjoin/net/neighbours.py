@@ -20,9 +20,11 @@ UNTRIED_ETX = 6.0  # of a neighbour that has been heard, but may not hear this n
 PROVEN_ETX, WORST_ETX = 8.0, 24.0
 ECHOING_ETX = 4.5  # over a poorer link, a copy of a flood is not missed
 ENOUGH_ECHOES = 4
-SPELL_TRIES = 7
+SPELL_TRIES, AWAY_FAILURES = 7, 3
 ETX_MEMORY = 12  # frames
 SHUNNED_MS, STALLED_MS = 50_000, 10_000
+DEAD_END_MS = 12_000  # for which a detour's cost is believed. Nothing tells of a way that has opened again
+IGNORED_MS, ALERTED_MS = 1_800_000, 15_000
 SPARE_ETX = 1.0  # that a way may cost above the best, and still share its load
 STALE_ETX = 2.0  # that such a neighbour costs above the best one, at least
 
@@ -37,6 +39,7 @@ class Neighbour:
     raised_until_ms: int = 0
     failed_until_ms: int = 0
     stalled_until_ms: int = 0  # it has been silent for a few tries, which is no verdict
+    ignored_until_ms: int = 0  # it is taken to stand on a mast
     alerted_until_ms: int = 0  # an alert about it has been passed on
     alerts_wanted: int = 0  # copies of that alert yet to be heard, for this node to keep quiet
     failures: int = 0  # since it last acknowledged anything
@@ -78,7 +81,11 @@ class Neighbours:
 
     def is_spell(self, node: int, failures: int) -> bool:
         """Whether so many tries in a row would hardly have failed by chance, on a link like this one."""
-        return failures >= SPELL_TRIES * max(self.etx(node) / GOOD_ETX, 1) ** 2
+        return failures >= SPELL_TRIES * max(self.etx(node) / GOOD_ETX, 1) ** 2 and not self.was_away(node)
+
+    def was_away(self, node: int) -> bool:
+        """It has been given up again and again, so the end of its silence is a return, and ends no spell."""
+        return node in self.table and self.table[node].failures >= AWAY_FAILURES
 
     def on_heard(self, now_ms: int, node: int) -> int | None:
         """If it had been given up: how long ago."""
@@ -92,11 +99,21 @@ class Neighbours:
     def on_delivered(self, node: int, tries: int) -> None:
         known = self.entry(node)
         known.etx = min(self.etx(node) + (tries - self.etx(node)) / ETX_MEMORY, PROVEN_ETX)
-        known.failed_until_ms = known.failures = 0
+        known.failed_until_ms = known.failures = known.ignored_until_ms = 0
 
     def on_failure(self, now_ms: int, node: int) -> None:
         known = self.entry(node)
         known.failures, known.failed_until_ms = min(known.failures + 1, 8), now_ms + SHUNNED_MS
+
+    def on_jam(self, now_ms: int, node: int) -> None:
+        """A frame to it has waited for seconds. If it has never been shown to hear this node, it most likely
+        stands on a mast, and hundreds that it cannot hear are answering it."""
+        if (known := self.table.get(node)) and known.etx == UNTRIED_ETX:
+            known.ignored_until_ms = now_ms + IGNORED_MS
+
+    def is_ignored(self, now_ms: int, node: int) -> bool:
+        """Its broadcasts are, until it speaks to this very node."""
+        return node in self.table and now_ms < self.table[node].ignored_until_ms
 
     def stall(self, now_ms: int, node: int) -> bool:
         """Avoids the neighbour for a while, if another leads toward the base. Returns whether one does."""
@@ -122,10 +139,18 @@ class Neighbours:
 
     def on_detour(self, now_ms: int, node: int, cost: int) -> None:
         known = self.entry(node)
-        known.raised_cost, known.raised_until_ms = cost, now_ms + SHUNNED_MS
+        known.raised_cost, known.raised_until_ms = cost, now_ms + DEAD_END_MS
 
     def has_failed(self, now_ms: int, node: int) -> bool:
         return node in self.table and now_ms < self.table[node].failed_until_ms
+
+    def is_alerted(self, node: int | None, since_ms: int) -> bool:
+        """Its own parent has given it up since then, and has told the base."""
+        return (
+            node is not None
+            and node in self.table
+            and self.table[node].alerted_until_ms - ALERTED_MS >= since_ms
+        )
 
     def is_in_doubt(self, node: int) -> bool:
         """It has been given up, and has acknowledged nothing since."""

@@ -15,7 +15,7 @@ from meshjoin.net.timing import ANSWER_TRIES, LONGEST_SPELL_MS, PACKET_LIFE_MS
 from meshjoin.net.transport import Transport
 from meshjoin.node.waves import as_copies
 from meshjoin.wire.facts import held_bytes
-from meshjoin.wire.messages import COST_STEPS, NO_ROUTE, Fact, Packed, Solicit
+from meshjoin.wire.messages import COST_STEPS, NO_ROUTE, Evidence, Fact, Solicit
 
 PARKED_SHARE = 0.25  # of the queue, at most
 RETRY_MS, SPELL_FAILURES = 1_000, 5  # after so many in a row, each doubles the pause, up to 8 s
@@ -23,7 +23,7 @@ BRIEF_TRIES = 5
 
 
 class _Parked(NamedTuple):
-    batch: Packed
+    batch: Evidence
     behind: tuple[int, ...]  # the failed neighbours that it waits for, the likeliest first
 
 
@@ -38,7 +38,7 @@ class Parking:
 
     def park(self, now_ms: int, fact: Fact, behind: tuple[int, ...] = ()) -> None:
         """If there is no room for it, the base will ask."""
-        if not isinstance(fact, Packed) or self.useless_ms(fact) <= now_ms:
+        if not isinstance(fact, Evidence) or self.useless_ms(fact) <= now_ms:
             return
         held = held_bytes(fact) + sum(held_bytes(each.batch) for each in self._parked)
         fits = held <= PARKED_SHARE * self._pool.capacity_bytes
@@ -47,12 +47,22 @@ class Parking:
             self._parked.append(_Parked(fact, behind))
             self.wake_at_ms = min(self.wake_at_ms, now_ms + RETRY_MS)
 
-    def keep_copies(self, now_ms: int, facts: list[Fact], next_hop: int) -> bool:
+    def keep_copies(self, now_ms: int, facts: list[Fact], next_hop: int, has_turned_back: bool) -> bool:
         """If the next hop is farther from the base than this node was by way of a neighbour that has failed.
         A child is, whatever it last advertised: that may have been the cost of a detour. Returns whether any
-        is kept."""
-        table, before = self._transport.neighbours.table, len(self._parked)
-        next_cost = NO_ROUTE if next_hop in self.children else table[next_hop].cost
+        is kept.
+
+        Facts that have turned back may have left a copy already. They leave another only where no
+        flood has come for long, since somebody there must watch the ways out."""
+        neighbours, table, before = (
+            self._transport.neighbours,
+            self._transport.neighbours.table,
+            len(self._parked),
+        )
+        is_forgotten = now_ms - 1000 * neighbours.flood_s > LONGEST_SPELL_MS
+        if has_turned_back and (not is_forgotten or any(each.behind for each in self._parked)):
+            return False
+        next_cost = NO_ROUTE if next_hop in self.children else neighbours.cost_of(now_ms, next_hop)
         failed = sorted(
             (known.failures, known.cost, node)
             for node, known in table.items()
@@ -88,6 +98,9 @@ class Parking:
                         self._try(now_ms, each, now_ms + BRIEF_TRIES * transport.timing.try_ms)
             elif now_ms - tried_ms >= RETRY_MS << max(failures[node] - SPELL_FAILURES, 0):
                 self._try(now_ms, node, NEVER)
+        for node in self._awaited_ms:
+            if not transport.neighbours.table[node].failed_until_ms:  # it has been heard since
+                self._try(now_ms, node, NEVER)
         useless_ms = min((self.useless_ms(each.batch) for each in self._parked), default=NEVER)
         self.wake_at_ms = now_ms + RETRY_MS if copies else useless_ms
         return back
@@ -103,7 +116,7 @@ class Parking:
             self._pool.give_back(held_bytes(each.batch))
         return [each.batch for each in leaving]
 
-    def useless_ms(self, batch: Packed) -> int:
+    def useless_ms(self, batch: Evidence) -> int:
         """A moment before its deadline."""
         timing = self._transport.timing
         return batch.end_ms + 2 * timing.longest_round_ms - ANSWER_TRIES * timing.crowded_ms

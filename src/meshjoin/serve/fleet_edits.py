@@ -1,5 +1,6 @@
 """What an operator can do to the fleet, checked against it, and turned into the stations' new states."""
 
+import math
 from collections.abc import Mapping
 from dataclasses import replace
 
@@ -13,10 +14,13 @@ from meshjoin.deployment import (
     StaticValue,
     Station,
     Table,
+    beyond_limits,
     type_of,
 )
 from meshjoin.scenario.model import ScenarioError
 from meshjoin.scenario.static_columns import first_rounded, typed
+
+FARTHEST_RANGES = 20  # a mast may be heard from several. Beyond this, latitude and longitude were swapped
 
 
 class Edits:
@@ -31,6 +35,9 @@ class Edits:
 
     @property
     def lookup(self) -> Lookup:
+        has_grown = len(self._all) > len(self._deployment.stations)
+        if has_grown and (problem := beyond_limits(self._all.values())):
+            raise ScenarioError(problem)
         return as_lookup(list(self.stations.values()), list(self.tables.values()))
 
     def add(self, node: int, kind: str, place: tuple[int, int], cells: Mapping[str, str] = {}) -> None:
@@ -82,7 +89,13 @@ class Edits:
             raise ScenarioError(f"node {station.node} {how}. The highest id so far is {max(self._all)}")
 
     def _note(self, station: Station) -> None:
-        if self._all.get(station.node) != station:
+        known, range_m = self._all.get(station.node), self._deployment.settings.radio.range_m
+        if station.kind != GATEWAY and (not known or (known.x, known.y) != (station.x, station.y)):
+            away_m = min(math.hypot(each.x - station.x, each.y - station.y) for each in self._all.values())
+            if away_m > FARTHEST_RANGES * range_m:
+                problem = f"node {station.node} would be {away_m:,.0f} m from any other"
+                raise ScenarioError(f"{problem}, and radios reach {range_m:,.0f} m")
+        if known != station:
             self._all[station.node] = self.stations[station.node] = station
 
     def _known(self, node: int) -> Station:

@@ -1,7 +1,12 @@
 """What a call asks for, and of whom, in one or two frames.
 
-A crowd that is missing from a round *runs the round again*: each source makes its batch afresh from its log,
-and the batches are merged and joined on their way home, like a wave. Others are asked for their readings.
+Nothing paces the answers to a flood, so a call never asks for more than the air near the base can carry:
+
+    those named                                   are asked for     which come home
+    a crowd that is missing from a live round     its batches       merged and joined, like a wave
+    any others, if they are not too many          their readings    one by one
+    too many, and out of reach                    their presence    merged into one set
+    too many, and within reach                    nothing           they get source routes, which are paced
 
 Sources are named in runs. A gap between two runs can be bridged, which saves its bits, and makes the
 *bystanders* in it answer for nothing. If even that is not enough, some sources are left for the next call.
@@ -20,9 +25,7 @@ from meshjoin.base.health.detector import ALIVE
 from meshjoin.base.health.monitor import Monitor
 from meshjoin.base.repair.needs import CROWD, Needs
 from meshjoin.base.round import Round
-from meshjoin.deployment import BASE
 from meshjoin.net.link import longest_packet_bytes
-from meshjoin.net.timing import next_multiple
 from meshjoin.planner.workload import Workload
 from meshjoin.wire import band, codec
 from meshjoin.wire.messages import Flood, FloodedRequest
@@ -31,6 +34,8 @@ from meshjoin.wire.sets import members
 MOST_PAGES = 1 << codec.PAGE_BITS
 BRIDGED_GAPS = (0, 1, 2, 4, 8, 16, 64)
 LONGEST_SPAN_MS = 90_000
+MOST_READ = 4 * CROWD  # sources, whose readings take some five seconds of the air near the base
+SUSPECT_SHARE = 0.5  # that are expected to answer, at most
 FEW_BYSTANDERS = 16  # are always allowed. Beyond that, one for so many that are wanted:
 PER_BATCH_BYSTANDER, PER_READINGS_BYSTANDER = 3, 4
 
@@ -53,13 +58,53 @@ class Pages:
         self._frame_bytes = self.workload.deployment.settings.radio.payload_bytes
 
     def asking(
-        self, flood: Flood, hopeful: Needs, others: Needs, called_ms: np.ndarray
+        self, flood: Flood, crowd: Needs, few: Needs, others: Needs, earliest: Needs, called_ms: np.ndarray
     ) -> list[FloodedRequest]:
-        """The others are named too if that takes no page more. Those called longest ago come first."""
-        question = self._for_batches(flood, hopeful) or self._for_readings(flood, hopeful or others, others)
+        """A question that only a crowd is asked leaves a page for the readings of the few. The `others`,
+        which are most likely dead, are named only if that takes no page more."""
+        reachable, hopeful = self.monitor.reach.reachable, crowd | few
+        hidden = [station for station in hopeful if not reachable[station]]
+        if not hopeful:
+            return self._paged(self._for_presence(flood, list(others), False), {}, called_ms)[: bool(others)]
+        question = self._for_batches(flood, {s: earliest.get(s, need) for s, need in hopeful.items()})
+        if not question:
+            pages = self._reading(flood, hopeful, others, earliest, called_ms)
+            if pages and (len(pages) <= MOST_PAGES or len(hidden) <= CROWD):
+                return _numbered_pages(pages)
+            question = self._for_presence(flood, hidden, True) if hidden else None
+        pages = self._paged(question, others, called_ms) if question else []
+        wanted = question.wanted if question else 0
+        rest = {s: need for s, need in few.items() if not wanted & self._numbered([s])}
+        last = self._reading(flood, rest, {}, earliest, called_ms)[: MOST_PAGES - bool(pages)]
+        return _numbered_pages(pages[: MOST_PAGES - len(last)] + last)
+
+    def named_by(self, pages: list[FloodedRequest]) -> set[int]:
+        """Whose answers will help. The presence of one that is within reach does not."""
+        named = set[int]()
+        for page in pages:
+            stations = self.workload.station_of[members(page.sources)]
+            named.update(stations[~(self.monitor.reach.reachable[stations] & page.is_for_presence)].tolist())
+        return named
+
+    def _reading(
+        self, flood: Flood, needs: Needs, others: Needs, earliest: Needs, called_ms: np.ndarray
+    ) -> list[FloodedRequest]:
+        """If they are too many: those with the earliest deadline, or those of them that lack a live round."""
+        live_from_ms = 1000 * flood.stamp_s - self.workload.deployment.settings.deadline_ms
+        pressed = {s: need for s, need in needs.items() if s in earliest}
+        live = {s: need for s, need in pressed.items() if earliest[s].end_ms > live_from_ms}
+        weight = np.where(self.monitor.detector.state == ALIVE, 1, SUSPECT_SHARE)
+        fitting = (each for each in (needs, pressed, live) if weight[list(each)].sum() <= MOST_READ)
+        if not (needs := next(fitting, {})):
+            return []
+        others = others if len(needs) + len(others) <= MOST_READ else {}
+        return self._paged(self._for_readings(flood, needs, others), others, called_ms)
+
+    def _paged(self, question: _Question, others: Needs, called_ms: np.ndarray) -> list[FloodedRequest]:
+        """Those called longest ago come first."""
         blank, wanted, most = question
         bystanders = self._numbered(np.flatnonzero(self.monitor.reach.reachable).tolist())
-        options = (wanted | self._numbered(others), wanted)
+        options = dict.fromkeys((wanted | self._numbered(others), wanted))
         pages = min(
             (pages_for(blank, each, bystanders, most, self._frame_bytes) for each in options), key=len
         )
@@ -68,19 +113,16 @@ class Pages:
             stations = self.workload.station_of[members(page.sources & wanted)]
             return float(called_ms[stations].sum() / max(len(stations), 1))
 
-        pages = sorted(pages, key=mean_called_ms)[: MOST_PAGES if hopeful else 1]
-        return [page._replace(number=number) for number, page in enumerate(pages)]
-
-    def named_by(self, pages: list[FloodedRequest]) -> set[int]:
-        return set(self.workload.station_of[members(sum(page.sources for page in pages))].tolist())
+        return sorted(pages, key=mean_called_ms)
 
     def _for_batches(self, flood: Flood, needs: Needs) -> _Question | None:
-        """Of the earliest round from which a crowd is missing. Not if it has sums: a new batch might overlap
-        one that the base has or will get, and then only one of them could count."""
+        """Of the earliest live round from which a crowd is missing. Not if it has sums: a new batch might
+        overlap one that the base has or will get, and then only one of them could count."""
         round_ms, edition, missing = self.controller.round_ms, self.controller.edition, dict[int, list[int]]()
+        live_from_ms = 1000 * flood.stamp_s - self.workload.deployment.settings.deadline_ms
         for station in (station for station in needs if self.monitor.detector.state[station] == ALIVE):
-            end_ms = next_multiple(needs[station].end_ms - 1, round_ms)
-            if end_ms <= self.round.end_ms and station not in self.round.covered_in(end_ms):
+            end_ms = needs[station].round_end_ms(round_ms)
+            if live_from_ms < end_ms <= self.round.end_ms and station not in self.round.covered_in(end_ms):
                 missing.setdefault(end_ms, []).append(station)
         end_ms = min((ms for ms, stations in missing.items() if len(stations) > CROWD), default=0)
         if not (end_ms and edition) or edition.plan.has_sums(end_ms):
@@ -90,9 +132,17 @@ class Pages:
         most = max(FEW_BYSTANDERS, len(stations) // PER_BATCH_BYSTANDER)
         return _Question(blank, self._numbered(stations), most)
 
+    def _for_presence(self, flood: Flood, stations: list[int], is_pressing: bool) -> _Question:
+        """A bystander's answer is one bit in a set, so if it is pressing any number of them may answer."""
+        at_ms = 1000 * flood.stamp_s
+        blank = FloodedRequest(0, flood, 0, at_ms, at_ms, (), 0, self._farthest_etx(stations) * is_pressing)
+        return _Question(blank, self._numbered(stations), len(self._number_of) * is_pressing)
+
     def _for_readings(self, flood: Flood, needs: Needs, others: Needs) -> _Question:
         """Of a short span around the earliest window's end. Whoever answers can be asked for the rest."""
-        workload, first_end_ms = self.workload, min(need.end_ms for need in needs.values())
+        workload, ends_ms = self.workload, [need.end_ms for need in needs.values()]
+        live_from_ms = 1000 * flood.stamp_s - workload.deployment.settings.deadline_ms
+        first_end_ms = min([ms for ms in ends_ms if ms > live_from_ms] or ends_ms)
         span_ms = LONGEST_SPAN_MS * (4 if len(needs) <= CROWD else 1)
         start_ms = max(min(need.start_ms for need in needs.values()), first_end_ms - span_ms)
         end_ms = min(max(need.end_ms for need in needs.values()), first_end_ms + LONGEST_SPAN_MS)
@@ -110,11 +160,15 @@ class Pages:
 
     def _farthest_etx(self, stations: list[int]) -> int:
         mesh = self.monitor.reach.mesh
-        costs = mesh.tree(BASE, mesh.tries)[0][stations]
+        costs = mesh.forest(mesh.tries)[0][stations]
         return min(int(costs[np.isfinite(costs)].max(initial=0)), 2 * int(mesh.deepest)) + 1
 
     def _numbered(self, stations: Iterable[int]) -> int:
         return sum(1 << self._number_of[station] for station in stations if station in self._number_of)
+
+
+def _numbered_pages(pages: list[FloodedRequest]) -> list[FloodedRequest]:
+    return [page._replace(number=number) for number, page in enumerate(pages[:MOST_PAGES])]
 
 
 def pages_for(
