@@ -4,6 +4,7 @@ import socket
 import sqlite3
 import ssl
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
 from random import Random
 
@@ -15,7 +16,7 @@ from meshjoin.service.founding import found, on_one_machine
 from meshjoin.standby import log as keys
 from meshjoin.standby import term
 from meshjoin.standby.barrier import Barrier
-from meshjoin.standby.etcd import NoAnswer, get, put
+from meshjoin.standby.etcd import Etcd, NoAnswer, get, put
 from meshjoin.standby.follower import Follower
 from meshjoin.standby.member import Member
 from meshjoin.standby.term import Deposed
@@ -69,6 +70,7 @@ def bases(tmp_path, monkeypatch):
         "term.TRIM_EVERY_S": 0.2,
     }.items():
         monkeypatch.setattr(f"meshjoin.standby.{name}", value)
+    monkeypatch.setattr("meshjoin.standby.follower.Etcd", lambda roster: Etcd(roster, roster.machines[:1]))
     for name in "LEAST", "MOST":
         monkeypatch.setattr(f"meshjoin.standby.etcd.{name}_PATIENCE_S", 60)
     api, gateways, *ports = free_ports(15)
@@ -106,7 +108,7 @@ def test_a_deployment_keeps_what_it_had_and_only_the_active_base_commits(bases):
 
 def test_a_base_that_has_not_noticed_its_successor_can_commit_nothing(bases, monkeypatch):
     a, b, c = bases
-    monkeypatch.setattr(term, "HUNG_S", 0)  # so that no heartbeat tells it
+    monkeypatch.setattr(term, "BUSY_S", -1)  # so that no heartbeat tells it
     b.take_over()
     with pytest.raises(Deposed):
         a.say("too late")
@@ -128,6 +130,26 @@ def test_nor_give_an_order_once_its_lease_may_have_run_out(bases, monkeypatch):
     a.follower.term.give_up_s = term.uptime_s() + 0.3
     with pytest.raises(Deposed):
         a.follower.term.make_sure()
+
+
+def test_the_heartbeats_stop_while_the_loop_is_blocked(bases, monkeypatch):
+    a, *_ = bases
+    monkeypatch.setattr(term, "BLOCKED_S", 0.1)
+    disk_answers, beats = threading.Event(), []
+
+    def loop():
+        a.follower.term.watch_loop()
+        disk_answers.wait()
+        once(lambda: a.log.look().beat > beats[-1])
+        a.follower.term.abandon("it has been seen to beat again")
+
+    with ThreadPoolExecutor() as threads:
+        looping = threads.submit(loop)
+        try:
+            once(lambda: beats.append(a.log.look().beat) or beats.count(beats[-1]) > 30)
+        finally:
+            disk_answers.set()
+        looping.result()
 
 
 def test_a_standby_that_is_behind_cannot_take_over(bases):

@@ -129,6 +129,7 @@ class StandbyLoop(Loop):
         self._base.store.note_lost(
             f"base {term.name} took over at {time.strftime('%F %T UTC', time.gmtime())}"
         )
+        term.watch_loop()
         self._is_active = True
         log.info(
             "This base has taken over, %s, in %.1f s.",

@@ -29,7 +29,9 @@ LEASE_S = (
 )
 SURE_SHARE = 0.9  # of that, since two machines' clocks do not run quite alike
 BEAT_EVERY_S, RETRY_EVERY_S, TRIM_EVERY_S = 0.5, 0.05, 5.0
-HUNG_S = 30.0  # for which the loop may be busy, before the heartbeats stop. The longest round seen took 20
+# The heartbeats stop once the loop has used no CPU for the first, as on a disk that hangs, or has not come
+# round for the second. That is long, since a successor would have the same work to do.
+BLOCKED_S, BUSY_S = 5.0, 120.0
 
 
 class Deposed(UncertainCommit):
@@ -49,6 +51,8 @@ class Term:
         self._token = secrets.token_hex(8)
         self._active = packed(Active(roster.name, self._token))
         self._sure_until_s, self._alive_s, self._beliefs = 0.0, uptime_s(), 0
+        self._loop_clock: int | None = None
+        self._used = 0.0, 0.0  # the loop's CPU time, and when that was first seen
 
     def begin(self, sight: Sight) -> bool:
         """Unless anything has changed since that sight. The store must be at its head."""
@@ -84,6 +88,10 @@ class Term:
         self.abandon("this base is stopping")
         with suppress(NoAnswer):
             self._log.etcd.transact([holds(ACTIVE, self._active)], [put(ACTIVE, packed(Active("", "")))])
+
+    def watch_loop(self) -> None:
+        """On the loop, once it has started. From now on it must never wait for long."""
+        self._loop_clock = time.pthread_getcpuclockid(threading.get_ident())
 
     def make_sure(self) -> None:
         """On the loop. Returns once no other base can be active. Raises Deposed."""
@@ -136,13 +144,19 @@ class Term:
             self.abandon("one of its threads has failed")
 
     def _beat(self) -> None:
-        if (sent_s := uptime_s()) - self._alive_s < HUNG_S:
+        if not self._has_hung(sent_s := uptime_s()):
             if self._log.etcd.transact(
                 [holds(ACTIVE, self._active)], [put(ACTIVE, self._active)]
             ).has_succeeded:
                 self._sure_until_s = sent_s + SURE_SHARE * LEASE_S
             else:
                 self.abandon("another base has taken over")
+
+    def _has_hung(self, now_s: float) -> bool:
+        used_s = now_s if self._loop_clock is None else time.clock_gettime(self._loop_clock)
+        if used_s != self._used[0]:
+            self._used = used_s, now_s
+        return now_s - self._used[1] > BLOCKED_S or now_s - self._alive_s > BUSY_S
 
     def _trim(self) -> None:
         """Only what two bases hold on their disks, and none that is copying a store will need."""
