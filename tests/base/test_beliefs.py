@@ -3,6 +3,7 @@
 import pytest
 
 from meshjoin.base import beliefs
+from meshjoin.base.catalog import Catalog
 from meshjoin.wire import messages as m
 from tests.support.mesh import FLASH_FLOOD, STORM, TOTAL, WETTER, columns_of
 from tests.support.wired import WIRED
@@ -51,6 +52,16 @@ def test_a_repair_goes_on_from_where_it_was(at_s):
         assert mesh.run_to(tenth / 10).base.beliefs.dump(100 * tenth)
     assert fail_over(mesh, at_s)
     assert mesh.verdict().violations == ()
+
+
+def test_a_standbys_catalog_spares_planning_but_says_nothing_of_what_is_owed():
+    mesh = storm(FLASH_FLOOD)
+    kept = Catalog((base := mesh.base.base).deployment, base.store)
+    mesh.base.submit(400_000, TOTAL)
+    mesh.run_to(470)
+    first, _ = Catalog(base.deployment, base.store, kept).owing
+    assert first.query is kept.owing[0].query
+    assert first.next_start_ms == 450_000 > kept.owing[0].next_start_ms
 
 
 def test_a_plan_that_was_being_made_is_begun_again():

@@ -58,13 +58,16 @@ class Base:
         durable: bool = True,
         given_out: int = 0,
         leg: int = 0,
+        catalog: Catalog | None = None,
     ) -> None:
-        """One that is not `durable` runs in virtual time: it does all on its loop, and syncs no disk."""
+        """One that is not `durable` runs in virtual time: it does all on its loop, and syncs no disk.
+
+        A standby gives the `catalog` that it has kept, whose queries are planned already."""
         self.store = Store(store_path, durable, now_ms, key, given_out, leg, deployment.settings.time_of)
         self.deployment, self._strategy, self._durable = deployment, strategy, durable
         self._connect: Connect = connect
         self._key = key
-        self._build(now_ms)
+        self._build(now_ms, catalog)
 
     def rebuild(self, now_ms: int, connect: Connect | None = None) -> None:
         """For the fleet that the store now holds, since every part has arrays of its size. The store and the
@@ -77,13 +80,13 @@ class Base:
         self.alarms.gateways, self.alarms.receivers = gateways, receivers
         self.desk.host_warnings, self._checkpoint.frames_before = warnings, frames_before
 
-    def _build(self, now_ms: int) -> None:
+    def _build(self, now_ms: int, earlier: Catalog | None = None) -> None:
         store, strategy, durable = self.store, self._strategy, self._durable
         self.deployment = deployment = with_changes(self.deployment, store.table_versions())
         settings, size = deployment.settings, len(deployment.stations)
         timing = Timing.of(settings)
         self.workload = workload = Workload(deployment)
-        self.catalog = Catalog(deployment, store)
+        self.catalog = Catalog(deployment, store, earlier)
         self._workers: Workers = OnThreads() if durable else AtOnce()
         self.alarms = Alarms(deployment, store, self.catalog, self._key, now_ms)
         self._publisher = publisher = Publisher(store, self.catalog, self._workers, self.alarms)

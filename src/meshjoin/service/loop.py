@@ -5,6 +5,7 @@ from contextlib import closing, suppress
 from functools import partial
 from queue import Empty
 
+from meshjoin.base.catalog import Catalog
 from meshjoin.base.catalog.fleet import with_changes
 from meshjoin.base.program import Base
 from meshjoin.gateway import messages as g
@@ -26,6 +27,7 @@ class Loop(BaseLoop):
         self._folder, self._credentials = folder, folder.equip_gateways(folder.deployment)
         self._is_emulated = folder.config.clock == "emulated"
         self._told_ms = 0
+        self._catalog: Catalog | None = None  # that it has kept as a standby
         self._open()
 
     def _open(self) -> None:
@@ -83,7 +85,16 @@ class Loop(BaseLoop):
         # If the store is an old copy, and the doubted time is right, numbers until then have been given out.
         given_out = NUMBERS_PER_MS * self._clock.machine_ms() if isinstance(self._clock, WallClock) else 0
         self._begin(
-            partial(Base, self.deployment, folder.key, self.store_path, "auto", now_ms, given_out=given_out)
+            partial(
+                Base,
+                self.deployment,
+                folder.key,
+                self.store_path,
+                "auto",
+                now_ms,
+                given_out=given_out,
+                catalog=self._catalog,
+            )
         )
         base = self._base
         known = {record.name.lower() for record in base.store.queries()}

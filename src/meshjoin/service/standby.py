@@ -15,6 +15,7 @@ from cryptography import x509
 from cryptography.hazmat.primitives.serialization import Encoding
 
 from meshjoin.base.beliefs import Beliefs, program_mark
+from meshjoin.base.catalog import Catalog
 from meshjoin.base.catalog.fleet import with_changes
 from meshjoin.base.program import Base
 from meshjoin.gateway import messages as g
@@ -47,7 +48,7 @@ class StandbyLoop(Loop):
         self.follower = Follower(roster, folder.store_path, folder.key)
         https = folder.config.https
         self.bases = Barrier(roster, folder.store_path, folder.path / https.certificate if https else None)
-        self._noted: tuple[object, int] = None, 0  # the store's position, and its tables' version
+        self._noted: tuple[object, object] = None, None  # the store's position, and its catalog's version
         self._wall = WallClock(self.deployment.settings.start_unix_ms or 0)
         self._beliefs_due_s, self._plan = 0.0, object()
 
@@ -78,13 +79,13 @@ class StandbyLoop(Loop):
             if self.is_stopping:
                 return False
             self._rest()
-        self._note_fleet()
+        self._note_catalog()
         return True
 
     def run_until(self, is_done: Callable[[], bool]) -> None:
         while not (self._is_active or is_done()):
             if sight := self._follow():
-                self._note_fleet()
+                self._note_catalog()
             if sight and self.now_ms >= sight.head.at_ms and (term := self.follower.take_over(sight)):
                 self._take_over(term)
             else:
@@ -103,11 +104,13 @@ class StandbyLoop(Loop):
         self.now_ms = self._wall.machine_ms()
         return self.follower.catch_up()
 
-    def _note_fleet(self) -> None:
+    def _note_catalog(self) -> None:
+        """Planning the queries would be nine tenths of a takeover."""
         if (position := self.follower.position) != self._noted[0]:
             store = self._folder.open_store()  # which also checks that the folder is the deployment's
-            if (version := store.next_table_version) != self._noted[1]:
+            if (version := (store.catalog_version, store.next_table_version)) != self._noted[1]:
                 self.deployment = with_changes(self.deployment, store.table_versions())
+                self._catalog = Catalog(self.deployment, store, self._catalog)
             self._noted = position, version
 
     def _rest(self) -> None:

@@ -81,7 +81,7 @@ class Checker:
                 yield f"{query['name']} lacks a window, or has one out of turn"
 
     def _on_time(self):
-        for event in self._firsts:
+        for event in self._firsts + [e for e in self.events["watched"] if e["report"]["revision"] == 0]:
             if (delay_s := self._delay_s(event)) > DEADLINE_S:
                 yield f"report {event['report']['report']} came after {delay_s:.1f} s"
 
@@ -121,6 +121,9 @@ class Checker:
                     yield f"{change} had no quorum"
 
     def _kept(self):
+        owed = [report for report in self._reports if report["reported_at_ms"] < self._until_ms]
+        if [event["report"] for event in self.events["watched"]][: len(owed)] != owed:
+            yield "Client.watch has given other reports"
         for end in self.events["in the end"]:
             if end["reports"][: len(self._reports)] != self._reports or end["differing"]:
                 yield f"{end['url']} has other reports or rows than were published"

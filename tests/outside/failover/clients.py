@@ -9,6 +9,7 @@ from contextlib import suppress
 
 import httpx
 
+from meshjoin.serve.parts import in_a_thread
 from tests.support.deployments import once
 
 SILENCE_S, ANSWER_S = 3.0, 30.0
@@ -43,6 +44,17 @@ class Clients:
     def note(self, kind, **facts):
         with self._lock:
             print(json.dumps({"kind": kind, "at_s": time.time(), **facts}), file=self._file)
+
+    def follow_with(self, client):
+        """The project's own, which must find its way from base to base by itself."""
+
+        def watch():
+            for report in client.watch():
+                self.note("watched", report=report.model_dump(mode="json"))
+                if self._over.is_set():
+                    return
+
+        self._jobs.append(in_a_thread(watch))
 
     def wait_for_changes(self):
         since_s = time.time()

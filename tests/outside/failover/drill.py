@@ -8,6 +8,7 @@ from meshjoin.emulator.gateways.driver import NOTES_NAME
 from meshjoin.emulator.gateways.field import played_on
 from meshjoin.scenario.read import read_scenario
 from meshjoin.serve.access import Access
+from meshjoin.serve.client import Client
 from meshjoin.service.folder import Folder
 from meshjoin.standby.barrier import Barrier
 from tests.outside.failover.checker import Checker
@@ -55,6 +56,8 @@ def record(scenario, folder, out, meanwhile):
         )
         clients.wait((out / "mesh" / NOTES_NAME).exists)
         settings = as_played(scenario, folder, out).deployment.settings
+        token, certificates = Access.load(folder).viewer_token, bases.certificate.read_text()
+        clients.follow_with(Client(",".join(bases.urls), token, certificates=certificates))
         time.sleep(max((settings.start_unix_ms + settings.warmup_ms) / 1000 - time.time(), 0))
         clients.wait(lambda: clients.streamed)
         meanwhile(clients)

@@ -127,14 +127,17 @@ def _pairs_too_many(joins: Sequence[Join]) -> bool:
 
 
 class Catalog:
-    def __init__(self, deployment: Deployment, store: Store) -> None:
+    def __init__(self, deployment: Deployment, store: Store, earlier: "Catalog | None" = None) -> None:
+        """What an `earlier` catalog of the same store has planned is not planned again."""
         self._deployment = deployment
+        self._inherited = {entry.record.id: entry for entry in earlier.owing} if earlier else {}
         self._store = store
         self._deployments: dict[int, Deployment] = {}  # by the version of their tables
         self._entries = WeakValueDictionary[int, Entry]()
         self.planned: dict[str, Planned] = {}
         """By their texts. They were planned beside the loop, so that `candidate` need not hold it."""
         self._load()
+        self._inherited.clear()
 
     def _load(self) -> None:
         self._records = {record.id: record for record in self._store.queries()}
@@ -143,7 +146,9 @@ class Catalog:
         for query_id, entry in self._entries.items():
             entry.record = self._records[query_id]
         admitted = (record for record in self.records if record.admitted and not self._is_over(record))
-        self.owing = [entry for record in admitted if self._may_owe(entry := self.entry(record.id))]
+        self.owing: list[Entry] = [
+            entry for record in admitted if self._may_owe(entry := self.entry(record.id))
+        ]
         """The queries that have windows still to report, in the order of their admission."""
 
     @property
@@ -192,6 +197,9 @@ class Catalog:
     def draft(self, record: QueryRecord, end_ms: int = TS_LIMIT_MS) -> Entry:
         """An entry that the catalog does not hold, perhaps for a span of the past. Raises QueryError."""
         deployment = self._for_a_window(self._deployment_at(record.tables_version), end_ms)
+        earlier = self._inherited.pop(record.id, None)
+        if earlier and earlier.record == record and end_ms == TS_LIMIT_MS:
+            return self._entry_of(record, earlier.query, deployment)
         return self._entry_of(record, plan_query(record.sql, deployment, is_admitted=True), deployment)
 
     def candidate(

@@ -56,7 +56,11 @@ class Peers:
                 self._next = None
                 return await asyncio.to_thread(self._catch_up)
 
-        self._next = self._next or asyncio.create_task(in_its_turn())
+        if not self._next:
+            self._next = asyncio.create_task(in_its_turn())
+            self._next.add_done_callback(
+                lambda task: task.cancelled() or task.exception()
+            )  # all may have left
         return await asyncio.shield(self._next)
 
     async def ask_active(self, passed: Passed) -> Answer:
