@@ -5,6 +5,7 @@ import os
 import shutil
 import signal
 import threading
+import time
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -32,6 +33,7 @@ class Machines:
             make_folder(folder, self.roster, name, path)
         self.spare, self.roster = spare, Roster.of(spare)
         """A folder that no fault touches."""
+        self._looking, self._callers = asyncio.Lock(), (0, {})
         self._loop = asyncio.new_event_loop()
         for each in self.roster.machines:
             for port in each.etcd_port, each.peer_port, each.copy_port, each.gateway_port:
@@ -65,7 +67,11 @@ class Machines:
         return once(active)[0]
 
     async def _relay(self, target, port, reader, writer):
-        source = await asyncio.to_thread(self._machine_at, writer.get_extra_info("peername")[1], port)
+        came_s = time.monotonic()
+        async with self._looking:  # one look serves all who have waited for it
+            if self._callers[0] < came_s:
+                self._callers = time.monotonic(), await asyncio.to_thread(self._machines_by_ports)
+        source = self._callers[1].get((writer.get_extra_info("peername")[1], port))
 
         async def carry(reader, writer):
             """What is sent across a cut comes when that heals, as TCP would bring it."""
@@ -82,15 +88,16 @@ class Machines:
             await asyncio.gather(carry(reader, far_writer), carry(far_reader, writer))
         writer.close()
 
-    def _machine_at(self, from_port, to_port):
-        """None for the gateway, which thus still reaches a base that is cut off, as clients do."""
-        rows = (line.split() for line in Path("/proc/net/tcp").read_text().splitlines())
-        ports = f"{from_port:04X}", f"{to_port:04X}"
-        sockets = {f"socket:[{row[9]}]" for row in rows if (row[1][-4:], row[2][-4:]) == ports}
-        for name, processes in list(self._processes.items()):
-            if any(file in sockets for process in processes for file in _files_of(process.pid)):
-                return name
-        return None
+    def _machines_by_ports(self):
+        """Of each connection. The gateway is on none, so it still reaches a base that is cut off."""
+        rows = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:]]
+        owners = {
+            file: name
+            for name, processes in list(self._processes.items())
+            for process in processes
+            for file in _files_of(process.pid)
+        }
+        return {(int(r[1][-4:], 16), int(r[2][-4:], 16)): owners.get(f"socket:[{r[9]}]") for r in rows}
 
 
 def _files_of(pid):
