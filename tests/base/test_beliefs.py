@@ -59,7 +59,7 @@ def test_a_standbys_catalog_spares_planning_but_says_nothing_of_what_is_owed():
     kept = Catalog((base := mesh.base.base).deployment, base.store)
     mesh.base.submit(400_000, TOTAL)
     mesh.run_to(470)
-    first, _ = Catalog(base.deployment, base.store, kept).owing
+    first, _ = Catalog(base.deployment, base.store, kept.known).owing
     assert first.query is kept.owing[0].query
     assert first.next_start_ms == 450_000 > kept.owing[0].next_start_ms
 

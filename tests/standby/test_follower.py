@@ -10,9 +10,11 @@ from random import Random
 
 import pytest
 
+from meshjoin.service.clock import WallClock
 from meshjoin.service.config import Api, Config, Gateways
 from meshjoin.service.folder import Folder
 from meshjoin.service.founding import found, on_one_machine
+from meshjoin.service.standby import StandbyLoop
 from meshjoin.standby import log as keys
 from meshjoin.standby import term
 from meshjoin.standby.barrier import Barrier
@@ -26,7 +28,7 @@ from meshjoin.store.errors import NotActive, UncertainCommit, UnreadableStore
 from tests.support.deployments import free_ports, once, showers
 from tests.support.installed import program
 
-DAY = "2027-01-01T00:00:00Z"
+DAY = "2025-01-01T00:00:00Z"
 
 
 class OneBase:
@@ -150,6 +152,42 @@ def test_the_heartbeats_stop_while_the_loop_is_blocked(bases, monkeypatch):
         finally:
             disk_answers.set()
         looping.result()
+
+
+@pytest.fixture
+def successor(bases, monkeypatch):
+    """It takes over with no gateway, half a minute after the last commit that it saw."""
+    a, b, _ = bases
+    b.stop()
+    loop = StandbyLoop(b.folder, b.folder.roster)
+    with closing(loop.follower), closing(loop):
+        machine = WallClock(b.folder.deployment.settings.start_unix_ms)
+        with closing(a.folder.open_store()) as store, store.transaction(machine.machine_ms() - 30_000):
+            pass
+        with monkeypatch.context() as then:
+            then.setattr("meshjoin.standby.follower.uptime_s", lambda: term.uptime_s() - 30)
+            loop.start()
+        a.stop()
+        asked_ms = machine.machine_ms()
+        loop.run_until(lambda: loop._is_active)
+        yield loop, asked_ms
+
+
+def test_a_successors_clock_does_not_go_back_to_the_last_commit(successor):
+    loop, asked_ms = successor
+    assert loop.now_ms >= asked_ms
+
+
+def test_neither_a_slow_takeover_nor_a_wait_for_etcd_puts_a_deadline_off(successor):
+    back_ms = (base := successor[0]._base).windows.back_ms
+    base.step(base.step_at_ms + 8_000)
+    assert base.windows.back_ms == back_ms
+
+
+def test_a_call_to_a_base_that_is_leaving_may_be_repeated_elsewhere(successor):
+    successor[0].close()
+    with pytest.raises(NotActive):
+        successor[0].call(lambda *_: None)
 
 
 def test_a_standby_that_is_behind_cannot_take_over(bases):

@@ -3,6 +3,7 @@
 It builds the parts, and hands each event to the one that it concerns. `Cycle` has what happens in a round.
 """
 
+from collections.abc import Mapping
 from dataclasses import replace
 from pathlib import Path
 from typing import Any
@@ -39,6 +40,7 @@ from meshjoin.gateway.several import Gateways
 from meshjoin.net.timing import Timing, next_multiple
 from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.workload import Workload
+from meshjoin.query.logical import Query
 from meshjoin.store.store import CatalogCopy, Store
 from meshjoin.wire.messages import Broken
 
@@ -58,16 +60,14 @@ class Base:
         durable: bool = True,
         given_out: int = 0,
         leg: int = 0,
-        catalog: Catalog | None = None,
+        known: Mapping[tuple[str, int], Query] = {},
     ) -> None:
-        """One that is not `durable` runs in virtual time: it does all on its loop, and syncs no disk.
-
-        A standby gives the `catalog` that it has kept, whose queries are planned already."""
+        """One that is not `durable` runs in virtual time: it does all on its loop, and syncs no disk."""
         self.store = Store(store_path, durable, now_ms, key, given_out, leg, deployment.settings.time_of)
         self.deployment, self._strategy, self._durable = deployment, strategy, durable
         self._connect: Connect = connect
-        self._key = key
-        self._build(now_ms, catalog)
+        self._key, self.frozen_ms = key, FROZEN_MS
+        self._build(now_ms, known)
 
     def rebuild(self, now_ms: int, connect: Connect | None = None) -> None:
         """For the fleet that the store now holds, since every part has arrays of its size. The store and the
@@ -75,18 +75,21 @@ class Base:
         warnings, frames_before = self.desk.host_warnings, self._checkpoint.frames_before
         gateways, receivers = self.alarms.gateways, self.alarms.receivers  # which other threads hold
         self._connect = connect or self._connect
+        known = self.catalog.known
+        back_ms = self.windows.back_ms
         self._close_parts()
-        self._build(now_ms)
+        self._build(now_ms, known | self.renewed)
+        self.windows.back_ms = back_ms  # it has not been away, so every deadline stands
         self.alarms.gateways, self.alarms.receivers = gateways, receivers
         self.desk.host_warnings, self._checkpoint.frames_before = warnings, frames_before
 
-    def _build(self, now_ms: int, earlier: Catalog | None = None) -> None:
+    def _build(self, now_ms: int, known: Mapping[tuple[str, int], Query] = {}) -> None:
         store, strategy, durable = self.store, self._strategy, self._durable
         self.deployment = deployment = with_changes(self.deployment, store.table_versions())
         settings, size = deployment.settings, len(deployment.stations)
         timing = Timing.of(settings)
         self.workload = workload = Workload(deployment)
-        self.catalog = Catalog(deployment, store, earlier)
+        self.catalog = Catalog(deployment, store, known)
         self._workers: Workers = OnThreads() if durable else AtOnce()
         self.alarms = Alarms(deployment, store, self.catalog, self._key, now_ms)
         self._publisher = publisher = Publisher(store, self.catalog, self._workers, self.alarms)
@@ -137,6 +140,8 @@ class Base:
             self.windows, self.past, self.desk, self._checkpoint,
         )  # fmt: skip
         self.step_at_ms = now_ms
+        self.renewed: dict[tuple[str, int], Query] = {}
+        """Texts that have been planned for the next fleet, as `Catalog` takes them."""
         self.is_outgrown = False
         """By the fleet in its store. It must be rebuilt before it is given anything else."""
 
@@ -208,7 +213,7 @@ class Base:
     def step(self, now_ms: int) -> None:
         """Due at `step_at_ms`. An early call does nothing."""
         if self.step_at_ms <= now_ms:
-            if not (is_free := self.orders.retry(now_ms)) or now_ms - self.step_at_ms > FROZEN_MS:
+            if not (is_free := self.orders.retry(now_ms)) or now_ms - self.step_at_ms > self.frozen_ms:
                 self.windows.back_ms = now_ms
             self.roots.follow(now_ms)
             if is_free:

@@ -8,6 +8,7 @@ from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
 import httpx
+from starlette.responses import Response
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from meshjoin.serve.backend import Backend
@@ -120,6 +121,25 @@ class InStep:
         self._names = BASES_HEADER.encode(), ",".join(peers.bases.urls).encode()
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
+        """A base that is deposed cancels what it has in hand, to which the web server would answer 500."""
+        has_begun = False
+
+        async def noting(message: Message) -> None:
+            nonlocal has_begun
+            has_begun = True
+            await send(message)
+
+        try:
+            await self._answer(scope, receive, noting)
+        except asyncio.CancelledError:
+            if has_begun:
+                raise
+            is_read = scope["method"] == "GET"
+            await (not_active("this base is leaving") if is_read else Response(None, NO_ANSWER.status))(
+                scope, receive, send
+            )
+
+    async def _answer(self, scope: Scope, receive: Receive, send: Send) -> None:
         app = self._app
         try:
             await self._peers.catch_up()
