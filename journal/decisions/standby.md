@@ -1,1 +1,86 @@
-# A standby
+# A standby: the log in etcd, and a warm takeover
+
+**The problem.** The loss of the base's machine lost all since the last backup, and needed a person. A prototype had shown that a quick restart elsewhere is not enough:
+after a cold start, 3 of 20 trials had reports over 60 s old. [docs/standby.md](../../docs/standby.md) says what was built. All figures here are from one machine of 32 cores, at a load of 30 to 100, with etcd 3.4.23.
+
+## The log
+
+A commit goes to etcd, and then to [both local copies](commit-log.md), as before. To put etcd in the place of the local log would save a sync and half the disk, but a lost store would then always need another base, and all the mending would have had a second form.
+
+| trap | what is done |
+|---|---|
+| a lock does not fence | one transaction demands this term's token in `active`, and the entry's predecessor in `head`. "Entry *n* is absent" would be true again after a trim |
+| an unknown outcome | the same bytes are sent until etcd answers. The loop waits meanwhile, so a lost quorum that returns needs no takeover |
+| callers swallow `StoreError` | `Deposed` is raised again before any order leaves, and the process then executes itself anew |
+| large entries | parts of 256 KiB go first, under the entry's digest |
+| the quota | trim to what two bases have announced within about 10 s, less 2,000 commits. An old word may be of a disk that is gone |
+| flipped bits | a CRC on each value, and the chain of digests. Each entry also has the sum of the store's checksums, so a replay that comes out differently is found at once |
+| a member with an empty disk | it is removed, and comes back as a learner. Only `init` ever founds a cluster, so no loss of disks starts an empty log |
+| a member with an old disk | raft either brings it up to date, or panics with "tocommit is out of range". Both were seen. After the panic its data is set aside, once the other two have proved a quorum by a write |
+| stale reads after a pause (etcd's issue 20418, fixed only in 2026) | no commit rests on a read, and a base refuses to serve only after a look that has a write in it. The API's barrier is a plain read, so on an older etcd it could let one stale answer through. None was seen |
+
+etcd's page on its guarantees promises strict serializability only for keys, and says that a watch may be delayed without bound. So standbys poll, ten times a second.
+
+**No lease of etcd's.** The active base puts its key again twice a second, and a standby that has seen no new revision for 4 s swaps it. etcd renews every lease when it changes its own leader, so there the two waits add up:
+7 to 8 s in the prototype, with 5 s leases and stand-in bases. Here they overlap.
+
+**A whole store goes from base to base,** as a season's is larger than etcd's usual quota: 200 MB took 2.4 s on loopback, with its check and its new log.
+
+| ms, median / p99, of random bytes | alone | three members on one disk |
+|---|---|---|
+| 1 KB | 1.7 / 9 | 11 / 20 |
+| 10 KB, the usual | 1.9 / 18 | 13 / 31 |
+| 170 KB | 5.5 / 34 | 42 / 77 |
+| 3 MB | 102 / 177 | 521 / 580 |
+| the barrier before an answer | | 3.4 / 12 |
+
+## Warmth
+
+| way | |
+|---|---|
+| the standby runs a whole base on what the gateways hear, with its orders dropped | its requests are never answered, so it comes to suspect sound nodes, and it makes other plans. Not built |
+| it only listens | it never learns the verdicts that come of silence, nor what is in flight. Not built |
+| each part lists its own state | the cleanest, but every new field must be remembered, and a forgotten one fails silently. Not built |
+| **the active base pickles its beliefs** | every 3 s and with each new plan, beside the log. 31 KB and 8 ms for 200 nodes |
+
+A gateway already keeps what has not been committed, so **it need not send what it hears to every base,** as had been planned. That would triple its traffic. It only keeps an idle session with each standby.
+
+In virtual time, 200 nodes in a storm for 20 minutes, with the base away for 6 s, 11 times. One seed each:
+
+| | days | radio J | reports: p90 / latest, s |
+|---|---|---|---|
+| no faults of nodes: no failover | 559 | 8.6 | 5.4 / 7.0 |
+| cold | 332 | 33.9 | 6.9 / 10.2 |
+| warm | 573 | 8.5 | 5.8 / 10.8 |
+| 20 faults and a mass failure: no failover | 245 | 43.7 | 15 / 60 |
+| cold | 168 | 70.3 | 80 / 124 |
+| warm | 214 | 56.4 | 59 / 75 |
+
+WARMLATE
+
+The bands that sources hold are not handed on: one that was given after the last pickle would make a proof too narrow.
+
+## The drill
+
+A gap is the time between two confirmed changes, of which about three a second are tried.
+
+| | faults | windows | latest, s | gaps, s |
+|---|---|---|---|---|
+| 5 nodes, twice | 10 | 36 | 19.3 | 4.7 to 7.1 |
+| 900 node processes and 40 queries, before the fixes below | 20 | 819 | 27.7 | 8.5 to 33.2, with a median of 11.6 |
+
+In the large one all windows were complete at once, all 171,814 rows were right, and none of 7,873 reads was behind any of 1,288 changes. **It failed all the same,** on one 500 from a base that was being deposed.
+It ran at the lowest priority, and the load passed 100 in its two longest gaps. In the longest, handshakes through the drill's own proxy timed out for 20 s. Each had its caller looked up by itself, and they are now looked up together.
+A takeover itself took 2.2 to 6.8 s, and nine tenths of that was planning the queries, so a standby now keeps them planned. The large drill has not been repeated since. A stop by SIGTERM handed over in 0.9 s, on five nodes.
+
+## Wrong guesses
+
+- That the beliefs were plain data. A plan holds compiled code, and so does a need, but only while something is being repaired: the calm tests passed, and the drill found it. A pickle that fails now only makes the next start cold.
+- That to restore `back_ms` keeps the deadlines. The first step took the slow takeover for a freeze, and put them all off by 60 s, as did any wait for etcd's election. An independent check found it, with a sleeping source. The drill has no such source.
+- That a successor may set its clock as a base does at a start. With no gateway it went back to the last commit. The same check found that. It now counts on from the commits that it has seen.
+- That a standby's store stays open by itself. It was held weakly, so it was reopened ten times a second, and hardly ever announced.
+
+## Not tried
+
+A current etcd, since only 3.4 was to be had. Separate machines, and real power cuts. The systemd units. A disk that really hangs.
+By hand only: HTTPS between three addresses, and an upgrade of the store's version under changes, which lost none.
