@@ -11,6 +11,7 @@ import pytest
 from meshjoin.serve import logs
 from meshjoin.serve.cursors import REOPENING_MS, Cursors
 from meshjoin.serve.processes import supervisor
+from tests.support.copies import LOSSES, keep_a_copy
 from tests.support.served import WARMUP_S, VirtualMesh, eventually, flood
 from tests.support.sockets import connect, request
 
@@ -68,3 +69,12 @@ def test_the_log_that_they_share_is_rotated(mesh, monkeypatch):
         eventually(lambda: not (mesh.folder / logs.LOG_NAME).exists())
         assert path in (mesh.folder / f"{logs.LOG_NAME}.1").read_text()
     assert len(list(mesh.folder.glob(f"{logs.LOG_NAME}*"))) == logs.OLD_LOGS
+
+
+def test_no_process_answers_from_a_store_that_is_lost(flooded, client, tmp_path_factory):
+    keep_a_copy(flooded.store_path, old := tmp_path_factory.mktemp("old") / "base.sqlite")
+    flooded.advance(90)
+    [last] = client.latest()
+    for name, lose in LOSSES.items():
+        lose(flooded.store_path, old, 1)
+        assert client.report(last.report) == last and client.latest() == [last], name
