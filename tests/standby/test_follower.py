@@ -4,18 +4,21 @@ import socket
 import sqlite3
 import ssl
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
 from random import Random
 
 import pytest
 
+from meshjoin.service.clock import WallClock
 from meshjoin.service.config import Api, Config, Gateways
 from meshjoin.service.folder import Folder
 from meshjoin.service.founding import found, on_one_machine
+from meshjoin.service.standby import StandbyLoop
 from meshjoin.standby import log as keys
 from meshjoin.standby import term
 from meshjoin.standby.barrier import Barrier
-from meshjoin.standby.etcd import NoAnswer, get, put
+from meshjoin.standby.etcd import Etcd, NoAnswer, get, put
 from meshjoin.standby.follower import Follower
 from meshjoin.standby.member import Member
 from meshjoin.standby.term import Deposed
@@ -25,7 +28,7 @@ from meshjoin.store.errors import NotActive, UncertainCommit, UnreadableStore
 from tests.support.deployments import free_ports, once, showers
 from tests.support.installed import program
 
-DAY = "2027-01-01T00:00:00Z"
+DAY = "2025-01-01T00:00:00Z"
 
 
 class OneBase:
@@ -69,6 +72,7 @@ def bases(tmp_path, monkeypatch):
         "term.TRIM_EVERY_S": 0.2,
     }.items():
         monkeypatch.setattr(f"meshjoin.standby.{name}", value)
+    monkeypatch.setattr("meshjoin.standby.follower.Etcd", lambda roster: Etcd(roster, roster.machines[:1]))
     for name in "LEAST", "MOST":
         monkeypatch.setattr(f"meshjoin.standby.etcd.{name}_PATIENCE_S", 60)
     api, gateways, *ports = free_ports(15)
@@ -106,7 +110,7 @@ def test_a_deployment_keeps_what_it_had_and_only_the_active_base_commits(bases):
 
 def test_a_base_that_has_not_noticed_its_successor_can_commit_nothing(bases, monkeypatch):
     a, b, c = bases
-    monkeypatch.setattr(term, "HUNG_S", 0)  # so that no heartbeat tells it
+    monkeypatch.setattr(term, "BUSY_S", -1)  # so that no heartbeat tells it
     b.take_over()
     with pytest.raises(Deposed):
         a.say("too late")
@@ -128,6 +132,62 @@ def test_nor_give_an_order_once_its_lease_may_have_run_out(bases, monkeypatch):
     a.follower.term.give_up_s = term.uptime_s() + 0.3
     with pytest.raises(Deposed):
         a.follower.term.make_sure()
+
+
+def test_the_heartbeats_stop_while_the_loop_is_blocked(bases, monkeypatch):
+    a, *_ = bases
+    monkeypatch.setattr(term, "BLOCKED_S", 0.1)
+    disk_answers, beats = threading.Event(), []
+
+    def loop():
+        a.follower.term.watch_loop()
+        disk_answers.wait()
+        once(lambda: a.log.look().beat > beats[-1])
+        a.follower.term.abandon("it has been seen to beat again")
+
+    with ThreadPoolExecutor() as threads:
+        looping = threads.submit(loop)
+        try:
+            once(lambda: beats.append(a.log.look().beat) or beats.count(beats[-1]) > 30)
+        finally:
+            disk_answers.set()
+        looping.result()
+
+
+@pytest.fixture
+def successor(bases, monkeypatch):
+    """It takes over with no gateway, half a minute after the last commit that it saw."""
+    a, b, _ = bases
+    b.stop()
+    loop = StandbyLoop(b.folder, b.folder.roster)
+    with closing(loop.follower), closing(loop):
+        machine = WallClock(b.folder.deployment.settings.start_unix_ms)
+        with closing(a.folder.open_store()) as store, store.transaction(machine.machine_ms() - 30_000):
+            pass
+        with monkeypatch.context() as then:
+            then.setattr("meshjoin.standby.follower.uptime_s", lambda: term.uptime_s() - 30)
+            loop.start()
+        a.stop()
+        asked_ms = machine.machine_ms()
+        loop.run_until(lambda: loop._is_active)
+        yield loop, asked_ms
+
+
+def test_a_successors_clock_does_not_go_back_to_the_last_commit(successor):
+    loop, asked_ms = successor
+    assert loop.now_ms >= asked_ms
+
+
+def test_neither_a_slow_takeover_nor_a_wait_for_etcd_puts_a_deadline_off(successor):
+    back_ms = (base := successor[0]._base).windows.back_ms
+    base.step(base.step_at_ms + 8_000)
+    assert base.windows.back_ms == back_ms
+
+
+def test_a_call_to_a_base_that_is_leaving_may_be_repeated_elsewhere(successor):
+    successor[0].close()
+    with pytest.raises(NotActive):
+        successor[0].call(lambda *_: None)
 
 
 def test_a_standby_that_is_behind_cannot_take_over(bases):

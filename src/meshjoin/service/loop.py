@@ -1,6 +1,7 @@
 """A deployment's loop: it takes an epoch, sets its clock, and says which gateways may speak to it."""
 
 import time
+from collections.abc import Mapping
 from contextlib import closing, suppress
 from functools import partial
 from queue import Empty
@@ -9,6 +10,7 @@ from meshjoin.base.catalog.fleet import with_changes
 from meshjoin.base.program import Base
 from meshjoin.gateway import messages as g
 from meshjoin.gateway.remote import DIALLING_MS
+from meshjoin.query.logical import Query
 from meshjoin.serve.host import NoEmulator
 from meshjoin.service.base_loop import BaseLoop
 from meshjoin.service.clock import EMULATED_TICK_MS, EmulatedClock, WallClock
@@ -26,10 +28,11 @@ class Loop(BaseLoop):
         self._folder, self._credentials = folder, folder.equip_gateways(folder.deployment)
         self._is_emulated = folder.config.clock == "emulated"
         self._told_ms = 0
+        self._known: Mapping[tuple[str, int], Query] = {}  # the texts that it has planned as a standby
         self._open()
 
-    def _open(self) -> None:
-        """Takes an epoch, and sets the clock."""
+    def _open(self, known_ms: int = 0) -> None:
+        """Takes an epoch, and sets the clock. It is no earlier than `known_ms`."""
         folder, start_unix_ms = self._folder, self.deployment.settings.start_unix_ms or 0
         with closing(folder.open_store()) as store:
             self._written_ms = store.written_ms
@@ -40,7 +43,11 @@ class Loop(BaseLoop):
             self._is_first_life = store.state(EPOCH) is None
             with suppress(StoreError):
                 store.put_state(EPOCH, self._epoch)
-        self._clock = EmulatedClock() if self._is_emulated else WallClock(start_unix_ms, self._written_ms)
+        self._clock = (
+            EmulatedClock()
+            if self._is_emulated
+            else WallClock(start_unix_ms, max(self._written_ms, known_ms))
+        )
         self.now_ms = self._clock.now_ms()
         if isinstance(self._clock, WallClock) and self._clock.machine_ms() < self._written_ms:
             behind_s = (self._written_ms - self._clock.machine_ms()) / 1000
@@ -83,7 +90,16 @@ class Loop(BaseLoop):
         # If the store is an old copy, and the doubted time is right, numbers until then have been given out.
         given_out = NUMBERS_PER_MS * self._clock.machine_ms() if isinstance(self._clock, WallClock) else 0
         self._begin(
-            partial(Base, self.deployment, folder.key, self.store_path, "auto", now_ms, given_out=given_out)
+            partial(
+                Base,
+                self.deployment,
+                folder.key,
+                self.store_path,
+                "auto",
+                now_ms,
+                given_out=given_out,
+                known=self._known,
+            )
         )
         base = self._base
         known = {record.name.lower() for record in base.store.queries()}

@@ -1,5 +1,6 @@
 """Two services, each on a store of its own, before one base in virtual time. A test says which is active."""
 
+import asyncio
 import json
 import shutil
 import socket
@@ -11,6 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from dataclasses import replace
 from itertools import islice
+from types import SimpleNamespace
 
 import pytest
 from playwright.sync_api import expect
@@ -23,6 +25,7 @@ from meshjoin.serve.broker import Broker
 from meshjoin.serve.callouts import dispatcher
 from meshjoin.serve.client import Client
 from meshjoin.serve.errors import ApiError, Unreachable
+from meshjoin.serve.processes.peers import InStep
 from meshjoin.serve.users import USERS_NAME, AccessWithUsers
 from meshjoin.service.base_loop import Stopping
 from meshjoin.store.errors import NotActive
@@ -225,3 +228,18 @@ def test_the_console_carries_on_at_the_other_base(mesh):
         mesh.rain()
         mesh.advance(120)
         expect(tile(page, "Matches")).to_contain_text("1 of 1")
+
+
+@pytest.mark.parametrize(("method", "status"), [("GET", 503), ("PUT", 502)])
+def test_a_request_that_a_deposed_base_cancels_is_not_answered_with_500(method, status):
+    sent = []
+
+    async def cancelled():
+        raise asyncio.CancelledError
+
+    async def send(message):
+        sent.append(message)
+
+    in_step = InStep(None, SimpleNamespace(bases=SimpleNamespace(urls=[]), catch_up=cancelled))
+    asyncio.run(in_step({"type": "http", "method": method}, None, send))
+    assert sent[0]["status"] == status
