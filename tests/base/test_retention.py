@@ -2,6 +2,7 @@
 
 import sqlite3
 from contextlib import closing
+from dataclasses import replace
 
 import pytest
 
@@ -10,10 +11,13 @@ from meshjoin.alarms.model import Rule
 from meshjoin.base.catalog import Catalog, queries
 from meshjoin.base.past.questions import Asked
 from meshjoin.base.results import windows
+from meshjoin.base.results.shelf import saved_spans
 from meshjoin.base.retention import Keeping
+from meshjoin.emulator.board import MESHJOIN
 from meshjoin.store import retention
 from meshjoin.store.errors import Removed
 from meshjoin.store.paths import log_of
+from tests.base.test_fleet import change
 from tests.support.mesh import DRY, FLASH_FLOOD, STORM, TOTAL, complete, line_of, query
 
 KEEP_MS = 600_000
@@ -140,3 +144,24 @@ def test_a_start_plans_no_text_that_has_ended(mesh, monkeypatch):
     monkeypatch.setattr(queries, "plan_query", lambda *a, **k: planned.append(a[0]) or plan_query(*a, **k))
     Catalog(mesh.deployment, mesh.run_to(2_400).base.store)
     assert planned == [TOTAL, sql]
+
+
+def test_to_retire_a_dead_node_lets_its_windows_go(monkeypatch):
+    monkeypatch.setattr(windows.Windows, "_horizon_ms", lambda *_: 300_000)
+    mesh = line_of("base", "soil", "rain", "soil", seconds=6_000)
+    mesh.with_software(replace(MESHJOIN, base="tests.support.wired:Wired")).running(FLASH_FLOOD).measure(
+        **STORM
+    )
+    mesh.run_to(400).fault("crash", 3)
+    assert mesh.run_to(600).reports()[-1].missing == [3]
+
+    def floor_after(time_s):
+        base = mesh.run_to(time_s).base.base
+        while base.retention.step(1000 * time_s, Keeping(KEEP_MS)):
+            pass
+        return base.store.floor
+
+    assert floor_after(3_000).windows_ms < 400_000
+    change(mesh, lambda fleet: fleet.retire(3))
+    assert floor_after(4_500).readings_ms > 3_000_000
+    assert not saved_spans(mesh.run_to(4_600).base.base.store)

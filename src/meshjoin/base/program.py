@@ -125,7 +125,7 @@ class Base:
             self.desk.enforces_season,
             self._workers,
         )
-        self.retention = Retention(deployment, store, self.windows, self.past, self.alarms.receivers)
+        self.retention = Retention(deployment, store, self.windows, self.past)
         self.desk.fetch_objections = self.past.objections_to_fetching
         self._inbox = inbox = Inbox(
             deployment, workload.station_of, intake, subscriptions, self.past, controller, monitor,

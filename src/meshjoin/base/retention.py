@@ -8,7 +8,7 @@ in every try until then.
 import sys
 from typing import NamedTuple
 
-from meshjoin.alarms.receivers import Receivers
+from meshjoin.alarms.receivers import stored_receivers
 from meshjoin.alarms.records import past_events
 from meshjoin.base.past.questions import Questions
 from meshjoin.base.results.shelf import saved_spans
@@ -26,11 +26,8 @@ class Keeping(NamedTuple):
 
 
 class Retention:
-    def __init__(
-        self, deployment: Deployment, store: Store, windows: Windows, past: Questions, receivers: Receivers
-    ) -> None:
+    def __init__(self, deployment: Deployment, store: Store, windows: Windows, past: Questions) -> None:
         self._deployment, self._store, self._windows, self._past = deployment, store, windows, past
-        self._receivers = receivers
         self.warnings: list[str] = []
 
     def step(self, now_ms: int, keeping: Keeping) -> bool:
@@ -45,7 +42,7 @@ class Retention:
             if from_ms <= due_ms - DAY_MS
         ]
         before_ms = min(due_ms, *needs_ms.values())
-        told = min((each.done for each in self._receivers.current.values()), default=sys.maxsize)
+        told = min((each.done for each in self._store.read(stored_receivers)), default=sys.maxsize)
         events = self._store.read(lambda db: past_events(db, before_ms, told))
         return remove_before(self._store, before_ms, KEPT_MS, events)
 
