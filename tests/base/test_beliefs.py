@@ -22,7 +22,7 @@ def fail_over(mesh, at_s, left=None, gap_s=6):
         left, plan = beliefs.dump(1000 * (at_s - 3)), beliefs.plan
         left = left if mesh.run_to(at_s).base.beliefs.plan == plan else beliefs.dump(1000 * at_s)
     mesh.run_to(at_s).base.kill_base()
-    mesh.run_to(at_s + gap_s).base.start_base(1000 * (at_s + gap_s), left)
+    mesh.run_to(at_s + gap_s).base.start_base(int(1000 * (at_s + gap_s)), left)
     return mesh.base.is_warm
 
 
@@ -52,6 +52,15 @@ def test_a_repair_goes_on_from_where_it_was(at_s):
         assert mesh.run_to(tenth / 10).base.beliefs.dump(100 * tenth)
     assert fail_over(mesh, at_s)
     assert mesh.verdict().violations == ()
+
+
+def test_a_window_that_was_open_does_not_wait_for_the_next_round():
+    mesh, at_s = storm(FLASH_FLOOD), 420
+    mesh.fault("crash", mesh.base.base.controller.parent[3], 4, for_s=100)
+    while not list(mesh.run_to(at_s := at_s + 0.125).base.base.windows.unreported):
+        assert at_s < 440
+    assert fail_over(mesh, at_s, mesh.base.beliefs.dump(int(1000 * at_s)))
+    assert list(mesh.run_to(at_s + 7.5).base.base.windows.unreported) or mesh.reports(390)
 
 
 def test_a_standbys_catalog_spares_planning_but_says_nothing_of_what_is_owed():

@@ -58,8 +58,9 @@ class Beliefs:
         believed = {name: vars(part) for name, part in self._parts.items() if _is_in(part, _BELIEVED)}
         for part, caches in (base.topology, ("_surveyed", "_mesh")), (base.monitor, ("_reach",)):
             believed[self._names[id(part)]] = vars(part) | dict.fromkeys(caches)  # matrices of all the links
+        opened_ms = max([base.opened_ms, *(window.end_ms for window in base.windows.unreported)])
         _Pickler(file := io.BytesIO(), self._names, base.workload).dump(
-            (now_ms, base.windows.back_ms, believed)
+            (now_ms, base.windows.back_ms, opened_ms, believed)
         )
         data = zlib.compress(file.getbuffer(), 1)
         return self._signature(data) + data
@@ -69,13 +70,15 @@ class Beliefs:
         base, data = self._base, signed[SIGNATURE_BYTES:]
         if not hmac.compare_digest(signed[:SIGNATURE_BYTES], self._signature(data)):
             return False
-        at_ms, back_ms, believed = _Unpickler(io.BytesIO(zlib.decompress(data)), self._parts).load()
+        at_ms, back_ms, opened_ms, believed = _Unpickler(
+            io.BytesIO(zlib.decompress(data)), self._parts
+        ).load()
         if not 0 <= now_ms - at_ms < FRESH_MS:
             return False
         for name, fields in believed.items():
             vars(self._parts[name]).update(fields)
             getattr(self._parts[name], "note_takeover", lambda: None)()
-        base.windows.back_ms = back_ms  # so no deadline is put off
+        base.windows.back_ms, base.opened_ms = back_ms, opened_ms  # so no deadline is put off
         return True
 
     @property

@@ -67,6 +67,8 @@ class Base:
         self.deployment, self._strategy, self._durable = deployment, strategy, durable
         self._connect: Connect = connect
         self._key, self.frozen_ms = key, FROZEN_MS
+        self.opened_ms = 0
+        """After a takeover: the end of the last window that was open, until those are open again."""
         self._build(now_ms, known)
 
     def rebuild(self, now_ms: int, connect: Connect | None = None) -> None:
@@ -218,6 +220,9 @@ class Base:
             self.roots.follow(now_ms)
             if is_free:
                 self.alarms.set_given_rules(now_ms)
+            if self.opened_ms and not self._cycle.radio.is_soliciting:  # so its buffer has come
+                self.windows.open_ended(now_ms, self.opened_ms, self.repair.standing(now_ms))
+                self.opened_ms = 0
             step_ms = BUSY_STEP_MS if is_free and self._cycle.step(now_ms) else IDLE_STEP_MS
             self.step_at_ms = min(now_ms + step_ms, next_multiple(now_ms, self.controller.round_ms))
 
