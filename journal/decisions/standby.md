@@ -54,9 +54,11 @@ In virtual time, 200 nodes in a storm for 20 minutes, with the base away for 6 s
 | warm | 573 | 8.5 | 5.8 / 10.8 |
 | 20 faults and a mass failure: no failover | 245 | 43.7 | 15 / 60 |
 | cold | 168 | 70.3 | 80 / 124 |
-| warm | 214 | 56.4 | 59 / 75 |
+| warm, at first | 214 | 56.4 | 59 / 75 |
+| warm, and its open windows reopened at once | 251 | 39.2 | 16 / 60 |
 
-WARMLATE
+In that second trial the verifier found 231 late reports when cold, 66 when first warm, and then none. The round was remembered as opened, but its windows were not, so they had waited for the next.
+Another seed went from 4 to none. What remains is `failover-across-a-deadline`. To report 10 s sooner wherever there is a standby would end it, but would name sources that are about to answer. That was not measured.
 
 The bands that sources hold are not handed on: one that was given after the last pickle would make a proof too narrow.
 
@@ -66,7 +68,7 @@ A gap is the time between two confirmed changes, of which about three a second a
 
 | | faults | windows | latest, s | gaps, s |
 |---|---|---|---|---|
-| 5 nodes, twice | 10 | 36 | 19.3 | 4.7 to 7.1 |
+| 5 nodes, three times, the last at a load of up to 260 | 15 | 51 | 19.3 | 4.5 to 7.1 |
 | 900 node processes and 40 queries, before the fixes below | 20 | 819 | 27.7 | 8.5 to 33.2, with a median of 11.6 |
 
 In the large one all windows were complete at once, all 171,814 rows were right, and none of 7,873 reads was behind any of 1,288 changes. **It failed all the same,** on one 500 from a base that was being deposed.

@@ -5,6 +5,7 @@ import pytest
 from meshjoin.base import beliefs
 from meshjoin.base.catalog import Catalog
 from meshjoin.wire import messages as m
+from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import FLASH_FLOOD, STORM, TOTAL, WETTER, columns_of
 from tests.support.wired import WIRED
 
@@ -61,6 +62,15 @@ def test_a_window_that_was_open_does_not_wait_for_the_next_round():
         assert at_s < 440
     assert fail_over(mesh, at_s, mesh.base.beliefs.dump(int(1000 * at_s)))
     assert list(mesh.run_to(at_s + 7.5).base.base.windows.unreported) or mesh.reports(390)
+
+
+@known_issue("failover-across-a-deadline")
+def test_a_window_that_waits_until_its_deadline_is_on_time_though_the_base_fails_just_then():
+    mesh = storm(FLASH_FLOOD)
+    mesh.base.cut()
+    assert fail_over(mesh, 478)
+    first = mesh.run_to(500).reports(390)[0]
+    promised(first.reported_at <= 480_000, first)
 
 
 def test_a_standbys_catalog_spares_planning_but_says_nothing_of_what_is_owed():
