@@ -1,6 +1,7 @@
 """Two services, each on a store of its own, before one base in virtual time. A test says which is active."""
 
 import asyncio
+import asyncio
 import json
 import shutil
 import socket
@@ -26,6 +27,7 @@ from meshjoin.serve.callouts import dispatcher
 from meshjoin.serve.client import Client
 from meshjoin.serve.errors import ApiError, Unreachable
 from meshjoin.serve.processes.peers import InStep
+from meshjoin.serve.processes.relay import Reception
 from meshjoin.serve.users import USERS_NAME, AccessWithUsers
 from meshjoin.service.base_loop import Stopping
 from meshjoin.store.errors import NotActive
@@ -217,6 +219,14 @@ def test_a_change_that_finds_its_base_closing_gets_503(mesh, monkeypatch):
     monkeypatch.setattr(Backend, "change", closing_base)
     answer = mesh.http("DELETE", "/api/v1/queries/flood")
     assert answer.status_code == 503 and "retry-after" not in answer.headers
+
+
+def test_a_change_that_its_base_gives_up_as_it_stops_gets_502(mesh, monkeypatch):
+    async def given_up(*_):
+        raise asyncio.CancelledError
+
+    monkeypatch.setattr(Reception, "_answer", given_up)
+    assert mesh.http("DELETE", "/api/v1/queries/flood").status_code == 502
 
 
 def test_the_console_carries_on_at_the_other_base(mesh):

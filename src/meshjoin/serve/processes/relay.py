@@ -115,9 +115,12 @@ def turned_away(reason: str) -> Answer:
 
 
 async def ask_own_base(line: Line, passed: Passed) -> Answer:
+    asked = line.ask("request", passed)
     try:
-        return await asyncio.wrap_future(line.ask("request", passed))
-    except HungUp:
+        return await asyncio.wrap_future(asked)
+    except (HungUp, asyncio.CancelledError):
+        if not asked.done():  # it is this task that was cancelled, and not the base's, as that stopped
+            raise
         return NO_ANSWER
 
 
