@@ -21,6 +21,10 @@ def test_receivers_outlast_a_change_of_the_fleet_and_a_retired_gauge_gives_no_al
         assert gone.rule == "flood_warning" and " gauge " in gone.name
         assert b"<status>Exercise<" in LiveMesh(folder).http("GET", "/api/v1/cap").content
 
+        raised = client.alarm_history(gone.alarm)[0]
+        client.change_fleet({"do": "move", "node": gone.nodes[0], "x": 11, "y": 12})
+        assert raised.alarm.latitude and client.alarm_history(gone.alarm)[0] == raised
+
         client.change_fleet({"do": "retire", "node": gone.nodes[0]})
         once(lambda: any("no longer reads" in (each.unknown_because or "") for each in client.alarms()))
         client.set_receiver("hook", "webhook", hook.url)

@@ -28,6 +28,8 @@ class Site(NamedTuple):
     name: str
     catchment: str | None
     nodes: list[int]
+    x: int | None = None
+    y: int | None = None
 
 
 class Finding(NamedTuple):

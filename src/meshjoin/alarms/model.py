@@ -92,6 +92,8 @@ class Alarm(BaseModel):
     name: str
     catchment: str | None
     nodes: list[int] = Field(description="Those that the place names.")
+    x: int | None = Field(default=None, description="Where the first stood when the alarm was raised.")
+    y: int | None = None
     state: State
     severity: Severity = Field(description="The highest that it has had.")
     earlier_severities: list[Severity] = []

@@ -36,7 +36,9 @@ class Board:
         times = {
             name: None if (ms := fields[f"{name}_ms"]) is None else results.time_of(ms) for name in TIMES
         }
-        east, north = results.position(alarm.nodes[0]) if results.origin and alarm.nodes else (None, None)
+        east = north = None
+        if results.origin and alarm.x is not None and alarm.y is not None:
+            east, north = results.position_at(alarm.x, alarm.y)
         more = {"id": f"{self.run_id}-{alarm.alarm}", "latitude": north, "longitude": east}
         return Alarm.model_validate(fields | times | more)
 

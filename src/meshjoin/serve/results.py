@@ -88,9 +88,12 @@ class Results:
         It is where the node stood in that text's fleet, or else where it stands now."""
         fleet = self.present() if query_id is None else self.archive.answerer(query_id).deployment
         station = fleet.stations[fleet.index_of[node]]
+        return self.position_at(station.x, station.y)
+
+    def position_at(self, x: int, y: int) -> tuple[float, float]:
         if self.origin is None:
-            return station.x, station.y
-        latitude, longitude = self.origin.lat_lon_of(station.x, station.y)
+            return x, y
+        latitude, longitude = self.origin.lat_lon_of(x, y)
         return round(longitude, 6), round(latitude, 6)
 
     def _stored(self, number: int) -> store.Report:

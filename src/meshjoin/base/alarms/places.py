@@ -97,7 +97,9 @@ def site_of(deployment: Deployment, place: Mapping[str, Cell], node_columns: Col
             names.append(cell if isinstance(cell, str) else f"{column} {'NULL' if cell is None else cell}")
             catchments.insert(0, cell if column.lower() == "catchment" else None)
     catchment = next((str(each) for each in catchments if each is not None), None)
-    return Site(", ".join(dict.fromkeys(names)) or deployment.settings.name, catchment, nodes)
+    site = Site(", ".join(dict.fromkeys(names)) or deployment.settings.name, catchment, nodes)
+    first = deployment.stations[deployment.index_of[nodes[0]]] if nodes else None
+    return site._replace(x=first.x, y=first.y) if first else site
 
 
 def _lacking(nodes: list[int], causes: Mapping[int, str]) -> str:
