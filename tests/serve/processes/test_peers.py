@@ -1,7 +1,6 @@
 """Two services, each on a store of its own, before one base in virtual time. A test says which is active."""
 
 import asyncio
-import asyncio
 import json
 import shutil
 import socket
