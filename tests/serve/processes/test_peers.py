@@ -1,5 +1,6 @@
 """Two services, each on a store of its own, before one base in virtual time. A test says which is active."""
 
+import asyncio
 import json
 import shutil
 import socket
@@ -11,6 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from dataclasses import replace
 from itertools import islice
+from types import SimpleNamespace
 
 import pytest
 from playwright.sync_api import expect
@@ -23,6 +25,8 @@ from meshjoin.serve.broker import Broker
 from meshjoin.serve.callouts import dispatcher
 from meshjoin.serve.client import Client
 from meshjoin.serve.errors import ApiError, Unreachable
+from meshjoin.serve.processes.peers import InStep
+from meshjoin.serve.processes.relay import Reception
 from meshjoin.serve.users import USERS_NAME, AccessWithUsers
 from meshjoin.service.base_loop import Stopping
 from meshjoin.store.errors import NotActive
@@ -216,6 +220,14 @@ def test_a_change_that_finds_its_base_closing_gets_503(mesh, monkeypatch):
     assert answer.status_code == 503 and "retry-after" not in answer.headers
 
 
+def test_a_change_that_its_base_gives_up_as_it_stops_gets_502(mesh, monkeypatch):
+    async def given_up(*_):
+        raise asyncio.CancelledError
+
+    monkeypatch.setattr(Reception, "_answer", given_up)
+    assert mesh.http("DELETE", "/api/v1/queries/flood").status_code == 502
+
+
 def test_the_console_carries_on_at_the_other_base(mesh):
     with ExitStack() as stack, browsing(mesh, (pair := Pair(mesh, stack)).second) as page:
         mesh.advance(WARMUP_S + 70)
@@ -225,3 +237,18 @@ def test_the_console_carries_on_at_the_other_base(mesh):
         mesh.rain()
         mesh.advance(120)
         expect(tile(page, "Matches")).to_contain_text("1 of 1")
+
+
+@pytest.mark.parametrize(("method", "status"), [("GET", 503), ("PUT", 502)])
+def test_a_request_that_a_deposed_base_cancels_is_not_answered_with_500(method, status):
+    sent = []
+
+    async def cancelled():
+        raise asyncio.CancelledError
+
+    async def send(message):
+        sent.append(message)
+
+    in_step = InStep(None, SimpleNamespace(bases=SimpleNamespace(urls=[]), catch_up=cancelled))
+    asyncio.run(in_step({"type": "http", "method": method}, None, send))
+    assert sent[0]["status"] == status
