@@ -132,6 +132,9 @@ Of 140 dispatches on tarrow, 85 moved the tree; on front, 78 of 93.
 | before | 570 | 372 | 641 | 570 |
 | **a move in calm air must repay three dispatches, not one** | 575 | 389 | 641 | 565 |
 | not taken: wear is evened out over 60 rounds, not 20 | 571 | 383 | | |
+| not taken: held tuples count twice in the tree, to keep partners in one branch. Against the 575 | 539 | | | |
+
+With that change, and every promise holding by `verify`: tarrow 565 and front 381 on seed 2, and tarrow-ragged 434 and patchy 487 on seed 1. Seeds differ by ten days, so only the gain on front is clear. No target is met.
 
 | kbit of waves into the base, with that change | tarrow | front |
 |---|---|---|
@@ -143,6 +146,9 @@ Of 140 dispatches on tarrow, 85 moved the tree; on front, 78 of 93.
 
 Of tarrow's 8,467 such held tuples, 1,597 then match at the base. Most of the rest are there for `runoff`, whose probes have no predicate of their own. A bound in their place could spare a fifth of the bits,
 but each wrong guess costs a request, which is worth some fifty tuples. An earlier prototype gained 4% of the hottest radio by it. It was not built here.
+
+On tarrow-ragged such tuples are 408 of 1,007 kbit, and only 43% of the readings that reach the base are ever listed with their times. Times are about three quarters of its bits.
+So some two fifths could go, which is the largest gain left. But a tuple that has lost its times and then matches at the base must be fetched again.
 
 **Dry weather has no bits to spare.** In a round, a relay's own frame costs 0.79 mJ with its repeats, and each child 0.40 with its NACKs. Two children give 652 days. So 670 would need a tree with no fork, or fewer rounds,
 which the deadline forbids. Silence cannot stand for "nothing new", since a dead branch is silent too.

@@ -30,7 +30,7 @@ from meshjoin.planner.workload import Workload
 from meshjoin.query.logical import Query
 
 ENERGY_MARGIN = 2.5  # on the radio: the forecast has no orders, no repairs, and no batch that overflows
-SMALL_MESH_NODES, SMALL_MESH_MARGIN = 125, 1.75  # whose relays have too few sources for that last
+SMALL_MESH_NODES, SMALL_MESH_MARGIN = 125, 1.75  # see journal/checks/drawn-workloads.md
 AIR_MARGIN = 2.5  # on the time that a round takes, for the same reasons
 BURST_CROSSINGS = 1.5  # the dearest burst upsets the round's timing, and some of it is sent again
 OVERLAP_ROUNDS = 1.1  # that a round may take while old texts still run: its wave is then late, but in time
