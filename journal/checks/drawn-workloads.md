@@ -47,7 +47,7 @@ that would have fitted had under 250 days. Of the 13 large meshes, nine had a re
 Thirty more followed at `497d29a`: 257-266 and 1241-1260. Of those, 14 had a refusal, and 8 of these would have fitted. All 3,138 windows were complete within 15 s, but two that were admitted fell short of the season, as they do at `42876b1`.
 Both are at 5 kbit/s. 1259 counts 139 days over six minutes in which a front arrives, and 195 over an hour. 1253 counts 140, and 122 over an hour: [its orders cost too much](../bugs/admission/orders-outweigh-a-slow-radio.md).
 
-**With the range coder,** the margin for energy was fitted again. Each workload was run with its first query, its first two and so on, all forced in, for 16 minutes, with windows of up to ten.
+**With the range coder,** the margin for energy was examined again. Each workload was run with its first query, its first two and so on, all forced in, for 16 minutes, with windows of up to ten.
 So any margin can be judged on the same runs. The days are the simulator's. Workloads with endless batteries were left out. Most of the rest have small ones, so more lie near the limit than above.
 
 | margin | seeds 300-339 and 1300-1399: first refusals; that would have fitted; admitted sets that fell short | fresh seeds 1400-1449 |
@@ -55,15 +55,16 @@ So any margin can be judged on the same runs. The days are the simulator's. Work
 | 1 | 30; 6; 5 | 12; 5; 3 |
 | 1.35 | 41; 14; 1 | |
 | 1.5 | 46; 18; 0 | 22; 13; 0 |
-| **1.75** | 50; 22; 0 | 25; 16; 0 |
-| 2.5, as it was | 61; 33; 0 | 29; 21; 0 |
+| 1.75 | 50; 22; 0 | 25; 16; 0 |
+| **2.5, which stays** | 61; 33; 0 | 29; 21; 0 |
 
 **The aim of one needless refusal in ten is missed,** and no margin reaches it. With history, the hottest radio draws 1.03 times the forecast at the median, so the prices are right on average, but 0.59 to 1.83 times from the 5th to the 95th percentile.
 History shows neither a sensor's jitter nor the run's weather. Two other forms did no better, where nothing fell short. Separate margins for frames and for bits, with or without a fixed cost, left at best 18 of 46. Pricing no bursts left 20 of 48.
 What might reach the aim is to scale the forecast by the drain and the sizes that the base has measured.
 
-**The lower margin was wrong on 900 nodes.** Of seeds 940-963, six had queries that only it admitted. Four lasted 344 days or more, but 954 lasted 129, and 958 lasted 159. Both are wet and jittery. Batches that overflow are the likely cause,
-which was not traced. So it applies only on up to 125 nodes, where it was fitted, and not in harsh air.
+**A margin of 1.75 was wrong on 900 nodes.** Of seeds 940-963, six had queries that only it admitted. Four lasted 344 days or more, but 954 lasted 129, and 958 lasted 159. Both are wet and jittery. Batches that overflow are the likely cause,
+which was not traced. e7d16ddb applies it only on up to 125 nodes in calm air. That is not taken either, as yet: it changes six verdicts in `tests/base/test_judging.py`,
+in lossy and bursty air, which these workloads do not have. Each needs a run to say which verdict is right.
 
 **Test.** `tests/planner/test_drawn_workloads.py::test_what_is_admitted_is_complete_in_time_and_lasts_the_season`
 

@@ -165,15 +165,15 @@ Replaced or deleted, and still to be checked by someone who did not write the ch
 |---|---|---|
 | `test_chains.py`, and `test_readings_that_continue_others_are_read_only_if_the_base_has_those` | `test_a_tuple_that_leaves_out_the_round_before_proves_its_window_only_with_that` | there are no anchors |
 | two tests of anchors in `test_series.py`, and its fuzz test | a round trip, and a fuzz test that also checks what is read | the same |
-| `test_round_after_round_a_parent_reads_what_its_child_had` | `..._or_knows_that_it_cannot` | it now sends both forms, and varies the room |
+| `test_round_after_round_a_parent_reads_what_its_child_had` | `..._or_knows_that_it_cannot` | it now sends both forms, and varies the room. This is looser: a parent may now find that it cannot read |
 | `test_a_relay_that_passed_the_first_round_on_unread_...` | `test_a_tuple_that_only_passes_through_...` | relays read everything |
 | `test_a_held_tuple_that_no_source_could_have_measured_is_malformed` | assertions in `test_any_bytes_are_malformed_or_a_batch_...` | the writer refuses such tuples too |
-| `..._cost_under_half_as_much` | `..._cost_about_half_as_much_or_less` | the full batch shrank more (508 to 428 bits) than the relative one (230 to 224). The bound is now the old number of bits |
+| `..._cost_under_half_as_much` | `..._cost_about_half_as_much_or_less` | the full batch shrank more (508 to 428 bits) than the relative one (230 to 224). The bound is now the old number of bits, which is looser as a ratio |
 | `test_a_tuple_over_two_rounds_leaves_out_...`: equal lengths | within one bit | a flag costs a fraction of a bit |
 | `test_a_table_is_thinned_to_its_peaks_...` | expects sign 0 where it expected nothing | untimed tables |
 | `test_readings_that_the_base_cannot_decode_settle_nothing` | spoils the first wave that any parent reads | the base decodes nothing by itself. This is weaker |
 | the insider of `test_attacks.py`; `logged` in `support/messages.py`; `has_reached_base` | codes by a false layout; stays in its span; counts untimed readings | the new code |
-| the census weighed a batch as Python holds it | it writes out subsets and steps | the packed layout |
+| the census weighed a batch as Python holds it | it writes out subsets and steps | RAM is modelled on that layout, which only the census writes out. This is looser |
 | `test_in_harsh_air_a_move_must_gain_much_more_...`, with 40 mJ of wear | with 60 | a move in calm air is dearer |
 
 ## Not built

@@ -51,7 +51,7 @@ SAME_BYTES = {"_Packet.about", "_Packet.unacknowledged"}
 NOT_RAM = (Chip, _Ring, Fragments, Settings, Timing, Shape, AESCCM, FunctionType, MethodType, Memory, Pool)
 """Hardware, what lies in the flash, the program itself, and the accounts."""
 RANDOM_BYTES, FLOAT_BYTES, COUNTER_BYTES = 8, 2, 4
-TIME_BITS, VALUE_BITS = 24, 16
+TIME_BITS = 24
 
 
 def overdrafts(node) -> dict[str, tuple[int, int]]:
@@ -142,7 +142,7 @@ def _subset(sources, covered) -> Series:
 def _steps(readings) -> Series:
     (out := BitWriter()).golomb(len(readings) - 1)
     for column, numbers in enumerate(zip(*((ts, *values) for ts, values in readings), strict=True)):
-        first_bits = VALUE_BITS if column else TIME_BITS
+        first_bits = TIME_BITS if not column else 16 if -(2**15) <= numbers[0] < 2**15 else 32
         out.put(numbers[0] % (1 << first_bits), first_bits)
         if steps := [later - earlier for earlier, later in pairwise(numbers)]:
             least = min(steps)

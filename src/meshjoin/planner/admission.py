@@ -29,8 +29,7 @@ from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.workload import Workload
 from meshjoin.query.logical import Query
 
-ENERGY_MARGIN = 2.5  # on the radio: the forecast has no orders, no repairs, and no batch that overflows
-SMALL_MESH_NODES, SMALL_MESH_MARGIN = 125, 1.75  # see journal/checks/drawn-workloads.md
+ENERGY_MARGIN = 2.5  # on the radio: history shows neither a sensor's noise, nor orders, nor repairs
 AIR_MARGIN = 2.5  # on the time that a round takes, for the same reasons
 BURST_CROSSINGS = 1.5  # the dearest burst upsets the round's timing, and some of it is sent again
 OVERLAP_ROUNDS = 1.1  # that a round may take while old texts still run: its wave is then late, but in time
@@ -167,9 +166,8 @@ def _energy(mesh: Mesh, traffic: Traffic, wear: Wear, has_no_history: bool) -> O
     is_lost = used_j >= battery_j
     if is_worn_out.any() and (way_round := mesh.without(is_worn_out)):
         mesh, is_lost = way_round, is_lost | is_worn_out
-    margin = SMALL_MESH_MARGIN if mesh.size <= SMALL_MESH_NODES and not wear.is_harsh else ENERGY_MARGIN
     for cost in mixtures(mesh, traffic, used_j, wear.is_harsh):
-        lasts = days_left(deployment, margin * cost.energy_mj / traffic.round_ms * 1000, used_j)
+        lasts = days_left(deployment, ENERGY_MARGIN * cost.energy_mj / traffic.round_ms * 1000, used_j)
         days = max(days, np.where(is_lost, np.inf, lasts), key=np.min)
         if days.min() >= left_days:
             return None
