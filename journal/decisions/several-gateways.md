@@ -33,3 +33,18 @@ Neither the frames' format nor the gateway's protocol changed.
 That a failed probe shows a node to be cut off. With one base it does, even in a partition, as the far side is lost in any case. With gateways both sides can be reached.
 In trial `20-gateways`, a gateway probed its child across a partition, and the window went out naming a node that another gateway could have asked.
 Now, while there are several roots, a source is given up only once it has ignored a flood as well.
+
+## Measured
+
+Days by the referee, for seeds 1, 2 and 3. Every promise held in all 18 runs. The runs of seed 1 in the first column, and of `front-gateways` in the second, are from before the fix above.
+
+| | with the old repair and code | with the new repair and the range coder | the aim |
+|---|---|---|---|
+| `creek-gateways` | 418, 458, 459 | 453, 468, 473 | |
+| `front-gateways` | 452, 456, 468 | **514, 525, 514** | 520 |
+| `scatter-gateways` | 318, 330, 332 | 375, 372, 365 | 300 |
+
+`front-gateways` misses on two seeds. Its hottest radio would have to draw 0.151 mW, and draws 0.156. That is only 1.3 times the median node's drain, and the tenth hottest lasts 528 days, so little is left to gain from the tree.
+
+`meshjoin swarm --gateways` held on 99 of seeds 1 to 100 with the old repair (the other is the trial above), and on all of 101 to 200 with the new. One large trial, 9001, was run, and held.
+Laying a district afresh was not measured against only mending it, nor was the cost of the added floods by itself.

@@ -20,7 +20,8 @@
 
 1. **The plan.** `province` needs 41,282 bytes for its first query, of 32,754, so it is refused. `shire`'s 19,616 bytes took 180 s to spread, and 200 s of CPU, where a minute of rounds takes 7.
 2. **Hellos** were spread as if all came through one radio: 250 s on `shire`, and over 800 s of `province`'s 900 s of warm-up. They are now timed by the largest district.
-3. **Admission** refuses 2 of `shire`'s 120 queries for energy.
+3. **Admission** refuses 2 of `shire`'s 120 queries for energy. With the other 118, all 4,307 windows were complete within 10 s, and it lasted 293 days, against an aim of 400.
+   That run took 630 s and 1.3 GB. It had neither the range coder nor the new timing of hellos.
 4. **Floods** cross the whole mesh, and their causes grow with it, so their cost is quadratic. Each lost gateway costs every node a roll call.
 5. **The first tree.** `simulate` holds a thorough one back for 30 ms a node, which is 300 s at 10,000. The search is a little worse than linear: sets of stations are integers as wide as the mesh,
    and all prices are worked out again after every 50 moves (12% of a first tree at 10,000). The second cannot be changed without changing the trees. Both go if each zone is searched apart.
