@@ -42,10 +42,17 @@ The base builds all its parts again, and keeps the store and the gateways' sessi
 | a new battery: the rebuild and its roll call alone | 53 | 0 | 0 | 11 |
 | **a node is retired** | **81, 79** | 47, 48 | 0, 0 | 19, 16 |
 | **a node is added** | **93** | 70 | 1 | 18 |
+| retired, with the new fragments written out, and not copied | 135 | 397 | 0 | 17 |
+| retired, when the plan has to be written afresh | 566 | all | 0 | 53 |
 | a node is retired, by the first build | 627 | 5,694 | 105 | 59 |
 
 So a change costs 2.4 to 3 times what a new query does, which misses the aim of one. A third of it is the roll call. The rest is two editions of the plan, one to start the new fragments and one to stop the old.
 The verifier found every promise kept after the first seed's retiring and adding. The one incomplete window lacked the new node's past, which now counts as no loss.
+
+Inherited evidence gained nothing there, nor on `flags-sliding`: their windows are of five minutes at most. With 32 nodes and totals over a rolling 12 minutes, it took the next five minutes from 1.47 J to 0.87.
+
+On the wall clock, installed from a wheel, `front` ran for 30 minutes as 900 processes, on a machine at a load of up to 210. It had three changes, each answered in 13 to 24 s, and one node's crash.
+The verifier found every promise kept in 1,041 windows, of which the latest came after 22 s.
 
 Five changes at random were then verified in each of `creek`, `creek-chaos`, `creek-gaps`, `hydrology` and `valley`.
 
