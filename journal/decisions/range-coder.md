@@ -157,6 +157,9 @@ which the deadline forbids. Silence cannot stand for "nothing new", since a dead
 
 The decoder was given 79,750 damaged batches, each against a model that earlier damaged ones had shaped, and 27,500 random series. Each was malformed, or was read and could be sent on unchanged. None took over 0.1 s.
 
+**Open.** `test_brief_spells_do_not_add_up_to_wearing_air` fails since the coder. Of seeds 1 to 16, such air is judged wearing on 3 or 4, and on none with Rice codes. The price of a move makes no difference.
+There are as many frames and polls, a sixth more enrolments, and up to 18 of 36 sources report a spell within a minute, where 12 suffice. The cause is not traced.
+
 The saved trial 10844 failed at eaff9061, and holds with the new repair. The old failure was not traced.
 
 Replaced or deleted, and still to be checked by someone who did not write the change:
@@ -165,7 +168,7 @@ Replaced or deleted, and still to be checked by someone who did not write the ch
 |---|---|---|
 | `test_chains.py`, and `test_readings_that_continue_others_are_read_only_if_the_base_has_those` | `test_a_tuple_that_leaves_out_the_round_before_proves_its_window_only_with_that` | there are no anchors |
 | two tests of anchors in `test_series.py`, and its fuzz test | a round trip, and a fuzz test that also checks what is read | the same |
-| `test_round_after_round_a_parent_reads_what_its_child_had` | `..._or_knows_that_it_cannot` | it now sends both forms, and varies the room. This is looser: a parent may now find that it cannot read |
+| `test_round_after_round_a_parent_reads_what_its_child_had` | `..._or_knows_that_it_cannot` | it now sends both forms, and varies the room. This is looser: a parent may now find that it cannot read. So `..._a_parent_that_never_polls_reads_all_...` allows no such excuse |
 | `test_a_relay_that_passed_the_first_round_on_unread_...` | `test_a_tuple_that_only_passes_through_...` | relays read everything |
 | `test_a_held_tuple_that_no_source_could_have_measured_is_malformed` | assertions in `test_any_bytes_are_malformed_or_a_batch_...` | the writer refuses such tuples too |
 | `..._cost_under_half_as_much` | `..._cost_about_half_as_much_or_less` | the full batch shrank more (508 to 428 bits) than the relative one (230 to 224). The bound is now the old number of bits, which is looser as a ratio |

@@ -91,6 +91,25 @@ def test_round_after_round_a_parent_reads_what_its_child_had_or_knows_that_it_ca
     assert relative > 20
 
 
+@pytest.mark.parametrize("names", MIXES)
+@pytest.mark.parametrize(("sizes_s", "round_ms"), WINDOWS, ids=str)
+def test_round_after_round_a_parent_that_never_polls_reads_all_that_its_child_had(names, sizes_s, round_ms):
+    plan, random = compiled(*names, sizes_s=sizes_s, round_ms=round_ms).plan, Random(1)
+    childs = parents = None
+    taken, came = logs(random, 20 * round_ms, round_ms), set()
+    for end_ms in range(round_ms, 20 * round_ms, round_ms):
+        readings = {
+            n: tuple(reading for reading in log if end_ms - 90_000 <= reading[0] < end_ms)
+            for n, log in taken.items()
+            if n == 1 or (n < 11 and random.random() < 0.9)
+        }
+        childs = write_batch(out := BitWriter(), batch := batch_of(plan, end_ms, readings), plan, childs)
+        arrived, parents = follow_batch(source := BitReader(out.bits, out.length), end_ms, plan, parents)
+        had, read = ({(n, r) for n, kept in each.tuples.items() for r in kept} for each in (batch, arrived))
+        came |= read
+        assert (replace(arrived, tuples=batch.tuples), source.left) == (batch, 0) and read <= had <= came
+
+
 def test_ends_that_went_on_from_different_forms_of_a_batch_find_that_out():
     plan, wet = compiled("totals").plan, {1: 90, 3: 95}
     first, second, third = (batch_of(plan, n * ROUND_MS, steady(n * ROUND_MS, wet)) for n in (1, 2, 3))
