@@ -25,7 +25,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [fixed-round](decisions/fixed-round.md) | one round length, which trouble never changes |
 | [scheduler](decisions/scheduler.md) | one scheduler for the air near the base |
 | [floods](decisions/floods.md) | flooded requests, and roll calls that carry one |
-| [self-mending-mesh](decisions/self-mending-mesh.md) | the next design of repair, measured and not yet in the product |
+| [self-mending-mesh](decisions/self-mending-mesh.md) | how the mesh works round damage, and the assumptions that made it late |
 | [lateness](decisions/lateness.md) | why windows were late, and what fails without each mechanism |
 | [bands](decisions/bands.md) | what keeps readings at home, and what proves a window complete |
 | [gaps](decisions/gaps.md) | what a summary leaves out |

@@ -1,7 +1,7 @@
 # A mesh that mends itself, and one call
 
-**This design is not in the product.** It is a measured gain on unseen hard trials, but it makes five saved trials worse, makes `villages` late,
-and lengthens no scenario's life. It is commit `b4393341`, an ancestor of this one. See [where to go on](#where-to-go-on).
+The design was built in two passes. The first (`b4393341`) was a measured gain, but made five saved trials worse. [The second](#the-second-pass) traced those to a dozen wrong assumptions, and is in the product.
+The sections before it describe the first.
 
 **The problem.** Under wide damage, large meshes name sources that could be reached. The base repairs everything from afar, and its orders fill the links that the answers need.
 
@@ -105,19 +105,79 @@ All on tuning trials: saved ones, hard seeds from 1000001, and *drills*. Each is
 | Taking a repeated source out of a batch at the bottleneck | Rejected on paper. Its partner has been released, so a later merge would lose their match |
 | Drills: a trial cut to 1,320 s, with four large faults | Hardly cheaper, and the product is late in only 1 of 12. Single large faults are survived. Lateness needs faults that overlap, most often a return. Smaller meshes with slower radios were not tried |
 
-## Where to go on
+## The second pass
 
-Because the design is an ancestor, merging the product into it would undo it. Apply it as a patch:
+It began with the first pass and the [range coder](range-coder.md). Each late window was traced: every 4 s, what it lacked of the sources that it could not name, their states, and what crossed the base's radio.
+**In most of them the channel was idle.** The first pass had been built against overload, and had overshot: the base waited.
 
-    git diff 91ba9d68 b4393341 | git apply --3way
+| the assumption | what the trace showed | now |
+|---|---|---|
+| One call at a time can serve a crowd, so a crowd needs no source routes | A call asks one thing. In 310, 641, 203 and `villages`, call after call fetched old rounds, and the one to 159 sources that mattered got nothing for 40 s | A crowd is of one round. Only live rounds are run again. Whoever is not named gets source routes |
+| A call has one question, and a replay none | 1111: five sources, 45 hops away round an unseen wall, heard five floods that did not name them | Each frame has its own question. The few get one, also in a replay |
+| A flood may ask any number for readings | 940002: 812 and then 871 sources, 12 KB each time at 400 bytes a second. Queues serve the earliest deadline, so those answers starved the next wave, which was then called in turn, for five rounds. **The mast was not the cause** | At most 120. More get source routes, which are paced, or are asked only for their presence |
+| While a round's data keep coming, the rest is queued | 940112: 39 stranded sources waited 18 s, as a district's return brought in others of their round | For half of their time at most |
+| A detour's cost teaches the nodes before a dead end | 216: round a loop of three, each learnt only the cost of the node before it. A district's answers to a roll call died there, one hop from the base | The receiver tells the sender its cost, and warns all neighbours at the second turn |
+| What a dead end has taught may stand for 50 s | Fourteen hops: bad news travels, and good news does not. A node with a working parent sent late batches to its child | 12 s. A late batch goes by the tree unless it has to queue |
+| Only a batch is worth parking | An answer wandered up and down the line until it was dropped | Any live evidence is |
+| Ignoring two calls settles it | 113565 and 108412: a way had opened since, and nobody called for 20 and 56 s | A new way into the area renews the hope |
+| Suspects are cleared when they are needed | `villages`: 160 sources spoke through six suspect relays for 50 s | One that is heard from behind suspects is pinged through them |
+| A hole's readings are urgent | 2000035: after a pause of 219 nodes, they filled the air, although reports may name those | The hole goes alone, and many such sources are excused |
+| A batch that was sent once may be a copy | In rounds with sums, 59 batches brought 90 sources, as copies travel apart | After an alert it is none, and the orphan does not report the parent again |
+| The base knows who is dead | Source routes broke one behind the other | After damage they shun nodes that missed a round or a call. A border of over 30 is called, not probed |
+| Only a train's last frame tells of the link | A busy link that delivered 38% passed for a fair one | Every lost frame counts |
+| A neighbour that is heard just after it was given up was in a spell | It had been given up every few seconds for minutes, so returns made the air harsh | Not after three failures. Nodes that first try just before a return still do |
 
-1. Let a call serve the sources that may not be named before old rounds, and always give the last few of a window a source route. Take a wave that came by the tree as a sign that its relays are alive.
-2. Trace 940003 and the line of fourteen hops. Both have long bursts.
-3. The backlog still goes raw, by source routes: about 45% of the hottest radio on `villages`. A district that was cut off keeps its batches only until their deadline, and has no replay from flash.
-4. Returns are mistaken for bursty links. Trials with no bursts were often in that state after a mass return, and every failure then takes 7 s to find.
-5. A relay ranks by age, and cannot know that a crowd may be named. After a pause, stale batches and the raw readings of sources with holes took the channel from the live wave. A call could say which spans matter.
-6. **A mast, a wiped base and a crowd have no design yet,** and seed 950020 was not run. In 940002 the base on its mast sent and received 140 to 420 bytes a second. Each frame to it books an acknowledgement that silences the whole mesh,
-   so a relayed flood is worst there. But such a base reaches every node in one frame: let nodes take a call from it directly, and pass nothing on.
+A base on a mast had [a bug of its own](../bugs/lateness/mast-jams-the-mesh.md).
 
-Tests that the design deletes, with what they tested: `test_flooded.py` (replaced by `test_calls.py`), and those of jammed waves, backed-up answers, brief and healing roll calls, and orders that go at once.
-Those of late batches, merged detours, an orphan's order, a slow crowd and a poll after a detour now expect the new behaviour. No independent check has seen these changes.
+### What each part gained
+
+On the line of fourteen hops, 24 seeds, each change on top of those above it. Reports are first reports.
+
+| | late windows | reports after 30 s | after 45 s |
+|---|---|---|---|
+| `8add9a97` | 0 | 34 | 3 |
+| the first pass, with the first changes to calls | 13 | 97 | 37 |
+| the few that are called get source routes too | 7 | 83 | 22 |
+| a dead end is believed for 12 s | 3 | 47 | 12 |
+| answers are parked | 3 | 47 | 12 |
+| late batches by the tree, a parked copy tries a neighbour that it hears, warnings of dead ends | 0 | 38 | 5 |
+
+On 24 tight trials and scenarios, all tuned on, the first pass had 32 late window ends and 72 waits over 45 s. With the coder, crowds by round, the limit of 120, pings through suspects and holes that go alone, it had 9 and 23.
+Those were not measured apart, nor were the later changes, each of which rests on its trace: a large trial takes two or three core-minutes, and one run of it says little.
+
+`gusty` was not moving its tree for a reason in repair that could be found. With the coder, its ten hottest radios spend 100 mJ on parents and their replies, as they did before the first pass.
+
+### What failed in it
+
+| tried | what happened |
+|---|---|
+| Small answers change neighbour after five tries, in harsh air | On 32 runs of eight bursty trials, waits over 45 s rose from 22 to 38, and energy by 10%. So copies hurt even when they are few and short |
+| A flood's repeats 1, 2 and 4 s apart, to outlast a spell | No gain on the line: 50 reports after 30 s, against 47 |
+| A `Status` in every answer of presence | 120: hundreds of them in a storm, and 36 late reports. Now only a roll call gets it |
+| Taking a wave as a sign that its relays are alive | Rejected on paper: an adopted orphan would clear its dead parent |
+| Counting the air as full when the base's radio is never idle | It changed nothing. Behind one relay in a crowd, the base's own link is often idle |
+| Freeing the congestion window of requests whose deadline has passed | A wrong guess: the window was empty |
+| The backlog as merged batches | Rejected on paper. On `villages`, 20 rounds of 240 sources are 12 KB as waves, and 6.5 KB as one long series from each |
+
+### The saved trials
+
+| attempt | newly late, or later than allowed |
+|---|---|
+| 114 of the 126 | 10844 |
+| 106 | none, but 1111 was late in two side runs, and 246379 in one |
+| all | 216, 940025, 940116 |
+| all | 940012 |
+
+Each was traced, and led to a change. In 940025 a report named a partner that was only suspected, in place of a source that had been found cut off minutes before.
+**The last change is unmeasured, and 940012 holds partly by luck.** A call for batches now has one frame, because two put 2.4 KB on the base's air, where source routes to the same 116 sources take 0.8 KB.
+But no other saved trial ever sent two, and the deeper cause remains: a source with a hole in a long pane can make no batch, so it answers such a call, and every round, with raw readings.
+
+Nine of the eleven trials that were late now hold. 940116 and 952036 are as late as before.
+
+### Still open
+
+- **A wiped base and a crowd far from the base have no design of their own.** A few dead nodes are still probed in every round. A neighbour could keep that watch instead, and speak only of a return.
+- Rounds with sums cannot be run again, so after a mass failure they come home raw. That is what makes 940112, 940116 and 2000286 tight.
+- Chains of a dozen hops with 30% loss in spells of a second take 10 to 30 s for a round trip, and a window that ends within a round has lost up to 28 s before it is opened. Eight such saved trials, with four other seeds each, were late in 0 and in 2 of 32 runs.
+- An answer still runs out of setbacks in a dead end of four or more nodes that have all just lost the same neighbour. It is then asked for again.
+- Repair is not smaller. Repair, health and the round have 2,590 lines, against 2,344, though that includes several gateways.

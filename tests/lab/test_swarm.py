@@ -28,12 +28,7 @@ from tests.support.niced import niced
 from tests.support.seeds import QUICK_SEEDS, SHORT_SWARM
 
 FULL_SIZE_CORES = 16  # each such seed takes five minutes
-LATE_REPORTS = {  # that name a reachable source; no more are allowed
-    **{"952036-odd": 3, "31333": 1, "120-full": 13, "12055-full": 16},
-    **{"940002-full": 5, "940003-full": 14, "940012-full": 1, "940036-full": 1},
-    **{"940112-full": 2, "940116-full": 2, "940126-full": 13},
-}
-LATE_REVISIONS = {"940003-full": 480}  # windows that still name a source 600 s after its return
+LATE_REPORTS = {"952036-odd": 3, "940116-full": 2}  # that name a reachable source; no more are allowed
 
 
 def saved_in(name):
@@ -69,10 +64,8 @@ def test_a_trial_that_is_still_late_is_no_later_and_breaks_no_other_promise(arch
     """These are open bugs, described in journal/bugs/lateness/trial*.md. A mended one moves to
     once_failed/."""
     outcome, name = niced(pytestconfig, run_saved, Replay(archive)), archive.name.removesuffix(SUFFIX)
-    revisions = [p for p in outcome.problems if p.startswith("delayed") and p.endswith("reachable for 600 s")]
     reports = [p for p in outcome.problems if p.startswith("on time") and p.endswith("reachable and whole")]
-    assert len(reports) + len(revisions) == len(outcome.problems)
-    assert len(reports) <= LATE_REPORTS[name] and len(revisions) <= LATE_REVISIONS.get(name, 0)
+    assert len(outcome.problems) == len(reports) <= LATE_REPORTS[name]
     promised(outcome.ok, outcome.reason)
 
 

@@ -10,7 +10,7 @@ The mends play no part in that: from the same state at 605 s, the code before th
 
 **Fix.** None. It is open.
 
-**Test.** The saved trial, unchanged, in `tests/lab/still_failing/`. It may have no more late reports than this one.
+**Test.** The saved trial, unchanged, in `tests/lab/once_failed/`. It holds since [the mesh mends itself](../../decisions/self-mending-mesh.md).
 
 **Cost.** None.
 

@@ -9,9 +9,11 @@ from meshjoin.base.health.detector import ALIVE, Event
 from meshjoin.base.repair.needs import CROWD, Lacking
 from meshjoin.base.repair.pages import pages_for
 from meshjoin.wire import codec
+from meshjoin.wire.band import NOTHING
 from meshjoin.wire.messages import Flood, FloodedRequest
 from meshjoin.wire.sets import members
-from tests.base.crowd import GAUGES, RELAYS, needs
+from tests.base.crowd import DEPLOYMENT, GAUGES, RELAYS, SIZE, WORKLOAD, needs
+from tests.support.mesh import FLASH_FLOOD, join_of
 from tests.support.scheduling import END_S, ROUND_S, Station
 
 BLANK = FloodedRequest(0, Flood(300), 0, 270_000, 300_000, (), 0, 20)
@@ -99,7 +101,7 @@ def test_a_crowd_gets_source_routes_for_a_round_whose_deadline_has_passed(base):
 
 @pytest.mark.parametrize("are_suspects", [False, True])
 def test_no_call_asks_for_more_readings_than_the_air_carries(base, monkeypatch, are_suspects):
-    monkeypatch.setattr("meshjoin.base.repair.pages.MOST_READ", len(GAUGES) - 1)
+    monkeypatch.setattr("meshjoin.base.repair.pages.MOST_READ", len(GAUGES) // (1 + are_suspects) - 1)
     base.due = GAUGES
     base.controller.statistics.spoke_ms[:] = 1000 * END_S
     base.run_to(END_S + 1).round.note_batch(base.now_ms, 1000 * END_S, GAUGES)
@@ -116,3 +118,31 @@ def test_a_node_that_is_heard_from_behind_suspects_is_pinged_through_them(base):
     assert [(node, order.ping) for _, node, order in base.run_to(END_S + 3).radio.orders] == [
         (GAUGES[-1], True)
     ]
+
+
+def test_a_crowd_is_asked_when_half_of_its_time_has_gone_though_others_of_its_round_keep_coming(base):
+    base.due, lacking = GAUGES, list(GAUGES)
+    base.controller.statistics.spoke_ms[:] = 1000 * END_S
+    base.radio.batch_frame_ms = 1000 * (END_S + 27)
+
+    def one_comes():
+        lacking.pop()
+        lack(base, round_of(lacking, END_S))
+
+    assert not base.run_to(END_S + 24).run_to(END_S + 29, one_comes).requests()
+    assert base.run_to(END_S + 32, one_comes).requests()
+
+
+def test_one_ignored_call_is_no_verdict(base):
+    base.due, detector, states = GAUGES[: CROWD + 1], base.scheduler.monitor.detector, {}
+    base.lack(base.due)
+    base.run_to(END_S + 59, lambda: states.update({len(base.radio.pages): detector.state.max()}))
+    assert states[1] == ALIVE != states[2]
+
+
+def test_bands_that_would_fill_most_of_a_packet_are_left_out_of_a_page(base, monkeypatch):
+    base.scheduler.calls._pages._frame_bytes = 16
+    monkeypatch.setattr(WORKLOAD, "failing_bands", lambda joins: [((-20_000, 20_000),) * 32] * SIZE)
+    joins, lacking = frozenset([join_of(FLASH_FLOOD, DEPLOYMENT)]), round_of([GAUGES[0], SIZE - 1], END_S)
+    lack(base, {station: need._replace(joins=joins) for station, need in lacking.items()})
+    assert {page.bands for page in base.run_to(END_S + 25).radio.pages} == {(NOTHING, NOTHING)}

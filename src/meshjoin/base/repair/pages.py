@@ -73,6 +73,10 @@ class Pages:
                 return _numbered_pages(pages)
             question = self._for_presence(flood, hidden, True) if hidden else None
         pages = self._paged(question, others, called_ms) if question else []
+        if pages and not pages[0].is_for_presence:
+            del pages[
+                1:
+            ]  # near the base, a second frame's flood costs more than source routes to its sources
         wanted = question.wanted if question else 0
         rest = {s: need for s, need in few.items() if not wanted & self._numbered([s])}
         last = self._reading(flood, rest, {}, earliest, called_ms)[: MOST_PAGES - bool(pages)]
