@@ -2,3 +2,39 @@
 
 An independent check of the standby, several gateways, changes to the fleet, retention, alarms and the API's processes, each of which had been tested only by itself.
 They added P65 to P84 to [the list of promises](../../docs/promise-list.md).
+
+## The records
+
+The [second recorder](../../docs/checks.md#the-method) was taught two new kinds. Its checker imports nothing of meshjoin. The checker's author also read the code of alarms and retention, for bugs, so its rules for those are not from the documents alone.
+
+- **Together:** 24 nodes and up to three gateways, on the wall clock, with three bases and their members of etcd. Five queries, of which four are alarms. Seven receivers: webhooks that are steady, flaky, slow, away or choosy, a stand-in for Alertmanager, and MQTT.
+  Clients ask the bases at random, acknowledge and shelve alarms, and load a table. Every 15 to 60 s the active machine is killed, frozen, emptied, put back to an old disk or stopped, or loses only its base or its etcd, or is killed while the gateways' wires are cut.
+  Each such fault follows the kill of an API process, and aims at a call-out in flight. The first four race a change of the fleet. Some records end with the loss of all three machines, and the restore of a backup.
+- **Kept:** the same on 16 nodes, in a deployment that keeps two days and is just over two days old. Its first quarter of an hour is played on an emulated clock. Two gauges fall asleep then, and a receiver goes deaf. One gauge is later retired, and the other wakes.
+
+The checker noticed each of 13 ways in which a record was doctored. The machine's load was between 20 and 210, on 32 cores.
+
+## What was found
+
+| promise | finding | how | outcome |
+|---|---|---|---|
+| P74 | A takeover of over 1 s put off every deadline by a minute. The first step took its own start for a freeze, and overwrote the time that it had just inherited. With a source asleep and a failover every 15 s, no window was reported for 250 s | 6 of the first 7 records | fixed in `149fa50e`. So is a slow rebuild for a new fleet, which did the same |
+| P23, P69 | A standby that took over with no gateway connected set its clock back to the last commit. A change was stamped 23 s before it was sent, and a table applied to a window too early | 2 records | fixed in `149fa50e` |
+| P75, P82 | [A superseded base still called its receivers](../bugs/api/superseded-base-calls-out.md) | reading, then a test. No record hit the race | fixed |
+| P68, P82 | [A long alarm lost its history as it ended](../bugs/store/long-alarm-loses-its-history.md) | reading, then a test | fixed |
+| P81 | Moving a node changed the coordinates in its past events and CAP messages, under the same ids | 1 record | an alarm now keeps where it was raised |
+| P40 | A request got 500 as its base stopped, in two ways: the base cancelled it, or its loop had closed | 1 record, and a log | 502 and 503 |
+| P56 | A run of `8add9a9` with an edited scenario was upgraded before it was refused | the new fixture | it is now left as it is |
+| P84 | A node that is asked before its first sample raises `mesh.dead_sensor`: 22 at once in a new mesh, for 20 s, and 7 after a power cut, for up to 145 s | 1 record together, and those kept | **open:** `new-node-has-a-dead-sensor` |
+
+The last needs a node to tell "none yet" from "none lately", which changes frames. The base cannot, since it does not know when a node was switched on. Waiting for a second blank would delay a true alarm by an hour.
+
+**Wrong guesses.** The late windows were first put down to the machine's load. A record with 250 s of silence was too much for that.
+The 500 was first put down to the web server's graceful timeout. A fix for that changed nothing, since the server aborts its connections first.
+Three batches of false rows were the checker's own: it matched changes of the fleet wrongly, twice, and guessed the emulator's start one period out.
+The first records of the kept kind removed nothing, since a base first does that a minute after it takes over. So that kind now rests for a minute after each fault. Its hurried form was run again for P74.
+
+## What `8add9a9` stored
+
+`tests/upgrade/fixtures/8add9a9.tar.xz` has a killed and a finished run, a killed deployment with its nodes' flash, and a backup of that. All open with every report, row, query, table and question,
+and a window that was open is completed exactly from the old flash.

@@ -18,6 +18,7 @@ from meshjoin.store import retention
 from meshjoin.store.errors import Removed
 from meshjoin.store.paths import log_of
 from tests.base.test_fleet import change
+from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import DRY, FLASH_FLOOD, STORM, TOTAL, complete, line_of, query
 
 KEEP_MS = 600_000
@@ -165,3 +166,12 @@ def test_to_retire_a_dead_node_lets_its_windows_go(monkeypatch):
     change(mesh, lambda fleet: fleet.retire(3))
     assert floor_after(4_500).readings_ms > 3_000_000
     assert not saved_spans(mesh.run_to(4_600).base.base.store)
+
+
+@known_issue("retired-node-holds-the-past")
+def test_a_retired_node_holds_nothing_even_if_logs_last_longer_than_the_period_kept(mesh, monkeypatch):
+    monkeypatch.setattr(windows.Windows, "_horizon_ms", lambda *_: 10 * KEEP_MS)
+    mesh.run_to(400).fault("crash", 3)
+    change(mesh.run_to(500), lambda fleet: fleet.retire(3))
+    oldest = next(iter(prune(mesh.run_to(2_400)).archive.reports()))
+    promised(oldest.window_end > 700_000, oldest)

@@ -8,6 +8,7 @@ from meshjoin.alarms import records
 from meshjoin.alarms.model import AlarmRefused, Change, Rule
 from meshjoin.alarms.register import Cause
 from meshjoin.store.errors import StoreError
+from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import DRY, FLASH_FLOOD, STORM, columns_of, query, summary
 
 GAUGE, PROBE, FAR_GAUGE, FAR_PROBE = 1, 2, 4, 5
@@ -79,6 +80,14 @@ def test_a_stopped_sensor_clears_nothing_and_is_an_alarm_itself():
     assert alarms(mesh.run_to(590))[GAUGE].unknown_because == "it lacks node 1 (no reading)"
     assert [*alarms(mesh, "mesh.dead_sensor")] == [GAUGE]
     assert not mesh.run_to(750).archive.read(records.open_alarms)
+
+
+@known_issue("new-node-has-a-dead-sensor")
+def test_a_node_that_has_only_just_been_switched_on_has_no_dead_sensor():
+    mesh = watching(two_valleys()).run_to(330)
+    mesh.fault("crash", 0, GAUGE, PROBE, for_s=103)
+    rules = [each.alarm.rule for each in mesh.run_to(600).archive.read(records.events)]
+    promised("mesh.dead_sensor" not in rules, rules)
 
 
 @pytest.mark.parametrize("raise_after", [1, 3])
