@@ -18,13 +18,15 @@ The checker noticed each of 13 ways in which a record was doctored. The machine'
 
 | promise | finding | how | outcome |
 |---|---|---|---|
-| P74 | A takeover of over 1 s put off every deadline by a minute. The first step took its own start for a freeze, and overwrote the time that it had just inherited. With a source asleep and a failover every 15 s, no window was reported for 250 s | 6 of the first 7 records | fixed in `149fa50e`. So is a slow rebuild for a new fleet, which did the same |
+| P74 | A takeover of over 1 s put off every deadline by a minute. The first step took its own start for a freeze, and overwrote the time that it had just inherited. With a source asleep and a failover every 15 s, no window was reported for 250 s | 6 of the first 8 records | fixed in `149fa50e`. So is a slow rebuild for a new fleet, which did the same |
+| P74 | A base was killed just after a change of the fleet. The next could not use its beliefs, and so began every deadline again: a report came after 91 s | 1 record, after that fix | COLD |
 | P23, P69 | A standby that took over with no gateway connected set its clock back to the last commit. A change was stamped 23 s before it was sent, and a table applied to a window too early | 2 records | fixed in `149fa50e` |
 | P75, P82 | [A superseded base still called its receivers](../bugs/api/superseded-base-calls-out.md) | reading, then a test. No record hit the race | fixed |
 | P68, P82 | [A long alarm lost its history as it ended](../bugs/store/long-alarm-loses-its-history.md) | reading, then a test | fixed |
 | P81 | Moving a node changed the coordinates in its past events and CAP messages, under the same ids | 1 record | an alarm now keeps where it was raised |
 | P40 | A request got 500 as its base stopped, in two ways: the base cancelled it, or its loop had closed | 1 record, and a log | 502 and 503 |
 | P56 | A run of `8add9a9` with an edited scenario was upgraded before it was refused | the new fixture | it is now left as it is |
+| P67 | Retiring a dead node frees nothing while its windows are in memory, which is for as long as a log lasts: 4.7 days here. The tests had shortened that time | 1 record | **open:** `retired-node-holds-the-past`. It only keeps too much. Later records of the kept kind have a quarter of the flash, so that they test the rest |
 | P84 | A node that is asked before its first sample raises `mesh.dead_sensor`: 22 at once in a new mesh, for 20 s, and 7 after a power cut, for up to 145 s | 1 record together, and those kept | **open:** `new-node-has-a-dead-sensor` |
 
 The last needs a node to tell "none yet" from "none lately", which changes frames. The base cannot, since it does not know when a node was switched on. Waiting for a second blank would delay a true alarm by an hour.
@@ -38,3 +40,10 @@ The first records of the kept kind removed nothing, since a base first does that
 
 `tests/upgrade/fixtures/8add9a9.tar.xz` has a killed and a finished run, a killed deployment with its nodes' flash, and a backup of that. All open with every report, row, query, table and question,
 and a window that was open is completed exactly from the old flash.
+
+## Tests that others replaced
+
+- `5979df57`, which runs a run's base by the served loop: every time, fault and assertion is the same.
+- The new repair and the range coder, as they stood before they reached main: no saved trial, allowance or rule of the verifier is changed. Most deleted unit tests go with the mechanisms that they tested.
+  No successor was found for three: that orders which mend the tree pass a full window, that large bands are left out of a page, and that one unanswered flood is no verdict.
+  The census of a node's RAM is less strict: it weighs tuples by a packing that only the test writes out, with 16 bits for a first value.

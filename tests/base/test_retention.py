@@ -169,9 +169,14 @@ def test_to_retire_a_dead_node_lets_its_windows_go(monkeypatch):
 
 
 @known_issue("retired-node-holds-the-past")
-def test_a_retired_node_holds_nothing_even_if_logs_last_longer_than_the_period_kept(mesh, monkeypatch):
+def test_a_retired_node_holds_nothing_even_if_logs_last_longer_than_the_period_kept(monkeypatch):
     monkeypatch.setattr(windows.Windows, "_horizon_ms", lambda *_: 10 * KEEP_MS)
+    mesh = line_of("base", "soil", "rain", "soil", seconds=6_000)
+    mesh.with_software(replace(MESHJOIN, base="tests.support.wired:Wired")).running(FLASH_FLOOD)
+    mesh.measure(**STORM)
     mesh.run_to(400).fault("crash", 3)
     change(mesh.run_to(500), lambda fleet: fleet.retire(3))
-    oldest = next(iter(prune(mesh.run_to(2_400)).archive.reports()))
-    promised(oldest.window_end > 700_000, oldest)
+    base = mesh.run_to(3_000).base.base
+    while base.retention.step(3_000_000, Keeping(KEEP_MS)):
+        pass
+    promised(base.store.floor.windows_ms > 700_000, base.store.floor)
