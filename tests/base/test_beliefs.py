@@ -110,3 +110,13 @@ def test_beliefs_with_a_flaw_are_passed_over(monkeypatch, flaw):
     if flaw == "from before the plan":
         mesh.base.submit(400_000, TOTAL)
     assert not fail_over(mesh, 440, left + b"!" * (flaw == "forged"), gap_s=30 if flaw == "old" else 6)
+
+
+def test_a_cold_takeover_puts_no_deadline_off(monkeypatch):
+    mesh = storm(FLASH_FLOOD)
+    mesh.base.cut()
+    left = mesh.run_to(455).base.beliefs.dump(455_000)
+    monkeypatch.setattr(beliefs, "program_mark", lambda: b"next")
+    assert not fail_over(mesh, 456, left)
+    mesh.base.cut()
+    assert mesh.run_to(540).reports(390)[0].reported_at <= 480_000

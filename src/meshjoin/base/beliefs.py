@@ -30,7 +30,7 @@ from meshjoin.planner.workload import Workload
 from meshjoin.query.join import Join
 
 FRESH_MS = 60_000  # after a longer outage, the roll is worth calling
-SIGNATURE_BYTES = 32
+SIGNATURE_BYTES, TIME_BYTES = 32, 8
 
 _BELIEVED = tuple(
     f"meshjoin.base.{name}"
@@ -59,26 +59,28 @@ class Beliefs:
         for part, caches in (base.topology, ("_surveyed", "_mesh")), (base.monitor, ("_reach",)):
             believed[self._names[id(part)]] = vars(part) | dict.fromkeys(caches)  # matrices of all the links
         opened_ms = max([base.opened_ms, *(window.end_ms for window in base.windows.unreported)])
-        _Pickler(file := io.BytesIO(), self._names, base.workload).dump(
-            (now_ms, base.windows.back_ms, opened_ms, believed)
-        )
+        _Pickler(file := io.BytesIO(), self._names, base.workload).dump((opened_ms, believed))
         data = zlib.compress(file.getbuffer(), 1)
-        return self._signature(data) + data
+        times = now_ms.to_bytes(TIME_BYTES) + base.windows.back_ms.to_bytes(TIME_BYTES)
+        return times + self._signature(data) + data
 
-    def take_up(self, now_ms: int, signed: bytes) -> bool:
+    def take_up(self, now_ms: int, left: bytes) -> bool:
         """Unless they are old, or another program's, or from before the plan or the tree in the store."""
-        base, data = self._base, signed[SIGNATURE_BYTES:]
+        at_ms, back_ms = (int.from_bytes(left[at : at + TIME_BYTES]) for at in (0, TIME_BYTES))
+        if not (at_ms and 0 <= now_ms - at_ms < FRESH_MS):
+            return False
+        (
+            base := self._base
+        ).windows.back_ms = back_ms  # so no deadline is put off, even if the rest is of no use
+        signed = left[2 * TIME_BYTES :]
+        data = signed[SIGNATURE_BYTES:]
         if not hmac.compare_digest(signed[:SIGNATURE_BYTES], self._signature(data)):
             return False
-        at_ms, back_ms, opened_ms, believed = _Unpickler(
-            io.BytesIO(zlib.decompress(data)), self._parts
-        ).load()
-        if not 0 <= now_ms - at_ms < FRESH_MS:
-            return False
+        opened_ms, believed = _Unpickler(io.BytesIO(zlib.decompress(data)), self._parts).load()
         for name, fields in believed.items():
             vars(self._parts[name]).update(fields)
             getattr(self._parts[name], "note_takeover", lambda: None)()
-        base.windows.back_ms, base.opened_ms = back_ms, opened_ms  # so no deadline is put off
+        base.opened_ms = opened_ms
         return True
 
     @property
