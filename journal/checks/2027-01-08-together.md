@@ -12,6 +12,9 @@ The [second recorder](../../docs/checks.md#the-method) was taught two new kinds.
   Each such fault follows the kill of an API process, and aims at a call-out in flight. The first four race a change of the fleet. Some records end with the loss of all three machines, and the restore of a backup.
 - **Kept:** the same on 16 nodes, in a deployment that keeps two days and is just over two days old. Its first quarter of an hour is played on an emulated clock. Two gauges fall asleep then, and a receiver goes deaf. One gauge is later retired, and the other wakes.
 
+There were four records together (seeds 4501 three times, and 4502) and five kept (4503), from `9a29c13b` to `f9451e33`.
+Seed 451 made one more of each at `51917c52`, with the four older kinds. Those four had 3,835 windows and 661,031 rows, and broke only the known issues of a store that is lost twice.
+
 The checker noticed each of 13 ways in which a record was doctored. The machine's load was between 20 and 210, on 32 cores.
 
 ## What was found
@@ -19,7 +22,7 @@ The checker noticed each of 13 ways in which a record was doctored. The machine'
 | promise | finding | how | outcome |
 |---|---|---|---|
 | P74 | A takeover of over 1 s put off every deadline by a minute. The first step took its own start for a freeze, and overwrote the time that it had just inherited. With a source asleep and a failover every 15 s, no window was reported for 250 s | 6 of the first 8 records | fixed in `149fa50e`. So is a slow rebuild for a new fleet, which did the same |
-| P74 | A base was killed just after a change of the fleet. The next could not use its beliefs, and so began every deadline again: a report came after 91 s | 1 record, after that fix | COLD |
+| P74 | A base was killed just after a change of the fleet. The next could not use its beliefs, and so began every deadline again: a report came after 91 s | 1 record, after that fix the deadlines now pass on even if the beliefs do not. A test shows that; no record was made since |
 | P23, P69 | A standby that took over with no gateway connected set its clock back to the last commit. A change was stamped 23 s before it was sent, and a table applied to a window too early | 2 records | fixed in `149fa50e` |
 | P75, P82 | [A superseded base still called its receivers](../bugs/api/superseded-base-calls-out.md) | reading, then a test. No record hit the race | fixed |
 | P68, P82 | [A long alarm lost its history as it ended](../bugs/store/long-alarm-loses-its-history.md) | reading, then a test | fixed |
@@ -34,7 +37,9 @@ The last needs a node to tell "none yet" from "none lately", which changes frame
 **Wrong guesses.** The late windows were first put down to the machine's load. A record with 250 s of silence was too much for that.
 The 500 was first put down to the web server's graceful timeout. A fix for that changed nothing, since the server aborts its connections first.
 Three batches of false rows were the checker's own: it matched changes of the fleet wrongly, twice, and guessed the emulator's start one period out.
-The first records of the kept kind removed nothing, since a base first does that a minute after it takes over. So that kind now rests for a minute after each fault. Its hurried form was run again for P74.
+The first records of the kept kind removed nothing, since a base first does that a minute after it takes over. So that kind now rests for a minute after each fault. Its hurried form was run again for P74: the longest wait fell to 65 s, which is `failover-across-a-deadline`.
+Only the last record removed anything: 154 reports and 108 events. A question about that time was then still admitted, since its readings go in a later step, and were all there.
+Two of the restored bases repeated 228 and 257 reports to MQTT, where 100 is the most after a crash. That was not traced.
 
 ## What `8add9a9` stored
 

@@ -15,6 +15,7 @@ from meshjoin.serve.callouts import dispatcher, wording
 from meshjoin.serve.callouts.cap import ATOM, CAP
 from meshjoin.serve.client import Client
 from meshjoin.serve.errors import ApiError, NotFound, Refused
+from meshjoin.serve.host import NoEmulator
 from meshjoin.serve.users import AccessWithUsers
 from tests.support.receivers import Alertmanager, Mailbox, Webhook
 from tests.support.served import WARMUP_S, VirtualMesh, eventually, flood
@@ -216,6 +217,15 @@ def test_an_alertmanager_that_has_forgotten_is_told_again(mesh, client, tmp_path
         client.test_receiver("pager")
         mesh.advance(200)
         eventually(lambda: manager.firing("flood") == [])
+
+
+def test_the_alerts_of_a_base_with_no_emulator_are_actual(mesh, client, monkeypatch):
+    def no_emulator(_):
+        raise NoEmulator("as in a real deployment")
+
+    storm(mesh, client)
+    monkeypatch.setattr(VirtualMesh, "emulator", property(no_emulator))
+    assert set(re.findall("<status>(.*?)<", mesh.http("GET", "/api/v1/cap").text)) == {"Actual"}
 
 
 def test_the_cap_feed_gives_an_alert_and_then_an_all_clear_that_refers_to_it(mesh, client):
