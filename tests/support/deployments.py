@@ -1,5 +1,6 @@
 """A deployment on disk, and its base and its emulated mesh as real processes."""
 
+import fcntl
 import os
 import signal
 import socket
@@ -7,8 +8,10 @@ import subprocess
 import sys
 import time
 from contextlib import contextmanager, suppress
+from functools import cache
 from ipaddress import ip_address
 from random import SystemRandom
+from tempfile import gettempdir
 
 import numpy as np
 from cryptography import x509
@@ -50,21 +53,26 @@ def certify(address, certificate_path, key_path):
     key_path.write_bytes(key.private_bytes(pem, PrivateFormat.PKCS8, NoEncryption()))
 
 
+@cache
+def _claims():
+    """A file in which each port has a byte to lock, and the ports that this process has."""
+    return os.open(f"{gettempdir()}/meshjoin-ports-{os.getuid()}", os.O_WRONLY | os.O_CREAT, 0o600), set()
+
+
 def free_port():
-    """Below those that the kernel hands out, so that it stays free while a base is down."""
+    """Neither the kernel nor another test is given it, so it stays free while a base is down."""
+    file, own = _claims()
     while True:
-        with (
-            suppress(OSError),
-            socket.create_server(("127.0.0.1", SystemRandom().randrange(10_000, 32_000))) as bound,
-        ):
-            return bound.getsockname()[1]
+        if (port := SystemRandom().randrange(10_000, 32_000)) not in own:
+            with suppress(OSError):
+                fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, port)
+                socket.create_server(("127.0.0.1", port)).close()
+                own.add(port)
+                return port
 
 
 def free_ports(count):
-    found = set()
-    while len(found) < count:
-        found.add(free_port())
-    return list(found)
+    return [free_port() for _ in range(count)]
 
 
 def ports():
