@@ -38,7 +38,8 @@ The last needs a node to tell "none yet" from "none lately", which changes frame
 The 500 was first put down to the web server's graceful timeout. A fix for that changed nothing, since the server aborts its connections first.
 Three batches of false rows were the checker's own: it matched changes of the fleet wrongly, twice, and guessed the emulator's start one period out.
 The first records of the kept kind removed nothing, since a base first does that a minute after it takes over. So that kind now rests for a minute after each fault. Its hurried form was run again for P74: the longest wait fell to 65 s, which is `failover-across-a-deadline`.
-Only the last record removed anything: 154 reports and 108 events. A question about that time was then still admitted, since its readings go in a later step, and were all there.
+Only the last record removed anything: 154 reports and 108 events. A question about that time was then still admitted, with nothing to fetch: fresh revisions of old windows keep their readings, and ten minutes before.
+The probe had demanded a refusal, and now allows that case. So no record has seen readings removed.
 Two of the restored bases repeated 228 and 257 reports to MQTT, where 100 is the most after a crash. That was not traced.
 
 ## What `8add9a9` stored
