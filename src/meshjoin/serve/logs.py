@@ -13,7 +13,7 @@ from logging.handlers import WatchedFileHandler
 from pathlib import Path
 
 from meshjoin import disk
-from meshjoin.store.errors import NotActive, StoreError
+from meshjoin.store.errors import NotActive, StoreError, UncertainCommit
 
 LOG_NAME = "service.jsonl"
 AUDIT_NAME = "audit.jsonl"
@@ -65,6 +65,8 @@ class Audit:
         try:
             if self._share:
                 self._share(line.decode())
+        except UncertainCommit as error:  # which ends a base's term
+            raise NotActive(str(error)) from error
         except StoreError as error:
             if isinstance(error, NotActive):
                 raise

@@ -14,11 +14,13 @@ from typing import TypeVar
 from cryptography import x509
 from cryptography.hazmat.primitives.serialization import Encoding
 
-from meshjoin.base.beliefs import Beliefs, program_mark
+from meshjoin.base.beliefs import FRESH_MS, Beliefs, program_mark
+from meshjoin.base.catalog import Catalog
 from meshjoin.base.catalog.fleet import with_changes
 from meshjoin.base.program import Base
 from meshjoin.gateway import messages as g
 from meshjoin.serve.access import Access
+from meshjoin.service.base_loop import Stopping
 from meshjoin.service.clock import WallClock
 from meshjoin.service.folder import Folder
 from meshjoin.service.loop import Loop
@@ -47,7 +49,7 @@ class StandbyLoop(Loop):
         self.follower = Follower(roster, folder.store_path, folder.key)
         https = folder.config.https
         self.bases = Barrier(roster, folder.store_path, folder.path / https.certificate if https else None)
-        self._noted: tuple[object, int] = None, 0  # the store's position, and its tables' version
+        self._noted: tuple[object, object] = None, None  # the store's position, and its catalog's version
         self._wall = WallClock(self.deployment.settings.start_unix_ms or 0)
         self._beliefs_due_s, self._plan = 0.0, object()
 
@@ -66,7 +68,10 @@ class StandbyLoop(Loop):
     def call(self, function: Callable[[Base, int], T]) -> T:
         if not self._is_active:
             raise NotActive("this base is a standby")
-        return super().call(function)
+        try:
+            return super().call(function)
+        except Stopping:
+            raise NotActive("this base is no longer the active one") from None
 
     def stop(self) -> None:
         self.follower.stop()
@@ -78,13 +83,13 @@ class StandbyLoop(Loop):
             if self.is_stopping:
                 return False
             self._rest()
-        self._note_fleet()
+        self._note_catalog()
         return True
 
     def run_until(self, is_done: Callable[[], bool]) -> None:
         while not (self._is_active or is_done()):
             if sight := self._follow():
-                self._note_fleet()
+                self._note_catalog()
             if sight and self.now_ms >= sight.head.at_ms and (term := self.follower.take_over(sight)):
                 self._take_over(term)
             else:
@@ -96,18 +101,21 @@ class StandbyLoop(Loop):
         if self._is_active:
             super().close()
 
-    def _open(self) -> None:
+    def _open(self, known_ms: int = 0) -> None:
         """Not until it takes over."""
 
     def _follow(self) -> Sight | None:
         self.now_ms = self._wall.machine_ms()
         return self.follower.catch_up()
 
-    def _note_fleet(self) -> None:
+    def _note_catalog(self) -> None:
+        """Planning the queries would be nine tenths of a takeover."""
         if (position := self.follower.position) != self._noted[0]:
             store = self._folder.open_store()  # which also checks that the folder is the deployment's
-            if (version := store.next_table_version) != self._noted[1]:
+            if (version := (store.catalog_version, store.next_table_version)) != self._noted[1]:
                 self.deployment = with_changes(self.deployment, store.table_versions())
+                self._known = Catalog(self.deployment, store, self._known).known
+                self._credentials = self._folder.equip_gateways(self.deployment)
             self._noted = position, version
 
     def _rest(self) -> None:
@@ -117,7 +125,7 @@ class StandbyLoop(Loop):
 
     def _take_over(self, term: Term) -> None:
         self._term, began_s = term, time.monotonic()
-        super()._open()
+        super()._open(self.follower.least_now_ms)
         self._make_sure()  # that its epoch has been committed
         self._is_welcoming = True
         if not super().start():
@@ -129,6 +137,8 @@ class StandbyLoop(Loop):
         self._base.store.note_lost(
             f"base {term.name} took over at {time.strftime('%F %T UTC', time.gmtime())}"
         )
+        self._base.frozen_ms = FRESH_MS  # so no wait for etcd puts a deadline off
+        term.watch_loop()
         self._is_active = True
         log.info(
             "This base has taken over, %s, in %.1f s.",

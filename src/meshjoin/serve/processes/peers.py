@@ -8,6 +8,7 @@ from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
 import httpx
+from starlette.responses import Response
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from meshjoin.serve.backend import Backend
@@ -56,7 +57,11 @@ class Peers:
                 self._next = None
                 return await asyncio.to_thread(self._catch_up)
 
-        self._next = self._next or asyncio.create_task(in_its_turn())
+        if not self._next:
+            self._next = asyncio.create_task(in_its_turn())
+            self._next.add_done_callback(
+                lambda task: task.cancelled() or task.exception()
+            )  # all may have left
         return await asyncio.shield(self._next)
 
     async def ask_active(self, passed: Passed) -> Answer:
@@ -116,6 +121,25 @@ class InStep:
         self._names = BASES_HEADER.encode(), ",".join(peers.bases.urls).encode()
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
+        """A base that is deposed cancels what it has in hand, to which the web server would answer 500."""
+        has_begun = False
+
+        async def noting(message: Message) -> None:
+            nonlocal has_begun
+            has_begun = True
+            await send(message)
+
+        try:
+            await self._answer(scope, receive, noting)
+        except asyncio.CancelledError:
+            if has_begun:
+                raise
+            is_read = scope["method"] == "GET"
+            await (not_active("this base is leaving") if is_read else Response(None, NO_ANSWER.status))(
+                scope, receive, send
+            )
+
+    async def _answer(self, scope: Scope, receive: Receive, send: Send) -> None:
         app = self._app
         try:
             await self._peers.catch_up()
