@@ -3,15 +3,19 @@
 from collections import Counter
 from dataclasses import replace
 from itertools import count
+from random import Random
 
 import pytest
 
 from meshjoin.deployment import Hardware
 from meshjoin.net.link import Link
 from meshjoin.net.pools import NEIGHBOUR_BYTES, SMALLEST_RAM_BYTES, Memory, Pool
+from meshjoin.wire import batch as batches
+from meshjoin.wire.model import Model
 from tests.support.basin import ROUND_MS, SETTINGS, SOURCES, compiled
-from tests.support.census import POOLS, overdrafts, weigh
+from tests.support.census import POOLS, overdrafts, steps, weigh
 from tests.support.channel import Air
+from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import STORM, WETTER, columns_of, query
 
 FAULTS = {310: ("sleep", 3), 365: ("crash", 7), 422: ("pause", 1), 480: ("wipe", 9), 540: ("crash", 0)}
@@ -22,7 +26,7 @@ BY_PROBE = query(
 )
 
 
-def weighed_under_load(strategy, queries=(WETTER,), ram_bytes=4_096):
+def weighed_under_load(strategy, queries=(WETTER,), ram_bytes=4_096, as_steps=True):
     """The most that each account held, and the overdrafts and leaks that were found."""
     columns = "base", "relay relay", "relay relay", "rain " * 6 + "soil soil soil"
     mesh = (
@@ -38,8 +42,8 @@ def weighed_under_load(strategy, queries=(WETTER,), ram_bytes=4_096):
             # Tuples are held for a moment only, so each new height of that pool is weighed too.
             if is_due or program.memory.tuples.used_bytes > most["tuples charged"]:
                 most |= {"tuples charged": program.memory.tuples.used_bytes}
-                most |= weigh(program)
-                found.update(overdrafts(program))
+                most |= weigh(program, as_steps)
+                found.update(overdrafts(program, as_steps))
                 assert program.peak_ram_bytes <= ram_bytes
 
     for at_s, fault in FAULTS.items():
@@ -63,12 +67,28 @@ def weighed_under_load(strategy, queries=(WETTER,), ram_bytes=4_096):
     ],
 )
 def test_a_node_holds_no_more_than_its_pools_were_charged(strategy, ram_bytes, tuple_bytes):
-    most, found = weighed_under_load(
-        strategy, (WETNESS, BY_PROBE) if strategy == "path" else (WETTER,), ram_bytes
-    )
+    queries = (WETNESS, BY_PROBE) if strategy == "path" else (WETTER,)
+    most, found = weighed_under_load(strategy, queries, ram_bytes, as_steps=strategy in ("auto", "region"))
     assert found == {}
     assert most["queue"] > 300 and most["reassembly"] > 100
     assert strategy == "at-base" or (most["tuples"] > tuple_bytes and most["contexts"] > 300)
+
+
+@known_issue("batches-are-charged-as-if-packed")
+@pytest.mark.parametrize(
+    "strategy, ram_bytes", [("auto", 4_096), ("region", 4_096), ("region", 5_120), ("region", 32_768)]
+)
+def test_nor_when_the_tuples_that_pass_through_it_are_weighed_as_it_holds_them(strategy, ram_bytes):
+    _, found = weighed_under_load(strategy, ram_bytes=ram_bytes, as_steps=False)
+    assert found.keys() <= {"tuples", "queue"}
+    promised(not found, found)
+
+
+@known_issue("batches-are-charged-as-if-packed")
+def test_the_sets_of_a_batch_in_a_large_mesh_are_charged_for_as_they_are_held():
+    branch = (1 << 900) - (1 << 840)
+    batch = batches.Batch(ROUND_MS, covered=branch, blank=branch)
+    promised((held := weigh(batch).total()) <= batch.size_bytes, (held, batch.size_bytes))
 
 
 def test_full_tables_of_neighbours_and_children_fit_their_share():
@@ -114,6 +134,27 @@ def test_the_census_finds_a_pool_that_charges_half(monkeypatch):
             Pool, name, lambda pool, size, method=method, **how: method(pool, size / 2, **how)
         )
     assert "queue" in weighed_under_load("auto")[1]
+
+
+@pytest.mark.parametrize("most", [9, 2**15 - 1, 2**28])
+def test_a_passing_tuple_is_charged_for_its_steps_to_the_byte(most):
+    random = Random(1)
+    for _ in range(300):
+        times, columns = sorted(random.sample(range(600_000), random.randint(1, 70))), random.randint(1, 3)
+        kept = tuple((ts, tuple(random.randint(-most, most) for _ in range(columns))) for ts in times)
+        assert batches._passing_bytes(kept) == -(-steps(kept).length // 8)
+
+
+def test_the_census_finds_passing_tuples_that_are_charged_half(monkeypatch):
+    passing_bytes = batches._passing_bytes
+    monkeypatch.setattr(batches, "_passing_bytes", lambda kept: passing_bytes(kept) // 2)
+    assert "tuples" in weighed_under_load("region")[1]
+
+
+def test_the_census_finds_a_model_that_is_charged_half(monkeypatch):
+    size_bytes = Model.size_bytes.fget
+    monkeypatch.setattr(Model, "size_bytes", property(lambda model: size_bytes(model) // 2))
+    assert "contexts" in weighed_under_load("region")[1]
 
 
 def test_the_census_finds_a_pool_that_is_given_back_too_little(monkeypatch):

@@ -2,10 +2,13 @@
 
 Whatever `CHARGED_TO` does not name counts against the fixed registers. So state that grows where
 nobody expected it overflows them, and state that a pool undercounts outweighs what that pool charged.
+
+A node holds the tuples that only pass through it as plain readings, but is charged as if it had packed them
+into steps. `as_steps` grants it that, and nothing else, so that any other overdraft still shows.
 """
 
 from collections import Counter, deque
-from itertools import pairwise
+from itertools import accumulate, pairwise
 from random import Random
 from types import FunctionType, MethodType
 
@@ -18,14 +21,13 @@ from meshjoin.net.ports import NEVER
 from meshjoin.net.timing import Timing
 from meshjoin.node.fragments import Fragments
 from meshjoin.node.log import _Ring
-from meshjoin.wire.batch import Batch, LinkState
-from meshjoin.wire.bits import BitWriter
+from meshjoin.wire.batch import Batch
+from meshjoin.wire.bits import BitReader, BitWriter, unzigzag, zigzag
 from meshjoin.wire.facts import write_facts
 from meshjoin.wire.frame import Frame
 from meshjoin.wire.messages import Hello
 from meshjoin.wire.model import Shape
 from meshjoin.wire.series import Series
-from meshjoin.wire.sets import members
 
 POOLS = ("reassembly", "queue", "tuples", "contexts")
 CHARGED_TO = {
@@ -54,19 +56,19 @@ RANDOM_BYTES, FLOAT_BYTES, COUNTER_BYTES = 8, 2, 4
 TIME_BITS = 24
 
 
-def overdrafts(node) -> dict[str, tuple[int, int]]:
+def overdrafts(node, as_steps=False) -> dict[str, tuple[int, int]]:
     """By account: the bytes held and the bytes charged, wherever more is held, or a pool has leaked."""
     memory = node.memory
     charged = {name: getattr(memory, name).used_bytes for name in POOLS}
     charged |= {"registers": REGISTER_BYTES, "neighbours": memory.neighbours * NEIGHBOUR_BYTES}
-    held = weigh(node)
+    held = weigh(node, as_steps)
     leaked = {name for name in POOLS if charged[name] and not held[name]}
     return {
         name: (held[name], most) for name, most in charged.items() if int(held[name]) > most or name in leaked
     }
 
 
-def weigh(node) -> Counter[str]:
+def weigh(node, as_steps=False) -> Counter[str]:
     held, seen, waiting = Counter(), {}, deque([(node, "registers")])
     with_radio = []
     while waiting or with_radio:  # those last, as most are frames that are kept somewhere else
@@ -78,7 +80,7 @@ def weigh(node) -> Counter[str]:
             if isinstance(thing, bytes | str | Random | Series | Frame | Hello):
                 held[account] += _packed_bytes(thing)
                 continue
-            for name, part in _parts(thing):
+            for name, part in _parts(thing, as_steps):
                 if name == "_Flow.with_radio":
                     unqueued = (frame for frame in part if not frame.wants_ack)
                     with_radio += [(frame, "queue") for frame in unqueued]
@@ -108,49 +110,43 @@ def _packed_bytes(thing) -> float:
     return RANDOM_BYTES if isinstance(thing, Random) else 0 if isinstance(thing, str) else len(thing)
 
 
-def _parts(thing) -> list[tuple[str | None, object]]:
+def _parts(thing, as_steps) -> list[tuple[str | None, object]]:
     if isinstance(thing, dict):
         return [(None, part) for part in (*thing, *thing.values())]
     if isinstance(thing, list | tuple | set | deque):
         return [(None, part) for part in thing]
     names = getattr(thing, "__slots__", None) or vars(thing)
-    parts = {name: getattr(thing, name) for name in names} | _packed_parts(thing)
+    parts = {name: getattr(thing, name) for name in names}
+    if as_steps and isinstance(thing, Batch):
+        passing = thing.wanted & ~thing.held  # they lie in the order of that set, so they need no numbers
+        parts["tuples"] = [steps(kept) if passing >> n & 1 else (n, kept) for n, kept in thing.tuples.items()]
     return [(f"{type(thing).__name__}.{name}", part) for name, part in parts.items()]
 
 
-def _packed_parts(thing) -> dict[str, object]:
-    """Those that a node keeps as strings of bits, which are written out here."""
-    if isinstance(thing, LinkState):
-        return {"earlier": [_subset(each, thing.last.covered) for each in thing.earlier or ()]}
-    if not isinstance(thing, Batch):
-        return {}
-    parts = {name: _subset(getattr(thing, name), thing.covered) for name in ("blank", "held", "wanted")}
-    for name in ("flags", "read_earlier"):
-        parts[name] = {key: _subset(each, thing.covered) for key, each in getattr(thing, name).items()}
-    tuples = [(n, kept) if thing.held >> n & 1 else _steps(kept) for n, kept in thing.tuples.items()]
-    return parts | {"tuples": tuples}
-
-
-def _subset(sources, covered) -> Series:
-    assert not sources & ~covered
-    out = BitWriter()
-    for source in members(covered):
-        out.flag(sources >> source & 1)
-    return Series(out.bits, out.length)
-
-
-def _steps(readings) -> Series:
+def steps(readings) -> Series:
+    """The layout for which a passing tuple is charged. It is read back, so it can leave nothing out."""
     (out := BitWriter()).golomb(len(readings) - 1)
+    value_bits = 32 if out.flag(max(map(zigzag, readings[0][1])) >> 16) else 16
     for column, numbers in enumerate(zip(*((ts, *values) for ts, values in readings), strict=True)):
-        first_bits = TIME_BITS if not column else 16 if -(2**15) <= numbers[0] < 2**15 else 32
-        out.put(numbers[0] % (1 << first_bits), first_bits)
-        if steps := [later - earlier for earlier, later in pairwise(numbers)]:
-            least = min(steps)
-            width = (max(steps) - least).bit_length()
+        out.put(*((zigzag(numbers[0]), value_bits) if column else (numbers[0], TIME_BITS)))
+        if rises := [later - earlier for earlier, later in pairwise(numbers)]:
+            least = min(rises)
             out.flag(least < 0)
             out.put(least.bit_length(), 5)
             out.put(abs(least), least.bit_length())
-            out.put(width, 5)
-            for step in steps:
-                out.put(step - least, width)
+            out.put(width := (max(rises) - least).bit_length(), 5)
+            for rise in rises:
+                out.put(rise - least, width)
+    assert _read_steps(BitReader(out.bits, out.length), len(readings[0][1])) == readings
     return Series(out.bits, out.length)
+
+
+def _read_steps(source, columns):
+    count, value_bits, read = source.golomb(), 32 if source.flag() else 16, []
+    for column in range(1 + columns):
+        numbers = [unzigzag(source.take(value_bits)) if column else source.take(TIME_BITS)]
+        if count:
+            least, width = (-1 if source.flag() else 1) * source.take(source.take(5)), source.take(5)
+            numbers += [least + source.take(width) for _ in range(count)]
+        read.append(accumulate(numbers))
+    return tuple((ts, tuple(values)) for ts, *values in zip(*read, strict=True))

@@ -29,6 +29,7 @@ from tests.support.basin import (
     logs,
     weather,
 )
+from tests.support.known_issues import known_issue, promised
 from tests.support.messages import damaged, noise
 
 MIXES = [("flags",), ("listing",), ("totals", "self_totals"), tuple(SELECTS)]
@@ -127,12 +128,25 @@ def test_a_branch_in_which_nothing_has_changed_takes_two_bits():
     assert written(batch, plan, before).length == 2 < written(batch, plan).length
 
 
-@pytest.mark.parametrize(("name", "most_bits"), [("flags", 28), ("totals", 230)])
-def test_results_and_held_tuples_that_stay_as_they_were_cost_about_half_as_much_or_less(name, most_bits):
+def relative_and_full_bits(name):
     plan, wet = compiled(name).plan, {node: 90 if node % 2 else 990 for node in range(1, 11)}
     before, batch = (batch_of(plan, end_ms, steady(end_ms, wet)) for end_ms in (ROUND_MS, 2 * ROUND_MS))
     assert batch.held and (batch.flags or batch.totals)
-    assert written(batch, plan, before).length <= most_bits < 0.55 * written(batch, plan).length
+    return written(batch, plan, before).length, written(batch, plan).length
+
+
+@pytest.mark.parametrize(
+    "name", ["flags", pytest.param("totals", marks=known_issue("repeated-totals-cost-over-half"))]
+)
+def test_results_and_held_tuples_that_stay_as_they_were_cost_under_half_as_much(name):
+    relative, full = relative_and_full_bits(name)
+    promised(relative < 0.5 * full, (relative, full))
+
+
+@pytest.mark.parametrize(("name", "most_bits"), [("flags", 27), ("totals", 224)])
+def test_and_no_more_bits_than_these(name, most_bits):
+    relative, full = relative_and_full_bits(name)
+    assert relative <= most_bits < 0.53 * full
 
 
 def test_a_tuple_over_two_rounds_leaves_out_the_readings_that_crossed_the_link_in_the_first():
@@ -143,7 +157,7 @@ def test_a_tuple_over_two_rounds_leaves_out_the_readings_that_crossed_the_link_i
         assert batch.held and [*batch.tuples.values()] == [log[-max(sizes_s) // 10 :]]
         return written(batch, plan, before).length
 
-    assert second_round_bits(30, 60) <= second_round_bits(30) + 1
+    assert second_round_bits(30, 60) == second_round_bits(30)
 
 
 def test_a_tuple_that_only_passes_through_leaves_out_what_the_base_was_sent_and_needs_no_room_for_it():

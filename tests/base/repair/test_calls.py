@@ -140,6 +140,29 @@ def test_one_ignored_call_is_no_verdict(base):
     assert states[1] == ALIVE != states[2]
 
 
+def test_no_verdict_falls_before_the_second_call_has_had_its_time(base):
+    base.due, detector = GAUGES[: CROWD + 1], base.scheduler.monitor.detector
+    base.lack(base.due)
+    first, second = base.run_to(END_S + 59).radio.pages[:2]
+    assert first.flood.stamp_s < second.flood.stamp_s
+    assert np.flatnonzero(detector.state != ALIVE).tolist() == base.due
+    assert detector.suspected_ms[base.due].min() > 1000 * (second.flood.stamp_s + 2)
+
+
+def test_a_source_that_answers_each_call_is_never_suspected_with_those_that_ignore_it(base):
+    base.due, monitor = GAUGES[: CROWD + 2], base.scheduler.monitor
+    *silent, answering = base.due
+
+    def answer():
+        assert monitor.detector.state[answering] == ALIVE
+        if base.now_ms == base.scheduler.calls.sent_ms + 400:
+            monitor.heard(base.now_ms, [answering])
+
+    base.lack(base.due)
+    base.run_to(END_S + 59, answer)
+    assert np.flatnonzero(monitor.detector.state != ALIVE).tolist() == silent
+
+
 def test_bands_that_would_fill_most_of_a_packet_are_left_out_of_a_page(base, monkeypatch):
     base.scheduler.calls._pages._frame_bytes = 16
     monkeypatch.setattr(WORKLOAD, "failing_bands", lambda joins: [((-20_000, 20_000),) * 32] * SIZE)

@@ -7,6 +7,7 @@ import pytest
 
 from meshjoin.base.repair.needs import FEW_SOURCES, NOTHING_LACKING, Lacking
 from meshjoin.base.round import HUSH_MS
+from meshjoin.planner.mesh import route
 from meshjoin.wire.messages import Bounded
 from tests.base.crowd import GAUGES, RELAYS, SIZE, needs
 from tests.support.scheduling import END_S, ROUND_S, WAVE_S, Station
@@ -75,6 +76,22 @@ def test_nor_even_a_few_while_a_late_wave_trickles_in_and_nothing_has_failed(bas
     base.lack(FEW, end_s)
     base.run_to(END_S + 14, lambda: base.round.note_batch(base.now_ms, 1000 * end_s, []))
     assert base.run_to(END_S + 17).requests() == [] and base.run_to(END_S + 22).requests()
+
+
+@pytest.mark.parametrize(
+    ("lacking", "hours", "wait_s"), [(OTHERS[:FEW_SOURCES], 4, 0), (OTHERS, 1, 20)], ids=["few", "crowd"]
+)
+def test_orders_that_mend_the_tree_go_although_requests_have_filled_their_window(
+    base, lacking, hours, wait_s
+):
+    base.lacking = Lacking(needs(lacking, 0, 3_600_000 * hours), {}, 1000 * (END_S + 60), {})
+    assert 0 < len(base.run_to(END_S + WAVE_S + 1).requests()) < len(lacking)
+    for gauge in FEW:
+        base.controller.reconciler.repeat_parent(gauge)
+    on_the_way = {hop for gauge in FEW for hop in route(base.controller.parent, gauge)[:-1]}
+    due_s = END_S + WAVE_S + 1 + wait_s
+    assert set(base.run_to(due_s + 1).parents()) == {(due_s, hop) for hop in on_the_way}
+    assert len([node for _, node in base.parents() if node in FEW]) == len(FEW)
 
 
 def test_many_such_orders_do_not_set_out_when_they_could_not_arrive_before_the_next_wave(base):
