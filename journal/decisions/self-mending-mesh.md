@@ -145,7 +145,7 @@ On the line of fourteen hops, 24 seeds, each change on top of those above it. Re
 On 24 tight trials and scenarios, all tuned on, the first pass had 32 late window ends and 72 waits over 45 s. With the coder, crowds by round, the limit of 120, pings through suspects and holes that go alone, it had 9 and 23.
 Those were not measured apart, nor were the later changes, each of which rests on its trace: a large trial takes two or three core-minutes, and one run of it says little.
 
-`gusty` was not moving its tree for a reason in repair that could be found. With the coder, its ten hottest radios spend 100 mJ on parents and their replies, as they did before the first pass.
+Why `gusty` moved its tree more was never found. Its ten hottest radios now spend 100 mJ on parents and their replies, as they did before the first pass.
 
 ### What failed in it
 
@@ -168,14 +168,39 @@ Those were not measured apart, nor were the later changes, each of which rests o
 | all | 216, 940025, 940116 |
 | all | 940012 |
 
-Each was traced, and led to a change. In 940025 a report named a partner that was only suspected, in place of a source that had been found cut off minutes before.
+All but 10844 and 246379 were traced to a cause, and led to a change. In 940025 a report named a partner that was only suspected, in place of a source that had been found cut off minutes before.
 **The last change is unmeasured, and 940012 holds partly by luck.** A call for batches now has one frame, because two put 2.4 KB on the base's air, where source routes to the same 116 sources take 0.8 KB.
 But no other saved trial ever sent two, and the deeper cause remains: a source with a hole in a long pane can make no batch, so it answers such a call, and every round, with raw readings.
 
 Nine of the eleven trials that were late now hold. 940116 and 952036 are as late as before.
 
+### On seeds that nobody had seen
+
+The first 30 hard seeds from 3000001, drawn and saved at `8add9a97`; 908 window ends. Each side was run once. The second column includes the range coder and a higher price on moving the tree, which were not measured apart here.
+
+| | `8add9a97` | `40a116c0` | change, with 95% confidence |
+|---|---|---|---|
+| late trials | 14 | **6** | -14 to -2 |
+| of the 20 with no mast | 7 | 1 | |
+| of the 10 with a mast | 7 | 5 | |
+| late window ends | 51 | 32 | -42 to +2 |
+| waits over 30 s | 117 (12.9%) | 65 (7.2%) | -79 to -29 |
+| waits over 50 s | 60 | 36 | -46 to -2 |
+| hottest radio, mean in mW | 3.75 | 2.77 | -35% to -17% |
+| all radios, mean in J | 665 | 591 | -18% to -4% |
+
+Ten trials were mended, and 3000106 and 3000122 are newly late. Three with a mast break more promises than before: 3000038 (113, then 149, with revisions past 600 s on both sides), 3000090 (9, then 17) and 3000093 (6, then 26).
+Both sides fail 3000127 by refusing a query. The aim of 2% over 30 s is not met. This set has now been used.
+
+| days, by the referee, seed 1 only | `scatter` | `chaos` | `villages` | `long-valley-damage` | `gusty` |
+|---|---|---|---|---|---|
+| `26dd028`, as published | 177 | 208 | 98 | 154 | 325 |
+| `40a116c0`, every promise holding | 191 | 228 | 126 | 173 | 332 |
+| the aim | 230 | 260 | 140 | 185 | 325 |
+
 ### Still open
 
+- **Masts are now most of the lateness.** Only their jam at the start is mended. Calls taken straight from the mast are the next thing to try.
 - **A wiped base and a crowd far from the base have no design of their own.** A few dead nodes are still probed in every round. A neighbour could keep that watch instead, and speak only of a return.
 - Rounds with sums cannot be run again, so after a mass failure they come home raw. That is what makes 940112, 940116 and 2000286 tight.
 - Chains of a dozen hops with 30% loss in spells of a second take 10 to 30 s for a round trip, and a window that ends within a round has lost up to 28 s before it is opened. Eight such saved trials, with four other seeds each, were late in 0 and in 2 of 32 runs.

@@ -272,12 +272,19 @@ def test_the_quiet_that_follows_a_refusal_is_not_taken_for_calm_air():
     assert decisions(mesh, PROBES) == (False, False)
 
 
-@known_issue("spells-are-found-too-late")
 def test_a_query_is_refused_for_spells_though_its_first_window_comes_soon():
     mesh = in_spells(warmup_s=120).running(PROBES)
     [record] = mesh.run_to(300).archive.queries()
     assert "failing in spells" in (record.reason or record.warning)
-    promised(record.state == "refused", "it runs on with a warning, and lasts half the season")
+    assert record.state == "refused"
+
+
+@known_issue("spells-are-found-too-late")
+def test_it_is_refused_so_soon_whichever_frames_the_spells_take():
+    for seed in range(2, 6):
+        mesh = in_spells(warmup_s=120).running(PROBES, seed=seed)
+        [record] = mesh.run_to(300).archive.queries()
+        promised(record.state == "refused", "it runs on, and lasts half the season")
 
 
 def test_a_gale_that_has_passed_long_before_the_first_window_costs_no_query():

@@ -15,3 +15,6 @@
 **Tried and failed.** Judging by the counts in any air is what an earlier fix replaced: a passing fault then cost a confirmed query. Waiting until the air is wearing missed one seed in six.
 
 **Independent check.** Two nodes with a brief spell were enough for the counts to be believed, so a fault in the survey cost a confirmed query again. Now the air must be wearing, or most links must deliver under half of what the data sheet says. Brief spells also added up to wearing air in four minutes, so the third of the sources must now meet them within two rounds, or a minute. In half-second spells with three or five gauges asleep, the query stays in 15 runs of 16, once with a warning. And a gale that ended at 200 s refused a query whose first window was at 900 s, so only the last five minutes of the warm-up count. The tests are `test_nor_does_a_fault_in_the_survey_though_the_air_has_brief_spells` and those on either side. [A quiet mesh also hid the spells](quiet-mesh-hides-spells.md).
+
+**With the range coder,** spells of half a second again reached a third of 36 sources, on two seeds of eight; why was not found. After the warm-up, spells of 3 s reach 0.53 to 1.0 on the seven seeds whose air is called harsh.
+So half must now meet them then. In the warm-up it is still a third, since spells of 3 s have reached only 0.33 to 0.67 by its end. The two kinds of air overlap there.

@@ -12,7 +12,8 @@ from meshjoin.net.timing import HARSH_MS
 REMEMBERED_MS, CALM_MS = 600_000, 240_000
 FEWEST_SPELLS, NODES_PER_SPELL = 2, 120  # nodes that must have met one, for it to be more than chance
 PASSING_MS = 60_000  # after the air is called harsh, in which spells may still be news of one fault
-WEARING_SHARE = 1 / 3  # of the sources that speak. Spells of half a second trouble fewer, and cost far less
+WEARING_SHARE = 1 / 2  # of the sources that speak. Spells of half a second trouble fewer, and cost far less
+EARLY_SHARE = 1 / 3  # the same in the warm-up, by whose end they may have spoken only once or twice
 WEARING_WITHIN_MS = 60_000  # or two rounds. Given minutes, even the brief ones trouble that many
 UNTESTED_MS = 3_600_000  # for which wearing air is taken to go on, if the mesh falls too quiet to meet spells
 
@@ -24,7 +25,8 @@ class Spells(IntEnum):
 
 
 class Air:
-    def __init__(self, nodes: int) -> None:
+    def __init__(self, nodes: int, warmup_ms: int = 0) -> None:
+        self._warmup_ms = warmup_ms
         self.is_harsh = False
         """As the mesh was last told."""
         self._told_ms = self._harsh_since_ms = 0
@@ -43,7 +45,8 @@ class Air:
         """Only those that send meet spells. So silence, as after a refusal, is no sign of calm."""
         within_ms = CALM_MS if self._wearing_speakers else min(max(WEARING_WITHIN_MS, 2 * round_ms), CALM_MS)
         met = self._spells_since(max(self._harsh_since_ms + PASSING_MS, now_ms - within_ms))
-        if self.is_harsh and met >= max(self._enough, WEARING_SHARE * speakers):
+        share = EARLY_SHARE if now_ms <= self._warmup_ms else WEARING_SHARE
+        if self.is_harsh and met >= max(self._enough, share * speakers):
             self._wearing_ms, self._wearing_speakers = now_ms, max(speakers, self._wearing_speakers)
             return Spells.WEARING
         if 2 * speakers < self._wearing_speakers and now_ms - self._wearing_ms < UNTESTED_MS:

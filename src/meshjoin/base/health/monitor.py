@@ -48,7 +48,7 @@ class Monitor:
     def __init__(self, topology: Topology, stations: int) -> None:
         self.topology, self.detector = topology, Detector(stations)
         self.detector.is_root[topology.roots] = True
-        self.air = Air(stations)
+        self.air = Air(stations, topology.deployment.settings.warmup_ms)
         self._counted_from_ms = self._called_ms = 0
         # By link: how many, and when the last was.
         self._failures: dict[tuple[int, int], tuple[int, int]] = {}

@@ -20,7 +20,7 @@ MISSED_FRAMES, MISSED_SHARE = 16, 1 / 4  # of the survey, in a row, that loss do
 
 class Topology:
     def __init__(self, deployment: Deployment, state: Any = None, undercounted: Any = None) -> None:
-        self._deployment = deployment
+        self.deployment = deployment
         self.undercounted: list[int] = undercounted or []
         """The stations that the base heard, if it missed a part of the survey."""
         self.hellos = {
@@ -44,31 +44,31 @@ class Topology:
     @property
     def knows_a_node(self) -> bool:
         """Some hello has come over the air."""
-        return len(self.hellos) > self.is_known[self._deployment.gateways].sum()
+        return len(self.hellos) > self.is_known[self.deployment.gateways].sum()
 
     @property
     def is_mostly_known(self) -> bool:
-        return len(self.hellos) >= MOSTLY * len(self._deployment.stations)
+        return len(self.hellos) >= MOSTLY * len(self.deployment.stations)
 
     @property
     def mesh(self) -> Mesh:
-        if self._surveyed is None and not self._poorer and self.roots == self._deployment.present_gateways:
-            self._mesh = self._surveyed = Mesh.surveyed(self._deployment, self.hellos)
+        if self._surveyed is None and not self._poorer and self.roots == self.deployment.present_gateways:
+            self._mesh = self._surveyed = Mesh.surveyed(self.deployment, self.hellos)
         if self._mesh is None:
-            self._surveyed = self._surveyed or Mesh.surveyed(self._deployment, self.hellos)
+            self._surveyed = self._surveyed or Mesh.surveyed(self.deployment, self.hellos)
             quality = replace(self._surveyed.quality, shares=self._surveyed.quality.shares.copy())
             for (one, other), (most, _) in self._poorer.items():
                 for link in ((one, other), (other, one)):
                     if (at := self._surveyed.link_index(*link)) is not None:
                         quality.shares[at] = min(quality.shares[at], max(most, WEAK))
-            self._mesh = Mesh(self._deployment, quality, self.roots)
+            self._mesh = Mesh(self.deployment, quality, self.roots)
         return self._mesh
 
     def set_roots(self, roots: list[int]) -> None:
         self.roots, self._mesh = roots, None
 
     def add_hello(self, station: int, hello: Hello) -> None:
-        if hello.node in self._deployment.fleet.moved:
+        if hello.node in self.deployment.fleet.moved:
             hello = self._since_its_move(station, hello)
         if self.hellos.get(station) != hello:
             self.hellos[station], self.is_saved = hello, False
@@ -79,7 +79,7 @@ class Topology:
         """When the base heard which node. Loss thins each link by itself, so a long silence of all of them
         at once was a fault."""
         silent_ms = max(end - start for start, end in pairwise([0, *(ms for ms, _ in frames), survey_ms]))
-        is_long, index_of = silent_ms >= MISSED_SHARE * survey_ms, self._deployment.index_of
+        is_long, index_of = silent_ms >= MISSED_SHARE * survey_ms, self.deployment.index_of
         if is_long and len(frames) * silent_ms > MISSED_FRAMES * (survey_ms - silent_ms):
             self.undercounted = sorted({index_of[node] for _, node in frames if node in index_of})
 
@@ -97,7 +97,7 @@ class Topology:
 
     def _since_its_move(self, station: int, hello: Hello) -> Hello:
         """It still recalls the survey at its old place, and its new neighbours never counted it."""
-        stations, range_m = self._deployment.stations, self._deployment.settings.radio.range_m
+        stations, range_m = self.deployment.stations, self.deployment.settings.radio.range_m
         place = stations[station].x, stations[station].y
         near = {each.node for each in stations if math.dist(place, (each.x, each.y)) <= range_m}
         return Hello(hello.node, False, tuple(each for each in hello.heard if each[0] in near) or hello.heard)
