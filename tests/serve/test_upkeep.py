@@ -2,14 +2,17 @@
 
 import json
 from datetime import UTC, datetime, timedelta
+from unittest.mock import Mock
 
 import pytest
 
 from meshjoin.base.retention import Keeping
+from meshjoin.deployment import DAY_MS
 from meshjoin.serve import upkeep
 from meshjoin.serve.errors import Gone
 from meshjoin.serve.logs import AUDIT_NAME, Audit
 from meshjoin.service.config import KEEP_DAYS, Config
+from meshjoin.store.tables import Floor
 from tests.support.commands import meshjoin
 from tests.support.deployments import showers
 from tests.support.served import WARMUP_S, eventually, flood, scrape
@@ -70,6 +73,20 @@ def test_the_audit_log_is_kept_for_as_long(tmp_path):
         4,
         "new",
     ]
+
+
+@pytest.mark.parametrize(("floor_days", "kept"), [(0, [9, 6, 4]), (5, [4])])
+def test_the_machines_clock_alone_takes_no_line_from_the_audit_log(tmp_path, floor_days, kept):
+    """It has leapt, or an old backup is being read. The base believes neither, so its floor stays."""
+    now = datetime.now(UTC)
+    lines = [json.dumps({"time": (now - timedelta(days)).isoformat(), "event": days}) for days in (9, 6, 4)]
+    (path := tmp_path / AUDIT_NAME).write_text("".join(f"{line}\n" for line in lines))
+    backend, stop = Mock(), Mock()
+    backend.archive.floor.return_value = Floor(windows_ms=floor_days * DAY_MS)
+    backend.host.deployment.settings.time_of = lambda ms: now + timedelta(-10, milliseconds=ms)
+    stop.wait.side_effect = [False, True]
+    upkeep.keep_up(backend, None, Audit(tmp_path), 2 * DAY_MS, stop)
+    assert [json.loads(line)["event"] for line in path.read_text().splitlines()] == kept
 
 
 def test_only_a_deployment_whose_settings_say_so_removes_anything(tmp_path):

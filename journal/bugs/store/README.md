@@ -55,3 +55,4 @@
 | [write-over-is-not-synced](write-over-is-not-synced.md) | After a failed sync, a power cut brought back a refused change, or spoilt the store | One more sync after such an error. |
 | [second-loss-after-a-rebuild](second-loss-after-a-rebuild.md) | A second loss just after a rebuild showed a reader no reports, or killed the base | One more `stat` for each connection. |
 | [long-alarm-loses-its-history](long-alarm-loses-its-history.md) | An alarm that had outlasted `keep_days` lost its raising as it ended, so its CAP all-clear referred to nothing | Its events stay until its end is old. |
+| [clock-leap-empties-the-store](clock-leap-empties-the-store.md) | A leap of the clock made retention remove recent reports, readings and the audit log | Nothing is removed while no node is heard. |

@@ -228,8 +228,10 @@ class Base:
 
     def on_arrival(self, now_ms: int, neighbour: int, arrival: Arrival) -> None:
         """The gateway has heard that node."""
-        if neighbour in self.deployment.index_of:
-            self._inbox.take(now_ms, self.deployment.index_of[neighbour], arrival)
+        if (station := self.deployment.index_of.get(neighbour)) is not None:
+            self._inbox.take(now_ms, station, arrival)
+            if not (arrival.is_old or station in self.deployment.gateways):
+                self.retention.heard_ms = now_ms
 
     def on_unreached(self, now_ms: int, broken: Broken) -> None:
         """The gateway has given a neighbour up."""

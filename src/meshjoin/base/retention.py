@@ -29,12 +29,16 @@ class Retention:
     def __init__(self, deployment: Deployment, store: Store, windows: Windows, past: Questions) -> None:
         self._deployment, self._store, self._windows, self._past = deployment, store, windows, past
         self.warnings: list[str] = []
+        self.heard_ms = 0
+        """When a node last was. A gateway takes a frame only if its sender's clock agrees with its own."""
 
     def step(self, now_ms: int, keeping: Keeping) -> bool:
         """Returns whether anything went, and so more may. Raises StoreError.
 
-        The period counts back from the last report, so a base that has long been off does not wake empty."""
-        due_ms = min(now_ms, self._store.last_reported_ms() or now_ms) - keeping.period_ms
+        The period counts back from the last report, so a base that has long been off does not wake empty.
+        The nodes must bear that time out, since the clocks of a base and its gateway may leap together."""
+        sure_ms = min(now_ms, self._store.last_reported_ms() or now_ms, self.heard_ms)
+        due_ms = sure_ms - keeping.period_ms
         needs_ms = self._needs_ms(due_ms, keeping)
         self.warnings = [
             f"the store keeps {(due_ms - from_ms) // DAY_MS:,} days more than `keep_days`, since {why}"

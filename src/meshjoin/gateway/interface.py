@@ -25,6 +25,7 @@ class Arrival(NamedTuple):
     batch: Batch | None = None  # of the present plan
     reply: m.Reply | None = None  # that the facts came in
     is_detour: bool = False
+    is_old: bool = False  # it has waited in the gateway's buffer, so it says nothing of the present
 
 
 class Gateway(Protocol):

@@ -155,7 +155,7 @@ class RemoteGateway:
         if not isinstance(message, m.Upward | m.Detour | m.Reply):
             raise Malformed("a packet that holds no facts")
         if now_ms - at_ms > NEWS_MS:
-            return Arrival([fact for fact in message.facts if not isinstance(fact, _NEWS)])
+            return Arrival([fact for fact in message.facts if not isinstance(fact, _NEWS)], is_old=True)
         reply = message if isinstance(message, m.Reply) else None
         return Arrival(message.facts, None, reply, isinstance(message, m.Detour))
 

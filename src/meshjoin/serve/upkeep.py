@@ -28,4 +28,7 @@ def keep_up(
         with suppress(StoreError):  # as on a full disk, or a standby
             if take_a_turn():
                 rest_s = min(REST * (time.monotonic() - began_s), EVERY_S)
-        audit.remove_before(datetime.now(UTC) - timedelta(milliseconds=keep_ms))
+        with suppress(StoreError):
+            # The machine's clock dates the lines, but may have leapt. An emulated mesh's runs ahead.
+            if floor := backend.host.deployment.settings.time_of(backend.archive.floor().windows_ms):
+                audit.remove_before(min(floor, datetime.now(UTC) - timedelta(milliseconds=keep_ms)))

@@ -444,7 +444,7 @@ def _start_notice(now_ms: int, written_ms: int | None, time_of: TimeOf) -> str:
 
     started = f"the base started at {when(now_ms)}"
     what = "queries, lookup tables and questions about the past (`meshjoin run` does so by itself)"
-    what += ", and alarms and their receivers"
+    what += ", nodes, and alarms and their receivers"
     if written_ms is None:
         return (
             f"{started} with no queries or reports in its store. "
