@@ -10,7 +10,7 @@ from meshjoin.alarms.records import open_alarms
 from meshjoin.base.catalog.fleet import FLEET, with_changes
 from meshjoin.base.evidence.heirs import Heirs
 from meshjoin.base.evidence.rounds import Coverage
-from meshjoin.base.fleet_change import carry_out, propose
+from meshjoin.base.fleet_change import propose
 from meshjoin.base.past.questions import Asked
 from meshjoin.base.results.archive import Archive
 from meshjoin.deployment import Column, Table
@@ -20,6 +20,7 @@ from meshjoin.planner.placement import keyed_blocks
 from meshjoin.scenario.model import ScenarioError
 from meshjoin.serve.fleet_edits import Edits
 from meshjoin.wire.plan import Mode
+from tests.support.fleet import change
 from tests.support.mesh import FLAGS, FLASH_FLOOD, STORM, TOTAL, Mesh, deployment_of, summary
 from tests.support.wired import Wired
 
@@ -59,14 +60,6 @@ TRUTHS = {
 class Growing(Wired):
     def __init__(self, deployment, *arguments, **options):
         super().__init__(FIRST, *arguments, **options)
-
-
-def change(mesh, how):
-    base, now_ms = mesh.base.base, mesh.simulation.now_ms
-    how(edits := Edits(base.deployment, now_ms))
-    changed = carry_out(base, now_ms, edits.lookup)
-    base.rebuild(now_ms)
-    return changed
 
 
 def truth(mesh, report, stations):

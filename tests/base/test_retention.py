@@ -17,7 +17,7 @@ from meshjoin.emulator.board import MESHJOIN
 from meshjoin.store import retention
 from meshjoin.store.errors import Removed
 from meshjoin.store.paths import log_of
-from tests.base.test_fleet import change
+from tests.support.fleet import change
 from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import DRY, FLASH_FLOOD, STORM, TOTAL, complete, line_of, query
 

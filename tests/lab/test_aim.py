@@ -24,7 +24,7 @@ def test_a_fault_at_a_handover_strikes_that_relay_at_that_moment():
 
 def test_aimed_faults_are_of_every_kind_and_some_fall_on_a_windows_very_end():
     faults = with_aimed_faults(scenario_asking(EVERY_PAIR), 200, Random(1)).faults
-    assert {fault.kind for fault in faults} == set(FAULT_KINDS)
+    assert {fault.kind for fault in faults} == set(FAULT_KINDS) - {"backhaul"}  # it has no gateway
     assert sum((fault.start_ms + 1) % WINDOW_MS <= 2 for fault in faults) >= 10
 
 

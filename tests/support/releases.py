@@ -225,3 +225,12 @@ def without_owner(entry):
 if __name__ == "__main__":
     with TemporaryDirectory() as scratch:
         make(sys.argv[1], Path(scratch))
+
+
+def has_all_of(now, then):
+    """A later release may say more."""
+    if isinstance(then, dict):
+        return all(key in now and has_all_of(now[key], value) for key, value in then.items())
+    if isinstance(then, list):
+        return len(now) == len(then) and all(map(has_all_of, now, then))
+    return now == then

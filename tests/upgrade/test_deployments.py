@@ -6,8 +6,7 @@ import duckdb
 import pytest
 
 from tests.support.commands import meshjoin
-from tests.support.releases import DURATION_S, KILLED_MS, Deployed, unpack
-from tests.upgrade.test_releases import has_all_of
+from tests.support.releases import DURATION_S, KILLED_MS, Deployed, has_all_of, unpack
 
 PAIRS = """SELECT r.node, s.node, r.ts, r.mm::DOUBLE, s.wet::DOUBLE
 FROM read_parquet($folder || '/rain.parquet') r JOIN read_parquet($folder || '/soil.parquet') s

@@ -20,7 +20,7 @@ from meshjoin.serve import logs
 from meshjoin.serve.broker import Broker
 from meshjoin.serve.mqtt import Publisher
 from tests.support.commands import meshjoin
-from tests.support.releases import FIXTURES, KILLED_MS, Served, unpack, unused_port
+from tests.support.releases import FIXTURES, KILLED_MS, Served, has_all_of, unpack, unused_port
 
 COMMITS = sorted(path.name.partition(".")[0] for path in FIXTURES.iterdir())
 each_release = pytest.mark.parametrize("commit", COMMITS)
@@ -28,15 +28,6 @@ each_release = pytest.mark.parametrize("commit", COMMITS)
 
 def contents(folder):
     return {path.relative_to(folder): path.read_bytes() for path in folder.rglob("*") if path.is_file()}
-
-
-def has_all_of(now, then):
-    """A later release may say more."""
-    if isinstance(then, dict):
-        return all(key in now and has_all_of(now[key], value) for key, value in then.items())
-    if isinstance(then, list):
-        return len(now) == len(then) and all(map(has_all_of, now, then))
-    return now == then
 
 
 def assert_verifies(folder, run):

@@ -59,7 +59,7 @@ class Client(AlarmCalls):
         """The base holds its place among the reports until it is closed or dropped. With `reader`, beyond.
 
         `url` may name several bases, with commas between. `certificates` are trusted too, and are in PEM."""
-        self._url = url.split(",")[0].strip().rstrip("/")
+        self._url = url.split(",")[0].strip(" ").rstrip("/")
         self._reader, self._is_named = reader or secrets.token_hex(8), bool(reader)
         self._leave: Callable[[], object] | None = None
         self._versions: dict[str, str] = {}  # by name: of the oldest text that its caller may be editing

@@ -25,7 +25,7 @@ class Failover(httpx.HTTPTransport):
     def __init__(self, urls: Iterable[str], tls: ssl.SSLContext | bool) -> None:
         """Requests must be addressed to the first."""
         super().__init__(verify=tls, trust_env=False)
-        self._urls = list(dict.fromkeys(httpx.URL(url.strip().rstrip("/")) for url in urls))
+        self._urls = list(dict.fromkeys(httpx.URL(url.strip(" ").rstrip("/")) for url in urls))
         self._current, self._answered_s = self._urls[0], -inf
 
     def handle_request(self, request: httpx.Request) -> httpx.Response:

@@ -10,7 +10,7 @@ from dataclasses import replace
 import pytest
 
 from meshjoin.base.control.runner import Delayed, Subprocess, new_pool
-from meshjoin.base.explanation import InAnotherProcess, Study
+from meshjoin.base.explanation import InAnotherProcess, Study, explain
 from meshjoin.planner.plan import Effort, make_plan
 from tests.support.mesh import TOTAL
 from tests.support.served import PATIENCE_S, eventually
@@ -104,11 +104,11 @@ def test_a_planner_that_is_stopped_is_replaced():
 def test_so_is_the_process_that_explains_plans():
     others, explainer = set(multiprocessing.active_children()), InAnotherProcess(DEPLOYMENT)
     study = Study(snapshot := snapshot_of(TOTAL), min(snapshot.queries), None, False, False)
-    expected = explainer.finish(study)
+    expected = explainer.finish(explain, study)
     stopped = stop_the_child_that_is_not_among(others)
     with ThreadPoolExecutor(1) as thread:
         try:
-            assert thread.submit(explainer.finish, study).result(PATIENCE_S) == expected
+            assert thread.submit(explainer.finish, explain, study).result(PATIENCE_S) == expected
         finally:
             stopped.kill()
             explainer.close()

@@ -30,8 +30,8 @@ from meshjoin.serve.processes.relay import Reception
 from meshjoin.serve.users import USERS_NAME, AccessWithUsers
 from meshjoin.service.base_loop import Stopping
 from meshjoin.store.errors import NotActive
-from tests.serve.test_mqtt import Consumer, Mosquitto
 from tests.support.browser import browsing, tile
+from tests.support.mosquitto import Consumer, Mosquitto
 from tests.support.receivers import Webhook
 from tests.support.served import WARMUP_S, Served, eventually, flood
 

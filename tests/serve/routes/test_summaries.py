@@ -7,7 +7,6 @@ import json
 import pyarrow.parquet as pq
 import pytest
 
-from meshjoin.cli.text import clock
 from tests.serve.summaries import Peaks
 from tests.support.commands import meshjoin
 
@@ -84,4 +83,4 @@ def test_a_gap_reaches_the_stream_the_downloads_and_the_command(flooded, client,
     assert (lacking["missing_node"], lacking["excluded"], lacking["gaps"]) == (node, False, [gap])
     monkeypatch.setenv("MESHJOIN_TOKEN", flooded.access.viewer_token)
     said = meshjoin("query", "watch", "peaks", "--after", "0", "--count", "1", "--run", flooded.access.url)
-    assert f"leaving out {node} from {clock(start_ms)} to {clock(start_ms + 5_000)}" in said.stdout
+    assert f"leaving out {node} from 22:05:00 to 22:05:05" in said.stdout
