@@ -10,3 +10,4 @@
 | [2027-01-08-promises](2027-01-08-promises.md) | Records of clients under faults, up to 900 nodes and on a deployment, broke promises only where both copies of the store were lost. A deployment then started empty, and a base could crash as it started | Such a deployment needs a backup, or `--start-empty`. |
 | [2027-01-08-newcomer](2027-01-08-newcomer.md) | A first result in 2 min 24 s, and eight places where the manual or the output left a newcomer guessing | None. |
 | [2027-01-08-together](2027-01-08-together.md) | The standby, gateways, the fleet, retention and alarms, tried together. A superseded base still called out, and a long alarm lost its history | None to speak of. |
+| [2027-01-08-power-cuts](2027-01-08-power-cuts.md) | Three bases on separate machines lost nothing in 18 faults, 14 of them power cuts. No window of 900 nodes took over 19 s | None. |

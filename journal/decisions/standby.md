@@ -84,5 +84,5 @@ A takeover itself took 2.2 to 6.8 s, and nine tenths of that was planning the qu
 
 ## Not tried
 
-A current etcd, since only 3.4 was to be had. Separate machines, and real power cuts. The systemd units. A disk that really hangs.
+A current etcd, since only 3.4 was to be had. The systemd units. A disk that really hangs. Separate machines and power cuts have [a check of their own](../checks/2027-01-08-power-cuts.md).
 By hand only: HTTPS between three addresses, and an upgrade of the store's version under changes, which lost none.
