@@ -96,7 +96,7 @@ Sketches alone would cost only 5.5, 3.3 and 1.4% more bits on these scenarios, w
 | not taken: that, and the batch borrows from the queue | | 106, at six times the energy |
 
 The sets were a cause that nobody had suspected: each of a link's seven was charged as the whole set that it covers, at up to 110 bytes. That is why steps alone had gained 2 days.
-These are accounts of a packed layout, as all of a node's RAM is. The census writes that layout out, bit by bit, to check them.
+These are accounts of a packed layout, as all of a node's RAM is. No code of a node builds that layout, and [a batch as held weighs more](../checks/2027-01-08-strictness.md#the-census-of-ram).
 
 The plan had been for a parent to tell each child its room. Room in proportion needs no message, as both ends know the sources. It left no poll for a full batch in any of the three runs.
 With 32 KiB it changes little: tarrow from 569 to 570, and front from 376 to 372.
@@ -178,6 +178,8 @@ Replaced or deleted, and still to be checked by someone who did not write the ch
 | the insider of `test_attacks.py`; `logged` in `support/messages.py`; `has_reached_base` | codes by a false layout; stays in its span; counts untimed readings | the new code |
 | the census weighed a batch as Python holds it | it writes out subsets and steps | RAM is modelled on that layout, which only the census writes out. This is looser |
 | `test_in_harsh_air_a_move_must_gain_much_more_...`, with 40 mJ of wear | with 60 | a move in calm air is dearer |
+
+The census, the bound of a half and the equal lengths were [since made strict again](../checks/2027-01-08-strictness.md).
 
 ## Not built
 
