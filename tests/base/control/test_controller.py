@@ -73,7 +73,10 @@ def test_after_a_restart_an_earlier_edition_still_serves_the_blocks_that_it_ran(
     log = before.log
     submit(base, TOTAL)
     assert replanned(base, before) and before.log.startswith(log) != is_rewritten
-    assert first.peaks and not before.edition.plan.peaks
+    assert [{peak.sign for peak in plan.peaks.values()} for plan in (first, before.edition.plan)] == [
+        {1},
+        {0},
+    ]
     base.restart()
     replanned(base, after := controller_of(base))
     assert after.editions[first.checksum].serves == before.editions[first.checksum].serves
