@@ -17,14 +17,15 @@ Rows were compared with DuckDB's, over the sensors' true readings and the fleet 
 Those in `test_backend.py`, `test_downloads.py` and `test_places.py` keep their limits and assertions. One now checks every gap instead of the first.
 `test_silence_counts_from_the_request…` now begins at the base's handler, so it no longer covers `Backend.note_reader`. Its neighbours reach that over HTTP.
 
-## As documented, but worth a second thought
+## Still open: `replaced-gauge-shortens-a-total`
 
 To replace a gauge in the middle of a long window drops the old gauge's readings from all of that window, and the new one owes none from before it was added.
-So a day's total can be low and yet `complete`. [The manual says so](../../docs/gateways.md#from-when-it-applies).
+A swap halfway through gave 270 mm of 540, as `complete`. [The manual says so](../../docs/gateways.md#from-when-it-applies), but no report does.
+A fix needs a retired node to stay a source of each window that began before it left, for the time until then. Today a text has one fleet for all of its windows.
 
 ## Not checked
 
 - Real processes, a standby, or more than 10 stations. No machine's clock was really set: the tests hand the programs a later time.
-- `replace` as one step, a new sensor table, and questions about the past were only read.
+- `replace`, a new sensor table and questions about the past were in no drawn run. They were tried once, in `tests/base/test_replaced_gauge.py`.
 - Races between API processes, and whether a standby shows a change of the fleet the moment that it is confirmed.
 - Failovers and alarms.

@@ -11,4 +11,4 @@
 | [2027-01-08-newcomer](2027-01-08-newcomer.md) | A first result in 2 min 24 s, and eight places where the manual or the output left a newcomer guessing | None. |
 | [2027-01-08-together](2027-01-08-together.md) | The standby, gateways, the fleet, retention and alarms, tried together. A superseded base still called out, and a long alarm lost its history | None to speak of. |
 | [2027-01-08-power-cuts](2027-01-08-power-cuts.md) | Three bases on separate machines lost nothing in 18 faults, 14 of them power cuts. No window of 900 nodes took over 19 s | None. |
-| [2027-01-08-audit](2027-01-08-audit.md) | Changes to the fleet and faults of gateways gave right answers in 46 drawn runs. A leap of the clock made retention empty the store and the audit log | Nothing is removed while no node is heard. |
+| [2027-01-08-audit](2027-01-08-audit.md) | Changes to the fleet and faults of gateways gave the documented answers in 46 drawn runs, but a gauge's swap shortens a total. A leap of the clock made retention empty the store and the audit log | Nothing is removed while no node is heard. |
