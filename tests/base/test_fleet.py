@@ -20,12 +20,10 @@ from meshjoin.planner.placement import keyed_blocks
 from meshjoin.scenario.model import ScenarioError
 from meshjoin.serve.fleet_edits import Edits
 from meshjoin.wire.plan import Mode
-from tests.support.fleet import change
-from tests.support.mesh import FLAGS, FLASH_FLOOD, STORM, TOTAL, Mesh, deployment_of, summary
+from tests.support.fleet import FIRST, WHOLE, change
+from tests.support.mesh import FLAGS, FLASH_FLOOD, STORM, TOTAL, Mesh, summary
 from tests.support.wired import Wired
 
-WHOLE = deployment_of("base", "relay relay", "rain soil soil", "soil rain", seconds=1_500)
-FIRST = replace(WHOLE, stations=WHOLE.stations[:6])
 BESIDE = summary("beside", "SELECT r.node, r.ts, n.node AS other FROM rain r JOIN nodes n ON n.x >= r.x")
 COUNT = summary(
     "counted", "SELECT n.node, count(s.ts) FROM nodes n LEFT JOIN soil s USING (node) GROUP BY ALL"
@@ -57,11 +55,6 @@ TRUTHS = {
 }
 
 
-class Growing(Wired):
-    def __init__(self, deployment, *arguments, **options):
-        super().__init__(FIRST, *arguments, **options)
-
-
 def truth(mesh, report, stations):
     db = duckdb.connect()
     db.register("nodes", pa.Table.from_pylist([{"node": s.node, "x": s.x, "y": s.y} for s in stations]))
@@ -90,7 +83,7 @@ def truth(mesh, report, stations):
     ],
 )
 def test_each_window_is_of_the_fleet_that_there_was_for_it(strategy, queries, is_rough):
-    mesh = Mesh(WHOLE).noisy(3).with_software(replace(MESHJOIN, base=f"{__name__}:Growing"))
+    mesh = Mesh(WHOLE).noisy(3).with_software(replace(MESHJOIN, base="tests.support.fleet:Growing"))
     mesh.running(*queries, strategy=strategy).measure(**STORM)
     added, far, home = WHOLE.stations[:5:-1], replace(WHOLE.stations[5], x=900), WHOLE.stations[5]
     changes = {
@@ -127,7 +120,7 @@ def test_each_window_is_of_the_fleet_that_there_was_for_it(strategy, queries, is
 
 
 def test_a_change_adds_a_few_bytes_to_the_plan_and_leaves_other_queries_alone():
-    mesh = Mesh(WHOLE).with_software(replace(MESHJOIN, base=f"{__name__}:Growing"))
+    mesh = Mesh(WHOLE).with_software(replace(MESHJOIN, base="tests.support.fleet:Growing"))
     mesh.running(FLAGS, TOTAL, PANES).measure(**STORM)
     before, rain = mesh.run_to(400).base.base.controller.log, WHOLE.stations[7]
     changed = change(mesh, lambda fleet: fleet.add(rain.node, rain.kind, (rain.x, rain.y)))
@@ -170,7 +163,7 @@ def rows_by_end(mesh, name):
 
 
 def test_a_gauge_that_is_installed_in_mid_window_and_then_carried_elsewhere_leaves_none_incomplete():
-    mesh = Mesh(WHOLE).with_software(replace(MESHJOIN, base=f"{__name__}:Growing"))
+    mesh = Mesh(WHOLE).with_software(replace(MESHJOIN, base="tests.support.fleet:Growing"))
     mesh.switched_on_late(7, at_s=600).running(
         summary("taken", "SELECT count(*) FROM rain WHERE node = 7", LONG)
     )
@@ -186,7 +179,7 @@ def test_a_gauge_that_is_installed_in_mid_window_and_then_carried_elsewhere_leav
 
 
 def test_a_question_is_about_the_fleet_of_its_time():
-    mesh = Mesh(WHOLE).with_software(replace(MESHJOIN, base=f"{__name__}:Growing")).running(FLAGS)
+    mesh = Mesh(WHOLE).with_software(replace(MESHJOIN, base="tests.support.fleet:Growing")).running(FLAGS)
     change(mesh.run_to(400), lambda fleet: fleet.retire(4))
     past = mesh.run_to(600).base.base.past
     ids = [
@@ -198,7 +191,7 @@ def test_a_question_is_about_the_fleet_of_its_time():
 
 
 def test_a_new_battery_is_full_and_stays_on_record_through_a_restart():
-    mesh = Mesh(WHOLE).with_software(replace(MESHJOIN, base=f"{__name__}:Growing")).running(FLAGS)
+    mesh = Mesh(WHOLE).with_software(replace(MESHJOIN, base="tests.support.fleet:Growing")).running(FLAGS)
     used_j = mesh.run_to(400).base.base.batteries.used_j(400_000)
     assert not change(mesh, lambda fleet: fleet.fit_battery(3, 30_000)).first_windows_ms
     mesh.base.kill_base()
@@ -280,7 +273,7 @@ def test_a_change_that_a_running_query_could_not_survive_is_refused():
 
 
 def test_no_change_puts_off_the_deadline_of_a_window_that_is_waiting():
-    mesh = Mesh(WHOLE).with_software(replace(MESHJOIN, base=f"{__name__}:Growing")).running(FLAGS)
+    mesh = Mesh(WHOLE).with_software(replace(MESHJOIN, base="tests.support.fleet:Growing")).running(FLAGS)
     mesh.measure(**STORM)
     mesh.run_to(385).fault("sleep", 3)
     for at_s in range(395, 460, 5):

@@ -6,7 +6,7 @@ from meshjoin.base.past.questions import Asked
 from meshjoin.base.results.archive import Archive
 from meshjoin.deployment import Column, Table
 from meshjoin.emulator.board import MESHJOIN
-from tests.base.test_fleet import FIRST, WHOLE, change
+from tests.support.fleet import FIRST, WHOLE, change
 from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import STORM, Mesh, summary
 
@@ -14,7 +14,7 @@ RAINFALL = "SELECT count(*) AS n, sum(mm) AS mm FROM rain"
 
 
 def swapped_at_900_s():
-    mesh = Mesh(WHOLE).with_software(replace(MESHJOIN, base="tests.base.test_fleet:Growing"))
+    mesh = Mesh(WHOLE).with_software(replace(MESHJOIN, base="tests.support.fleet:Growing"))
     mesh.switched_on_late(7, at_s=900).running(summary("rainfall", RAINFALL, "TUMBLING (SIZE 10 MINUTES)"))
     mesh.measure(**STORM)
     change(mesh.run_to(900), lambda fleet: fleet.replace(3, 7))

@@ -1,7 +1,19 @@
 """Changes the fleet of a mesh that runs in virtual time."""
 
+from dataclasses import replace
+
 from meshjoin.base.fleet_change import carry_out
 from meshjoin.serve.fleet_edits import Edits
+from tests.support.mesh import deployment_of
+from tests.support.wired import Wired
+
+WHOLE = deployment_of("base", "relay relay", "rain soil soil", "soil rain", seconds=1_500)
+FIRST = replace(WHOLE, stations=WHOLE.stations[:6])
+
+
+class Growing(Wired):
+    def __init__(self, deployment, *arguments, **options):
+        super().__init__(FIRST, *arguments, **options)
 
 
 def change(mesh, how):
