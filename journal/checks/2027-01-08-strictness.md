@@ -50,3 +50,9 @@ Each of these tests of repair failed when its rule was broken in a copy of the s
 | recorder: a minute's rest after each fault, and a quarter of the flash | **No.** These are good as further records, since the first form removed nothing. But they avoid what found the late windows and `retired-node-holds-the-past`, so the first form must be run too |
 | recorder: a question about removed time may be admitted, with nothing to fetch | **No.** It never reads the answer, so a base that took removed readings for none would pass. `test_a_question_never_takes_removed_readings_for_none` covers that, but without faults |
 | recorder: cancelled requests are only counted | **No.** It excuses every traceback that ends in `CancelledError`, whether or not a base was stopping. A 500 is still a breach |
+
+## A story that waited for a flood
+
+`test_its_sources_are_not_all_asked_while_a_flood_fetches_it…` failed on two of its three seeds, because no flood came. The nodes had brought the wave home by themselves, and the window was complete after 11 and 12 s.
+With a flood it takes 17 to 22 s (seeds 1 to 10). So the test was wrong to take a flood for granted. It keeps its seeds, and gains the next two, so that three still must have a flood.
+It now looks ten times a second at whom the base has asked, where it looked once.

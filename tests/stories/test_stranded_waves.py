@@ -23,14 +23,16 @@ def test_a_wave_comes_home_after_a_band_of_relays_has_started_again_and_learnt_i
     assert mesh.answers(300) == [([(3 * 56, False)], ())]
 
 
-@pytest.mark.parametrize("seed", [1, 2, 3])
-def test_its_sources_are_not_all_asked_while_a_flood_fetches_it_through_the_same_relays(seed):
+@pytest.mark.parametrize(("seed", "needs_a_call"), [(1, True), (2, False), (3, False), (4, True), (5, True)])
+def test_its_sources_are_not_all_asked_while_a_flood_fetches_it_through_the_same_relays(seed, needs_a_call):
+    """Nor while the nodes bring it home by themselves, before any flood."""
     listing = summary("wet", "SELECT node, ts, mm FROM rain WHERE mm > 8")
     mesh = columns_of("base", *["relay relay"] * 8, *["rain " * 12] * 10).noisy(30)
     mesh.running(listing, seed=seed).measure(rain=9.0)
     mesh.run_to(322).fault("crash", *range(1, 11), for_s=5)
-    mesh.run_to(330).run_until(lambda: mesh.base.repair.calls.sent_ms > 330_000, within_s=29)
-    assert len(mesh.run_to(mesh.now_s + 2).base.repair.downlink.awaited()) < len(mesh.nodes_of("rain"))
+    for tenths in range(3_300, 3_591):
+        assert len(mesh.run_to(tenths / 10).base.repair.downlink.awaited()) < len(mesh.nodes_of("rain"))
+    assert mesh.base.repair.calls.sent_ms > 330_000 or not needs_a_call
     assert mesh.run_to(360).story_of(300) == [(3 * 120, {})]
 
 
