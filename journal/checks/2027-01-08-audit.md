@@ -17,11 +17,11 @@ Rows were compared with DuckDB's, over the sensors' true readings and the fleet 
 Those in `test_backend.py`, `test_downloads.py` and `test_places.py` keep their limits and assertions. One now checks every gap instead of the first.
 `test_silence_counts_from_the_request…` now begins at the base's handler, so it no longer covers `Backend.note_reader`. Its neighbours reach that over HTTP.
 
-## Still open: `replaced-gauge-shortens-a-total`
+## Found, and since named in reports: `replaced-gauge-shortens-a-total`
 
 To replace a gauge in the middle of a long window drops the old gauge's readings from all of that window, and the new one owes none from before it was added.
-A swap halfway through gave 270 mm of 540, as `complete`. [The manual says so](../../docs/gateways.md#from-when-it-applies), but no report does.
-A fix needs a retired node to stay a source of each window that began before it left, for the time until then. Today a text has one fleet for all of its windows.
+A swap halfway through gave 270 mm of 540, as `complete`. [The manual says so](../../docs/gateways.md#from-when-it-applies), but no report did. [Now it does](../decisions/fleet.md#a-window-that-spans-a-retirement).
+To count those readings needs a retired node to stay a source of each window that began before it left, for the time until then. Today a text has one fleet for all of its windows.
 
 ## Not checked
 

@@ -18,6 +18,22 @@ The first build (`72b91dfd`) did that, and was right. But the directory is the p
 
 Only the last was built.
 
+## A window that spans a retirement
+
+[The audit](../checks/2027-01-08-audit.md) found what that choice hid: a gauge swapped halfway through a window gave 270 mm of 540, as `complete`, and an alarm cleared on it.
+
+| option | |
+|---|---|
+| count the old node's readings until it left | the right total. But a text has one fleet for all its windows, and there was no time to change that. Not built |
+| name it as a `hole` | no new cause. But it is untrue: the log is whole |
+| **name it as `retired`** | `cause` is a free string in the API, and only a fleet that changes gives this one |
+
+The name is added to the statement after the proof, so nothing is fetched or awaited. The text's fleet lacks the node, so its influence cannot be traced: every row is provisional, and every place of an alarm in doubt.
+Naming alone would not do, since both tracings take a node that they do not know to reach nothing. The price is that one swap keeps all of a query's alarms from clearing for a window's length.
+The verifier works out the same names from tables.json, demands them, and holds all other names to the old rules.
+
+`test_each_window_is_of_the_fleet_that_there_was_for_it` demanded `complete` of such windows. It now demands exactly this naming of them, with the same rows and deadline.
+
 ## How the mesh hands over
 
 To change the directory in place is smallest on the air. But a flag or a partial sum does not say which sources it came of, so each batch near the handover would be good for one text and in doubt for the other.

@@ -113,7 +113,13 @@ def test_each_window_is_of_the_fleet_that_there_was_for_it(strategy, queries, is
             fleet |= changed if report.window_end >= 1000 * (at_s + 120) else {}
         table = archive.rows(report, whole_window=True)
         rows = [tuple(v for k, v in row.items() if k != "provisional") for row in table.to_pylist()]
-        assert report.status == "complete" and report.reported_at - report.window_end <= 60_000, report
+        lacks = report.query != "beside" and report.window_start < 700_000 and not fleet[4]
+        excludes = lacks and report.query in ("total", "counted", "panes", "rolling")
+        named = list(report.missing), list(report.causes), list(report.excluded)
+        assert named == (([4], ["retired"], [4] * excludes) if lacks else ([], [], [])), report
+        assert report.status == ("incomplete" if lacks else "complete") and report.final, report
+        assert (report.provisional_rows or 0) == len(rows) * excludes, report
+        assert report.reported_at - report.window_end <= 60_000, report
         assert sorted(rows) == truth(mesh, report, list(filter(None, fleet.values()))), report
     assert not mesh.base.base.store.read(open_alarms)
     assert 4 not in [node["node"] for node in mesh.base.base.desk.status(1_800_000)["nodes"]]

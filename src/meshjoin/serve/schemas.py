@@ -153,7 +153,7 @@ class Status(BaseModel):
 
 class Missing(BaseModel):
     node: int
-    cause: str = Field(description="unreachable, hole (its log lacks the window) or late.")
+    cause: str = Field(description="unreachable, hole (its log lacks the window), late or retired.")
 
 
 class Gap(BaseModel):

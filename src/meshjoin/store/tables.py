@@ -112,7 +112,7 @@ class Report(NamedTuple):
     reported_at: int
     revision: int
     missing: list[int]
-    causes: list[str]  # for each missing node: unreachable, hole or late
+    causes: list[str]  # for each missing node: unreachable, hole, late or retired
     rows: int  # that this revision adds to a listing, or all of a summary's
     total_rows: int
     after_chunk: int

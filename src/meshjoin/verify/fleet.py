@@ -4,25 +4,25 @@ The scenario says where the radios really are, and what they measure. What a nod
 operators' word: whether it is enrolled, and its place and static columns as a query sees them.
 """
 
+from collections.abc import Collection, Iterator, Mapping
 from dataclasses import replace
 from typing import Any
 
 from meshjoin.deployment import Deployment, Lookup, Station
-from meshjoin.verify.record import FLEET, Record
+from meshjoin.verify.record import FLEET, Record, Report
+from meshjoin.verify.submissions import Version
+from meshjoin.verify.truth import Row
+from meshjoin.verify.violation import Promise, Violation, listed
 
 
 def stations_at(deployment: Deployment, record: Record, version: int) -> tuple[Station, ...]:
     """In the scenario's order. One that was not in the fleet then has no kind."""
     enrolled = deployment.index_of if record.first_fleet is None else set(record.first_fleet)
     fleet = {each.node: each for each in deployment.stations if each.node in enrolled}
-    for entry in record.tables:
-        if entry["name"] == FLEET and entry["version"] <= version:
-            change = Lookup.of_json(entry["lookup"])
-            for row in change.rows:
-                cells: dict[str, Any] = dict(zip(change.columns, row, strict=True))
-                static = {name: cells.get(name) for name in deployment.stations[0].static}
-                kind = "" if cells["is retired"] else cells["kind"]
-                fleet[cells["node"]] = Station(cells["node"], kind, cells["x"], cells["y"], static)
+    for _, cells in _changes(record, version):
+        static = {name: cells.get(name) for name in deployment.stations[0].static}
+        kind = "" if cells["is retired"] else cells["kind"]
+        fleet[cells["node"]] = Station(cells["node"], kind, cells["x"], cells["y"], static)
     return tuple(fleet.get(each.node) or replace(each, kind="") for each in deployment.stations)
 
 
@@ -35,3 +35,48 @@ def changed_tables(deployment: Deployment, record: Record) -> dict[int, set[str]
             name for old, new in pairs if old != new for name in (FLEET, old.kind or new.kind)
         }
     return changed
+
+
+class Retirements:
+    """A window that began before a node of its tables was retired lacks its readings, and must say so."""
+
+    def __init__(self, record: Record, version: Version, tables: Collection[str]) -> None:
+        self._version, self._at_ms = version, dict[int, int]()
+        for entry, cells in _changes(record, version.tables_version):
+            if cells["is retired"] and cells["kind"] in tables:
+                self._at_ms[cells["node"]] = entry["loaded_ms"]
+
+    def check_named(self, is_summary: bool) -> Iterator[Violation]:
+        for report in self._version.reports:
+            named = set(report.missing).intersection(report.excluded if is_summary else report.missing)
+            if unnamed := self._lacked_by(report) - named:
+                detail = f"does not say that it lacks {listed(unnamed)}, retired since it began"
+                yield Violation(Promise.NEVER_PARTIAL, f"{report.title}: {detail}")
+
+    def check_provisional(self, given: Mapping[int, list[Row]]) -> Iterator[Violation]:
+        for report in filter(self._lacked_by, self._version.reports):
+            if not all(row[-1] for row in given.get(report.report, [])):
+                yield Violation(Promise.EXACT, f"{report.title}: lacks a retired node, and has firm rows")
+
+    def otherwise_named(self) -> Version:
+        """With only those names in its reports that need another excuse."""
+        return replace(self._version, reports=list(map(self._without_them, self._version.reports)))
+
+    def _without_them(self, report: Report) -> Report:
+        if not (retired := self._lacked_by(report)):
+            return report
+        return report._replace(
+            missing=[node for node in report.missing if node not in retired],
+            excluded=[node for node in report.excluded if node not in retired],
+        )
+
+    def _lacked_by(self, report: Report) -> set[int]:
+        return {node for node, at_ms in self._at_ms.items() if report.window_start < at_ms}
+
+
+def _changes(record: Record, version: int) -> Iterator[tuple[dict[str, Any], dict[str, Any]]]:
+    """Up to that version: each one's entry in tables.json, and its cells."""
+    for entry in record.tables:
+        if entry["name"] == FLEET and entry["version"] <= version:
+            change = Lookup.of_json(entry["lookup"])
+            yield from ((entry, dict(zip(change.columns, row, strict=True))) for row in change.rows)

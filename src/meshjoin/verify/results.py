@@ -10,7 +10,7 @@ import pyarrow.compute as pc
 
 from meshjoin.scenario.model import Scenario
 from meshjoin.verify import failures, naming, summaries, tables, windows
-from meshjoin.verify.fleet import changed_tables, stations_at
+from meshjoin.verify.fleet import Retirements, changed_tables, stations_at
 from meshjoin.verify.outages import Outages
 from meshjoin.verify.question import NotAQuestion
 from meshjoin.verify.record import Frames, Record, Report
@@ -75,7 +75,10 @@ class ResultCheck:
         if not reports:
             return
         sources = set(truth.ids[meaning.sources].tolist())
-        yield from naming.check_naming(version, sources, self._deployment, self._outages)
+        retirements = Retirements(self._record, version, meaning.sides)
+        others = retirements.otherwise_named()
+        yield from retirements.check_named(meaning.is_summary)
+        yield from naming.check_naming(others, sources, self._deployment, self._outages)
         yield from naming.check_no_reading(reports, sources, self._record, self._word, self._deployment)
         files = self._rows_of(version)
         problems = [shape_problem(file.schema, meaning) for file in files]
@@ -85,8 +88,9 @@ class ResultCheck:
         rows = pa.concat_tables(files, promote_options="permissive") if files else None
         yield from failures.check_failures(truth, meaning, version, rows)
         if meaning.is_summary:
-            yield from naming.check_left_out(version, self._record, self._deployment, self._outages)
+            yield from naming.check_left_out(others, self._record, self._deployment, self._outages)
             given = summaries.rows_by_report(rows)
+            yield from retirements.check_provisional(given)
             yield from self._each_window(
                 reports, partial(summaries.check_window, truth, meaning, given, self._word)
             )

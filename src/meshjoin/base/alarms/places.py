@@ -10,6 +10,7 @@ import pyarrow as pa
 from meshjoin.alarms.findings import MOST_PLACES, Match, Place, Site, fitted, matches_in, place_of
 from meshjoin.alarms.model import Cell, Rule
 from meshjoin.base.catalog import Entry
+from meshjoin.base.catalog.fleet import RETIRED
 from meshjoin.base.results.answers import PROVISIONAL, reason_for
 from meshjoin.deployment import Deployment
 from meshjoin.query.answers.answerer import Answerer
@@ -70,7 +71,8 @@ class Sighting:
             return (), {(): f"{MOST_PLACES:,} places are worse"}
         causes = dict.fromkeys(report.no_reading, "no reading")
         causes |= dict(zip(report.missing, report.causes, strict=True))
-        if unbounded := [node for node in causes if by_node is None or node in everywhere]:
+        retired = {node for node in causes if causes[node] == RETIRED}  # its reach is not known
+        if unbounded := [node for node in causes if by_node is None or node in everywhere or node in retired]:
             return (), {(): _lacking(unbounded, causes)}
         lacking = defaultdict(list)
         for node in causes:

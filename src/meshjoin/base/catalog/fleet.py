@@ -13,6 +13,7 @@ from typing import Any
 from meshjoin.deployment import Column, Deployment, Lookup, Station, Table
 
 FLEET = "nodes"  # which no lookup table may be called
+RETIRED = "retired"  # the cause for which a window that began before a source left lacks it
 _OWN_COLUMNS = "new table", "node", "kind", "x", "y", "is retired", "fitted ms", "fitted j"
 
 

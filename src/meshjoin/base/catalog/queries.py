@@ -12,9 +12,9 @@ from operator import mul
 from typing import NamedTuple
 from weakref import WeakValueDictionary
 
-from meshjoin.base.catalog.fleet import FLEET
+from meshjoin.base.catalog.fleet import FLEET, contents_of
 from meshjoin.base.catalog.tables import with_tables
-from meshjoin.deployment import Deployment, Lookup, Settings
+from meshjoin.deployment import Deployment, Lookup, Settings, Station
 from meshjoin.query.algebra import conjunction, fields
 from meshjoin.query.answers.answerer import Answerer
 from meshjoin.query.answers.cost import Cost, cost_of
@@ -52,6 +52,7 @@ class Entry:
     deployment: Deployment = field(repr=False)  # with the lookup tables that the query is bound to
     unbroken_from_ms: int = 0  # it reports every window from this one on
     unsettled_ms: Sequence[int] = ()  # and before it these, which a wipe took before a reader had them whole
+    retired_ms: Sequence[tuple[Station, int]] = ()  # those that have left its fleet, and when
 
     def start_after(self, start_ms: int) -> int:
         """Of the next window to report."""
@@ -67,6 +68,11 @@ class Entry:
 
     def is_unsettled(self, start_ms: int) -> bool:
         return bisect_left(self.unsettled_ms, start_ms) < bisect_right(self.unsettled_ms, start_ms)
+
+    def retired_since(self, start_ms: int) -> list[int]:
+        """The ids of those whose readings a window lacks, though they were in its tables after it began."""
+        gone = (station for station, at_ms in self.retired_ms if start_ms < at_ms)
+        return [station.node for station in gone if station.kind.lower() in self.answerer.tables]
 
     @cached_property
     def answerer(self) -> Answerer:
@@ -310,9 +316,19 @@ class Catalog:
         if record.id in wipe.reported_ms:
             from_ms = query.windows.after(wipe.reported_ms[record.id])
         entry = Entry(record, query, from_ms, deployment, from_ms, wipe.unsettled_ms.get(record.id, ()))
+        entry.retired_ms = self._retired_from(deployment)
         reported_ms = self._store.last_window_start(record.id)
         entry.next_start_ms = entry.start_after(-1 if reported_ms is None else reported_ms)
         return entry
+
+    def _retired_from(self, deployment: Deployment) -> list[tuple[Station, int]]:
+        return [
+            (station, table.loaded_ms)
+            for table in self._tables
+            if table.name == FLEET and table.version <= deployment.fleet.version
+            for station in contents_of(table.lookup)[0]
+            if station.is_absent and station.kind in deployment.settings.tables
+        ]
 
     def _went_with_the_wipe(self, record: QueryRecord) -> bool:
         """A query that was dropped before a wipe's end owes no new window, unless a reader was behind.

@@ -17,6 +17,7 @@ import numpy as np
 import pyarrow as pa
 
 from meshjoin.base.catalog import Entry
+from meshjoin.base.catalog.fleet import RETIRED
 from meshjoin.base.evidence.dossier import Dossier
 from meshjoin.base.evidence.intake import Intake
 from meshjoin.base.evidence.omissions import Omissions, find_omissions
@@ -134,9 +135,12 @@ class Inquiry:
         omissions = find_omissions(blocks, named) if is_summary else Omissions()
         excluded, gaps = omissions.by_node(self._entry.deployment.stations)
         nodes = np.array(self._entry.deployment.registry.nodes)
+        missing = dict(zip(nodes[named | was_down].tolist(), causes[named | was_down].tolist(), strict=True))
+        retired = self._entry.retired_since(self._span[0])
+        excluded = tuple(sorted({*excluded, *retired})) if is_summary else ()
         return Finding(
             partial(self._rows, omissions.kept(view.readings), {*excluded, *(gap.node for gap in gaps)}),
-            dict(zip(nodes[named | was_down].tolist(), causes[named | was_down].tolist(), strict=True)),
+            missing | dict.fromkeys(retired, RETIRED),
             list(excluded),
             list(gaps),
             nodes[view.no_reading & self._sources & ~named].tolist(),

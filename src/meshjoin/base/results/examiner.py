@@ -9,6 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from meshjoin.base.catalog import Entry
+from meshjoin.base.catalog.fleet import RETIRED
 from meshjoin.base.evidence.dossier import Dossier
 from meshjoin.base.evidence.omissions import Omissions, find_omissions
 from meshjoin.base.evidence.proof import Unsettled, find_unsettled, missed_by_being_down, without_stand_ins
@@ -139,14 +140,14 @@ class Examiner:
         omissions = find_omissions(blocks, named) if query.is_summary else Omissions()
         excluded, gaps = omissions.by_node(stations)
         causes = np.where(is_lost | ~named, "hole", np.where(standing.severed, "unreachable", "late"))
+        missing = {stations[at].node: str(causes[at]) for at in np.flatnonzero(named | was_down)}
+        retired = window.entry.retired_since(window.start_ms)
         return Statement(
             window.entry,
             window.start_ms,
             window.latest,
-            missing={
-                stations[station].node: str(causes[station]) for station in np.flatnonzero(named | was_down)
-            },
-            excluded=excluded,
+            missing=missing | dict.fromkeys(retired, RETIRED),
+            excluded=tuple(sorted({*excluded, *retired})) if query.is_summary else (),
             no_reading=tuple(stations[station].node for station in np.flatnonzero(no_reading & ~named)),
             final=not window.needs,
             readings=omissions.kept(joins[0][1].readings if joins else self._dossier.ledger.readings(*span)),

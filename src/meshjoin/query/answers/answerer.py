@@ -57,8 +57,12 @@ class Answerer:
             raise QueryFailed(str(error)) from None
 
     def provisional(self, answer: pa.Table, left_out: Collection[int]) -> list[bool]:
-        """For each row, whether more readings of these nodes could change or remove it."""
-        if left_out and self.query.fidelity == Fidelity.WHOLE:
+        """For each row, whether more readings of these nodes could change or remove it.
+
+        What a retired node could change is not traced, since this fleet lacks it."""
+        stations, index_of = self.deployment.stations, self.deployment.index_of
+        is_traced = not any(stations[index_of[node]].is_absent for node in left_out if node in index_of)
+        if left_out and is_traced and self.query.fidelity == Fidelity.WHOLE:
             return self._influence.could_change(answer, left_out)
         return [bool(left_out)] * len(answer)
 

@@ -13,6 +13,7 @@ const CAUSES = {
   unreachable: "Unreachable: no route works. A revision follows if they return.",
   late: "Late: the air did not bring their readings in time. A revision follows.",
   hole: "Hole: their logs do not cover this window, and never will.",
+  retired: "Retired since this window began: none of their readings count in it.",
 };
 
 const leavesOut = (report) => report.excluded.length + report.gaps.length > 0;
