@@ -46,7 +46,7 @@ Each of these tests of repair failed when its rule was broken in a copy of the s
 | drill: callers are looked up together; ports are locked | Yes. Each look begins after the connections that it serves |
 | gateways: sparse tables, a message, two stubs | Yes |
 | gateways, and `test_aim.py`: every kind of fault but `backhaul` | Yes: those are all the kinds that there were. But an aimed fault is never a `backhaul`, even with gateways |
-| the rest of `cc080f29` | Yes. Helpers moved unchanged, a call gained an argument, and a computed time became a literal |
+| the rest of `cc080f29` | Yes. Shared functions moved unchanged, a call gained an argument, and a computed time became a literal |
 | recorder: a minute's rest after each fault, and a quarter of the flash | **No.** These are good as further records, since the first form removed nothing. But they avoid what found the late windows and `retired-node-holds-the-past`, so the first form must be run too |
 | recorder: a question about removed time may be admitted, with nothing to fetch | **No.** It never reads the answer, so a base that took removed readings for none would pass. `test_a_question_never_takes_removed_readings_for_none` covers that, but without faults |
 | recorder: cancelled requests are only counted | **No.** It excuses every traceback that ends in `CancelledError`, whether or not a base was stopping. A 500 is still a breach |
@@ -56,3 +56,4 @@ Each of these tests of repair failed when its rule was broken in a copy of the s
 `test_its_sources_are_not_all_asked_while_a_flood_fetches_it…` failed on two of its three seeds, because no flood came. The nodes had brought the wave home by themselves, and the window was complete after 11 and 12 s.
 With a flood it takes 17 to 22 s (seeds 1 to 10). So the test was wrong to take a flood for granted. It keeps its seeds, and gains the next two, so that three still must have a flood.
 It now looks ten times a second at whom the base has asked, where it looked once.
+An independent check found it as strict. With the rule broken on purpose, it fails on two of its five seeds.

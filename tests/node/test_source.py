@@ -72,4 +72,4 @@ def test_a_round_with_a_hole_in_the_log_is_not_covered_and_its_readings_wait_to_
     [hole] = air.root.facts
     air.order([GAUGE], m.Order(request=m.Request(hole.start_ms - 1, hole.end_ms + 1, NOTHING)))
     answer = [fact for reply in air.run_for(5_000).root.replies for fact in reply.facts]
-    assert sorted(type(fact).__name__ for fact in answer) == ["Hole", "Logged", "Logged"]
+    assert [type(fact) for fact in answer] == [m.Logged, m.Logged, m.Hole]  # the wire groups them by kind
