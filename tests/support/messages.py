@@ -10,7 +10,7 @@ from meshjoin.wire import messages as m
 from meshjoin.wire import series
 from meshjoin.wire.codec import PAGE_BITS
 from meshjoin.wire.facts import BATTERY_STEP_MJ
-from meshjoin.wire.series import Shape
+from meshjoin.wire.model import Shape
 
 SHAPE, ROUND_MS, NOW_MS = Shape(10_000, 1), 30_000, 90_001_234
 END_MS = NOW_MS // ROUND_MS * ROUND_MS
@@ -44,10 +44,13 @@ def runs(draw, start_ms=0):
 @st.composite
 def logged(draw):
     span = draw(spans)
-    return m.Logged(draw(nodes), *span, series.encode(draw(runs(span[0])), *span, SHAPE))
+    readings = [reading for reading in draw(runs(span[0])) if reading[0] < span[1]]
+    return m.Logged(draw(nodes), *span, series.encode(readings, *span, SHAPE))
 
 
-packed = st.builds(m.Packed, nodes, seconds_ms, st.integers(0, 2**32 - 1), st.binary(max_size=60))
+packed = st.builds(
+    m.Packed, nodes, seconds_ms, st.integers(0, 2**32 - 1), st.binary(max_size=60), st.booleans()
+)
 notes = st.one_of(
     logged(),
     st.builds(lambda node, span, band: m.Bounded(node, *span, band), nodes, spans, bands),
@@ -109,7 +112,9 @@ MESSAGES = {
     m.Beacon: st.builds(
         m.Beacon,
         small,
-        st.builds(m.Flood, stamps_s, st.booleans(), st.booleans(), small, small, st.booleans()),
+        st.builds(
+            m.Flood, stamps_s, st.booleans(), st.booleans(), small, small, st.booleans(), st.integers(0, 7)
+        ),
         versions,
         st.binary(max_size=30),
     ),

@@ -3,7 +3,7 @@
 from typing import NamedTuple
 
 from meshjoin.deployment import Settings
-from meshjoin.wire.series import Shape
+from meshjoin.wire.model import Shape
 
 LONGEST_SPELL_MS = 120_000  # a neighbour that fails for longer is dead, and trying it is not worth a battery
 PACKET_LIFE_MS = 30_000
@@ -54,6 +54,10 @@ class Timing(NamedTuple):
     def exchange_ms(self) -> int:
         """A short frame and the frame that answers it."""
         return 2 * self.try_ms
+
+    def live_from_ms(self, now_ms: int) -> int:
+        """A window that ended before this has had its deadline, which is two of the longest rounds."""
+        return now_ms - 2 * self.longest_round_ms
 
     def give_up_ms(self, is_harsh: bool, is_probe: bool = False) -> int:
         """About how long it takes to give a neighbour up."""

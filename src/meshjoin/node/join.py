@@ -3,7 +3,8 @@
 A source starts a batch of its own. Where two batches meet, the tuples that one holds are joined with their
 partners in the other, and a tuple is dropped once all its partners are covered. So each pair is joined
 exactly once, at the first node that has both, whatever the shape of the tree, and only results go further.
-Batches that share a source are never merged, and so nothing can count twice.
+Readings and flags may be repeated freely, so batches that share a source are merged too, and then carry it
+once. But that is never done in a round that has sums, and so nothing can count twice.
 
 A join is due in the round in which its window ends. Its tuples are then read from the logs, whole, so no node
 keeps another's readings from one round to the next.
@@ -12,7 +13,6 @@ keeps another's readings from one round to the next.
 from collections.abc import Callable, Iterable
 from contextvars import ContextVar
 from operator import add
-from typing import cast
 
 from meshjoin.deployment import Values
 from meshjoin.node.fragments import Fragments
@@ -51,15 +51,27 @@ def start_batch(
     return batch
 
 
+def may_merge(plan: Fragments, batch: Batch, other: Batch) -> bool:
+    return batch.end_ms == other.end_ms and not (
+        batch.covered & other.covered and plan.has_sums(batch.end_ms)
+    )
+
+
 def merge(plan: Fragments, batch: Batch, other: Batch) -> None:
-    """Adds `other` to `batch`. They must be of one round, and cover different sources."""
-    assert batch.end_ms == other.end_ms and not batch.covered & other.covered
-    fewer, more = sorted((batch.held, other.held), key=int.bit_count)
+    """Adds `other` to `batch`. A source that both cover has met its partners in each of them already."""
+    assert may_merge(plan, batch, other)
+    shared = batch.covered & other.covered
+    fewer, more = sorted((batch.held & ~shared, other.held & ~shared), key=int.bit_count)
+    tuples = {
+        source: max(batch.tuples[source], other.tuples[source], key=len)
+        for source in members(shared)
+        if source in batch.tuples and source in other.tuples
+    }
     batch.covered |= other.covered
     batch.blank |= other.blank
     batch.held |= other.held
     batch.wanted |= other.wanted
-    batch.tuples |= other.tuples
+    batch.tuples |= other.tuples | tuples
     for window_ms, sources in other.read_earlier.items():
         batch.read_earlier[window_ms] = batch.read_earlier.get(window_ms, 0) | sources
     for output, flags in other.flags.items():
@@ -69,7 +81,7 @@ def merge(plan: Fragments, batch: Batch, other: Batch) -> None:
         for group, row in groups.items():
             add_row(batch.totals.setdefault(output, {}), group, row, folds)
     for source in members(fewer):
-        _join(plan, batch, source, _held(batch, source), more)
+        _join(plan, batch, source, batch.tuples[source], more)
     _release(plan, batch)
 
 
@@ -90,11 +102,6 @@ def _must_ship(plan: Fragments, source: int, readings: list[Values], held_band: 
     return Mode.FILTER in modes or not band.contains(held_band, band.around(readings))
 
 
-def _held(batch: Batch, source: int) -> Readings:
-    """A held tuple is always decoded. Only those that are just passing through stay as a `Series`."""
-    return cast(Readings, batch.tuples[source])
-
-
 def _join(
     plan: Fragments, batch: Batch, source: int, readings: Readings, among: int, only_side: int | None = None
 ) -> None:
@@ -110,7 +117,7 @@ def _join(
             pair = 1 << source | 1 << partner
             if only_marks and batch.wanted & pair == pair:
                 continue
-            other = plan.operand(partner, _held(batch, partner), batch.end_ms)
+            other = plan.operand(partner, batch.tuples[partner], batch.end_ms)
             theirs = other.passing.get((number, 1 - side), {})
             for window_ms in windows.keys() & theirs.keys():
                 if side:
@@ -167,7 +174,7 @@ def _join_window(
 
 def _release(plan: Fragments, batch: Batch) -> None:
     for source in members(batch.held):
-        if not plan.operand(source, _held(batch, source), batch.end_ms).awaits & ~batch.covered:
+        if not plan.operand(source, batch.tuples[source], batch.end_ms).awaits & ~batch.covered:
             batch.held ^= 1 << source
             if not batch.wanted >> source & 1:
                 del batch.tuples[source]
