@@ -19,7 +19,7 @@ FIRST, NEWS, LAST = 0, NEVER - 1, NEVER
 
 def rank_of_fact(fact: m.Fact, live_from_ms: int) -> int:
     """Spans that end before `live_from_ms` have had their deadline."""
-    if not isinstance(fact, m.Packed | m.Logged | m.Bounded | m.Hole):
+    if not isinstance(fact, m.Packed | m.Logged | m.Bounded | m.Hole | m.Digested):
         return NEWS
     return fact.end_ms + (not isinstance(fact, m.Packed)) if fact.end_ms > live_from_ms else LAST
 

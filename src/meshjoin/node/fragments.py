@@ -5,32 +5,30 @@ spares the time of working it out again, as an index on flash would.
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from functools import lru_cache, partial
 from itertools import product
-from typing import Any, NamedTuple
+from math import gcd
+from typing import NamedTuple
 
 from meshjoin.deployment import Settings, Values
 from meshjoin.net.pools import Budget
+from meshjoin.net.ports import NEVER
 from meshjoin.net.timing import next_multiple
+from meshjoin.node.digest_join import DigestJoin, Function
 from meshjoin.query.code import Predicate, Program, Row, row_lengths
 from meshjoin.wire import plan as records
 from meshjoin.wire.batch import Output, Readings
 from meshjoin.wire.bits import Malformed
+from meshjoin.wire.digest import HOLES, OF_HOLES, OF_PAIRS, PAIRS, Form
+from meshjoin.wire.digest_code import Due
 from meshjoin.wire.model import Shape
-from meshjoin.wire.plan import NO_LEAD, Fragment, Mode, Peak
+from meshjoin.wire.plan import BOTH_SIDES, NO_LEAD, Fragment, Mode, Peak
 from meshjoin.wire.sets import members
 
 REMEMBERED = 20_000
 LONGEST_ROUND_MS = 86_400_000
 FOLDS = 3
-
-
-class Function(NamedTuple):
-    """Code, and for each source the start of its rows: a time of zero, and the static values it uses."""
-
-    run: Callable[[Row, Row], Any]
-    statics: list[Row]
 
 
 class Role(NamedTuple):
@@ -81,9 +79,16 @@ def _check(plan: records.QueryPlan, shapes: tuple[Shape, ...]) -> None:
         columns, window_ms = [shapes[table].columns for table in fragment.tables], fragment.window_ms
         sound.append(len(columns) in (1, 2) and all(fold < FOLDS for fold, _ in fragment.terms))
         uses = [(fragment.static, 0, 0), *((own, n, n) for own, n in zip(fragment.own, columns, strict=True))]
-        if fragment.mode >= Mode.MATCHES:
+        if fragment.advance_ms:
+            sound += [fragment.mode >= Mode.FLAGS, list(map(len, fragment.uses)) == columns]
+            sound.append(
+                window_ms > 0 and fragment.side <= (BOTH_SIDES if fragment.mode == Mode.FLAGS else 1)
+            )
+        elif fragment.mode >= Mode.MATCHES:
             sound.append(round_ms % window_ms == 0 or len(columns) == 2 or window_ms % round_ms == 0)
             sound += [window_ms % peak.pane_ms == 0 for peak in peaks if peak.table in fragment.tables]
+            sound.append(fragment.side != BOTH_SIDES)
+        if fragment.mode >= Mode.MATCHES:
             uses += [(code, columns[0], columns[-1]) for _, code in ((0, fragment.joint), *fragment.terms)]
         for number, left, right in uses:
             (statics, program) = plan.codes[number]
@@ -104,7 +109,13 @@ def _statics(plan: records.QueryPlan, sources: int, columns: tuple[int, ...]) ->
 
 
 def _joins_in_mesh(fragment: Fragment) -> bool:
-    return fragment.mode >= Mode.MATCHES and len(fragment.tables) == 2
+    """By tuples."""
+    return fragment.mode >= Mode.MATCHES and len(fragment.tables) == 2 and not fragment.advance_ms
+
+
+def rolling_period_ms(window_ms: int, advance_ms: int, round_ms: int) -> int:
+    """Such windows are due only in rounds that end at a multiple of this."""
+    return round_ms if (pane_ms := gcd(window_ms, advance_ms)) % round_ms else pane_ms
 
 
 class Fragments:
@@ -121,6 +132,9 @@ class Fragments:
         self._taking_part = lru_cache(maxsize=REMEMBERED)(self._take_part)
         self.outputs = lru_cache(maxsize=2)(self._outputs)
         self.long_windows = lru_cache(maxsize=2)(self._long_windows)
+        self.rolling_windows = lru_cache(maxsize=16)(self._rolling_windows)
+        self.sections = lru_cache(maxsize=16)(self._sections)
+        self.candidates = lru_cache(maxsize=REMEMBERED)(self._candidates)
         self._tuple_starts_ms = lru_cache(maxsize=8)(self._find_tuple_starts_ms)
         self._log_starts_ms = lru_cache(maxsize=4)(self._find_log_starts_ms)
         self._operands: dict[int, tuple[int, Readings, Operand]] = {}  # by source: the latest
@@ -133,6 +147,8 @@ class Fragments:
         self.table_of = [table for table, nodes in enumerate(plan.directory.nodes) for _ in nodes]
         self.peaks = {peak.table: peak for peak in plan.selection.peaks}
         self.running = {number: plan.fragments[number] for number in plan.selection.fragments}
+        self.rolling = {number: fragment for number, fragment in self.running.items() if fragment.advance_ms}
+        self.digest_joins: dict[int, DigestJoin] = {}
         self._shapes = [_thinned_shape(shape, self.peaks.get(table)) for table, shape in enumerate(shapes)]
         ends = [sum(map(len, plan.directory.nodes[:table])) for table in range(len(shapes) + 1)]
         spans = [range(ends[table], ends[table + 1]) for table in range(len(shapes))]
@@ -163,7 +179,10 @@ class Fragments:
             if fragment.mode >= Mode.MATCHES:
                 self.joint[number] = function(fragment.joint)
                 self.terms[number] = [(fold, function(code, False)) for fold, code in fragment.terms]
-            if fragment.mode >= Mode.FLAGS:
+            if fragment.advance_ms:
+                forms = [Form(uses, fragment.mode == Mode.TOTALS) for uses in fragment.uses]
+                self.digest_joins[number] = DigestJoin(forms, self.joint[number], self.terms[number])
+            if fragment.mode >= Mode.FLAGS and fragment.side != BOTH_SIDES:
                 keys, firsts = statics(fragment.keys), {}  # type: ignore[var-annotated]
                 is_grouped = fragment.mode == Mode.TOTALS
                 groups = {s: firsts.setdefault(keys[s], s) if is_grouped else s for s in sides[fragment.side]}
@@ -186,7 +205,50 @@ class Fragments:
 
     def windows(self, fragment: Fragment, end_ms: int) -> range:
         """The starts of the fragment's windows that end in this round."""
-        return records.due_windows(fragment.window_ms, self.round_ms, end_ms)
+        return records.due_windows(fragment.window_ms, self.round_ms, end_ms, fragment.advance_ms)
+
+    def sides(self, number: int, source: int) -> list[int]:
+        """Of that fragment, on which the source has partners."""
+        tables, table = self.running[number].tables, self.table_of[source]
+        return [side for side in (0, 1) if tables[side] == table and self.partners_in(number, side, source)]
+
+    def passing(self, number: int, side: int, source: int, readings: list[Values]) -> list[Values]:
+        holds, statics = self._own[number, side]
+        return [values for values in readings if holds(row := statics[source] + values, row)]
+
+    def form(self, number: int, part: int) -> Form:
+        return (
+            self.digest_joins[number].forms[part] if part < HOLES else OF_HOLES if part == HOLES else OF_PAIRS
+        )
+
+    def _rolling_windows(self, end_ms: int) -> list[Output]:
+        return [(number, ms) for number, each in self.rolling.items() for ms in self.windows(each, end_ms)]
+
+    def _sections(self, end_ms: int) -> list[Due]:
+        return [
+            Due((number, start_ms, part), self.form(number, part), self.rolling[number].advance_ms)
+            for number, start_ms in self.rolling_windows(end_ms)
+            for part in range(PAIRS + (self.rolling[number].side == BOTH_SIDES))
+        ]
+
+    def _candidates(self, number: int, part: int, covered: int) -> list[int]:
+        left, right = (self._sources_of[table] for table in self.rolling[number].tables)
+        if part >= HOLES:
+            return members(covered & (left | right if part == HOLES else left))
+        partners, outside = self._pairs[number].partners, ~covered
+        return [
+            source for source in members(covered & (left, right)[part]) if partners(part, source) & outside
+        ]
+
+    def next_lingering_ms(self, source: int, after_ms: int, needed_ms: int) -> int:
+        """The end of the next round in which a follower has a window due that began before it was last needed."""
+        next_ms = NEVER
+        for number, fragment in self.rolling.items():
+            if 1 - fragment.lead in self.sides(number, source):
+                from_ms = after_ms - after_ms % self.round_ms - fragment.window_ms
+                if (start_ms := max(next_multiple(from_ms, fragment.advance_ms), 0)) < needed_ms:
+                    next_ms = min(next_ms, next_multiple(start_ms + fragment.window_ms - 1, self.round_ms))
+        return next_ms
 
     def log_start_ms(self, source: int, end_ms: int) -> int:
         """From when the source's batch of that round vouches for anything."""
@@ -202,7 +264,7 @@ class Fragments:
         return next_multiple(max(ends_ms, default=ts + 1) - 1, self.round_ms)
 
     def _find_log_starts_ms(self, end_ms: int) -> list[int]:
-        windowed = ([role.fragment for role in roles if role.fragment.window_ms] for roles in self._roles)
+        windowed = ([f for _, _, f in roles if f.window_ms and not f.advance_ms] for roles in self._roles)
         return [self._earliest_ms(fragments, end_ms) for fragments in windowed]
 
     def _find_tuple_starts_ms(self, end_ms: int) -> list[int]:
@@ -226,7 +288,7 @@ class Fragments:
                 (1 + len(fragment.terms)) * (fragment.mode == Mode.TOTALS),
             )
             for number, fragment in self.running.items()
-            if fragment.mode >= Mode.FLAGS
+            if fragment.mode >= Mode.FLAGS and fragment.side != BOTH_SIDES
             for start_ms in self.windows(fragment, end_ms)
         ]
 
@@ -242,6 +304,8 @@ class Fragments:
             self._periods[source] = periods = set()
             for role in self.roles(source):
                 pane_ms = 0 if _joins_in_mesh(role.fragment) else role.fragment.window_ms
+                if role.fragment.advance_ms:
+                    pane_ms = rolling_period_ms(pane_ms, role.fragment.advance_ms, self.round_ms)
                 period_ms = max(self.round_ms, pane_ms)
                 if (
                     period_ms not in periods

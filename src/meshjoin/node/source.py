@@ -14,15 +14,19 @@ from meshjoin.net.link import longest_packet_bytes
 from meshjoin.net.ports import NEVER
 from meshjoin.net.timing import next_multiple
 from meshjoin.net.transport import Transport
+from meshjoin.node.digests import Digests
 from meshjoin.node.fragments import Fragments
-from meshjoin.node.join import start_batch
+from meshjoin.node.join import add_digests, start_batch
 from meshjoin.node.log import Log, Stretch
 from meshjoin.node.subtotals import subtotals
 from meshjoin.node.waves import pack
 from meshjoin.wire import band, series
 from meshjoin.wire.batch import Batch, Readings
+from meshjoin.wire.digest import sections_bytes
 from meshjoin.wire.facts import held_bytes
 from meshjoin.wire.messages import (
+    DIGESTS,
+    READINGS,
     Bounded,
     Confirm,
     Fact,
@@ -59,7 +63,9 @@ class Source:
         self._tuple_values = min(PIECE_VALUES, transport.memory.tuples.capacity_bytes // 8)
         self._plan: Fragments | None = None
         self._number = 0
+        self._digests = Digests(log, transport.memory.contexts)
         self._awake_until_ms = self._woken_ms = 0
+        self._needed_ms = 0  # a follower speaks for each rolling window that began before this
         self._sent = 0, 0, 0  # the span of the readings in its latest answer, and when that went
         self._band: band.Band | None = None
         self._unconfirmed_ms: int | None = None  # when the band was issued, until the base has been told
@@ -70,6 +76,7 @@ class Source:
     def follow(self, plan: Fragments | None) -> None:
         self._plan = plan if plan and self._node in plan.number_of else None
         self._number = plan.number_of.get(self._node, 0) if plan else 0
+        self._digests.forget()
 
     def next_end_ms(self, after_ms: int) -> int:
         """Of the next round in which it speaks."""
@@ -77,7 +84,8 @@ class Source:
             return NEVER
         if (end_ms := next_multiple(after_ms, self._plan.round_ms)) <= self._awake_until_ms:
             return end_ms
-        return min((next_multiple(after_ms, ms) for ms in self._plan.periods_ms(self._number)), default=NEVER)
+        next_ms = self._plan.next_lingering_ms(self._number, after_ms, self._needed_ms)
+        return min([next_ms, *(next_multiple(after_ms, ms) for ms in self._plan.periods_ms(self._number))])
 
     def wake(self, now_ms: int) -> None:
         self._awake_until_ms, self._woken_ms = NEVER, now_ms
@@ -89,7 +97,15 @@ class Source:
         round_ms = self._plan.round_ms if self._plan else 0
         due_ms = self._plan.last_due_ms(self._number, now_ms - round_ms) if self._plan else 0
         if now_ms - self._woken_ms > round_ms:
+            self._needed_ms = now_ms - round_ms if self._awake_until_ms == NEVER else self._needed_ms
             self._awake_until_ms = min(self._awake_until_ms, max(now_ms + round_ms, due_ms))
+
+    def linger(self, now_ms: int, request: Request) -> bool:
+        """A follower whose latest digests have to be asked for is needed, perhaps for a reading from before it
+        rebooted. Returns whether it is now to speak in other rounds."""
+        if is_needed := bool(request.asks & DIGESTS) and now_ms - request.end_ms < SHORT_SPAN_MS:
+            self._needed_ms = max(self._needed_ms, min(request.end_ms, now_ms))
+        return is_needed
 
     def on_reboot(self, neighbour: int) -> None:
         """A follower that starts again is dormant."""
@@ -121,8 +137,10 @@ class Source:
         if batch:
             return batch, notes
         request = Request(plan.tuple_start_ms(number, end_ms), end_ms, band.NOTHING)
+        digested = self._digests.answer(plan, number, (start_ms, end_ms), now_ms, self._answer_bytes)
         return None, [
             *notes,
+            *([digested] if digested else []),
             *subtotals(plan, number, self.log, end_ms, now_ms),
             *self.answer(now_ms, request),
         ]
@@ -138,6 +156,11 @@ class Source:
             return readings, None
         is_banded = any(role.fragment.mode == Mode.BAND for role in plan.roles(number))
         batch = start_batch(plan, number, end_ms, readings, held if is_banded else None)
+        if plan.rolling_windows(end_ms):
+            own, idle = self._digests.due(plan, number, end_ms, now_ms)
+            if sections_bytes(own) > 3 * self._tuple_values:
+                return readings, None
+            add_digests(plan, batch, own, idle)
         longest = max(map(len, batch.tuples.values()), default=0)
         return readings, batch if longest * plan.shape_of(number).columns <= self._tuple_values else None
 
@@ -167,6 +190,13 @@ class Source:
 
     def answer(self, now_ms: int, request: Request) -> list[Fact]:
         """Newest first, and only as much as fits: the base asks again for the rest."""
+        if request.asks & DIGESTS and self._plan:
+            span = request.start_ms, request.end_ms
+            if digested := self._digests.answer(self._plan, self._number, span, now_ms, self._answer_bytes):
+                if request.start_ms < digested.start_ms:  # it is cut short, so it must have no bounds
+                    request = request._replace(start_ms=digested.start_ms, band=band.NOTHING)
+                rest = self.answer(now_ms, request._replace(asks=READINGS)) if request.asks & READINGS else []
+                return [digested, *rest]
         facts = self._evidence(now_ms, request)
         logged = [fact for fact in facts if isinstance(fact, Logged)]
         if logged and len(logged) == len(facts):
@@ -229,11 +259,13 @@ class Source:
             return [batch]
         start_ms, end_ms, sent_ms = self._sent
         spans = [(page.start_ms, page.end_ms)]
-        if now_ms - sent_ms < ON_ITS_WAY_TRIES * self._transport.timing.try_ms + self._transport.give_up_ms(
-            now_ms
+        if (
+            page.asks == READINGS
+            and now_ms - sent_ms
+            < ON_ITS_WAY_TRIES * self._transport.timing.try_ms + self._transport.give_up_ms(now_ms)
         ):
             spans = [(page.start_ms, min(page.end_ms, start_ms)), (max(page.start_ms, end_ms), page.end_ms)]
-        requests = (Request(*span, own_band) for span in spans if span[0] < span[1])
+        requests = (Request(*span, own_band, page.asks) for span in spans if span[0] < span[1])
         return [fact for request in requests for fact in self.answer(now_ms, request)]
 
     def _news_of_followers(self, plan: Fragments, readings: list[Values]) -> list[Fact]:

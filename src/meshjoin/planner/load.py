@@ -67,7 +67,7 @@ class Rows(NamedTuple):
 
 def rows_of(workload: Workload, placement: Placement) -> Rows:
     join, result = workload.join(placement.block), placement.block.result
-    members = np.unique((join.left, join.right)[result.side])  # type: ignore[union-attr]
+    members = np.unique((join.left, join.right)[getattr(result, "side", 0)])
     if not isinstance(result, Totals):
         return Rows(FLAG_BITS, members, [])
     bits = COUNT_BITS + TERM_BITS * len(result.terms)
@@ -85,13 +85,19 @@ def full_bits(deployment: Deployment, span_ms: int) -> np.ndarray:
 
 
 def leads_of(workload: Workload, placed: Mapping[BlockKey, Placement]) -> np.ndarray:
-    """By station: whether it speaks without being woken."""
-    leads = np.zeros(len(workload.deployment.stations), bool)
+    """By station: whether it speaks without being woken, in all the rounds in which it is needed."""
+    leads, follows, is_due = np.zeros((3, len(workload.deployment.stations)), bool)
     for placement in placed.values():
         join = workload.join(placement.block)
         for side, stations in enumerate((join.left, join.right)):
-            leads[stations] |= placement.lead in (NO_LEAD, side)
-    return leads
+            is_rolling = (
+                placement.advance_ms > workload.deployment.settings.deadline_ms // 2
+                and placement.lead == NO_LEAD
+            )
+            (is_due if is_rolling else leads if placement.lead in (NO_LEAD, side) else follows)[stations] = (
+                True
+            )
+    return leads | is_due & ~follows
 
 
 def load_of(
@@ -116,7 +122,7 @@ def load_of(
             continue
         speaking |= join.sources
         rows = rows_of(workload, placement)
-        row_bits = round_ms / placement.window_ms * rows.bits
+        row_bits = round_ms / placement.hop_ms * rows.bits
         base_bits[rows.apart] += row_bits * np.where(is_active[rows.apart], 1, IDLE_WEIGHT)
         for group in map(_set_of, rows.groups):
             groups[group] = groups.get(group, 0) + row_bits

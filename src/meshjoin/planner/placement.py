@@ -17,10 +17,11 @@ from typing import NamedTuple
 import numpy as np
 
 from meshjoin.net.timing import TRIES_PER_FRAME, Timing
+from meshjoin.node.fragments import rolling_period_ms
 from meshjoin.planner.season import share_of_time
 from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.workload import Workload
-from meshjoin.query.logical import Block, Flags, Matches, Query, Totals
+from meshjoin.query.logical import Block, Flags, Matches, Pairs, Query, Totals
 from meshjoin.query.model import TRUE
 from meshjoin.wire.plan import NO_LEAD, Mode, Peak
 
@@ -32,6 +33,7 @@ SLEEPY_WINDOW_MS = 300_000  # up to which one moment of history shows how many o
 MOVABLE_MS = 60_000  # into a pane: two rounds. Later, its earlier readings may take too long to fetch
 READINGS_PER_SUMMARY = 8  # that take about as many bits as one source's own totals
 LONGEST_JOIN_MS, LONGEST_JOIN_ROUNDS = 60_000, 2  # whichever is longer. A tuple holds a window's raw readings
+SELDOM_ROUNDS = 4
 
 BlockKey = tuple[int, int, str]
 """A query's id, and the place and the digest of one of its blocks.
@@ -47,6 +49,11 @@ class Placement(NamedTuple):
     window_ms: int = 0
     by_source: bool = False  # the window has several panes, so a source's totals must be kept apart
     is_unfiltered: bool = False
+    advance_ms: int = 0  # if not 0, it is rolling: it joins digests
+
+    @property
+    def hop_ms(self) -> int:
+        return self.advance_ms or self.window_ms
 
 
 def keyed_blocks(query_id: int, query: Query) -> dict[BlockKey, Block]:
@@ -126,6 +133,8 @@ def _place_all(
             lead = block.tables.index(table)
             # In harsh air, followers that speak in every round would not last the season.
             may_sleep = is_harsh or _may_sleep(workload, *blocks[key], 1 - lead, round_ms)
+            if placement.advance_ms:
+                may_sleep = not is_seldom(placement, round_ms)
             placed[key] = placement._replace(lead=lead if may_sleep else NO_LEAD)
     return placed
 
@@ -137,6 +146,7 @@ def peaks(
     at least no reading's time.
 
     A window's peak is the peak of its panes', so a table is cut into panes that suit all its windows."""
+    placed = {key: each for key, each in placed.items() if not each.advance_ms}
     signs: dict[str, set[int]] = {}
     panes_ms: dict[str, int] = {}
     for (id_, *_), (block, *_) in placed.items():
@@ -160,9 +170,18 @@ def longest_tuple_ms(placed: Mapping[BlockKey, Placement], table: str, round_ms:
     sizes_ms = {
         each.window_ms
         for each in placed.values()
-        if each.window_ms and len(each.block.tables) == 2 and table in each.block.tables
+        if each.window_ms
+        and not each.advance_ms
+        and len(each.block.tables) == 2
+        and table in each.block.tables
     }
     return max([round_ms, *(ms + round_ms - math.gcd(ms, round_ms) for ms in sizes_ms)])
+
+
+def is_seldom(placement: Placement, round_ms: int) -> bool:
+    """Whether it is a rolling join whose sources had better all speak when it is due, and only then."""
+    period_ms = rolling_period_ms(placement.window_ms, placement.advance_ms, round_ms)
+    return bool(placement.advance_ms) and period_ms >= SELDOM_ROUNDS * round_ms
 
 
 def _is_short(query: Query, round_ms: int) -> bool:
@@ -183,7 +202,9 @@ def _may_sleep(workload: Workload, query: Query, block: Block, side: int, round_
 
 
 def _place(workload: Workload, query: Query, block: Block, strategy: Strategy, round_ms: int) -> Placement:
-    mode = {Matches: Mode.MATCHES, Flags: Mode.FLAGS, Totals: Mode.TOTALS}[type(block.result)]
+    mode = {Matches: Mode.MATCHES, Flags: Mode.FLAGS, Pairs: Mode.FLAGS, Totals: Mode.TOTALS}[
+        type(block.result)
+    ]
     if len(block.tables) == 1:
         return _place_summary(workload, query, block, mode, round_ms)
     bands_pay = mode == Mode.MATCHES and _bands_keep_much_at_home(workload, block)
@@ -195,11 +216,9 @@ def _place(workload: Workload, query: Query, block: Block, strategy: Strategy, r
     )
     if strategy == Strategy.AUTO and bands_pay and is_distant:
         return Placement(block, Mode.BAND)
-    return (
-        Placement(block, mode, window_ms=query.size_ms)
-        if _is_short(query, round_ms)
-        else Placement(block, Mode.FILTER)
-    )
+    if _is_short(query, round_ms) and not isinstance(block.result, Pairs):
+        return Placement(block, mode, window_ms=query.size_ms)
+    return Placement(block, mode, window_ms=query.size_ms, advance_ms=query.advance_ms)
 
 
 def _place_summary(workload: Workload, query: Query, block: Block, mode: Mode, round_ms: int) -> Placement:

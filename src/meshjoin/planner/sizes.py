@@ -46,7 +46,7 @@ class Sizer:
     ) -> None:
         self._workload, self._placed, self._round_ms = workload, placed, round_ms
         summaries = dict.fromkeys(each for each in placed.values() if each.mode >= Mode.FLAGS)
-        self._rows = [(each.window_ms, rows_of(workload, each)) for each in summaries]
+        self._rows = [(each.hop_ms, rows_of(workload, each)) for each in summaries]
         self._peaks = [peak for peak in peaks(workload, queries, placed, round_ms) if summaries and peak.sign]
 
     def expected(self) -> Sizes:

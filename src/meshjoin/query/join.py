@@ -15,7 +15,7 @@ from meshjoin.query.algebra import conjunction
 from meshjoin.query.boxes import Boxes, Readings
 from meshjoin.query.folding import Accumulator
 from meshjoin.query.kernels import Rows, box_kernel, exact_kernel
-from meshjoin.query.logical import Block, Flags, Matches, Partials, Totals
+from meshjoin.query.logical import Block, Flags, Matches, Pairs, Partials, Totals, pair_of
 from meshjoin.query.model import TRUE, TS_LIMIT_MS, Measured
 from meshjoin.query.monotone import direction_of
 from meshjoin.query.pairs import static_pairs
@@ -37,11 +37,12 @@ class Join:
         self.block = block
         self._statics = statics = statics_of(deployment).with_derived(block.derived)
         self._tables = [deployment.settings.tables[name] for name in block.tables]
+        self.columns = [len(table.columns) for table in self._tables]  # by side
         self._is_single = len(block.tables) == 1
         self.left, self.right = static_pairs(statics, block.tables, block.static)
         stations = len(deployment.stations)
-        self._paired = [np.bincount(side, minlength=stations) > 0 for side in (self.left, self.right)]
-        self.sources: np.ndarray = self._paired[0] | self._paired[1]
+        self.paired = [np.bincount(side, minlength=stations) > 0 for side in (self.left, self.right)]
+        self.sources: np.ndarray = self.paired[0] | self.paired[1]
         self._members = [statics.members(table) for table in block.tables]
         sides = tuple(range(len(block.tables)))
         self._may_match = box_kernel(conjunction(*block.own, block.joint), statics, sides)
@@ -101,6 +102,13 @@ class Join:
         result = self.block.result
         if isinstance(result, Matches):
             raise ValueError("a block that needs its matches has no partials")
+        if isinstance(result, Pairs):
+            chunks, stations = (
+                self.window_chunks(readings, _ALL if pairs is None else pairs),
+                readings.station,
+            )
+            found = (np.unique(pair_of(stations[i].astype(np.int64), stations[j])) for i, j in chunks)
+            return {pair: (1,) for chunk in found for pair in chunk.tolist()}
         totals = Accumulator(len(self.sources), [term.fold for term in self._terms])
         for i, j in self.window_chunks(readings, _ALL if pairs is None else pairs):
             values = [np.broadcast_to(term(readings, i, readings, j), i.shape) for term in self._term_values]
@@ -120,21 +128,21 @@ class Join:
         self, left: Readings, right: Readings, pairs: Rows = _ALL
     ) -> Iterator[tuple[np.ndarray, np.ndarray]]:
         """What `matches` gives, from about `CHUNK_PAIRS` tests at a time."""
-        if not len(lefts := self._passing(0, left)):
+        if not len(lefts := self.passing(0, left)):
             return
         if self._is_single:
             chosen = lefts[np.isin(left.station[lefts], self.left[pairs])]
             yield chosen, chosen
-        elif len(rights := self._passing(1, right)):
+        elif len(rights := self.passing(1, right)):
             for i, j in self._candidates(left, lefts, right, rights, pairs):
                 if self.block.joint != TRUE:
                     holds = np.flatnonzero(np.broadcast_to(self._joint(left, i, right, j), i.shape))
                     i, j = i[holds], j[holds]
                 yield i, j
 
-    def _passing(self, side: int, readings: Readings) -> np.ndarray:
+    def passing(self, side: int, readings: Readings) -> np.ndarray:
         passes = self._own[side](readings, _ALL, readings, _ALL)
-        return (self._paired[side][readings.station] & passes).nonzero()[0]
+        return (self.paired[side][readings.station] & passes).nonzero()[0]
 
     def _candidates(
         self, left: Readings, lefts: np.ndarray, right: Readings, rights: np.ndarray, pairs: Rows

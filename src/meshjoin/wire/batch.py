@@ -20,7 +20,10 @@ from dataclasses import dataclass, field
 from functools import cached_property
 from typing import Protocol, cast
 
-from meshjoin.wire.bits import BitReader, BitWriter, Malformed
+from meshjoin.wire.bits import BitReader, BitWriter
+from meshjoin.wire.digest import Sections, sections_bytes
+from meshjoin.wire.digest_code import DigestLayout, read_digests, to_keep, write_digests
+from meshjoin.wire.digest_code import OutOfStep as OutOfStep
 from meshjoin.wire.model import KEPT_ROUNDS, Model, Shape
 from meshjoin.wire.model import Readings as Readings
 from meshjoin.wire.rangecode import CERTAIN, Coder, Decoder, Encoder
@@ -50,6 +53,7 @@ class Batch:
     read_earlier: dict[int, int] = field(default_factory=dict)
     """By the start of each window of several rounds that is due: the blank sources that took a reading in it.
     So a dead sensor is in none of these sets."""
+    digests: Sections = field(default_factory=dict)  # of the rolling joins, which hold no tuples
 
     @property
     def sets(self) -> Sets:
@@ -58,7 +62,8 @@ class Batch:
     def copy(self) -> "Batch":
         totals = {output: dict(groups) for output, groups in self.totals.items()}
         sets = self.covered, *self.sets
-        return Batch(self.end_ms, *sets, dict(self.tuples), dict(self.flags), totals, dict(self.read_earlier))
+        rest = dict(self.flags), totals, dict(self.read_earlier), dict(self.digests)
+        return Batch(self.end_ms, *sets, dict(self.tuples), *rest)
 
     def whole_from_ms(self, source: int, layout: "Layout") -> int:
         """From when the source's tuple is sure to have all its readings."""
@@ -72,6 +77,7 @@ class Batch:
         """What it takes of a node's RAM, packed."""
         size_bytes = 8 + (4 + len(self.flags) + len(self.read_earlier)) * _set_bytes(self.covered)
         size_bytes += sum(map(_tuple_bytes, self.tuples.values()))
+        size_bytes += sections_bytes(self.digests) if self.digests else 0
         return size_bytes + sum(
             2 + 8 * len(row) for groups in self.totals.values() for row in groups.values()
         )
@@ -80,6 +86,7 @@ class Batch:
     def air_bytes(self) -> int:
         """Roughly what it takes on the air, in full."""
         bits = sum(16 + 4 * len(kept) * len(kept[0][1]) for kept in self.tuples.values())
+        bits += 3 * sections_bytes(self.digests) if self.digests else 0
         return bits // 8 + sum(3 * len(row) for groups in self.totals.values() for row in groups.values())
 
 
@@ -104,17 +111,11 @@ class LinkState:
         return self.last.size_bytes + self.model.size_bytes + earlier_bytes + 4
 
 
-class OutOfStep(Malformed):
-    """A batch was sent both relative and in full, and the two ends have gone on from different ones."""
-
-
-class Layout(Protocol):
+class Layout(DigestLayout, Protocol):
     """What the codec needs of a plan."""
 
     size: int
-    round_ms: int
     table_of: list[int]
-    model_bytes: int  # the most that a link's model may take
 
     def shape_of(self, source: int) -> Shape: ...
 
@@ -155,6 +156,7 @@ def write_batch(
                 flags = batch.flags.get(output, 0)
                 write_subset(out, flags ^ last_flags.get(output[0], 0) & covered, covered & among)
                 last_flags[output[0]] = flags
+    write_digests(out, batch.digests, covered, batch.end_ms, layout, context.digests)
     if not batch.tuples:
         return _next_state(batch, layout, state, None, 0)
     learnt = _code_tuples(encoder := Encoder(), batch, layout, state, room)
@@ -191,6 +193,7 @@ def follow_batch(
                 last_flags[output[0]] = flags
                 if flags:
                     batch.flags[output] = flags
+    batch.digests = read_digests(source, batch.covered, end_ms, layout, context.digests)
     if not batch.held | batch.wanted:
         return batch, _next_state(batch, layout, state, None, 0)
     batch.tuples = dict.fromkeys(members(batch.held | batch.wanted), ())
@@ -302,6 +305,7 @@ def _next_state(
             if room_bytes >= 0:
                 tuples[source] = rest
     last = Batch(end_ms, batch.covered, *batch.sets, tuples, dict(batch.flags), dict(batch.totals))
+    last.digests = to_keep(batch.digests, end_ms, layout, before.last.digests)
     return LinkState(last, model, full_ms, state.last.sets if state else None)
 
 

@@ -17,6 +17,8 @@ COST_STEPS = 4
 NO_ROUTE = 1_023
 DUE_STEP_MS = 40
 STAMP_STEP_MS = 10
+READINGS, DIGESTS = 1, 2
+"""What a request asks for, or both: a span's readings; the digests and subtotals of the windows that end in it."""
 
 
 class Logged(NamedTuple):
@@ -146,6 +148,16 @@ class Subtotal(NamedTuple):
     row: tuple[int, ...]
 
 
+class Digested(NamedTuple):
+    """A source's digests of the rolling windows that end in the rounds of this span: see `node.digests`."""
+
+    node: int
+    start_ms: int
+    end_ms: int
+    checksum: int  # of the plan
+    data: bytes
+
+
 Fact = (
     Logged
     | Bounded
@@ -163,6 +175,7 @@ Fact = (
     | Packed
     | Placed
     | Subtotal
+    | Digested
 )
 
 
@@ -282,6 +295,7 @@ class Request(NamedTuple):
     start_ms: int
     end_ms: int
     band: Band
+    asks: int = READINGS
 
 
 class FloodedRequest(NamedTuple):
@@ -297,6 +311,7 @@ class FloodedRequest(NamedTuple):
     bands: tuple[Band | None, ...]  # by table, or None if none of its sources is named
     sources: int  # a bit for each, by its number in the directory
     farthest: int = 0  # for batches: the highest cost of those named, in whole transmissions
+    asks: int = READINGS
 
 
 class Order(NamedTuple):

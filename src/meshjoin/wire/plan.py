@@ -15,7 +15,7 @@ from meshjoin.deployment import MAX_NODE_ID
 from meshjoin.wire.bits import BitReader, BitWriter, Malformed, golomb_bits, zigzag
 
 MOST_ITEMS = 4_096  # of any one list in a record
-NO_LEAD = 2
+NO_LEAD = BOTH_SIDES = 2
 
 
 class Mode(IntEnum):
@@ -44,10 +44,12 @@ class Fragment(NamedTuple):
     own: tuple[int, ...]
     lead: int  # the side that always speaks, and wakes the other when it passes its predicate; or NO_LEAD
     joint: int = 0
-    window_ms: int = 0  # tumbling. With one table, it divides the round or is a multiple of it
-    side: int = 0  # whose flags or groups
+    window_ms: int = 0  # with one table, it divides the round or is a multiple of it
+    side: int = 0  # whose flags or groups. BOTH_SIDES for a flag on each pair, which only digests give
     keys: tuple[int, ...] = ()  # the columns that make a group
     terms: tuple[tuple[int, int], ...] = ()  # fold and code
+    advance_ms: int = 0  # if not 0, it is *rolling*: it joins digests. Any other's windows are tumbling
+    uses: tuple[tuple[int, ...], ...] = ()  # by side and column: what a digest has of it
 
 
 class Peak(NamedTuple):
@@ -82,6 +84,7 @@ class Column(NamedTuple):
 
 Record = Directory | Column | Code | Fragment | Selection
 _KINDS = (Directory, Column, Code, Fragment, Selection)
+_ROLLING = 5  # the kind of a record that says what makes the next, a fragment, rolling
 
 
 class QueryPlan(NamedTuple):
@@ -93,13 +96,21 @@ class QueryPlan(NamedTuple):
     selection: Selection
 
 
-def due_windows(window_ms: int, round_ms: int, end_ms: int) -> range:
+def due_windows(window_ms: int, round_ms: int, end_ms: int, advance_ms: int = 0) -> range:
     """The starts of the windows that end in this round. The round's batches vouch for those, whole."""
+    if advance_ms:
+        first_ms = max((end_ms - round_ms - window_ms) // advance_ms + 1, 0) * advance_ms
+        return range(first_ms, end_ms - window_ms + 1, advance_ms)
     return range((end_ms - round_ms) // window_ms * window_ms, end_ms - window_ms + 1, window_ms)
 
 
 def encode(record: Record) -> bytes:
     out = BitWriter()
+    if isinstance(record, Fragment) and record.advance_ms:
+        out.put(_ROLLING, 3)
+        out.golomb(record.advance_ms // 1000 - 1, 4)
+        for uses in record.uses:
+            _write_list(out, uses)
     out.put(_KINDS.index(type(record)), 3)
     match record:
         case Directory(tables):
@@ -159,7 +170,11 @@ def editions_of(log: bytes) -> list[bytes]:
 
 def _read_record(source: BitReader) -> Record:
     try:
-        kind = _KINDS[source.take(3)]
+        rolling: tuple = ()
+        if (number := source.take(3)) == _ROLLING:
+            rolling = 1000 * (source.golomb(4) + 1), (_read_list(source), _read_list(source))
+            number = source.take(3)
+        kind = _KINDS[number]
         if kind is Directory:
             width, *sizes = _read_list(source)
             if sum(sizes) > MAX_NODE_ID:
@@ -174,7 +189,9 @@ def _read_record(source: BitReader) -> Record:
             (mode, static, lead, joint, side), window_ms = _read_list(source), 1000 * source.golomb(4)
             tables, own, keys, terms = (_read_list(source) for _ in range(4))
             folds = tuple(zip(terms[::2], terms[1::2], strict=True))
-            return Fragment(Mode(mode), tables, static, own, lead, joint, window_ms, side, keys, folds)
+            return Fragment(
+                Mode(mode), tables, static, own, lead, joint, window_ms, side, keys, folds, *rolling
+            )
         round_ms, skips, peaks = 1000 * source.golomb(6), _read_list(source, 0), _read_list(source)
         triples = zip(peaks[::3], peaks[1::3], peaks[2::3], strict=True)
         fragments = tuple(end - 1 for end in accumulate(skip + 1 for skip in skips))

@@ -3,15 +3,18 @@
 Nothing here decides when. That is left to `Windows`.
 """
 
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import numpy as np
 
 from meshjoin.base.catalog import Entry
-from meshjoin.base.evidence.dossier import Dossier
+from meshjoin.base.evidence.dossier import Dossier, folded
+from meshjoin.base.evidence.intake import Edition
 from meshjoin.base.evidence.omissions import Omissions, find_omissions
 from meshjoin.base.evidence.proof import Unsettled, find_unsettled, missed_by_being_down, without_stand_ins
+from meshjoin.base.evidence.rolling import RollingView
 from meshjoin.base.evidence.views import View
 from meshjoin.base.repair.needs import (
     Need,
@@ -22,13 +25,16 @@ from meshjoin.base.results.answers import may_pass
 from meshjoin.base.results.publisher import Statement
 from meshjoin.deployment import BASE
 from meshjoin.net.ports import NEVER
-from meshjoin.planner.placement import keyed_blocks
+from meshjoin.planner.placement import BlockKey, keyed_blocks
 from meshjoin.planner.workload import Workload
+from meshjoin.query.boxes import Readings
 from meshjoin.query.join import Join
-from meshjoin.query.logical import Totals
+from meshjoin.query.logical import Matches, Partials, Totals
 from meshjoin.store.store import Report
+from meshjoin.wire.messages import DIGESTS
 
 FEW_AWAITED = 4
+LAST_MOMENT_MS = 1_000  # of a window. Spans of whole seconds are the shortest to say
 
 
 class Standing(NamedTuple):
@@ -70,27 +76,58 @@ class Window:
         return [*self.needs, *[BASE] * self.is_owed_a_try]
 
 
+class _Case(NamedTuple):
+    """One block in one window."""
+
+    key: BlockKey
+    join: Join
+    view: View
+    rolling: RollingView | None = None
+    has_digests: bool = False  # its sources can be asked for them
+
+    @property
+    def digested(self) -> RollingView | None:
+        """If digests give the whole answer. For a listing they only show whose readings are needed."""
+        return None if isinstance(self.join.block.result, Matches) else self.rolling
+
+    def unsettled(self, reluctance: np.ndarray) -> Unsettled | None:
+        if self.digested:
+            return self.digested.unsettled(reluctance)
+        if self.rolling:  # a digest may spare both of a pair their readings
+            reluctance = reluctance + 8 * ~self.rolling.known
+        return find_unsettled(self.join, self.view, reluctance)
+
+    def need(self, station: int, is_banded: bool) -> Need | None:
+        rolling, end_ms = self.rolling, self.view.span[1]
+        if rolling and self.has_digests and not (rolling.known[station] or rolling.withheld[station]):
+            is_lacking = self.digested or self.view.askable[station]
+            return Need(end_ms - LAST_MOMENT_MS, end_ms, frozenset(), DIGESTS) if is_lacking else None
+        if self.digested and self.digested.known[station]:
+            return None
+        span = self.view.span_to_ask_for(station)
+        return span and Need(*span, frozenset([self.join] * is_banded))
+
+
 class Examiner:
     def __init__(self, workload: Workload, dossier: Dossier) -> None:
         self._workload, self._deployment, self._dossier = workload, workload.deployment, dossier
+        self.edition: Edition | None = None
+        """That the mesh runs, once that is known. It decides what is asked for, never what is true."""
 
     def find_needs(self, window: Window, standing: Standing) -> None:
         window.unsettled, window.judged_at, needs = [], self._dossier.news.version, []
         self._dossier.news.watch(window.start_ms, window.end_ms)
-        joins = self._joins(window)
-        for join, view in joins:
-            window.unsettled.append(
-                pairs := find_unsettled(join, view, 1 + standing.is_due + 4 * ~standing.reachable)
-            )
-            only = frozenset([join])
-            for station in _to_ask(join, pairs, view, window.is_ageing) if pairs else ():
-                if span := view.span_to_ask_for(station):
-                    # No band settles a source that has lost part of the window, so it must send its readings.
-                    needs.append((station, Need(*span, frozenset() if view.has_lost[station] else only)))
-        window.needs = gathered(needs) if len(joins) > 1 else dict(needs)
+        cases = self._cases(window)
+        for case in cases:
+            window.unsettled.append(pairs := case.unsettled(1 + standing.is_due + 4 * ~standing.reachable))
+            for station in _to_ask(case, pairs, window.is_ageing) if pairs else ():
+                # No band settles a source that has lost part of the window, so it must send its readings.
+                if need := case.need(station, is_banded=not case.view.has_lost[station]):
+                    needs.append((station, need))
+        window.needs = gathered(needs) if len(cases) > 1 else dict(needs)
         involved = [side for pairs in window.unsettled if pairs for side in pairs[:2]]
         # A partial sum can be displaced by a larger one that overlaps it, so any word may unsettle a pair.
-        sums = (join for join, _ in joins if isinstance(join.block.result, Totals))
+        sums = (case.join for case in cases if case.rolling or isinstance(case.join.block.result, Totals))
         involved += [np.flatnonzero(join.sources) for join in sums]
         window.involved = np.unique(np.concatenate([np.zeros(0, int), *involved]))
 
@@ -98,16 +135,16 @@ class Examiner:
         """What would be needed next, if these few sources turned out to pass their predicates. Late in the
         day, there is no time to find that out first."""
         needs = []
-        for (join, view), pairs in (
-            zip(self._joins(window), window.unsettled, strict=True) if 0 < len(awaited) <= FEW_AWAITED else ()
+        for case, pairs in (
+            zip(self._cases(window), window.unsettled, strict=True) if 0 < len(awaited) <= FEW_AWAITED else ()
         ):
             if pairs:
                 left, right = np.isin(pairs.left, list(awaited)), np.isin(pairs.right, list(awaited))
                 for station in (
                     set(np.union1d(pairs.left[right], pairs.right[left]).tolist()) - window.needs.keys()
                 ):
-                    if span := view.span_to_ask_for(station):
-                        needs.append((station, Need(*span, frozenset([join]))))
+                    if need := case.need(station, is_banded=True):
+                        needs.append((station, need))
         return gathered(needs)
 
     def has_news(self, window: Window, stations: np.ndarray | list[int] | None) -> bool:
@@ -116,14 +153,16 @@ class Examiner:
     def statement(self, window: Window, standing: Standing, is_last_word: bool) -> Statement | None:
         """None if a revision would have to name a source that may be within reach."""
         query, stations = window.entry.query, self._deployment.stations
-        span, joins = (window.start_ms, window.end_ms), self._joins(window)
-        keys = list(keyed_blocks(window.entry.plan_id, query))
+        span, cases = (window.start_ms, window.end_ms), self._cases(window)
+        digested = cases[0].digested if cases else None  # such a query has one block
         named, was_down, is_lost, no_reading = np.zeros((4, len(stations)), bool)
         # A summary may have to leave out whoever it names, which it cannot do inside a partial sum.
-        may_name = ~self._dossier.merged(keys[0], *span) if query.over_partials and query.is_summary else True
+        may_name: np.ndarray | bool = True
+        if query.over_partials and query.is_summary:
+            may_name = ~(digested.covered if digested else self._dossier.merged(cases[0].key, *span))
         blocks = []
-        for (join, view), pairs in zip(joins, window.unsettled, strict=True):
-            was_down |= missed_by_being_down(join, view)
+        for (_, join, view, *_), pairs in zip(cases, window.unsettled, strict=True):
+            was_down |= digested.holed if digested else missed_by_being_down(join, view)
             no_reading |= view.no_reading & join.sources
             if pairs:
                 wanted = np.isin(np.arange(len(stations)), pairs.wanted)
@@ -136,7 +175,17 @@ class Examiner:
                     named |= wanted & may_name & (view.has_lost | self._in_trouble(window, standing))
                 blocks.append((join, view, pairs))
         named = without_stand_ins([pairs for *_, pairs in blocks], named)
-        omissions = find_omissions(blocks, named) if query.is_summary else Omissions()
+        omissions, partials = Omissions(), None
+        if query.is_summary:
+            omissions = digested.omissions(named) if digested else find_omissions(blocks, named)
+        readings = cases[0].view.readings if cases else self._dossier.ledger.readings(*span)
+        if digested:
+            readings, partials = (
+                Readings(*(column[:0] for column in readings)),
+                _worked_out(digested, omissions),
+            )
+        elif query.over_partials:
+            partials = self._dossier.partials(*cases[0][:2], *span, omissions)
         excluded, gaps = omissions.by_node(stations)
         causes = np.where(is_lost | ~named, "hole", np.where(standing.severed, "unreachable", "late"))
         return Statement(
@@ -149,10 +198,8 @@ class Examiner:
             excluded=excluded,
             no_reading=tuple(stations[station].node for station in np.flatnonzero(no_reading & ~named)),
             final=not window.needs,
-            readings=omissions.kept(joins[0][1].readings if joins else self._dossier.ledger.readings(*span)),
-            partials=self._dossier.partials(keys[0], joins[0][0], *span, omissions)
-            if query.over_partials
-            else None,
+            readings=omissions.kept(readings),
+            partials=partials,
             gaps=gaps,
         )
 
@@ -195,18 +242,41 @@ class Examiner:
     def _named_in(self, report: Report) -> np.ndarray:
         return np.isin(self._deployment.registry.nodes, report.missing)
 
-    def _joins(self, window: Window) -> list[tuple[Join, View]]:
-        return [
-            (self._workload.join(block), self._dossier.view(key, window.start_ms, window.end_ms))
-            for key, block in keyed_blocks(window.entry.plan_id, window.entry.query).items()
-        ]
+    def _cases(self, window: Window) -> list[_Case]:
+        cases, dossier, query, span = [], self._dossier, window.entry.query, (window.start_ms, window.end_ms)
+        for key, block in keyed_blocks(window.entry.plan_id, query).items():
+            join, rolling, has_digests = self._workload.join(block), None, False
+            if query.windows.is_rolling and len(block.tables) == 2:
+                rolling = dossier.rolling_view(key, join, span, has_digests := self._has_digests(key, *span))
+            if rolling and isinstance(block.result, Matches):
+                view = dossier.view_of_matched(rolling)
+            else:
+                view = rolling.raw if rolling else dossier.view(key, *span)
+            cases.append(_Case(key, join, view, rolling, has_digests))
+        return cases
+
+    def _has_digests(self, key: BlockKey, start_ms: int, end_ms: int) -> bool:
+        """A base that has just started takes it that they have. Any answer has the window judged again."""
+        if not self.edition:
+            return True
+        fragments = filter(None, map(self.edition.plan.rolling.get, self.edition.serves.get(key, ())))
+        return any(
+            each.window_ms == end_ms - start_ms and start_ms % each.advance_ms == 0 for each in fragments
+        )
 
 
-def _to_ask(join: Join, pairs: Unsettled, view: View, with_partners: bool) -> list[int]:
+def _worked_out(view: RollingView, omissions: Omissions) -> Callable[[], Partials]:
+    return lambda: folded(view.join, view.partials(omissions.excluded))
+
+
+def _to_ask(case: _Case, pairs: Unsettled, with_partners: bool) -> list[int]:
     """A partner is worth asking only if the source that the pair waits on may yet answer, and what the
     partner holds back could match. If its bounds rule that out, it would only ever repeat them."""
     if not with_partners:
         return pairs.wanted.tolist()
+    if case.digested:
+        return np.union1d(pairs.left, pairs.right).tolist()
+    join, view = case.join, case.view
     is_open = (pairs.waits_on_left & view.askable[pairs.left]) | (
         pairs.waits_on_right & view.askable[pairs.right]
     )

@@ -1,0 +1,193 @@
+"""What digests prove of one window of one rolling join.
+
+A source is *known* if a batch that counts covers it, or the ledger has all of it that could pass, or it has
+sent its digests by themselves. One of those stands for it in the whole window, so no reading counts twice. A pair
+is settled if one batch covers both, or both are known, or either is known to have nothing that passes.
+
+A digest is of the readings outside its source's holes, and comes with those. So holes take no part in the
+proof: a report names their source and states them as gaps, unless no partner could have matched anything.
+"""
+
+from collections import defaultdict
+from collections.abc import Callable, Collection, Iterator, Sequence
+from functools import cached_property, lru_cache, reduce
+
+import numpy as np
+
+from meshjoin.base.evidence.omissions import Omissions, merged_spans
+from meshjoin.base.evidence.proof import Unsettled
+from meshjoin.base.evidence.rounds import Coverage, Rolled
+from meshjoin.base.evidence.views import Spans, View, outside
+from meshjoin.node.digest_join import DigestJoin, Function
+from meshjoin.planner import boxes as box
+from meshjoin.planner.uses import uses_of
+from meshjoin.query.algebra import timeless
+from meshjoin.query.boxes import Boxes
+from meshjoin.query.code import Predicate, Program
+from meshjoin.query.compile import compile_program, static_columns_of
+from meshjoin.query.join import Join
+from meshjoin.query.logical import Flags, Matches, Partials, Totals, ends_of, pair_of
+from meshjoin.query.model import Expr
+from meshjoin.wire.band import NOTHING, hull
+from meshjoin.wire.digest import HOLES, Digest, Form
+
+
+class RollingView:
+    """Masks are by station."""
+
+    def __init__(self, join: Join, raw: View, evidence: Sequence[tuple[Coverage, Rolled]]) -> None:
+        """`raw` is what the ledger alone says of the window."""
+        self.join, self.raw, size = join, raw, len(join.sources)
+        self.covered, self.withheld = np.zeros((2, size), bool)
+        self._is_joined = np.zeros(len(join.left), bool)  # by pair
+        self._parts: tuple[dict[int, Digest], ...] = {}, {}, {}
+        self._results: list[Partials] = []
+        evidence = [each for each in evidence if each[1].uses == uses_of(join)]  # not another release's
+        for coverage, rolled in sorted(evidence, key=lambda each: -len(each[0].covered)):
+            if rolled.results is not None:
+                self._count(list(coverage.covered), rolled.parts, rolled.results)
+        self._logged = np.zeros(size, bool)  # the ledger stands for it
+        is_summarised = not isinstance(join.block.result, Matches)
+        if is_summarised:
+            self._logged = join.sources & ~(self.covered | raw.unheard | self._may_pass(raw.unseen))
+        self.known = self.covered | self._logged
+        for coverage, rolled in evidence:
+            if rolled.results is None and not self.known[station := coverage.covered[0]]:
+                (self.known if rolled.parts else self.withheld)[station] = True
+                self._take(rolled.parts)
+        if is_summarised:
+            self._take_logs_with_holes()
+        self._readings = outside(raw.readings, {s: gaps for s, gaps in self._gaps.items() if self._logged[s]})
+        self._passes = np.zeros((2, size), bool)
+        for side in (0, 1):
+            self._passes[side, [*self._parts[side], *np.unique(self._readings.station[self._rows(side)])]] = (
+                True
+            )
+
+    def unsettled(self, reluctance: np.ndarray) -> Unsettled | None:
+        """As `find_unsettled`."""
+        known, may_pass = self.known, self._passes | ~self.known
+        left, right = self.join.left, self.join.right
+        is_open = may_pass[0, left] & may_pass[1, right] & ~(known[left] & known[right])
+        left, right, rank = left[is_open], right[is_open], reluctance * ~known
+        return (
+            Unsettled(left, right, rank[left] >= rank[right], rank[right] >= rank[left])
+            if len(left)
+            else None
+        )
+
+    @cached_property
+    def holed(self) -> np.ndarray:
+        """Those that are known but for holes, in which they might have had a match."""
+        left, right, has_hole = self.join.left, self.join.right, self._logged & self.raw.was_down
+        has_hole[list(self._parts[HOLES])] = True
+        may_pass, might_match = self._passes | ~self.known | has_hole, np.zeros(len(has_hole), bool)
+        might_match[left[self._is_joined | may_pass[1, right]]] = True
+        might_match[right[self._is_joined | may_pass[0, left]]] = True
+        return has_hole & might_match
+
+    def omissions(self, named: np.ndarray) -> Omissions:
+        """`named` has one source of every unsettled pair, and none that is covered."""
+        gaps = {station: spans for station, spans in self._gaps.items() if self.holed[station]}
+        excluded = {*np.flatnonzero(named).tolist(), *(s for s in gaps if gaps[s] == [self.raw.span])}
+        return Omissions(sorted(excluded), {s: spans for s, spans in gaps.items() if s not in excluded})
+
+    def partials(self, excluded: Collection[int]) -> Iterator[Partials]:
+        """What the mesh has worked out, and then each pair that it has not joined. Any thread may run it."""
+        yield from self._results
+        join, result, digest_join = self.join, self.join.block.result, _digest_join(self.join)
+        takes_part = self._passes & ~np.isin(np.arange(len(self.known)), list(excluded))
+        pairs = ~self._is_joined & takes_part[0, join.left] & takes_part[1, join.right]
+        lefts, rights = (
+            self._parts[at] | self._digested(at, form) for at, form in enumerate(digest_join.forms)
+        )
+        for pair in zip(join.left[pairs].tolist(), join.right[pairs].tolist(), strict=True):
+            if row := digest_join.row(pair[0], lefts[pair[0]], pair[1], rights[pair[1]]):
+                yield {pair[result.side] if isinstance(result, Flags | Totals) else pair_of(*pair): row}
+
+    def unmatched(self) -> np.ndarray:
+        """For a listing: those that are proved to have no match, so that their readings are not needed."""
+        left, right, has_hole = self.join.left, self.join.right, self.holed
+        may_pass, is_unmatched = self._passes | ~self.known, self.known.copy()
+        in_doubt = may_pass[0, left] & may_pass[1, right] & ~(self.known[left] & self.known[right])
+        in_doubt |= has_hole[left] | has_hole[right]
+        is_unmatched[left[in_doubt]] = is_unmatched[right[in_doubt]] = False
+        is_unmatched[[end for pairs in self.partials(()) for pair in pairs for end in ends_of(pair)]] = False
+        return is_unmatched
+
+    def _count(self, stations: list[int], parts: Sequence[dict[int, Digest]], results: Partials) -> None:
+        """Of sums that share a source only the first counts. Flags may, if it had the same holes in both."""
+        shared = np.array(stations, int)[self.covered[stations]].tolist()
+        if shared and isinstance(self.join.block.result, Totals):
+            return
+        if all(self._parts[HOLES].get(station) == parts[HOLES].get(station) for station in shared):
+            inside = np.zeros(len(self.covered), bool)
+            inside[stations] = self.covered[stations] = True
+            self._is_joined |= inside[self.join.left] & inside[self.join.right]
+            self._results.append(results)
+            self._take(parts)
+
+    def _take(self, parts: Sequence[dict[int, Digest]]) -> None:
+        for own, more in zip(self._parts, parts, strict=False):
+            own.update(more)
+
+    def _take_logs_with_holes(self) -> None:
+        raw = self.raw
+        if not (
+            stations := np.flatnonzero(raw.has_lost & self.join.sources & ~self.known & ~raw.unheard).tolist()
+        ):
+            return
+        askable = box.empty(raw.unseen.lo.shape)
+        bands = [reduce(hull, (s.unseen for s in raw.lacking(at) if not s.lost), NOTHING) for at in stations]
+        askable.lo[stations], askable.hi[stations] = box.of_bands(bands, askable.lo.shape[1])
+        for station in np.array(stations)[~self._may_pass(askable)[stations]].tolist():
+            self._logged[station] = self.known[station] = True
+            self._parts[HOLES][station] = tuple((*span[:2], 1) for span in raw.lacking(station) if span.lost)
+
+    def _may_pass(self, boxes: Boxes) -> np.ndarray:
+        return (
+            self.join.may_pass(0, boxes) & self.join.paired[0]
+            | self.join.may_pass(1, boxes) & self.join.paired[1]
+        )
+
+    @cached_property
+    def _gaps(self) -> dict[int, Spans]:
+        """The holes that may have held readings. A pause held none."""
+        (start_ms, end_ms), gaps = self.raw.span, {}
+        for station, holes in self._parts[HOLES].items():
+            clipped = (
+                (max(first, start_ms), min(last, end_ms)) for first, last, has_lost in holes if has_lost
+            )
+            if spans := merged_spans([span for span in clipped if span[0] < span[1]]):
+                gaps[station] = spans
+        return gaps
+
+    def _rows(self, side: int) -> np.ndarray:
+        """Of the readings that pass, those of the sources for which the ledger stands."""
+        rows = self.join.passing(side, self._readings)
+        return rows[self._logged[self._readings.station[rows]]]
+
+    def _digested(self, side: int, form: Form) -> dict[int, Digest]:
+        rows, by_station = self._rows(side), defaultdict(list)
+        stations, values = self._readings.station[rows].tolist(), self._readings.values[rows].tolist()
+        for station, own in zip(stations, values, strict=True):
+            by_station[station].append(tuple(own))
+        return {station: form.of(readings) for station, readings in by_station.items()}
+
+
+@lru_cache(maxsize=512)
+def _digest_join(join: Join) -> DigestJoin:
+    """As a node has it, but by station."""
+
+    def function(expr: Expr, run: Callable[[bytes], Callable]) -> Function:
+        names = static_columns_of(expr)
+        columns = [[0] * len(join.sources), *(join.static_array(name).tolist() for name in names)]
+        return Function(run(compile_program(expr, names)), list(zip(*columns, strict=True)))
+
+    result = join.block.result
+    terms = result.terms if isinstance(result, Totals) else ()
+    return DigestJoin(
+        [Form(uses, isinstance(result, Totals)) for uses in uses_of(join)],
+        function(timeless(join.block.joint), lambda code: Predicate(code).holds),
+        [(term.fold, function(term.expr, lambda code: Program(code).run)) for term in terms],
+    )
