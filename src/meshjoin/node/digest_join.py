@@ -34,10 +34,11 @@ class DigestJoin:
     def row(self, left: int, lefts: Digest, right: int, rights: Digest) -> Row:
         """The number of matches and each term folded over them, or (1,) for a flag. Empty with no match."""
         holds, statics = self._joint
-        others = [(statics[right] + b.mean, b) for b in _groups(self.forms[1], rights)]
-        own = [(statics[left] + a.mean, a) for a in _groups(self.forms[0], lefts)]
+        ones, twos = _groups(self.forms[0], lefts), _groups(self.forms[1], rights)
         if not self.forms[0].is_counted:
-            return (1,) * any(holds(one, other) for one, _ in own for other, _ in others)
+            ends = [statics[right] + end for b in twos for end in b.ends]
+            return (1,) * any(holds(statics[left] + end, other) for a in ones for end in a.ends for other in ends)
+        own, others = [(statics[left] + a.mean, a) for a in ones], [(statics[right] + b.mean, b) for b in twos]
         if not (found := [(a, b) for one, a in own for other, b in others if holds(one, other)]):
             return ()
         row = [sum(a.readings * b.readings for a, b in found)]
