@@ -37,8 +37,13 @@ class DigestJoin:
         ones, twos = _groups(self.forms[0], lefts), _groups(self.forms[1], rights)
         if not self.forms[0].is_counted:
             ends = [statics[right] + end for b in twos for end in b.ends]
-            return (1,) * any(holds(statics[left] + end, other) for a in ones for end in a.ends for other in ends)
-        own, others = [(statics[left] + a.mean, a) for a in ones], [(statics[right] + b.mean, b) for b in twos]
+            return (1,) * any(
+                holds(statics[left] + end, other) for a in ones for end in a.ends for other in ends
+            )
+        own, others = (
+            [(statics[left] + a.mean, a) for a in ones],
+            [(statics[right] + b.mean, b) for b in twos],
+        )
         if not (found := [(a, b) for one, a in own for other, b in others if holds(one, other)]):
             return ()
         row = [sum(a.readings * b.readings for a, b in found)]

@@ -13,9 +13,10 @@ from meshjoin.net.pools import Pool
 from meshjoin.node.fragments import Fragments
 from meshjoin.node.log import Log
 from meshjoin.wire.bits import BitReader, BitWriter, Malformed
-from meshjoin.wire.digest import HOLES, Digest, Sections, digest_bytes
-from meshjoin.wire.digest_code import MOST_ROWS, Due, read_digests, write_digests
+from meshjoin.wire.digest import HOLES, Digest, Section, Sections, digest_bytes
+from meshjoin.wire.digest_code import MOST_ROWS, Due, Known, read_digests, write_digests
 from meshjoin.wire.messages import Digested
+from meshjoin.wire.model import Readings
 
 LEAST_SLABBED_HOPS = 16  # in a window. Fewer are cheap to read whole
 MOST_ANSWERED_ROUNDS = 32  # with a window due, in one fact
@@ -104,7 +105,7 @@ class Digests:
                     self._size_bytes += own.size_bytes
             pieces.append(own)
         left, right, holes = (
-            plan.form(number, part).added_up(row for own in pieces for row in own.parts[part])
+            plan.forms[number][part].added_up(row for own in pieces for row in own.parts[part])
             for part in range(3)
         )
         return Own((left, right, holes), any(own.has_readings for own in pieces))
@@ -115,7 +116,7 @@ class Digests:
         stretches, sides = self._log.vouch(start_ms, end_ms, now_ms), plan.sides(number, source)
         readings = [values for stretch in stretches for _, values in stretch.readings]
         left, right = (
-            plan.form(number, side).of(plan.passing(number, side, source, readings) if side in sides else ())
+            plan.forms[number][side].of(plan.passing(number, side, source, readings) if side in sides else ())
             for side in (0, 1)
         )
         edges = [
@@ -141,7 +142,7 @@ def opened(fact: Digested, plan: Fragments) -> Iterator[tuple[int, list[tuple[in
     for end_ms in _due_rounds(plan, start_ms, until_ms):
         is_whole = bits.flag()
         given = [output for output in plan.rolling_windows(end_ms) if is_whole or bits.flag()]
-        yield end_ms, given, read_digests(bits, 0, end_ms, layout, {})
+        yield end_ms, given, read_digests(bits, layout, Known(end_ms, 0, {}, {}))
 
 
 class _Alone:
@@ -153,6 +154,9 @@ class _Alone:
 
     def sections(self, end_ms: int) -> list[Due]:
         return self.plan.sections(end_ms)
+
+    def digest_of(self, section: Section, source: int, readings: Readings) -> Digest:
+        return self.plan.digest_of(section, source, readings)
 
     def candidates(self, number: int, part: int, covered: int) -> list[int]:
         sides = self.plan.sides(number, self._source)
@@ -171,7 +175,7 @@ def _fitted(sections: Sections, layout: _Alone, end_ms: int, room_bytes: int) ->
             if not out.flag(not withheld):
                 for output in layout.plan.rolling_windows(end_ms):
                     out.flag(output not in withheld)
-            write_digests(out, sections, 0, end_ms, layout, {})
+            write_digests(out, sections, layout, Known(end_ms, 0, {}, {}))
             if out.length <= 8 * room_bytes or not sections:
                 return out
         withheld.add(max(sizes, key=sizes.__getitem__)[:2])

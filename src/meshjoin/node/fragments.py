@@ -20,7 +20,19 @@ from meshjoin.query.code import Predicate, Program, Row, row_lengths
 from meshjoin.wire import plan as records
 from meshjoin.wire.batch import Output, Readings
 from meshjoin.wire.bits import Malformed
-from meshjoin.wire.digest import HOLES, OF_HOLES, OF_PAIRS, PAIRS, Form
+from meshjoin.wire.digest import (
+    GREATEST,
+    HOLES,
+    LEAST,
+    OF_HOLES,
+    OF_PAIRS,
+    PAIRS,
+    RESULTS,
+    SUM,
+    Digest,
+    Form,
+    Section,
+)
 from meshjoin.wire.digest_code import Due
 from meshjoin.wire.model import Shape
 from meshjoin.wire.plan import BOTH_SIDES, NO_LEAD, Fragment, Mode, Peak
@@ -29,6 +41,7 @@ from meshjoin.wire.sets import members
 REMEMBERED = 20_000
 LONGEST_ROUND_MS = 86_400_000
 FOLDS = 3
+SELDOM_ROUNDS = 4  # between the ends of windows, from which on a link forgets one before the next
 
 
 class Role(NamedTuple):
@@ -113,6 +126,17 @@ def _joins_in_mesh(fragment: Fragment) -> bool:
     return fragment.mode >= Mode.MATCHES and len(fragment.tables) == 2 and not fragment.advance_ms
 
 
+def _forms(fragment: Fragment) -> dict[int, Form]:
+    """By part, for a fragment whose batches have sections."""
+    is_counted = fragment.mode == Mode.TOTALS
+    forms = {side: Form(uses, is_counted) for side, uses in enumerate(fragment.uses)}
+    forms |= {HOLES: OF_HOLES} if fragment.advance_ms else {}
+    if fragment.side == BOTH_SIDES:
+        return forms | {PAIRS: OF_PAIRS}
+    folds = tuple((SUM, LEAST, GREATEST)[fold] for fold, _ in fragment.terms if is_counted)
+    return forms | {RESULTS: Form(folds, is_counted)}
+
+
 def rolling_period_ms(window_ms: int, advance_ms: int, round_ms: int) -> int:
     """Such windows are due only in rounds that end at a multiple of this."""
     return round_ms if (pane_ms := gcd(window_ms, advance_ms)) % round_ms else pane_ms
@@ -148,6 +172,22 @@ class Fragments:
         self.peaks = {peak.table: peak for peak in plan.selection.peaks}
         self.running = {number: plan.fragments[number] for number in plan.selection.fragments}
         self.rolling = {number: fragment for number, fragment in self.running.items() if fragment.advance_ms}
+        self.forms = {
+            number: _forms(fragment)
+            for number, fragment in self.running.items()
+            if fragment.advance_ms
+            or (
+                len(fragment.tables) == 1
+                and fragment.mode >= Mode.FLAGS
+                and fragment.window_ms >= SELDOM_ROUNDS * self.round_ms
+            )
+        }
+        self._summing = [fragment for fragment in self.running.values() if fragment.mode == Mode.TOTALS]
+        leaderless = (fragment for fragment in self.rolling.values() if fragment.lead == NO_LEAD)
+        periods_ms = (
+            rolling_period_ms(each.window_ms, each.advance_ms, self.round_ms) for each in leaderless
+        )
+        self._seldom_ms = min((ms for ms in periods_ms if ms > self.round_ms), default=0)
         self.digest_joins: dict[int, DigestJoin] = {}
         self._shapes = [_thinned_shape(shape, self.peaks.get(table)) for table, shape in enumerate(shapes)]
         ends = [sum(map(len, plan.directory.nodes[:table])) for table in range(len(shapes) + 1)]
@@ -180,7 +220,7 @@ class Fragments:
                 self.joint[number] = function(fragment.joint)
                 self.terms[number] = [(fold, function(code, False)) for fold, code in fragment.terms]
             if fragment.advance_ms:
-                forms = [Form(uses, fragment.mode == Mode.TOTALS) for uses in fragment.uses]
+                forms = [self.forms[number][side] for side in (0, 1)]
                 self.digest_joins[number] = DigestJoin(forms, self.joint[number], self.terms[number])
             if fragment.mode >= Mode.FLAGS and fragment.side != BOTH_SIDES:
                 keys, firsts = statics(fragment.keys), {}  # type: ignore[var-annotated]
@@ -216,29 +256,36 @@ class Fragments:
         holds, statics = self._own[number, side]
         return [values for values in readings if holds(row := statics[source] + values, row)]
 
-    def form(self, number: int, part: int) -> Form:
-        return (
-            self.digest_joins[number].forms[part] if part < HOLES else OF_HOLES if part == HOLES else OF_PAIRS
-        )
+    def digest_of(self, section: Section, source: int, readings: Readings) -> Digest:
+        number, start_ms, side = section
+        inside = [values for ts, values in readings if 0 <= ts - start_ms < self.running[number].window_ms]
+        return self.forms[number][side].of(self.passing(number, side, source, inside))
+
+    def changes_speakers(self, end_ms: int) -> bool:
+        return bool(self._seldom_ms) and end_ms % self._seldom_ms <= self.round_ms
 
     def _rolling_windows(self, end_ms: int) -> list[Output]:
         return [(number, ms) for number, each in self.rolling.items() for ms in self.windows(each, end_ms)]
 
     def _sections(self, end_ms: int) -> list[Due]:
         return [
-            Due((number, start_ms, part), self.form(number, part), self.rolling[number].advance_ms)
-            for number, start_ms in self.rolling_windows(end_ms)
-            for part in range(PAIRS + (self.rolling[number].side == BOTH_SIDES))
+            Due((number, start_ms, part), form, fragment.advance_ms or fragment.window_ms)
+            for number, fragment in self.running.items()
+            if number in self.forms
+            for start_ms in self.windows(fragment, end_ms)
+            for part, form in self.forms[number].items()
         ]
 
     def _candidates(self, number: int, part: int, covered: int) -> list[int]:
-        left, right = (self._sources_of[table] for table in self.rolling[number].tables)
-        if part >= HOLES:
-            return members(covered & (left | right if part == HOLES else left))
-        partners, outside = self._pairs[number].partners, ~covered
-        return [
-            source for source in members(covered & (left, right)[part]) if partners(part, source) & outside
+        fragment, partners = self.running[number], self._pairs[number].partners
+        if part == HOLES:
+            return members(covered & sum({self._sources_of[table] for table in fragment.tables}))
+        side = fragment.side % BOTH_SIDES if part > HOLES else part
+        among = -1 if part > HOLES else ~covered
+        sources = [
+            s for s in members(covered & self._sources_of[fragment.tables[side]]) if partners(side, s) & among
         ]
+        return sorted({self.groups[number][source] for source in sources}) if part == RESULTS else sources
 
     def next_lingering_ms(self, source: int, after_ms: int, needed_ms: int) -> int:
         """The end of the next round in which a follower has a window due that began before it was last needed."""
@@ -288,13 +335,13 @@ class Fragments:
                 (1 + len(fragment.terms)) * (fragment.mode == Mode.TOTALS),
             )
             for number, fragment in self.running.items()
-            if fragment.mode >= Mode.FLAGS and fragment.side != BOTH_SIDES
+            if fragment.mode >= Mode.FLAGS and number not in self.forms
             for start_ms in self.windows(fragment, end_ms)
         ]
 
     def has_sums(self, end_ms: int) -> bool:
         """Whether the batches of that round hold anything that must not be counted twice."""
-        return any(width for _, _, width in self.outputs(end_ms))
+        return any(self.windows(fragment, end_ms) for fragment in self._summing)
 
     def periods_ms(self, source: int) -> set[int]:
         """At multiples of which the source speaks without being woken.

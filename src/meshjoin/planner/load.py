@@ -15,7 +15,8 @@ from typing import NamedTuple
 import numpy as np
 
 from meshjoin.deployment import Deployment
-from meshjoin.planner.placement import BlockKey, Placement
+from meshjoin.planner.digest_sizes import digest_bits
+from meshjoin.planner.placement import BlockKey, Placement, is_seldom
 from meshjoin.planner.workload import Workload
 from meshjoin.query.boxes import Boxes
 from meshjoin.query.logical import Totals
@@ -120,7 +121,7 @@ def load_of(
                 expected, profile.passing_share if mode == Mode.FILTER else profile.sending_share
             )
             continue
-        speaking |= join.sources
+        speaking |= join.sources & (not is_seldom(placement, round_ms))
         rows = rows_of(workload, placement)
         row_bits = round_ms / placement.hop_ms * rows.bits
         base_bits[rows.apart] += row_bits * np.where(is_active[rows.apart], 1, IDLE_WEIGHT)
@@ -131,10 +132,34 @@ def load_of(
     holding |= speaking & ~is_active
     holding &= observed.shipped_bits < series_bits / 2  # or its readings go all the way in any case
     tuple_bits = float(series_bits[holding if holding.any() else sources].mean()) if sources.any() else 0.0
+    if (digests_bits := _digests_bits(workload, placements, round_ms, observed)).any():
+        has_tuple = _partners(
+            workload, [each for each in placements if not each.advance_ms], observed, is_active
+        )[1]
+        digests_bits += series_bits * (holding & has_tuple)
+        holding = digests_bits > 0
+        tuple_bits = float(digests_bits[holding].mean())
     speaks = np.where(speaking, 1, IDLE_WEIGHT) * sources
     return Load(
         speaks, base_bits, partners, _set_of(np.flatnonzero(holding)), tuple_bits, tuple(groups.items())
     )
+
+
+def _digests_bits(
+    workload: Workload, placements: list[Placement], round_ms: int, observed: Observed
+) -> np.ndarray:
+    """By station, in the mean round of this weather."""
+    bits, now = np.zeros(len(observed.spoke)), Boxes(observed.values, observed.values)
+    for each in (each for each in placements if each.advance_ms):
+        join, hop_rounds = workload.join(each.block), each.advance_ms / round_ms
+        sides = [
+            np.where(join.may_pass(side, now), 1, IDLE_WEIGHT)
+            * join.paired[side]
+            * digest_bits(workload, each.block, side, each.window_ms, hop_rounds)
+            for side in (0, 1)
+        ]
+        bits += np.maximum(*sides) / hop_rounds  # a source on both sides mostly has one digest for both
+    return bits
 
 
 def _partners(

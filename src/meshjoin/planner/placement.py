@@ -17,7 +17,8 @@ from typing import NamedTuple
 import numpy as np
 
 from meshjoin.net.timing import TRIES_PER_FRAME, Timing
-from meshjoin.node.fragments import rolling_period_ms
+from meshjoin.node.fragments import SELDOM_ROUNDS, rolling_period_ms
+from meshjoin.planner.digest_sizes import form_of
 from meshjoin.planner.season import share_of_time
 from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.workload import Workload
@@ -33,7 +34,6 @@ SLEEPY_WINDOW_MS = 300_000  # up to which one moment of history shows how many o
 MOVABLE_MS = 60_000  # into a pane: two rounds. Later, its earlier readings may take too long to fetch
 READINGS_PER_SUMMARY = 8  # that take about as many bits as one source's own totals
 LONGEST_JOIN_MS, LONGEST_JOIN_ROUNDS = 60_000, 2  # whichever is longer. A tuple holds a window's raw readings
-SELDOM_ROUNDS = 4
 
 BlockKey = tuple[int, int, str]
 """A query's id, and the place and the digest of one of its blocks.
@@ -106,6 +106,11 @@ def _place_all(
     placed = {
         key: _place(workload, query, block, strategy, round_ms) for key, (query, block) in blocks.items()
     }
+    if any(each.advance_ms for each in placed.values()):
+        for key, each in placed.items():
+            if each.mode >= Mode.FLAGS and len(each.block.tables) == 2 and not each.advance_ms:
+                if not any(form_of(workload, each.block, side).keys for side in (0, 1)):
+                    placed[key] = each._replace(advance_ms=each.window_ms)
     shipped = np.zeros(len(workload.deployment.stations), bool)
     in_every_round = {
         p.block.tables[0] for p in placed.values() if len(p.block.tables) == 1 and p.mode == Mode.FILTER

@@ -21,8 +21,8 @@ from functools import cached_property
 from typing import Protocol, cast
 
 from meshjoin.wire.bits import BitReader, BitWriter
-from meshjoin.wire.digest import Sections, sections_bytes
-from meshjoin.wire.digest_code import DigestLayout, read_digests, to_keep, write_digests
+from meshjoin.wire.digest import RESULTS, Sections, sections_bytes
+from meshjoin.wire.digest_code import DigestLayout, Known, read_digests, to_keep, write_digests
 from meshjoin.wire.digest_code import OutOfStep as OutOfStep
 from meshjoin.wire.model import KEPT_ROUNDS, Model, Shape
 from meshjoin.wire.model import Readings as Readings
@@ -99,6 +99,7 @@ class LinkState:
     full_ms: int | None
     """The round of the full batch with which the model began, until the two ends have compared that."""
     earlier: Sets | None = None  # of the batch before the last, unless the last went in full
+    other_covered: int = 0  # by the batch before the last that `changes_speakers`, if none went in full since
 
     @property
     def learnt_bytes(self) -> int:
@@ -107,7 +108,7 @@ class LinkState:
 
     @cached_property
     def size_bytes(self) -> int:
-        earlier_bytes = sum(map(_set_bytes, self.earlier or ()))
+        earlier_bytes = sum(map(_set_bytes, self.earlier or ())) + _set_bytes(self.other_covered)
         return self.last.size_bytes + self.model.size_bytes + earlier_bytes + 4
 
 
@@ -125,8 +126,11 @@ class Layout(DigestLayout, Protocol):
     def long_windows(self, end_ms: int) -> dict[int, int]:
         """By the start of each window of several rounds that is then due: the sources of its tables."""
 
+    def changes_speakers(self, end_ms: int) -> bool:
+        """Whether dormant sources speak in that round and did not in the one before, or the reverse."""
+
     def outputs(self, end_ms: int) -> list[tuple[Output, int, int]]:
-        """For each output of that round: the sources that may stand in it, and its width (0 for flags)."""
+        """For each of that round that is no section: who may stand in it, and its width (0 for flags)."""
 
 
 _NOTHING = LinkState(Batch(0), Model(), None)
@@ -156,11 +160,11 @@ def write_batch(
                 flags = batch.flags.get(output, 0)
                 write_subset(out, flags ^ last_flags.get(output[0], 0) & covered, covered & among)
                 last_flags[output[0]] = flags
-    write_digests(out, batch.digests, covered, batch.end_ms, layout, context.digests)
-    if not batch.tuples:
-        return _next_state(batch, layout, state, None, 0)
-    learnt = _code_tuples(encoder := Encoder(), batch, layout, state, room)
-    encoder.close(out)
+    learnt: tuple[Model | None, int] = None, 0
+    if batch.tuples:
+        learnt = _code_tuples(encoder := Encoder(), batch, layout, state, room)
+        encoder.close(out)
+    write_digests(out, _sections(batch, layout), layout, _known(batch, layout, context))
     return _next_state(batch, layout, state, *learnt)
 
 
@@ -193,12 +197,18 @@ def follow_batch(
                 last_flags[output[0]] = flags
                 if flags:
                     batch.flags[output] = flags
-    batch.digests = read_digests(source, batch.covered, end_ms, layout, context.digests)
-    if not batch.held | batch.wanted:
-        return batch, _next_state(batch, layout, state, None, 0)
-    batch.tuples = dict.fromkeys(members(batch.held | batch.wanted), ())
-    learnt = _code_tuples(decoder := Decoder(source), batch, layout, state, 0)
-    decoder.close()
+    learnt: tuple[Model | None, int] = None, 0
+    if batch.held | batch.wanted:
+        batch.tuples = dict.fromkeys(members(batch.held | batch.wanted), ())
+        learnt = _code_tuples(decoder := Decoder(source), batch, layout, state, 0)
+        decoder.close()
+    for key, section in read_digests(source, layout, _known(batch, layout, context)).items():
+        if key[2] != RESULTS:
+            batch.digests[key] = section
+        elif any(rows[0] for rows in section.values()):
+            batch.totals[key[0], key[1]] = {group: rows[0] for group, rows in section.items()}
+        else:
+            batch.flags[key[0], key[1]] = sum(1 << each for each in section)
     return batch, _next_state(batch, layout, state, *learnt)
 
 
@@ -208,12 +218,35 @@ def since(readings: Readings, start_ms: int) -> Readings:
     return readings[bisect_left(readings, (start_ms,)) :]
 
 
+def _sections(batch: Batch, layout: Layout) -> Sections:
+    """Its digests, and the results that are coded with them."""
+    sections = dict(batch.digests)
+    for key in (due.section for due in layout.sections(batch.end_ms) if due.section[2] == RESULTS):
+        if groups := batch.totals.get((key[0], key[1])):
+            sections[key] = {group: (row,) for group, row in groups.items()}
+        elif flags := batch.flags.get((key[0], key[1])):
+            sections[key] = dict.fromkeys(members(flags), ((),))
+    return sections
+
+
+def _known(batch: Batch, layout: Layout, context: Batch) -> Known:
+    """Of a tuple, only the round's own readings are sure to have crossed."""
+    start_ms, tuples = batch.end_ms - layout.round_ms, batch.tuples if layout.sections(batch.end_ms) else {}
+    fresh = {source: since(kept, start_ms) for source, kept in tuples.items()}
+    return Known(batch.end_ms, batch.covered, fresh, context.digests)
+
+
 def _write_sets(out: BitWriter, batch: Batch, layout: Layout, state: LinkState) -> None:
     """Where joins are due in every second round, the sets are most like those of two rounds before."""
     covered, last = batch.covered, state.last
     if not out.flag((covered, batch.sets) != (last.covered, last.sets)):
         return
-    write_runs(out, covered ^ last.covered, layout.size)
+    change, other = covered ^ last.covered, covered ^ state.other_covered
+    if layout.changes_speakers(batch.end_ms) and out.flag(
+        other != covered and other.bit_count() < change.bit_count()
+    ):
+        change = other
+    write_runs(out, change, layout.size)
     choices = [
         [now ^ then & covered for now, then in zip(batch.sets, sets, strict=True)]
         for sets in (last.sets, state.earlier or last.sets)
@@ -226,7 +259,9 @@ def _write_sets(out: BitWriter, batch: Batch, layout: Layout, state: LinkState) 
 def _read_sets(source: BitReader, end_ms: int, layout: Layout, state: LinkState) -> Batch:
     if not source.flag():
         return Batch(end_ms, state.last.covered, *state.last.sets)
-    covered = state.last.covered ^ read_runs(source, layout.size)
+    if (is_like_other := layout.changes_speakers(end_ms) and source.flag()) and not state.other_covered:
+        raise OutOfStep("the sender remembers an earlier batch")
+    covered = (state.other_covered if is_like_other else state.last.covered) ^ read_runs(source, layout.size)
     if (sets := state.earlier if source.flag() else state.last.sets) is None:
         raise OutOfStep("the sender remembers an earlier batch")
     blank, held, wanted = (read_subset(source, covered) ^ then & covered for then in sets)
@@ -304,9 +339,15 @@ def _next_state(
             room_bytes -= _tuple_bytes(rest)
             if room_bytes >= 0:
                 tuples[source] = rest
-    last = Batch(end_ms, batch.covered, *batch.sets, tuples, dict(batch.flags), dict(batch.totals))
-    last.digests = to_keep(batch.digests, end_ms, layout, before.last.digests)
-    return LinkState(last, model, full_ms, state.last.sets if state else None)
+    last = Batch(end_ms, batch.covered, *batch.sets, tuples)
+    for output, _, width in layout.outputs(end_ms):
+        if width and output in batch.totals:
+            last.totals[output] = batch.totals[output]
+        elif output in batch.flags:
+            last.flags[output] = batch.flags[output]
+    last.digests = to_keep(before.last.digests | _sections(batch, layout), end_ms, layout)
+    other_covered = before.last.covered if layout.changes_speakers(end_ms) else before.other_covered
+    return LinkState(last, model, full_ms, state.last.sets if state else None, other_covered)
 
 
 def _tuple_bytes(kept: Readings) -> int:

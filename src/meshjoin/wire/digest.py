@@ -21,9 +21,10 @@ from meshjoin.deployment import Values
 EXACT, SUM, LEAST, GREATEST = 1, 2, 4, 8
 """What a join uses of a column: nothing, or the first of these, or any of the others."""
 
-LEFT, RIGHT, HOLES, PAIRS = range(4)
+LEFT, RIGHT, HOLES, PAIRS, RESULTS = range(5)
 """The parts of what a batch says of one window. Each has rows for some of the sources: their digests on either
-side; the holes in their logs, as (start, end, whether it rebooted); and the partners that they matched."""
+side; the holes in their logs, as (start, end, whether it rebooted); and the partners that they matched.
+Flags and totals take this form only to be coded."""
 
 Row = tuple[int, ...]
 Digest = tuple[Row, ...]
@@ -67,8 +68,8 @@ OF_HOLES, OF_PAIRS = Form((EXACT,) * 3, False), Form((EXACT,), False)
 
 
 def digest_bytes(digest: Digest) -> int:
-    """In RAM: its source, its length, and each number as a varint of its step from the row before."""
-    size_bytes, before = 3, (0,) * len(digest[0]) if digest else ()
+    """In RAM: its source and length, and each number as a varint of its step from the row before."""
+    size_bytes, before = 2, (0,) * len(digest[0]) if digest else ()
     for row in digest:
         for at, value in enumerate(row):
             size_bytes += (value - before[at]).bit_length() // 7 + 1

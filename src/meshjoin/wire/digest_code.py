@@ -1,24 +1,26 @@
-"""The range code of a batch's digests.
+"""The range code of a batch's digests, and of the results of windows that are not due in every round.
 
 Both ends can tell which of the covered sources still await a partner, so no set is sent: only whether each of
-those has a digest. That is coded against the same source's in the window before, if the link has carried it,
-and otherwise against its neighbour's. The odds are learnt afresh in each batch, so all that two ends must
-agree on is that earlier section, and a link has only one for any window.
+those has a digest. That may be what the rest of the batch suggests. If not, it is coded against the same source's
+in the window before, if the link has carried it, or else against its neighbour's. The odds are learnt afresh in
+each batch, so all that two ends must agree on is that earlier section, and a link has only one for any window.
 """
 
+from collections.abc import Mapping
 from typing import NamedTuple, Protocol
 
-from meshjoin.wire.bell import ONE, code_near
+from meshjoin.wire.bell import ONE
 from meshjoin.wire.bits import BitReader, BitWriter, Malformed
-from meshjoin.wire.digest import HOLES, SUM, Digest, Form, Row, Section, Sections, sections_bytes
-from meshjoin.wire.rangecode import CERTAIN, LONGEST_NUMBER_BITS, Coder, Decoder, Encoder
+from meshjoin.wire.digest import HOLES, RESULTS, SUM, Digest, Form, Row, Section, Sections, sections_bytes
+from meshjoin.wire.learner import Learner
+from meshjoin.wire.model import Readings
+from meshjoin.wire.rangecode import Coder, Decoder, Encoder
 
 MOST_ROWS = 1_024
-REMEMBERED_ROUNDS = 4  # a section is kept for the next window's, if that is due within so many
+REMEMBERED_ROUNDS = 3  # a section is kept for the next window's, if that is due within so many
 _KEPT_SHARE = 3  # of a link's model, one part in so many may be kept besides
-_FIRST_SPREAD, _NEIGHBOURS_SPREAD, _OWN_SPREAD = 400 * ONE, 16 * ONE, 3 * ONE
-_SPREAD_MEMORY = 12
-_HAS_ANY, _RESTS, _IS_THERE, _IS_SHARED, _IS_SAME, _FIELD, _LENGTH, _STEP, _COUNT = range(9)
+_FIRST_SPREAD, _NEIGHBOURS_SPREAD, _OWN_SPREAD = 400 * ONE, 16 * ONE, 2 * ONE
+_HAS_ANY, _RESTS, _IS_THERE, _IS_GUESSED, _FIELD, _LENGTH, _STEP, _COUNT = range(8)
 
 
 class OutOfStep(Malformed):
@@ -41,95 +43,122 @@ class DigestLayout(Protocol):
     def candidates(self, number: int, part: int, covered: int) -> list[int]:
         """The sources that may stand in such a section."""
 
+    def digest_of(self, section: Section, source: int, readings: Readings) -> Digest:
+        """If these were all its readings."""
 
-def write_digests(
-    out: BitWriter, sections: Sections, covered: int, end_ms: int, layout: DigestLayout, kept: Sections
-) -> None:
-    if layout.sections(end_ms) and out.flag(sections):
-        _Code(encoder := Encoder(), layout, covered).sections(end_ms, sections, kept)
+
+class Known(NamedTuple):
+    """What both ends have of a batch before its sections, and of the batches before it."""
+
+    end_ms: int
+    covered: int
+    tuples: Mapping[int, Readings]
+    kept: Sections
+
+
+def write_digests(out: BitWriter, sections: Sections, layout: DigestLayout, known: Known) -> None:
+    if layout.sections(known.end_ms) and out.flag(sections):
+        _Code(encoder := Encoder(), layout, known).sections(sections)
         encoder.close(out)
 
 
-def read_digests(
-    source: BitReader, covered: int, end_ms: int, layout: DigestLayout, kept: Sections
-) -> Sections:
+def read_digests(source: BitReader, layout: DigestLayout, known: Known) -> Sections:
     """Raises Malformed, or OutOfStep."""
-    if not (layout.sections(end_ms) and source.flag()):
+    if not (layout.sections(known.end_ms) and source.flag()):
         return {}
-    sections = _Code(decoder := Decoder(source), layout, covered).sections(end_ms, {}, kept)
+    sections = _Code(decoder := Decoder(source), layout, known).sections({})
     decoder.close()
     return sections
 
 
-def to_keep(sections: Sections, end_ms: int, layout: DigestLayout, kept: Sections) -> Sections:
-    """Of those that a link has carried up to that round, the ones that later windows' will be coded against."""
+def to_keep(sections: Sections, end_ms: int, layout: DigestLayout) -> Sections:
+    """Of those that a link has carried up to that round, the ones that later windows' are coded against."""
     keeping: Sections = {}
-    if not (known := kept | sections):
-        return keeping
     room_bytes = layout.model_bytes // _KEPT_SHARE
-    for rounds in range(1, REMEMBERED_ROUNDS + 1):
+    for rounds in range(1, REMEMBERED_ROUNDS + 1) if sections else ():
         for (number, start_ms, part), _, advance_ms in layout.sections(end_ms + rounds * layout.round_ms):
-            if section := known.get(key := (number, start_ms - advance_ms, part)):
-                room_bytes -= sections_bytes({key: section})
-                if room_bytes >= 0:
-                    keeping[key] = section
+            section = sections.get(key := (number, start_ms - advance_ms, part))
+            if section and (size_bytes := sections_bytes({key: section})) <= room_bytes:
+                keeping[key], room_bytes = section, room_bytes - size_bytes
     return keeping
 
 
 class _Code:
     """A decoder is given nothing, and returns what it reads."""
 
-    def __init__(self, coder: Coder, layout: DigestLayout, covered: int) -> None:
-        self._coder, self._layout, self._covered = coder, layout, covered
-        self._counts: dict[tuple, list[int]] = {}
-        self._spreads: dict[tuple, tuple[int, int]] = {}
+    def __init__(self, coder: Coder, layout: DigestLayout, known: Known) -> None:
+        self._coder, self._layout, self._known = coder, layout, known
+        self._odds = Learner(coder)  # of the section in hand
         self._latest: dict[tuple, Digest] = {}  # by source and form
-        self._kind: tuple = ()  # of the section in hand
+        self._was_there: dict[tuple[int, int], bool] = {}  # by source and part
 
-    def sections(self, end_ms: int, given: Sections, kept: Sections) -> Sections:
+    def sections(self, given: Sections) -> Sections:
         coded: Sections = {}
-        for key, form, advance_ms in self._layout.sections(end_ms):
+        layout, (end_ms, covered, _, kept), odds = self._layout, self._known, Learner(self._coder)
+        for key, form, advance_ms in layout.sections(end_ms):
             number, start_ms, part = key
-            sources, self._kind = self._layout.candidates(number, part, self._covered), ()
-            if not (sources and self._flag((_HAS_ANY, part == HOLES), key in given)):
+            sources = layout.candidates(number, part, covered)
+            if not (sources and odds.flag((_HAS_ANY, part), key in given, -24 if part == HOLES else 4)):
                 continue
             earlier = number, start_ms - advance_ms, part
             before = coded.get(earlier) or kept.get(earlier, {})
-            if not self._flag((_RESTS,), bool(before)):
+            is_recent = advance_ms <= REMEMBERED_ROUNDS * layout.round_ms
+            if not (is_recent and odds.flag((_RESTS,), bool(before), 12)):
                 before = {}
             elif not before:
                 raise OutOfStep("the sender remembers an earlier window")
-            self._kind = number, part
-            if section := self._section(form, sources, given.get(key, {}), before):
+            self._odds = Learner(self._coder)
+            if section := self._section(key, form, sources, given.get(key, {}), before):
                 coded[key] = section
         return coded
 
     def _section(
-        self, form: Form, sources: list[int], given: dict[int, Digest], before: dict[int, Digest]
+        self,
+        key: Section,
+        form: Form,
+        sources: list[int],
+        given: dict[int, Digest],
+        before: dict[int, Digest],
     ) -> dict[int, Digest]:
         section: dict[int, Digest] = {}
         neighbours: Digest = ()
-        is_there = True
+        is_there, part = True, key[2]
         for source in sources:
             digest, own = given.get(source, ()), before.get(source, ())
-            is_there = self._flag((_IS_THERE, bool(before), bool(own) if before else is_there), bool(digest))
+            hint, other = bool(own) if before else is_there, self._was_there.get((source, part))
+            trust = (1 if other is None else 2 if other == hint else 0) * (12 if before else 1) + bool(before)
+            is_there = self._odds.flag((_IS_THERE, hint, other), bool(digest), trust if hint else -trust)
+            self._was_there[source, part] = is_there
             if not is_there:
                 continue
-            shared = self._latest.get(alike := (source, form.uses, form.is_counted), ())
             if not form.width:
                 digest = ((),)
-            elif shared and self._flag((_IS_SHARED,), digest == shared):
-                digest = shared
-            elif own and self._flag((_IS_SAME,), digest == own):
-                digest = own
+            elif part == RESULTS:
+                digest = (self._totals(form, digest, own or neighbours, bool(own)),)
             else:
-                digest = self._digest(form, digest, own or neighbours, bool(own))
-            section[source] = self._latest[alike] = neighbours = digest
+                digest = self._guessed(key, form, source, digest, own) or self._digest(
+                    form, digest, own or neighbours, bool(own)
+                )
+                self._latest[source, form.uses, form.is_counted] = digest
+            section[source] = neighbours = digest
         return section
+
+    def _guessed(self, key: Section, form: Form, source: int, given: Digest, own: Digest) -> Digest:
+        """As in another join; as in its tuple; the window before's with its tuple; or that window's. Or none."""
+        fresh: Digest = ()
+        if key[2] < HOLES and (readings := self._known.tuples.get(source)):
+            fresh = self._layout.digest_of(key, source, readings)
+        grown = own if form.keys or not (own and fresh) else form.added_up(own + fresh)
+        guesses = self._latest.get((source, form.uses, form.is_counted), ()), fresh, grown
+        for place, guess in enumerate(guesses):
+            context = _IS_GUESSED, place, guess in guesses[place + 1 :]
+            if guess and guess not in guesses[:place] and self._odds.flag(context, given == guess, 0):
+                return guess
+        return ()
 
     def _digest(self, form: Form, given: Digest, like: Digest, is_own: bool) -> Digest:
         spread = _OWN_SPREAD if is_own else _NEIGHBOURS_SPREAD if like else _FIRST_SPREAD
-        length = self._near((_LENGTH,), _OWN_SPREAD, len(like), len(given)) if form.keys else 1
+        length = self._odds.near((_LENGTH, spread), 4 * ONE, len(like), len(given)) if form.keys else 1
         if not 0 < length <= MOST_ROWS:
             raise Malformed("a digest of no rows, or too many")
         rows: list[Row] = []
@@ -137,49 +166,41 @@ class _Code:
         for place in range(length):
             row = given[place] if given else nothing
             if rows:
-                rows.append(self._row(form, row, rows[-1], 0, min(place, length - 1 - place, 3)))
+                rows.append(self._row(form, row, rows[-1], 0, min(place, length - 1 - place, 2)))
             else:
                 rows.append(self._row(form, row, like[0] if like else nothing, spread, 0))
         return tuple(rows)
 
     def _row(self, form: Form, given: Row, like: Row, spread: int, depth: int) -> Row:
-        """`spread` is 0 if `like` is the row before. A bag is sparse at its ends, so `depth` says how far in."""
-        keys, row = len(form.keys), list[int]()
+        """`spread` is 0 if `like` is the row before. A bag is sparse at its ends: `depth` says how far in."""
+        keys, row, odds = len(form.keys), list[int](), self._odds
         for at, value in enumerate(given):
             if at == 0 and not spread:
-                value = like[0] + self._number((_STEP, depth), value - like[0] - (keys == 1)) + (keys == 1)
+                least = like[0] + (keys == 1)
+                value = least + odds.small((_STEP, depth > 1), value - least)
             elif at == keys and keys and form.is_counted:
-                value = 1 + self._number((_COUNT, depth), value - 1)
+                value = 1 + odds.small((_COUNT, depth), value - 1)
             elif at == keys and form.is_counted:
-                if (value := self._near((_COUNT,), ONE, like[at], value)) < 1:
+                if (
+                    value := odds.near((_FIELD, spread), ONE // 4 if like[at] else 8 * ONE, like[at], value)
+                ) < 1:
                     raise Malformed("a row of no readings")
             elif form.is_counted and at > keys and form.folded[at - keys - 1][1] == SUM:
                 mean, first = like[at] * row[keys] // max(like[keys], 1), (spread or _OWN_SPREAD) * row[keys]
-                value = self._near((_FIELD, at, spread), first, mean, value)
+                value = odds.near((_FIELD, at, spread), first, mean, value)
             else:
-                value = self._near((_FIELD, at, spread), spread or _NEIGHBOURS_SPREAD, like[at], value)
+                value = odds.near((_FIELD, at, spread), spread or _NEIGHBOURS_SPREAD, like[at], value)
             row.append(value)
         return tuple(row)
 
-    def _flag(self, context: tuple, value: bool) -> bool:
-        """By the Krichevsky-Trofimov estimate."""
-        counts = self._counts.setdefault(self._kind + context, [1, 1])
-        chance = min(max(CERTAIN * counts[0] // (counts[0] + counts[1]), 1), CERTAIN - 1)
-        symbol = self._coder.symbol((0, chance, CERTAIN), value)
-        counts[symbol] += 2
-        return bool(symbol)
-
-    def _number(self, context: tuple, value: int) -> int:
-        """An Elias gamma code, whose lengths are learnt."""
-        width = 0
-        while self._flag((*context, width), value + 1 >= 2 << width):
-            if (width := width + 1) > LONGEST_NUMBER_BITS:
-                raise Malformed("number too large")
-        return (1 << width) - 1 + self._coder.uniform(1 << width, value + 1 - (1 << width))
-
-    def _near(self, context: tuple, first_spread: int, mean: int, value: int) -> int:
-        spread, seen = self._spreads.get(key := self._kind + context, (first_spread, 1))
-        value = code_near(self._coder, mean * ONE, spread, value)
-        error, seen = min(abs(value - mean) * ONE, 8 * spread + 2 * ONE), min(seen + 1, _SPREAD_MEMORY)
-        self._spreads[key] = max(spread + (error - spread) // seen, 1), seen
-        return value
+    def _totals(self, form: Form, given: Digest, before: Digest, is_own: bool) -> Row:
+        """A sum is expected to grow with the count, and a neighbour's least or greatest with the mean."""
+        nothing, row = (0,) * form.width, list[int]()
+        like, times, over = before[0] if before else nothing, 1, 1
+        for at, value in enumerate(given[0] if given else nothing):
+            is_sum = at > 0 and form.folded[at - 1][1] == SUM
+            mean = like[at] * row[0] // (like[0] or 1) if is_sum else like[at] * times // over
+            row.append(self._odds.scaled((_FIELD, at, is_own), mean, value))
+            if is_sum and not is_own and like[at] * row[0]:
+                times, over = row[at] * like[0], like[at] * row[0]
+        return tuple(row)

@@ -246,8 +246,10 @@ class Examiner:
         cases, dossier, query, span = [], self._dossier, window.entry.query, (window.start_ms, window.end_ms)
         for key, block in keyed_blocks(window.entry.plan_id, query).items():
             join, rolling, has_digests = self._workload.join(block), None, False
-            if query.windows.is_rolling and len(block.tables) == 2:
-                rolling = dossier.rolling_view(key, join, span, has_digests := self._has_digests(key, *span))
+            if len(block.tables) == 2:
+                # A base that has just started must guess. Any answer has the window judged again.
+                has_digests = _digests(self.edition, key, *span) if self.edition else query.windows.is_rolling
+                rolling = dossier.rolling_view(key, join, span, has_digests)
             if rolling and isinstance(block.result, Matches):
                 view = dossier.view_of_matched(rolling)
             else:
@@ -255,14 +257,11 @@ class Examiner:
             cases.append(_Case(key, join, view, rolling, has_digests))
         return cases
 
-    def _has_digests(self, key: BlockKey, start_ms: int, end_ms: int) -> bool:
-        """A base that has just started takes it that they have. Any answer has the window judged again."""
-        if not self.edition:
-            return True
-        fragments = filter(None, map(self.edition.plan.rolling.get, self.edition.serves.get(key, ())))
-        return any(
-            each.window_ms == end_ms - start_ms and start_ms % each.advance_ms == 0 for each in fragments
-        )
+
+def _digests(edition: Edition, key: BlockKey, start_ms: int, end_ms: int) -> bool:
+    """Whether its sources can give digests for that block and window."""
+    fragments = filter(None, map(edition.plan.rolling.get, edition.serves.get(key, ())))
+    return any(each.window_ms == end_ms - start_ms and start_ms % each.advance_ms == 0 for each in fragments)
 
 
 def _worked_out(view: RollingView, omissions: Omissions) -> Callable[[], Partials]:
