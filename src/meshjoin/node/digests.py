@@ -9,14 +9,15 @@ from collections.abc import Iterator
 from math import isqrt
 from typing import NamedTuple
 
+from meshjoin.digest import Digest
 from meshjoin.net.pools import Pool
 from meshjoin.node.fragments import Fragments
 from meshjoin.node.log import Log
 from meshjoin.wire.bits import BitReader, BitWriter, Malformed
-from meshjoin.wire.digest import HOLES, Digest, Section, Sections, digest_bytes
 from meshjoin.wire.digest_code import MOST_ROWS, Due, Known, read_digests, write_digests
 from meshjoin.wire.messages import Digested
 from meshjoin.wire.model import Readings
+from meshjoin.wire.sections import HOLES, Section, Sections, digest_bytes
 
 LEAST_SLABBED_HOPS = 16  # in a window. Fewer are cheap to read whole
 MOST_ANSWERED_ROUNDS = 32  # with a window due, in one fact
@@ -130,6 +131,11 @@ class Digests:
         found = (self._log.hole_at(from_ms, now_ms) for from_ms in gaps)
         holes = tuple(sorted({(from_ms, until_ms, int(has_lost)) for from_ms, until_ms, has_lost in found}))
         return Own((left, right, holes), bool(readings))
+
+
+def own_digests_bytes(tuples_bytes: int) -> int:
+    """That one source may put into a batch, for a pool of that size. More go by themselves, as a fact."""
+    return 3 * min(256, tuples_bytes // 8)
 
 
 def opened(fact: Digested, plan: Fragments) -> Iterator[tuple[int, list[tuple[int, int]], Sections]]:

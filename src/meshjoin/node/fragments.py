@@ -12,30 +12,19 @@ from math import gcd
 from typing import NamedTuple
 
 from meshjoin.deployment import Settings, Values
+from meshjoin.digest import GREATEST, LEAST, SUM, Digest, Form
 from meshjoin.net.pools import Budget
 from meshjoin.net.ports import NEVER
 from meshjoin.net.timing import next_multiple
-from meshjoin.node.digest_join import DigestJoin, Function
 from meshjoin.query.code import Predicate, Program, Row, row_lengths
+from meshjoin.query.digest_join import DigestJoin, Function
 from meshjoin.wire import plan as records
 from meshjoin.wire.batch import Output, Readings
 from meshjoin.wire.bits import Malformed
-from meshjoin.wire.digest import (
-    GREATEST,
-    HOLES,
-    LEAST,
-    OF_HOLES,
-    OF_PAIRS,
-    PAIRS,
-    RESULTS,
-    SUM,
-    Digest,
-    Form,
-    Section,
-)
 from meshjoin.wire.digest_code import Due
 from meshjoin.wire.model import Shape
 from meshjoin.wire.plan import BOTH_SIDES, NO_LEAD, Fragment, Mode, Peak
+from meshjoin.wire.sections import HOLES, OF_HOLES, OF_PAIRS, PAIRS, RESULTS, Section
 from meshjoin.wire.sets import members
 
 REMEMBERED = 20_000

@@ -19,8 +19,8 @@ from meshjoin.node import rolling
 from meshjoin.node.fragments import Fragments
 from meshjoin.wire import band
 from meshjoin.wire.batch import Batch, Groups, Output, Readings, since
-from meshjoin.wire.digest import PAIRS, Sections
 from meshjoin.wire.plan import BOTH_SIDES, Mode
+from meshjoin.wire.sections import PAIRS, Sections
 from meshjoin.wire.sets import members
 
 FOLDS: tuple[Callable[[int, int], int], ...] = (add, min, max)

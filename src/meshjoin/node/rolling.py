@@ -6,9 +6,10 @@ in the first batch that covers both. Holes and matching pairs go all the way to 
 
 from collections.abc import Iterator
 
+from meshjoin.digest import Row
 from meshjoin.node.fragments import Fragments
 from meshjoin.wire.batch import Batch, Output
-from meshjoin.wire.digest import HOLES, LEFT, PAIRS, RIGHT, Row, Sections
+from meshjoin.wire.sections import HOLES, LEFT, PAIRS, RIGHT, Sections
 from meshjoin.wire.sets import members
 
 Match = tuple[Output, tuple[int, int], Row]

@@ -14,7 +14,7 @@ from meshjoin.net.link import longest_packet_bytes
 from meshjoin.net.ports import NEVER
 from meshjoin.net.timing import next_multiple
 from meshjoin.net.transport import Transport
-from meshjoin.node.digests import Digests
+from meshjoin.node.digests import Digests, own_digests_bytes
 from meshjoin.node.fragments import Fragments
 from meshjoin.node.join import add_digests, start_batch
 from meshjoin.node.log import Log, Stretch
@@ -22,7 +22,6 @@ from meshjoin.node.subtotals import subtotals
 from meshjoin.node.waves import pack
 from meshjoin.wire import band, series
 from meshjoin.wire.batch import Batch, Readings
-from meshjoin.wire.digest import sections_bytes
 from meshjoin.wire.facts import held_bytes
 from meshjoin.wire.messages import (
     DIGESTS,
@@ -40,6 +39,7 @@ from meshjoin.wire.messages import (
     Wake,
 )
 from meshjoin.wire.plan import Mode
+from meshjoin.wire.sections import sections_bytes
 from meshjoin.wire.sets import members
 
 ANSWER_BYTES = 400
@@ -158,7 +158,7 @@ class Source:
         batch = start_batch(plan, number, end_ms, readings, held if is_banded else None)
         if plan.rolling_windows(end_ms):
             own, idle = self._digests.due(plan, number, end_ms, now_ms)
-            if sections_bytes(own) > 3 * self._tuple_values:
+            if sections_bytes(own) > own_digests_bytes(self._transport.memory.tuples.capacity_bytes):
                 return readings, None
             add_digests(plan, batch, own, idle)
         longest = max(map(len, batch.tuples.values()), default=0)

@@ -5,9 +5,8 @@ from functools import lru_cache
 from typing import NamedTuple
 
 from meshjoin.net.dissemination import plan_room_bytes
-from meshjoin.planner.placement import BlockKey, Placement
+from meshjoin.planner.placement import BlockKey, Placement, as_rolling
 from meshjoin.planner.placement import peaks as peaks_for
-from meshjoin.planner.uses import uses_of
 from meshjoin.planner.workload import Workload
 from meshjoin.query.algebra import on_left, timeless
 from meshjoin.query.compile import compile_predicate, static_columns_of
@@ -88,6 +87,21 @@ def served_by(
     return serves
 
 
+@lru_cache(maxsize=2)
+def rolling_in(workload: Workload, queries: tuple[tuple[int, Query], ...], log: bytes) -> frozenset[BlockKey]:
+    """The long joins that a plan runs by digests, whichever side leads."""
+    if not (log and (rolling := as_rolling(dict(queries)))):
+        return frozenset()
+    writer, running = _Writer(workload, log), wire.decode(log).selection.fragments
+    leads = (0, 1, wire.NO_LEAD) if writer.log == log else ()
+    return frozenset(
+        key
+        for key, each in rolling.items()
+        for lead in leads
+        if writer.fragment(each._replace(lead=lead)) in running
+    )
+
+
 def plan_bytes(workload: Workload, placed: Mapping[BlockKey, Placement], round_ms: int) -> int:
     """Of the query plan for these blocks, written afresh."""
     writer = _Writer(workload, b"")
@@ -143,7 +157,7 @@ class _Writer:
                 mode=max(mode, Mode.FLAGS),
                 side=wire.BOTH_SIDES,
                 advance_ms=placement.advance_ms,
-                uses=uses_of(join),
+                uses=join.uses,
             )
         if mode >= Mode.FLAGS and isinstance(result, Flags | Totals):
             fragment = fragment._replace(side=result.side, keys=self._keys(join, result, placement.by_source))

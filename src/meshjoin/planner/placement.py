@@ -1,9 +1,13 @@
 """Where each block is joined, and which of its sides may sleep.
 
     the block                                                 runs as
-    two tables, in short tumbling windows                     a join in the mesh, unless bands are cheaper
+    two tables, in short tumbling windows                     a join of tuples in the mesh, unless bands are cheaper
+    two tables, in long or hopping windows                    a *rolling* join of digests, likewise
     one table, with flags or totals over whole panes          a summary at the source, merged on the way
     any other, or one whose readings go to the base anyway    a filter at the source, and a join at the base
+
+Once any join has long or hopping windows, `choice` weighs the first two and the last against each other, for all
+the joins together.
 
 Bands are cheaper where partners lie far apart and their own predicates keep little at home: tuples would then
 be held nearly all the way to the base.
@@ -18,7 +22,8 @@ import numpy as np
 
 from meshjoin.net.timing import TRIES_PER_FRAME, Timing
 from meshjoin.node.fragments import SELDOM_ROUNDS, rolling_period_ms
-from meshjoin.planner.digest_sizes import form_of
+from meshjoin.planner.choice import Cargo, Choice, Way, cargo, choose
+from meshjoin.planner.digest_sizes import digests_fit
 from meshjoin.planner.season import share_of_time
 from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.workload import Workload
@@ -34,6 +39,7 @@ SLEEPY_WINDOW_MS = 300_000  # up to which one moment of history shows how many o
 MOVABLE_MS = 60_000  # into a pane: two rounds. Later, its earlier readings may take too long to fetch
 READINGS_PER_SUMMARY = 8  # that take about as many bits as one source's own totals
 LONGEST_JOIN_MS, LONGEST_JOIN_ROUNDS = 60_000, 2  # whichever is longer. A tuple holds a window's raw readings
+_MODES = {Matches: Mode.MATCHES, Flags: Mode.FLAGS, Pairs: Mode.FLAGS, Totals: Mode.TOTALS}
 
 BlockKey = tuple[int, int, str]
 """A query's id, and the place and the digest of one of its blocks.
@@ -72,7 +78,14 @@ def place(
     is_harsh: bool = False,
     staying: frozenset[BlockKey] = frozenset(),
 ) -> dict[BlockKey, Placement]:
-    return dict(_place_all(workload, tuple(queries.items()), strategy, round_ms, is_harsh, staying))
+    return dict(_place_all(workload, tuple(queries.items()), strategy, round_ms, is_harsh, staying)[0])
+
+
+def choices(
+    workload: Workload, queries: Mapping[int, Query], strategy: Strategy, round_ms: int
+) -> dict[BlockKey, Choice]:
+    """For the joins that are placed by cost."""
+    return _place_all(workload, tuple(queries.items()), strategy, round_ms, False, frozenset())[1]
 
 
 def in_mid_pane(placed: Mapping[BlockKey, Placement], end_ms: int) -> frozenset[BlockKey]:
@@ -92,7 +105,7 @@ def _place_all(
     round_ms: int,
     is_harsh: bool,
     staying: frozenset[BlockKey],
-) -> dict[BlockKey, Placement]:
+) -> tuple[dict[BlockKey, Placement], dict[BlockKey, Choice]]:
     """Remembered, because the planner runs after every round and the queries seldom change."""
     blocks = {
         key: (query, block) for id_, query in queries for key, block in keyed_blocks(id_, query).items()
@@ -102,15 +115,10 @@ def _place_all(
         return {
             key: Placement(block, Mode.FILTER, is_unfiltered=is_unfiltered)
             for key, (_, block) in blocks.items()
-        }
+        }, {}
     placed = {
         key: _place(workload, query, block, strategy, round_ms) for key, (query, block) in blocks.items()
     }
-    if any(each.advance_ms for each in placed.values()):
-        for key, each in placed.items():
-            if each.mode >= Mode.FLAGS and len(each.block.tables) == 2 and not each.advance_ms:
-                if not any(form_of(workload, each.block, side).keys for side in (0, 1)):
-                    placed[key] = each._replace(advance_ms=each.window_ms)
     shipped = np.zeros(len(workload.deployment.stations), bool)
     in_every_round = {
         p.block.tables[0] for p in placed.values() if len(p.block.tables) == 1 and p.mode == Mode.FILTER
@@ -125,6 +133,10 @@ def _place_all(
             and key not in staying
         ):
             placed[key] = Placement(placement.block, Mode.FILTER)
+    chosen = {}
+    if any(each.advance_ms for each in placed.values()):
+        chosen = _by_cost(workload, blocks, placed, strategy, round_ms, staying)
+        placed |= {key: _in_that_way(*blocks[key], choice.way) for key, choice in chosen.items()}
     for block, mode, *_ in placed.values():
         if mode == Mode.FILTER and all(own == TRUE for own in block.own[: len(block.tables)]):
             shipped |= workload.join(block).sources
@@ -141,7 +153,52 @@ def _place_all(
             if placement.advance_ms:
                 may_sleep = not is_seldom(placement, round_ms)
             placed[key] = placement._replace(lead=lead if may_sleep else NO_LEAD)
-    return placed
+    return placed, chosen
+
+
+def _by_cost(
+    workload: Workload,
+    blocks: Mapping[BlockKey, tuple[Query, Block]],
+    placed: Mapping[BlockKey, Placement],
+    strategy: Strategy,
+    round_ms: int,
+    staying: frozenset[BlockKey],
+) -> dict[BlockKey, Choice]:
+    """For the joins that can run in the mesh. The blocks that send readings to the base count too."""
+    options: dict[BlockKey, dict[Way, Cargo]] = {}
+    for key, each in placed.items():
+        (query, block), ways = blocks[key], [Way.AT_BASE] * (each.mode == Mode.FILTER)
+        if each.mode >= Mode.MATCHES and len(block.tables) == 2:
+            ways = [Way.AT_BASE] * (strategy == Strategy.AUTO and key not in staying)
+            ways += [Way.TUPLES] * (not each.advance_ms)
+            ways += [Way.DIGESTS] * (bool(each.advance_ms) or each.mode >= Mode.FLAGS)
+        rolling = _in_that_way(query, block, Way.DIGESTS)
+        rounds = (
+            rolling_period_ms(query.size_ms, query.advance_ms, round_ms) // round_ms
+            if is_seldom(rolling, round_ms)
+            else 1
+        )
+        if ways:
+            options[key] = {way: cargo(workload, block, query.windows, way, round_ms, rounds) for way in ways}
+    chosen = zip(options, choose(workload, list(options.values()), round_ms), strict=True)
+    return {key: choice for key, choice in chosen if placed[key].mode != Mode.FILTER}
+
+
+def _in_that_way(query: Query, block: Block, way: Way) -> Placement:
+    if way == Way.AT_BASE:
+        return Placement(block, Mode.FILTER)
+    advance_ms = query.advance_ms if way == Way.DIGESTS else 0
+    return Placement(block, _MODES[type(block.result)], window_ms=query.size_ms, advance_ms=advance_ms)
+
+
+def as_rolling(queries: Mapping[int, Query]) -> dict[BlockKey, Placement]:
+    """The joins that must go on by digests once they have begun: the base lacks their windows' readings."""
+    return {
+        key: _in_that_way(query, block, Way.DIGESTS)
+        for id_, query in queries.items()
+        for key, block in keyed_blocks(id_, query).items()
+        if len(block.tables) == 2 and query.size_ms > MOVABLE_MS
+    }
 
 
 def peaks(
@@ -196,20 +253,29 @@ def _is_short(query: Query, round_ms: int) -> bool:
 
 def _may_sleep(workload: Workload, query: Query, block: Block, side: int, round_ms: int) -> bool:
     """The lead may wake them all in the window's last round. Then all their earlier readings are fetched."""
+    profile = workload.profile(block)
+    dormant = profile.passes[side] & ~profile.woken[side]
+    fetching_ms = _fetching_ms(workload, query, block, side, dormant, query.size_ms - round_ms)
+    return fetching_ms <= FETCHING_SHARE * workload.deployment.settings.deadline_ms
+
+
+def _fetching_ms(
+    workload: Workload, query: Query, block: Block, side: int, asked: np.ndarray, span_ms: int
+) -> float:
+    """For one side's readings over that span. `asked` is whose, by [snapshot, station], if history can tell."""
     settings, profile = workload.deployment.settings, workload.profile(block)
-    followers = profile.members[side].sum()
-    if query.size_ms <= SLEEPY_WINDOW_MS and workload.season.shows(profile.join):
-        followers = (profile.passes[side] & ~profile.woken[side]).sum(axis=1).max()
-    table = settings.tables[block.tables[side]]
-    values = followers * len(table.columns) * (query.size_ms - round_ms) // table.period_ms
-    fetching_ms = values * TRIES_PER_FRAME * Timing.of(settings).try_ms / settings.radio.payload_bytes
-    return bool(fetching_ms <= FETCHING_SHARE * settings.deadline_ms)
+    members = profile.join.sources if len(set(block.tables)) == 1 else profile.members[side]
+    is_foreseen = query.size_ms <= SLEEPY_WINDOW_MS and workload.season.shows(profile.join)
+    sources, table = (
+        (asked & members).sum(axis=1).max() if is_foreseen else members.sum(),
+        settings.tables[block.tables[side]],
+    )
+    values = sources * len(table.columns) * span_ms // table.period_ms
+    return float(values * TRIES_PER_FRAME * Timing.of(settings).try_ms / settings.radio.payload_bytes)
 
 
 def _place(workload: Workload, query: Query, block: Block, strategy: Strategy, round_ms: int) -> Placement:
-    mode = {Matches: Mode.MATCHES, Flags: Mode.FLAGS, Pairs: Mode.FLAGS, Totals: Mode.TOTALS}[
-        type(block.result)
-    ]
+    mode = _MODES[type(block.result)]
     if len(block.tables) == 1:
         return _place_summary(workload, query, block, mode, round_ms)
     bands_pay = mode == Mode.MATCHES and _bands_keep_much_at_home(workload, block)
@@ -222,8 +288,16 @@ def _place(workload: Workload, query: Query, block: Block, strategy: Strategy, r
     if strategy == Strategy.AUTO and bands_pay and is_distant:
         return Placement(block, Mode.BAND)
     if _is_short(query, round_ms) and not isinstance(block.result, Pairs):
-        return Placement(block, mode, window_ms=query.size_ms)
-    return Placement(block, mode, window_ms=query.size_ms, advance_ms=query.advance_ms)
+        return _in_that_way(query, block, Way.TUPLES)
+    may_roll = digests_fit(workload, block, query.size_ms)
+    if mode == Mode.MATCHES:  # the readings of all that come to match at once must be fetched in time
+        matches = workload.profile(block).sends
+        fetching_ms = sum(
+            _fetching_ms(workload, query, block, side, matches, query.size_ms)
+            for side in range(len(set(block.tables)))
+        )
+        may_roll &= fetching_ms <= FETCHING_SHARE * workload.deployment.settings.deadline_ms
+    return _in_that_way(query, block, Way.DIGESTS if may_roll else Way.AT_BASE)
 
 
 def _place_summary(workload: Workload, query: Query, block: Block, mode: Mode, round_ms: int) -> Placement:

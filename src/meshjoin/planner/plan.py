@@ -21,7 +21,7 @@ from meshjoin.deployment import BASE, Radio
 from meshjoin.net.timing import Timing
 from meshjoin.planner import rounds, shapes
 from meshjoin.planner.bounds import Bands
-from meshjoin.planner.compiler import Compiled, compile_plan
+from meshjoin.planner.compiler import Compiled, compile_plan, rolling_in
 from meshjoin.planner.load import Load, Observed, leads_of, load_of
 from meshjoin.planner.mesh import Mesh, route
 from meshjoin.planner.outlook import Outlook
@@ -90,7 +90,8 @@ class Snapshot:
 def make_plan(workload: Workload, snapshot: Snapshot) -> Plan:
     deployment, queries = workload.deployment, snapshot.queries
     round_ms = rounds.round_ms(deployment.settings, list(queries.values()))
-    placed = place(workload, queries, snapshot.strategy, round_ms, snapshot.is_harsh, snapshot.staying)
+    staying = snapshot.staying | rolling_in(workload, tuple(queries.items()), snapshot.log)
+    placed = place(workload, queries, snapshot.strategy, round_ms, snapshot.is_harsh, staying)
     is_baseline = snapshot.strategy in (Strategy.SHIP_ALL, Strategy.FILTER_ONLY)
     thinned = () if is_baseline else peaks(workload, queries, placed, round_ms)
     compiled = compile_plan(workload, placed, round_ms, thinned, snapshot.log)

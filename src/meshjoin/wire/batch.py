@@ -21,12 +21,12 @@ from functools import cached_property
 from typing import Protocol, cast
 
 from meshjoin.wire.bits import BitReader, BitWriter
-from meshjoin.wire.digest import RESULTS, Sections, sections_bytes
 from meshjoin.wire.digest_code import DigestLayout, Known, read_digests, to_keep, write_digests
 from meshjoin.wire.digest_code import OutOfStep as OutOfStep
 from meshjoin.wire.model import KEPT_ROUNDS, Model, Shape
 from meshjoin.wire.model import Readings as Readings
 from meshjoin.wire.rangecode import CERTAIN, Coder, Decoder, Encoder
+from meshjoin.wire.sections import RESULTS, Sections, sections_bytes
 from meshjoin.wire.sets import members, read_runs, read_subset, write_runs, write_subset
 
 Output = tuple[int, int]

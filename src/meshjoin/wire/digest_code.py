@@ -9,12 +9,13 @@ each batch, so all that two ends must agree on is that earlier section, and a li
 from collections.abc import Mapping
 from typing import NamedTuple, Protocol
 
+from meshjoin.digest import SUM, Digest, Form, Row
 from meshjoin.wire.bell import ONE
 from meshjoin.wire.bits import BitReader, BitWriter, Malformed
-from meshjoin.wire.digest import HOLES, RESULTS, SUM, Digest, Form, Row, Section, Sections, sections_bytes
 from meshjoin.wire.learner import Learner
 from meshjoin.wire.model import Readings
 from meshjoin.wire.rangecode import Coder, Decoder, Encoder
+from meshjoin.wire.sections import HOLES, RESULTS, Section, Sections, sections_bytes
 
 MOST_ROWS = 1_024
 REMEMBERED_ROUNDS = 3  # a section is kept for the next window's, if that is due within so many

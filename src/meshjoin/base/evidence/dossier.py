@@ -24,9 +24,9 @@ from meshjoin.base.evidence.views import Spans, SpanView, View, Voucher, outside
 from meshjoin.base.results.publisher import Evidence
 from meshjoin.deployment import Deployment
 from meshjoin.net.ports import NEVER
-from meshjoin.node.join import add_row
 from meshjoin.planner.placement import BlockKey
 from meshjoin.query.boxes import Readings
+from meshjoin.query.folding import folded
 from meshjoin.query.join import Join
 from meshjoin.query.logical import Partials, Totals
 from meshjoin.wire.band import NOTHING
@@ -174,7 +174,7 @@ class Dossier:
             unjoined.append((Readings(*(column[inside] for column in readings)), apart))
             is_left_over &= ~inside
         unjoined.append((Readings(*(column[is_left_over] for column in readings)), None))
-        return lambda: folded(join, [*parts, *(join.partials(*each) for each in unjoined)])
+        return lambda: folded(join.block, [*parts, *(join.partials(*each) for each in unjoined)])
 
     def unsaved(self) -> Evidence:
         """Once it has been committed, say so with `mark_saved`."""
@@ -298,11 +298,3 @@ def _by_station(stretches: Iterable[Stretch]) -> dict[int, Spans]:
     for station, start_ms, end_ms, _ in sorted(stretches):
         spans[station].append((start_ms, end_ms))
     return dict(spans)
-
-
-def folded(join: Join, parts: Iterable[Partials]) -> Partials:
-    result, partials = join.block.result, dict[int, tuple[int, ...]]()
-    folds = [term.fold for term in result.terms] if isinstance(result, Totals) else []
-    for station, row in (item for part in parts for item in part.items()):
-        add_row(partials, station, row, folds)
-    return partials if isinstance(result, Totals) else dict.fromkeys(partials, (1,))

@@ -8,6 +8,7 @@ from meshjoin.base.evidence.ledger import Span
 from meshjoin.base.evidence.rounds import Coverage, Rolled, Stretch
 from meshjoin.base.evidence.subscriptions import Subscriptions
 from meshjoin.deployment import Deployment
+from meshjoin.digest import Digest
 from meshjoin.net.timing import next_multiple, usual_shape
 from meshjoin.node.digests import opened
 from meshjoin.node.fragments import Fragments
@@ -17,11 +18,11 @@ from meshjoin.wire import series
 from meshjoin.wire.band import NOTHING
 from meshjoin.wire.batch import Batch, Readings, since
 from meshjoin.wire.bits import Malformed
-from meshjoin.wire.digest import PAIRS, Digest, Sections
 from meshjoin.wire.messages import Bounded, Digested, Hole, Logged, Subtotal
 from meshjoin.wire.model import Model
 from meshjoin.wire.plan import Mode
 from meshjoin.wire.rangecode import Encoder
+from meshjoin.wire.sections import PAIRS, Sections
 from meshjoin.wire.sets import members
 
 

@@ -8,9 +8,8 @@ A digest is of the readings outside its source's holes, and comes with those. So
 proof: a report names their source and states them as gaps, unless no partner could have matched anything.
 """
 
-from collections import defaultdict
-from collections.abc import Callable, Collection, Iterator, Sequence
-from functools import cached_property, lru_cache, reduce
+from collections.abc import Collection, Sequence
+from functools import cached_property, reduce
 
 import numpy as np
 
@@ -18,18 +17,14 @@ from meshjoin.base.evidence.omissions import Omissions, merged_spans
 from meshjoin.base.evidence.proof import Unsettled
 from meshjoin.base.evidence.rounds import Coverage, Rolled
 from meshjoin.base.evidence.views import Spans, View, outside
-from meshjoin.node.digest_join import DigestJoin, Function
+from meshjoin.digest import Digest
 from meshjoin.planner import boxes as box
-from meshjoin.planner.uses import uses_of
-from meshjoin.query.algebra import timeless
-from meshjoin.query.boxes import Boxes
-from meshjoin.query.code import Predicate, Program
-from meshjoin.query.compile import compile_program, static_columns_of
+from meshjoin.query.boxes import Boxes, Readings
+from meshjoin.query.folding import folded
 from meshjoin.query.join import Join
-from meshjoin.query.logical import Flags, Matches, Partials, Totals, ends_of, pair_of
-from meshjoin.query.model import Expr
+from meshjoin.query.logical import Matches, Partials, Totals, ends_of
 from meshjoin.wire.band import NOTHING, hull
-from meshjoin.wire.digest import HOLES, Digest, Form
+from meshjoin.wire.sections import HOLES
 
 
 class RollingView:
@@ -42,7 +37,7 @@ class RollingView:
         self._is_joined = np.zeros(len(join.left), bool)  # by pair
         self._parts: tuple[dict[int, Digest], ...] = {}, {}, {}
         self._results: list[Partials] = []
-        evidence = [each for each in evidence if each[1].uses == uses_of(join)]  # not another release's
+        evidence = [each for each in evidence if each[1].uses == join.uses]  # not another release's
         for coverage, rolled in sorted(evidence, key=lambda each: -len(each[0].covered)):
             if rolled.results is not None:
                 self._count(list(coverage.covered), rolled.parts, rolled.results)
@@ -57,12 +52,12 @@ class RollingView:
                 self._take(rolled.parts)
         if is_summarised:
             self._take_logs_with_holes()
-        self._readings = outside(raw.readings, {s: gaps for s, gaps in self._gaps.items() if self._logged[s]})
-        self._passes = np.zeros((2, size), bool)
-        for side in (0, 1):
-            self._passes[side, [*self._parts[side], *np.unique(self._readings.station[self._rows(side)])]] = (
-                True
-            )
+        logged = Readings(*(column[self._logged[raw.readings.station]] for column in raw.readings))
+        self._readings, self._passes = outside(logged, self._gaps), np.zeros((2, size), bool)
+        for side, passes in enumerate(self._passes):
+            passes[list(self._parts[side])] = passes[
+                self._readings.station[join.passing(side, self._readings)]
+            ] = True
 
     def unsettled(self, reluctance: np.ndarray) -> Unsettled | None:
         """As `find_unsettled`."""
@@ -92,18 +87,12 @@ class RollingView:
         excluded = {*np.flatnonzero(named).tolist(), *(s for s in gaps if gaps[s] == [self.raw.span])}
         return Omissions(sorted(excluded), {s: spans for s, spans in gaps.items() if s not in excluded})
 
-    def partials(self, excluded: Collection[int]) -> Iterator[Partials]:
-        """What the mesh has worked out, and then each pair that it has not joined. Any thread may run it."""
-        yield from self._results
-        join, result, digest_join = self.join, self.join.block.result, _digest_join(self.join)
-        takes_part = self._passes & ~np.isin(np.arange(len(self.known)), list(excluded))
-        pairs = ~self._is_joined & takes_part[0, join.left] & takes_part[1, join.right]
-        lefts, rights = (
-            self._parts[at] | self._digested(at, form) for at, form in enumerate(digest_join.forms)
-        )
-        for pair in zip(join.left[pairs].tolist(), join.right[pairs].tolist(), strict=True):
-            if row := digest_join.row(pair[0], lefts[pair[0]], pair[1], rights[pair[1]]):
-                yield {pair[result.side] if isinstance(result, Flags | Totals) else pair_of(*pair): row}
+    def partials(self, excluded: Collection[int]) -> Partials:
+        """What the mesh has worked out, and the pairs that it has not joined. Any thread may call it."""
+        join, counts = self.join, ~np.isin(np.arange(len(self.known)), list(excluded))
+        pairs = np.flatnonzero(~self._is_joined & counts[join.left] & counts[join.right])
+        lefts, rights = (self._parts[side] | join.digests(side, self._readings) for side in (0, 1))
+        return folded(join.block, [*self._results, join.of_digests(lefts, rights, pairs)])
 
     def unmatched(self) -> np.ndarray:
         """For a listing: those that are proved to have no match, so that their readings are not needed."""
@@ -112,7 +101,7 @@ class RollingView:
         in_doubt = may_pass[0, left] & may_pass[1, right] & ~(self.known[left] & self.known[right])
         in_doubt |= has_hole[left] | has_hole[right]
         is_unmatched[left[in_doubt]] = is_unmatched[right[in_doubt]] = False
-        is_unmatched[[end for pairs in self.partials(()) for pair in pairs for end in ends_of(pair)]] = False
+        is_unmatched[[end for pair in self.partials(()) for end in ends_of(pair)]] = False
         return is_unmatched
 
     def _count(self, stations: list[int], parts: Sequence[dict[int, Digest]], results: Partials) -> None:
@@ -161,33 +150,3 @@ class RollingView:
             if spans := merged_spans([span for span in clipped if span[0] < span[1]]):
                 gaps[station] = spans
         return gaps
-
-    def _rows(self, side: int) -> np.ndarray:
-        """Of the readings that pass, those of the sources for which the ledger stands."""
-        rows = self.join.passing(side, self._readings)
-        return rows[self._logged[self._readings.station[rows]]]
-
-    def _digested(self, side: int, form: Form) -> dict[int, Digest]:
-        rows, by_station = self._rows(side), defaultdict(list)
-        stations, values = self._readings.station[rows].tolist(), self._readings.values[rows].tolist()
-        for station, own in zip(stations, values, strict=True):
-            by_station[station].append(tuple(own))
-        return {station: form.of(readings) for station, readings in by_station.items()}
-
-
-@lru_cache(maxsize=512)
-def _digest_join(join: Join) -> DigestJoin:
-    """As a node has it, but by station."""
-
-    def function(expr: Expr, run: Callable[[bytes], Callable]) -> Function:
-        names = static_columns_of(expr)
-        columns = [[0] * len(join.sources), *(join.static_array(name).tolist() for name in names)]
-        return Function(run(compile_program(expr, names)), list(zip(*columns, strict=True)))
-
-    result = join.block.result
-    terms = result.terms if isinstance(result, Totals) else ()
-    return DigestJoin(
-        [Form(uses, isinstance(result, Totals)) for uses in uses_of(join)],
-        function(timeless(join.block.joint), lambda code: Predicate(code).holds),
-        [(term.fold, function(term.expr, lambda code: Program(code).run)) for term in terms],
-    )

@@ -13,12 +13,12 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from meshjoin.digest import Digest
 from meshjoin.net.timing import LONGEST_ROUND_MS
 from meshjoin.planner.placement import BlockKey
 from meshjoin.query.logical import Partials
 from meshjoin.wire.band import Band
 from meshjoin.wire.batch import Readings
-from meshjoin.wire.digest import Digest
 from meshjoin.wire.plan import Mode, due_windows
 
 

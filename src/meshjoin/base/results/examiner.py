@@ -5,12 +5,13 @@ Nothing here decides when. That is left to `Windows`.
 
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
 
 from meshjoin.base.catalog import Entry
-from meshjoin.base.evidence.dossier import Dossier, folded
+from meshjoin.base.evidence.dossier import Dossier
 from meshjoin.base.evidence.intake import Edition
 from meshjoin.base.evidence.omissions import Omissions, find_omissions
 from meshjoin.base.evidence.proof import Unsettled, find_unsettled, missed_by_being_down, without_stand_ins
@@ -175,14 +176,15 @@ class Examiner:
                     named |= wanted & may_name & (view.has_lost | self._in_trouble(window, standing))
                 blocks.append((join, view, pairs))
         named = without_stand_ins([pairs for *_, pairs in blocks], named)
-        omissions, partials = Omissions(), None
+        omissions = Omissions()
+        partials: Callable[[], Partials] | None = None
         if query.is_summary:
             omissions = digested.omissions(named) if digested else find_omissions(blocks, named)
         readings = cases[0].view.readings if cases else self._dossier.ledger.readings(*span)
         if digested:
             readings, partials = (
                 Readings(*(column[:0] for column in readings)),
-                _worked_out(digested, omissions),
+                partial(digested.partials, omissions.excluded),
             )
         elif query.over_partials:
             partials = self._dossier.partials(*cases[0][:2], *span, omissions)
@@ -262,10 +264,6 @@ def _digests(edition: Edition, key: BlockKey, start_ms: int, end_ms: int) -> boo
     """Whether its sources can give digests for that block and window."""
     fragments = filter(None, map(edition.plan.rolling.get, edition.serves.get(key, ())))
     return any(each.window_ms == end_ms - start_ms and start_ms % each.advance_ms == 0 for each in fragments)
-
-
-def _worked_out(view: RollingView, omissions: Omissions) -> Callable[[], Partials]:
-    return lambda: folded(view.join, view.partials(omissions.excluded))
 
 
 def _to_ask(case: _Case, pairs: Unsettled, with_partners: bool) -> list[int]:

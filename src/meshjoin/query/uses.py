@@ -12,27 +12,20 @@ one can be reduced to its ends. The proofs follow the shape of the expression, a
 """
 
 from collections.abc import Collection
-from functools import lru_cache
 
+from meshjoin.digest import EXACT, GREATEST, LEAST, SUM
 from meshjoin.query.algebra import fields, timeless
 from meshjoin.query.code import Op
-from meshjoin.query.join import Join
 from meshjoin.query.logical import Block, Fold, Totals
 from meshjoin.query.model import Constant, Expr, Field, Measured, Operation
 from meshjoin.query.monotone import direction_of
-from meshjoin.wire.digest import EXACT, GREATEST, LEAST, SUM
 
 _ENDS = {1: GREATEST, -1: LEAST, 0: LEAST | GREATEST}
 _CURVED = 2  # stands for any degree above 1
 
 
-@lru_cache(maxsize=512)
-def uses_of(join: Join) -> tuple[tuple[int, ...], ...]:
-    """By side and column: what a digest must have of it."""
-    return tuple(_uses(join.block, side, columns) for side, columns in enumerate(join.columns))
-
-
-def _uses(block: Block, side: int, columns: int) -> tuple[int, ...]:
+def uses_of(block: Block, side: int, columns: int) -> tuple[int, ...]:
+    """By column of that side's table: what a digest must have of it."""
     joint, uses = timeless(block.joint), dict.fromkeys((Measured(side, at) for at in range(columns)), 0)
 
     def reducible(expr: Expr) -> list[Measured]:
