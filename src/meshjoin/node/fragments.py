@@ -87,7 +87,7 @@ def _check(plan: records.QueryPlan, shapes: tuple[Shape, ...]) -> None:
                 window_ms > 0 and fragment.side <= (BOTH_SIDES if fragment.mode == Mode.FLAGS else 1)
             )
         elif fragment.mode >= Mode.MATCHES:
-            sound.append(round_ms % window_ms == 0 or len(columns) == 2 or window_ms % round_ms == 0)
+            sound.append(round_ms % window_ms == 0 or len(columns) == 2 or window_ms > round_ms)
             sound += [window_ms % peak.pane_ms == 0 for peak in peaks if peak.table in fragment.tables]
             sound.append(fragment.side != BOTH_SIDES)
         if fragment.mode >= Mode.MATCHES:
@@ -340,7 +340,7 @@ class Fragments:
             self._periods[source] = periods = set()
             for role in self.roles(source):
                 pane_ms = 0 if _joins_in_mesh(role.fragment) else role.fragment.window_ms
-                if role.fragment.advance_ms:
+                if pane_ms:
                     pane_ms = rolling_period_ms(pane_ms, role.fragment.advance_ms, self.round_ms)
                 period_ms = max(self.round_ms, pane_ms)
                 if (

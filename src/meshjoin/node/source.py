@@ -18,7 +18,7 @@ from meshjoin.node.digests import Digests, own_digests_bytes
 from meshjoin.node.fragments import Fragments
 from meshjoin.node.join import add_digests, start_batch
 from meshjoin.node.log import Log, Stretch
-from meshjoin.node.subtotals import subtotals
+from meshjoin.node.subtotals import subtotals, subtotals_asked_for
 from meshjoin.node.waves import pack
 from meshjoin.wire import band, series
 from meshjoin.wire.batch import Batch, Readings
@@ -190,13 +190,16 @@ class Source:
 
     def answer(self, now_ms: int, request: Request) -> list[Fact]:
         """Newest first, and only as much as fits: the base asks again for the rest."""
-        if request.asks & DIGESTS and self._plan:
+        if request.asks & DIGESTS and (plan := self._plan):
             span = request.start_ms, request.end_ms
-            if digested := self._digests.answer(self._plan, self._number, span, now_ms, self._answer_bytes):
+            summed: list[Fact] = [*subtotals_asked_for(plan, self._number, self.log, span, now_ms)]
+            if digested := self._digests.answer(plan, self._number, span, now_ms, self._answer_bytes):
+                summed.append(digested)
+                if not request.asks & READINGS:
+                    return summed
                 if request.start_ms < digested.start_ms:  # it is cut short, so it must have no bounds
                     request = request._replace(start_ms=digested.start_ms, band=band.NOTHING)
-                rest = self.answer(now_ms, request._replace(asks=READINGS)) if request.asks & READINGS else []
-                return [digested, *rest]
+            return [*summed, *self.answer(now_ms, request._replace(asks=READINGS))]
         facts = self._evidence(now_ms, request)
         logged = [fact for fact in facts if isinstance(fact, Logged)]
         if logged and len(logged) == len(facts):

@@ -22,6 +22,7 @@ import numpy as np
 
 from meshjoin.net.timing import TRIES_PER_FRAME, Timing
 from meshjoin.node.fragments import SELDOM_ROUNDS, rolling_period_ms
+from meshjoin.node.subtotals import SHORT_WINDOW_MS
 from meshjoin.planner.choice import Cargo, Choice, Way, cargo, choose
 from meshjoin.planner.digest_sizes import digests_fit
 from meshjoin.planner.season import share_of_time
@@ -305,7 +306,8 @@ def _place_summary(workload: Workload, query: Query, block: Block, mode: Mode, r
     by_source = size_ms != query.size_ms or (isinstance(result, Totals) and "node" in result.keys)
     readings = size_ms // workload.deployment.settings.tables[block.tables[0]].period_ms
     is_smaller = mode == Mode.FLAGS or not by_source or readings >= READINGS_PER_SUMMARY
-    if mode == Mode.MATCHES or not is_smaller or (size_ms % round_ms and round_ms % size_ms):
+    is_awkward = size_ms % round_ms and round_ms % size_ms and size_ms <= SHORT_WINDOW_MS
+    if mode == Mode.MATCHES or not is_smaller or is_awkward:
         return Placement(block, Mode.FILTER)
     return Placement(block, mode, window_ms=size_ms, by_source=by_source)
 

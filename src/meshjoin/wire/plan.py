@@ -44,7 +44,7 @@ class Fragment(NamedTuple):
     own: tuple[int, ...]
     lead: int  # the side that always speaks, and wakes the other when it passes its predicate; or NO_LEAD
     joint: int = 0
-    window_ms: int = 0  # with one table, it divides the round or is a multiple of it
+    window_ms: int = 0  # with one table, it divides the round or is longer
     side: int = 0  # whose flags or groups. BOTH_SIDES for a flag on each pair, which only digests give
     keys: tuple[int, ...] = ()  # the columns that make a group
     terms: tuple[tuple[int, int], ...] = ()  # fold and code

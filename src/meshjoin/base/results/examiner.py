@@ -26,13 +26,14 @@ from meshjoin.base.results.answers import may_pass
 from meshjoin.base.results.publisher import Statement
 from meshjoin.deployment import BASE
 from meshjoin.net.ports import NEVER
-from meshjoin.planner.placement import BlockKey, keyed_blocks
+from meshjoin.node.subtotals import SHORT_WINDOW_MS, has_subtotals
+from meshjoin.planner.placement import BlockKey, keyed_blocks, pane_ms
 from meshjoin.planner.workload import Workload
 from meshjoin.query.boxes import Readings
 from meshjoin.query.join import Join
 from meshjoin.query.logical import Matches, Partials, Totals
 from meshjoin.store.store import Report
-from meshjoin.wire.messages import DIGESTS
+from meshjoin.wire.messages import DIGESTS, READINGS
 
 FEW_AWAITED = 4
 LAST_MOMENT_MS = 1_000  # of a window. Spans of whole seconds are the shortest to say
@@ -85,6 +86,7 @@ class _Case(NamedTuple):
     view: View
     rolling: RollingView | None = None
     has_digests: bool = False  # its sources can be asked for them
+    pane_ms: int = 0  # if they can be asked for subtotals: of panes this long
 
     @property
     def digested(self) -> RollingView | None:
@@ -106,7 +108,22 @@ class _Case(NamedTuple):
         if self.digested and self.digested.known[station]:
             return None
         span = self.view.span_to_ask_for(station)
+        if span and (pane_end_ms := self._unsummed_end_ms(station)):
+            return Need(pane_end_ms - LAST_MOMENT_MS, pane_end_ms, frozenset(), READINGS | DIGESTS)
         return span and Need(*span, frozenset([self.join] * is_banded))
+
+    def _unsummed_end_ms(self, station: int) -> int:
+        """Of the latest pane of which much is lacking, and of which the source has sent no subtotal. Or 0."""
+        view, pane_ms = self.view, self.pane_ms
+        for end_ms in range(view.span[1], view.span[0], -pane_ms) if pane_ms else ():
+            lacking = (span for span in view.lacking(station) if not span.lost)
+            lacking_ms = sum(
+                max(min(span[1], end_ms) - max(span[0], end_ms - pane_ms), 0) for span in lacking
+            )
+            is_summed = any(0 <= end_ms - until_ms < pane_ms for _, until_ms in view.summed.get(station, ()))
+            if lacking_ms > SHORT_WINDOW_MS and not is_summed:
+                return end_ms
+        return 0
 
 
 class Examiner:
@@ -256,8 +273,17 @@ class Examiner:
                 view = dossier.view_of_matched(rolling)
             else:
                 view = rolling.raw if rolling else dossier.view(key, *span)
-            cases.append(_Case(key, join, view, rolling, has_digests))
+            cases.append(_Case(key, join, view, rolling, has_digests, self._pane_ms(key, window)))
         return cases
+
+    def _pane_ms(self, key: BlockKey, window: Window) -> int:
+        query, edition = window.entry.query, self.edition
+        if edition:
+            fragments = (edition.plan.running[number] for number in edition.serves.get(key, ()))
+            size_ms = next((each.window_ms for each in fragments if has_subtotals(each)), 0)
+        else:
+            size_ms = pane_ms(query) if query.over_partials and len(query.blocks[0].tables) == 1 else 0
+        return size_ms if size_ms and window.start_ms % size_ms == window.end_ms % size_ms == 0 else 0
 
 
 def _digests(edition: Edition, key: BlockKey, start_ms: int, end_ms: int) -> bool:
