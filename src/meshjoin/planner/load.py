@@ -26,6 +26,8 @@ IDLE_WEIGHT = 0.2
 SERIES_BITS = 3  # to frame a source's series
 VALUE_BITS = 4.0  # for a value, until some have been seen
 FLAG_BITS = 0.6  # that a source adds to each window's flags: only changes are sent
+ROLLING_FLAG_BITS = 0.2
+DIGESTS_SHARPNESS = 2.5  # hundreds of nodes are then nearly as hot as the hottest, and would outweigh it
 TERM_BITS, COUNT_BITS = 16, 6
 USUAL_SHARE = 0.5  # the tree is laid for the joins that are active this often, beside the most active one
 LONGEST_PAIR_RANGES = 2  # and for their pairs up to this length, unless they are active now
@@ -56,6 +58,7 @@ class Load:
     holding: int  # those whose tuples are held now
     tuple_bits: float
     groups: tuple[tuple[int, float], ...]  # the sources of one partial aggregate, and its bits
+    sharpness: float = 1  # how many times more keenly than usual the hottest node is to be spared
 
 
 class Rows(NamedTuple):
@@ -70,7 +73,7 @@ def rows_of(workload: Workload, placement: Placement) -> Rows:
     join, result = workload.join(placement.block), placement.block.result
     members = np.unique((join.left, join.right)[getattr(result, "side", 0)])
     if not isinstance(result, Totals):
-        return Rows(FLAG_BITS, members, [])
+        return Rows(ROLLING_FLAG_BITS if placement.advance_ms else FLAG_BITS, members, [])
     bits = COUNT_BITS + TERM_BITS * len(result.terms)
     if placement.by_source or "node" in result.keys:
         return Rows(bits, members, [])
@@ -141,7 +144,13 @@ def load_of(
         tuple_bits = float(digests_bits[holding].mean())
     speaks = np.where(speaking, 1, IDLE_WEIGHT) * sources
     return Load(
-        speaks, base_bits, partners, _set_of(np.flatnonzero(holding)), tuple_bits, tuple(groups.items())
+        speaks,
+        base_bits,
+        partners,
+        _set_of(np.flatnonzero(holding)),
+        tuple_bits,
+        tuple(groups.items()),
+        DIGESTS_SHARPNESS if digests_bits.any() else 1,
     )
 
 
