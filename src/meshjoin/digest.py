@@ -1,7 +1,8 @@
 """A digest: all that one side of one join needs of one source's readings in one window.
 
-It is a GROUP BY over the readings that pass the source's own predicate. Its keys are the columns that the join
-must see exactly, and of the others it has at most a sum, a least and a greatest. So one form gives them all:
+It is a GROUP BY over the readings that pass the source's own predicate. Its keys are the columns that the
+join must see exactly, and of the others it has at most a sum, a least and a greatest. So one form gives them
+all:
 
     the join                             keys    count   and                  the digest is
     a flag, with no joint predicate                                           a bit

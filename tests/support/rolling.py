@@ -32,7 +32,8 @@ _NEAR = "FROM rain r JOIN well w ON ST_DWithin(r.pos, w.pos, 150)"
 _WELLS = "FROM well a JOIN well b ON ST_DWithin(a.pos, b.pos, 150)"
 SELECTS = {
     "bit": f"SELECT DISTINCT w.node {_NEAR} WHERE r.mm > 2 AND w.flow > 2",
-    "extent": f"SELECT w.bank, count(DISTINCT w.node) AS wells {_NEAR} WHERE r.mm > 2 AND w.flow IS NULL GROUP BY 1",
+    "extent": f"SELECT w.bank, count(DISTINCT w.node) AS wells "
+    f"{_NEAR} WHERE r.mm > 2 AND w.flow IS NULL GROUP BY 1",
     "peak": f"SELECT DISTINCT r.node {_NEAR} WHERE r.mm < 2 AND r.mm > 2 + w.flow",
     "range": f"SELECT DISTINCT a.node AS one, b.node AS other {_WELLS} WHERE abs(a.flow - b.depth) > 3",
     "two peaks": f"SELECT DISTINCT w.node {_NEAR} WHERE w.depth + w.flow > r.mm + 4",
@@ -41,10 +42,14 @@ SELECTS = {
     "signed": f"SELECT DISTINCT w.node {_NEAR} WHERE w.crest * w.depth > r.mm + 6",
     "sums": f"SELECT r.bank, count(*) AS n, sum(r.mm * (w.depth - w.crest)) AS total {_NEAR} GROUP BY 1",
     "ends": f"SELECT min(r.mm * w.depth) AS lo, max(w.depth - r.mm) AS hi, sum(w.depth) AS total {_NEAR}",
-    "product": f"SELECT w.node, sum(w.depth * w.flow) AS total, max(w.depth + w.flow) AS hi {_NEAR} WHERE w.flow > -9 GROUP BY 1",
-    "dip": f"SELECT a.node, min(abs(a.depth - b.depth - 1)) AS lo, max(abs(a.depth - b.depth)) AS hi {_WELLS} GROUP BY 1",
-    "bag": f"SELECT count(*) AS n, sum(r.mm - w.flow) AS excess, sum(w.depth) AS depth {_NEAR} WHERE r.mm > w.flow",
-    "listing": f"SELECT r.node AS one, r.ts AS one_ts, w.node, w.ts {_NEAR} WHERE r.mm > w.flow + 4 AND r.ts < w.ts",
+    "product": f"SELECT w.node, sum(w.depth * w.flow) AS total, max(w.depth + w.flow) AS hi "
+    f"{_NEAR} WHERE w.flow > -9 GROUP BY 1",
+    "dip": f"SELECT a.node, min(abs(a.depth - b.depth - 1)) AS lo, max(abs(a.depth - b.depth)) AS hi "
+    f"{_WELLS} GROUP BY 1",
+    "bag": f"SELECT count(*) AS n, sum(r.mm - w.flow) AS excess, sum(w.depth) AS depth "
+    f"{_NEAR} WHERE r.mm > w.flow",
+    "listing": f"SELECT r.node AS one, r.ts AS one_ts, w.node, w.ts "
+    f"{_NEAR} WHERE r.mm > w.flow + 4 AND r.ts < w.ts",
 }
 
 

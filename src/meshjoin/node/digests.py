@@ -1,8 +1,8 @@
 """A source's own digests, read from its log, with the holes that the log has in their window.
 
-A window of a day that hops by the minute would have each record read 1,440 times. So such a window is cut into
-*slabs*, of the square root of that many hops, whose digests are kept while there is RAM for them. Only the two
-ragged ends are then read at each hop.
+A window of a day that hops by the minute would have each record read 1,440 times. So such a window is cut
+into *slabs*, of the square root of that many hops, whose digests are kept while there is RAM for them. Only
+the two ragged ends are then read at each hop.
 """
 
 from collections.abc import Iterator
@@ -66,7 +66,8 @@ class Digests:
     ) -> Digested | None:
         """Of the rounds in which that span's windows end, newest first, and as many as fit.
 
-        A round whose digests would not fit by themselves has the largest withheld: then its readings serve."""
+        A round whose digests would not fit by themselves has the largest withheld: then its readings
+        serve."""
         out, layout, round_ms = BitWriter(), _Alone(plan, source), plan.round_ms
         from_ms = until_ms = min(span[1] + -span[1] % round_ms, now_ms - now_ms % round_ms)
         earliest_ms = max(span[0], until_ms - LONGEST_ANSWER_ROUNDS * round_ms)

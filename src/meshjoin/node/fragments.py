@@ -277,7 +277,8 @@ class Fragments:
         return sorted({self.groups[number][source] for source in sources}) if part == RESULTS else sources
 
     def next_lingering_ms(self, source: int, after_ms: int, needed_ms: int) -> int:
-        """The end of the next round in which a follower has a window due that began before it was last needed."""
+        """The end of the next round in which a follower has a window due that began before it was last
+        needed."""
         next_ms = NEVER
         for number, fragment in self.rolling.items():
             if 1 - fragment.lead in self.sides(number, source):

@@ -1,7 +1,7 @@
 """The path join of digests: what `join` does for tuples, for the fragments in long and hopping windows.
 
-A digest is held for as long as its source has a partner that the batch does not cover, and meets each partner's
-in the first batch that covers both. Holes and matching pairs go all the way to the base.
+A digest is held for as long as its source has a partner that the batch does not cover, and meets each
+partner's in the first batch that covers both. Holes and matching pairs go all the way to the base.
 """
 
 from collections.abc import Iterator

@@ -101,8 +101,8 @@ class Source:
             self._awake_until_ms = min(self._awake_until_ms, max(now_ms + round_ms, due_ms))
 
     def linger(self, now_ms: int, request: Request) -> bool:
-        """A follower whose latest digests have to be asked for is needed, perhaps for a reading from before it
-        rebooted. Returns whether it is now to speak in other rounds."""
+        """A follower whose latest digests have to be asked for is needed, perhaps for a reading from before
+        it rebooted. Returns whether it is now to speak in other rounds."""
         if is_needed := bool(request.asks & DIGESTS) and now_ms - request.end_ms < SHORT_SPAN_MS:
             self._needed_ms = max(self._needed_ms, min(request.end_ms, now_ms))
         return is_needed

@@ -2,8 +2,8 @@
 
 A batch vouches for a whole window or for none of it. Without one, the base would have to fetch hours of
 readings by the deadline, and after a stop of the whole mesh those of every source. So the source works out
-its results for each stretch that its log does cover, and names the holes between them. It does the same when the
-base asks, because a batch was lost or never made.
+its results for each stretch that its log does cover, and names the holes between them. It does the same when
+the base asks, because a batch was lost or never made.
 """
 
 from collections.abc import Iterator
@@ -22,7 +22,8 @@ MOST_STRETCHES = 8  # so that a node which keeps rebooting cannot fill its queue
 def subtotals_asked_for(
     plan: Fragments, source: int, log: Log, span: tuple[int, int], now_ms: int
 ) -> list[Subtotal | Hole]:
-    """Of the latest long window of each length that ends in that span. The base asks again for earlier ones."""
+    """Of the latest long window of each length that ends in that span. The base asks again for earlier
+    ones."""
     until_ms = min(span[1], now_ms - now_ms % plan.round_ms)
     sizes_ms = {fragment.window_ms for _, _, fragment in plan.roles(source) if has_subtotals(fragment)}
     ends_ms = {

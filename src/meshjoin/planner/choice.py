@@ -1,9 +1,10 @@
 """Chooses, for all the joins together, between the base, tuples and digests: by the bits that reach the base.
 
-The first battery to die is near the base, so those bits decide it. They are not a sum over the joins. Readings
-that one query needs at the base serve every other for nothing, and one tuple serves all the short joins. So the
-search changes one join at a time, starting once from the mesh and once from the base, and takes the better end.
-Snapshots of the past season count by how much passes in them, since storms are what wears a battery.
+The first battery to die is near the base, so those bits decide it. They are not a sum over the joins.
+Readings that one query needs at the base serve every other for nothing, and one tuple serves all the short
+joins. So the search changes one join at a time, starting once from the mesh and once from the base, and takes
+the better end. Snapshots of the past season count by how much passes in them, since storms are what wears a
+battery.
 """
 
 import math
@@ -101,7 +102,7 @@ class _Search:
         ):
             self._tuple_bits[stations] = READING_BITS * len(table.columns) * round_ms / table.period_ms
             self._series_bits[stations] = self._tuple_bits[stations] + TIME_BITS * round_ms / table.period_ms
-        # Sums over the blocks. That of fourth powers stands in for a greatest, which could not be taken apart.
+        # Sums over the blocks. One of fourth powers stands in for a greatest, which cannot be undone.
         self._shipping, self._holding = np.zeros((SNAPSHOTS, size), np.int16), np.zeros((SNAPSHOTS, size))
         self._bits, self._waves, activity = np.zeros(SNAPSHOTS), list[float](), np.ones(SNAPSHOTS)
         for each, way in zip(options, self._ways, strict=True):
@@ -149,7 +150,8 @@ def _branches(workload: Workload) -> float:
 
 
 def _reach(workload: Workload, block: Block) -> np.ndarray:
-    """By station: the chance that it has a partner in another branch, which grows with the angle between them."""
+    """By station: the chance that it has a partner in another branch, which grows with the angle between
+    them."""
     join, places = workload.join(block), positions(workload.deployment)
     longest_m = np.zeros(len(places))
     for side in (join.left, join.right):

@@ -1,4 +1,5 @@
-"""How large a source's digest of one window is. The figures were fitted to runs: see journal/decisions/digests.md."""
+"""How large a source's digest of one window is. The figures were fitted to runs: see
+journal/decisions/digests.md."""
 
 import math
 
@@ -38,7 +39,8 @@ def digest_bits(workload: Workload, block: Block, side: int, window_ms: int, hop
 
 
 def digests_fit(workload: Workload, block: Block, window_ms: int) -> bool:
-    """Whether a node has room for two such digests of its own, and a relay for those of a source's partners."""
+    """Whether a node has room for two such digests of its own, and a relay for those of a source's
+    partners."""
     join, pool_bytes = (
         workload.join(block),
         Budget.of(workload.deployment.settings.hardware.ram_bytes).tuples_bytes,

@@ -1,13 +1,13 @@
 """Where each block is joined, and which of its sides may sleep.
 
     the block                                                 runs as
-    two tables, in short tumbling windows                     a join of tuples in the mesh, unless bands are cheaper
+    two tables, in short tumbling windows                     a join of tuples, unless bands are cheaper
     two tables, in long or hopping windows                    a *rolling* join of digests, likewise
     one table, with flags or totals over whole panes          a summary at the source, merged on the way
     any other, or one whose readings go to the base anyway    a filter at the source, and a join at the base
 
-Once any join has long or hopping windows, `choice` weighs the first two and the last against each other, for all
-the joins together.
+Once any join has long or hopping windows, `choice` weighs the first two and the last against each other, for
+all the joins together.
 
 Bands are cheaper where partners lie far apart and their own predicates keep little at home: tuples would then
 be held nearly all the way to the base.
@@ -263,7 +263,8 @@ def _may_sleep(workload: Workload, query: Query, block: Block, side: int, round_
 def _fetching_ms(
     workload: Workload, query: Query, block: Block, side: int, asked: np.ndarray, span_ms: int
 ) -> float:
-    """For one side's readings over that span. `asked` is whose, by [snapshot, station], if history can tell."""
+    """For one side's readings over that span. `asked` is whose, by [snapshot, station], if history can
+    tell."""
     settings, profile = workload.deployment.settings, workload.profile(block)
     members = profile.join.sources if len(set(block.tables)) == 1 else profile.members[side]
     is_foreseen = query.size_ms <= SLEEPY_WINDOW_MS and workload.season.shows(profile.join)

@@ -1,7 +1,8 @@
 """Joins two sources' digests. Nodes and the base run the very same code.
 
-A sum over all pairs of two groups of readings, of a term that is linear in each, is the number of pairs times the
-term of the two means. A least or a greatest is found among the groups' ends. `query.uses` proves where that is so.
+A sum over all pairs of two groups of readings, of a term that is linear in each, is the number of pairs times
+the term of the two means. A least or a greatest is found among the groups' ends. `query.uses` proves where
+that is so.
 """
 
 from collections.abc import Callable, Sequence

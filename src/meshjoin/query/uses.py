@@ -7,8 +7,9 @@
     a min or max that is reached at an end                           that end, or both
     anything else                                                    each distinct value
 
-An end says nothing of the other columns of its reading. So of one side's columns that an expression reads, only
-one can be reduced to its ends. The proofs follow the shape of the expression, and give up where in doubt.
+An end says nothing of the other columns of its reading. So of one side's columns that an expression reads,
+only one can be reduced to its ends. The proofs follow the shape of the expression, and give up where in
+doubt.
 """
 
 from collections.abc import Collection

@@ -1,9 +1,10 @@
 """The range code of a batch's digests, and of the results of windows that are not due in every round.
 
 Both ends can tell which of the covered sources still await a partner, so no set is sent: only whether each of
-those has a digest. That may be what the rest of the batch suggests. If not, it is coded against the same source's
-in the window before, if the link has carried it, or else against its neighbour's. The odds are learnt afresh in
-each batch, so all that two ends must agree on is that earlier section, and a link has only one for any window.
+those has a digest. That may be what the rest of the batch suggests. If not, it is coded against the same
+source's in the window before, if the link has carried it, or else against its neighbour's. The odds are
+learnt afresh in each batch, so all that two ends must agree on is that earlier section, and a link has only
+one for any window.
 """
 
 from collections.abc import Mapping
@@ -145,7 +146,8 @@ class _Code:
         return section
 
     def _guessed(self, key: Section, form: Form, source: int, given: Digest, own: Digest) -> Digest:
-        """As in another join; as in its tuple; the window before's with its tuple; or that window's. Or none."""
+        """As in another join; as in its tuple; the window before's with its tuple; or that window's. Or
+        none."""
         fresh: Digest = ()
         if key[2] < HOLES and (readings := self._known.tuples.get(source)):
             fresh = self._layout.digest_of(key, source, readings)

@@ -20,7 +20,8 @@ class Learner:
         self._widths: dict[tuple, int] = {}
 
     def flag(self, context: tuple, value: bool, leaning: int) -> bool:
-        """By the Krichevsky-Trofimov estimate. At first it is as if half of `leaning` had been true, or false."""
+        """By the Krichevsky-Trofimov estimate. At first it is as if half of `leaning` had been true, or
+        false."""
         if (counts := self._counts.get(context)) is None:
             counts = self._counts[context] = [1 + max(-leaning, 0), 1 + max(leaning, 0)]
         chance = min(max(CERTAIN * counts[0] // (counts[0] + counts[1]), 1), CERTAIN - 1)

@@ -18,7 +18,8 @@ NO_ROUTE = 1_023
 DUE_STEP_MS = 40
 STAMP_STEP_MS = 10
 READINGS, DIGESTS = 1, 2
-"""What a request asks for, or both: a span's readings; the digests and subtotals of the windows that end in it."""
+"""What a request asks for, or both: a span's readings; the digests and subtotals of the windows that end in
+it."""
 
 
 class Logged(NamedTuple):

@@ -3,9 +3,9 @@
 from meshjoin.digest import EXACT, Digest, Form
 
 LEFT, RIGHT, HOLES, PAIRS, RESULTS = range(5)
-"""The parts of what a batch says of one window. Each has rows for some of the sources: their digests on either
-side; the holes in their logs, as (start, end, whether it rebooted); and the partners that they matched.
-Flags and totals take this form only to be coded."""
+"""The parts of what a batch says of one window. Each has rows for some of the sources: their digests on
+either side; the holes in their logs, as (start, end, whether it rebooted); and the partners that they
+matched. Flags and totals take this form only to be coded."""
 
 Section = tuple[int, int, int]
 """A fragment's number, the start of one of its windows, and the part."""

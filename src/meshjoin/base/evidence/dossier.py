@@ -121,7 +121,8 @@ class Dossier:
     def rolling_view(
         self, key: BlockKey, join: Join, span: tuple[int, int], is_likely: bool
     ) -> RollingView | None:
-        """None if the window is to be proved from readings. Either way is sound, so this only spares fetching.
+        """None if the window is to be proved from readings. Either way is sound, so this only spares
+        fetching.
 
         It goes by how the block ran as the window ended. `is_likely` serves where no batch shows that."""
         evidence = self._rounds.rolled.get((key, *span), [])

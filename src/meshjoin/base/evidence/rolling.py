@@ -1,8 +1,8 @@
 """What digests prove of one window of one rolling join.
 
 A source is *known* if a batch that counts covers it, or the ledger has all of it that could pass, or it has
-sent its digests by themselves. One of those stands for it in the whole window, so no reading counts twice. A pair
-is settled if one batch covers both, or both are known, or either is known to have nothing that passes.
+sent its digests by themselves. One of those stands for it in the whole window, so no reading counts twice. A
+pair is settled if one batch covers both, or both are known, or either is known to have nothing that passes.
 
 A digest is of the readings outside its source's holes, and comes with those. So holes take no part in the
 proof: a report names their source and states them as gaps, unless no partner could have matched anything.

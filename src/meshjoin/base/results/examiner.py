@@ -165,6 +165,13 @@ class Examiner:
                         needs.append((station, need))
         return gathered(needs)
 
+    def is_digested(self, entry: Entry) -> bool:
+        """Whether its sources will give digests of its next window, however much of that has passed."""
+        span, edition = (entry.next_start_ms, entry.query.windows.end_of(entry.next_start_ms)), self.edition
+        return any(
+            edition and _digests(edition, key, *span) for key in keyed_blocks(entry.plan_id, entry.query)
+        )
+
     def has_news(self, window: Window, stations: np.ndarray | list[int] | None) -> bool:
         return stations is None or bool((self._dossier.news.changed_at[stations] > window.judged_at).any())
 

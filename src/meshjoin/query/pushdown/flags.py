@@ -5,7 +5,8 @@ if every aggregate is a min, a max or DISTINCT, and is over the one side's stati
 aggregate and no GROUP BY, the SELECT must be DISTINCT, or be the whole of an IN or EXISTS, and must
 have no window function, which would count the repeats first.
 
-If the static columns are of both sides, the bit is for a pair of sources, and neither may have a lookup table.
+If the static columns are of both sides, the bit is for a pair of sources, and neither may have a lookup
+table.
 """
 
 from sqlglot import exp
