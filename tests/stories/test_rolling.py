@@ -4,12 +4,14 @@ import pytest
 
 from meshjoin.wire import messages as m
 from tests.support.census import overdrafts
+from tests.support.lateness import late_windows, placed
 from tests.support.mesh import DRY, STORM, columns_of, summary
 
 NEAR = "FROM rain r JOIN soil s ON ST_DWithin(r.pos, s.pos, 200)"
 FLOODED = f"SELECT DISTINCT s.node {NEAR} WHERE r.mm > 8 AND s.saturation >= 95"
 WETNESS = f"SELECT count(*) AS pairs, sum(r.mm * s.saturation) AS wetness {NEAR} WHERE r.mm > 0"
 EXCESS = f"SELECT count(*) AS pairs, sum(r.mm) AS mm {NEAR} WHERE r.mm > 100 - s.saturation"
+CATCH_UP_S = 602  # with the 2 s that are allowed around a fault's edge
 GAUGE, PROBE = 3, 4
 
 
@@ -76,3 +78,23 @@ def test_a_day_is_joined_hour_by_hour_and_nobody_speaks_in_between():
     assert sum(frame.dst == 0 and isinstance(message, m.Wave) for frame, message in said) == 2
     assert [len(report.gaps) for report in mesh.reports()] == [1, 1] and not has_any_reading(mesh)
     mesh.keeps_every_promise()
+
+
+def test_a_crowd_that_sleeps_in_harsh_air_is_fetched_when_the_rain_comes_at_the_end_of_five_minutes():
+    places = [("base", 0, 0)] + [("relay", 180 * x, 10 * y) for x in range(1, 5) for y in range(2)]
+    for x in range(900, 2340, 180):
+        places += [("rain", x, 0)] + [("soil", x, 5 * y - 60) for y in range(36)]
+    flooded = query("flooded", "DISTINCT r.node AS gauge, s.node AS probe", size_s=300)
+    mesh = placed(places, seconds=660).noisy(30).in_air(burst_ms=3_000, burst_from_ms=240_000)
+    mesh.running(flooded).measure(soil=96.0)
+    mesh.run_to(885).measure(rain=9.0)
+    late = late_windows(mesh.run_to(961))
+    assert not late, late
+
+
+def test_the_totals_of_two_hours_come_within_ten_minutes_of_the_bases_return():
+    totals = summary("totals", "SELECT node, sum(mm) FROM rain GROUP BY node", "TUMBLING (SIZE 2 HOURS)")
+    mesh = columns_of("base", "relay", "rain " * 20, seconds=14_400).sampling_every(1000, "rain")
+    mesh.noisy(tenths=500).running(totals).run_to(14_340).fault("crash", 0, for_s=120)
+    last = mesh.run_to(14_460 + CATCH_UP_S).reports(7200)[-1]
+    assert last.status == "complete", last.missing

@@ -28,7 +28,8 @@ READING_BITS, TIME_BITS = 3.5, 3.0  # for each value, and for each reading whose
 FLAG_BITS, TERM_BITS = 0.4, 14
 ASKING_BITS = 100  # for a request to one source, and the heading of its answer
 BRANCH_BITS = 185  # that a wave costs each neighbour of the base before it carries anything
-RECORD_BITS = 0.8  # that cost as much to pass on as one record does to read from the flash
+SLEEPLESS_WAVES = 1.2  # if followers must speak in every round, or have whole windows fetched
+RECORD_BITS = 0.3  # that cost as much to pass on as one record does to read from the flash
 
 
 class Way(StrEnum):
@@ -66,7 +67,12 @@ def cargo(
     passes, sends = [_sampled(mask) for mask in profile.passes], _sampled(profile.sends)
     nothing, bits = np.zeros((1, 1), bool), np.zeros(SNAPSHOTS)
     if way == Way.AT_BASE:
-        return Cargo(passes[0] | passes[1], nothing, bits, 1)
+        return Cargo(
+            passes[0] | passes[1],
+            nothing,
+            bits,
+            SLEEPLESS_WAVES if windows.is_rolling and len(block.tables) == 2 else 1,
+        )
     hop_rounds, reach = windows.advance_ms / round_ms, _reach(workload, block)
     if isinstance(result := block.result, Totals):
         keys = np.column_stack([join.paired[result.side], *map(join.static_array, result.keys)])

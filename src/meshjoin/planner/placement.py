@@ -136,7 +136,9 @@ def _place_all(
             placed[key] = Placement(placement.block, Mode.FILTER)
     chosen = {}
     if any(each.advance_ms for each in placed.values()):
-        chosen = _by_cost(workload, blocks, placed, strategy, round_ms, staying)
+        # In harsh air followers must sleep, and only their digests could be fetched in time.
+        bound = staying | {key for key, each in placed.items() if is_harsh and each.advance_ms}
+        chosen = _by_cost(workload, blocks, placed, strategy, round_ms, bound)
         placed |= {key: _in_that_way(*blocks[key], choice.way) for key, choice in chosen.items()}
     for block, mode, *_ in placed.values():
         if mode == Mode.FILTER and all(own == TRUE for own in block.own[: len(block.tables)]):
