@@ -5,7 +5,7 @@ import pytest
 from meshjoin.wire import messages as m
 from tests.support.census import overdrafts
 from tests.support.lateness import late_windows, placed
-from tests.support.mesh import DRY, STORM, columns_of, summary
+from tests.support.mesh import DRY, STORM, columns_of, query, summary
 
 NEAR = "FROM rain r JOIN soil s ON ST_DWithin(r.pos, s.pos, 200)"
 FLOODED = f"SELECT DISTINCT s.node {NEAR} WHERE r.mm > 8 AND s.saturation >= 95"

@@ -162,6 +162,9 @@ class _Alone:
     def sections(self, end_ms: int) -> list[Due]:
         return self.plan.sections(end_ms)
 
+    def overlaps(self, number: int) -> bool:
+        return self.plan.overlaps(number)
+
     def digest_of(self, section: Section, source: int, readings: Readings) -> Digest:
         return self.plan.digest_of(section, source, readings)
 

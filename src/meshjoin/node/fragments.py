@@ -245,6 +245,9 @@ class Fragments:
         holds, statics = self._own[number, side]
         return [values for values in readings if holds(row := statics[source] + values, row)]
 
+    def overlaps(self, number: int) -> bool:
+        return self.running[number].window_ms > self.running[number].advance_ms
+
     def digest_of(self, section: Section, source: int, readings: Readings) -> Digest:
         number, start_ms, side = section
         inside = [values for ts, values in readings if 0 <= ts - start_ms < self.running[number].window_ms]

@@ -45,6 +45,9 @@ class DigestLayout(Protocol):
     def candidates(self, number: int, part: int, covered: int) -> list[int]:
         """The sources that may stand in such a section."""
 
+    def overlaps(self, number: int) -> bool:
+        """Whether that fragment's windows do."""
+
     def digest_of(self, section: Section, source: int, readings: Readings) -> Digest:
         """If these were all its readings."""
 
@@ -138,8 +141,9 @@ class _Code:
             elif part == RESULTS:
                 digest = (self._totals(form, digest, own or neighbours, bool(own)),)
             else:
+                like = self._latest.get((source, form.uses, form.is_counted), ()) * (not form.keys) or own
                 digest = self._guessed(key, form, source, digest, own) or self._digest(
-                    form, digest, own or neighbours, bool(own)
+                    form, digest, like or neighbours, bool(like)
                 )
                 self._latest[source, form.uses, form.is_counted] = digest
             section[source] = neighbours = digest
@@ -151,11 +155,12 @@ class _Code:
         fresh: Digest = ()
         if key[2] < HOLES and (readings := self._known.tuples.get(source)):
             fresh = self._layout.digest_of(key, source, readings)
+        own = own if key[2] >= HOLES or self._layout.overlaps(key[0]) else ()
         grown = own if form.keys or not (own and fresh) else form.added_up(own + fresh)
         guesses = self._latest.get((source, form.uses, form.is_counted), ()), fresh, grown
         for place, guess in enumerate(guesses):
             context = _IS_GUESSED, place, guess in guesses[place + 1 :]
-            if guess and guess not in guesses[:place] and self._odds.flag(context, given == guess, 0):
+            if guess and guess not in guesses[:place] and self._odds.flag(context, given == guess, 2):
                 return guess
         return ()
 
