@@ -8,6 +8,7 @@
 | [base-never-returns-after-a-restore](base-never-returns-after-a-restore.md) | A restore after which the base never returned lost confirmed changes | None. |
 | [change-seen-before-it-is-safe](change-seen-before-it-is-safe.md) | A reader could see a change that a loss of the store then took back | Each change first reads the latest hundred questions. |
 | [copy-in-a-checkpoint](copy-in-a-checkpoint.md) | A run finished on a store that a `cp` had spoilt | The store is read once more at the end. |
+| [log-returns-to-the-first-disk](log-returns-to-the-first-disk.md) | With its disk unmounted, the commit log was made again on the first disk | A base waits for that disk, or for its link to be deleted. |
 | [copy-of-a-run-shares-its-mark](copy-of-a-run-shares-its-mark.md) | The store of a copy of the run passed for the run's own | One row of the store, and a new kind of entry in `resume.log`. `run.json` gains `resumed_ms`. |
 | [damage-found-by-a-request](damage-found-by-a-request.md) | A request found the store damaged, and the run went on and exited with 0 | Each such request restarts the base, and the tenth failure ends the run. |
 | [damaged-index-hides-latest](damaged-index-hides-latest.md) | One flipped bit in an index made the latest reports, and a window's revisions, wrong | As for any damage that a request finds, each `/latest` that meets it gets 500 and restarts the base. |
@@ -42,6 +43,7 @@
 | [rollback-after-a-kill-in-mid-commit](rollback-after-a-kill-in-mid-commit.md) | A rollback of the base lost far more than was asked, if the base had once been killed in the middle of a commit | The emulator reads the last piece again once a second, and makes a full copy of the store after such a kill. |
 | [rollback-brings-back-the-replaced-store](rollback-brings-back-the-replaced-store.md) | A rollback after a restore by hand brought back the store that had been replaced | One copy of the store at a restore. |
 | [run-ends-with-its-store-behind](run-ends-with-its-store-behind.md) | A run finished while its store was behind, and what it lacked was lost for good | A run with such trouble in its last ten minutes is longer. |
+| [sibling-store-displaces-the-log](sibling-store-displaces-the-log.md) | Of two copies that had diverged, the later won | Two syncs at each start. |
 | [slow-client-loses-windows](slow-client-loses-windows.md) | A wipe took windows from a client that was behind another and had no stream open | Two parameters, one endpoint, and two more parts in `clients.cursor`. |
 | [store-deleted-while-running](store-deleted-while-running.md) | A store that is deleted under the running base takes the whole run with it | Two `stat` calls for each event of the base. |
 | [store-swapped-as-the-base-starts](store-swapped-as-the-base-starts.md) | A store that was replaced while the base was starting was never made good | Each start reads the write-ahead log twice more. |

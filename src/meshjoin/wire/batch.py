@@ -17,7 +17,8 @@ ends have learnt since the link's last full batch.
 
 from bisect import bisect_left
 from dataclasses import dataclass, field
-from functools import cached_property
+from functools import cached_property, lru_cache
+from itertools import pairwise
 from typing import Protocol, cast
 
 from meshjoin.wire.bits import BitReader, BitWriter
@@ -37,6 +38,8 @@ Sets = tuple[int, int, int]
 """Of a batch: blank, held and wanted."""
 
 ALL_ROOM = 16
+BRANCHES = 6  # a link that carries one in so many of the sources has all the room that any link may
+_WINDOW_BYTES = 7  # to name a fragment and the start of a window
 NOISY_BITS = 4  # a total is taken to change from one window to the next in all but so many of its bits
 
 
@@ -75,8 +78,11 @@ class Batch:
     @property
     def size_bytes(self) -> int:
         """What it takes of a node's RAM, packed."""
-        size_bytes = 8 + (4 + len(self.flags) + len(self.read_earlier)) * _set_bytes(self.covered)
-        size_bytes += sum(map(_tuple_bytes, self.tuples.values()))
+        subsets, held = len(self.sets) + len(self.flags) + len(self.read_earlier), self.held
+        size_bytes = 8 + _set_bytes(self.covered) + subsets * _subset_bytes(self.covered)
+        size_bytes += _WINDOW_BYTES * (len(self.flags) + len(self.read_earlier))
+        for source, kept in self.tuples.items():
+            size_bytes += _tuple_bytes(kept) if held >> source & 1 else _passing_bytes(kept)
         size_bytes += sections_bytes(self.digests) if self.digests else 0
         return size_bytes + sum(
             2 + 8 * len(row) for groups in self.totals.values() for row in groups.values()
@@ -108,7 +114,9 @@ class LinkState:
 
     @cached_property
     def size_bytes(self) -> int:
-        earlier_bytes = sum(map(_set_bytes, self.earlier or ())) + _set_bytes(self.other_covered)
+        earlier_bytes = len(self.earlier or ()) * _subset_bytes(self.last.covered) + _set_bytes(
+            self.other_covered
+        )
         return self.last.size_bytes + self.model.size_bytes + earlier_bytes + 4
 
 
@@ -143,7 +151,7 @@ def write_batch(
     out: BitWriter, batch: Batch, layout: Layout, state: LinkState | None = None, room: int = ALL_ROOM
 ) -> LinkState:
     """Relative to `state`, which is of the round before, or else in full. Returns the next state, whose
-    model and readings take at most so many parts of `layout.model_bytes`."""
+    model and readings take at most so many parts of `all_room_bytes`."""
     context, covered = (state or _NOTHING).last, batch.covered
     _write_sets(out, batch, layout, state or _NOTHING)
     for window_ms, among in layout.long_windows(batch.end_ms).items():
@@ -181,7 +189,25 @@ def follow_batch(
     for window_ms, among in layout.long_windows(end_ms).items():
         if batch.blank & among and (earlier := read_subset(source, batch.blank & among)):
             batch.read_earlier[window_ms] = earlier
-    if (outputs := layout.outputs(end_ms)) and source.flag():
+    read_results(source, batch, layout, context)
+    learnt: tuple[Model | None, int] = None, 0
+    if batch.held | batch.wanted:
+        batch.tuples = dict.fromkeys(members(batch.held | batch.wanted), ())
+        learnt = _code_tuples(decoder := Decoder(source), batch, layout, state, 0)
+        decoder.close()
+    for key, section in read_digests(source, layout, _known(batch, layout, context)).items():
+        if key[2] != RESULTS:
+            batch.digests[key] = section
+        elif any(rows[0] for rows in section.values()):
+            batch.totals[key[0], key[1]] = {group: rows[0] for group, rows in section.items()}
+        else:
+            batch.flags[key[0], key[1]] = sum(1 << each for each in section)
+    return batch, _next_state(batch, layout, state, *learnt)
+
+
+def read_results(source: BitReader, batch: Batch, layout: Layout, context: Batch) -> None:
+    """Fills in its flags and totals. `context` is the batch before."""
+    if (outputs := layout.outputs(batch.end_ms)) and source.flag():
         last_flags, last_totals = _latest(context.flags), _latest(context.totals)
         for output, among, width in outputs:
             if width:
@@ -197,19 +223,13 @@ def follow_batch(
                 last_flags[output[0]] = flags
                 if flags:
                     batch.flags[output] = flags
-    learnt: tuple[Model | None, int] = None, 0
-    if batch.held | batch.wanted:
-        batch.tuples = dict.fromkeys(members(batch.held | batch.wanted), ())
-        learnt = _code_tuples(decoder := Decoder(source), batch, layout, state, 0)
-        decoder.close()
-    for key, section in read_digests(source, layout, _known(batch, layout, context)).items():
-        if key[2] != RESULTS:
-            batch.digests[key] = section
-        elif any(rows[0] for rows in section.values()):
-            batch.totals[key[0], key[1]] = {group: rows[0] for group, rows in section.items()}
-        else:
-            batch.flags[key[0], key[1]] = sum(1 << each for each in section)
-    return batch, _next_state(batch, layout, state, *learnt)
+
+
+def all_room_bytes(batch: Batch, layout: Layout) -> int:
+    """The most that a link may learn. It goes by the sources that cross the link, so a relay's children take
+    about as much together as its own link does, which is the dearer, and nobody need be told."""
+    most_bytes = layout.model_bytes
+    return min(most_bytes, most_bytes // 8 + most_bytes * BRANCHES * batch.covered.bit_count() // layout.size)
 
 
 def since(readings: Readings, start_ms: int) -> Readings:
@@ -292,7 +312,7 @@ def _code_tuples(
         readings = model.code(coder, source, table, shape, (from_ms, batch.end_ms), given)
         batch.tuples[source] = batch.tuples[source] or earlier + readings
     room = ALL_ROOM if coder.symbol(_USUALLY, room == ALL_ROOM) else coder.uniform(ALL_ROOM, room)
-    return model, layout.model_bytes * room // ALL_ROOM
+    return model, all_room_bytes(batch, layout) * room // ALL_ROOM
 
 
 def _only_passes(batch: Batch, source: int, layout: Layout) -> bool:
@@ -347,11 +367,28 @@ def _next_state(
             last.flags[output] = batch.flags[output]
     last.digests = to_keep(before.last.digests | _sections(batch, layout), end_ms, layout)
     other_covered = before.last.covered if layout.changes_speakers(end_ms) else before.other_covered
-    return LinkState(last, model, full_ms, state.last.sets if state else None, other_covered)
+    blank, held, wanted = (sources & batch.covered for sources in before.last.sets)
+    return LinkState(last, model, full_ms, (blank, held, wanted) if state else None, other_covered)
 
 
 def _tuple_bytes(kept: Readings) -> int:
     return 2 + len(kept) * (3 + 2 * len(kept[0][1]))
+
+
+@lru_cache(maxsize=4_096)  # a tuple is weighed at each merge on its path
+def _passing_bytes(kept: Readings) -> int:
+    """No join looks into it, so it is kept as its first reading and steps, in the order of the sources. The
+    times and each column have their least step and two widths, and then each step's excess over the least."""
+    bits = 2 * len(kept).bit_length()
+    for numbers in zip(*((ts, *values) for ts, values in kept), strict=True):
+        if steps := [later - earlier for earlier, later in pairwise(numbers)]:
+            least = min(steps)
+            bits += 11 + least.bit_length() + len(steps) * (max(steps) - least).bit_length()
+    return _tuple_bytes(kept[:1]) - 2 + (bits + 7) // 8
+
+
+def _subset_bytes(covered: int) -> int:
+    return covered.bit_count() // 8 + 1
 
 
 def _set_bytes(sources: int) -> int:

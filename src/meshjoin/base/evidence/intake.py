@@ -65,7 +65,14 @@ class Intake:
             # After a reboot, a crash looks just like a flash that was put back, which may have held readings.
             was_down = not fact.rebooted
             unseen = NOTHING if was_down else dossier.ledger.anything[station]
-            dossier.narrow(station, Span(start_ms, end_ms, unseen, lost=True, was_down=was_down))
+            # What a node lacks from before it was added is no loss.
+            added_ms = self._deployment.fleet.added_ms[self._deployment.stations[station].node]
+            if start_ms < (owed_ms := min(added_ms, end_ms)):
+                dossier.add_readings(station, start_ms, owed_ms, ())
+            if owed_ms < end_ms:
+                dossier.narrow(
+                    station, Span(max(start_ms, owed_ms), end_ms, unseen, lost=True, was_down=was_down)
+                )
         return readings
 
     def take_subtotal(self, station: int, fact: Subtotal, edition: Edition) -> None:
@@ -90,7 +97,7 @@ class Intake:
             rolled = tuple(
                 each if output in given else each._replace(parts=())
                 for output in plan.rolling_windows(end_ms)
-                for each in _rolled(edition, *output, sections, {plan.number_of[fact.node]: station})
+                for each in self._rolled(edition, *output, sections, {plan.number_of[fact.node]: station})
             )
             coverage = Coverage(end_ms - plan.round_ms, end_ms, {}, (station,), (), {}, {}, {}, (), rolled)
             self._dossier.add_batch(coverage)
@@ -146,7 +153,7 @@ class Intake:
         rolled = []
         for number, window_ms in plan.rolling_windows(end_ms):
             found = _pairs(batch.digests.get((number, window_ms, PAIRS), {}), station_of)
-            for each in _rolled(edition, number, window_ms, batch.digests, station_of):
+            for each in self._rolled(edition, number, window_ms, batch.digests, station_of):
                 rolled.append(each._replace(results=results.pop((each.key, window_ms), found)))
         covered = tuple(station_of.values())
         coverage = Coverage(
@@ -157,6 +164,27 @@ class Intake:
         if end_ms % plan.round_ms == 0:
             dossier.add_batch(coverage)
         return Taken(coverage, blank, readings, shipped_bits)
+
+    def _rolled(
+        self, edition: Edition, number: int, start_ms: int, sections: Sections, station_of: Mapping[int, int]
+    ) -> Iterator[Rolled]:
+        """For each block that the fragment stands for. They have no results."""
+        fragment, deployment, holes = edition.plan.rolling[number], self._deployment, dict[int, Digest]()
+        left, right, stated = (
+            {station_of[source]: rows for source, rows in sections.get((number, start_ms, part), {}).items()}
+            for part in range(PAIRS)
+        )
+        for station, rows in stated.items():  # what a node lacks from before it was added is no loss
+            from_ms = max(deployment.fleet.added_ms[deployment.stations[station].node], start_ms)
+            owed = (
+                (max(row[0], from_ms), min(row[1], start_ms + fragment.window_ms), row[2]) for row in rows
+            )
+            if kept := tuple(row for row in owed if row[0] < row[1]):
+                holes[station] = kept
+        for key in (key for key, numbers in edition.serves.items() if number in numbers):
+            yield Rolled(
+                key, start_ms, start_ms + fragment.window_ms, fragment.uses, (left, right, holes), None
+            )
 
     def _price_bits(self, plan: Fragments, source: int, end_ms: int, readings: Readings) -> int:
         """What they take on a link that knows the source, by whichever way they have come this time."""
@@ -178,19 +206,6 @@ class Intake:
             ):
                 raise Malformed("a reading that its source cannot have taken")
         return tuple(readings)
-
-
-def _rolled(
-    edition: Edition, number: int, start_ms: int, sections: Sections, station_of: Mapping[int, int]
-) -> Iterator[Rolled]:
-    """For each block that the fragment stands for. They have no results."""
-    fragment = edition.plan.rolling[number]
-    parts = tuple(
-        {station_of[source]: rows for source, rows in sections.get((number, start_ms, part), {}).items()}
-        for part in range(PAIRS)
-    )
-    for key in (key for key, numbers in edition.serves.items() if number in numbers):
-        yield Rolled(key, start_ms, start_ms + fragment.window_ms, fragment.uses, parts, None)
 
 
 def _pairs(section: Mapping[int, Digest], station_of: Mapping[int, int]) -> Partials:

@@ -142,11 +142,5 @@ class RollingView:
     @cached_property
     def _gaps(self) -> dict[int, Spans]:
         """The holes that may have held readings. A pause held none."""
-        (start_ms, end_ms), gaps = self.raw.span, {}
-        for station, holes in self._parts[HOLES].items():
-            clipped = (
-                (max(first, start_ms), min(last, end_ms)) for first, last, has_lost in holes if has_lost
-            )
-            if spans := merged_spans([span for span in clipped if span[0] < span[1]]):
-                gaps[station] = spans
-        return gaps
+        lost = {s: [(row[0], row[1]) for row in holes if row[2]] for s, holes in self._parts[HOLES].items()}
+        return {station: merged_spans(spans) for station, spans in lost.items() if spans}

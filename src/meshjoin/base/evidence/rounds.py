@@ -115,6 +115,10 @@ class Rounds:
             tuple[BlockKey, int, int], list[tuple[Coverage, Rolled]]
         ] = {}  # by block and window
 
+    @property
+    def batches(self) -> list[Coverage]:
+        return [batch for round_ in self._rounds for batch in round_.batches]
+
     def add(self, coverage: Coverage) -> None:
         for rolled in coverage.rolled:
             self.rolled.setdefault(rolled[:3], []).append((coverage, rolled))

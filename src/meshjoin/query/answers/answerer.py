@@ -4,14 +4,14 @@ The answer is the query's own SQL over the readings, or its rewriting over the p
 keeps anything of a window, so any thread may ask, and asking twice gives the same rows.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 from dataclasses import replace
 from functools import cached_property
 
 import pyarrow as pa
 
 from meshjoin.deployment import Deployment
-from meshjoin.query.answers.influence import Influence
+from meshjoin.query.answers.influence import Influence, Reach
 from meshjoin.query.answers.pair_listing import PairListing
 from meshjoin.query.boxes import Readings
 from meshjoin.query.join import Join
@@ -35,7 +35,7 @@ class Answerer:
         self.query = query
         self.joins = tuple(Join(block, deployment) for block in query.blocks)
         self.sandbox = Sandbox(deployment)
-        self._deployment = deployment
+        self.deployment = deployment
         self.tree = read_select(query.select)
         self.scopes = Scopes(self.tree, deployment, self.sandbox.binds)
         self.prepared = self.sandbox.prepare(query.select)
@@ -62,11 +62,15 @@ class Answerer:
             return self._influence.could_change(answer, left_out)
         return [bool(left_out)] * len(answer)
 
+    def reach(self, columns: Sequence[int]) -> Reach | None:
+        """See `Influence.reach`. None if any node could change any row."""
+        return self._influence.reach(columns) if self.query.fidelity == Fidelity.WHOLE else None
+
     def open_tie(self) -> QueryError | None:
         """One that a join leaves open. It would fall to the sizes of the tables, and so to the strategy."""
         if not self.sandbox.tie_in(self.prepared, self.query.sql):
             return None
-        constants = Constants(self._deployment, self.sandbox)
+        constants = Constants(self.deployment, self.sandbox)
         uses = [constants.of(scope, use) for scope in self.scopes for use in scope.sources if use.sensor]
         owners = {
             (fold_case(lookup.table), fold_case(lookup.alias)): fold_case(use.source.alias)
@@ -105,5 +109,5 @@ class Answerer:
         if query.is_summary or query.over_partials or len(self.joins) != 1 or query.fidelity < Fidelity.WHOLE:
             return None
         scope = next((scope for scope in self.scopes if scope.select is self.tree), None)
-        constants = Constants(self._deployment, self.sandbox)
+        constants = Constants(self.deployment, self.sandbox)
         return PairListing.of(scope, self.joins[0], constants, self.schema) if scope else None

@@ -1,0 +1,160 @@
+"""Requests that only the base's process can answer: how an API process passes them on, and how they arrive.
+
+A route need not say where it runs. All that an operator sends but reads is passed on at once. A read is tried
+where it came in, and is passed on if it reaches for the base. The answer comes back whole, so a stream or a
+download must not do that.
+"""
+
+import asyncio
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import Future
+from dataclasses import dataclass
+from math import inf
+from typing import NamedTuple
+
+from starlette.requests import Request
+from starlette.types import ASGIApp, Message, Receive, Scope, Send
+
+from meshjoin.serve.access import Role
+from meshjoin.serve.backend import VIEWERS_AT_ONCE, Backend
+from meshjoin.serve.guard import READING_METHODS, replaying
+from meshjoin.serve.host import NeedsTheBase
+from meshjoin.serve.logs import log_failure
+from meshjoin.serve.processes.line import HungUp
+
+SHARED_PATHS = {f"/api/v1/{name}" for name in ("status", "emulator", "queries", "matches", "deployment")}
+"""Every console asks for these, and all get the same."""
+SHARED_S, SHARED_WHILE_BUSY_S = 0.25, 5.0
+SPACING_S, BURST = 0.025, 40  # of the requests of one role that the base's process begins
+
+
+class Passed(NamedTuple):
+    scope: Scope
+    body: bytes
+    role: Role | None
+
+
+class Answer(NamedTuple):
+    status: int
+    headers: list[tuple[bytes, bytes]]
+    body: bytes
+
+
+NO_ANSWER = Answer(502, [], b"")  # as from a proxy, since a change may or may not have been made
+HAS_GONE = Answer(408, [], b"")
+
+
+@dataclass
+class _Shared:
+    changes: int
+    answer: Answer = NO_ANSWER
+    made_s: float = -inf
+    renewal: asyncio.Task[Answer] | None = None
+
+
+class Relay:
+    """In an API process, behind the guard."""
+
+    def __init__(self, app: ASGIApp, pass_on: Callable[[Passed], Future[Answer]], backend: Backend) -> None:
+        self._app, self._pass_on, self._backend = app, pass_on, backend
+        self._turns = {role: asyncio.Semaphore(VIEWERS_AT_ONCE) for role in (*Role, None)}
+        self._shared: dict[str, _Shared] = {}
+
+    async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
+        request = Request(scope, receive)
+        passed = Passed(
+            {key: scope[key] for key in scope.keys() - {"app", "state"}},
+            await request.body(),
+            request.state.role,
+        )
+        if passed.role == Role.OPERATOR and request.method not in READING_METHODS:
+            answer = await self._ask(passed)
+        elif scope["refusal"]:
+            return await scope["refusal"](scope, receive, send)
+        elif passed.role and request.method == "GET" and scope["path"] in SHARED_PATHS:
+            answer = await self._share(scope, passed)
+        else:
+            try:
+                return await self._app(scope, replaying(passed.body, receive), send)
+            except NeedsTheBase:
+                async with self._turns[passed.role]:
+                    answer = HAS_GONE if await request.is_disconnected() else await self._ask(passed)
+        await send({"type": "http.response.start", "status": answer.status, "headers": answer.headers})
+        return await send({"type": "http.response.body", "body": answer.body})
+
+    async def _ask(self, passed: Passed) -> Answer:
+        try:
+            return await asyncio.wrap_future(self._pass_on(passed))
+        except HungUp:
+            return NO_ANSWER
+
+    async def _share(self, scope: Scope, passed: Passed) -> Answer:
+        """One client waits for a new answer. Meanwhile others get the last, unless a change came since."""
+        shared = self._shared.get(scope["path"])
+        if not shared or shared.changes != self._backend.changes:
+            shared = self._shared[scope["path"]] = _Shared(self._backend.changes)
+        if time.monotonic() < shared.made_s + (SHARED_WHILE_BUSY_S if shared.renewal else SHARED_S):
+            return shared.answer
+
+        async def renew() -> Answer:
+            try:
+                answer = await _answer_of(self._app, scope, passed.body)
+            except NeedsTheBase:
+                answer = await self._ask(passed)
+            finally:
+                shared.renewal = None
+            if answer.status == 200:
+                shared.made_s, shared.answer = time.monotonic(), answer
+            return answer
+
+        is_own = shared.renewal is None
+        shared.renewal = shared.renewal or asyncio.create_task(renew())
+        answer = await asyncio.shield(shared.renewal)
+        return await self._ask(passed) if answer.status == 401 and not is_own else answer
+
+
+class Reception:
+    """In the base's process, whose interpreter these requests share with its loop. So they are spaced out."""
+
+    def __init__(self, app: ASGIApp, announce_change: Callable[[], None]) -> None:
+        self._app, self._announce_change = app, announce_change
+        self._events = asyncio.new_event_loop()
+        self._turns_s = dict.fromkeys((*Role, None), 0.0)
+
+    def run(self, stop: threading.Event) -> None:
+        async def until_stopped() -> None:
+            while not stop.is_set():
+                await asyncio.sleep(0.1)
+
+        with asyncio.Runner(loop_factory=lambda: self._events) as runner:
+            runner.run(until_stopped())
+
+    def take(self, passed: Passed) -> Future[Answer]:
+        return asyncio.run_coroutine_threadsafe(self._answer(passed), self._events)
+
+    async def _answer(self, passed: Passed) -> Answer:
+        now_s = time.monotonic()
+        self._turns_s[passed.role] = max(self._turns_s[passed.role], now_s - BURST * SPACING_S) + SPACING_S
+        await asyncio.sleep(self._turns_s[passed.role] - now_s)
+        answer = await _answer_of(self._app, passed.scope, passed.body)
+        if passed.scope["method"] not in READING_METHODS:
+            await asyncio.to_thread(self._announce_change)
+        return answer
+
+
+async def _answer_of(app: ASGIApp, scope: Scope, body: bytes) -> Answer:
+    sent: list[Message] = []
+
+    async def send(message: Message) -> None:
+        sent.append(message)
+
+    try:
+        await app(scope, replaying(body, asyncio.Future), send)
+    except Exception:
+        if not sent:  # or else the framework has answered 500
+            raise
+        log_failure("request failed")
+    start, *pieces = sent
+    return Answer(start["status"], start["headers"], b"".join(each.get("body", b"") for each in pieces))
