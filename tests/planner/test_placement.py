@@ -97,7 +97,8 @@ def test_a_window_of_up_to_a_minute_is_joined_in_the_mesh_however_short_the_roun
             (Mode.TOTALS, 300_000, True),
         ),
         (HOURLY, "TUMBLING (SIZE 30 SECONDS)", (Mode.FILTER, 0, False)),  # no smaller than its three readings
-        (HOURLY, "TUMBLING (SIZE 615 SECONDS)", (Mode.FILTER, 0, False)),  # it would end in mid-round
+        (HOURLY, "TUMBLING (SIZE 285 SECONDS)", (Mode.FILTER, 0, False)),  # it would end in mid-round
+        (HOURLY, "TUMBLING (SIZE 615 SECONDS)", (Mode.TOTALS, 615_000, True)),  # too long to fetch
     ],
 )
 def test_one_table_is_summed_up_at_the_source_in_panes(select, window, expected):
@@ -115,7 +116,7 @@ def test_nothing_is_joined_in_the_mesh_whose_readings_other_queries_bring_to_the
 
 def test_nor_if_a_join_at_the_base_brings_them_or_all_but_a_stray_one():
     deployment = deployment_of("base", "rain rain " + "soil " * 12, "relay", "soil")
-    near, far = query("near", None, "TRUE", size_s=120), query("far", "count(*)", within_m=400)
+    near, far = query("near", None, "TRUE", size_s=7_200), query("far", "count(*)", within_m=400)
     assert placed(far, near, workload=Workload(deployment))[0].mode == Mode.FILTER
     filtered = query("near", "count(*)", size_s=120)
     assert placed(far, filtered, workload=Workload(deployment))[0].mode == Mode.TOTALS
@@ -185,7 +186,7 @@ def test_a_table_is_thinned_to_its_peaks_only_if_that_is_enough_for_every_query(
         Peak(0, 1, 30_000),
         Peak(1, 0, 30_000),
     )
-    assert peaks_of(FLAGS, flags(size_s=60)) == peaks_of(FLAGS, flags(size_s=300)) == peaks_of(FLAGS)
+    assert peaks_of(FLAGS, flags(size_s=60)) == peaks_of(FLAGS) and peaks_of(flags(size_s=300)) == ()
     assert peaks_of(FLAGS, flags(size_s=45)) == (Peak(0, 1, 15_000), Peak(1, 1, 15_000))
     assert peaks_of(FLAGS, flags(size_s=31)) == peaks_of(FLAGS, FLASH_FLOOD) == ()
     assert peaks_of(FLAGS, TOTAL) == (Peak(0, 0, 30_000), Peak(1, 0, 30_000))

@@ -325,7 +325,7 @@ class Fragments:
                 sources[start_ms] = sources.get(start_ms, 0) | self._sources_of[table]
         return sources
 
-    def _outputs(self, end_ms: int) -> list[tuple[Output, int, int]]:
+    def _outputs(self, end_ms: int, with_sections: bool = False) -> list[tuple[Output, int, int]]:
         return [
             (
                 (number, start_ms),
@@ -333,7 +333,7 @@ class Fragments:
                 (1 + len(fragment.terms)) * (fragment.mode == Mode.TOTALS),
             )
             for number, fragment in self.running.items()
-            if fragment.mode >= Mode.FLAGS and number not in self.forms
+            if fragment.mode >= Mode.FLAGS and (with_sections or number not in self.forms)
             for start_ms in self.windows(fragment, end_ms)
         ]
 

@@ -175,7 +175,8 @@ class Log:
         low, high = max(self._written - self._ring.capacity, 0), self._written
         is_far = self._newest.ts - time_ms > _PAGE_RECORDS * self._period_ms
         while is_far and high - low > _PAGE_RECORDS:
-            lap, position = divmod(middle := (low + high) // 2, self._ring.capacity)
+            middle = (low + high) // 2
+            lap, position = divmod(middle, self._ring.capacity)
             record, _ = next(self._ring.read_back(position, position + 1))
             if record and record.kind != _MARK and record.lap == lap % _LAPS and record.ts >= time_ms:
                 high = middle + 1

@@ -189,7 +189,7 @@ def follow_batch(
     for window_ms, among in layout.long_windows(end_ms).items():
         if batch.blank & among and (earlier := read_subset(source, batch.blank & among)):
             batch.read_earlier[window_ms] = earlier
-    read_results(source, batch, layout, context)
+    read_results(source, batch, layout.outputs(end_ms), context)
     learnt: tuple[Model | None, int] = None, 0
     if batch.held | batch.wanted:
         batch.tuples = dict.fromkeys(members(batch.held | batch.wanted), ())
@@ -205,9 +205,11 @@ def follow_batch(
     return batch, _next_state(batch, layout, state, *learnt)
 
 
-def read_results(source: BitReader, batch: Batch, layout: Layout, context: Batch) -> None:
+def read_results(
+    source: BitReader, batch: Batch, outputs: list[tuple[Output, int, int]], context: Batch
+) -> None:
     """Fills in its flags and totals. `context` is the batch before."""
-    if (outputs := layout.outputs(batch.end_ms)) and source.flag():
+    if outputs and source.flag():
         last_flags, last_totals = _latest(context.flags), _latest(context.totals)
         for output, among, width in outputs:
             if width:
