@@ -173,8 +173,9 @@ class Log:
     def _seek(self, time_ms: int) -> int:
         """The number that follows a record of that time or soon after. Damage only makes it a later one."""
         low, high = max(self._written - self._ring.capacity, 0), self._written
-        is_far = self._newest.ts - time_ms > _PAGE_RECORDS * self._period_ms
-        while is_far and high - low > _PAGE_RECORDS:
+        if self._newest.ts - time_ms <= _PAGE_RECORDS * self._period_ms:
+            return high
+        while high - low > _PAGE_RECORDS:
             middle = (low + high) // 2
             lap, position = divmod(middle, self._ring.capacity)
             record, _ = next(self._ring.read_back(position, position + 1))
