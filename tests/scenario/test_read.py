@@ -162,7 +162,7 @@ def test_a_mistake_is_named_with_its_file_and_line(folder, file, old, new, expec
         ({"node": [40, 3]}, "row 2: the node is not a rain sensor"),
         ({"ts": [5, 5]}, "row 2: the node already has a reading"),
         ({"ts": [-1, 5]}, "row 1: ts is before the start"),
-        ({"mm": [Decimal("3276.8"), Decimal(0)]}, "row 1: mm must be between"),
+        ({"mm": [Decimal("10000.0"), Decimal(0)]}, "row 1: mm must be between"),
         ({"mm": [Decimal(1), None]}, "row 2: mm is empty"),
         ({"mm": [Decimal("0.25"), Decimal(0)]}, "mm must hold numbers with 1 decimal places"),
         ({"mm": ["wet", "dry"]}, "mm must hold numbers"),
@@ -290,3 +290,11 @@ RAIN = "[tables.rain]"
 def test_what_the_engine_could_not_run_with_is_a_mistake_too(folder, file, old, new, expected):
     (folder / file).write_text(FILES[file].replace(old, new))
     assert complaint(folder).startswith(f"{file}:{expected}")
+
+
+@pytest.mark.parametrize(("value", "bits"), [("3276.7", 16), ("3276.8", 32)])
+def test_a_column_is_wide_if_its_readings_need_that(folder, value, bits):
+    pq.write_table(pa.table(READINGS | {"mm": [Decimal(value)] * 2}), folder / "readings" / "rain.parquet")
+    scenario = read_scenario(folder)
+    assert scenario.deployment.settings.tables["rain"].columns[0].bits == bits
+    assert scenario.readings[40].values[0].tolist() == [Decimal(value) * 10]

@@ -4,7 +4,7 @@ from random import Random
 
 import numpy as np
 
-from meshjoin.deployment import NULL_VALUE, Column, Deployment, Settings, Station, Table
+from meshjoin.deployment import Column, Deployment, Settings, Station, Table
 from meshjoin.emulator.flash import Chip
 from meshjoin.net.pools import Memory
 from meshjoin.node.digests import Digests
@@ -72,7 +72,7 @@ class Sensor:
                 if outages_ms.pop(0) % 3:
                     self.log = Log(self.chip, table, FLASH_BYTES, ts)
             values = tuple(
-                NULL_VALUE if column.nullable and random.random() < 0.05 else level + random.randint(-9, 9)
+                column.null if column.nullable and random.random() < 0.05 else level + random.randint(-9, 9)
                 for column, level in zip(table.columns, levels, strict=True)
             )
             is_taken = random.random() < 0.9
