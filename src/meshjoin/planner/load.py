@@ -27,7 +27,6 @@ SERIES_BITS = 3  # to frame a source's series
 VALUE_BITS = 4.0  # for a value, until some have been seen
 FLAG_BITS = 0.6  # that a source adds to each window's flags: only changes are sent
 ROLLING_FLAG_BITS = 0.2
-DIGESTS_SHARPNESS = 2.5  # hundreds of nodes are then nearly as hot as the hottest, and would outweigh it
 TERM_BITS, COUNT_BITS = 16, 6
 USUAL_SHARE = 0.5  # the tree is laid for the joins that are active this often, beside the most active one
 LONGEST_PAIR_RANGES = 2  # and for their pairs up to this length, unless they are active now
@@ -58,7 +57,6 @@ class Load:
     holding: int  # those whose tuples are held now
     tuple_bits: float
     groups: tuple[tuple[int, float], ...]  # the sources of one partial aggregate, and its bits
-    sharpness: float = 1  # how many times more keenly than usual the hottest node is to be spared
 
 
 class Rows(NamedTuple):
@@ -131,6 +129,7 @@ def load_of(
         for group in map(_set_of, rows.groups):
             groups[group] = groups.get(group, 0) + row_bits
     base_bits += expected * series_bits * (IDLE_WEIGHT if observed.spoke.any() else 1)
+    placements = _worth_following(workload, placements, round_ms, observed, series_bits)
     partners, holding = _partners(workload, placements, observed, is_active)
     holding |= speaking & ~is_active
     holding &= observed.shipped_bits < series_bits / 2  # or its readings go all the way in any case
@@ -150,8 +149,31 @@ def load_of(
         _set_of(np.flatnonzero(holding)),
         tuple_bits,
         tuple(groups.items()),
-        DIGESTS_SHARPNESS if digests_bits.any() else 1,
     )
+
+
+def _worth_following(
+    workload: Workload,
+    placements: list[Placement],
+    round_ms: int,
+    observed: Observed,
+    series_bits: np.ndarray,
+) -> list[Placement]:
+    """The joins in the mesh, less those that reach farthest with the lesser part of the bits.
+
+    The tree knows only one set of partners for a source. If light digests set that, it would not see what it
+    gains when the heavy ones meet."""
+    joins = [each for each in placements if each.mode >= Mode.MATCHES and len(each.block.tables) == 2]
+    has_tuple = np.any([workload.join(each.block).sources for each in joins if not each.advance_ms], axis=0)
+    all_bits = (_digests_bits(workload, joins, round_ms, observed) + has_tuple * series_bits).sum()
+    reach_m = {each: workload.pair_lengths_m(each.block).max(initial=0) for each in joins}
+    for most_m in sorted(set(reach_m.values())):
+        farther = [each for each in joins if reach_m[each] > most_m]
+        if all(each.advance_ms for each in farther) and (
+            2 * _digests_bits(workload, farther, round_ms, observed).sum() <= all_bits
+        ):
+            return [each for each in joins if reach_m[each] <= most_m]
+    return joins
 
 
 def _digests_bits(

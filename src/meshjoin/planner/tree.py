@@ -321,14 +321,14 @@ class Tree:
     def _rescale(self, softness: float = SOFTNESS) -> None:
         """Heat is exp(strain), in a unit in which that of all the working nodes adds up to one."""
         energy_mj = self.energy_mj
-        scale_mj = softness / self._load.sharpness * max(energy_mj.max(), 1.0)
+        scale_mj = softness * max(energy_mj.max(), 1.0)
         strain = (energy_mj + self._burden_mj) * self._weakness / scale_mj
         is_working = energy_mj > 1e-6
         is_working[list(self._shunned)] = False
         level = np.logaddexp.reduce(strain[is_working]) if is_working.any() else strain.max()
         self._heat = self._burden_mj * self._weakness / scale_mj - level, self._weakness / scale_mj
         self._offset, self._slope = (each.tolist() for each in self._heat)
-        self._worth_mj = float(HOTTEST_WORTH * self._load.sharpness * scale_mj)
+        self._worth_mj = float(HOTTEST_WORTH * scale_mj)
 
     def _upheaval(self, node: int) -> float:
         """A move costs its order, and for a round the tuples that move have nothing to be coded against."""
