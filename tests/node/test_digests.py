@@ -17,12 +17,16 @@ from meshjoin.query.pushdown.driver import plan_query
 from meshjoin.wire.batch import OutOfStep, follow_batch, write_batch
 from meshjoin.wire.bits import BitReader, BitWriter, Malformed
 from meshjoin.wire.sections import HOLES
+from tests.support.mesh import summary
 from tests.support.messages import damaged
 from tests.support.rolling import DEPLOYMENT, SELECTS, WORKLOAD, Sensor, sql_of
 
 
-def plan_of(*queries):
-    numbered = {at: plan_query(sql_of(*each), DEPLOYMENT) for at, each in enumerate(queries)}
+def plan_of(*queries, also=()):
+    numbered = {
+        at: plan_query(sql, DEPLOYMENT)
+        for at, sql in enumerate([*(sql_of(*each) for each in queries), *also])
+    }
     placed = place(WORKLOAD, numbered, Strategy.PATH, 30_000)
     return fragments.load(compile_plan(WORKLOAD, placed, 30_000, (), b"").log, DEPLOYMENT.settings)
 
@@ -31,7 +35,13 @@ def plan_of(*queries):
 def mixture():
     windows = [(120, 30), (30, 30), (180, 60), (50, 10), (240, 120)] * 3
     return plan_of(
-        ("bag", 60, 60), *((name, *window) for name, window in zip(SELECTS, windows, strict=False))
+        ("bag", 60, 60),
+        *((name, *window) for name, window in zip(SELECTS, windows, strict=False)),
+        also=[
+            summary(
+                "alone", "SELECT node, sum(mm), max(mm) FROM rain GROUP BY 1", "TUMBLING (SIZE 2 MINUTES)"
+            )
+        ],
     )
 
 

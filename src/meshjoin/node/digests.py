@@ -169,7 +169,7 @@ class _Alone:
         return self.plan.digest_of(section, source, readings)
 
     def candidates(self, number: int, part: int, covered: int) -> list[int]:
-        sides = self.plan.sides(number, self._source)
+        sides = self.plan.sides(number, self._source) if part <= HOLES else []
         return [self._source] if part in sides or (sides and part == HOLES) else []
 
 
