@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from math import isqrt
 from typing import NamedTuple
 
-from meshjoin.digest import Digest
+from meshjoin.digest import Digest, Row
 from meshjoin.net.pools import Pool
 from meshjoin.node.fragments import Fragments
 from meshjoin.node.log import Log
@@ -110,7 +110,7 @@ class Digests:
             plan.forms[number][part].added_up(row for own in pieces for row in own.parts[part])
             for part in range(3)
         )
-        return Own((left, right, holes), any(own.has_readings for own in pieces))
+        return Own((left, right, _joined_up(holes)), any(own.has_readings for own in pieces))
 
     def _read(
         self, plan: Fragments, source: int, number: int, start_ms: int, end_ms: int, now_ms: int
@@ -130,7 +130,10 @@ class Digests:
             from_ms for from_ms, until_ms in zip(edges[::2], edges[1::2], strict=True) if from_ms < until_ms
         )
         found = (self._log.hole_at(from_ms, now_ms) for from_ms in gaps)
-        holes = tuple(sorted({(from_ms, until_ms, int(has_lost)) for from_ms, until_ms, has_lost in found}))
+        # Damage may come after a slab was read, so a hole must not reach into one.
+        holes = tuple(
+            sorted({(max(first, start_ms), min(last, end_ms), int(lost)) for first, last, lost in found})
+        )
         return Own((left, right, holes), bool(readings))
 
 
@@ -171,6 +174,16 @@ class _Alone:
     def candidates(self, number: int, part: int, covered: int) -> list[int]:
         sides = self.plan.sides(number, self._source) if part <= HOLES else []
         return [self._source] if part in sides or (sides and part == HOLES) else []
+
+
+def _joined_up(holes: Digest) -> Digest:
+    rows: list[Row] = []
+    for row in holes:
+        if rows and rows[-1][1] == row[0] and rows[-1][2] == row[2]:
+            rows[-1] = (rows[-1][0], *row[1:])
+        else:
+            rows.append(row)
+    return tuple(rows)
 
 
 def _due_rounds(plan: Fragments, start_ms: int, end_ms: int) -> Iterator[int]:

@@ -199,6 +199,8 @@ def _partners(
     size, now = len(is_active), Boxes(observed.values, observed.values)
     blocks = [each.block for each in placements if each.mode >= Mode.MATCHES and len(each.block.tables) == 2]
     activity = [workload.profile(block).activity for block in blocks]
+    if any(each.advance_ms for each in placements):  # the base sees too few values to tell which are active
+        activity = [1.0] * len(blocks)
     paired, holding = np.zeros((size, size), bool), np.zeros(size, bool)
     for block, share in zip(blocks, activity, strict=True):
         join = workload.join(block)

@@ -64,6 +64,7 @@ class Window:
     needs: Needs = field(default_factory=dict)  # of the sources that may yet settle them
     involved: np.ndarray | None = None  # the stations whose word could change what is unsettled
     judged_at: int = -1  # the version of the dossier's news
+    edition: Edition | None = None  # that the mesh ran then. Its statement must rest on the same proof
     held_since_ms: int = NEVER  # since when its revision has waited for a source that is within reach
     is_answering: bool = False  # its statement is with the publisher
     is_ageing: bool = False  # the partners of its missing sources may soon overwrite it
@@ -135,6 +136,7 @@ class Examiner:
     def find_needs(self, window: Window, standing: Standing) -> None:
         window.unsettled, window.judged_at, needs = [], self._dossier.news.version, []
         self._dossier.news.watch(window.start_ms, window.end_ms)
+        window.edition = self.edition
         cases = self._cases(window)
         for case in cases:
             window.unsettled.append(pairs := case.unsettled(1 + standing.is_due + 4 * ~standing.reachable))
@@ -274,7 +276,9 @@ class Examiner:
             join, rolling, has_digests = self._workload.join(block), None, False
             if len(block.tables) == 2:
                 # A base that has just started must guess. Any answer has the window judged again.
-                has_digests = _digests(self.edition, key, *span) if self.edition else query.windows.is_rolling
+                has_digests = (
+                    _digests(window.edition, key, *span) if window.edition else query.windows.is_rolling
+                )
                 rolling = dossier.rolling_view(key, join, span, has_digests)
             if rolling and isinstance(block.result, Matches):
                 view = dossier.view_of_matched(rolling)
@@ -284,7 +288,7 @@ class Examiner:
         return cases
 
     def _pane_ms(self, key: BlockKey, window: Window) -> int:
-        query, edition = window.entry.query, self.edition
+        query, edition = window.entry.query, window.edition
         if edition:
             fragments = (edition.plan.running[number] for number in edition.serves.get(key, ()))
             size_ms = next((each.window_ms for each in fragments if has_subtotals(each)), 0)
