@@ -3,6 +3,7 @@
 from collections import deque
 from dataclasses import replace
 
+from meshjoin.base.beliefs import Beliefs
 from meshjoin.base.program import Base
 from meshjoin.emulator.board import MESHJOIN
 from meshjoin.gateway import messages as g
@@ -34,12 +35,14 @@ class Wired:
         )
         self.plug_in(now_ms)
 
-    def start_base(self, now_ms):
+    def start_base(self, now_ms, beliefs=b""):
         def connect(plan, on_later_life):
             self.remote = RemoteGateway(self._arguments[0].settings, now_ms, plan, on_later_life)
             return self.remote
 
         self.base, self._epoch = Base(*self._arguments, now_ms, connect, durable=False), now_ms
+        self.beliefs = Beliefs(self.base, self._arguments[1])
+        self.is_warm = self.beliefs.take_up(now_ms, beliefs)
         self.plug_in(now_ms)
 
     def kill_base(self):

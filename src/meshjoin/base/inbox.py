@@ -50,6 +50,10 @@ class Inbox:
     """Those that have yet to be saved."""
     _early: list[m.Packed] = field(default_factory=list)
 
+    def note_takeover(self) -> None:
+        """The other base may since have stored these. See `beliefs`."""
+        self.malformed, self.joined = 0, []
+
     def open_early(self, now_ms: int) -> None:
         """The batches that came before a base which has just started knew any plan."""
         early, self._early = self._early, []
@@ -104,6 +108,9 @@ class Inbox:
                 statistics.note_status(now_ms, station, values if fits else None)
             case m.Alive():
                 statistics.note_calm(now_ms, station)
+            case m.Present() if self.roll_call.called_ms is not None:
+                for each in self._present(fact):
+                    statistics.note_calm(now_ms, each)
             case m.Spell():
                 self.monitor.spell(now_ms, station)
             case m.Hello():

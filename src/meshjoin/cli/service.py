@@ -3,13 +3,14 @@
 from __future__ import annotations
 
 import logging
+import os
 import re
 import sys
 from contextlib import closing
 from datetime import UTC, datetime
 from enum import StrEnum
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 from typer import Argument, Option
@@ -17,6 +18,7 @@ from typer import Argument, Option
 from meshjoin.cli.run import INTERRUPTED, CommitLog, Mqtt, ScenarioFolder, broker_at, stopped_by_signals
 from meshjoin.cli.text import clock
 from meshjoin.deployment import NARROW_BITS, WIDE_BITS, Column, Radio, Table
+from meshjoin.scenario.importer.sources import DecimalMark, Sources
 from meshjoin.serve.access import ACCESS_NAME, LOOPBACK
 
 if TYPE_CHECKING:
@@ -38,6 +40,10 @@ class ClockKind(StrEnum):
     EMULATED = "emulated"
 
 
+def _of_file(text: str, *names: str) -> Any:
+    return Option(*names, help=text, rich_help_panel="How the file of --stations is written")
+
+
 def init(
     folder: Deployed,
     scenario: Annotated[
@@ -57,7 +63,25 @@ def init(
         list[str] | None,
         Option(metavar="KIND:SECONDS", help="How often they do.", show_default=f"{USUAL_PERIOD_S} s"),
     ] = None,
-    range_m: Annotated[float, Option("--range", min=1, help="The radios', in metres.")] = Radio.range_m,
+    range_m: Annotated[
+        float, Option("--range", "--range-m", min=1, help="The radios', in metres.")
+    ] = Radio.range_m,
+    warmup_s: Annotated[
+        int, Option(min=0, max=86_400, help="For the mesh to form before its first window.")
+    ] = Sources.warmup_s,
+    encoding: Annotated[str, _of_file("If it is not UTF-8, such as cp1252.")] = Sources.encoding,
+    decimal: Annotated[
+        DecimalMark | None, _of_file("The decimal mark, if the numbers do not show it.")
+    ] = None,
+    # Each of these gains a file that is otherwise refused. All are off, since each changes answers, so the
+    # choice is the user's. Make it when an error names it. See journal/decisions/import.md.
+    missing: Annotated[list[str] | None, _of_file("This text stands for no value.")] = None,
+    measured: Annotated[list[str] | None, _of_file("This column has no codes such as -999.")] = None,
+    may_round: Annotated[
+        list[str] | None, _of_file("This column may lose decimal places.", "--round")
+    ] = None,
+    skip_column: Annotated[list[str] | None, _of_file("Leave this column out.")] = None,
+    text: Annotated[list[str] | None, _of_file("This column is text.")] = None,
     # Gains hours of mesh time in minutes. Off, since a gateway then sets the base's clock, and reports have
     # dates that have yet to come. Turn it on for tests and drills. See journal/decisions/service.md.
     kind: Annotated[
@@ -74,12 +98,16 @@ def init(
 
     now = datetime.now(UTC).replace(microsecond=0)
     start = now.replace(hour=0, minute=0, second=0)
-    if scenario and not (stations or column or period) and range_m == Radio.range_m:
+    sources = Sources(
+        stations or Path(), {}, None, range_m, warmup_s, encoding=encoding, decimal=decimal, text=text or (),
+        missing=missing or (), measured=measured or (), may_round=may_round or (), skipped=skip_column or (),
+    )  # fmt: skip
+    if scenario and not (column or period) and sources == Sources(Path(), {}):
         from meshjoin.scenario.read import read_scenario
 
         source = read_scenario(scenario)
     elif stations and column and not scenario:
-        source = _of_stations(stations, folder, tables_of(column, period or []), range_m, start)
+        source = _of_stations(sources, folder, tables_of(column, period or []), start)
     else:
         raise typer.BadParameter("give either --scenario alone, or --stations with at least one --column")
     if kind == ClockKind.EMULATED:
@@ -113,7 +141,7 @@ def serve(
     from meshjoin.service.main import Service
 
     broker, deployed = broker_at(mqtt), Folder.open(folder)
-    _log_to_terminal()
+    log_to_terminal(deployed.roster.name if deployed.roster else "")
     service = Service(deployed, broker, commit_log, start_empty)
     with closing(service), stopped_by_signals(service.stop):
         access, gateways = service.access, deployed.config.gateways
@@ -128,6 +156,8 @@ def serve(
                 "The clock is emulated, so the base starts once `meshjoin emulate` has dialled.", flush=True
             )
         service.run()
+    if service.is_deposed:  # none of its threads may live on
+        os.execv(sys.executable, sys.orig_argv)
 
 
 def emulate(
@@ -153,14 +183,16 @@ def emulate(
         raise typer.BadParameter(problem, param_hint="--speed")
     certificate, port = Credentials.load(deployed.credentials_path).certificate, deployed.config.gateways.port
     wire = over_serial(serial) if serial else over_tls(host, port, certificate)
-    emulation = Emulation(read_scenario(scenario), deployed, out or base / "emulator", wire, speed)
+    others = deployed.roster.others if deployed.roster else []
+    standbys = [over_tls(each.host, each.gateway_port, certificate) for each in others if each.has_base]
+    emulation = Emulation(read_scenario(scenario), deployed, out or base / "emulator", wire, speed, *standbys)
     settings = emulation.field.settings
     first, last = (clock(ms, deployed.config.start) for ms in (settings.switched_on_ms, settings.finish_ms))
     if emulation.is_over:
         anew = "choose another --out" if deployed.config.clock == ClockKind.WALL else "make a new deployment"
         raise FileExistsError(f"{scenario} ended at {last}. To play it again, {anew}")
     print(f"Playing {scenario} from {first} until {last}. Ctrl-C stops its nodes.", flush=True)
-    _log_to_terminal()
+    log_to_terminal()
     with stopped_by_signals(emulation.stop):
         emulation.run()
     if emulation.most_behind_ms > NOTICEABLE_LAG_MS:
@@ -168,12 +200,10 @@ def emulate(
     raise typer.Exit(INTERRUPTED if not emulation.is_over else 1 if emulation.failures else 0)
 
 
-def _of_stations(
-    path: Path, folder: Path, tables: dict[str, Table], range_m: float, start: datetime
-) -> Scenario:
+def _of_stations(sources: Sources, folder: Path, tables: dict[str, Table], start: datetime) -> Scenario:
     from meshjoin.service.stations import scenario_of
 
-    scenario, changes = scenario_of(path, folder.resolve().name, tables, range_m, start)
+    scenario, changes = scenario_of(sources, folder.resolve().name, tables, start)
     for change in changes:
         print(change)
     return scenario
@@ -197,9 +227,11 @@ def tables_of(columns: list[str], periods: list[str]) -> dict[str, Table]:
     return {kind: Table(kind, 1000 * period_s[kind], 1, tuple(each)) for kind, each in measured.items()}
 
 
-def _log_to_terminal() -> None:
+def log_to_terminal(machine: str = "") -> None:
     handler = logging.StreamHandler()
-    handler.setFormatter(logging.Formatter("%(asctime)s %(message)s", "%H:%M:%S"))
+    handler.setFormatter(
+        logging.Formatter(f"%(asctime)s {machine and machine + ': '}%(message)s", "%H:%M:%S")
+    )
     logger = logging.getLogger("meshjoin")
     logger.addHandler(handler)
     logger.setLevel(logging.INFO)

@@ -6,11 +6,12 @@ that was sealed at the `at_ms` beside it. So the wire needs no code of its own f
 
 import struct
 from collections.abc import Callable
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, Protocol
 
 from meshjoin.wire.bits import Malformed
 
 VERSION = 2  # it rises with `seal.WIRE_VERSION` too, since packets cross as they are
+STANDBY_EPOCH = 0  # a session that is welcomed with it carries only pings, until its base takes over
 
 
 class Ping(NamedTuple):
@@ -116,6 +117,14 @@ Message = (
     | Heard | Unreached | State | Links | Surveyed | Holds
     | Progress | Publish | Flood | Send
 )  # fmt: skip
+
+
+class Peer(Protocol):
+    """The other end of a session, over whatever wire."""
+
+    def send(self, messages: list[Message]) -> None: ...
+
+    def end(self, reason: str) -> None: ...
 
 
 class _Tail(NamedTuple):

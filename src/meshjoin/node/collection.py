@@ -99,14 +99,21 @@ class Collection:
                 self._open(now_ms, batch.end_ms)
             if self.round.is_gathering_for(batch.end_ms):
                 self._add(now_ms, batch, 0)
-            elif plan and batch.covered:  # it is late, and may yet meet others that are
-                self._detours.post(now_ms, [wave.packed or pack(batch, plan)])
+            elif plan and batch.covered:
+                self._send_late(now_ms, wave.packed or pack(batch, plan))
         elif batch:
             self.send_up(now_ms, [batch], 0)
         if batch and wave.notes:
             self.on_upward(now_ms, Upward(0, wave.notes))
         self.reschedule(now_ms)
         self.on_timer(now_ms)
+
+    def _send_late(self, now_ms: int, batch: Packed) -> None:
+        """If it has to queue in any case, it does so where it may meet others that are late."""
+        if self.parent is not None and self._transport.is_busy(self.parent):
+            self._detours.post(now_ms, [batch])
+        else:
+            self.send_up(now_ms, [batch], 0)
 
     def on_upward(self, now_ms: int, upward: Upward) -> None:
         plan, hops = self._plan, upward.hops + 1
@@ -142,7 +149,9 @@ class Collection:
     def on_nack(self, now_ms: int, src: int, received: int) -> None:
         sent = self.round.sent
         if self._is_expected_by(now_ms, src) and sent and not self._transport.is_busy(src):
-            self._transport.repeat([f for number, f in enumerate(sent.frames) if not received >> number & 1])
+            self._transport.repeat(
+                now_ms, [f for number, f in enumerate(sent.frames) if not received >> number & 1]
+            )
 
     def on_poll(self, now_ms: int, src: int, packed: bool) -> None:
         if not self._is_expected_by(now_ms, src):
@@ -180,17 +189,23 @@ class Collection:
     def on_parent_failure(self, now_ms: int) -> None:
         self._enrolment.told = None
         if sent := self.round.sent:
-            self._detours.post(now_ms, as_copies([sent.packed(), *sent.wave.notes]))
+            self._send_round(now_ms, sent)
         self.round.apply(Event.PARENT_FAILS)
 
     def on_parent_stall(self, now_ms: int, parent: int) -> None:
         """The wave takes a detour, and the parent is told of the next one instead."""
         if sent := self.round.sent:
-            self._detours.post(now_ms, as_copies([sent.packed(), *sent.wave.notes]))
+            self._send_round(now_ms, sent)
             self.round.apply(Event.PARENT_FAILS)
             if self._transport.take_back(parent, Wave):
                 self._context.forget()
                 self._enrolment.repeat(now_ms, parent)
+
+    def _send_round(self, now_ms: int, sent: SentWave) -> None:
+        """Round the parent. After an alert it is no copy, as the parent's own wave has not come either."""
+        facts: list[Fact] = [sent.packed(), *sent.wave.notes]
+        is_alerted = self._transport.neighbours.is_alerted(self.parent, sent.batch.end_ms)
+        self._detours.post(now_ms, facts if is_alerted else as_copies(facts))
 
     @property
     def _needs_parent(self) -> bool:

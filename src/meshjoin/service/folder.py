@@ -5,11 +5,13 @@ list of nodes, the tables and the calendar that they were taken with. So the sto
 no base starts on a folder in which they have been edited.
 """
 
+import hmac
 import secrets
 import shutil
 from contextlib import closing
 from dataclasses import replace
 from datetime import datetime
+from functools import partial
 from hashlib import sha256
 from pathlib import Path
 from typing import Self
@@ -23,6 +25,7 @@ from meshjoin.serve.access import LOOPBACK, Access
 from meshjoin.service.config import Config
 from meshjoin.service.credentials import Credentials, make_certificate
 from meshjoin.service.systemd import unit_for
+from meshjoin.standby.roster import Roster
 from meshjoin.store.paths import are_both_lost
 from meshjoin.store.store import Store
 
@@ -33,7 +36,8 @@ _MARKS = "deployment"
 
 class Folder:
     def __init__(self, path: Path, config: Config) -> None:
-        self.path, self.config = path, config
+        self.path, self.roster = path, Roster.of(path)
+        self.config = config.on(self.roster) if self.roster else config
         self.store_path, self.tls_path = path / STORE_NAME, path / "gateways" / "tls.pem"
         self.credentials_path = path / "gateways" / f"{BASE}.json"
         self._described = described = read_as_kept(path / "deployment", path)
@@ -74,6 +78,21 @@ class Folder:
         if len(key) != KEY_BYTES:
             raise OSError(f"{path} is damaged: it should hold the mesh's key, in {2 * KEY_BYTES} hex digits")
         return key
+
+    def credentials_of(self, gateway: int) -> Credentials:
+        """Its file. Until it has one, they follow from the base's TLS key, so that every base agrees."""
+        if (path := self.credentials_path.with_stem(str(gateway))).exists() or gateway == BASE:
+            return Credentials.load(path)
+        token = hmac.digest(self.tls_path.read_bytes(), b"gateway %d" % gateway, "sha256")[:16].hex()
+        return self.credentials_of(BASE).model_copy(update={"node": gateway, "token": token})
+
+    def equip_gateways(self, deployment: Deployment) -> dict[int, Credentials]:
+        """Those that are in use. Each is given its file, if there is room."""
+        known = {n: self.credentials_of(n) for n in deployment.registry.nodes_at(deployment.present_gateways)}
+        for node, credentials in known.items():
+            if not (path := self.credentials_path.with_stem(str(node))).exists():
+                disk.if_there_is_room(partial(credentials.save, path))
+        return known
 
     def switched_on_at(self, at_ms: int) -> Deployment:
         """With that date for the survey, and no end."""
@@ -128,6 +147,7 @@ class Folder:
         keep_tables(self.path, self._described)
         self.tls_path.parent.mkdir(mode=0o700)
         Credentials.new(BASE, make_certificate(self.tls_path)).save(self.credentials_path)
+        self.equip_gateways(self.deployment)
         Access.new(LOOPBACK, self.config.api.port).save(self.path)
         disk.put(self.path / UNIT_NAME, unit_for(self.path, self.deployment.settings.name).encode())
         with closing(self.open_store(may_create=True)):

@@ -12,6 +12,7 @@ import numpy as np
 from meshjoin.base.health.detector import ALIVE, Detector
 from meshjoin.base.health.monitor import Reach
 from meshjoin.net.ports import NEVER
+from meshjoin.net.timing import next_multiple
 from meshjoin.node.program import HEALTH_MS
 from meshjoin.planner.workload import Workload
 from meshjoin.query.join import Join
@@ -34,6 +35,10 @@ class Need(NamedTuple):
     end_ms: int
     joins: frozenset[Join]
     asks: int = READINGS
+
+    def round_end_ms(self, round_ms: int) -> int:
+        """Of the round in which it ends."""
+        return next_multiple(self.end_ms - 1, round_ms)
 
     def outside(self, start_ms: int, end_ms: int) -> "Need | None":
         """Its part before that span, or else its part after it."""
@@ -120,6 +125,7 @@ def orders_for(needs: Mapping[int, Need], reach: Reach, workload: Workload) -> d
         if not (reach.reachable[station] or reach.border[station] or reach.cut_off[station]):
             hidden.append(station)
     in_the_way = reach.border & np.isin(reach.area, reach.area[hidden])
+    in_the_way &= in_the_way.sum() <= CROWD or not is_asked[hidden].all()
     return dict.fromkeys(np.flatnonzero(in_the_way).tolist(), Order(ping=True)) | orders
 
 

@@ -62,6 +62,7 @@ class Window:
     latest: Report | None = None
     unsettled: list[Unsettled | None] = field(default_factory=list)  # by block
     needs: Needs = field(default_factory=dict)  # of the sources that may yet settle them
+    holed: list[int] = field(default_factory=list)  # those of them whose logs are known to have a hole in it
     involved: np.ndarray | None = None  # the stations whose word could change what is unsettled
     judged_at: int = -1  # the version of the dossier's news
     edition: Edition | None = None  # that the mesh ran then. Its statement must rest on the same proof
@@ -145,6 +146,7 @@ class Examiner:
                 if need := case.need(station, is_banded=not case.view.has_lost[station]):
                     needs.append((station, need))
         window.needs = gathered(needs) if len(cases) > 1 else dict(needs)
+        window.holed = [s for s in window.needs if cases[0].view.was_down[s] or cases[0].view.has_lost[s]]
         involved = [side for pairs in window.unsettled if pairs for side in pairs[:2]]
         # A partial sum can be displaced by a larger one that overlaps it, so any word may unsettle a pair.
         sums = (case.join for case in cases if case.rolling or isinstance(case.join.block.result, Totals))
