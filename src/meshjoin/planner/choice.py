@@ -73,7 +73,7 @@ def cargo(
             bits,
             SLEEPLESS_WAVES if windows.is_rolling and len(block.tables) == 2 else 1,
         )
-    hop_rounds, reach = windows.advance_ms / round_ms, _reach(workload, block)
+    hop_rounds, reach = windows.advance_ms / round_ms, reach_of(workload, block)
     if isinstance(result := block.result, Totals):
         keys = np.column_stack([join.paired[result.side], *map(join.static_array, result.keys)])
         rows = len(np.unique(keys[join.paired[result.side]], axis=0)) + 2 * _branches(workload)
@@ -155,7 +155,7 @@ def _branches(workload: Workload) -> float:
     return max(math.sqrt(len(workload.station_of)) / 4, 1)
 
 
-def _reach(workload: Workload, block: Block) -> np.ndarray:
+def reach_of(workload: Workload, block: Block) -> np.ndarray:
     """By station: the chance that it has a partner in another branch, which grows with the angle between
     them."""
     join, places = workload.join(block), positions(workload.deployment)

@@ -15,6 +15,7 @@ from typing import NamedTuple
 import numpy as np
 
 from meshjoin.deployment import Deployment
+from meshjoin.planner.choice import reach_of
 from meshjoin.planner.digest_sizes import digest_bits
 from meshjoin.planner.placement import BlockKey, Placement, is_seldom
 from meshjoin.planner.workload import Workload
@@ -129,7 +130,10 @@ def load_of(
         for group in map(_set_of, rows.groups):
             groups[group] = groups.get(group, 0) + row_bits
     base_bits += expected * series_bits * (IDLE_WEIGHT if observed.spoke.any() else 1)
-    placements = _worth_following(workload, placements, round_ms, observed, series_bits)
+    followed = _worth_following(workload, placements, round_ms, observed, series_bits)
+    for each in (each for each in placements if each.advance_ms and each not in followed):
+        base_bits += _digests_bits(workload, [each], round_ms, observed) * reach_of(workload, each.block)
+    placements = followed
     partners, holding = _partners(workload, placements, observed, is_active)
     holding |= speaking & ~is_active
     holding &= observed.shipped_bits < series_bits / 2  # or its readings go all the way in any case
