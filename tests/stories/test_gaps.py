@@ -84,7 +84,7 @@ def test_a_gauge_with_an_old_gap_is_not_left_out_in_place_of_a_probe_that_is_cut
 
 @pytest.mark.parametrize("select", ["r.node, count(*)", "r.node, max(r.x)", "r.node, median(s.saturation)"])
 def test_nor_in_the_mesh_where_the_base_has_nothing_of_the_probe_until_it_returns(select):
-    mesh = storm(f"SELECT {select} {NEAR} GROUP BY r.node")
+    mesh = storm(f"SELECT {select} {NEAR} GROUP BY r.node", strategy="path")
     mesh.run_to(1_004).fault("crash", FIRST, SECOND, for_s=5)
     mesh.run_to(2_015).fault("sleep", PROBE, for_s=200)
     mesh.keeps_every_promise()

@@ -25,7 +25,7 @@ from meshjoin.node.fragments import SELDOM_ROUNDS, rolling_period_ms
 from meshjoin.node.subtotals import SHORT_WINDOW_MS
 from meshjoin.planner.choice import Cargo, Choice, Way, cargo, choose
 from meshjoin.planner.digest_sizes import digests_fit
-from meshjoin.planner.season import share_of_time
+from meshjoin.planner.season import in_any, share_of_time
 from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.workload import Workload
 from meshjoin.query.logical import Block, Flags, Matches, Pairs, Query, Totals
@@ -37,6 +37,7 @@ BAND_SHARE = 0.5  # bands cost orders, so they must keep at home this much of wh
 SHIPPED_SHARE = 0.9  # of a block's sources. With so many at the base anyway, work in the mesh only adds bytes
 FETCHING_SHARE = 0.2  # of the deadline, that sleepers' earlier readings may take to fetch, at a byte a value
 SLEEPY_WINDOW_MS = 300_000  # up to which one moment of history shows how many of them have readings to fetch
+ASKED_SOURCES, ASKED_SHARE = 30, 0.25  # of a listing's sources, that may have to be asked in each round
 MOVABLE_MS = 60_000  # into a pane: two rounds. Later, its earlier readings may take too long to fetch
 READINGS_PER_SUMMARY = 8  # that take about as many bits as one source's own totals
 LONGEST_JOIN_MS, LONGEST_JOIN_ROUNDS = 60_000, 2  # whichever is longer. A tuple holds a window's raw readings
@@ -136,9 +137,7 @@ def _place_all(
             placed[key] = Placement(placement.block, Mode.FILTER)
     chosen = {}
     if any(each.advance_ms for each in placed.values()):
-        # In harsh air followers must sleep, and only their digests could be fetched in time.
-        bound = staying | {key for key, each in placed.items() if is_harsh and each.advance_ms}
-        chosen = _by_cost(workload, blocks, placed, strategy, round_ms, bound)
+        chosen = _by_cost(workload, blocks, placed, strategy, round_ms, is_harsh, staying)
         placed |= {key: _in_that_way(*blocks[key], choice.way) for key, choice in chosen.items()}
     for block, mode, *_ in placed.values():
         if mode == Mode.FILTER and all(own == TRUE for own in block.own[: len(block.tables)]):
@@ -156,7 +155,31 @@ def _place_all(
             if placement.advance_ms:
                 may_sleep = not is_seldom(placement, round_ms)
             placed[key] = placement._replace(lead=lead if may_sleep else NO_LEAD)
-    return placed, chosen
+    return placed | _woken_anyway(workload, placed, leads, round_ms), chosen
+
+
+def _woken_anyway(
+    workload: Workload,
+    placed: Mapping[BlockKey, Placement],
+    leads: Mapping[frozenset[str], str],
+    round_ms: int,
+) -> dict[BlockKey, Placement]:
+    """The joins that are seldom due, and had better have a lead after all: it speaks in every round for
+    others, and in no weather would it wake more followers than speak in the mean round without it."""
+    led = {}
+    for key, each in placed.items():
+        block, table = each.block, leads.get(frozenset(each.block.tables))
+        if not (table and is_seldom(each, round_ms)):
+            continue
+        lead, profile = block.tables.index(table), workload.profile(block)
+        others = [(workload.profile(p.block), p.lead) for p in placed.values() if p.lead != NO_LEAD]
+        speaking = np.any([other.members[side] for other, side in others], axis=0)
+        if others and block.own[lead] != TRUE and speaking[profile.members[lead]].all():
+            woken = [other.woken[1 - side] for other, side in others]
+            more = in_any([*woken, own := profile.woken[1 - lead]]) & ~in_any([*woken, own & False])
+            if more.sum(axis=1).max() * each.advance_ms < profile.members[1 - lead].sum() * round_ms:
+                led[key] = each._replace(lead=lead)
+    return led
 
 
 def _by_cost(
@@ -165,6 +188,7 @@ def _by_cost(
     placed: Mapping[BlockKey, Placement],
     strategy: Strategy,
     round_ms: int,
+    is_harsh: bool,
     staying: frozenset[BlockKey],
 ) -> dict[BlockKey, Choice]:
     """For the joins that can run in the mesh. The blocks that send readings to the base count too."""
@@ -175,6 +199,11 @@ def _by_cost(
             ways = [Way.AT_BASE] * (strategy == Strategy.AUTO and key not in staying)
             ways += [Way.TUPLES] * (not each.advance_ms)
             ways += [Way.DIGESTS] * (bool(each.advance_ms) or each.mode >= Mode.FLAGS)
+        if each.advance_ms and Way.AT_BASE in ways:
+            if each.mode == Mode.MATCHES and (is_harsh or not _seldom_matches(workload, block)):
+                ways.remove(Way.DIGESTS)  # each match would take a request in every round
+            elif each.mode != Mode.MATCHES and is_harsh:
+                ways.remove(Way.AT_BASE)  # followers must sleep, and only digests could be fetched in time
         rolling = _in_that_way(query, block, Way.DIGESTS)
         rounds = (
             rolling_period_ms(query.size_ms, query.advance_ms, round_ms) // round_ms
@@ -185,6 +214,13 @@ def _by_cost(
             options[key] = {way: cargo(workload, block, query.windows, way, round_ms, rounds) for way in ways}
     chosen = zip(options, choose(workload, list(options.values()), round_ms), strict=True)
     return {key: choice for key, choice in chosen if placed[key].mode != Mode.FILTER}
+
+
+def _seldom_matches(workload: Workload, block: Block) -> bool:
+    """Whether history shows that the sources which match at once are nearly always few enough to ask."""
+    profile = workload.profile(block)
+    few = min(ASKED_SOURCES, ASKED_SHARE * profile.join.sources.sum())
+    return workload.season.shows(profile.join) and bool(np.quantile(profile.sends.sum(axis=1), 0.99) <= few)
 
 
 def _in_that_way(query: Query, block: Block, way: Way) -> Placement:
@@ -246,7 +282,7 @@ def longest_tuple_ms(placed: Mapping[BlockKey, Placement], table: str, round_ms:
 def is_seldom(placement: Placement, round_ms: int) -> bool:
     """Whether it is a rolling join whose sources had better all speak when it is due, and only then."""
     period_ms = rolling_period_ms(placement.window_ms, placement.advance_ms, round_ms)
-    return bool(placement.advance_ms) and period_ms >= SELDOM_ROUNDS * round_ms
+    return bool(placement.advance_ms) and placement.lead == NO_LEAD and period_ms >= SELDOM_ROUNDS * round_ms
 
 
 def _is_short(query: Query, round_ms: int) -> bool:
