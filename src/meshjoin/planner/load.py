@@ -28,6 +28,7 @@ SERIES_BITS = 3  # to frame a source's series
 VALUE_BITS = 4.0  # for a value, until some have been seen
 FLAG_BITS = 0.6  # that a source adds to each window's flags: only changes are sent
 ROLLING_FLAG_BITS = 0.2
+WEIGHTY_DIGEST_BITS = 1  # of the mean node in a round. With less, the tree is laid for the other queries
 TERM_BITS, COUNT_BITS = 16, 6
 USUAL_SHARE = 0.5  # the tree is laid for the joins that are active this often, beside the most active one
 LONGEST_PAIR_RANGES = 2  # and for their pairs up to this length, unless they are active now
@@ -114,6 +115,7 @@ def load_of(
     sources, expected, base_bits = np.zeros(size, bool), np.zeros(size), observed.shipped_bits * is_active
     groups: dict[int, float] = {}
     speaking = is_active.copy()
+    has_digests = _digests_bits(workload, placements, round_ms, observed).mean() >= WEIGHTY_DIGEST_BITS
     for placement in placements:
         block, mode = placement.block, placement.mode
         join, profile = workload.join(block), workload.profile(block)
@@ -123,7 +125,9 @@ def load_of(
                 expected, profile.passing_share if mode == Mode.FILTER else profile.sending_share
             )
             continue
-        speaking |= join.sources & (not is_seldom(placement, round_ms))
+        speaking |= join.sources & (
+            not placement.advance_ms or (has_digests and not is_seldom(placement, round_ms))
+        )
         rows = rows_of(workload, placement)
         row_bits = round_ms / placement.hop_ms * rows.bits
         base_bits[rows.apart] += row_bits * np.where(is_active[rows.apart], 1, IDLE_WEIGHT)
@@ -134,11 +138,11 @@ def load_of(
     for each in (each for each in placements if each.advance_ms and each not in followed):
         base_bits += _digests_bits(workload, [each], round_ms, observed) * reach_of(workload, each.block)
     placements = followed
-    partners, holding = _partners(workload, placements, observed, is_active)
+    partners, holding = _partners(workload, placements, observed, is_active, has_digests)
     holding |= speaking & ~is_active
     holding &= observed.shipped_bits < series_bits / 2  # or its readings go all the way in any case
     tuple_bits = float(series_bits[holding if holding.any() else sources].mean()) if sources.any() else 0.0
-    if (digests_bits := _digests_bits(workload, placements, round_ms, observed)).any():
+    if has_digests and (digests_bits := _digests_bits(workload, placements, round_ms, observed)).any():
         has_tuple = _partners(
             workload, [each for each in placements if not each.advance_ms], observed, is_active
         )[1]
@@ -198,12 +202,16 @@ def _digests_bits(
 
 
 def _partners(
-    workload: Workload, placements: list[Placement], observed: Observed, is_active: np.ndarray
+    workload: Workload,
+    placements: list[Placement],
+    observed: Observed,
+    is_active: np.ndarray,
+    has_digests: bool = False,
 ) -> tuple[list[int], np.ndarray]:
     size, now = len(is_active), Boxes(observed.values, observed.values)
     blocks = [each.block for each in placements if each.mode >= Mode.MATCHES and len(each.block.tables) == 2]
     activity = [workload.profile(block).activity for block in blocks]
-    if any(each.advance_ms for each in placements):  # the base sees too few values to tell which are active
+    if has_digests:  # the base sees too few values to tell which are active
         activity = [1.0] * len(blocks)
     paired, holding = np.zeros((size, size), bool), np.zeros(size, bool)
     for block, share in zip(blocks, activity, strict=True):
