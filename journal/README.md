@@ -25,7 +25,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [fixed-round](decisions/fixed-round.md) | one round length, which trouble never changes |
 | [scheduler](decisions/scheduler.md) | one scheduler for the air near the base |
 | [floods](decisions/floods.md) | flooded requests, and roll calls that carry one |
-| [self-mending-mesh](decisions/self-mending-mesh.md) | the next design of repair, measured and not yet in the product |
+| [self-mending-mesh](decisions/self-mending-mesh.md) | how the mesh works round damage, and the assumptions that made it late |
 | [lateness](decisions/lateness.md) | why windows were late, and what fails without each mechanism |
 | [bands](decisions/bands.md) | what keeps readings at home, and what proves a window complete |
 | [gaps](decisions/gaps.md) | what a summary leaves out |
@@ -53,6 +53,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 |---|---|
 | [seams](decisions/seams.md) | splitting the base's program |
 | [gateway](decisions/gateway.md), [several gateways](decisions/several-gateways.md), [zones](decisions/zones.md), [service](decisions/service.md), [fleet](decisions/fleet.md) | a base that runs for ever, behind a gateway |
+| [api-processes](decisions/api-processes.md), [retention](decisions/retention.md) | no client delays a report; the store lets the past go |
 | [standby](decisions/standby.md) | the commit log in etcd, and a warm takeover |
 | [serving](decisions/serving.md), [console](decisions/console.md) | the API and the console |
 | [alarms](decisions/alarms.md), [beginning-at-once](decisions/beginning-at-once.md) | what raises and clears an alarm, and how people are told; no waiting for a long window |

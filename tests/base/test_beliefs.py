@@ -3,7 +3,9 @@
 import pytest
 
 from meshjoin.base import beliefs
+from meshjoin.base.catalog import Catalog
 from meshjoin.wire import messages as m
+from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import FLASH_FLOOD, STORM, TOTAL, WETTER, columns_of
 from tests.support.wired import WIRED
 
@@ -21,7 +23,7 @@ def fail_over(mesh, at_s, left=None, gap_s=6):
         left, plan = beliefs.dump(1000 * (at_s - 3)), beliefs.plan
         left = left if mesh.run_to(at_s).base.beliefs.plan == plan else beliefs.dump(1000 * at_s)
     mesh.run_to(at_s).base.kill_base()
-    mesh.run_to(at_s + gap_s).base.start_base(1000 * (at_s + gap_s), left)
+    mesh.run_to(at_s + gap_s).base.start_base(int(1000 * (at_s + gap_s)), left)
     return mesh.base.is_warm
 
 
@@ -53,6 +55,34 @@ def test_a_repair_goes_on_from_where_it_was(at_s):
     assert mesh.verdict().violations == ()
 
 
+def test_a_window_that_was_open_does_not_wait_for_the_next_round():
+    mesh, at_s = storm(FLASH_FLOOD), 420
+    mesh.fault("crash", mesh.base.base.controller.parent[3], 4, for_s=100)
+    while not list(mesh.run_to(at_s := at_s + 0.125).base.base.windows.unreported):
+        assert at_s < 440
+    assert fail_over(mesh, at_s, mesh.base.beliefs.dump(int(1000 * at_s)))
+    assert list(mesh.run_to(at_s + 7.5).base.base.windows.unreported) or mesh.reports(390)
+
+
+@known_issue("failover-across-a-deadline")
+def test_a_window_that_waits_until_its_deadline_is_on_time_though_the_base_fails_just_then():
+    mesh = storm(FLASH_FLOOD)
+    mesh.base.cut()
+    assert fail_over(mesh, 478)
+    first = mesh.run_to(500).reports(390)[0]
+    promised(first.reported_at <= 480_000, first)
+
+
+def test_a_standbys_catalog_spares_planning_but_says_nothing_of_what_is_owed():
+    mesh = storm(FLASH_FLOOD)
+    kept = Catalog((base := mesh.base.base).deployment, base.store)
+    mesh.base.submit(400_000, TOTAL)
+    mesh.run_to(470)
+    first, _ = Catalog(base.deployment, base.store, kept.known).owing
+    assert first.query is kept.owing[0].query
+    assert first.next_start_ms == 450_000 > kept.owing[0].next_start_ms
+
+
 def test_a_plan_that_was_being_made_is_begun_again():
     mesh, at_s = storm(FLASH_FLOOD), 420
     while not mesh.run_to(at_s := at_s + 0.125).base.base.controller.is_planning:
@@ -80,3 +110,13 @@ def test_beliefs_with_a_flaw_are_passed_over(monkeypatch, flaw):
     if flaw == "from before the plan":
         mesh.base.submit(400_000, TOTAL)
     assert not fail_over(mesh, 440, left + b"!" * (flaw == "forged"), gap_s=30 if flaw == "old" else 6)
+
+
+def test_a_cold_takeover_puts_no_deadline_off(monkeypatch):
+    mesh = storm(FLASH_FLOOD)
+    mesh.base.cut()
+    left = mesh.run_to(455).base.beliefs.dump(455_000)
+    monkeypatch.setattr(beliefs, "program_mark", lambda: b"next")
+    assert not fail_over(mesh, 456, left)
+    mesh.base.cut()
+    assert mesh.run_to(540).reports(390)[0].reported_at <= 480_000

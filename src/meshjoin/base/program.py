@@ -60,13 +60,16 @@ class Base:
         durable: bool = True,
         given_out: int = 0,
         leg: int = 0,
+        known: Mapping[tuple[str, int], Query] = {},
     ) -> None:
         """One that is not `durable` runs in virtual time: it does all on its loop, and syncs no disk."""
         self.store = Store(store_path, durable, now_ms, key, given_out, leg, deployment.settings.time_of)
         self.deployment, self._strategy, self._durable = deployment, strategy, durable
         self._connect: Connect = connect
-        self._key = key
-        self._build(now_ms)
+        self._key, self.frozen_ms = key, FROZEN_MS
+        self.opened_ms = 0
+        """After a takeover: the end of the last window that was open, until those are open again."""
+        self._build(now_ms, known)
 
     def rebuild(self, now_ms: int, connect: Connect | None = None) -> None:
         """For the fleet that the store now holds, since every part has arrays of its size. The store and the
@@ -74,7 +77,7 @@ class Base:
         warnings, frames_before = self.desk.host_warnings, self._checkpoint.frames_before
         gateways, receivers = self.alarms.gateways, self.alarms.receivers  # which other threads hold
         self._connect = connect or self._connect
-        known = {(each.record.sql, each.record.tables_version): each.query for each in self.catalog.owing}
+        known = self.catalog.known
         back_ms = self.windows.back_ms
         self._close_parts()
         self._build(now_ms, known | self.renewed)
@@ -124,7 +127,7 @@ class Base:
             self.desk.enforces_season,
             self._workers,
         )
-        self.retention = Retention(deployment, store, self.windows, self.past, self.alarms.receivers)
+        self.retention = Retention(deployment, store, self.windows, self.past)
         self.desk.fetch_objections = self.past.objections_to_fetching
         self._inbox = inbox = Inbox(
             deployment, workload.station_of, intake, subscriptions, self.past, controller, monitor,
@@ -212,11 +215,14 @@ class Base:
     def step(self, now_ms: int) -> None:
         """Due at `step_at_ms`. An early call does nothing."""
         if self.step_at_ms <= now_ms:
-            if not (is_free := self.orders.retry(now_ms)) or now_ms - self.step_at_ms > FROZEN_MS:
+            if not (is_free := self.orders.retry(now_ms)) or now_ms - self.step_at_ms > self.frozen_ms:
                 self.windows.back_ms = now_ms
             self.roots.follow(now_ms)
             if is_free:
                 self.alarms.set_given_rules(now_ms)
+            if self.opened_ms and not self._cycle.radio.is_soliciting:  # so its buffer has come
+                self.windows.open_ended(now_ms, self.opened_ms, self.repair.standing(now_ms))
+                self.opened_ms = 0
             step_ms = BUSY_STEP_MS if is_free and self._cycle.step(now_ms) else IDLE_STEP_MS
             self.step_at_ms = min(now_ms + step_ms, next_multiple(now_ms, self.controller.round_ms))
 

@@ -47,11 +47,17 @@ class Follower:
         self._roster, self._path, self._key = roster, store_path, key
         self._sender = Sender(roster, store_path)
         self._copies: Copies | None = None
+        self._stamp_ms = self._lead_ms = 0  # the latest commit's time, and its lead over the uptime
         self._copying_after: int | None = None
         self._beat, self._said = (0, uptime_s()), ""
         self._has_caught_up = self._is_stopping = False
         Copies.share(store_path, self)
         threading.Thread(target=self._keep_announcing, name="announcer", daemon=True).start()
+
+    @property
+    def least_now_ms(self) -> int:
+        """The mesh's time by the commits that it has seen, whatever this machine's clock says."""
+        return self._stamp_ms and self._lead_ms + int(1000 * uptime_s())
 
     @property
     def position(self) -> Position | None:
@@ -92,6 +98,9 @@ class Follower:
             sight = self.log.look(is_sure=not self._has_caught_up)
             if sight.beat != self._beat[0]:
                 self._beat = sight.beat, uptime_s()
+            if sight.head.at_ms > self._stamp_ms:
+                self._stamp_ms = sight.head.at_ms
+                self._lead_ms = sight.head.at_ms - int(1000 * uptime_s())
             if self._reach(sight):
                 self._has_caught_up, self._copying_after = True, None
                 self._say(f"This base is a standby, and {sight.active.name or 'none'} was last active")

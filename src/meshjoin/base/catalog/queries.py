@@ -151,6 +151,11 @@ class Catalog:
         """The queries that have windows still to report, in the order of their admission."""
 
     @property
+    def known(self) -> dict[tuple[str, int], Query]:
+        """For a later catalog of the same store."""
+        return {(each.record.sql, each.record.tables_version): each.query for each in self.owing}
+
+    @property
     def installed_ms(self) -> int:
         """No deadline counts from before this: after a wipe, every query has to be installed anew."""
         return self._wipe.ended_ms and self._wipe.ended_ms + INSTALL_MS
