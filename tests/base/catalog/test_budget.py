@@ -15,7 +15,7 @@ STATIONS = (
     *(Station(node, "rain" if node <= 20 else "soil", 100 * (node % 10), node) for node in range(1, 61)),
 )
 CREEK = Deployment(replace(BASIN.settings, must_last_season=False), STATIONS)
-EVERY_PAIR = "SELECT DISTINCT a.node, b.node FROM soil a JOIN soil b ON TRUE"
+EVERY_PAIR = "SELECT DISTINCT a.node, b.node FROM soil a JOIN soil b ON abs(a.saturation - b.saturation) < 99"
 
 
 @pytest.fixture
