@@ -8,7 +8,20 @@ and two of the five questions of `rolling` were refused. After a fault, hours of
 
 ## Results
 
-RESULTS
+Days by the referee, with every promise holding. Seed 1 of `totals-long` and `heavy` is of 6876efd3, and the rest of a little later.
+
+| | before, seed 1 | seeds 1 / 2 / 3 | target | `joined_in_mesh`, seed 1 |
+|---|---|---|---|---|
+| flags-sliding | 485 | 557 / 579 / 581 | 620 | 0.57 to 0.97 |
+| totals-long | 344 | 554 / 535 / 552 | 570 | 0.48 to 0.96 |
+| crosscheck-sliding | 297 | 544 / 561 / 547 | 520 | 0 to 0.57 |
+| heavy | 229 | 390 / 396 / 392 | 400 | 0.72 to 0.88 |
+| rolling | 460, with three of five queries | 517 / 512 / 518 | 480 | 0 to 0.62 |
+
+`totals-ragged` has no rolling join, and had 544 against its target of 560. `tarrow` has 566. With the faults of `totals-chaos`, `flags-sliding`, `totals-long` and `rolling` (at 6876efd3) keep every promise on seed 1.
+
+`flags-sliding` had reached 597 to 603 on seed 1, and has fallen back since. Its hottest node is now a neighbour of the base, which spends 0.03 mW on moves of the tree. Which later change brought those was not found.
+The sharper search below may be worth another trial: on the last code it gave `totals-long` 549 on seed 2, against 535.
 
 ## What each change gains
 
