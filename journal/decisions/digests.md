@@ -1,0 +1,113 @@
+# Rolling joins in the mesh, by digests
+
+**This design is not in the product.** It is commit `8aa82e15`, an ancestor of this one. A merge would undo it, so restore it as a patch:
+
+    git diff 289535ab 8aa82e15 -- . ':!journal/decisions/digests.md' ':!journal/README.md' | git apply --3way
+
+Before it can land:
+
+1. **It weakens `gaps`.** A source that is cut off is [left out whole](#what-it-costs), so its total goes quiet. `test_a_gauge_with_an_old_gap_is_not_left_out…` fails for that, and was moved to `at-base` there.
+   That test must come back as it is, and hold.
+2. Only 20 small saved trials were run, and neither the whole suite nor the census of RAM. Identical frames for short windows were not shown.
+3. Its other changed tests have had no independent check, and the known issue `stop-across-a-long-pane` was removed on reasoning alone.
+4. `flags-sliding` reached about 600 days and fell back, as moves of the tree load a neighbour of the base. Which change caused them was not found.
+
+## The problem
+
+Hydrologists ask in windows of ten minutes to a day, which hop. A tuple holds a window's raw readings, so only tumbling windows of up to a minute were joined in the mesh.
+For any other, every reading that passed its own filter went to the base. With the range coder, `totals-long` lasted 344 days where the same sums in 30-second windows lasted 544,
+and two of the five questions of `rolling` were refused. After a fault, hours of readings were fetched.
+
+## Results
+
+Days by the referee, with every promise holding. Seed 1 of `totals-long` and `heavy` is of 6876efd3, and the rest of a little later.
+
+| | before, seed 1 | seeds 1 / 2 / 3 | target | `joined_in_mesh`, seed 1 |
+|---|---|---|---|---|
+| flags-sliding | 485 | 557 / 579 / 581 | 620 | 0.57 to 0.97 |
+| totals-long | 344 | 554 / 535 / 552 | 570 | 0.48 to 0.96 |
+| crosscheck-sliding | 297 | 544 / 561 / 547 | 520 | 0 to 0.57 |
+| heavy | 229 | 390 / 396 / 392 | 400 | 0.72 to 0.88 |
+| rolling | 460, with three of five queries | 517 / 512 / 518 | 480 | 0 to 0.62 |
+
+`totals-ragged` has no rolling join, and had 544 against its target of 560. `tarrow` has 566. With the faults of `totals-chaos`, `flags-sliding`, `totals-long` and `rolling` (at 6876efd3) keep every promise on seed 1.
+
+`flags-sliding` had reached 597 to 603 on seed 1, and has fallen back since. Its hottest node is now a neighbour of the base, which spends 0.03 mW on moves of the tree. Which later change brought those was not found.
+The sharper search below may be worth another trial: on the last code it gave `totals-long` 549 on seed 2, against 535.
+
+## What each change gains
+
+Days by the referee, on seed 1. Each row adds to the one above, unless it says otherwise. One seed is good to about 2%: the tree that the search happens to find moves it that much.
+
+| | flags-sliding | totals-long | heavy | rolling |
+|---|---|---|---|---|
+| the range coder and the new repair, cf6469f4 | 485 | 344 | 229 | 460, three queries |
+| digests for the long and hopping joins | 566 | 486 | 364 | 474, four |
+| four changes that were run together, and are told apart below | 597 | 557 | 372 | 510, four |
+| the base joins by digests too, so admission takes the fifth query | | | | 507, five |
+| not taken: a sharper soft maximum in the tree search, a5f56886 | 601 | 555 | 372 | |
+| not taken alone: the tree follows only the joins with most of the bits | | | 346 | |
+| that, and it follows them whether or not they seem active | | | 388 | |
+
+The first digests had a bug that lost flags in `heavy`, so its 364 is a little too good. The four changes, in bits into the base in a round:
+
+| change | before | after |
+|---|---|---|
+| short flags by digests too, and flags coded against the window before and the other joins' | flags-sliding: 1,139 in all | 843 |
+| totals that are seldom due, coded against a neighbour's | rolling: 1,207, and 276 of digests | 762 together |
+| a link remembers who spoke when a seldom join was last due | rolling's sets: 395 | 246 |
+| the tree is laid for the digests' real sizes | totals-long: the hottest node spent 1.49 times what the twelfth did | 1.08 |
+
+The sharper search cut the *modelled* hottest radio by 30%, and that was a wrong lead: in runs it gained nothing, and cost up to 4% more in all. On `totals-ragged` it gave 538 days against 544.
+The tree's worst fault was another. It followed only the pairs that seemed active, by the values that the base had seen, and with digests the base sees none.
+To code `totals-ragged`'s sums as sections took them from 793 bits to 723. That is too little to change the frames of every short workload for.
+
+## The floor
+
+A radio that is never used gives 758 days. A relay with two children that each send three bytes in every round spends about 0.058 mW on frames and NACKs, which is 644 days.
+A tree over 900 sources, at most 19 deep, has hundreds of such relays. The hottest nodes of `flags-sliding` and `totals-long` are now just those, with two children and waves of 14 and 30 bytes.
+So even digests of no size would leave `flags-sliding` within 4% of its target of 620. What is left is fewer rounds and fewer NACKs. In `totals-long`, bags are 57% of the bits, at 74 to 92 each.
+`heavy` is still bound by the bits into the base: a third are tuples, and a quarter the digests of its join over 300 m.
+
+## The design, and what else was weighed
+
+| choice | taken | not taken |
+|---|---|---|
+| kinds of digest | one form, a GROUP BY over a source's passing readings. A bit, a peak, a range, a sum and a bag are cases of it, and several columns and NULLs need nothing more | five kinds, each with its own code and join |
+| sums | the term of the two means, times the number of pairs, in exact fractions | terms split into products at the base, which needs more code in the plan |
+| a source with holes | stays in the batch, and its holes go to the base | stays out. Its partners' digests would then travel all the way for a whole window after each reboot, and after a stop of the mesh every digest would |
+| dormant followers | all speak when a seldom join is due. For others they go on speaking, but only when it is due | awake in every round until the window has passed: an hour for each shower |
+| the link's odds | learnt afresh in each batch. Only the window before's section is shared | learnt across rounds, which needs the two ends to agree after a poll |
+| a flagged source's digest | is held like any other | dropped, as no further match can matter. It would save about 75 of flags-sliding's 624 bits, but pairs would then never be joined. Not built |
+| `DISTINCT` pairs | a flag for each pair, in rolling windows only | in short ones too, which would move every saved trial |
+| listings | digests show who matches, and the base asks for those readings | raw tuples in hopping windows. Not built |
+| reading the log | slabs of the square root of the hops, and a binary search to the window's start | a digest for each hop: 1,440 of them for a day by the minute |
+
+Six hours by the minute read under an eighth of the flash that they would without slabs (`tests/node/test_digests.py`). The emulator charges nothing for reading, so the planner's price for it is an estimate.
+
+A listing by digests takes a request for each match in each round. The saved trial 110147, with bursts and 30% loss, went late on that, and a drawn mixture that was forced to `path` lasted 205 days against 500.
+So `auto` does it only where history shows few matches, and never in harsh air.
+
+## What it costs
+
+**The base has nothing of a source that is cut off.** It used to have that source's readings up to the cut, and stated a gap from there on. Now the source is `excluded` from each window that ends while it is away.
+If it never returns, its last window of readings is in no answer. A long tumbling summary of one table has always been so. `at-base` keeps the old behaviour.
+
+**A source with a hole is named more often:** whenever it shares a batch with a partner, since the base cannot see that the partner had nothing.
+
+## The slow path
+
+A request can ask for the digests and subtotals of the windows that end in its span. It says so by a span that runs back, so other requests keep their bits. Readings still settle everything:
+a source with no plan, or with a bag that no answer can hold, is asked for those, and the base makes the digest.
+
+## Placement by cost
+
+`planner/choice.py` minimises the bits into the base over snapshots of history, weighted by how much passes in them. It runs only if some join is rolling, so that other workloads keep their frames.
+Forty queries on 900 nodes take 0.25 s. On 16 drawn mixtures of 40 to 120 nodes, which it was not tuned on, `auto` was within 5% of the better of `path` and `at-base` in 14, and better than both in 3.
+The two misses, by 8% and 17%, were dry runs after a wet history. `path` alone was within 5% in 7, and `at-base` in 13. Those runs came before the limit on listings above, and the other strategies were not run.
+
+## Still open
+
+- Placement goes by history alone, and workloads with only short windows are still placed by rule.
+- A bag of many hours fits no answer, so such a join stays at the base, where it takes time in the square of its readings.
+- Once a query is dropped or replaced, nodes give no digests for it, and its open windows are fetched raw. Its fragment is still in their plan, so a request could name it.
