@@ -53,3 +53,15 @@ and a window that was open is completed exactly from the old flash.
 - The new repair and the range coder, as they stood before they reached main: no saved trial, allowance or rule of the verifier is changed. Most deleted unit tests go with the mechanisms that they tested.
   No successor was found for three: that orders which mend the tree pass a full window, that large bands are left out of a page, and that one unanswered flood is no verdict.
   The census of a node's RAM is less strict: it weighs tuples by a packing that only the test writes out, with 16 bits for a first value.
+
+## After the last fix
+
+Nine records at `b4db7cd0`, with the new repair and the range coder, from seeds 5631 to 5636: 5,294 windows, 41 failovers and 27 lost copies. The recorder had first been made as strict as it was,
+and the retention record was made in its three earlier forms too. No row was false, repeated or silently lacking. Besides known issues, the checker found two things, so its verdict was **not clean**.
+
+- **P67, in the three earlier forms: old reports were still kept.** Two have logs that outlast `keep_days`, which is `retired-node-holds-the-past`. Two have 12 failovers in a few minutes, and a base removes nothing in its first minute.
+  Both were foreseen from the set-up, and not traced further. Nothing is lost by it.
+- **P73, in one of those: 17 reports were listed, and their rows then got 410.** That is the checker's error. The first removal came during the final reading back, within 0.7 s. All 17 were older than `keep_days`, and each had been read before.
+
+At the same commit the referee held on 19 of 20 scenarios, at seed 7. `rolling` still has two queries refused. The 18 cases of known bugs and formats hold.
+The small failover drill also passed, once, with its first warm-up of 40 s. Why that was changed to 100 s is not on record.
