@@ -5,7 +5,7 @@
 Each archive holds a `scenario`; a run of it that was `killed`, with its store, log and flash; a copy which
 the same commit then resumed until it had `finished`; and in `served.json`, what the API gave before the kill.
 From 8add9a9 on, it also holds a killed deployment, `site`; a backup of that, `site.zip`; and in `site.json`,
-what its API gave before the backup.
+what its API gave before the backup. From a52fd72 on, that has alarms, receivers and a changed fleet.
 Add one for each release. Never make one again: only what a release really wrote is worth testing.
 """
 
@@ -69,6 +69,15 @@ INSIDE = """CREATE QUERY inside AS SELECT node, ts, name FROM rain JOIN district
     WHERE mm > 8 WINDOW TUMBLING (SIZE 60 SECONDS)"""
 RING = [[-3.11, 54.5995], [-3.09, 54.5995], [-3.09, 54.6005], [-3.11, 54.6005], [-3.11, 54.5995]]
 DISTRICT = {"id": 7, "properties": {"name": "town"}, "geometry": {"type": "Polygon", "coordinates": [RING]}}
+DAMP = """CREATE QUERY damp AS SELECT node, max(wet) AS top FROM soil GROUP BY node
+    WINDOW TUMBLING (SIZE 60 SECONDS)"""
+FLEET_CHANGES = [
+    {"do": "add table", "name": "level", "period_s": 60, "columns": {"metres": "DECIMAL(5,2)"}},
+    {"do": "add", "node": 5, "kind": "level", "x": 200, "y": 70, "static": {"catchment": 1}},
+    {"do": "move", "node": 3, "x": 155, "y": 145},
+    {"do": "battery", "node": 4, "joules": 30000},
+]
+WATCH = "alarms", "alarms/ended", "alarm-events", "alarm-rules", "receivers", "fleet/changes", "map-layers"
 
 
 def start(folder, *words, env=None):
@@ -189,14 +198,37 @@ def operate(run):
     run.wait(KILLED_MS)
 
 
+def begin_watch(site):
+    """Nothing listens at the receivers' address, so all events wait for them."""
+    site.wait(300_000)
+    for kind in "webhook", "alertmanager":
+        site.call("PUT", f"/receivers/{kind}", kind=kind, url=f"http://127.52.0.1:{unused_port()}")
+    site.call("PUT", "/alarm-rules/totals", place=["node"], value="total", severity="severe")
+    site.call("PUT", "/alarm-rules/damp", sql=DAMP, place=["node"], value="top", clear_after=3)
+    site.call("PUT", "/map-layers/towns", type="FeatureCollection", features=[DISTRICT | {"type": "Feature"}])
+    site.call("POST", "/fleet/changes", steps=FLEET_CHANGES)
+
+
+def end_watch(site):
+    """Leaves an alarm in each of four states."""
+    bob = site.call("POST", "/users", name="bob", role="operator")["token"]
+    site.call("POST", "/fleet/changes", steps=[{"do": "retire", "node": 5}])
+    one, two, three, _ = (each["alarm"] for each in site.get("/alarms") if each["rule"] in ("totals", "damp"))
+    site.call("POST", "/alarms/acknowledge", bob, alarms=[one], note="crew sent")
+    site.call("POST", "/alarms/shelve", bob, alarms=[two], for_s=86_400)
+    site.call("POST", "/alarms/withdraw", bob, alarms=[three])
+    return {"bob": bob, "watch": {path: site.get(f"/{path}") for path in WATCH}}
+
+
 def deploy(folder, env):
     assert not start(folder, "init", "site", "--scenario", "scenario", "--clock", "emulated", env=env).wait()
     (folder / "site" / "meshjoin.service").unlink()  # it names places on this machine
     with Deployed(folder, "site", 10, env) as site:
         site.wait(0)
         ada = site.call("POST", "/users", name="ada", role="viewer")["token"]
+        begin_watch(site)
         operate(site)
-        (folder / "site.json").write_text(json.dumps(site.everything() | {"ada": ada}))
+        (folder / "site.json").write_text(json.dumps(end_watch(site) | site.everything() | {"ada": ada}))
         assert not start(folder, "backup", "site", "site.zip", env=env).wait()
 
 

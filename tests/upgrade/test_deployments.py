@@ -6,14 +6,14 @@ import duckdb
 import pytest
 
 from tests.support.commands import meshjoin
-from tests.support.releases import DURATION_S, KILLED_MS, Deployed, has_all_of, unpack
+from tests.support.releases import DURATION_S, KILLED_MS, WATCH, Deployed, has_all_of, unpack
 
 PAIRS = """SELECT r.node, s.node, r.ts, r.mm::DOUBLE, s.wet::DOUBLE
 FROM read_parquet($folder || '/rain.parquet') r JOIN read_parquet($folder || '/soil.parquet') s
 ON s.node = r.node + 1 WHERE r.mm > 8 AND s.wet > 8 AND r.ts // 60000 = $minute AND s.ts // 60000 = $minute"""
 
 
-@pytest.mark.parametrize("commit", ["8add9a9", "b00b891"])
+@pytest.mark.parametrize("commit", ["8add9a9", "b00b891", "a52fd72"])
 @pytest.mark.parametrize("name", ["site", "restored"])
 def test_it_has_all_that_it_had_served_and_completes_its_open_windows_from_the_old_flash(
     tmp_path, name, commit
@@ -38,3 +38,27 @@ def test_it_has_all_that_it_had_served_and_completes_its_open_windows_from_the_o
         rows = [tuple(row[:5]) for row in now["rows"][f"/reports/{reports[-1]['report']}/rows"]]
         asked = {"folder": str(tmp_path / "scenario" / "readings"), "minute": end_ms // 60_000 - 1}
         assert sorted(rows) == sorted(duckdb.execute(PAIRS, asked).fetchall()) != []
+
+
+@pytest.mark.parametrize("name", ["site", "restored"])
+def test_it_keeps_its_alarms_its_fleet_and_what_its_receivers_have_yet_to_take(tmp_path, name):
+    unpack("a52fd72", tmp_path)
+    served = json.loads((tmp_path / "site.json").read_text())
+    if name == "restored":
+        assert meshjoin("restore", tmp_path / "site.zip", tmp_path / name).returncode == 0
+    with Deployed(tmp_path, name, speed=20) as site:
+        site.wait(KILLED_MS)
+        then, now = served["watch"], {path: site.get(f"/{path}") for path in WATCH}
+        assert name == "restored" or site.call("GET", "/identity", served["bob"])["role"] == "operator"
+    for path in "alarm-rules", "fleet/changes", "map-layers":
+        assert then[path] and has_all_of(now[path], then[path])
+    assert has_all_of(now["alarm-events"][: len(then["alarm-events"])], then["alarm-events"])
+    lasting = "id", "place", "state", "acknowledged_by", "shelved_until_ms"
+    alarms = [
+        [[alarm[key] for key in lasting] for alarm in each["alarms"] + each["alarms/ended"]]
+        for each in (then, now)
+    ]
+    assert {state for _, _, state, *_ in alarms[0]} == {"raised", "acknowledged", "shelved", "withdrawn"}
+    assert all(alarm in alarms[1] for alarm in alarms[0])
+    for before, after in zip(then["receivers"], now["receivers"], strict=True):
+        assert after["name"] == before["name"] and after["waiting"] >= before["waiting"] >= 7
