@@ -5,7 +5,7 @@ so a write that fails leaves both as they were.
 """
 
 from bisect import bisect_left, bisect_right
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from functools import cached_property
 from operator import mul
@@ -194,6 +194,8 @@ class Catalog:
         self._entries = WeakValueDictionary[int, Entry]()
         self.planned: dict[str, Planned] = {}
         """By their texts. They were planned beside the loop, so that `candidate` need not hold it."""
+        self.along_with: Callable[[Entry], None] | None = None
+        """Writes what must be committed together with an admitted text."""
         self._load()
 
     def _load(self) -> None:
@@ -347,6 +349,9 @@ class Catalog:
             if table:
                 self._store.add_table(table)
             self._store.raise_catalog_version()
+            if self.along_with:
+                for each in admitted:
+                    self.along_with(each)
         if table:
             self._tables.append(table)
         if admitted:
