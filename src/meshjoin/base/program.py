@@ -74,6 +74,8 @@ class Base:
         self._connect: Connect = connect
         self._key, self.frozen_ms, self._has_standby = key, FROZEN_MS, has_standby
         self._reopen_by_ms = now_ms + REDIALLING_MS
+        self.may_lag = False
+        """The time that it is given may be long past, so it must date no change by that."""
         self.opened_ms = 0
         """After a takeover: the end of the last window that was open, until those are open again."""
         self._build(now_ms, known)
@@ -81,18 +83,20 @@ class Base:
     def rebuild(self, now_ms: int, connect: Connect | None = None) -> None:
         """For the fleet that the store now holds, since every part has arrays of its size. The store and the
         gateways stay, unless it is to connect others. If this raises, the base is of no more use."""
-        warnings, frames_before = self.desk.host_warnings, self._checkpoint.frames_before
+        warnings, checkpoint = self.desk.host_warnings, self._checkpoint
+        rejected, repeated = map(sum, zip(checkpoint.frames_before, checkpoint.frames, strict=True))
         gateways, receivers = self.alarms.gateways, self.alarms.receivers  # which other threads hold
         self._connect = connect or self._connect
         known = self.catalog.known
-        back_ms, monitor, had_picture = self.windows.back_ms, self.monitor, self.repair.has_picture
+        windows, monitor, had_picture = self.windows, self.monitor, self.repair.has_picture
         self._close_parts()
         self._build(now_ms, known | self.renewed)
-        self.windows.back_ms = back_ms  # it has not been away, so every deadline stands
+        self.windows.back_ms, self.windows.stalls = windows.back_ms, windows.stalls  # every deadline stands
         if had_picture and not self.controller.editions.rezoned:
             self.repair.take_over(now_ms, monitor)
         self.alarms.gateways, self.alarms.receivers = gateways, receivers
-        self.desk.host_warnings, self._checkpoint.frames_before = warnings, frames_before
+        self.desk.host_warnings = warnings
+        self._checkpoint.frames_before = rejected - self.rejected_frames, repeated - self.repeated_frames
 
     def _build(self, now_ms: int, known: Mapping[tuple[str, int], Query] = {}) -> None:
         store, strategy, durable = self.store, self._strategy, self._durable
@@ -232,8 +236,10 @@ class Base:
     def step(self, now_ms: int) -> None:
         """Due at `step_at_ms`. An early call does nothing."""
         if self.step_at_ms <= now_ms:
-            if not (is_free := self.orders.retry(now_ms)) or now_ms - self.step_at_ms > self.frozen_ms:
-                self.windows.back_ms = now_ms
+            if not (is_free := self.orders.retry(now_ms)):  # all such steps in a row are one stall
+                self.windows.stalls.note(self.step_at_ms - IDLE_STEP_MS - 1, now_ms)
+            elif now_ms - self.step_at_ms > self.frozen_ms:
+                self.windows.stalls.note(self.step_at_ms, now_ms)
             self.roots.follow(now_ms)
             if is_free:
                 self.alarms.set_given_rules(now_ms)

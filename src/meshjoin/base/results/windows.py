@@ -38,6 +38,7 @@ from meshjoin.base.results.forerun import Forerun
 from meshjoin.base.results.publisher import Publisher, Statement
 from meshjoin.base.results.reload import Reload
 from meshjoin.base.results.shelf import Shelf
+from meshjoin.base.results.stalls import Stalls
 from meshjoin.deployment import Deployment
 from meshjoin.net.ports import NEVER
 from meshjoin.node.log import horizon_ms, most_records_per_period
@@ -81,7 +82,8 @@ class Windows:
         One that `reloads` is ready before it has read its past, which can take minutes. A deployment turns it
         on. A run gains nothing, as its clock waits for its base. See journal/decisions/reload.md."""
         self._reserve_ms = has_standby * min(FAILOVER_MS, workload.deployment.settings.deadline_ms // 5)
-        self.back_ms = now_ms  # when the base last began to run: no deadline counts from before
+        self.back_ms = now_ms  # when the base was started: no deadline counts from before
+        self.stalls = Stalls()
         self.put_off_ms = 0  # some windows that had ended by then wait for their evidence to be read
         self._deployment: Deployment = workload.deployment
         self._catalog, self._publisher = catalog, publisher
@@ -299,6 +301,7 @@ class Windows:
         # Partners that are asked in case a silent source answers. After wide damage, most of those are dead.
         most_in_vain = CROWD * ((~standing.reachable).sum() <= CROWD)
         are_many_holed = len({s for window in self.unreported for s in window.holed}) > MANY_SOURCES
+        watching_ms = max(self.back_ms, self.stalls.ended_ms)
         held_ms: dict[str, int] = {}  # by query: the end of the first window that one of its texts holds back
         for entry, windows in self._live.items():
             windows[:] = [window for window in windows if self._catalog.owes(entry, window.start_ms)]
@@ -325,7 +328,7 @@ class Windows:
                     may_name &= ~is_hoped_for[stations] | (may_name.sum() > MANY_SOURCES)
                     may_name &= ~standing.reachable[stations]
                     may_name |= was_away & (was_away.sum() > MANY_SOURCES)  # a few are not worth the risk
-                    may_name |= (is_holed & are_many_holed) | (from_ms < self.back_ms)
+                    may_name |= (is_holed & are_many_holed) | (from_ms < watching_ms)
                     needs, excuses = window.needs, may_name.tolist()
                     if 2 * (self._deadline_ms(window) - now_ms) < self._deployment.settings.deadline_ms:
                         awaited = set(stations[~may_name].tolist())
@@ -445,12 +448,10 @@ class Windows:
     def wait_for_due_answers(self, now_ms: int, at_most_ms: int) -> None:
         """Answers take real time, and the emulator's clock waits only for a busy loop. So in the last seconds
         before a deadline the loop waits for them, and a fast clock cannot make a report late."""
-        allowed_ms = self._deployment.settings.deadline_ms
         due = [
             statement
             for statement, window in self._answering.items()
-            if not window.latest
-            and self._deadline_ms(window) <= now_ms < max(window.end_ms, self._ready_ms) + allowed_ms
+            if not window.latest and self._deadline_ms(window) <= now_ms < self._promised_ms(window)
         ]
         self._publisher.wait_for(due, at_most_ms)
 
@@ -509,13 +510,16 @@ class Windows:
 
     def _deadline_ms(self, window: Window) -> int:
         allowed_ms, lead_ms = self._deployment.settings.deadline_ms, self._publisher.lead_ms(window.entry)
-        is_first_since_start = window.start_ms < self._ready_ms and not self._publisher.has_reported(
-            window.entry
-        )
-        if lead_ms and (window.end_ms <= self._ready_ms or is_first_since_start):
+        running_ms = max(self._ready_ms, self.stalls.ended_ms)
+        is_first_since_start = window.start_ms < running_ms and not self._publisher.has_reported(window.entry)
+        if lead_ms and (window.end_ms <= running_ms or is_first_since_start):
             lead_ms = allowed_ms  # such windows fall due together, on cold sandboxes
         margin_ms = DEADLINE_MARGIN_MS + self._reserve_ms + min(lead_ms, allowed_ms // 6)
-        return max(window.end_ms, self._ready_ms) + allowed_ms - margin_ms
+        return self._promised_ms(window) - margin_ms
+
+    def _promised_ms(self, window: Window) -> int:
+        since_ms = max(window.end_ms, self._ready_ms)
+        return since_ms + self.stalls.lost_since_ms(since_ms) + self._deployment.settings.deadline_ms
 
     @property
     def _ready_ms(self) -> int:
