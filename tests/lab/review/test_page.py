@@ -42,3 +42,12 @@ def test_a_broken_promise_is_on_the_page_and_in_the_exit_code(run, tmp_path):
 def test_the_page_explains_the_kinds_of_message_that_there_are_and_no_others():
     explained = set(re.findall(r"<i>(.*?)</i>", TEMPLATE.read_text()))
     assert explained == {kind_of(tuple.__new__(kind)) for kind in get_args(Message)}
+
+
+def test_a_run_with_several_gateways_has_its_page(tmp_path):
+    scenario, run = tmp_path / "scenario", tmp_path / "run"
+    size = "--nodes", 12, "--gateways", 2, "--queries", 1, "--warmup-s", 240, "--duration-s", 300
+    assert meshjoin("scenario", "new", scenario, "--preset", "small", *size).returncode == 0
+    assert meshjoin("simulate", scenario, "--out", run).returncode == 0
+    assert meshjoin("report", run).returncode == 0
+    assert ">gateways<" in (run / "report.html").read_text()

@@ -19,7 +19,8 @@ WIDE, HALF = (10.4, 3.0), (5.1, 3.0)
 
 
 def energy_map(deployment: Deployment, energy: Energy) -> str:
-    settings, (base, *nodes) = deployment.settings, deployment.stations
+    settings, stations = deployment.settings, deployment.stations
+    nodes = [stations[index] for index in deployment.on_battery]
     span_s = max(settings.duration_ms - settings.warmup_ms, 1) / 1000
     radio_mw = np.array([energy.radio_j_by_node[node.node] for node in nodes]) * 1000 / span_s
     x, y = np.array([(node.x, node.y) for node in nodes])[radio_mw.argsort()].T
@@ -30,7 +31,8 @@ def energy_map(deployment: Deployment, energy: Energy) -> str:
     )
     axes.figure.colorbar(dots, label="radio power, mW", shrink=0.7)
     weakest = deployment.stations[deployment.index_of[energy.first_to_die]]
-    axes.scatter(base.x, base.y, 110, BLUE, marker="s", edgecolors="white", label="base")
+    x, y = np.array([(stations[index].x, stations[index].y) for index in deployment.gateways]).T
+    axes.scatter(x, y, 110, BLUE, marker="s", edgecolors="white", label="gateways" if len(x) > 1 else "base")
     axes.scatter(
         weakest.x, weakest.y, 260, "none", edgecolors=BLUE, label=f"node {weakest.node}, the first to die"
     )
