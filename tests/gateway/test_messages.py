@@ -91,3 +91,8 @@ def test_a_frame_that_never_ends_takes_no_more_memory_than_the_longest():
         assert len(deframer._unfinished) < 3 * LONGEST_MESSAGE_BYTES
     longest = END * LONGEST_MESSAGE_BYTES
     assert list(deframer.feed(framed(3, longest) + framed(4, longest + END))) == [(3, longest)]
+
+
+def test_the_page_gives_the_version_that_a_base_welcomes():
+    assert re.findall(r"\| version (\d+)\.", PAGE) == [str(g.VERSION)]
+    assert [message.version for _, message, _ in VECTORS if type(message) is g.Hello] == [g.VERSION]
