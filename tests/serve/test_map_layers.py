@@ -55,7 +55,7 @@ def test_a_layer_is_kept_in_metres_however_it_was_saved_and_outlives_a_crash(mes
     assert client.map_layers() == [layer] and drawn(mesh, "rivers") == [feature]
     assert client.remove_map_layer("rivers") == layer and client.map_layers() == []
     with pytest.raises(NotFound):
-        client.remove_map_layer("rivers")
+        client.remove_map_layer("river")
 
 
 def test_what_is_refused_is_told_why_and_changes_nothing(mesh, client):

@@ -66,3 +66,27 @@ def test_on_a_machine_that_starts_an_hour_ahead_it_keeps_the_gateways_time(machi
     clock.note_stamp(160_000)
     machine.wait(1_000)
     assert clock.now_ms() == 161_000 and clock.warnings
+
+
+def test_a_restart_on_a_machine_that_has_not_booted_again_knows_how_long_it_was_away(machine):
+    (before := WallClock(400_000)).now_ms()
+    machine.wait(200_000)
+    clock = WallClock(400_000, 100_000, before.anchor)
+    assert (clock.now_ms(), clock.may_lag, clock.warnings) == (300_000, False, [])
+    machine.wait(1_000, YEAR_MS)
+    clock = WallClock(400_000, 100_000, before.anchor)
+    assert (clock.now_ms(), clock.may_lag) == (301_000, True)
+
+
+@pytest.mark.parametrize("witness", ["gateway", "gateway that differs", "time server"])
+def test_after_a_boot_it_may_lag_until_it_has_a_witness(machine, monkeypatch, witness):
+    machine.wait(3_600_000)
+    clock = WallClock(400_000, 100_000, ("another boot", 500_000))
+    clock.note_stamp(0)
+    assert (clock.now_ms(), clock.may_lag, clock.anchor) == (100_000, True, None)
+    true_ms = 300_000 if witness == "gateway that differs" else 3_700_000
+    if witness == "time server":
+        monkeypatch.setattr("meshjoin.service.clock._is_synchronised", lambda: True)
+    else:
+        clock.note_stamp(true_ms)
+    assert (clock.now_ms(), clock.may_lag) == (true_ms, False)

@@ -17,9 +17,10 @@ from meshjoin.alarms.model import AlarmRefused
 from meshjoin.base.catalog import NoSuchQuery
 from meshjoin.serve.backend import Backend
 from meshjoin.serve.exports.model import CannotExport
-from meshjoin.serve.guard import not_active, problem
+from meshjoin.serve.guard import READING_METHODS, not_active, problem
 from meshjoin.serve.host import NoEmulator
 from meshjoin.serve.metrics import Metrics
+from meshjoin.serve.processes.line import HungUp
 from meshjoin.serve.routes import (
     alarms,
     audit,
@@ -93,6 +94,7 @@ def build_app(backend: Backend, metrics: Metrics, has_peers: bool) -> FastAPI:
         AlarmRefused,
         CannotExport,
         StoreError,
+        HungUp,
         Exception,
     ):
         app.add_exception_handler(kind, _explain_failure)
@@ -159,7 +161,10 @@ async def _explain_failure(request: Request, error: Exception) -> Response:
     if isinstance(error, UnreadableStore):
         request.app.state.backend.damage = error
         return problem(500, "both copies of the base's store are damaged: the run's output says what to do")
-    if isinstance(error, NotActive):
+    if isinstance(error, HungUp):  # only a read asks the base's process from here
+        return not_active("this base is stopping")
+    is_read = request.method in READING_METHODS
+    if isinstance(error, NotActive) or (is_read and isinstance(error, UncertainCommit)):
         return not_active(str(error))
     if isinstance(error, UncertainCommit):
         return problem(503, f"{error}. The change may yet take effect: repeat it once the disk works")

@@ -6,16 +6,18 @@ catalog is still answered if it has nothing left to change.
 An endpoint may add to the record of its answer, by setting `request.state.audited`.
 """
 
+import re
 from collections.abc import Callable
 from contextlib import suppress
 from contextvars import ContextVar
+from typing import NamedTuple
 
 from starlette.concurrency import run_in_threadpool
 from starlette.requests import Request
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from meshjoin.serve.access import Access, Role
-from meshjoin.serve.guard import READING_METHODS, not_active, problem, replaying
+from meshjoin.serve.guard import READING_METHODS, not_active, problem, replaying, text_of
 from meshjoin.serve.logs import Audit
 from meshjoin.serve.map_layers import LAYERS_PATH
 from meshjoin.store.errors import NotActive
@@ -23,11 +25,21 @@ from meshjoin.store.errors import NotActive
 HAS_ENDED = "the run has ended, so nothing can be changed"
 PREVIEW_PATH = "/api/v1/preview"  # a POST that changes nothing
 CATALOG_PATHS = ("/api/v1/queries", "/api/v1/tables", "/api/v1/questions")  # changed only through the store
-SECRET_PATH = "/receiver"  # its bodies hold passwords
+DATED_PATHS = (*CATALOG_PATHS, "/api/v1/fleet", "/api/v1/alarm-rules")  # the time decides which windows
+SECRET_PATH = re.compile(r"(/+(api|v\d+))*/+receiver", re.IGNORECASE)  # even mistyped, it is sent passwords
 NOT_AUDITED = "the audit log cannot be written"
 
-is_unaudited = ContextVar("is_unaudited", default=False)
-"""Of the request in hand. It must then leave the store as it is."""
+
+class Asked(NamedTuple):
+    """What a change must know of its request, when its turn has come on the base's loop."""
+
+    is_audited: bool = True  # or it must leave the store as it is
+    is_dated: bool = True
+    is_entitled: Callable[[], bool] = lambda: True
+
+
+UNASKED = Asked()
+asked = ContextVar("asked", default=UNASKED)
 
 
 class Auditor:
@@ -44,13 +56,14 @@ class Auditor:
         if self._has_ended():
             return await problem(409, HAS_ENDED)(scope, receive, send)
         body, facts = await request.body(), scope["facts"]
-        is_left_out = SECRET_PATH in scope["path"] or scope["path"].startswith(LAYERS_PATH)  # or megabytes
-        text = "" if is_left_out else self._access.without_tokens(body.decode(errors="replace"))
+        is_left_out = SECRET_PATH.match(scope["path"]) or scope["path"].startswith(LAYERS_PATH)  # megabytes
+        text = "" if is_left_out else self._access.without_tokens(text_of(body))
         try:
             is_audited = await run_in_threadpool(self._audit.record, "asked", **facts, body=text)
         except NotActive as error:
             return await not_active(str(error))(scope, receive, send)
-        is_unaudited.set(not is_audited)
+        is_dated = scope["path"].startswith(DATED_PATHS)
+        asked.set(Asked(is_audited, is_dated, lambda: self._access.role_in(request.headers) == role))
         if not is_audited and not scope["path"].startswith(CATALOG_PATHS):
             reason = f"{NOT_AUDITED}. This request was not carried out: try again when there is room"
             return await problem(507, reason)(scope, receive, send)

@@ -25,7 +25,7 @@ from meshjoin.query.windowing import Windowing
 from meshjoin.scenario.model import Origin
 from meshjoin.serve import schemas
 from meshjoin.serve.access import Access, Role
-from meshjoin.serve.audit import HAS_ENDED, NOT_AUDITED, is_unaudited
+from meshjoin.serve.audit import HAS_ENDED, NOT_AUDITED, asked
 from meshjoin.serve.cursors import Reader
 from meshjoin.serve.host import Host
 from meshjoin.serve.kept import Newest
@@ -35,7 +35,7 @@ from meshjoin.serve.turns import PAGES_AT_ONCE, Turns
 from meshjoin.serve.users import AccessWithUsers
 from meshjoin.store.borrowed import Borrowed
 from meshjoin.store.copies import Copies
-from meshjoin.store.errors import UnreadableStore
+from meshjoin.store.errors import NotActive, UnreadableStore
 from meshjoin.store.store import QueryRecord, Report
 from meshjoin.store.tables import CATALOG_VERSION
 
@@ -52,6 +52,7 @@ PLAN_REST = 9  # explaining takes seconds on a large mesh, so it may have a tent
 MOST_RECENT = 64
 STALLED_AFTER_S = 30.0
 VIEWERS_AT_ONCE = 20  # half of the framework's threads
+UNSURE_OF_THE_TIME = "this base cannot date a change until a gateway or NTP bears its machine's clock out"
 
 
 class Recent:
@@ -238,13 +239,17 @@ class Backend:
 
     def change(self, function: Callable[[Base, int], T], texts: Texts | None = None) -> T:
         """Changes queries on the base's loop, perhaps by judging texts. Whoever reads them next sees it."""
-        refusal = NOT_AUDITED if is_unaudited.get() else None
+        request = asked.get()
 
         def in_its_turn(base: Base, now_ms: int) -> T:
             if self.has_ended():  # since the guard let it in
                 raise HTTPException(409, HAS_ENDED)
+            if not request.is_entitled():
+                raise HTTPException(401, "this token has been removed", {"WWW-Authenticate": "Bearer"})
+            if request.is_dated and base.may_lag:
+                raise NotActive(UNSURE_OF_THE_TIME)
             base.orders.carry_out(now_ms)
-            base.store.refusal = refusal
+            base.store.refusal = None if request.is_audited else NOT_AUDITED
             try:
                 return function(base, now_ms)
             finally:

@@ -30,6 +30,7 @@ UNSENT_BYTES = 65_536  # in the kernel: with megabytes there, a slow reader woul
 ACCEPTED_AT_ONCE = 16  # so few that each is read before the next ones can push it out
 FIRST_BYTES_S = 5  # the kernel keeps a connection to itself until it speaks, or for this long
 MOST_HANDSHAKES = 64
+IDLE_S = 620  # longer than clients and proxies keep one, or a request could cross its closing
 
 
 class Https(NamedTuple):
@@ -60,6 +61,7 @@ class Server(uvicorn.Server):
                 backlog=ACCEPTED_AT_ONCE,
                 log_config=None,
                 lifespan="off",
+                timeout_keep_alive=IDLE_S,
                 timeout_graceful_shutdown=1,
             )
         )

@@ -5,6 +5,7 @@ browser act for its user.
 """
 
 import json
+import re
 import secrets
 import time
 from collections.abc import Sequence
@@ -23,6 +24,7 @@ LARGEST_BODY_BYTES = 131_072
 READING_METHODS = ("GET", "HEAD", "OPTIONS")
 POLICY = "default-src 'self'; img-src 'self' data:; frame-ancestors 'none'"
 SAFETY_HEADERS = {b"x-content-type-options": b"nosniff", b"cache-control": b"no-cache"}
+ESCAPED_HEX_DIGIT = re.compile(r"\\\\|\\u00(3[0-9]|6[1-6])")  # in JSON. A backslash is passed over
 
 
 class _Revoked(Exception):
@@ -37,6 +39,12 @@ def problem(status: int, reason: str, headers: dict[str, str] | None = None) -> 
 def not_active(reason: str) -> Response:
     """`Retry-After` tells it from the 503 of a commit that is in doubt."""
     return problem(503, f"{reason}. Nothing has changed: try again, or at another base", {"Retry-After": "1"})
+
+
+def text_of(body: bytes) -> str:
+    """As `json.loads` decodes it for an endpoint, so that a token in it is found however it is written."""
+    text = body.decode(json.detect_encoding(body), errors="replace")
+    return ESCAPED_HEX_DIGIT.sub(lambda found: chr(int(found[1], 16)) if found[1] else found[0], text)
 
 
 class Guard:
@@ -90,7 +98,7 @@ class Guard:
             return problem(413, TOO_LARGE) if scope["facts"]["role"] == Role.OPERATOR else None
         if body is None:
             return problem(413, f"a request may hold at most {LARGEST_BODY_BYTES} bytes")
-        sent = f"{scope['path']} {unquote(scope['query_string'])} {body.decode(errors='replace')}"
+        sent = f"{scope['path']} {unquote(scope['query_string'])} {text_of(body)}"
         if scope["facts"]["role"] and self._access.without_tokens(sent) != sent:  # viewers are shown texts
             return problem(400, "a token belongs in the Authorization header alone")
         return None

@@ -20,8 +20,8 @@ from meshjoin.gateway import messages as g
 from meshjoin.gateway.interface import Connect, Gateway
 from meshjoin.gateway.remote import RemoteGateway
 from meshjoin.gateway.several import Gateways
-from meshjoin.service.clock import Clock
-from meshjoin.store.errors import UncertainCommit
+from meshjoin.service.clock import ANCHOR, Anchor, Clock
+from meshjoin.store.errors import StoreError, UncertainCommit
 from meshjoin.wire.frame import CLOCK_SKEW_MS
 
 T = TypeVar("T")
@@ -58,6 +58,7 @@ class BaseLoop:
         self._gateways: dict[int, RemoteGateway] = {}
         self._sessions: dict[g.Peer, int] = {}  # each with its gateway
         self._ahead_ms: dict[int, int] = {}
+        self._anchor: Anchor | None = None  # the one that it has stored
 
     def call(self, function: Callable[[Base, int], T]) -> T:
         self.inbox.put(call := _Call(function, Future()))
@@ -79,6 +80,7 @@ class BaseLoop:
             self.now_ms = self._clock.now_ms()
             self._base.step(self.now_ms)
             self._speak()
+            self._keep_anchor()
 
     def close(self) -> None:
         self._is_closed = True
@@ -112,6 +114,12 @@ class BaseLoop:
         self._base.rebuild(self.now_ms, None if is_same else self._connect)
         self._base.step_at_ms = self._clock.now_ms()  # or it would take itself for frozen, and relax
 
+    def _keep_anchor(self) -> None:
+        if (anchor := self._clock.anchor) != self._anchor and not self._base.is_stuck:
+            with suppress(StoreError):
+                self._base.store.put_state(ANCHOR, anchor)
+                self._anchor = anchor
+
     def _take_all(self) -> None:
         for _ in range(self.inbox.qsize()):
             self._take(self.inbox.get())
@@ -120,6 +128,7 @@ class BaseLoop:
         self.now_ms = self._clock.now_ms()
         match item:
             case _Call(function, outcome):
+                self._base.may_lag = self._clock.may_lag
                 try:
                     result = function(self._base, self.now_ms)
                 except Exception as error:

@@ -30,7 +30,7 @@ from meshjoin.serve.processes.line import HungUp, Line
 from meshjoin.serve.tickets import NEEDS_TICKET, NO_TICKET, TICKET_HEADER, Thing, Tickets, thing_at
 
 SHARED_PATHS = {f"/api/v1/{name}" for name in ("status", "emulator", "queries", "matches", "deployment")}
-"""Every console asks for these, and all get the same."""
+"""Every console asks for these, and all of one role get the same."""
 SHARED_S, SHARED_WHILE_BUSY_S = 0.25, 5.0
 SPACING_S, BURST = 0.025, 40  # of the requests of one role that the base's process begins
 
@@ -67,7 +67,7 @@ class Relay:
     ) -> None:
         self._app, self._ask, self._backend, self._has_peers = app, ask, backend, has_peers
         self._turns = {role: asyncio.Semaphore(VIEWERS_AT_ONCE) for role in (*Role, None)}
-        self._shared: dict[str, _Shared] = {}
+        self._shared: dict[tuple[Role | None, str], _Shared] = {}  # so no role waits for another's turn
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         request = Request(scope, receive)
@@ -105,9 +105,9 @@ class Relay:
 
     async def _share(self, scope: Scope, passed: Passed) -> Answer:
         """One client waits for a new answer. Meanwhile others get the last, unless a change came since."""
-        shared = self._shared.get(scope["path"])
+        shared = self._shared.get(key := (passed.role, scope["path"]))
         if not shared or shared.changes != self._backend.changes:
-            shared = self._shared[scope["path"]] = _Shared(self._backend.changes)
+            shared = self._shared[key] = _Shared(self._backend.changes)
         if time.monotonic() < shared.made_s + (SHARED_WHILE_BUSY_S if shared.renewal else SHARED_S):
             return shared.answer
 
@@ -155,17 +155,23 @@ class Reception:
         self._events = asyncio.new_event_loop()
         self._changing, self._tickets = WeakValueDictionary[Thing, asyncio.Lock](), Tickets()
         self._turns_s = dict.fromkeys((*Role, None), 0.0)
+        self._has_stopped, self._taking = False, threading.Lock()
 
     def run(self, stop: threading.Event) -> None:
         async def until_stopped() -> None:
             while not stop.is_set():
                 await asyncio.sleep(0.1)
+            with self._taking:  # what came before is a task by the time that the runner cancels them all
+                self._has_stopped = True
 
         with asyncio.Runner(loop_factory=lambda: self._events) as runner:
             runner.run(until_stopped())
 
-    def take(self, passed: Passed) -> Future[Answer]:
-        return asyncio.run_coroutine_threadsafe(self._in_its_turn(passed), self._events)
+    def take(self, passed: Passed) -> Future[Answer] | Answer:
+        with self._taking:
+            if self._has_stopped:
+                return turned_away("this base is stopping")
+            return asyncio.run_coroutine_threadsafe(self._in_its_turn(passed), self._events)
 
     async def _in_its_turn(self, passed: Passed) -> Answer:
         """Changes to one named thing keep their order, or one that was given up on could undo the next."""

@@ -9,6 +9,7 @@ from fastapi import APIRouter, Depends, HTTPException, Path, Request, Response
 from meshjoin.base.program import Base
 from meshjoin.scenario.map_layer import BadLayer, read_layer
 from meshjoin.serve.map_layers import LAYER_NAME, MapLayer
+from meshjoin.serve.removals import answer_to_removal
 from meshjoin.serve.routes.needs import OPERATOR, Served, problems
 from meshjoin.store import map_layers
 
@@ -66,6 +67,12 @@ def load_map_layer(
 
 @router.delete("/{name}", dependencies=[OPERATOR], responses=UNKNOWN | REFUSED)
 def remove_map_layer(backend: Served, name: Name) -> MapLayer:
-    if entry := backend.change(lambda base, now_ms: map_layers.remove(base.store, now_ms, name)):
+    def remove(base: Base, now_ms: int) -> map_layers.Entry | None:
+        named = (MapLayer(**each) for each in base.store.read(map_layers.entries) if each["name"] == name)
+        answer = answer_to_removal(base.store, "map layer", name, next(named, None))
+        map_layers.remove(base.store, now_ms, name)
+        return answer
+
+    if entry := backend.change(remove):
         return MapLayer(**entry)
     raise HTTPException(404, f"there is no map layer named {name}")

@@ -1,10 +1,12 @@
 """A deployment's users. Only its owner manages them, so that nobody can keep a way in for after a removal."""
 
-from typing import Annotated
+from typing import Annotated, Any
 
 from fastapi import APIRouter, Depends, HTTPException, Request
 
+from meshjoin.base.program import Base
 from meshjoin.serve.access import Role
+from meshjoin.serve.removals import answer_to_removal
 from meshjoin.serve.routes.needs import ANY_TOKEN, Served, problems
 from meshjoin.serve.schemas import NewUser, User, UserWithToken
 from meshjoin.serve.users import AccessWithUsers
@@ -37,6 +39,14 @@ def add_user(backend: Served, access: Owned, user: NewUser) -> UserWithToken:
 @router.delete("/{name}", responses=problems(http_404="No such user."))
 def remove_user(backend: Served, access: Owned, name: str) -> User:
     """Their token stops working at once, and their streams and downloads get nothing more."""
-    if user := backend.host.call(lambda base, _: access.remove(base.store, name)):
-        return user
+
+    def remove(base: Base, _: int) -> dict[str, Any] | None:
+        named = (User(name=u.name, role=u.role, added=u.added) for u in access.users)
+        user = next((user for user in named if user.name.lower() == name.lower()), None)
+        answer = answer_to_removal(base.store, "user", name.lower(), user)
+        access.remove(base.store, name)
+        return answer
+
+    if answer := backend.host.call(remove):
+        return User(**answer)
     raise HTTPException(404, f"there is no user {name!r}")
