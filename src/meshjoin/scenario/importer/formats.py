@@ -17,7 +17,11 @@ SPELLINGS = {  # of a header, in lower case with _ between its words. The first 
     "kind": ("kind", "type"),
     "latitude": ("latitude", "lat"),
     "longitude": ("longitude", "lon", "long", "lng"),
-    "time": ("timestamp", "timestamps", "datetime", "date_time", "mess_datum", "time", "date"),
+    "time": (
+        *("timestamp", "timestamps", "datetime", "date_time", "mess_datum", "mess_datum_ende"),
+        *("time", "date"),
+    ),
+    "beginning": ("mess_datum_beginn",),
     "date": ("date",),
     "zone": ("tz_cd", "tz", "zone", "timezone", "time_zone", "utc_offset"),
 }
@@ -74,7 +78,7 @@ FORMATS = (
     ),
     Format(
         "METER ZENTRA",
-        sign=r'^"?# Records:',
+        sign=r'^"?# Records:|\A.*Port ?\d.*\n"?Records:',
         has_ports_line=True,
         station_in_head=r'\A"?([^",;\t]+)',
     ),
@@ -91,7 +95,7 @@ FORMATS = (
     ),
     Format(
         "DWD",
-        sign=r"^\s*STATIONS_ID *; *MESS_DATUM *;",
+        sign=r"^\s*STATIONS_ID *; *MESS_DATUM(_BEGINN)? *;",
         pads_station=True,
         zone="UTC",
         zone_since_year=2000,  # earlier times are MEZ in some products

@@ -30,6 +30,7 @@ from meshjoin.scenario.importer.zones import Times
 from meshjoin.scenario.model import ScenarioError
 
 _ANOTHER_TABLES, _UNKNOWN = -1, -2
+_LOST_FROM_A_NAME = re.compile(r"""[^a-z0-9²³°\ufffd\s_.,:;()\[\]{}/^*·#-]|(?<![\w^])-(?=\d)""")
 
 Kinds = Sequence[tuple[str, str]]
 """The station and the kind of each node, in the order of their ids."""
@@ -144,8 +145,8 @@ class LineReader:
             raise sheet.error(None, f"{column.name} is {unit!r} here, but {known!r} in {other}")
 
     def _require_letters(self, sheet: Sheet, column: Values, header: str) -> None:
-        """Its name has only ASCII letters, so `EC (µS)` and `EC (S)` would pass for one column."""
-        lost = re.findall(r"[^\W\x00-\x7f²³]", _composed(re.sub(sheet.format.noise, "", header)).lower())
+        """Its name has only ASCII letters, so `EC (µS)` would pass for `EC (S)`, and `VWC (%)` for `VWC`."""
+        lost = _LOST_FROM_A_NAME.findall(_composed(re.sub(sheet.format.noise, "", header)).lower())
         known, other, path = self._letters.setdefault(column, (lost, header, sheet.path))
         if lost != known:
             problem = f"{header!r} here and {other!r} in {path} would both be called {column.name}"

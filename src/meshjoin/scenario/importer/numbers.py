@@ -18,6 +18,7 @@ USUAL_WORDS = ("na", "n/a", "#n/a", "nan", "null", "-", "--", "---")
 USUAL_CODES = re.compile(r"-(99\.99?|9{3,}(\.9+)?|[67]999|32768)")
 DOUBTFUL_CODES = re.compile(
     r"-99?|-9\.9+|99\.9+|9{3,}(\.9+)?|-?(8{3,}(\.8+)?|[67]999|32767|3276\.[78])|65535|6553\.5"
+    r"|-?(?P<digit>\d)(?P=digit){2,}\.?(?P=digit)+"
 )
 APART = 3  # a code stands apart if it is this many times any other value of its sign
 MOST_CODES, HIGHEST_CODE = 3, -90  # of those that are on no list, in one column

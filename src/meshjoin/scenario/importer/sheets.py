@@ -30,6 +30,7 @@ BATCH_ROWS = 500  # few enough to be freed before the garbage collector has to l
 CHUNK_BATCHES = 2_000
 UNDECODED = "\ufffd"
 ENCODING_ADVICE = "name its encoding, as with --encoding cp1252 or --encoding utf-16"
+BRACKETS = re.compile(r"[(\[][^)\]]*[)\]]")
 _DATE = re.compile(r"\s*\d+[-/.]\w+[-/.]\d")
 _LAST_IS_A_NUMBER = re.compile(r'[,;\t|][ "]*-?[\d.,]+[ "]*$')
 
@@ -116,10 +117,12 @@ def identifier(header: str) -> str:
 
 
 def _place_of(role: str, headers: Sequence[str]) -> int | None:
+    written = headers
     if role in ("time", "date"):  # as in `Date Time, GMT+01:00`
-        headers = [header.replace(zone_in(header), "") for header in headers]
-    names = [identifier(header).lower().strip("_") for header in headers]
-    return next((names.index(spelling) for spelling in SPELLINGS[role] if spelling in names), None)
+        bare = [header.replace(zone_in(header), "") for header in headers]
+        written = [*bare, *(BRACKETS.sub("", header) for header in bare)]
+    names = [identifier(header).lower().strip("_") for header in written]
+    return next((names.index(each) % len(headers) for each in SPELLINGS[role] if each in names), None)
 
 
 def read_sheets(path: Path, key: str, sources: Sources) -> Iterator[Sheet]:

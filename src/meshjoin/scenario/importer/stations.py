@@ -12,6 +12,7 @@ import numpy as np
 
 from meshjoin.deployment import STATIC_SCALE, StaticValue, Station
 from meshjoin.scenario.importer.numbers import Markers, codes_among, decimal_mark, number_in, plain_number
+from meshjoin.scenario.importer.qualifiers import require_plain_positions
 from meshjoin.scenario.importer.sheets import ENCODING_ADVICE, UNDECODED, Sheet, filled_rows, read_sheets
 from meshjoin.scenario.importer.sources import DecimalMark, Remarks, Sources, is_among
 from meshjoin.scenario.manifest import RESERVED_COLUMNS, RESERVED_KINDS
@@ -58,6 +59,7 @@ def usable_stations(sources: Sources, remarks: Remarks) -> StationList:
         problem = f"needs exactly one usable station of kind base, and has {len(bases)}"
         raise ScenarioError.at(sources.stations, bases[1].line if bases else None, problem)
     ordered = bases + [row for row in rows.values() if row is not bases[0]]
+    require_plain_positions(ordered, sources)
     return StationList(ordered, _mark(sheet, sources), Markers(sheet, sources))
 
 

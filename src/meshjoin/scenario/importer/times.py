@@ -16,7 +16,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from meshjoin.scenario.importer import zones
+from meshjoin.scenario.importer import qualifiers, zones
 from meshjoin.scenario.importer.sheets import Cells, Mask, Rows, Sheet
 from meshjoin.scenario.importer.sources import DateOrder, Remarks, Sources
 from meshjoin.scenario.importer.zones import Times, offsets_ms, passes, zone_in, zone_named
@@ -39,6 +39,7 @@ _CLOCK = re.compile(
     r"(?P<fraction>(?<=:99:99|999999)[.,]9+|(?<=9:99:99)[.,]9+)?(?P<half> ?[AaPp][Mm]\b)?"
     r"(?P<zone> ?[Zz]| [A-Za-z].*|(?<=:99|999)(?<!T99) ?[+-]9+(?::99)?|(?<=[.,9Mm]) ?[+-]99:99)?)?"
 )
+_BARE_CLOCK = re.compile(r"(?:[-/.]99?|9999)[ Tt](9{1,6})$")
 _WORDS = {DateOrder.DMY: "day first", DateOrder.MDY: "month first", DateOrder.YMD: "year first"}
 
 
@@ -145,7 +146,7 @@ def _date_order(sheet: Sheet, stamps: Cells, sources: Sources, remarks: Remarks)
 
 def time_columns(sheet: Sheet) -> list[int]:
     """All that say when a reading was taken."""
-    places = [sheet.required("time"), sheet.place_of("date"), sheet.place_of("zone")]
+    places = [sheet.required("time"), *map(sheet.place_of, ("date", "zone", "beginning"))]
     return [place for place in places if place is not None]
 
 
@@ -158,6 +159,19 @@ def _stamps(sheet: Sheet) -> tuple[Cells, Cells | None]:
         return time, sheet.columns[date]
     parts = [each.texts.take(each.codes) for each in (sheet.columns[date], time)]
     return Cells.of(pc.binary_join_element_wise(*parts, " ")), None
+
+
+def _require_one_width(sheet: Sheet, stamps: Cells, wanted: Mask) -> None:
+    """With no colon, only its width tells what a time means, and spreadsheets drop leading zeros."""
+    first_rows = {}
+    for shape, codes in _by_shape(stamps.texts):
+        if (bare := _BARE_CLOCK.search(shape)) and (rows := wanted & stamps.having(codes.tolist())).any():
+            first_rows[len(bare[1])] = int(rows.argmax())
+    rows, header = [first_rows[width] for width in sorted(first_rows)], sheet.headers[sheet.required("time")]
+    if len(rows) > 1 or (2 in first_rows and qualifiers.has_remark(header)):
+        beside = stamps[rows[-1]] if len(rows) > 1 else header
+        problem = f"the time in {stamps[rows[0]]!r} is unclear beside {beside!r}"
+        raise sheet.error(rows[0], f"{problem}. Write times with a colon, as 00:15")
 
 
 def _contradicted(local: Times, dates: Cells) -> Mask:
@@ -178,26 +192,12 @@ def given_zone(sources: Sources) -> tzinfo | None:
 
 def _zone_of_file(sheet: Sheet) -> str:
     """If the file or its format states one."""
-    stated = [zone_in(sheet.headers[place]) for place in time_columns(sheet)]
+    stated = [
+        zone_in(header) for header in qualifiers.time_headers(sheet) if not qualifiers.has_remark(header)
+    ]
     if sheet.format.zone_in_head:
         stated += re.findall(sheet.format.zone_in_head, sheet.above)
     return next(filter(None, [*stated, sheet.format.zone]), "")
-
-
-def _require_no_zone_in_title(sheet: Sheet) -> None:
-    """A title's zone may as well be that of the download, so it is not taken. But nor is UTC."""
-    for number, line in enumerate(sheet.above.splitlines(), start=1):
-        if said := zones.other_zone_in(line):
-            problem = f"this speaks of a zone ({said}), and the times have none. Give it with --zone"
-            raise ScenarioError.at(sheet.path, number, problem)
-
-
-def _require_no_remark_in_header(sheet: Sheet) -> None:
-    """Words in brackets may name a zone, in any language. The letters of yyyy-mm-dd hh:mm:ss do not."""
-    for header in (sheet.headers[place] for place in time_columns(sheet)):
-        if re.search(r"(?i)[(\[][^)\]]*[^\W\d_ymdhst]", header):
-            problem = f"the header {header!r} may name a zone, and the times have none. Give it with --zone"
-            raise ScenarioError.at(sheet.path, len(sheet.above.splitlines()) + 1, problem)
 
 
 def _zone_names(sheet: Sheet, written: Cells, local: Times, sources: Sources) -> Cells:
@@ -223,6 +223,7 @@ def _start_of(year: int) -> int:
 def read_times(sheet: Sheet, station: Rows, wanted: Mask, sources: Sources, remarks: Remarks) -> Times:
     """In UTC. NO_TIME for a row that is not wanted, or that was rejected."""
     stamps, dates = _stamps(sheet)
+    _require_one_width(sheet, stamps, wanted)
     local, written = _read(stamps.texts, _date_order(sheet, stamps, sources, remarks))
     local, written = local[stamps.codes], Cells(written.texts, written.codes[stamps.codes])
     utc, wanted = np.full(len(local), NO_TIME), wanted.copy()
@@ -241,12 +242,18 @@ def read_times(sheet: Sheet, station: Rows, wanted: Mask, sources: Sources, rema
     if (wanted & has_time).any():  # else it has a line for each day
         reject(np.flatnonzero(wanted & ~has_time), "{} has no time of day, as the other lines have")
     _require_no_spans(sheet, stamps, written, station, wanted)
+    if (place := sheet.place_of("beginning")) is not None:
+        begin, end = (cells.texts.take(cells.codes) for cells in (sheet.columns[place], stamps))
+        advice = f"--skip-column {sheet.headers[place]} keeps each span as one reading, at its end"
+        reject(
+            np.flatnonzero(wanted & pc.not_equal(begin, end).to_numpy(False)), f"{{}} ends a span. {advice}"
+        )
+    qualifiers.require_whole_times(sheet, local, wanted, sources)
     names, before, after = _zone_names(sheet, written, local, sources), utc.copy(), utc.copy()
     for code, name in names.used(wanted).items():
         rows = np.flatnonzero(wanted & (names.codes == code))
         if not name and not sources.zone:
-            _require_no_zone_in_title(sheet)
-            _require_no_remark_in_header(sheet)
+            qualifiers.require_no_sign_of_a_zone(sheet, sources)
         if zone := zone_named(name or sources.zone or "UTC", given_zone(sources)):
             before[rows], after[rows] = offsets_ms(local[rows], zone)
             remarks.note(_zone_remark(name, zone, sources), len(rows), "lines")

@@ -42,6 +42,12 @@ _SOME_ZONE = (
     r"time ?zone|standard time|zeitzone|tijdzone|tids?[sz]on|fuseau|[fh]uso h?or[aá]rio|zona horaria"
     r"|strefa czasowa|časové pásmo|saat dilimi|zona waktu|часов(?:ой|ий) пояс|时区|時區|タイムゾーン|시간대"
 )
+# Beside UTC, these make it the zone that a clock is measured from, and not the one that it shows.
+_DISTANCE = (
+    r"offset|ahead|behind|\bplus\b|\bminus\b|(?<![\w.:])[+\u2212\u2013-]\d\d?(?::?\d\d|[.,](?:0+|50?|75))?(?![\w./-])"
+    r"|(?:UTC|GMT)\s*[+\u2212]|(?:UTC|GMT)[^\d,;]*[,;]?\s*\d\d?(?:[.,]\d+)?\s*(?:h\w*|st\w+)?\W*$"
+    r"|\d\s*(?:h|hours?|hrs?|heures?|horas?|stunden?)\s+(?:\w+\s+){1,2}(?:UTC|GMT)"
+)
 EXAMPLES = "such as Europe/London, +01:00 or UTC"
 
 
@@ -53,7 +59,7 @@ def zone_in(text: str) -> str:
 def other_zone_in(text: str) -> str:
     """The first that is not UTC, or else words that speak of such a zone."""
     mentions = _MENTION.findall(text)
-    words = _LOCAL_TIME if mentions else f"{_LOCAL_TIME}|{_SOME_ZONE}"
+    words = f"{_LOCAL_TIME}|{_DISTANCE if mentions else _SOME_ZONE}"
     others = [each for each in mentions if zone_named(each) != UTC]
     return next(iter([*others, *re.findall(words, text, re.IGNORECASE)]), "")
 

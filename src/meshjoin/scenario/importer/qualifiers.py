@@ -1,0 +1,99 @@
+"""Stops the import at whatever seems to qualify a time or a position, and is not understood.
+
+Nothing here reads a value. A title, a remark in a header or a neighbouring column is only noticed, and the
+error names the option that settles it.
+"""
+
+import re
+from collections.abc import Iterator, Sequence
+from math import cos, hypot, radians
+
+from meshjoin.scenario.importer.numbers import number_in
+from meshjoin.scenario.importer.sheets import BRACKETS, Mask, Sheet, identifier
+from meshjoin.scenario.importer.sources import Sources, is_among
+from meshjoin.scenario.importer.zones import DAY_MS, HOUR_MS, Times, other_zone_in, zone_in
+from meshjoin.scenario.model import ScenarioError
+from meshjoin.scenario.rows import Row
+
+_LAYOUT = re.compile(r"(?i)(?:[ymdhs]+[-/.: T]?){2,}(?<![(\[]ms)|ISO[ -]?8601|24 ?h(?:ours?|rs?)?")
+_ZONE_COLUMN = (
+    r"(?i)(?:^|_)(?:utc|gmt|tz|dst|time_?zone|time_?offset)(?:_|$|offset)|^offset(?:_h\w*|_min\w*)?$"
+)
+_PARTS = {  # of a time that is a whole number of these, by the name of a column that may hold the rest
+    DAY_MS: r"hour|hr|hh|hh_?mm|hour_?min\w*|hr_?mn|(?:\w+_)?time|time_of_day"
+    r"|stunde|(?:uhr)?zeit|heure|h?ora|uur",
+    HOUR_MS: r"minutes?|minut[oa]|minuut|mi",
+    60_000: r"seconds?|sec|ss|sekunde|seconde|segundo",
+}
+_HEMISPHERES = {"latitude": ({"n", "north"}, {"s", "south"}), "longitude": ({"e", "east"}, {"w", "west"})}
+DEGREE_M, FAR_M, NEARER = 111_195, 50_000, 10
+
+
+def time_headers(sheet: Sheet) -> list[str]:
+    places = sheet.required("time"), sheet.place_of("date")
+    return [sheet.headers[place] for place in places if place is not None]
+
+
+def has_remark(header: str) -> bool:
+    """In brackets, in any language, and beyond a zone or a layout such as yyyy-mm-dd hh:mm."""
+    inside = "".join(BRACKETS.findall(header.replace(zone_in(header), "")))
+    return bool(re.search(r"[^\W_]", _LAYOUT.sub("", inside)))
+
+
+def require_no_sign_of_a_zone(sheet: Sheet, sources: Sources) -> None:
+    """For times that state none. A title's zone may be that of the download, so it is not taken."""
+    advice = "and the times have none. Give it with --zone"
+    for number, line in enumerate(sheet.above.splitlines(), start=1):
+        if said := other_zone_in(line):
+            raise ScenarioError.at(sheet.path, number, f"this speaks of a zone ({said}), {advice}")
+    others = (sheet.headers[place] for place in _other_columns(sheet, sources))
+    named = (header for header in others if re.search(_ZONE_COLUMN, identifier(header)))
+    for header in (*filter(has_remark, time_headers(sheet)), *named):
+        raise sheet.error(None, f"the header {header!r} may name a zone, {advice}")
+
+
+def require_whole_times(sheet: Sheet, local: Times, wanted: Mask, sources: Sources) -> None:
+    for place in _other_columns(sheet, sources):
+        name = identifier(header := sheet.headers[place])
+        for unit_ms, names in _PARTS.items():
+            is_named = re.fullmatch(names, identifier(BRACKETS.sub("", header)), re.IGNORECASE)
+            texts = sheet.columns[place].used(wanted).values() if is_named else ()
+            if any(map(number_in, texts)) and not (local[wanted] % unit_ms).any():
+                problem = f"the column {header!r} may be part of the time"
+                raise sheet.error(None, f"{problem}. Write the time in one column, or give --measured {name}")
+
+
+def _other_columns(sheet: Sheet, sources: Sources) -> Iterator[int]:
+    """Those with no role, of which the user has said nothing."""
+    known = set(map(sheet.place_of, ("station", "time", "date", "zone")))
+    for place, header in enumerate(sheet.headers):
+        if place not in known and not is_among(identifier(header), [*sources.skipped, *sources.measured]):
+            yield place
+
+
+def require_plain_positions(rows: Sequence[Row], sources: Sources) -> None:
+    """The base is first."""
+    for axis in _HEMISPHERES:
+        _require_no_hemisphere(rows, axis, sources)
+    (north, east), *others = [(row.number("latitude"), row.number("longitude")) for row in rows]
+
+    def apart_m(a: tuple[float, float], b: tuple[float, float] = (north, east)) -> float:
+        return DEGREE_M * hypot(a[0] - b[0], ((a[1] - b[1] + 180) % 360 - 180) * cos(radians(north)))
+
+    for row, place in zip(rows[1:], others, strict=True):
+        mirrored = {"latitude": (-place[0], place[1]), "longitude": (place[0], -place[1])}
+        for axis, other in mirrored.items():
+            if (far_m := apart_m(place)) > max(FAR_M, NEARER * apart_m(other), sources.range_m):
+                problem = f"this station is {far_m / 1000:,.0f} km from the base"
+                raise row.error(f"{problem}. Has its {axis}, or the base's, the wrong sign?")
+
+
+def _require_no_hemisphere(rows: Sequence[Row], axis: str, sources: Sources) -> None:
+    positive, negative = _HEMISPHERES[axis]
+    letters = f"{min(positive)}_?{min(negative)}"
+    for name in (name for name in rows[0].cells if not is_among(name, sources.text)):
+        if re.search(f"(?i)hemi|^{axis[:3]}|^{letters}(?:_|$)", name):
+            for row in rows:
+                if row.cells[name].lower() in negative and row.number(axis) > 0:
+                    problem = f"{name} is {row.cells[name]!r}, but the {axis} is positive"
+                    raise row.error(f"{problem}. Write it with a minus, or give --text {name}")
