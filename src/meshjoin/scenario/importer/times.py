@@ -165,8 +165,8 @@ def _require_one_width(sheet: Sheet, stamps: Cells, wanted: Mask) -> None:
     """With no colon, only its width tells what a time means, and spreadsheets drop leading zeros."""
     first_rows = {}
     for shape, codes in _by_shape(stamps.texts):
-        if (bare := _BARE_CLOCK.search(shape)) and (rows := wanted & stamps.having(codes.tolist())).any():
-            first_rows[len(bare[1])] = int(rows.argmax())
+        if (bare := _BARE_CLOCK.search(shape)) and (own := wanted & stamps.having(codes.tolist())).any():
+            first_rows[len(bare[1])] = int(own.argmax())
     rows, header = [first_rows[width] for width in sorted(first_rows)], sheet.headers[sheet.required("time")]
     if len(rows) > 1 or (2 in first_rows and qualifiers.has_remark(header)):
         beside = stamps[rows[-1]] if len(rows) > 1 else header
