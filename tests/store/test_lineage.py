@@ -1,17 +1,18 @@
 """Two folders go their own ways from one state, and a file of one turns up in the other."""
 
 import shutil
+import sqlite3
 from contextlib import closing
 from pathlib import Path
 
 import pytest
 
-from meshjoin.store import lineage, log, paths
+from meshjoin.store import log, paths
 from meshjoin.store.errors import UnreadableStore
 from meshjoin.store.recovery import place_log
 from meshjoin.store.snapshot import Snapshot
 from meshjoin.store.store import Store
-from tests.support.copies import COPIES, keep_a_copy
+from tests.support.copies import COPIES, keep_a_copy, lose_every_copy
 
 KEY = b"key"
 each_copy = pytest.mark.parametrize("copy", COPIES)
@@ -103,13 +104,71 @@ def test_a_copy_that_is_only_old_needs_no_witness(site, copy, lives):
     assert said(site) == "site"
 
 
-def test_the_list_of_lives_is_bounded(site, monkeypatch):
-    monkeypatch.setattr(lineage, "MOST_LIVES", 3)
-    for _ in range(5):
+def disk_of(site):
+    """All but the log, which is on a second disk."""
+    return {path: path.read_bytes() for path in site.parent.iterdir() if "commits" not in path.name}
+
+
+def go_back(site, snapshot):
+    paths.remove(site)
+    for path, data in snapshot.items():
+        path.write_bytes(data)
+
+
+@pytest.mark.parametrize("is_witnessed", [True, False])
+def test_an_old_store_is_placed_after_any_number_of_starts(site, is_witnessed):
+    with opened(site) as store:
+        say(store, "old", 2, 1_000)
+    snapshot = disk_of(site)
+    for _ in range(300):
         with opened(site) as store:
-            say(store, "site", 1, 1_000)
-            lives = store.state(lineage.LIVES)
-    assert len(lives) == 3
+            say(store, "new", 1, 2_000)
+    go_back(site, snapshot)
+    if not is_witnessed:
+        site.with_name("writer.id").unlink()
+    with opened(site) as store:
+        assert store.state("said") == "new" and "base.sqlite was an old copy" in store.notices()[-1].text
+
+
+def test_so_is_one_whose_life_an_earlier_release_has_forgotten(site):
+    for word in "old", "newer", "new":
+        with opened(site) as store:
+            say(store, word, 20, 1_000)
+        if word == "old":
+            snapshot = disk_of(site)
+    with opened(site) as store:
+        store.write("DELETE FROM lives WHERE after_number < 40", [])
+        say(store, "new", 20, 2_000)
+    go_back(site, snapshot)
+    assert said(site) == "new"
+
+
+def test_a_witness_that_has_gone_back_with_its_disk_does_not_displace_the_log(site):
+    with opened(site) as store:
+        say(store, "both", 2, 1_000)
+        backup = keep_a_copy(site, site.parent.parent / "backup")
+        say(store, "abandoned", 2, 2_000)
+    snapshot = disk_of(site)
+    lose_every_copy(site.parent)
+    backup.replace(site)
+    with opened(site) as store:
+        say(store, "confirmed since", 20, 3_000)
+    go_back(site, snapshot)
+    with pytest.raises(UnreadableStore, match="have diverged"):
+        opened(site)
+    paths.remove(site)
+    assert said(site) == "confirmed since"
+
+
+def test_a_store_whose_lives_are_damaged_gives_way(site):
+    with opened(site) as store:
+        say(store, "old", 2, 1_000)
+        old = keep_a_copy(site, site.with_name("old"))
+        say(store, "new", 20, 2_000)
+    with closing(sqlite3.connect(old)) as db, db:
+        db.execute("UPDATE lives SET name = 'garbled'")
+    old.replace(site)
+    assert said(site) == "new"
 
 
 def test_a_surviving_log_that_is_named_only_after_the_restored_folder_has_run_is_not_displaced(site):

@@ -323,7 +323,7 @@ class Copies:
         self._unchecked_bytes += len(entry.data)
 
     def _begin_life(self) -> None:
-        self.write(*begin_life(self._store.path, self.db, self.position, self._durable))
+        self.write(*begin_life(self._store.path, self.position, self._durable))
 
     def _append(self, entry: Entry) -> None:
         for is_last_try in False, True:

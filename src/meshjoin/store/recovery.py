@@ -53,10 +53,14 @@ class Copy:
     damage: Exception | None = None
     has_diverged: bool = False
 
-    @property
-    def lineage(self) -> Lineage:
+    def read_lineage(self) -> Lineage | None:
+        """None if that shows it to be damaged."""
         assert self.db
-        return Lineage.of(self.db, (self.log and self.log.read(position_of(self.db))) or ())
+        try:
+            return Lineage.of(self.db, (self.log and self.log.read(position_of(self.db))) or ())
+        except Exception as error:
+            self.condemn(error)
+            return None
 
     @property
     def trouble(self) -> str:
@@ -188,10 +192,12 @@ def is_store_the_truth(store: Copy, log: Copy) -> bool:
         return bool(store.position)
     if store.position == log.position:
         return store.version == migrations.SCHEMA_VERSION != log.version
-    of_store, of_log = store.lineage, log.lineage
+    of_store, of_log = store.read_lineage(), log.read_lineage()
+    if not (of_store and of_log):
+        return bool(of_store)
     if (is_ahead := of_log.leads_to(of_store)) or of_store.leads_to(of_log):
         return is_ahead
-    if (is_own := of_store.is_witnessed(store.path)) == of_log.is_witnessed(store.path):
+    if (is_own := of_store.is_witnessed(store.path, of_log)) == of_log.is_witnessed(store.path, of_store):
         raise _diverged(store, log)
     store.has_diverged, log.has_diverged = not is_own, is_own
     return is_own

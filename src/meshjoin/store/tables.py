@@ -53,6 +53,9 @@ CREATE TABLE alarm_windows (
     rule TEXT, end_ms INT, query_id INT, record BLOB, PRIMARY KEY (rule, end_ms, query_id));
 CREATE TABLE audit (line INTEGER PRIMARY KEY, at_ms INT, record TEXT);
 CREATE TABLE map_layers (name TEXT PRIMARY KEY, data BLOB);
+CREATE TABLE lives (
+    after_number INTEGER PRIMARY KEY, after_ms INT, after_digest TEXT, name TEXT, folder TEXT,
+    began_unix_ns INT);
 CREATE TABLE state (key TEXT PRIMARY KEY, data BLOB);
 CREATE TABLE notices (at_ms INT, text TEXT);
 CREATE TABLE clock (written_ms INT);
