@@ -10,7 +10,7 @@ users, since its backup cannot know who has been removed since.
 import secrets
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import astuple
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Any
 
@@ -23,6 +23,7 @@ from meshjoin.store.store import Store
 
 MOST_USERS = 200  # every request is searched for all their tokens
 USERS_NAME = "users.id"
+REPEAT_WITHIN = timedelta(minutes=10)
 
 
 class _Stored(User):
@@ -52,8 +53,10 @@ class AccessWithUsers(Access):
         self._take(_LIST.validate_python(state_of(self._state) or []))
 
     def add(self, store: Store, new: NewUser) -> UserWithToken:
-        """Raises ValueError, or StoreError."""
-        if self._find(new.name):
+        """A repeat gets the same token, as the first answer may be lost. Raises ValueError, or StoreError."""
+        if old := self._find(new.name):
+            if (old.name, old.role) == (new.name, new.role) and datetime.now(UTC) < old.added + REPEAT_WITHIN:
+                return UserWithToken(name=old.name, role=old.role, added=old.added, token=self._token_of(old))
             raise ValueError(
                 f"there is already a user {new.name}: to change a role or a token, remove it first"
             )

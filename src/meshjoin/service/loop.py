@@ -14,7 +14,7 @@ from meshjoin.gateway.remote import DIALLING_MS
 from meshjoin.query.logical import Query
 from meshjoin.serve.host import NoEmulator
 from meshjoin.service.base_loop import BaseLoop
-from meshjoin.service.clock import EMULATED_TICK_MS, EmulatedClock, WallClock
+from meshjoin.service.clock import ANCHOR, EMULATED_TICK_MS, EmulatedClock, WallClock
 from meshjoin.service.deposit import deposit_of, lost_changes, make_again
 from meshjoin.service.drills import EmulatorHandle, ask_emulator_of, has_emulator
 from meshjoin.service.folder import Folder
@@ -39,7 +39,7 @@ class Loop(BaseLoop):
         """Takes an epoch, and sets the clock. It is no earlier than `known_ms`."""
         folder, start_unix_ms = self._folder, self.deployment.settings.start_unix_ms or 0
         with closing(folder.open_store()) as store:
-            self._written_ms = store.written_ms
+            self._written_ms, anchor = store.written_ms, store.state(ANCHOR)
             self.deployment = with_changes(folder.deployment, store.table_versions())
             self._credentials = folder.equip_gateways(self.deployment)
             # From the calendar, so that it rises even if the store is an old copy.
@@ -50,7 +50,7 @@ class Loop(BaseLoop):
         self._clock = (
             EmulatedClock()
             if self._is_emulated
-            else WallClock(start_unix_ms, max(self._written_ms, known_ms))
+            else WallClock(start_unix_ms, max(self._written_ms, known_ms), anchor)
         )
         self.now_ms = self._clock.now_ms()
         if isinstance(self._clock, WallClock) and self._clock.machine_ms() < self._written_ms:
