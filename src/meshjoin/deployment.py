@@ -296,7 +296,11 @@ class Deployment:
     @cached_property
     def gateways(self) -> list[int]:
         """The indices of the stations that have mains power and a wire, node 0 first."""
-        return [index for index, each in enumerate(self.stations) if index == BASE or each.kind == GATEWAY]
+        return [index for index, each in enumerate(self.stations) if index == BASE or self.is_gateway(each)]
+
+    def is_gateway(self, station: Station) -> bool:
+        """By its kind. In a run from before there were gateways, that may be the name of a sensor table."""
+        return station.kind == GATEWAY and GATEWAY not in self.settings.tables
 
     @cached_property
     def present_gateways(self) -> list[int]:

@@ -69,7 +69,7 @@ def trace(
     from meshjoin.lab.review.wiretap import BatchReader, Role, Wiretap, frame_log
     from meshjoin.scenario.manifest import read_manifest
 
-    settings = read_manifest(scenario_folder(run, scenario) / "scenario.toml").settings
+    settings = read_manifest(scenario_folder(run, scenario) / "scenario.toml", has_run=True).settings
     from_us, nodes = round(from_s * 1e6), set(node or ())
     log = frame_log(run, None if to_s is None else round(to_s * 1e6))
     reader = BatchReader(settings)

@@ -11,7 +11,7 @@ from pathlib import Path
 from random import Random
 from typing import NamedTuple
 
-from meshjoin.deployment import BASE, GATEWAY, Station
+from meshjoin.deployment import BASE, Station
 from meshjoin.emulator.agenda import Agenda
 from meshjoin.emulator.energy import Batteries
 from meshjoin.emulator.links import links_of
@@ -67,7 +67,7 @@ class Field(ABC):
         self.motes = {
             s.node: self._first_mote(s)
             if s.node == BASE
-            else (Mote if s.kind == GATEWAY else makers.battery_mote)(
+            else (Mote if scenario.deployment.is_gateway(s) else makers.battery_mote)(
                 s, self._sensor_of(s), *surroundings, saved
             )
             for s in scenario.deployment.stations

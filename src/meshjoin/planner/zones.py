@@ -13,7 +13,7 @@ import numpy as np
 from scipy.sparse import coo_matrix
 from scipy.spatial import KDTree
 
-from meshjoin.deployment import GATEWAY, Deployment
+from meshjoin.deployment import Deployment
 from meshjoin.planner.mesh import Mesh, sums_to_root
 from meshjoin.planner.stations import positions
 
@@ -64,9 +64,9 @@ def divide(deployment: Deployment) -> np.ndarray:
 def _last_drawn(deployment: Deployment) -> int:
     """The version of the fleet that last changed a gateway, or took it past a multiple of a zone's size."""
     fleet, most, drawn = deployment.fleet, deployment.settings.zone_nodes, 0
-    nodes = {each.node for each in fleet.first[1:] if each.kind != GATEWAY}
+    nodes = {each.node for each in fleet.first[1:] if not deployment.is_gateway(each)}
     for version, station in (change for change in fleet.changes if change[0] <= fleet.version):
-        if station.kind == GATEWAY:
+        if deployment.is_gateway(station):
             drawn = version
         elif station.node not in nodes:
             drawn = drawn if len(nodes) % most else version

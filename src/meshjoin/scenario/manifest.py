@@ -14,9 +14,28 @@ from difflib import get_close_matches
 from pathlib import Path
 from typing import Annotated, Any
 
-from pydantic import AwareDatetime, BaseModel, ConfigDict, Field, ValidationError
+from pydantic import (
+    AwareDatetime,
+    BaseModel,
+    ConfigDict,
+    Field,
+    ValidationError,
+    ValidationInfo,
+    ValidatorFunctionWrapHandler,
+    field_validator,
+)
 
-from meshjoin.deployment import NARROW_BITS, WIDE_BITS, Column, Deployment, Hardware, Radio, Settings, Table
+from meshjoin.deployment import (
+    GATEWAY,
+    NARROW_BITS,
+    WIDE_BITS,
+    Column,
+    Deployment,
+    Hardware,
+    Radio,
+    Settings,
+    Table,
+)
 from meshjoin.scenario.model import (
     LARGEST_SETTING,
     LEAST_FLASH_BYTES,
@@ -48,6 +67,17 @@ Positive = Annotated[float, Field(ge=0.001, le=LARGEST_SETTING)]
 
 class _Section(BaseModel):
     model_config = ConfigDict(allow_inf_nan=False, extra="allow")
+
+    @field_validator("*", mode="wrap")
+    @classmethod
+    def _spare_a_run(cls, value: Any, check: ValidatorFunctionWrapHandler, info: ValidationInfo) -> Any:
+        try:
+            return check(value)
+        except ValidationError as error:
+            most = error.errors()[0].get("ctx", {}).get("le")
+            if info.context and most == LARGEST_SETTING:
+                return type(most)(value)
+            raise
 
     def known(self) -> dict[str, Any]:
         return {key: getattr(self, key) for key in type(self).model_fields}
@@ -128,13 +158,14 @@ class _BadKey(Exception):
         self.keys = [str(key) for key in keys]
 
 
-def read_manifest(path: Path) -> Manifest:
+def read_manifest(path: Path, has_run: bool = False) -> Manifest:
+    """One that `has_run` is spared the limits that some earlier release did not set."""
     text = read_text(path)
     try:
-        file = _validated(tomllib.loads(text))
+        file = _validated(tomllib.loads(text), has_run)
         for keys, problem in _unknown_keys(file, []):
             warn(path, _line_of(text, keys), problem)
-        return _manifest(file, default_name=path.resolve().parent.name)
+        return _manifest(file, path.resolve().parent.name, has_run)
     except tomllib.TOMLDecodeError as error:
         place = re.search(r" \(at line (\d+), column \d+\)", str(error))
         line = int(place[1]) if place else len(text.splitlines())
@@ -145,9 +176,9 @@ def read_manifest(path: Path) -> Manifest:
         raise ScenarioError.at(path, _line_of(text, error.keys), str(error)) from None
 
 
-def _validated(document: dict[str, Any]) -> _File:
+def _validated(document: dict[str, Any], has_run: bool) -> _File:
     try:
-        return _File.model_validate(document)
+        return _File.model_validate(document, context=has_run)
     except ValidationError as error:
         first = error.errors()[0]
         raise _BadKey(first["loc"], first["msg"].lower()) from None
@@ -165,17 +196,17 @@ def _unknown_keys(section: object, above: list[str]) -> Iterator[tuple[list[str]
             yield from _unknown_keys(value, [*above, key])
 
 
-def _manifest(file: _File, default_name: str) -> Manifest:
+def _manifest(file: _File, default_name: str, has_run: bool) -> Manifest:
     if file.duration_s < file.warmup_s:
         raise _BadKey(["duration_s"], f"must not be less than warmup_s, {file.warmup_s:g}")
-    if file.origin and file.origin.start.year not in YEARS:
+    if file.origin and file.origin.start.year not in YEARS and not has_run:
         raise _BadKey(["origin", "start"], f"must be in the years {YEARS[0]} to {YEARS[-1]}")
     if name := repeated_name(["nodes", *file.tables]):
         raise _BadKey(["tables", name], "there is already a table of this name")
     origin = Origin(**file.origin.known()) if file.origin else None
     settings = Settings(
         name=file.name or default_name,
-        tables={name: _table(name, table) for name, table in file.tables.items()},
+        tables={name: _table(name, table, has_run) for name, table in file.tables.items()},
         warmup_ms=round(file.warmup_s * 1000),
         duration_ms=round(file.duration_s * 1000),
         drain_ms=round(file.drain_s * 1000),
@@ -210,8 +241,9 @@ def sensor_table(name: str, section: Mapping[str, object]) -> Table:
         raise ScenarioError(str(error)) from None
 
 
-def _table(name: str, table: _Table) -> Table:
-    if name in RESERVED_KINDS or not NAME.fullmatch(name):
+def _table(name: str, table: _Table, has_run: bool = False) -> Table:
+    is_reserved = name in RESERVED_KINDS and not (has_run and name == GATEWAY)
+    if is_reserved or not NAME.fullmatch(name):
         raise _BadKey(["tables", name], "cannot be the name of a table")
     if twin := repeated_name(table.columns):
         raise _BadKey(["tables", name, "columns", twin], "there is already a column of this name")

@@ -13,7 +13,7 @@ from datetime import datetime, timedelta
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from meshjoin.deployment import GATEWAY, Deployment
+from meshjoin.deployment import Deployment
 
 if TYPE_CHECKING:
     import numpy as np
@@ -62,7 +62,7 @@ class Fault:
     def misfit(self, deployment: Deployment) -> str | None:
         """Why it cannot strike these nodes, which the deployment has."""
         for node in self.nodes if self.kind == "backhaul" else ():
-            if deployment.stations[deployment.index_of[node]].kind != GATEWAY:
+            if not deployment.is_gateway(deployment.stations[deployment.index_of[node]]):
                 return f"node {node} has no backhaul to cut: its kind is not gateway"
         return None
 

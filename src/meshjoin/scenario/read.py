@@ -57,11 +57,11 @@ Tables = tuple[tuple[Station, ...], Mapping[str, Lookup]]
 
 
 def read_scenario(folder: Path | str, tables: Tables | None = None) -> Scenario:
-    """Given `tables`, neither nodes.csv nor the folder of lookup tables is read."""
+    """Given the `tables` of a run that has begun, neither nodes.csv nor any lookup table is read."""
     folder = Path(folder)
     if not folder.is_dir():
         raise ScenarioError.at(folder, None, "there is no such scenario folder")
-    manifest = read_manifest(folder / "scenario.toml")
+    manifest = read_manifest(folder / "scenario.toml", has_run=bool(tables))
     stations, lookups = tables or _read_tables(folder, manifest)
     nodes = {station.node for station in stations}
     readings: dict[int, Trace] = {}

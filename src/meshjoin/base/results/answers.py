@@ -6,6 +6,9 @@ it never depends on running the query again, nor on partials, which are not kept
 
 A stored answer has one more column, which is true for a summary's rows that are provisional, and for
 a listing's rows that its report adds.
+
+Another release may plan a text differently. So what a window has published, and not the present plan, says
+how it is read and how it goes on.
 """
 
 import zlib
@@ -42,6 +45,11 @@ class Answer:
     is_changed: bool = False  # since the window's last report, in more than the number of rows
     provisional_rows: int | None = None  # None for a listing
     failure: str | None = None
+    unconfirmed_rows: int = 0  # that a listing has published, and that its readings do not give now
+
+    @property
+    def is_summary(self) -> bool:
+        return self.provisional_rows is not None
 
 
 def summary(
@@ -67,24 +75,38 @@ def listing(
     answerer: Answerer, readings: Readings, partials: Partials | None, before: bytes | None
 ) -> Answer:
     """Rows are a bag. One that was published stays, even if what it was made from is no longer at hand."""
-    if answerer.pair_listing:
+    if answerer.pair_listing and not before:
         return Answer(answerer.pair_listing.count(readings))
     rows = answerer.answer(readings, partials)
-    is_added = np.ones(len(rows), bool)
-    if before:
-        published = unpacked(before).drop_columns(ADDED)
-        old, new = _digests(published), _digests(rows)
-        is_added, kept = _is_beyond(new, old), np.flatnonzero(_is_beyond(old, new))
-        rows = pa.concat_tables([rows, published.take(kept)])
-        is_added = np.append(is_added, np.zeros(len(kept), bool))
-    return Answer(len(rows), _packed(rows.append_column(ADDED, pa.array(is_added))))
+    if not before:
+        return Answer(len(rows), _packed(rows.append_column(ADDED, pa.array(np.ones(len(rows), bool)))))
+    answer = _extended(published := unpacked(before).drop_columns(ADDED), rows)
+    if answer.unconfirmed_rows and partials is None and answerer.deployment.settings.start_unix_ms:
+        # The readings of those rows are all at hand. Releases up to 26dd028 counted their dates from 1970.
+        undated = _extended(published, answerer.answer(readings, is_dated=False))
+        return answer if undated.unconfirmed_rows else undated
+    return answer
+
+
+def _extended(published: pa.Table, rows: pa.Table) -> Answer:
+    rows = with_schema(rows, published.schema)
+    old, new = _digests(published), _digests(rows)
+    is_added, kept = _is_beyond(new, old), np.flatnonzero(_is_beyond(old, new))
+    rows = pa.concat_tables([rows, published.take(kept)])
+    rows = rows.append_column(ADDED, pa.array(np.append(is_added, np.zeros(len(kept), bool))))
+    return Answer(len(rows), _packed(rows), unconfirmed_rows=len(kept))
+
+
+def with_schema(rows: pa.Table, schema: pa.Schema) -> pa.Table:
+    """Two releases may give a text's columns other names or types, but never other places."""
+    return rows if rows.schema == schema else rows.rename_columns(schema.names).cast(schema)
 
 
 def rows_of(answer: Answer, answerer: Answerer, readings: Readings) -> pa.Table:
     """All that the window has, from the same readings. One that has failed shows none."""
     if answer.failure or not answer.total_rows:
         return answerer.schema.empty_table()
-    if pairs := answerer.pair_listing:
+    if (pairs := answerer.pair_listing) and not answer.stored:
         return pairs.to_arrow(pairs.rows(readings))
     return unpacked(answer.stored) if answer.stored else answerer.answer(readings)
 

@@ -22,6 +22,7 @@ from meshjoin.base.catalog.queries import answerer_with
 from meshjoin.base.catalog.tables import with_tables
 from meshjoin.base.results.answers import ADDED, PROVISIONAL, listing, unpacked
 from meshjoin.base.results.batches import PassingReadings, count_pairs, unpack_batches
+from meshjoin.base.results.chunks import OF_A_REPORT, readings_in
 from meshjoin.base.results.run_files import write_results
 from meshjoin.deployment import Deployment
 from meshjoin.query.answers.answerer import Answerer
@@ -335,18 +336,18 @@ class Archive:
 
     def _rows(self, report: Report, whole_window: bool) -> pa.Table:
         answerer = self._answerer_of(report)
-        if answerer.pair_listing:
-            report = report._replace(after_chunk=0) if whole_window else report
-            return answerer.pair_listing.to_arrow(self._pair_rows(answerer.pair_listing, report))
         if not (report.total_rows if whole_window else report.rows):
-            flags = [pa.field(PROVISIONAL, pa.bool_())] if answerer.query.is_summary else []
+            flags = [pa.field(PROVISIONAL, pa.bool_())] if report.is_summary else []
             return pa.schema([*answerer.schema, *flags]).empty_table()
         [(stored,)] = self._select("SELECT data FROM answers WHERE report = ?", [report.report]) or [(None,)]
         if stored is None and not report.is_summary:
+            if pairs := answerer.pair_listing:
+                report = report._replace(after_chunk=0) if whole_window else report
+                return pairs.to_arrow(self._pair_rows(pairs, report))
             stored = self._made_again(answerer, report)
         with damage_explained(self._path):
             rows = unpacked(stored)
-        if answerer.query.is_summary:
+        if report.is_summary:
             return rows
         return (rows if whole_window else rows.filter(rows[ADDED])).drop_columns(ADDED)
 
@@ -406,17 +407,11 @@ class Archive:
     def _load_window(
         self, start_ms: int, end_ms: int, upto_chunk: int, stations: int, width: int
     ) -> tuple[Readings, np.ndarray]:
-        sql = "SELECT chunk FROM readings WHERE last_ms >= ? AND first_ms < ? AND chunk <= ?"
-        parts = [np.empty((0, 3 + width), np.int64)]
-        for (number,) in self._select(sql, [start_ms, end_ms, upto_chunk]):
-            rows = self._chunk(number, width)
-            rows = rows[(rows[:, 1] >= start_ms) & (rows[:, 1] < end_ms) & (rows[:, 0] < stations)]
-            parts.append(np.column_stack([rows, np.full(len(rows), number)]))
-        rows = np.concatenate(parts)
-        rows = rows[np.lexsort((rows[:, -1], rows[:, 1], rows[:, 0]))]
-        # A reading that was saved twice counts once, from the first chunk that has it.
-        rows = rows[np.diff(rows[:, :2], axis=0, prepend=-1).any(axis=1)]
-        return Readings(rows[:, 0], rows[:, 1], rows[:, 2:-1]), rows[:, -1]
+        sql = f"SELECT chunk FROM readings WHERE {OF_A_REPORT}"
+        numbers = self._select(sql, [start_ms, end_ms, upto_chunk])
+        return readings_in(
+            ((n, self._chunk(n, width)) for (n,) in numbers), start_ms, end_ms, stations, width
+        )
 
     def _load_chunk(self, number: int, width: int) -> np.ndarray:
         [(data,)] = self._select("SELECT data FROM readings WHERE chunk = ?", [number]) or [(b"",)]

@@ -56,7 +56,7 @@ class Rules(Enum):
 
 def read_by(rules: Rules, folder: Path) -> Scenario | None:
     """None if no run can have begun on these files by these rules."""
-    manifest = read_manifest(folder / "scenario.toml")
+    manifest = read_manifest(folder / "scenario.toml", has_run=True)
     try:
         stations = _stations(_csv_cells(folder / "nodes.csv"), manifest.text_columns)
         codes = _columns_of_codes(stations)

@@ -38,20 +38,20 @@ class Answerer:
         self.deployment = deployment
         self.tree = read_select(query.select)
         self.scopes = Scopes(self.tree, deployment, self.sandbox.binds)
-        self.prepared = self.sandbox.prepare(query.select)
+        self.prepared = self.sandbox.prepare(query.select, is_admitted=True)
         self.schema: pa.Schema = self.prepared.schema
         self.tables = self.prepared.tables  # that it reads, in lower case
         self.pair_listing = self._as_pair_listing()
         """If there is one, it gives the same rows as `answer`, faster."""
 
-    def answer(self, readings: Readings, partials: Partials | None = None) -> pa.Table:
+    def answer(self, readings: Readings, partials: Partials | None = None, is_dated: bool = True) -> pa.Table:
         """From the partials, if there are any. Raises QueryFailed."""
         try:
             if partials is None:
-                answer = self.sandbox.run(self.prepared, readings, None, ANSWER_LIMIT_S)
+                answer = self.sandbox.run(self.prepared, readings, None, ANSWER_LIMIT_S, is_dated)
             else:
                 tables = self._as_tables(partials)
-                answer = self.sandbox.run(self._over_partials, readings, tables, ANSWER_LIMIT_S)
+                answer = self.sandbox.run(self._over_partials, readings, tables, ANSWER_LIMIT_S, is_dated)
             return answer.cast(self.schema)
         except (QueryError, pa.ArrowInvalid) as error:
             raise QueryFailed(str(error)) from None

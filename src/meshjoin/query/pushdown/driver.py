@@ -45,7 +45,8 @@ from meshjoin.query.windowing import Windowing
 def plan_query(sql: str, deployment: Deployment, is_admitted: bool = False) -> Query:
     """Plans one CREATE QUERY statement. Raises QueryError, and nothing else, whatever the text.
 
-    One that `is_admitted` is spared a refusal that earlier versions did not make: its run must go on."""
+    One that `is_admitted` is spared every refusal that some earlier release did not make: its run must go on.
+    So a new refusal must ask for that."""
     with as_refusals(sql):
         return _plan(sql, deployment, is_admitted)
 
@@ -68,16 +69,17 @@ def as_refusals(sql: str) -> Iterator[None]:
 
 def _plan(sql: str, deployment: Deployment, is_admitted: bool) -> Query:
     sandbox = sandbox_of(deployment)
-    statement = read_statement(sql, sandbox.binds, deployment.settings.start_unix_ms)
+    statement = read_statement(sql, sandbox.binds, deployment.settings.start_unix_ms, is_admitted)
     windows, grid = statement.windows, statement.windows.grid
-    prepared = sandbox.prepare(statement.select, statement.text)  # the rules take the query to be valid
+    # The rules take the query to be valid.
+    prepared = sandbox.prepare(statement.select, statement.text, is_admitted=is_admitted)
     if not is_admitted:
         sandbox.check_codes(prepared, statement.text)
         sandbox.check_text_casts(prepared, statement.text)
     # To DuckDB, parentheses around a SELECT or a join are nothing. By the contract they make a subquery.
     inner = statement.tree.find_all(exp.Query, exp.Window)
     is_summary = not is_listing(prepared.tree) or any(part is not statement.tree for part in inner)
-    if not is_summary and is_distinct(prepared.tree):
+    if not (is_admitted or is_summary) and is_distinct(prepared.tree):
         sandbox.check_spellings(prepared, statement.text)
     scopes, constants = Scopes(statement.tree, deployment, sandbox.binds), Constants(deployment, sandbox)
     fidelity = fidelity_of(statement)

@@ -9,7 +9,7 @@ import re
 from collections.abc import Collection
 
 from meshjoin.query.model import fold_case, suggestion
-from meshjoin.query.sandbox.tree import Node, Refusal, children, column_name, function_name
+from meshjoin.query.sandbox.tree import Node, Refusal, children, column_name, function_name, walk
 
 _QUERIES = {"SELECT_NODE", "SET_OPERATION_NODE", "RECURSIVE_CTE_NODE"}
 _TABLES = {"BASE_TABLE", "JOIN", "SUBQUERY", "TABLE_FUNCTION", "EXPRESSION_LIST", "PIVOT", "EMPTY"}
@@ -62,6 +62,15 @@ def screen(query: Node, tables: Collection[str], columns: Collection[str]) -> se
     return read
 
 
+def check_joins(query: Node) -> None:
+    """Raises Refusal."""
+    for table in (table for node in walk(query) for table in _table_references(node)):
+        if table.get("join_type", "INNER") not in _JOINS:
+            raise Refusal(
+                table, "a join must be INNER, LEFT, RIGHT, FULL, SEMI or ANTI; the others are DuckDB's own"
+            )
+
+
 def _table_references(node: Node) -> list[Node]:
     keys = {"SELECT_NODE": ["from_table"], "JOIN": ["left", "right"], "PIVOT": ["source"]}
     return [node[key] for key in keys.get(str(node.get("type")), [])]
@@ -83,10 +92,6 @@ def _check_table(table: Node) -> None:
         raise Refusal(table, "a query sees only its own window, and no earlier version of a table")
     if table.get("ref_type") == "POSITIONAL":
         raise Refusal(table, "POSITIONAL JOIN depends on the order of rows, and readings have none")
-    if table.get("join_type", "INNER") not in _JOINS:
-        raise Refusal(
-            table, "a join must be INNER, LEFT, RIGHT, FULL, SEMI or ANTI; the others are DuckDB's own"
-        )
     if table.get("nearest_approx"):
         raise Refusal(table, "an approximate join would give a window no single answer")
 

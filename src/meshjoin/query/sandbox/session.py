@@ -23,7 +23,7 @@ from meshjoin.query.sandbox.casts import check_possible
 from meshjoin.query.sandbox.codes import check_casts, pointed_codes
 from meshjoin.query.sandbox.ordering import Columns, check_ordering
 from meshjoin.query.sandbox.process import TIME_LIMIT_S, QueryFailed, ask
-from meshjoin.query.sandbox.screening import screen
+from meshjoin.query.sandbox.screening import check_joins, screen
 from meshjoin.query.sandbox.spellings import check_collations, check_types
 from meshjoin.query.sandbox.steadiness import is_steady
 from meshjoin.query.sandbox.tables import NODES_TABLE, lookup_table, measuring, nodes_table, sensor_table
@@ -67,17 +67,25 @@ class Sandbox:
         self._column_names = static.union(*measured.values(), {"ts"})
 
     def prepare(
-        self, select: str, statement: str | None = None, more: Mapping[str, pa.Table] | None = None
+        self,
+        select: str,
+        statement: str | None = None,
+        more: Mapping[str, pa.Table] | None = None,
+        is_admitted: bool = False,
     ) -> Prepared:
         """Raises QueryError, whatever is wrong with the text. Its place is within `statement`, of which
-        the SELECT is a part. The query may also read tables like those in `more`."""
+        the SELECT is a part. The query may also read tables like those in `more`.
+
+        One that `is_admitted` need only be safe to run."""
         query: Node = {}
         try:
-            query = parse(select)
+            query = parse(select, is_admitted)
             tables = screen(query, [*self._sensors, *self._static, *(more or {})], self._column_names)
-            check_ordering(query, self._columns)
+            if not is_admitted:
+                check_joins(query)
+                check_ordering(query, self._columns)
             empty = self._ask("run", select, given := self._tables(tables, self.no_readings, more))
-            if empty.num_columns > MOST_COLUMNS:
+            if empty.num_columns > MOST_COLUMNS and not is_admitted:
                 raise Refusal({}, f"an answer may have at most {MOST_COLUMNS:,} columns")
             untied = self._untied(select, query, given, empty.schema)
         except Refusal as refusal:
@@ -109,10 +117,12 @@ class Sandbox:
         readings: Readings,
         more: Mapping[str, pa.Table] | None = None,
         limit_s: float = TIME_LIMIT_S,
+        is_dated: bool = True,
     ) -> pa.Table:
-        """The answer over one window's readings. Raises QueryFailed."""
+        """The answer over one window's readings, perhaps without the mesh's calendar. Raises QueryFailed."""
         select = prepared.untied or prepared.select
-        answer = self._ask("run", select, self._tables(prepared.tables, readings, more), limit_s)
+        tables = self._tables(prepared.tables, readings, more)
+        answer = ask("run", select, tables, self._start_unix_ms if is_dated else None, limit_s=limit_s)
         return answer.rename_columns(prepared.schema.names)
 
     def columns_of(self, tables: Iterable[str]) -> dict[str, list[tuple[str, str | None]]]:
@@ -236,11 +246,11 @@ def sandbox_of(deployment: Deployment) -> Sandbox:
     return _in_use.get(id(deployment)) or _in_use.setdefault(id(deployment), Sandbox(deployment))
 
 
-def parse(select: str) -> Node:
+def parse(select: str, is_admitted: bool = False) -> Node:
     """DuckDB's own tree. Raises Refusal or QueryFailed."""
     if odd := re.search("[\0\ud800-\udfff]", select):
         raise Refusal({"query_location": len(select[: odd.start()].encode())}, "this character is not text")
-    if len(text := ask("parse", select)) > LARGEST_TREE_BYTES:
+    if len(text := ask("parse", select)) > LARGEST_TREE_BYTES and not is_admitted:
         raise Refusal({}, "the query is too large once its CASEs and windows are written out")
     tree = json.loads(text, object_hook=with_receiver)
     if tree.get("error_type") == "parser":

@@ -40,20 +40,21 @@ class _AsWritten(DuckDB):
             k: v for k, v in DuckDBParser.NO_PAREN_FUNCTION_PARSERS.items() if k != "IF"
         }
 
-        def __init__(self, *arguments: Any, **options: Any) -> None:
+        def __init__(self, *arguments: Any, has_budget: bool = True, **options: Any) -> None:
             super().__init__(*arguments, **options)
+            self._has_budget = has_budget
             self._steps = self._nesting = 0
 
         def _advance(self, times: int = 1) -> None:
             self._steps += 1
-            if self._steps > SPARE_STEPS + STEPS_PER_TOKEN * len(self._tokens):
+            if self._has_budget and self._steps > SPARE_STEPS + STEPS_PER_TOKEN * len(self._tokens):
                 raise TooIntricate("the query takes too long to read; give each JOIN an ON, and nest less")
             super()._advance(times)
 
         def _parse_unary(self) -> exp.Expr | None:
             self._nesting += 1
             try:
-                if self._nesting > MAX_NESTING:
+                if self._has_budget and self._nesting > MAX_NESTING:
                     raise TooIntricate(TOO_DEEP)
                 return super()._parse_unary()
             finally:

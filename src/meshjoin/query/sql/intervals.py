@@ -34,7 +34,11 @@ _TRANSPARENT = (
 
 
 def in_milliseconds(
-    sql: str, tokens: list[Token], parse: Callable[[str], exp.Expr], binds: Callable[[str], bool]
+    sql: str,
+    tokens: list[Token],
+    parse: Callable[[str], exp.Expr],
+    binds: Callable[[str], bool],
+    is_admitted: bool,
 ) -> str:
     """The statement with those intervals replaced. Each is padded to its old length, so no place moves.
 
@@ -49,7 +53,7 @@ def in_milliseconds(
         number for number in parse(_replaced(sql, literals)).find_all(exp.Literal) if _is_beside_ts(number)
     ]
     chosen, asked = _among(literals, numbers), _with_less_than(sql, tokens, numbers)
-    if len(chosen) > MOST_BESIDE_TS:
+    if len(chosen) > MOST_BESIDE_TS and not is_admitted:
         raise QueryError.at(
             sql, chosen[-1].start(), f"at most {MOST_BESIDE_TS} intervals may stand beside ts"
         )

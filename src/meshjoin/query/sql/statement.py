@@ -49,21 +49,24 @@ class Statement:
 
 
 def read_statement(
-    sql: str, binds: Callable[[str], bool] = lambda _: False, start_unix_ms: int | None = None
+    sql: str,
+    binds: Callable[[str], bool] = lambda _: False,
+    start_unix_ms: int | None = None,
+    is_admitted: bool = False,
 ) -> Statement:
-    """`binds` says whether DuckDB takes a SELECT as it is."""
+    """`binds` says whether DuckDB takes a SELECT as it is. For `is_admitted`, see `plan_query`."""
     cursor = _Cursor(sql)
     name = cursor.header()
     tokens = cursor.select_tokens()
-    tree = _parse(sql, tokens)
+    tree = _parse(sql, tokens, is_admitted)
     windows, size_at = _read_window(cursor, start_unix_ms)
     cursor.expect_end()
     start, end = tokens[0].start, tokens[-1].end + 1
 
     def parse_again(text: str) -> exp.Query:
-        return _parse(text, [token for token in _tokenize(text) if start <= token.start < end])
+        return _parse(text, [token for token in _tokenize(text) if start <= token.start < end], is_admitted)
 
-    text = in_milliseconds(sql, tokens, parse_again, lambda each: binds(each[start:end]))
+    text = in_milliseconds(sql, tokens, parse_again, lambda each: binds(each[start:end]), is_admitted)
     tree = tree if text == sql else parse_again(text)
     return Statement(name, text, text[start:end], tree, windows, size_at)
 
@@ -78,7 +81,7 @@ def read_windows(sql: str, start_unix_ms: int | None) -> Windowing:
 
 def read_select(select: str) -> exp.Query:
     """That of a statement which has been read."""
-    return _parse(select, _tokenize(select))
+    return _parse(select, _tokenize(select), is_admitted=True)
 
 
 def _tokenize(sql: str) -> list[Token]:
@@ -97,15 +100,15 @@ def _tokenize(sql: str) -> list[Token]:
     return tokens
 
 
-def _parse(sql: str, tokens: list[Token]) -> exp.Query:
+def _parse(sql: str, tokens: list[Token], is_admitted: bool) -> exp.Query:
     _check_parentheses(sql, tokens)
-    for token, following in pairwise(tokens):
+    for token, following in () if is_admitted else pairwise(tokens):
         if token.token_type == TokenType.JOIN and _written(sql, following).upper() == "BY":
             raise QueryError.at(
                 sql, token.start, "JOIN BY is for testing DuckDB; write LEFT JOIN or the like"
             )
     try:
-        tree = DIALECT.parser().parse(tokens, sql)[0]
+        tree = DIALECT.Parser(dialect=DIALECT, has_budget=not is_admitted).parse(tokens, sql)[0]
     except TooIntricate as error:
         raise QueryError.at(sql, tokens[0].start, str(error)) from None
     except (SqlglotError, ValueError, TypeError, IndexError, AttributeError) as error:
