@@ -13,7 +13,7 @@ The failure belongs to that one statement: its revisions, and the other windows,
 
 from collections.abc import Callable, Hashable, Mapping, Sequence
 from concurrent.futures import Future, wait
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from typing import NamedTuple, Protocol
 
@@ -30,6 +30,7 @@ from meshjoin.base.results.answers import (
     rows_of,
     summary,
 )
+from meshjoin.base.results.chunks import readings_behind
 from meshjoin.base.results.overruns import PASSED_OVER, Overruns
 from meshjoin.base.results.workers import AtOnce, Workers
 from meshjoin.query.boxes import Readings
@@ -66,6 +67,11 @@ class Statement:
     def end_ms(self) -> int:
         """A revision keeps its window, even if the rules of a time zone have been corrected since."""
         return self.previous.window_end if self.previous else self.entry.query.windows.end_of(self.start_ms)
+
+    @property
+    def is_summary(self) -> bool:
+        """A revision keeps its window's kind, even if this release takes the text for the other."""
+        return self.previous.is_summary if self.previous else self.entry.query.is_summary
 
     @property
     def lane(self) -> tuple[int, bool]:
@@ -201,14 +207,17 @@ class Publisher:
         return answers
 
     def _start(self, statement: Statement) -> Future[Answer | None]:
-        stored = self._store.answer(statement.previous.report) if statement.previous else None
+        before, text, held = statement.previous, statement.text, None
+        stored = self._store.answer(before.report) if before else None
+        if before and before.total_rows and not (stored or text.answerer.pair_listing):
+            held = self._store.read(partial(readings_behind, before, text.deployment))
         overruns = Overruns(statement.entry.query.windows.advance_ms)  # a revision is always tried
         if not statement.previous:
             overruns = self._overruns.setdefault(statement.entry.record.id, overruns)
             overruns.newest_ms = max(overruns.newest_ms, statement.start_ms)
 
         def work() -> Answer | None:
-            if (answer := _answer(statement, stored, overruns)) and answer.failure != PASSED_OVER:
+            if (answer := _answer(statement, stored, held, overruns)) and answer.failure != PASSED_OVER:
                 self._workers.note_try(statement.lane)
             if answer and self._alarms:
                 self._alarms.prepare(statement, statement.text, _rows(statement, answer))
@@ -221,7 +230,7 @@ class Publisher:
     ) -> Report | None:
         before, record, missing = statement.previous, statement.entry.record, sorted(statement.missing)
         after_chunk = before.upto_chunk if before else 0
-        is_summary, total_rows = statement.entry.query.is_summary, answer.total_rows
+        is_summary, total_rows = answer.is_summary, answer.total_rows
         if is_summary and before and before.report <= self._last_unprovable and _is_poorer(statement, before):
             return None
         report = Report(
@@ -250,23 +259,29 @@ class Publisher:
         return None if before and _news(before) == _news(report) and not answer.is_changed else report
 
 
-def _answer(statement: Statement, stored: bytes | None, overruns: Overruns) -> Answer | None:
-    """On any thread. Raises only OSError, which is no fault of the query."""
+def _answer(
+    statement: Statement, stored: bytes | None, held: Readings | None, overruns: Overruns
+) -> Answer | None:
+    """On any thread. Raises only OSError, which is no fault of the query.
+
+    `held` gives the published rows of a window that another release began as a plain listing of pairs."""
     entry, before, readings = statement.text, statement.previous, statement.readings
-    is_summary, rows_before = entry.query.is_summary, before.total_rows if before else 0
+    is_summary, rows_before = statement.is_summary, before.total_rows if before else 0
     if before and before.final:
         return None
     if overruns.passes_over(statement.start_ms):
         return failed(PASSED_OVER, is_summary, rows_before, stored)
     try:
         partials = statement.partials() if statement.partials else None
+        left_out = {*statement.excluded, *(gap.node for gap in statement.gaps)}
+        if held is not None:
+            stored = listing(entry.answerer, entry.in_service(held), None, None).stored
         if is_summary:
-            left_out = {*statement.excluded, *(gap.node for gap in statement.gaps)}
             answer = summary(entry.answerer, readings, partials, left_out, stored)
         else:
             answer = listing(entry.answerer, readings, partials, stored)
-            if rows_before and not stored and partials is None:
-                answer = Answer(answer.total_rows)  # it began as a plain listing of pairs, and goes on as one
+            if answer.unconfirmed_rows and entry.query.is_summary:  # only a summary can take a row back
+                answer = replace(summary(entry.answerer, readings, partials, left_out, None), is_changed=True)
     except OSError:
         raise
     except Exception as error:  # even one that nobody foresaw must not reach the base's loop
