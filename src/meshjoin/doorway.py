@@ -21,11 +21,17 @@ class Visitor:
     def __init__(self, connection: socket.socket, tls: ssl.SSLContext, let_in: Callable[[], object]) -> None:
         self._connection, self._tls, self.let_in = connection, tls, let_in
 
-    async def secured(self, protocol: Callable[[], asyncio.BaseProtocol]) -> asyncio.Transport:
-        """After the handshake. Raises OSError."""
+    async def secured(
+        self, protocol: Callable[[], asyncio.BaseProtocol], closing_s: float | None = None
+    ) -> asyncio.Transport:
+        """After the handshake. What is still unsent `closing_s` after a close is dropped. Raises OSError."""
         self._connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         transport, _ = await asyncio.get_running_loop().connect_accepted_socket(
-            protocol, self._connection, ssl=self._tls, ssl_handshake_timeout=HANDSHAKE_S
+            protocol,
+            self._connection,
+            ssl=self._tls,
+            ssl_handshake_timeout=HANDSHAKE_S,
+            ssl_shutdown_timeout=closing_s,
         )
         return transport
 

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import socket
+import ssl
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -12,8 +13,10 @@ import httpx
 import pytest
 from starlette.responses import Response
 
-from meshjoin.serve.access import Role
+from meshjoin.serve.access import Access, Role
+from meshjoin.serve.connections import Https, Server
 from meshjoin.serve.processes.relay import Passed, Reception, Relay
+from tests.support.deployments import certify
 from tests.support.served import PATIENCE_S, flood
 
 JSON = {"Content-Type": "application/json"}
@@ -95,3 +98,28 @@ def test_the_removal_of_a_map_layer_is_safe_to_repeat(mesh):
     mesh.strike_base("crash", 1)
     assert mesh.http("DELETE", "/api/v1/map-layers/weir").json() == loaded
     assert mesh.http("DELETE", "/api/v1/map-layers/wier").status_code == 404
+
+
+def test_an_answer_that_was_compressed_for_one_client_is_whole_for_the_next(mesh, monkeypatch):
+    monkeypatch.setattr("meshjoin.serve.compression.NEARBY", ())
+    monkeypatch.setattr("meshjoin.serve.processes.relay.SHARED_S", PATIENCE_S)
+    first, second = (mesh.http("GET", "/api/v1/status") for _ in range(2))
+    assert first.headers["content-encoding"] == "gzip" and first.json() == second.json()
+
+
+def test_a_slow_reader_gets_its_whole_answer_over_tls(tmp_path, monkeypatch):
+    monkeypatch.setattr("asyncio.constants.SSL_SHUTDOWN_TIMEOUT", 0.1)
+    certify("127.0.0.1", chain := tmp_path / "chain.pem", key := tmp_path / "key.pem")
+    (tls := ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)).load_cert_chain(chain, key)
+    plain, secure = (socket.create_server(("127.0.0.1", 0)) for _ in range(2))
+    url, stop, body = f"https://127.0.0.1:{secure.getsockname()[1]}", threading.Event(), bytes(16 << 20)
+    server = Server(Response(body), Access.new("127.0.0.1", 0), stop, Https(secure, lambda: tls))
+    options = {"verify": ssl.create_default_context(cafile=chain), "trust_env": False, "timeout": PATIENCE_S}
+    with ThreadPoolExecutor(1) as thread:
+        thread.submit(server.run, [plain])
+        try:
+            with httpx.stream("GET", url, headers={"Connection": "close"}, **options) as answer:
+                time.sleep(1)
+                assert len(answer.read()) == len(body)
+        finally:
+            stop.set()

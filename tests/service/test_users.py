@@ -3,7 +3,8 @@
 import json
 import socket
 import ssl
-from contextlib import ExitStack
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
 
 import httpx
 import pytest
@@ -16,7 +17,7 @@ from meshjoin.serve.errors import ApiError, NotFound, Refused, Unreachable
 from tests.support.browser import browsing
 from tests.support.commands import meshjoin
 from tests.support.deployments import PATIENCE_S, certify, commands, free_port, once, ports, showers
-from tests.support.mesh import TOTAL
+from tests.support.mesh import TOTAL, query
 
 
 class Site:
@@ -125,3 +126,30 @@ def test_a_user_signs_in_to_a_console_that_has_no_emulator_and_warns_of_the_gate
         expect(page.get_by_text("no gateway is connected").first).to_be_visible()
         expect(page.get_by_text("flash_flood").first).to_be_visible()
         expect(page.locator("#emulator")).to_be_hidden()
+
+
+def test_what_an_operator_has_sent_is_not_carried_out_after_their_removal(site):
+    headers = {"Authorization": f"Bearer {site.owner.add_user('gil', Role.OPERATOR).token}"}
+
+    def submit(number):
+        body, url = {"sql": query(f"gil_{number}")}, f"{site.url}/api/v1/queries"
+        with suppress(httpx.RemoteProtocolError):
+            httpx.post(url, json=body, headers=headers, trust_env=False, timeout=PATIENCE_S)
+
+    def submitted():
+        return {each.name for each in site.owner.queries() if each.name.startswith("gil_")}
+
+    with ThreadPoolExecutor(20) as pool:
+        pool.map(submit, range(20))
+        once(lambda: (site.folder / "audit.jsonl").read_text().count("CREATE QUERY gil_") >= 20)
+        site.owner.remove_user("gil")
+        before = submitted()
+    assert submitted() == before
+
+
+def test_adding_and_removing_a_user_are_safe_to_repeat_even_after_a_restart(site):
+    added = site.owner.add_user("hal", Role.VIEWER)
+    assert site.owner.add_user("hal", Role.VIEWER) == added
+    removed = site.owner.remove_user("hal")
+    site.restart()
+    assert site.owner.remove_user("hal") == removed

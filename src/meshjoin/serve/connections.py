@@ -30,6 +30,7 @@ UNSENT_BYTES = 65_536  # in the kernel: with megabytes there, a slow reader woul
 ACCEPTED_AT_ONCE = 16  # so few that each is read before the next ones can push it out
 FIRST_BYTES_S = 5  # the kernel keeps a connection to itself until it speaks, or for this long
 MOST_HANDSHAKES = 64
+CLOSING_S = 86_400  # for a slow reader to get its last answer over TLS. Only the pool cuts one short
 IDLE_S = 620  # longer than clients and proxies keep one, or a request could cross its closing
 
 
@@ -82,7 +83,7 @@ class Server(uvicorn.Server):
     async def _receive(self, visitor: Visitor) -> None:
         """After its handshake, a connection is in the pool like any other."""
         state = {"config": self.config, "server_state": self.server_state, "app_state": self.lifespan.state}
-        await visitor.secured(partial(self._protocol, **state))
+        await visitor.secured(partial(self._protocol, **state), CLOSING_S)
 
     async def shutdown(self, sockets: list[socket.socket] | None = None) -> None:
         """As when the base is killed. No status would be true of a change that may yet be made."""

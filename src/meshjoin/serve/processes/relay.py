@@ -88,7 +88,8 @@ class Relay:
             except NeedsTheBase:
                 async with self._turns[passed.role]:
                     answer = HAS_GONE if await request.is_disconnected() else await self._ask(passed)
-        await send({"type": "http.response.start", "status": answer.status, "headers": answer.headers})
+        headers = list(answer.headers)  # which compression edits, and the answer may be shared
+        await send({"type": "http.response.start", "status": answer.status, "headers": headers})
         return await send({"type": "http.response.body", "body": answer.body})
 
     async def _change(self, passed: Passed, has_hung_up: Callable[[], bool]) -> Answer:
