@@ -102,7 +102,7 @@ def resume_service(mesh, folder):
     mesh.start_service()
 
 
-def test_a_console_keeps_no_token_that_was_typed_into_it_and_asks_again_after_a_resumption(mesh, tmp_path):
+def test_a_console_stores_no_token_that_was_typed_so_once_reloaded_it_asks_after_a_resumption(mesh, tmp_path):
     with browsing(mesh) as page:
         for _ in range(2):
             page.goto(mesh.access.url)
@@ -112,6 +112,8 @@ def test_a_console_keeps_no_token_that_was_typed_into_it_and_asks_again_after_a_
             kept = page.evaluate("[...Object.values(sessionStorage), document.getElementById('token').value]")
             assert kept == [mesh.access.temporary_viewer_token, ""]
             assert mesh.http("DELETE", "/api/v1/queries/flood", kept[0]).status_code == 403
+            page.reload()
+            page.locator("button.query").wait_for()
             resume_service(mesh, tmp_path)
             expect(page.locator("#banner")).to_contain_text("again", timeout=PATIENCE_S * 1000)
 

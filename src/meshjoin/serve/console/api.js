@@ -15,10 +15,28 @@ export class ApiError extends Error {
   }
 }
 
+let given = null; // the token that was signed in with. Only its temporary form stays stored
+let mayBeLasting = false;
+
 export const token = {
   get: () => sessionStorage.getItem("token"),
-  set: (value) => sessionStorage.setItem("token", value),
+  set: (value) => token.exchange((given = value), false),
+  exchange(value, isTemporary = true) {
+    mayBeLasting = !isTemporary;
+    sessionStorage.setItem("token", value);
+  },
+  isSafeToRepeat: () => location.protocol === "https:" || !mayBeLasting,
 };
+
+// A base that has started again asks for a new proof of the given token, which tells a stranger nothing of it.
+async function proofFor(challenge) {
+  const nonce = challenge?.match(/nonce="([0-9a-f]{64})"/)?.[1];
+  if (!given || !nonce || !crypto.subtle) return null;
+  const bytes = (text) => new TextEncoder().encode(text);
+  const key = await crypto.subtle.importKey("raw", bytes(given), { name: "HMAC", hash: "SHA-256" }, false, ["sign"]);
+  const proof = new Uint8Array(await crypto.subtle.sign("HMAC", key, bytes(nonce)));
+  return [...proof].map((byte) => byte.toString(16).padStart(2, "0")).join("");
+}
 
 // The API names a field as `body.radius_m: Input should be…`, which is for programmers.
 const FIELD = /(?:body|query|path)\.(?:[^:;]*\.)?([a-z]\w*?)(?:_m|_s)?(?:\.\d+)?: (?:Input|String|List)\b/g;
@@ -55,11 +73,14 @@ async function fetchFromABase(path, options) {
   }
 }
 
-async function request(method, path, { body, headers: more, ...options } = {}) {
+async function request(method, path, { body, headers: more, proof, ...options } = {}) {
   const [type, sent] = body instanceof File ? ["application/geo+json", body] : ["application/json", JSON.stringify(body)];
-  const headers = { Authorization: `Bearer ${token.get()}`, "Content-Type": type, ...more };
+  const headers = { Authorization: `Bearer ${proof ?? token.get()}`, "Content-Type": type, ...more };
   const response = await fetchFromABase(path, { method, headers, ...options, body: sent });
+  if (proof && response.status !== 401) token.exchange(proof);
   if (response.ok || response.status === 304) return response;
+  const fresh = response.status === 401 && !proof && (await proofFor(response.headers.get("WWW-Authenticate")));
+  if (fresh) return request(method, path, { body, headers: more, proof: fresh, ...options });
   const ticket = response.status === 428 && response.headers.get(TICKET);
   if (ticket) return request(method, path, { body, headers: { ...more, [TICKET]: ticket }, ...options });
   const { reason } = await response.json();

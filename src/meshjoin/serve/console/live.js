@@ -3,9 +3,10 @@
 // nothing but its own requests.
 
 import { get, getIfChanged, getText, leave, reportsAfter, token } from "./api.js";
+import { followHistory } from "./panels/places.js";
 import { followStation } from "./panels/station.js";
 import { followSummary } from "./panels/summary-chart.js";
-import { followSelection } from "./selection.js";
+import { followPlan, followWindow, noteRevision } from "./selection.js";
 import { state, update } from "./state.js";
 import { KEPT_WINDOWS, forgetBetween, remember } from "./windows.js";
 
@@ -23,16 +24,15 @@ const rest = () => new Promise((resolve) => setTimeout(resolve, POLL_MS));
 export async function connect() {
   const { role, user, temporary_token } = await get("/identity");
   // Whoever takes the port after the run will be sent it. With TLS nobody can, and it outlasts a restart.
-  if (location.protocol !== "https:") token.set(temporary_token);
+  if (location.protocol !== "https:") token.exchange(temporary_token);
   const [deployment, [last]] = await Promise.all(["/deployment", "/latest?limit=1"].map((path) => get(path)));
   update({ role, user, deployment, stations: new Map(deployment.stations.map((s) => [s.node, s])) });
   await refresh();
   const histories = state.queries.map(({ name }) => get(`/latest?query=${name}&limit=${KEPT_WINDOWS}`));
   for (const report of (await Promise.all(histories)).flat()) remember(report);
   keepPolling();
-  // An older window must not stay on show as the newest.
-  keepFollowing(() => followSelection().catch(() => state.pinned || update({ opened: null })));
-  [followSummary, followStation, () => Date.now() >= layersDueMs && refreshLayers()].forEach(keepFollowing);
+  const followLayers = () => Date.now() >= layersDueMs && refreshLayers();
+  [followWindow, followPlan, followSummary, followStation, followHistory, followLayers].forEach(keepFollowing);
   keepStreaming(last?.report ?? 0);
   addEventListener("pagehide", leave);
 }
@@ -109,6 +109,7 @@ async function keepStreaming(after) {
       for await (const report of reportsAfter(after)) {
         if (report.follows < after) forgetBetween(report.follows, report.report);
         remember(report);
+        noteRevision(report);
         after = report.report;
         update();
       }

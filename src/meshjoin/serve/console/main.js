@@ -19,6 +19,10 @@ import { queryList } from "./panels/query-list.js";
 import { stationPage } from "./panels/station.js";
 import { onUpdate, selectedQuery, state, update } from "./state.js";
 
+const RETRY_MS = 1_000;
+
+let retry = null;
+
 const byId = (id) => document.getElementById(id);
 
 function sidePanel() {
@@ -29,13 +33,15 @@ function sidePanel() {
 }
 
 async function start() {
+  clearTimeout(retry);
   try {
     await connect();
   } catch (error) {
     byId("sign-in").hidden = false;
-    byId("sign-in-problem").textContent = error.status
+    byId("sign-in-problem").textContent = error.status === 401
       ? "That token is not valid. After a run is resumed, sign in again."
-      : "The base did not answer.";
+      : `The base did not answer. ${token.isSafeToRepeat() ? "Trying again…" : "Sign in again."}`;
+    if (error.status !== 401 && token.isSafeToRepeat()) retry = setTimeout(start, RETRY_MS);
     return;
   }
   byId("sign-in").hidden = true;

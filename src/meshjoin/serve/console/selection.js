@@ -12,9 +12,11 @@ const WINDOW_MS = 15_000; // for which an older window may stay on show
 
 let explainedAtMs = 0;
 
+const followSelection = () => Promise.all([followWindow(), followPlan()]);
+
 export function select(name, tab = "windows") {
   closePage();
-  update({ selected: name, explanation: null, opened: null, pinned: null, editor: null, pointedMs: null, tab });
+  update({ selected: name, explanation: null, opened: null, isUnread: false, pinned: null, editor: null, pointedMs: null, tab });
   attempt(followSelection);
 }
 
@@ -25,15 +27,29 @@ export function showTab(tab) {
 
 // With no report, goes back to following the newest window.
 export function pin(report, offset = 0) {
-  update({ pinned: report && { key: keyOf(report), offset } });
+  update({ pinned: report && { key: keyOf(report), number: report.report, offset } });
   attempt(followSelection);
 }
 
-export async function followSelection() {
+// The pinned window may have left the timeline long ago.
+export function noteRevision(report) {
+  if (state.pinned?.key === keyOf(report)) state.pinned.number = report.report;
+}
+
+// Rows that have been overtaken must not stay on show.
+export async function followWindow() {
   const query = selectedQuery();
   if (!query || query.state === "refused") return;
-  await Promise.all([state.tab === "plan" ? fetchPlan(query) : fetchWindow(), columnsOf(query) || fetchColumns(query)]);
+  const read = state.tab !== "plan" && fetchWindow().catch(() => update({ opened: null, isUnread: true }));
+  await Promise.all([read, columnsOf(query) || fetchColumns(query)]);
 }
+
+export async function followPlan() {
+  const query = selectedQuery();
+  if (query && query.state !== "refused" && state.tab === "plan") await fetchPlan(query);
+}
+
+export const isPlanOld = ({ sql }) => state.explanation.plan.sql !== sql || Date.now() > state.explanation.oldFromMs;
 
 async function fetchColumns({ name }) {
   const { version, columns } = await get(`/queries/${name}/columns`, AbortSignal.timeout(WINDOW_MS));
@@ -44,7 +60,7 @@ function wanted() {
   const windows = windowsOf(state.selected);
   if (!state.pinned) return { number: windows.at(-1)?.report, offset: 0 };
   const pinned = windows.find((report) => keyOf(report) === state.pinned.key); // unless it has scrolled away
-  return { number: pinned?.report ?? state.opened?.number, offset: state.pinned.offset };
+  return { number: pinned?.report ?? state.pinned.number, offset: state.pinned.offset };
 }
 
 async function fetchWindow() {
@@ -57,12 +73,13 @@ async function fetchWindow() {
     ),
   );
   const isStillWanted = state.pinned ? isSame(wanted()) : page.report.query === state.selected;
-  if (isStillWanted) update({ opened: { number, offset, report: page.report, page, revisions, nodes } });
+  if (isStillWanted) update({ isUnread: false, opened: { number, offset, report: page.report, page, revisions, nodes } });
 }
 
 async function fetchPlan({ name, sql }) {
   if (state.explanation?.plan.sql === sql && Date.now() - explainedAtMs < PLAN_FRESH_MS) return;
   explainedAtMs = Date.now();
   const explanation = await get(`/queries/${name}/plan`);
-  if (state.selected === name) update({ explanation });
+  const age = { readMs: state.status.now_ms, oldFromMs: Date.now() + 2 * PLAN_FRESH_MS };
+  if (state.selected === name) update({ explanation: { ...explanation, ...age } });
 }

@@ -30,8 +30,9 @@ export const state = {
   tab: "windows",
   explanation: null, // of the selected query
   columns: null, // of its answer: { version, list }
-  pinned: null, // one of its windows: { key, offset }. Otherwise the newest is followed.
+  pinned: null, // one of its windows: { key, number, offset }. Otherwise the newest is followed.
   opened: null, // that window: { number, offset, report, page, revisions, nodes }
+  isUnread: false, // the base did not give it
   editor: null, // { key, original, sql, replacing, version, alarm, explanation, problem, busy }
   page: null, // "station" or "layers"
   station: null, // whose page it is

@@ -41,7 +41,7 @@ export function forgetBetween(after, before) {
 
 // The last word on each, oldest first.
 export function windowsOf(name) {
-  return [...(byQuery.get(name)?.values() ?? [])].sort((a, b) => a.window_start_ms - b.window_start_ms);
+  return [...(byQuery.get(name)?.values() ?? [])].sort((a, b) => a.window_end_ms - b.window_end_ms || a.query_id - b.query_id);
 }
 
 // A text that has been replaced goes on reporting until its successor's first window.

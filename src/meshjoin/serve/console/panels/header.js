@@ -3,8 +3,10 @@
 import { h } from "../dom.js";
 import { clock, count, number, stationName } from "../format.js";
 import { matchesByNode } from "../map/scene.js";
-import { deadSensors, runningQueries, state, update } from "../state.js";
+import { isNarrow } from "../pages.js";
+import { deadSensors, ruleOf, runningQueries, state, update } from "../state.js";
 import { findsMatches, presentOf } from "../windows.js";
+import { hasPlaces } from "./places.js";
 
 const tile = (label, kind, value, detail) =>
   h(
@@ -15,16 +17,19 @@ const tile = (label, kind, value, detail) =>
     h("span", detail),
   );
 
+// An alarm whose query does not run proves no calm.
+const watched = () => state.queries.filter((query) => query.state === "running" || ruleOf(query));
+
 export function header() {
   const { deployment, status } = state;
-  const present = runningQueries().map(presentOf);
+  const present = watched().map(presentOf);
   return [
     h(
       ".brand",
       h("img", { src: "/console/icon.svg", alt: "" }),
       h("div", h("h1", deployment.name), h("span", `${count(status.nodes.length, "node")} · ${state.role}`)),
     ),
-    h(".tiles", matchesTile(present), pictureTile(present), batteryTile()),
+    h(".tiles", matchesTile(present), tile("Picture", ...pictureOf(present)), batteryTile()),
     h(".clock", h("b", clock(status.now_ms)), h("span", phase())),
   ];
 }
@@ -34,12 +39,14 @@ export function banner() {
   const remedy = state.isSignedOut
     ? "If the run has been resumed, sign in again at the address that it printed. If not, another program has its port."
     : "Reconnecting…";
+  const [kind, verdict, detail] = pictureOf(watched().map(presentOf)); // on a phone, places push its tile out of sight
   return [
     !state.connected && h(".alarm", h("b", away), ` What you see is old. ${remedy}`),
     state.status.now_ms >= state.deployment.finish_ms &&
       h(".warning", "The run has ended. These are its last results, and nothing can be changed."),
     state.problem &&
       h(".alarm", state.problem, h("button", { onclick: () => update({ problem: null }) }, "Dismiss")),
+    state.connected && kind !== "clear" && isNarrow() && hasPlaces() && h(".warning", `Picture: ${verdict.toLowerCase()}, ${detail}.`),
     state.status.warnings.map((warning) => h(".warning", warning)),
     runningQueries()
       .map((query) => presentOf(query).report)
@@ -94,38 +101,31 @@ function matchesTile(present) {
     const rows = `rows in ${count(summaries.length, "summary", "summaries")}`;
     return tile("Matches", "summary", "See summaries", `${rows}, and in no other query`);
   }
-  return tile("Matches", "nodata", "Unknown", "matches cannot be ruled out");
+  return tile("Matches", "nodata", "Unknown", unwatched() || "matches cannot be ruled out");
 }
 
-function pictureTile(present) {
+function pictureOf(present) {
   const missing = new Set(present.flatMap(({ report }) => report?.missing.map(({ node }) => node) ?? []));
   const silent = present.filter(({ kind }) => kind === "nodata").length;
   const waiting = state.status.incomplete_windows;
   if (missing.size) {
     const lacking = present.filter(({ kind }) => kind === "incomplete").length;
-    return tile(
-      "Picture",
-      "incomplete",
-      "Incomplete",
-      `${count(missing.size, "node")} missing from ${count(lacking, "query", "queries")}`,
-    );
+    return ["incomplete", "Incomplete", `${count(missing.size, "node")} missing from ${count(lacking, "query", "queries")}`];
   }
   const failed = present.filter(({ report }) => report?.failure).length;
-  if (failed) return tile("Picture", "incomplete", "Incomplete", `no answer to ${count(failed, "query", "queries")}`);
+  if (failed) return ["incomplete", "Incomplete", `no answer to ${count(failed, "query", "queries")}`];
   const blind = new Set([...present.flatMap(({ report }) => report?.no_reading ?? []), ...deadSensors()]);
-  if (blind.size) return tile("Picture", "blind", "Blind spots", `no reading from ${count(blind.size, "sensor")}`);
-  if (!present.length) return tile("Picture", "nodata", "No data", "no query is running");
+  if (blind.size) return ["blind", "Blind spots", `no reading from ${count(blind.size, "sensor")}`];
+  if (!present.length) return ["nodata", "No data", "no query is running"];
   if (silent) {
     const value = silent < present.length ? "Partly no data" : "No data";
-    return tile("Picture", "nodata", value, `no recent window for ${count(silent, "query", "queries")}`);
+    return ["nodata", value, unwatched() || `no recent window for ${count(silent, "query", "queries")}`];
   }
-  return tile(
-    "Picture",
-    "clear",
-    "Complete",
-    waiting ? `${count(waiting, "earlier window")} still incomplete` : "no source is missing",
-  );
+  return ["clear", "Complete", waiting ? `${count(waiting, "earlier window")} still incomplete` : "no source is missing"];
 }
+
+const unwatched = () =>
+  watched().flatMap((query) => (query.state === "running" ? [] : `the alarm ${query.name} is ${query.state}`)).join(", ");
 
 function batteryTile() {
   const { status, deployment } = state;

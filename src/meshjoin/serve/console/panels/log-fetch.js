@@ -9,7 +9,7 @@ import { confirmOverride } from "./editor.js";
 import { figure, notice, operatorButton } from "./parts.js";
 
 const LACKS = {
-  unreachable: "It cannot be reached. Its log keeps the readings for when it can.",
+  unreachable: "It could not be reached. Its log keeps the readings for when it can.",
   late: "It did not answer in time. Try again later.",
   hole: "Its log does not cover the rest, and never will.",
   retired: "It has been retired.",
@@ -39,7 +39,7 @@ export function fetchView(station, unknown) {
   if (isUnfinished(fetch?.question)) return progress(fetch);
   return h(
     ".stack.tight",
-    fetch && outcome(fetch.question),
+    fetch && outcome(fetch.question, unknown),
     unknown.length > 0 && [
       h("p.faint", "Unknown is not dry: a node sends only what queries need, and logs the rest."),
       h(".row", operatorButton("", "Fetch the rest from its log…", () => attempt(() => price(station, unknown)))),
@@ -101,8 +101,9 @@ function progress(fetch) {
   );
 }
 
-function outcome({ state: ended, from_ms, to_ms, missing, failure }) {
+function outcome({ state: ended, from_ms, to_ms, missing, failure }, unknown) {
   if (ended === "cancelled") return null;
   if (ended === "complete") return notice("clear", `Fetched all that it measured from ${moment(from_ms)} to ${moment(to_ms)}.`);
+  if (!unknown.some(({ ts, until_ts }) => ts < to_ms && from_ms < until_ts)) return null;
   return notice("incomplete", h("b", "Not all could be fetched"), failure ?? LACKS[missing[0].cause]);
 }

@@ -3,7 +3,7 @@
 
 import { get, send } from "../api.js";
 import { h } from "../dom.js";
-import { amount, catchmentOf, count, finderOf, moment, number } from "../format.js";
+import { amount, catchmentOf, count, finderOf, moment, number, plainly, stationName } from "../format.js";
 import { refreshAlarms } from "../live.js";
 import { isNarrow, openStation } from "../pages.js";
 import { select } from "../selection.js";
@@ -24,10 +24,7 @@ export const hasPlaces = () => state.rules.length > 0 || state.alarms.length > 0
 
 export function placeList() {
   const isOpen = state.placesTab === "open";
-  const fits = finderOf(state.search);
-  const found = (isOpen ? state.alarms : state.ended).filter((alarm) =>
-    fits(`${alarm.name} ${catchmentOf(alarm)} ${alarm.rule} ${alarm.severity} ${alarm.last_severity ?? ""} ${alarm.nodes}`),
-  );
+  const found = searched(isOpen ? state.alarms : state.ended);
   const waiting = found.filter((alarm) => alarm.state === "raised").slice(0, MOST_AT_ONCE);
   const tabs = { open: `In alarm: ${number(state.alarms.length)}`, ended: "Ended" };
   return [
@@ -52,6 +49,19 @@ export function placeList() {
     ),
   ];
 }
+
+// A whole name finds only what has that name, even if that is in no alarm: `Mill` is not `Upper Mill`.
+function searched(alarms) {
+  if (!state.search.trim()) return alarms;
+  const [fits, sought] = [finderOf(state.search), plainly(state.search)];
+  const isNamed = (...names) => sought && names.some((name) => plainly(name) === sought);
+  const namesOf = (alarm) => [alarm.name, catchmentOf(alarm) || "", alarm.rule, severityOf(alarm)];
+  const named = alarms.filter((alarm) => isNamed(...namesOf(alarm), ...alarm.nodes.map((node) => stationName(node))));
+  const isAName = named.length || state.deployment.stations.some((each) => isNamed(stationName(each.node), catchmentOf(each)));
+  return isAName ? named : alarms.filter((alarm) => fits(namesOf(alarm).join(" ")));
+}
+
+const severityOf = (alarm) => (alarm.ended_ms === null ? (alarm.last_severity ?? alarm.severity) : alarm.severity);
 
 const jump = (name) =>
   h("button.link", { onclick: () => document.getElementById(name.toLowerCase()).scrollIntoView() }, name);
@@ -89,7 +99,7 @@ function nothingFound(isOpen) {
 }
 
 export function placeEntry(alarm) {
-  const severity = alarm.ended_ms === null ? (alarm.last_severity ?? alarm.severity) : alarm.severity;
+  const severity = severityOf(alarm);
   const hasHistory = history[0]?.alarm.alarm === alarm.alarm;
   const isShelved = alarm.state === "shelved";
   const value = alarm.value !== null && [h("b", amount(alarm.value)), ` ${alarm.measure}`];
@@ -125,10 +135,20 @@ async function showHistory(alarm) {
   history = alarm ? await get(`/alarms/${alarm.alarm}/history`) : [];
 }
 
+export async function followHistory() {
+  const shown = history;
+  const alarm = [...state.alarms, ...state.ended].find((each) => each.alarm === shown[0]?.alarm.alarm);
+  if (!alarm || alarm.event <= shown.at(-1).event) return;
+  const events = await get(`/alarms/${alarm.alarm}/history`);
+  if (history === shown) history = events;
+  update();
+}
+
 function historyView(alarm) {
   const line = ({ at_ms, change, user, note }) => h("p.faint", `${moment(at_ms)} ${change}`, user && ` by ${user}`, note && `: ${note}`);
   const withdraw = () => confirm(`End the alarm at ${alarm.name}, with no proof that it is over?`) && act("withdraw", [alarm]);
-  return [history.map(line), alarm.unknown_because && alarm.ended_ms === null && h(".row", operatorButton(".danger", "Withdraw", withdraw))];
+  const lag = alarm.event > history.at(-1).event && h("p.faint", "Reading what has happened since…");
+  return [history.map(line), lag, alarm.unknown_because && alarm.ended_ms === null && h(".row", operatorButton(".danger", "Withdraw", withdraw))];
 }
 
 function stateOf(alarm) {

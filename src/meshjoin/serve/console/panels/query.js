@@ -4,7 +4,7 @@ import { send } from "../api.js";
 import { h } from "../dom.js";
 import { clock, moment, seconds } from "../format.js";
 import { refresh } from "../live.js";
-import { pin, select, showTab } from "../selection.js";
+import { isPlanOld, pin, select, showTab } from "../selection.js";
 import { attempt, state } from "../state.js";
 import { presentOf, windowsOf } from "../windows.js";
 import { confirmOverride, openEditor } from "./editor.js";
@@ -41,11 +41,12 @@ export function queryPanel(query) {
 }
 
 function controls(query) {
-  const change = (method, suffix) => () =>
-    attempt(() => send(method, `/queries/${query.name}${suffix}`).then(refresh));
+  const change = (method, suffix, headers) => () =>
+    attempt(() => send(method, `/queries/${query.name}${suffix}`, undefined, headers).then(refresh));
   if (["dropped", "refused"].includes(query.state))
     return operatorButton("", "Edit and submit", () => openEditor(query));
-  const drop = () => confirm(`Drop ${query.name}? It will watch no more windows.`) && change("DELETE", "")();
+  const drop = () =>
+    confirm(`Drop ${query.name}? It will watch no more windows.`) && change("DELETE", "", { "If-Match": `"${query.version}"` })();
   return [
     query.state === "running"
       ? operatorButton("", "Pause", change("POST", "/pause"))
@@ -92,7 +93,7 @@ function windowsView(query) {
         h(".timeline.large", timeline(windows, { chosen: state.opened?.report, choose: pin })),
       ),
     summaryChart(query) ?? h("section", { hidden: true }),
-    state.opened && windowView(state.opened),
+    state.opened ? windowView(state.opened) : state.isUnread && notice("problem", "This window could not be read. Trying again…"),
   ];
 }
 
@@ -100,6 +101,7 @@ function runningPlanView(query) {
   if (!state.explanation) return h("p.faint", "Asking the planner…");
   return [
     query.warning && !query.overridden && notice("incomplete", h("b", "Warning"), query.warning),
+    isPlanOld(query) && notice("nodata", `These figures are from ${clock(state.explanation.readMs)}. Asking for newer ones…`),
     planView(state.explanation.plan),
   ];
 }

@@ -84,8 +84,10 @@ export function ruleView(query, lackOfData) {
   );
 }
 
-export const severityField = ({ severity }, change) =>
-  field(menu("Severity", Object.keys(SEVERITIES), severity, (chosen) => change({ severity: chosen })));
+export const severityField = ({ severity, severity_column }, change) => [
+  field(menu("Severity", Object.keys(SEVERITIES), severity, (chosen) => change({ severity: chosen }))),
+  h("p.faint.wide", { hidden: Boolean(severity_column) }, "It has one severity. Once acknowledged it will not ask again, however bad it gets."),
+];
 
 async function save({ name }, rule) {
   const { warning } = await send(rule ? "PUT" : "DELETE", `/alarm-rules/${name}`, rule ?? undefined);
