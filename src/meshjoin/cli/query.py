@@ -87,7 +87,8 @@ def replace(
 ) -> None:
     """Give queries a new text. The old one runs until the new one starts, and a paused query stays paused."""
     text = _read_source(source)
-    edited = {name.lower(): its_version for name, its_version in VERSION_LINE.findall(text)}
+    lines = VERSION_LINE.findall(text)[::-1]  # the first counts: a later one is part of the stored text
+    edited = {name.lower(): its_version for name, its_version in lines}
     with connect(run) as mesh:
 
         def replace_one(each: Statement) -> Decision:

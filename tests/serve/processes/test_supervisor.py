@@ -92,3 +92,21 @@ def test_no_process_answers_from_a_store_that_is_lost(flooded, client, tmp_path_
     for name, lose in LOSSES.items():
         lose(flooded.store_path, old, 1)
         assert client.report(last.report) == last and client.latest() == [last], name
+
+
+def test_a_process_that_hangs_as_it_starts_is_replaced(mesh, monkeypatch):
+    start, frozen = supervisor.subprocess.Popen, []
+
+    def start_and_freeze_the_first(*arguments, **options):
+        process = start(*arguments, **options)
+        if not frozen and supervisor.__package__ in process.args:
+            frozen.append(process)
+            process.send_signal(signal.SIGSTOP)
+        return process
+
+    monkeypatch.setattr(supervisor.subprocess, "Popen", start_and_freeze_the_first)
+    with monkeypatch.context() as briefly:
+        briefly.setattr(supervisor, "STARTING_SHARE", 5, raising=False)
+        os.kill(pids(mesh)[0], signal.SIGKILL)
+        eventually(lambda: frozen and frozen[0].returncode)
+    eventually(lambda: len(pids(mesh)) == 3)

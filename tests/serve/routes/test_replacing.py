@@ -117,3 +117,10 @@ def test_a_person_who_names_no_version_is_shown_what_would_be_lost(client, remot
     assert b"-WHERE r.mm > 8 " in os.read(ours, 9_999)
     os.close(ours), os.close(theirs)
     assert client.query("flood").sql == flood(mm=mm)
+
+
+def test_a_text_that_holds_an_old_version_line_can_be_shown_and_replaced(client, remote, tmp_path):
+    client.replace("flood", meshjoin("query", "show", "flood").stdout.replace("> 8", "> 9"))
+    (tmp_path / "mine").write_text(meshjoin("query", "show", "flood").stdout.replace("> 9 ", "> 10 "))
+    assert meshjoin("query", "replace", tmp_path / "mine").returncode == 0
+    assert client.query("flood").sql == flood(mm=10)

@@ -28,6 +28,7 @@ from meshjoin.store.errors import UnreadableStore
 
 NEWS_EVERY_S = 0.1
 HUNG_AFTER = 100  # unanswered turns for news. Seconds would also count a pause of this process
+STARTING_SHARE = 1 / 12  # of a turn that counts while it starts, which keeps it too busy to answer
 RESTART_AFTER_S = 0.2
 LINE_REST_S = 0.002
 WINDING_UP_S = 3.0
@@ -108,12 +109,11 @@ class Supervisor:
                 "failed": note_failure,
             }
             self._workers.add(worker := _Worker(Line(ours, own, LINE_REST_S)))
-            heard, unanswered = self._tell(worker), 0
+            heard, unanswered = self._tell(worker), 0.0
             worker.line.open()
             while not (worker.line.ended.wait(NEWS_EVERY_S) or stop.is_set() or unanswered > HUNG_AFTER):
-                heard, unanswered = (
-                    (self._tell(worker), 0) if heard.done() else (heard, unanswered + worker.is_ready)
-                )
+                turn = 1 if worker.is_ready else STARTING_SHARE
+                heard, unanswered = (self._tell(worker), 0) if heard.done() else (heard, unanswered + turn)
             if not stop.is_set():
                 log("api process lost", logging.WARNING, pid=pid, had_hung=unanswered > HUNG_AFTER)
             worker.line.ask("stop")
