@@ -24,6 +24,7 @@ from meshjoin.emulator.board import MESHJOIN
 from meshjoin.scenario.model import Fault, ScheduledQuery, Trace
 from meshjoin.serve.errors import NotFound, Refused, Unreachable
 from meshjoin.serve.exports.readings import ReadingsExport
+from meshjoin.serve.processes.worker import _Host
 from meshjoin.serve.questions import Asking
 from meshjoin.serve.results import Results
 from meshjoin.store.errors import Removed
@@ -49,12 +50,6 @@ class Basin(VirtualMesh):
     def __init__(self, folder, back_ms=None):
         self._back_ms = back_ms
         super().__init__(folder, change=self._changed)
-
-    def advance_and_show(self, seconds):
-        """An export ends at the API's own clock, which follows the mesh's ten times a second."""
-        self.advance(seconds)
-        with self.client() as client:
-            assert any(rows_of(client.export_readings, "rain", self.now_ms - 1) for _ in range(10_000))
 
     def _changed(self, scenario):
         stations = scenario.deployment.stations
@@ -82,7 +77,7 @@ class Basin(VirtualMesh):
 @pytest.fixture(scope="module")
 def basin(tmp_path_factory):
     with closing(Basin(tmp_path_factory.mktemp("basin"))) as basin:
-        basin.advance_and_show(1_219)
+        basin.advance(1_219)
         yield basin
 
 
@@ -140,7 +135,7 @@ def test_each_reading_is_there_or_in_a_span_that_is_said_to_be_unknown(
 
 def test_readings_that_stayed_at_home_are_unknown_until_a_question_fetches_them(tmp_path):
     with closing(Basin(tmp_path)) as basin, basin.client() as client:
-        basin.advance_and_show(400)
+        basin.advance(400)
         [row] = rows_of(client.export_readings, "soil", 300_000, 360_000, nodes=[basin.probe])
         assert (row["status"], row["ts"], row["until_ts"]) == ("unknown", 300_000, 360_000)
         client.ask(Asking(sql="SELECT * EXCLUDE (pos) FROM soil", from_ms=300_000, to_ms=360_000))
@@ -182,6 +177,17 @@ def test_spans_that_adjoin_share_no_window_however_their_times_are_written(clien
     ]
 
 
+def test_an_export_does_not_end_at_the_time_that_its_process_last_heard(tmp_path, monkeypatch):
+    hear = _Host.hear
+    monkeypatch.setattr(_Host, "hear", lambda host, news: hear(host, news._replace(now_ms=0)))
+    with closing(Basin(tmp_path)) as basin, basin.client() as client:
+        basin.advance(320)
+        *_, report = client.reports("totals")
+        rows = rows_of(client.export_results, "totals", report.window_start_ms, report.window_end_ms)
+        assert {row["report"] for row in rows} == {report.report}
+        assert rows_of(client.export_readings, "soil")[-1]["until_ts"] == basin.now_ms
+
+
 def test_a_pause_a_new_text_and_retention_all_show(tmp_path):
     with closing(Basin(tmp_path, back_ms=960_000)) as basin, basin.client() as client:
         basin.advance(260)
@@ -191,14 +197,20 @@ def test_a_pause_a_new_text_and_retention_all_show(tmp_path):
         client.replace(
             "areas", f"CREATE QUERY areas AS SELECT count(*) AS total, 7 AS revision FROM rain {MINUTES}"
         )
-        basin.advance_and_show(300)
+        basin.advance(300)
         rows = rows_of(client.export_results, "areas", 180_000, 840_000)
         [paused] = [row for row in rows if row["window_status"] != "complete"]
         assert (paused["window_start_ms"], paused["window_end_ms"]) == (240_000, 420_000)
         assert (paused["window_status"], paused["total"]) == ("unreported", None)
-        assert rows[0]["total"] is not None and rows[0]["total_1"] is None
-        assert [rows[-1][each] for each in ("total", "revision", "revision_1")] == [None, 0, 7]
-        basin.advance_and_show(1_200)
+        for row in rows[0], rows[-1]:
+            assert float(row["total"]) == float(next(client.rows(row["report"]))["total"])
+        assert [rows[-1].get(each) for each in ("total_1", "catchment", "revision", "revision_1")] == [
+            None,
+            None,
+            0,
+            7,
+        ]
+        basin.advance(1_200)
         while basin.call(lambda base, now_ms: base.retention.step(now_ms, Keeping(1_300_000))):
             pass
         first, *rest = rows_of(client.export_results, "totals")
@@ -321,7 +333,7 @@ def test_a_file_that_is_made_twice_for_a_proxy_is_the_same_though_readings_arriv
         basin.advance(200)
 
     with closing(Basin(tmp_path)) as basin, basin.client() as client, ExitStack() as stack:
-        basin.advance_and_show(450)
+        basin.advance(450)
         expected = b"".join(client.export_readings("rain"))
         monkeypatch.setattr(ReadingsExport, "tables", and_then_time_passes)
         asking = (

@@ -5,7 +5,10 @@ from __future__ import annotations
 from abc import ABC, abstractmethod
 from collections.abc import Iterator, Sequence
 from datetime import date
+from decimal import Decimal
 from importlib.util import find_spec
+from math import floor
+from numbers import Real
 from typing import TYPE_CHECKING, Any, Literal
 
 if TYPE_CHECKING:
@@ -42,7 +45,8 @@ class ExportCalls(ABC):
         format: ExportFormat = "csv",
     ) -> Iterator[bytes]:
         """Likewise, of the windows that end after `start` and by `end`."""
-        return self._pieces("results", query, _span(start, end) | {"place": list(place), "format": format})
+        columns = [place] if isinstance(place, str) else list(place)
+        return self._pieces("results", query, _span(start, end) | {"place": columns, "format": format})
 
     def readings(
         self,
@@ -66,11 +70,16 @@ class ExportCalls(ABC):
 
 
 def _span(start: Moment, end: Moment) -> dict[str, Any]:
-    return {
-        f"{name}_ms" if isinstance(at, int) else name: at.isoformat() if isinstance(at, date) else at
-        for name, at in (("from", start), ("to", end))
-        if at is not None
-    }
+    return dict(_bound(name, at) for name, at in (("from", start), ("to", end)) if at is not None)
+
+
+def _bound(name: str, at: object) -> tuple[str, str | int]:
+    """A number that comes out of a data frame is one of numpy's, and may be a float."""
+    if isinstance(at, date | str):
+        return name, at.isoformat() if isinstance(at, date) else at
+    if isinstance(at, Real | Decimal):
+        return f"{name}_ms", floor(float(at))
+    raise TypeError(f"a time must be a date, a datetime, text or a number of milliseconds, not {at!r}")
 
 
 def _frame(parquet: Iterator[bytes]) -> pandas.DataFrame:

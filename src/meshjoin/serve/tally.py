@@ -86,6 +86,6 @@ class Tally:
         self.last_report = report.report
 
     def _note_newest(self, report: Report) -> None:
-        known = self._newest.get(report.query, report)
-        if (report.window_start, report.report) >= (known.window_start, known.report):
-            self._newest[report.query] = report
+        """By its end, since that of a longer text may start sooner. In a tie, the later text's."""
+        both = report, self._newest.get(report.query, report)
+        self._newest[report.query] = max(both, key=lambda each: (each.window_end, each.query_id, each.report))

@@ -73,7 +73,7 @@ def unknown_ms(entry: Entry, store: Store, start_ms: int, end_ms: int) -> np.nda
     ledger = Dossier(entry.deployment, _Saved(store, end_ms, np.zeros_like(sources)), start_ms).ledger
     total_ms = np.zeros(len(sources), int)
     for station in np.flatnonzero(sources).tolist():
-        spans = ledger.unseen(station, start_ms, end_ms)
+        spans = ledger.unseen(station, start_ms, min(end_ms, entry.left_ms.get(station, end_ms)))
         total_ms[station] = sum(span.end_ms - span.start_ms for span in spans if not span.lost)
     return total_ms
 

@@ -132,7 +132,7 @@ class Questions:
             entry = self._catalog.candidate(
                 _as_query(asked, self._catalog.tables_version), end_ms=asked.to_ms
             )
-            objections = base_objections(entry, [])
+            objections = base_objections(entry.with_leavers(asked.from_ms), [])
         except QueryError as error:
             return Decision(NAME, False, str(_placed_in(asked.sql, error))), None
         cost, joules = self._estimate(now_ms, asked, entry)
@@ -150,9 +150,10 @@ class Questions:
         now_ms, deployment = entry.record.submitted_ms, entry.deployment
         if (span_ms := now_ms - entry.next_start_ms) <= 0:
             return []
-        _, joules = estimate(
-            entry, span_ms, np.full(len(deployment.stations), span_ms), self._topology.mesh, now_ms
-        )
+        text, unknown = entry.with_leavers(entry.next_start_ms), np.full(len(deployment.stations), span_ms)
+        for station, left_ms in text.left_ms.items():
+            unknown[station] = left_ms - entry.next_start_ms
+        _, joules = estimate(text, span_ms, unknown, self._topology.mesh, now_ms)
         promised_j = sum(question.cost.hottest_j for question in self._unfinished)
         found = energy_objections(deployment, self._batteries, joules, promised_j, now_ms)
         return [
@@ -243,6 +244,7 @@ class Questions:
         return self._conclude(now_ms, question, work)
 
     def _estimate(self, now_ms: int, asked: Asked, entry: Entry) -> tuple[Cost, np.ndarray]:
+        entry = entry.with_leavers(asked.from_ms)
         unknown = unknown_ms(entry, self._store, asked.from_ms, asked.to_ms)
         return estimate(entry, asked.to_ms - asked.from_ms, unknown, self._topology.mesh, now_ms)
 

@@ -16,6 +16,8 @@ Tables = Mapping[str, Columns]
 
 GAP = "", None  # any number of columns of which nothing is known, as COLUMNS(...) or a PIVOT gives
 NULL = "NULL"  # the origin of a literal NULL, which agrees with any other
+TOTAL = "total"  # the origin of a sum or a count, also once it is rounded or in another unit
+STATIC = "static"  # an origin that only a plain column keeps
 
 # Each gives one of the values of its first argument.
 _CHOICES = (exp.Min, exp.Max, exp.Window, exp.Filter, exp.Order, exp.IgnoreNulls, exp.Paren, exp.Alias)
@@ -23,10 +25,11 @@ _CHOOSING_CALLS = {
     *("any_value", "arg_min", "argmin", "min_by", "arg_max", "argmax", "max_by"),
     *("first", "last", "first_value", "last_value"),
 }
+_ADDING_CALLS = {"sum", "count", "count_star", "count_if", "countif", "fsum", "kahan_sum", "sumkahan"}
 
 
 def origins_of(tree: exp.Expr, tables: Tables, width: int) -> list[str | None]:
-    """For each of the answer's columns. One that the outermost SELECT computes has none."""
+    """For each of the answer's columns. One that the outermost SELECT computes has none, or is a TOTAL."""
     columns = _of_query(tree, tables, _From(), is_outermost=True)
     if GAP in columns:
         head, tail = columns[: columns.index(GAP)], columns[len(columns) - columns[::-1].index(GAP) :]
@@ -148,7 +151,8 @@ def _of_item(item: exp.Expr, source: _From, is_outermost: bool) -> Columns:
         return [GAP]
     is_computed = is_outermost and not isinstance(value, exp.Column | exp.Null)
     name = fold_case(item.alias or (value.name if isinstance(value, exp.Column) else value.sql(DIALECT)))
-    return [(name, None if is_computed else _origin(value, source))]
+    origin = _origin(value, source)
+    return [(name, None if is_computed and origin != TOTAL else origin)]
 
 
 def _starred(star: exp.Star, columns: Sequence[tuple[str, str, str | None]], source: _From) -> Columns:
@@ -171,16 +175,39 @@ def _origin(value: exp.Expr, source: _From) -> str | None:
     if isinstance(value, exp.Column):
         return None if value.db else source.origin(fold_case(value.table), fold_case(value.name))
     call, arguments = call_name(value), value.expressions
+    if isinstance(value, exp.Sum | exp.Count) or call in _ADDING_CALLS:
+        return TOTAL
     if call in ("coalesce", "ifnull"):
-        return _agreed([_origin(each, source) for each in arguments])
-    if call in _CHOOSING_CALLS | {"lag", "lead"} and len(arguments) in (
-        1,
-        2,
-    ):  # a third is a default or a count
-        return _origin(arguments[0], source)
+        origins = [_origin(each, source) for each in arguments]
+        is_total = origins[:1] == [TOTAL] and all(each.is_number for each in arguments[1:])
+        return TOTAL if is_total else _agreed(origins)
+    if call in _CHOOSING_CALLS | {"lag", "lead"} and 1 <= len(arguments) <= 2:  # with no default or count
+        return _chosen(_origin(arguments[0], source))
     if isinstance(value, _CHOICES):
-        return _origin(value.this, source)
+        return _chosen(_origin(value.this, source))
+    if terms := _terms_of(value):
+        return TOTAL if all(_origin(each, source) == TOTAL for each in terms) else None
     return NULL if isinstance(value, exp.Null) else None
+
+
+def _chosen(origin: str | None) -> str | None:
+    return None if origin == STATIC else origin
+
+
+def _terms_of(value: exp.Expr) -> list[exp.Expr]:
+    """It is a total if these are."""
+    match value:
+        case exp.Cast():
+            return [value.this]
+        case exp.Add() | exp.Sub():
+            return [value.this, value.expression]
+        case exp.Mul() | exp.Div() if value.expression.is_number:
+            return [value.this]
+        case exp.Mul() if value.this.is_number:
+            return [value.expression]
+        case exp.Dot():  # as in mm.sum()
+            return [value.expression]
+    return value.expressions[:1] if call_name(value) == "round" else []
 
 
 def _agreed(origins: Sequence[str | None]) -> str | None:

@@ -5,9 +5,10 @@ first, which bounds its size. Series are non-equidistant, since readings jitter 
 """
 
 import re
-from collections.abc import Mapping, Sequence
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
 from datetime import UTC, datetime
-from typing import Any
+from typing import Any, NamedTuple
 from xml.etree.ElementTree import Element, SubElement, tostring
 
 import numpy as np
@@ -17,8 +18,8 @@ import pyarrow.compute as pc
 from meshjoin.base.results.answers import PROVISIONAL
 from meshjoin.serve.columns import concatenated, joined, time_texts
 from meshjoin.serve.downloads import Chunks, batches
-from meshjoin.serve.exports.model import CannotExport, Export, Series
-from meshjoin.serve.exports.successions import Successions
+from meshjoin.serve.exports.locations import Locations
+from meshjoin.serve.exports.model import CannotExport, Export, Layout, Series
 from meshjoin.serve.results import Results
 
 MOST_ROWS = 2_000_000
@@ -28,6 +29,14 @@ HEAD = b"""<?xml version="1.0" encoding="UTF-8"?>
 <timeZone>0.0</timeZone>
 """
 _NOT_XML = re.compile("[\0-\x08\x0b\x0c\x0e-\x1f\ufffe\uffff]")
+_NUMBER = r"^-?[0-9]+(\.[0-9]+)?(e[-+]?[0-9]+)?$"
+
+
+class _Place(NamedTuple):
+    id: str
+    name: str
+    node_column: str | None  # that gives it a position
+    rows: np.ndarray
 
 
 def pi_xml(results: Results, export: Export, place: Sequence[str]) -> Chunks:
@@ -41,44 +50,88 @@ def pi_xml(results: Results, export: Export, place: Sequence[str]) -> Chunks:
             raise CannotExport(f"a PI file is made of at most {MOST_ROWS:,} rows: ask for a shorter span")
     rows, times = pa.concat_tables(parts), None
     del parts
-    if series.time == "window_end":  # a place has an event for each window, even one that lacks it
-        times, rows = pc.unique(rows[series.time]), rows.filter(pc.field("window_rows") > 0)
-    successions, nodes = Successions(results), [name for name in series.place if name in export.node_columns]
-    for name in nodes:
-        rows = successions.whole(rows, name, are_windows=times is not None)
+    if series.layouts:
+        rows, times = _one_window_at_a_time(rows)
     rows = rows.combine_chunks()
-    cells = (successions.latest(rows[name]) if name in nodes else rows[name] for name in series.place)
-    keys = {f"key {at}": each for at, each in enumerate(cells)} or {"key": pa.nulls(len(rows))}
-    if any(pa.types.is_nested(key.type) for key in keys.values()):
-        raise CannotExport("a list cannot name a place: give the columns that do as `place`")
-    places = pa.table(keys | {"row": np.arange(len(rows)), "time": rows[series.time]})
-    places = places.group_by(list(keys), use_threads=False)
-    places = places.aggregate([("row", "list"), ("time", "count_distinct")])
-    if times is not None and (pc.sum(places["time_count_distinct"]).as_py() or 0) < len(rows):
-        raise CannotExport(
-            f"a window of {export.name} has several rows for one place ({', '.join(series.place) or 'all'}), "
-            "and a time series has one: give the columns that tell them apart as `place`"
-        )
-    return _written(_Headers(results, export, series, successions.codes), rows, places["row_list"], times)
+    places = _places(results, series, rows)
+    for each in places if series.layouts else ():
+        ends_ms = rows["window_end_ms"].take(each.rows).to_numpy()
+        for at in each.rows[1:][np.diff(ends_ms) == 0]:
+            columns = ", ".join(series.layouts[rows["query_id"][at].as_py()].place) or "all"
+            raise CannotExport(
+                f"a window of {export.name} has several rows for one place ({columns}), "
+                "and a time series has one: give the columns that tell them apart as `place`"
+            )
+    return _written(_Headers(results, export), series, rows, places, times)
+
+
+def _one_window_at_a_time(rows: pa.Table) -> tuple[pa.Table, pa.Table]:
+    """Of two texts' windows that end together, the later text's counts. Also every end, with its text:
+    a place has an event for each, even for a window that lacks it."""
+    times = rows.group_by("window_end", use_threads=False).aggregate([("query_id", "max")])
+    ends, ids = times.sort_by("window_end").select(["window_end", "query_id_max"]).combine_chunks().columns
+    counts = pc.equal(rows["query_id"], ids.take(pc.index_in(rows["window_end"], ends.combine_chunks())))
+    times = pa.table({"window_end": ends, "query_id": pc.fill_null_backward(pc.fill_null_forward(ids))})
+    return rows.filter(counts).filter(pc.field("window_rows") > 0), times
+
+
+def _places(results: Results, series: Series, rows: pa.Table) -> list[_Place]:
+    """A row's place is told by its own text, and by the fleet of its time. The newest row names it."""
+    locations = Locations(results.present().fleet.first, results.archive.table_versions())
+    eras = rows["query_id"] if series.layouts else locations.versions_at(rows["ts"].to_numpy())
+    parts = defaultdict(list)
+    for (era,), within in _grouped([eras], np.arange(len(rows))):
+        layout = series.layouts[era] if series.layouts else Layout(["node"], ["node"], fleet=era)
+        columns = [rows[name].take(within) for name in layout.place]
+        if any(pa.types.is_nested(column.type) for column in columns):
+            raise CannotExport("a list cannot name a place: give the columns that do as `place`")
+        for cells, at in _grouped(columns, within):
+            key, ids, names, nodes = list[object](), list[str](), list[str](), []
+            for column, cell in zip(layout.place, cells, strict=True):
+                id_ = name = "NULL" if cell is None else str(cell)
+                if where := locations.of(cell, layout.fleet) if column in layout.nodes else None:
+                    id_, name = where.code or f"node{cell}", where.station.name or f"node {cell}"
+                    cell = (where.station.kind, where.code) if where.code else ("node", cell)
+                    nodes.append(column)
+                    if series.layouts and where.whole_from_ms:
+                        at = at[rows["window_start_ms"].take(at).to_numpy() >= where.whole_from_ms]
+                    at = at if where.is_shown else at[:0]
+                key, ids, names = [*key, cell], [*ids, id_], [*names, name]
+            if len(at):
+                node = nodes[0] if len(nodes) == 1 else None
+                parts[tuple(key)].append(_Place("_".join(ids), ", ".join(names), node, at))
+    return [
+        max(own, key=lambda part: part.rows[-1])._replace(rows=np.sort(np.concatenate([p.rows for p in own])))
+        for own in parts.values()
+    ]
+
+
+def _grouped(columns: Sequence[Any], rows: np.ndarray) -> Iterator[tuple[list[Any], np.ndarray]]:
+    """The distinct cells of these columns, each with those of the rows that have them."""
+    keys = {f"key {at}": each for at, each in enumerate([pa.nulls(len(rows)), *columns])}
+    groups = (
+        pa.table(keys | {"row": rows}).group_by(list(keys), use_threads=False).aggregate([("row", "list")])
+    )
+    for own, _, *cells in zip(groups["row_list"], *(groups[key].to_pylist() for key in keys), strict=True):
+        yield cells, own.values.to_numpy()
 
 
 class _Headers:
-    def __init__(self, results: Results, export: Export, series: Series, codes: Mapping[int, str]) -> None:
-        self.series, self._deployment = series, results.present()
+    def __init__(self, results: Results, export: Export) -> None:
+        self._mesh = results.present().settings.name
         self._positions = dict(zip(export.node_columns, export.positions, strict=True))
         self._has_degrees = bool(results.origin)
-        self._stations = {each.node: each for each in self._deployment.stations}
-        self._codes = codes
 
-    def of(self, row: dict[str, Any], column: str, span: Sequence[datetime]) -> bytes:
-        ids, names = zip(*(self._part(name, row[name]) for name in self.series.place), ("", ""), strict=True)
+    def of(
+        self, place: _Place, last: dict[str, Any], column: str, kind: str, span: Sequence[datetime]
+    ) -> bytes:
         header = Element("header")
 
         def add(tag: str, text: object = "", **attributes: str) -> None:
             SubElement(header, tag, attributes).text = _NOT_XML.sub("\ufffd", str(text))
 
-        add("type", "accumulative" if column in self.series.accumulated else "instantaneous")
-        add("locationId", "_".join(ids[:-1]) or self._deployment.settings.name)
+        add("type", kind)
+        add("locationId", place.id or self._mesh)
         add("parameterId", column)
         add("timeStep", unit="nonequidistant")
         for tag, time in zip(("startDate", "endDate"), span, strict=True):
@@ -89,44 +142,52 @@ class _Headers:
                 time=time.time().isoformat("milliseconds").removesuffix(".000"),
             )
         add("missVal", "NaN")
-        add("stationName", ", ".join(names[:-1]) or self._deployment.settings.name)
-        nodes = [name for name in self.series.place if name in self._positions]
-        if self._has_degrees and len(nodes) == 1 and row[nodes[0]] in self._stations:
-            east, north = self._positions[nodes[0]]
-            add("lat", row[north])
-            add("lon", row[east])
+        add("stationName", place.name or self._mesh)
+        if self._has_degrees and place.node_column:
+            east, north = self._positions[place.node_column]
+            add("lat", last[north])
+            add("lon", last[east])
         add("units")
         return tostring(header, "utf-8")
 
-    def _part(self, column: str, cell: Any) -> tuple[str, str]:
-        """Of a place's id and of its name. A node goes by its `station`, unless another has that too."""
-        if column not in self._positions or not (station := self._stations.get(cell)):
-            return ("NULL", "NULL") if cell is None else (str(cell), str(cell))
-        return self._codes.get(cell, f"node{cell}"), station.name or f"node {cell}"
 
-
-def _written(headers: _Headers, rows: pa.Table, places: pa.ChunkedArray, times: pa.Array | None) -> Chunks:
+def _written(
+    headers: _Headers, series: Series, rows: pa.Table, places: Sequence[_Place], times: pa.Table | None
+) -> Chunks:
     yield HEAD
-    time = headers.series.time
-    for indices in places:
-        own = rows.take(indices.values)
+    time = series.time
+    for place in places:
+        own = rows.take(place.rows)
         [last] = own.slice(len(own) - 1).to_pylist()
         if times is not None:
-            own = own.take(pc.index_in(times, own[time].combine_chunks()))
-            own = own.drop_columns(time).append_column(time, times)
+            own = own.take(pc.index_in(times[time], own[time].combine_chunks()))
+            for name in times.column_names:
+                own = own.drop_columns(name).append_column(name, times[name])
         seconds = pc.floor_temporal(own[time], unit="second")  # some readers take no fraction
         if pc.count_distinct(seconds).as_py() == len(own):
             own = own.drop_columns(time).append_column(time, seconds)
-        span = own[time][0].as_py(), own[time][-1].as_py()
-        for column in headers.series.values:
-            yield b"<series>\n" + headers.of(last, column, span) + b"\n"
-            yield from (_events(batch, time, column) for batch in batches(own))
-            yield b"</series>\n"
+        for column in series.values:
+            for kind, part in _by_type(series, own, column):
+                span = part[time][0].as_py(), part[time][-1].as_py()
+                yield b"<series>\n" + headers.of(place, last, column, kind, span) + b"\n"
+                yield from (_events(batch, time, column) for batch in batches(part))
+                yield b"</series>\n"
     yield b"</TimeSeries>\n"
+
+
+def _by_type(series: Series, rows: pa.Table, column: str) -> list[tuple[str, pa.Table]]:
+    """A column may be a total in one text, and not in another."""
+    if not (totals := [id_ for id_, layout in series.layouts.items() if column in layout.accumulated]):
+        return [("instantaneous", rows)]
+    is_total = pc.is_in(rows["query_id"], pa.array(totals))
+    parts = {"accumulative": rows.filter(is_total), "instantaneous": rows.filter(pc.invert(is_total))}
+    return [(kind, part) for kind, part in parts.items() if len(part)]
 
 
 def _events(rows: pa.Table, time: str, column: str) -> bytes:
     times, values = time_texts(rows[time].combine_chunks()), rows[column].combine_chunks()
+    if pa.types.is_string(values.type):  # since another text has words there
+        values = pc.if_else(pc.match_substring_regex(values, _NUMBER), values, None)
     is_known = pc.is_finite(values.cast(pa.float64(), safe=False)).fill_null(False)
     flags = RELIABLE
     if PROVISIONAL in rows.column_names and pa.types.is_boolean(rows[PROVISIONAL].type):

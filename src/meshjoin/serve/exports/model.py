@@ -1,6 +1,6 @@
 """What the writers of files need of an export, and the columns that all exports share."""
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple, Protocol
 
 import pyarrow as pa
@@ -16,13 +16,21 @@ class CannotExport(Exception):
     """In that format. It is raised before any of the file is sent."""
 
 
+class Layout(NamedTuple):
+    """What the columns of one text are."""
+
+    place: Sequence[str]
+    nodes: Sequence[str]  # those that are a node's id
+    accumulated: Sequence[str] = ()  # those that add up over time
+    fleet: int = 0  # the version that the text is bound to
+
+
 class Series(NamedTuple):
     """Which columns make time series of an export."""
 
     time: str
-    place: Sequence[str]
     values: Sequence[str]
-    accumulated: Sequence[str] = ()  # those of the values that add up over time
+    layouts: Mapping[int, Layout] = {}  # of results, by the id of the text
 
 
 class Export(Protocol):

@@ -16,7 +16,7 @@ import pyarrow as pa
 from meshjoin.base.catalog.fleet import FLEET, with_changes
 from meshjoin.base.evidence.records import whole_spans
 from meshjoin.base.results.windows import KEPT_MS
-from meshjoin.deployment import DAY_MS, Table
+from meshjoin.deployment import DAY_MS, Station, Table
 from meshjoin.query.model import TS_LIMIT_MS
 from meshjoin.query.sandbox.tables import decimal_column
 from meshjoin.serve.exports.model import CannotExport, Series, described, free_name, real_times
@@ -46,9 +46,16 @@ class ReadingsExport:
     node_columns: Sequence[str] = ("node",)
 
     def __init__(
-        self, results: Results, table: Table, nodes: Collection[int], start_ms: int, end_ms: int
+        self,
+        results: Results,
+        table: Table,
+        nodes: Collection[int],
+        start_ms: int,
+        end_ms: int,
+        names: Collection[str] = (),
     ) -> None:
-        """With no `nodes`, of all."""
+        """Of these nodes, and of whichever had one of those names at the time. With neither, of all."""
+        self._names = set(names)
         self.name, self._results, self._table, self._nodes = table.name, results, table, set(nodes)
         self._changes = [each for each in results.archive.table_versions() if each.name == FLEET]
         self._deployment = with_changes(results.present(), self._changes)
@@ -65,7 +72,7 @@ class ReadingsExport:
     def series(self, place: Sequence[str]) -> Series:
         if place:
             raise CannotExport("the place of a reading is its node")
-        return Series("time", self.node_columns, self.schema.names[4 : 4 + len(self._table.columns)])
+        return Series("time", self.schema.names[4 : 4 + len(self._table.columns)])
 
     def tables(self) -> Iterator[pa.Table]:
         self._results.archive.read(_require_indexes)
@@ -75,9 +82,7 @@ class ReadingsExport:
             if version != fleet:
                 fleet, stations = version, self._deployment.as_of(version).stations
                 columns = described(self._results, stations)
-                is_asked = np.array(
-                    [s.kind == self.name and (not self._nodes or s.node in self._nodes) for s in stations]
-                )
+                is_asked = np.array([self._is_asked(each) for each in stations])
                 present = np.flatnonzero(is_asked & [not each.is_absent for each in stations])
             if end_ms <= self._kept_ms:
                 yield self._as_table(self._spans(REMOVED, _throughout(present, start_ms, end_ms)), columns)
@@ -91,6 +96,11 @@ class ReadingsExport:
                 order = np.argsort(rows[:, START] * len(stations) + rows[:, STATION], kind="stable")
                 yield self._as_table(rows[order], columns)
         self._results.archive.read(_require_indexes)
+
+    def _is_asked(self, station: Station) -> bool:
+        is_named = not station.is_absent and not self._names.isdisjoint(station.names)
+        is_chosen = is_named or station.node in self._nodes or not (self._nodes or self._names)
+        return station.kind == self.name and is_chosen
 
     def _survey(self, stations: np.ndarray, start_ms: int, end_ms: int) -> tuple[np.ndarray, list[_Chunk]]:
         """The unknown spans of a day, and its chunks, as they were when that was first asked."""

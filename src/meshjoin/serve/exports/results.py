@@ -15,12 +15,14 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
-from sqlglot import exp
 
 from meshjoin.base.results.answers import PROVISIONAL
+from meshjoin.query.answers.answerer import Answerer
+from meshjoin.query.sql.lineage import STATIC, TOTAL, origins_of
 from meshjoin.query.sql.statement import read_windows
 from meshjoin.query.windowing import Windowing
-from meshjoin.serve.exports.model import TIME, CannotExport, Series, described, free_name, real_times
+from meshjoin.serve.exports.model import TIME, CannotExport, Layout, Series, described, free_name, real_times
+from meshjoin.serve.exports.texts import as_type, common_type, is_number, terms_of
 from meshjoin.serve.results import Results
 from meshjoin.store.tables import QueryRecord, Report
 
@@ -54,24 +56,24 @@ class ResultsExport:
         """`records` are all that were admitted under one name, oldest first."""
         self.name, self._results, self._span = records[-1].name, results, (start_ms, end_ms)
         self._last_report = max((r.report for r in results.archive.latest_reports(self.name, 1)), default=0)
-        start_unix_ms = results.present().settings.start_unix_ms
-        by_text = {sql: read_windows(sql, start_unix_ms) for sql in {record.sql for record in records}}
+        settings = results.present().settings
+        by_text = {sql: read_windows(sql, settings.start_unix_ms) for sql in {each.sql for each in records}}
         self._windows = {record.id: by_text[record.sql] for record in records}
+        self._terms = terms_of(records, self._windows, settings, end_ms)
         self._ids = [id_ for id_ in self._windows if any(self._reports(id_, 1))] or [records[-1].id]
+        self._schemas = {id_: self._own_schema(id_) for id_ in self._ids}
         self._stations: dict[int, pa.Table] = {}  # by the version of the fleet
-        self._names: dict[pa.Field, str] = {}  # texts may give one name to columns of two types
+        self._names: dict[str, str] = {}  # in the export, by the texts' own in lower case
         fields = {"window_start": TIME, "window_end": TIME}
         fields |= {name: pa.string() if name == "window_status" else pa.int64() for name in _Window._fields}
         places = {}
         for id_ in self._ids:
-            answerer = results.archive.answerer(id_)
-            flags = [pa.field(PROVISIONAL, pa.bool_())] * answerer.query.is_summary
-            rows, own_places = self._with_places(id_, pa.schema([*answerer.schema, *flags]).empty_table())
-            for field in (field for field in rows.schema if field not in self._names):
-                self._names[field] = name = free_name(field.name, fields)
-                fields[name] = field.type
+            rows, own_places = self._with_places(id_, self._schemas[id_].empty_table())
+            for field in rows.schema:
+                name = self._names.setdefault(field.name.lower(), free_name(field.name, fields))
+                fields[name] = common_type(fields.get(name, field.type), field.type)
             for names in own_places:
-                node, east, north = (self._names[rows.schema.field(name)] for name in names)
+                node, east, north = (self._names[name.lower()] for name in names)
                 places[node] = east, north
         self.schema = pa.schema(fields)
         self.node_columns: Sequence[str] = list(places)
@@ -79,45 +81,63 @@ class ResultsExport:
 
     def series(self, place: Sequence[str]) -> Series:
         """By default a place is told by nodes, or else by what is neither measured nor computed."""
-        numbers, keys, sums = dict[str, None](), dict[str, None](), []
-        for answerer in map(self._results.archive.answerer, self._ids):
-            tables = answerer.deployment.settings.tables.values()
-            static = {"node", *(name.lower() for s in answerer.deployment.stations for name in s.static)}
-            static |= {name.lower() for each in answerer.deployment.lookups.values() for name in each.columns}
-            static -= {column.name.lower() for table in tables for column in table.columns}
-            items = {item.alias_or_name.lower(): item.unalias() for item in answerer.tree.selects}
-            for field in answerer.schema:
-                name, item = self._names[pa.field(field.name, field.type)], items.get(field.name.lower())
-                is_static = isinstance(item, exp.Column) and item.name.lower() in static
-                (numbers if _is_number(field.type) and not is_static else keys)[name] = None
-                sums += [name] * isinstance(item, exp.Sum | exp.Count)
-        if wrong := [name for name in place if name not in keys | numbers]:
-            raise CannotExport(f"{self.name} has no column {wrong[0]}: it has {', '.join(keys | numbers)}")
-        place = list(dict.fromkeys(place or self.node_columns or keys))
-        if not (values := [name for name in numbers if name not in (*place, *self.node_columns)]):
+        answerers = {id_: self._results.archive.answerer(id_) for id_ in self._ids}
+        names = {id_: [self._names[n.lower()] for n in each.schema.names] for id_, each in answerers.items()}
+        known = dict.fromkeys(name for own in names.values() for name in own)
+        if wrong := [name for name in place if name not in known]:
+            raise CannotExport(f"{self.name} has no column {wrong[0]}: it has {', '.join(known)}")
+        values, layouts = dict[str, None](), {}
+        for id_, answerer in answerers.items():
+            columns = list(zip(names[id_], answerer.schema.types, _origins(answerer), strict=True))
+            nodes = [self._names[name.lower()] for name in answerer.columns_showing("node")]
+            keys = [name for name, kind, origin in columns if origin == STATIC or not is_number(kind)]
+            own = [name for name in dict.fromkeys(place) if name in names[id_]] or nodes or keys
+            totals = [name for name, _, origin in columns if origin == TOTAL]
+            layouts[id_] = Layout(own, nodes, totals, answerer.deployment.fleet.version)
+            values |= dict.fromkeys(name for name in names[id_] if name not in (*own, *nodes, *keys))
+        if not values:
             raise CannotExport(f"{self.name} has no column of numbers to make a time series of")
-        return Series("window_end", place, values, sums)
+        return Series("window_end", list(values), layouts)
 
     def tables(self) -> Iterator[pa.Table]:
         waiting, count = [], 0
         for window, report in self._in_order():
-            has_rows = report and report.total_rows
-            waiting.append(
-                (window, self._results.archive.rows(report, True) if report and has_rows else None)
-            )
+            waiting.append((window, self._rows(report) if report and report.total_rows else None))
             if (count := count + (window.window_rows or 1)) >= TABLE_ROWS or len(waiting) >= PAGE_WINDOWS:
                 yield from self._as_tables(waiting)
                 waiting, count = [], 0
         yield from self._as_tables(waiting)
 
+    def _own_schema(self, query_id: int) -> pa.Schema:
+        answerer = self._results.archive.answerer(query_id)
+        return pa.schema([*answerer.schema, *[pa.field(PROVISIONAL, pa.bool_())] * answerer.query.is_summary])
+
+    def _rows(self, report: Report) -> pa.Table:
+        """An earlier release may have given the text's columns other names or types, or it another kind."""
+        rows, schema = self._results.archive.rows(report, True), self._schemas[report.query_id]
+        if rows.schema == schema:
+            return rows
+        columns = *rows.columns, pa.repeat(False, len(rows))
+        return pa.table(list(map(as_type, columns, schema.types)), schema=schema)
+
     def _in_order(self) -> Iterator[tuple[_Window, Report | None]]:
-        after_ms, until_ms = self._span
-        for report in heapq.merge(*map(self._reports, self._ids), key=lambda report: report.window_end):
-            for window in self._lacking(self._windows[report.query_id], after_ms, report.window_end - 1):
+        windows = heapq.merge(*map(self._of_text, self._windows), key=lambda each: each[0].window_end_ms)
+        for status, group in groupby(windows, lambda each: None if each[1] else each[0].window_status):
+            if status:
+                starts_ms, ends_ms = zip(*(run[:2] for run, _ in group), strict=True)
+                yield _Window(min(starts_ms), max(ends_ms), status), None
+            else:
+                yield from group
+
+    def _of_text(self, query_id: int) -> Iterator[tuple[_Window, Report | None]]:
+        windows, (after_ms, until_ms) = self._windows[query_id], self._terms[query_id]
+        after_ms = max(after_ms, self._span[0])
+        for report in self._reports(query_id) if query_id in self._schemas else ():
+            for window in self._lacking(windows, after_ms, min(report.window_end - 1, until_ms)):
                 yield window, None
             yield _Window.of(report), report
-            after_ms = report.window_end
-        for window in self._lacking(self._windows[self._ids[-1]], after_ms, until_ms):
+            after_ms = max(after_ms, windows.end_of(report.window_start))
+        for window in self._lacking(windows, after_ms, until_ms):
             yield window, None
 
     def _lacking(self, windows: Windowing, after_ms: int, until_ms: int) -> Iterator[_Window]:
@@ -163,7 +183,9 @@ class ResultsExport:
                 )
                 has_row = counts[owners] > 0
                 rows = rows.take(pa.array(has_row.cumsum() - 1, mask=~has_row))
-                columns |= {self._names[field]: rows[field.name] for field in rows.schema}
+                for own in rows.column_names:
+                    field = self.schema.field(self._names[own.lower()])
+                    columns[field.name] = as_type(rows[own], field.type)
             cells = [columns.get(field.name, pa.nulls(len(owners), field.type)) for field in self.schema]
             yield pa.table(cells, schema=self.schema)
 
@@ -173,7 +195,6 @@ class ResultsExport:
         if (fleet := answerer.deployment.fleet.version) not in self._stations:
             self._stations[fleet] = described(self._results, answerer.deployment.stations)
         stations, columns = self._stations[fleet], dict(zip(rows.column_names, rows.columns, strict=True))
-        columns |= {field.name: rows[field.name].cast(field.type) for field in answerer.schema}
         for name, times in self._results.real_times(query_id, rows).items():
             columns[free_name(name, columns)] = times
         for node in self._results.node_columns(query_id):
@@ -191,5 +212,10 @@ def _starts_ms(windows: Windowing, after_ms: int, until_ms: int) -> tuple[int, i
     return (first_ms, last_ms) if first_ms <= last_ms else None
 
 
-def _is_number(kind: pa.DataType) -> bool:
-    return pa.types.is_integer(kind) or pa.types.is_floating(kind) or pa.types.is_decimal(kind)
+def _origins(answerer: Answerer) -> list[str | None]:
+    """STATIC for a column of nodes.csv or of a lookup table, and TOTAL for a sum or a count."""
+    sensors, tables = answerer.deployment.settings.tables.items(), {}
+    measured = {name.lower(): {"ts", *(c.name.lower() for c in table.columns)} for name, table in sensors}
+    for table, columns in answerer.sandbox.columns_of(answerer.tables).items():
+        tables[table] = [(name, None if name in measured.get(table, ()) else STATIC) for name, _ in columns]
+    return origins_of(answerer.tree, tables, len(answerer.schema))

@@ -36,6 +36,7 @@ def note_taking(backend: Backend, cursors: ClientCursors, streams: set[str]) -> 
         cursors.note_closed(stream)
 
     return {
+        "time": lambda: backend.host.now_ms,
         "said": note_said,
         "sent": cursors.note_sent,
         "glanced": note_glance,

@@ -1,6 +1,7 @@
 """Readings and results over a span. They are read from the store, so the base's loop has no part."""
 
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from typing import Annotated, Any
 
 from fastapi import APIRouter, Depends, HTTPException, Query, Response
@@ -14,10 +15,12 @@ from meshjoin.serve.exports.model import Export
 from meshjoin.serve.exports.readings import ReadingsExport
 from meshjoin.serve.exports.results import ResultsExport
 from meshjoin.serve.moments import TIMES, moment_ms
+from meshjoin.serve.processes.line import HungUp
 from meshjoin.serve.routes.needs import ANY_TOKEN, Served, problems
 from meshjoin.serve.routes.reports import LARGEST_NUMBER, REMOVED
 from meshjoin.serve.turns import Download
 
+ASKING_THE_TIME_S = 5.0  # an export goes on even if the base's process is frozen
 FILES: dict[int | str, dict[str, Any]] = {200: {"content": {kind: {} for kind in MEDIA_TYPES.values()}}}
 FAILURES = problems(
     http_404="There is no such table, node or query.",
@@ -31,6 +34,15 @@ router = APIRouter(
 OnTheClock = Annotated[int, Query(ge=0, le=LARGEST_NUMBER, description="The same, on the mesh's clock.")]
 
 
+def _now_ms(backend: Served) -> int:
+    """What an API process has heard of the time is a moment old, and a standby's clock may be behind.
+    Whatever has been reported has surely passed."""
+    now_ms = backend.host.now_ms
+    with suppress(TimeoutError, HungUp):
+        now_ms = backend.ask("time").result(ASKING_THE_TIME_S)
+    return max([now_ms, *(report.reported_at for report in backend.archive.latest_reports(limit=1))])
+
+
 def _span_ms(
     backend: Served,
     start: Annotated[str, Query(alias="from", description=f"One of: {TIMES}.")] = "0",
@@ -39,7 +51,7 @@ def _span_ms(
     to_ms: OnTheClock = LARGEST_NUMBER,
 ) -> tuple[int, int]:
     """As much of it as the mesh has lived through."""
-    now_ms, began = backend.host.now_ms, backend.results.time_of(0)
+    now_ms, began = _now_ms(backend), backend.results.time_of(0)
     try:
         start_ms, end_ms = (moment_ms(text, now_ms, began, any_date=True) for text in (start, end))
     except ValueError as error:
@@ -78,7 +90,9 @@ def export_readings(
     span_ms: Span,
     send: Sender,
     node: Annotated[list[int], Query(default_factory=list, description="Only these.")],
-    station: Annotated[list[str], Query(default_factory=list, description="And those with these names.")],
+    station: Annotated[
+        list[str], Query(default_factory=list, description="And whichever then had these names.")
+    ],
 ) -> Response:
     """The readings that the base has, in order of time, and a row for each span in which it may lack some."""
     deployment = backend.host.deployment
@@ -88,11 +102,10 @@ def export_readings(
     sources = {each.node: each for each in deployment.stations if each.kind == found.name}
     if strangers := set(node) - sources.keys():
         raise HTTPException(404, f"there is no node {min(strangers)} that measures {found.name}")
-    for name in station:
-        if not (named := [id_ for id_, each in sources.items() if name in each.names]):
-            raise HTTPException(404, f"there is no station {name} that measures {found.name}")
-        node = [*node, *named]
-    return send(ReadingsExport(backend.results, found, node, *span_ms), ())
+    states = *deployment.fleet.first, *(each for _, each in deployment.fleet.changes)
+    if unknown := set(station).difference(*(each.names for each in states if each.kind == found.name)):
+        raise HTTPException(404, f"there is no station {min(unknown)} that measures {found.name}")
+    return send(ReadingsExport(backend.results, found, node, *span_ms, station), ())
 
 
 @router.get("/results/{name}")

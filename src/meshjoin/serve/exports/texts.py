@@ -1,0 +1,71 @@
+"""How the texts of a query make one export: whose windows are due when, and one type for a column."""
+
+from collections.abc import Mapping, Sequence
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from meshjoin.base.catalog.queries import INSTALL_MS, first_start_ms
+from meshjoin.deployment import Settings
+from meshjoin.query.windowing import Windowing
+from meshjoin.serve.columns import as_json
+from meshjoin.store.tables import QueryRecord
+
+MOST_DIGITS, INTEGER_DIGITS = 38, 20  # of a decimal, and of any integer of 64 bits
+SUM_DIGITS = 30  # before the point. DuckDB declares 38 in all for any sum, which no window comes near
+
+
+def terms_of(
+    records: Sequence[QueryRecord], windows: Mapping[int, Windowing], settings: Settings, until_ms: int
+) -> dict[int, tuple[int, int]]:
+    """By id: a text accounts for its windows that end after the one moment, and by the other.
+
+    Those are the windows that it owed, and those that a pause or a drop cost it before a later text began.
+    The first text also accounts for the time before it."""
+    terms, by_id = {}, {record.id: record for record in records}
+    taken_start_ms = taken_end_ms = until_ms + 1  # by the later texts
+    for record in reversed(records):
+        own, submitted_ms = windows[record.id], by_id.get(record.renews or 0, record).submitted_ms
+        first_ms = max(
+            first_start_ms(settings, own, submitted_ms, record.at_once),
+            own.first_ending_from(record.submitted_ms + INSTALL_MS),
+        )
+        last_ms = min(own.end_of(own.last_before(taken_start_ms)), taken_end_ms - 1)
+        after_ms = 0 if record is records[0] else own.end_of(first_ms) - 1
+        terms[record.id] = after_ms, min(max(last_ms, record.dropped_ms or 0), until_ms)
+        if record.at_once:
+            taken_end_ms = min(taken_end_ms, own.end_of(first_ms))
+        else:
+            taken_start_ms = min(taken_start_ms, first_ms)
+    return terms
+
+
+def is_number(kind: pa.DataType) -> bool:
+    return pa.types.is_integer(kind) or pa.types.is_floating(kind) or pa.types.is_decimal(kind)
+
+
+def common_type(one: pa.DataType, other: pa.DataType) -> pa.DataType:
+    """That holds the values of both. Arrow's own promotions lose digits."""
+    both = one, other
+    if one == other:
+        return one
+    if not all(map(is_number, both)):
+        return pa.string()
+    if all(map(pa.types.is_signed_integer, both)):
+        return pa.int64()
+    if any(map(pa.types.is_floating, both)):
+        return pa.float64()
+    scale = max(getattr(kind, "scale", 0) for kind in both)
+    whole = max(kind.precision - kind.scale if pa.types.is_decimal(kind) else INTEGER_DIGITS for kind in both)
+    if min(whole, SUM_DIGITS) + scale > MOST_DIGITS:
+        return pa.float64()
+    return pa.decimal128(min(whole + scale, MOST_DIGITS), scale)
+
+
+def as_type(column: pa.ChunkedArray, kind: pa.DataType) -> pa.ChunkedArray:
+    """By way of its digits, which gives a decimal the nearest float."""
+    if column.type == kind:
+        return column
+    if pa.types.is_nested(column.type):
+        return pc.if_else(column.is_valid(), as_json(column), None)
+    return column.cast(pa.string()).cast(kind)
