@@ -369,6 +369,11 @@ class Store:
         sql = f"SELECT data FROM readings {where} UNION ALL SELECT readings FROM recalled {where}"
         return self._chunks(width, sql, [start_ms, end_ms], "readings_by_time", "recalled_by_time")
 
+    def recalled_readings(self, start_ms: int, end_ms: int, width: int) -> Iterator[np.ndarray]:
+        """Those that questions have fetched, in whole chunks."""
+        sql = "SELECT readings FROM recalled WHERE last_ms >= ? AND first_ms < ?"
+        return self._chunks(width, sql, [start_ms, end_ms], "recalled_by_time")
+
     def add_audit(self, now_ms: int, record: str) -> None:
         self._put(
             "INSERT INTO audit", (max(self._highest("line", "audit") + 1, self.first_number), now_ms, record)
