@@ -14,6 +14,7 @@ from meshjoin.service.loop import Loop
 from meshjoin.store.errors import NotActive
 from tests.support.commands import meshjoin
 from tests.support.deployments import ports, showers
+from tests.support.known_issues import known_issue, promised
 
 AWAY_MS = 600_000
 
@@ -75,3 +76,11 @@ def test_after_a_boot_a_change_is_refused_until_the_time_is_sure(folder, monkeyp
         drop(backend)
         [query] = backend.archive.queries()
     assert query.dropped_ms - query.submitted_ms >= AWAY_MS
+
+
+@known_issue("restart-without-gateway")
+def test_after_a_boot_it_knows_which_windows_have_ended(folder, monkeypatch):
+    monkeypatch.setattr(clock, "_boot", lambda: "the next")
+    with one_life(folder) as backend:
+        [query] = backend.archive.queries()
+        promised(backend.host.now_ms - query.submitted_ms >= AWAY_MS, "it lags by the whole outage")

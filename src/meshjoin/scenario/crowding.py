@@ -1,6 +1,7 @@
 """The densest mesh that can be served. See journal/bugs/lateness/dense-mesh-never-settles.md."""
 
-from collections.abc import Iterable
+from collections import Counter
+from collections.abc import Iterable, Mapping
 
 from meshjoin.deployment import CROWD_FULL_FRAMES, Settings, Station
 
@@ -9,8 +10,10 @@ LEAST_JAM_US = (
 )
 
 
-def too_crowded(stations: Iterable[Station], settings: Settings) -> str | None:
-    """Why this mesh would jam its own channel, whatever it is asked."""
+def too_crowded(
+    stations: Iterable[Station], settings: Settings, links: Mapping[tuple[int, int], float] | None = None
+) -> str | None:
+    """Why this mesh would jam its own channel, whatever it is asked. Measured `links` stand for the range."""
     radio, present = settings.radio, [each for each in stations if not each.is_absent]
     least_us = max(LEAST_JAM_US, CROWD_FULL_FRAMES * radio.airtime_us(radio.payload_bytes))
     most = max(least_us, 1000 * settings.deadline_ms // 3) // max(radio.usual_airtime_us, 1)
@@ -20,6 +23,9 @@ def too_crowded(stations: Iterable[Station], settings: Settings) -> str | None:
 
     places = KDTree([(each.x, each.y) for each in present])
     others = places.query_ball_point(places.data, radio.range_m, return_length=True) - 1
+    if links is not None:
+        heard = Counter(receiver for (_, receiver), delivers in links.items() if delivers)
+        others[:] = [heard[each.node] for each in present]
     if (count := int(others.max())) <= most:
         return None
     return (
