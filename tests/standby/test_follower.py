@@ -1,11 +1,13 @@
-"""Three stores in this process, and a real member of etcd."""
+"""Three stores in this process, and two real members of etcd."""
 
+import math
 import socket
 import sqlite3
 import ssl
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
+from functools import partial
 from random import Random
 
 import pytest
@@ -18,14 +20,15 @@ from meshjoin.service.standby import StandbyLoop
 from meshjoin.standby import log as keys
 from meshjoin.standby import term
 from meshjoin.standby.barrier import Barrier
+from meshjoin.standby.confirmed import Confirmed
 from meshjoin.standby.etcd import Etcd, NoAnswer, get, put
 from meshjoin.standby.follower import Follower
-from meshjoin.standby.member import Member
 from meshjoin.standby.term import Deposed
 from meshjoin.store import migrations, paths
 from meshjoin.store.copies import Copies
 from meshjoin.store.errors import NotActive, UncertainCommit, UnreadableStore
-from tests.support.deployments import free_ports, once, showers
+from meshjoin.store.recovery import place_log
+from tests.support.deployments import commands, free_ports, once, showers
 from tests.support.installed import program
 
 DAY = "2025-01-01T00:00:00Z"
@@ -84,12 +87,14 @@ def bases(tmp_path, monkeypatch):
     roster = Folder.open(folder.path).roster.model_copy(update={"kept_commits": 3})
     (roster.home / "bases.toml").write_text(roster.as_toml())
     with ExitStack() as held:
-        (running := threading.Thread(target=(member := Member(roster)).run)).start()
-        held.callback(running.join)
-        held.callback(member.stop)
+        start = held.enter_context(commands(tmp_path / "log"))
+        for path in folder.path, roster.home / "b":
+            start("standby", "etcd", path)
         made = [OneBase(path) for path in (folder.path, roster.home / "b", roster.home / "c")]
         for each in made:
             held.callback(each.stop)
+        made[0].caught_up()
+        made[2].caught_up()
         made[0].take_over()
         yield made
 
@@ -320,3 +325,48 @@ def test_nothing_is_said_to_whoever_lacks_the_key(bases):
             line = tls.wrap_socket(plain, server_hostname=own.host)
             line.sendall(b"GET /version HTTP/1.0\r\n\r\n")
             assert not line.recv(1)
+
+
+def test_a_member_that_answers_reads_from_the_past_lets_no_base_answer_from_there(bases, monkeypatch):
+    a, b, _ = bases
+    barrier, call, past = Barrier(b.folder.roster, b.caught_up().folder.store_path), Etcd.call, {}
+
+    def as_if_thawed(etcd, method, request, *rest):
+        answer = call(etcd, method, request, *rest)
+        is_a_read = all("request_range" in step for step in request["success"])
+        return past.setdefault(str(request), answer) if is_a_read else answer
+
+    monkeypatch.setattr(barrier._log.etcd, "call", partial(as_if_thawed, barrier._log.etcd))
+    barrier.catch_up()
+    a.say("confirmed")
+    with pytest.raises(NotActive):
+        barrier.catch_up()
+
+
+def test_a_backup_must_hold_all_that_was_confirmed_and_nothing_else(bases, monkeypatch):
+    a, b, _ = bases
+    old = b.caught_up().follower.position
+    a.say("confirmed")
+    monkeypatch.setattr("meshjoin.standby.confirmed.stored_number", lambda _: math.inf)  # so it does not wait
+    confirmed = Confirmed(b.folder.roster, b.folder.store_path)
+    with pytest.raises(OSError, match="behind the others by 1 "):
+        confirmed.require_in(old)
+    for _ in "at the head", "beyond it":
+        confirmed.require_in(position := b.caught_up().follower.position)
+        with pytest.raises(OSError, match="log lacks"):
+            confirmed.require_in(position._replace(digest="of another history"))
+        a.say("later")
+
+
+def test_a_new_base_turns_to_another_if_one_cannot_send_its_store(bases):
+    a, b, c = bases
+    c.follower._sender.close()
+    once(lambda: {"a", "c"} <= a.log.holdings()[0].keys())
+    assert b.caught_up().said == "alone"
+
+
+def test_a_new_base_may_have_its_commit_log_on_another_disk(bases, tmp_path):
+    _, b, _ = bases
+    b.stop()
+    place_log(b.folder.store_path, log := tmp_path / "b.commits", b.folder.key)
+    assert b.start().caught_up().said == "alone" and log.stat().st_size

@@ -1,129 +1,178 @@
-"""Three real members of etcd. The drill meets one that cannot run on its data only by chance."""
+"""Three real members of etcd, whose disks go back, fail or are lost."""
 
 import os
 import shutil
 import signal
-import threading
-from contextlib import ExitStack, contextmanager, suppress
-from pathlib import Path
+import socket
 
 import pytest
 
-from meshjoin.service.config import Api, Config, Gateways
-from meshjoin.service.folder import Folder
-from meshjoin.service.founding import found, on_one_machine
-from meshjoin.standby import freshness, member
-from meshjoin.standby.etcd import Etcd, NoAnswer, get, put
-from meshjoin.standby.log import EtcdLog
+from meshjoin.standby.etcd import Etcd, delete, put
 from meshjoin.standby.member import Member
-from tests.support.deployments import free_ports, once, showers
-from tests.support.installed import program
-
-DAY = "2025-01-01T00:00:00Z"
-
-
-@contextmanager
-def running(roster):
-    (thread := threading.Thread(target=(member := Member(roster)).run)).start()
-    try:
-        yield
-    finally:
-        member.stop()
-        thread.join()
+from tests.standby.members import answer, founded
+from tests.support.commands import meshjoin
+from tests.support.deployments import once
 
 
-def head_by(roster):
-    """That takes a write, which only a member with a vote passes on."""
-
-    def look():
-        with suppress(NoAnswer):
-            return log.look(is_sure=True)
-
-    log = EtcdLog(Etcd(roster, [roster.own]))
-    return once(look).head
+@pytest.fixture
+def new(tmp_path):
+    with founded(tmp_path) as members:
+        yield members
 
 
-@contextmanager
-def frozen(roster):
-    children = (
-        pid for each in Path("/proc/self/task").glob("*/children") for pid in each.read_text().split()
-    )
-    [pid] = (int(p) for p in children if f"--name={roster.name}" in Path(f"/proc/{p}/cmdline").read_text())
-    os.kill(pid, signal.SIGSTOP)
-    try:
-        yield
-    finally:
-        os.kill(pid, signal.SIGCONT)
+@pytest.fixture
+def three(new):
+    new.start("abc")
+    new.write("abc", b"by all")
+    return new
 
 
-def rosters(tmp_path):
-    program("etcd")
-    api, gateways, *ports = free_ports(15)
-    config = Config(start=DAY, commissioned=DAY, api=Api(port=api), gateways=Gateways(port=gateways))
-    folder = Folder.create(tmp_path / "a", showers(tmp_path / "scenario", 1), config)
-    folder.open_store().close()
-    found(folder, on_one_machine(config, 3, ports))
-    a = Folder.open(folder.path).roster
-    return a, *(Folder.open(a.home / name).roster for name in "bc")
+def waits(members, name):
+    """Starts it, and returns whether it says that it waits before it has voted."""
+    said = members.log.stat().st_size
+    members.start(name)
+
+    def has_said_so():
+        lines = members.log.read_bytes()[said:].decode().splitlines()
+        return any(f"{name}: This member of etcd waits" in line for line in lines)
+
+    once(lambda: has_said_so() or members.ask(name, put("voted", b"")))
+    return not members.ask(name, put("voted", b""))
 
 
-def test_a_member_that_cannot_run_on_its_data_sets_it_aside_and_catches_up(tmp_path):
-    a, b, c = rosters(tmp_path)
-    with running(a), running(b):
-        head = head_by(b)
-        with running(c):
-            assert head_by(c) == head
-        [wal] = c.home.glob("etcd/member/wal/*.wal")
-        wal.write_bytes(damaged := b"\xff" * 4_096)
-        with running(c):
-            assert head_by(c) == head
-    assert (c.home / "etcd.replaced/member/wal" / wal.name).read_bytes() == damaged
+def snapshot(folder):
+    """Gives what takes it back."""
+    old = shutil.copytree(folder, folder.with_suffix(".old"))
+    return lambda: shutil.rmtree(folder) or old.rename(folder)
 
 
-def test_a_copy_is_known_though_it_was_made_just_after_a_stamp_and_moved_back(tmp_path):
-    a, *_ = rosters(tmp_path)
-    fresh = freshness.Freshness(a, data := a.home / "etcd")
-    with suppress(NoAnswer):
-        fresh.note()
-    assert not fresh.is_old()
-    old = shutil.copytree(data, tmp_path / "old")
-    shutil.rmtree(data)
-    old.rename(data)
-    assert fresh.is_old()
+def test_a_member_that_cannot_run_on_its_data_sets_it_aside_and_catches_up(three):
+    three.kill("c")
+    [wal] = three.data("c").glob("member/wal/*.wal")
+    wal.write_bytes(damaged := b"\xff" * 4_096)
+    three.start("c")
+    assert three.read("c") == b"by all"
+    assert (three.data("c").with_suffix(".replaced") / "member/wal" / wal.name).read_bytes() == damaged
 
 
-@pytest.mark.parametrize("how", ["its files are copies", "its disk is a snapshot"])
-def test_a_member_with_old_data_makes_no_quorum_that_lacks_a_commit(tmp_path, monkeypatch, caplog, how):
-    monkeypatch.setattr(member, "NOTE_EVERY_S", 0.1)
-    monkeypatch.setattr(freshness, "WRITING_NS", 10**12 if "snapshot" in how else 10**9)
-    a, b, c = rosters(tmp_path)
+@pytest.mark.parametrize("the_other", ["was frozen", "has restarted"])
+def test_a_member_with_old_data_makes_no_quorum_that_lacks_a_commit(three, the_other):
+    """Its disk goes back to no earlier than b last knew it, so only a can tell."""
+    three.signal("b", signal.SIGSTOP) if the_other == "was frozen" else three.kill("b")
+    three.signal("c", signal.SIGSTOP)
+    go_back = snapshot(three.data("c") / "member")
+    three.signal("c", signal.SIGCONT)
+    three.write("a", b"by a and c")
+    three.kill("ac")
+    go_back()
+    three.signal("b", signal.SIGCONT) if the_other == "was frozen" else three.start("b")
+    assert waits(three, "c")
+    three.start("a")
+    assert [three.read(name) for name in "bca"] == [b"by a and c"] * 3
 
-    def ask(roster, *steps):
-        with suppress(NoAnswer):
-            return Etcd(roster, [roster.own]).transact([], steps)
 
-    def count():
-        return once(lambda: (found := ask(b, get("lives/c"))) and found.values)["lives/c"].data
+def test_a_first_member_whose_disk_goes_back_to_the_founding_is_no_quorum_by_itself(new):
+    go_back = snapshot(new.data("a") / "member")
+    new.start("abc")
+    new.write("abc", b"by all")
+    new.kill("abc")
+    go_back()
+    assert waits(new, "a")
+    new.start("bc")
+    assert new.read("a") == b"by all"
 
-    with ExitStack() as first:
-        first.enter_context(running(a))
-        with running(b), ExitStack() as third:
-            head_by(b)
-            with running(c):
-                head_by(c)
-                count()
-            old, before = shutil.copytree(c.home / "etcd", tmp_path / "old"), count()
-            third.enter_context(running(c))
-            once(lambda: count() != before)
-            with frozen(b):
-                once(lambda: ask(a, put("confirmed", b"by a and c")))
-                third.close()
-                first.close()
-            shutil.rmtree(c.home / "etcd")
-            shutil.copytree(old, c.home / "etcd")
-            third.enter_context(running(c))
-            once(lambda: ask(b, put("quorum", b"")) or "old or copied data" in caplog.text)
-            assert not ask(b, put("quorum", b""))
-            first.enter_context(running(a))
-            head_by(c)
-            assert once(lambda: ask(c, get("confirmed"))).values["confirmed"].data == b"by a and c"
+
+@pytest.mark.parametrize("harm", ["emptied", "damaged"])
+def test_three_that_restart_go_on_though_the_longest_log_is_lost(three, harm):
+    three.kill("b")
+    three.write("a", b"by a and c")
+    three.kill("ac")
+    if harm == "emptied":
+        shutil.rmtree(three.data("a"))
+    else:
+        (three.data("a") / "member/snap/db").write_bytes(b"\xff" * 32_768)
+    three.start("abc")
+    assert [three.read(name) for name in "bca"] == [b"by a and c"] * 3
+
+
+def test_two_that_restart_go_on_once_the_third_is_declared_lost(three):
+    assert "is not lost" in meshjoin("standby", "lost", three.folders["b"], "a").stderr
+    three.kill("abc")
+    three.start("b")
+    assert waits(three, "c")
+    once(lambda: "it has not heard from a," in meshjoin("standby", "status", three.folders["b"]).stdout)
+    assert meshjoin("standby", "lost", three.folders["b"], "a").returncode == 0
+    assert three.read("b") == b"by all"
+    three.write("c", b"without a")
+    three.start("a")
+    assert three.read("a") == b"without a" and three.data("a").with_suffix(".replaced").exists()
+
+
+def test_a_learner_that_never_catches_up_does_not_keep_the_third_machine_out(new):
+    new.start("ab")
+    new.write("b", b"by a and b")
+    etcd, b = Etcd(new.rosters["a"], [new.rosters["a"].own]), new.rosters["b"].own
+
+    def b_is_a_learner():
+        members = etcd.call("cluster/member/list", {})["members"]
+        if not (found := [each for each in members if each["peerURLs"] == [b.url(b.peer_port)]]):
+            new.signal("b", signal.SIGSTOP)
+            etcd.call("cluster/member/add", {"peerURLs": [b.url(b.peer_port)], "isLearner": True})
+        elif not found[0].get("isLearner"):
+            etcd.call("cluster/member/remove", {"ID": found[0]["ID"]})
+        return found and found[0].get("isLearner")
+
+    os.kill(new.pid("b"), signal.SIGSTOP)  # its etcd goes on, but will not be started again
+    once(lambda: answer(b_is_a_learner))
+    new.start("c")
+    assert new.read("c") == b"by a and b"
+
+
+def test_a_member_whose_port_is_taken_ends_before_it_enrols(new):
+    with socket.create_server(("127.0.0.1", new.rosters["b"].own.peer_port)):
+        assert new.command("standby", "etcd", new.folders["b"]).wait(240)
+    assert "in use" in new.log.read_text()
+
+
+def test_settings_of_etcd_in_the_environment_are_ignored(new, monkeypatch, tmp_path):
+    monkeypatch.setenv("ETCD_DATA_DIR", str(tmp_path / "another"))
+    monkeypatch.setenv("ETCD_FORCE_NEW_CLUSTER", "true")
+    new.start("ab")
+    new.write("ab")
+
+
+def test_an_etcd_that_cannot_run_at_all_costs_no_data(three, monkeypatch, tmp_path):
+    three.kill("c")
+    (broken := tmp_path / "etcd").write_text("#!/bin/sh\nexit 1\n")
+    broken.chmod(0o700)
+    monkeypatch.setenv("PATH", str(tmp_path), prepend=os.pathsep)
+    three.start("c")
+    once(lambda: "etcd cannot run" in three.log.read_text())
+    assert "even on new data" in three.log.read_text()
+    assert not three.data("c").with_suffix(".replaced").exists()
+
+
+def test_a_member_lifts_an_alarm_of_an_earlier_quota_and_gives_back_unused_room(new, monkeypatch):
+    new.start("ab")
+    new.write("ab")
+    once(lambda: new.log.read_text().count("has a vote") == 2)
+    etcd = Etcd(roster := new.rosters["a"], [roster.own])
+
+    def call(method, **request):
+        return once(lambda: answer(lambda: etcd.call(method, request)))
+
+    for number in range(10):
+        once(lambda number=number: new.ask("a", put(f"large/{number}", bytes(500_000))))
+    once(lambda: int(call("maintenance/status")["dbSize"]) > 4_000_000)
+    once(lambda: new.ask("a", delete("large/", "large0")))
+    own = call("maintenance/status")["header"]["member_id"]
+    call("maintenance/alarm", action="ACTIVATE", memberID=own, alarm="NOSPACE")
+    monkeypatch.setattr("meshjoin.standby.member.MOST_UNUSED_BYTES", 1_000_000)
+    member = Member(roster)
+
+    def has_shrunk():
+        member._tidy()
+        etcd.call("kv/compaction", {"revision": etcd.transact([], [put("voted", b"")]).revision})
+        return int(call("maintenance/status")["dbSize"]) < 1_000_000
+
+    once(lambda: answer(has_shrunk))

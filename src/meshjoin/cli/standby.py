@@ -27,6 +27,7 @@ app = typer.Typer(
     no_args_is_help=True, help="Run a deployment on several bases, of which any one may be lost."
 )
 Bases = Annotated[int, Option(min=2, max=3, help="With 2, the third machine only votes.")]
+Name = Annotated[str, Argument(help="Of the machine: a, b or c.")]
 FirstPort = Annotated[
     int, Option(min=1, max=65_000, help="Of the ports that the bases use among themselves.")
 ]
@@ -75,7 +76,7 @@ def local(folder: Deployed, bases: Bases = 3, first_port: FirstPort = FIRST_PORT
     from meshjoin.folder_lock import FolderLock
     from meshjoin.service.folder import Folder
     from meshjoin.service.founding import found, on_one_machine
-    from meshjoin.standby.member import end
+    from meshjoin.standby.process import end
 
     broker_at(mqtt)
     if not (deployed := Folder.open(folder)).roster:
@@ -120,17 +121,26 @@ def status(folder: Deployed) -> None:
 @app.command("folder")
 def folder_for(
     folder: Deployed,
-    name: Annotated[str, Argument(help="Of the machine: a, b or c.")],
+    name: Name,
     out: Annotated[Path, Argument(help="A new folder, to be copied to it.")],
 ) -> None:
     """Make a new folder for a machine that has lost its disk."""
     from meshjoin.service.folder import Folder
     from meshjoin.service.founding import make_folder
 
-    if name not in (names := [each.name for each in _roster(folder).others]):
-        raise typer.BadParameter(f"the other machines are {' and '.join(names)}")
+    _require_another(folder, name)
     make_folder(Folder.open(folder), _roster(folder), name, out)
     print(f"Copy {out} to {_roster(folder).machine(name).host}, and start it there as before.")
+
+
+@app.command()
+def lost(folder: Deployed, name: Name) -> None:
+    """Stop waiting for a machine that cannot be started. Neither of the others may be on an old disk."""
+    from meshjoin.standby.lost import go_on_without
+
+    _require_another(folder, name)
+    go_on_without(_roster(folder), name)
+    print(f"The other two go on without {name}. It joins them again when it is started.")
 
 
 @app.command()
@@ -147,6 +157,11 @@ def units(folder: Deployed) -> None:
     for name, text in made.items():
         disk.put(folder / name, text.encode())
         print(folder.resolve() / name)
+
+
+def _require_another(folder: Path, name: str) -> None:
+    if name not in (names := [each.name for each in _roster(folder).others]):
+        raise typer.BadParameter(f"the other machines are {' and '.join(names)}")
 
 
 def _roster(folder: Path) -> Roster:

@@ -4,21 +4,18 @@ Before each answer, etcd is asked for the log's head, and the store must reach t
 confirmed, every base shows. That goes for the active base too, which may have been deposed unawares.
 """
 
-import sqlite3
 import ssl
 import threading
 import time
-from contextlib import closing, suppress
 from pathlib import Path
 
+from meshjoin.standby.confirmed import stored_number
 from meshjoin.standby.etcd import Etcd, NoAnswer
 from meshjoin.standby.log import EtcdLog
 from meshjoin.standby.roster import CERTIFICATE_NAME, Roster
 from meshjoin.standby.term import uptime_s
 from meshjoin.store.copies import Copies
-from meshjoin.store.entries import position_of
 from meshjoin.store.errors import NotActive
-from meshjoin.store.file import connect_to_read
 
 PATIENCE_S, RETRY_EVERY_S = 3.0, 0.01
 
@@ -75,7 +72,5 @@ class Barrier:
         if copies := Copies.of(self._path):
             self._reached = copies.position.number
         elif self._reached < number:
-            with suppress(sqlite3.Error, OSError), closing(connect_to_read(self._path)) as db:
-                db.execute("BEGIN")
-                self._reached = position_of(db).number
+            self._reached = stored_number(self._path)
         return self._reached >= number

@@ -3,8 +3,10 @@
 A call that gets no answer may yet take effect, however much later. So each must be safe to repeat.
 """
 
+import re
 from base64 import b64decode, b64encode
 from collections.abc import Sequence
+from contextlib import suppress
 from typing import Any, NamedTuple
 
 import httpx
@@ -13,6 +15,7 @@ from meshjoin.standby.roster import Machine, Roster
 
 LEAST_PATIENCE_S, MOST_PATIENCE_S = 0.5, 4.0  # it doubles once every member has failed, as all may be slow
 SLOWEST_BYTES_PER_S = 250_000
+_ACTIVE_PEER = re.compile(r'^etcd_network_active_peers\{.*Remote="(\w+)"\} [1-9]', re.MULTILINE)
 
 Json = dict[str, Any]
 
@@ -73,6 +76,33 @@ class Etcd:
         }
         return Outcome(answer.get("succeeded", False), int(answer["header"]["revision"]), values)
 
+    def prove_quorum(self) -> None:
+        """Returns once two members have all that was committed before the call."""
+        self.transact([], [no_change()])
+
+    def has_quorum(self) -> bool:
+        with suppress(NoAnswer):
+            self.prove_quorum()
+            return True
+        return False
+
+    def members(self) -> list[Json]:
+        return self.call("cluster/member/list", {})["members"]
+
+    def member_at(self, machine: Machine) -> Json | None:
+        return next(
+            (each for each in self.members() if machine.url(machine.peer_port) in each["peerURLs"]), None
+        )
+
+    def peers(self) -> set[str]:
+        """The ids of the members to which the one that answered last is connected."""
+        try:
+            url = f"{self._urls[self._turn % len(self._urls)]}/metrics"
+            metrics = self._http.get(url, timeout=MOST_PATIENCE_S).raise_for_status().text
+        except httpx.HTTPError as error:
+            raise NoAnswer(f"{url}: {error}") from None
+        return {str(int(each, 16)) for each in _ACTIVE_PEER.findall(metrics)}
+
     def distrust(self) -> None:
         """The member that answered last."""
         self._turn += 1
@@ -90,6 +120,10 @@ def is_unchanged(key: str, revision: int) -> Json:
     return {"key": _coded(key), "target": "MOD", "mod_revision": revision}
 
 
+def was_put_once(key: str) -> Json:
+    return {"key": _coded(key), "target": "VERSION", "version": 1}
+
+
 def put(key: str, data: bytes) -> Json:
     return {"request_put": {"key": _coded(key), "value": _coded(data)}}
 
@@ -100,6 +134,11 @@ def get(key: str, until: str = "") -> Json:
 
 def delete(key: str, until: str = "") -> Json:
     return {"request_delete_range": {"key": _coded(key), "range_end": _coded(until)}}
+
+
+def no_change() -> Json:
+    """It makes a transaction a write. A member that was frozen may answer a mere read from the past."""
+    return delete("~")
 
 
 def _coded(data: str | bytes) -> str:

@@ -14,6 +14,7 @@ import logging
 import sqlite3
 import threading
 import time
+from collections import Counter
 from collections.abc import Callable
 from contextlib import closing, suppress
 from pathlib import Path
@@ -50,7 +51,8 @@ class Follower:
         self._stamp_ms = self._lead_ms = 0  # the latest commit's time, and its lead over the uptime
         self._copying_after: int | None = None
         self._beat, self._said = (0, uptime_s()), ""
-        self._has_caught_up = self._is_stopping = False
+        self._has_caught_up = self._has_waited = self._is_stopping = False
+        self._asked = Counter[str]()  # how often each base has been asked for its store
         Copies.share(store_path, self)
         threading.Thread(target=self._keep_announcing, name="announcer", daemon=True).start()
 
@@ -117,18 +119,34 @@ class Follower:
         """If the active base has resigned, or has let its lease run out. Raises Deposed if it is stopped."""
         if sight.active.name and uptime_s() - self._beat[1] < LEASE_S:
             return None
+        if not self._is_on_two_machines():
+            return None
         self.term = term = Term(self._roster, self.log)
         has_room = disk.if_there_is_room(lambda: disk.require_room(self._path.parent))
         if self._is_stopping or not (has_room and term.begin(sight)):
             self.term = None
         return self.term
 
+    def _is_on_two_machines(self) -> bool:
+        """At first the log is on one alone, and so is the store that it goes on from."""
+        with suppress(NoAnswer):
+            voters = [each for each in self.log.etcd.members() if not each.get("isLearner")]
+            holders = {name for name, each in self.log.holdings()[0].items() if not each.is_copying}
+            if len(voters) > 1 and (holders - {self._roster.name} or self.log.has_had_a_term()):
+                return True
+            if not self._has_waited:
+                logger.warning(
+                    "No base takes over until a second machine votes, and a second base has the store."
+                )
+            self._has_waited = True
+        return False
+
     def _reach(self, sight: Sight) -> bool:
         if sight.head.version > migrations.SCHEMA_VERSION:
             raise UnreadableStore("another base runs a newer release of meshjoin: upgrade this one")
         try:
             copies = self._copies
-            if not (copies or paths.are_both_lost(self._path)):
+            if not copies and self._has_a_copy():
                 copies = self._copies = Copies(self._path, self._key, durable=True)
             if copies and self._replay(copies, sight.head):
                 return copies.position == sight.head.position
@@ -138,11 +156,18 @@ class Follower:
         self._copy_from_another(sight)
         return False
 
+    def _has_a_copy(self) -> bool:
+        """A link to no log is none: whatever that log has held, the other bases hold too."""
+        paths.claim_log(self._path)  # which raises if its disk is away
+        with suppress(FileNotFoundError):
+            return not paths.are_both_lost(self._path)
+        return False
+
     def _replay(self, copies: Copies, head: Head) -> bool:
         """Returns whether the log was enough."""
         if copies.position.number >= head.number:
             if copies.position != head.position:
-                head = self.log.look(is_sure=True).head
+                head = self.log.look().head
                 if copies.position.number >= head.number and copies.position != head.position:
                     self._refuse()
             return True
@@ -155,7 +180,7 @@ class Follower:
         return copies.position == head.position
 
     def _copy_from_another(self, sight: Sight) -> None:
-        """A standby is asked before the active base, which has more to do."""
+        """A standby is asked before the active base, which has more to do. Then each has its turn."""
         sources = {
             name: each.number
             for name, each in self.log.holdings()[0].items()
@@ -163,7 +188,8 @@ class Follower:
         }
         if not sources:
             raise StoreError("it needs a copy of the store, and no other base of this release has one")
-        name = max(sources, key=lambda name: (name != sight.active.name, sources[name]))
+        name = max(sources, key=lambda name: (-self._asked[name], name != sight.active.name, sources[name]))
+        self._asked[name] += 1
         self._say(f"This base is copying the store of {name}")
         self._copying_after = sources[name]
         self._announce()

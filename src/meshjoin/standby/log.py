@@ -8,7 +8,6 @@
 | parts/N/DIGEST/I | its other parts, which are put before it                               |
 | holds/NAME       | how far that base's disk has come                                      |
 | beliefs/...      | see `Term.leave_beliefs`                                               |
-| lives/NAME       | see `freshness`. It is no part of the log                              |
 
 etcd does not check what it reads from its disk, so every value here has a checksum.
 """
@@ -19,12 +18,11 @@ from typing import Any, NamedTuple
 
 import msgpack
 
-from meshjoin.standby.etcd import Etcd, NoAnswer, Outcome, delete, get, is_unchanged, put
+from meshjoin.standby.etcd import Etcd, NoAnswer, Outcome, get, is_unchanged, no_change, put, was_put_once
 from meshjoin.store.entries import Entry, Position, SharedEntry
 from meshjoin.store.errors import UnreadableStore
 
 HEAD, ACTIVE, HOLDS, BELIEFS, LAST = "head", "active", "holds/", "beliefs/", "~"
-LIVES = "lives/"
 PART_BYTES = 256 << 10  # etcd takes 1.5 MiB, but a large request holds up the heartbeats behind it
 READ_AT_ONCE = 16  # entries
 RECENT_REVISIONS = 48  # about ten seconds. A base that has been silent for longer may have lost its disk
@@ -68,15 +66,18 @@ class EtcdLog:
         steps = [put(HEAD, packed(head)), put(ACTIVE, packed(Active("", "")))]
         self.etcd.transact([is_unchanged(HEAD, 0)], steps)
 
-    def look(self, is_sure: bool = False) -> Sight:
-        """A member that was frozen may answer a mere read from the past, but never one with a write in it."""
-        found = self.etcd.transact([], [get(HEAD), get(ACTIVE), *[delete(LAST)] * is_sure]).values
+    def look(self, is_sure: bool = True) -> Sight:
+        """One that is not sure spares the members a write to their disks, and may be of the past."""
+        found = self.etcd.transact([], [get(HEAD), get(ACTIVE), *[no_change()] * is_sure]).values
         if HEAD not in found or ACTIVE not in found:
             raise UnreadableStore(
                 "etcd holds no commit log: see docs/standby.md, on the loss of two machines"
             )
         head, active = self.unpacked(found[HEAD].data), self.unpacked(found[ACTIVE].data)
         return Sight(Head(*head), Active(*active), found[ACTIVE].revision)
+
+    def has_had_a_term(self) -> bool:
+        return not self.etcd.transact([was_put_once(ACTIVE)], []).has_succeeded
 
     def read(self, after: int, until: int) -> Iterator[SharedEntry]:
         """It ends early if the next has been trimmed away."""

@@ -3,28 +3,36 @@
 A member that has forgotten its votes must never vote again under its old identity. So one with no data is
 removed by the other two, and added as a learner, which has no vote until it has caught up. That takes a
 quorum, so no loss of disks can ever start a second, empty log: only `found` starts one.
-One whose data is old is treated alike, as it has forgotten the commits that it vouched for since.
+One that has data may have old data, so it starts only as `recovery` allows.
 """
 
 import logging
-import os
+import random
 import shutil
-import socket
 import subprocess
 import threading
 import time
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, closing, contextmanager, suppress
 from functools import partial
 
-from meshjoin.lifeline import die_with
+from meshjoin.standby import process, wal
 from meshjoin.standby.etcd import Etcd, Json, NoAnswer
-from meshjoin.standby.freshness import NOTE_EVERY_S, Freshness
 from meshjoin.standby.log import EtcdLog, Head
-from meshjoin.standby.roster import CERTIFICATE_NAME, KEY_NAME, Roster
+from meshjoin.standby.recovery import Listener, Report, send_report, wait_for
+from meshjoin.standby.roster import Roster
 
-RETRY_EVERY_S, WINDING_UP_S = 0.5, 5.0
-QUOTA_BYTES = 8 << 30  # etcd's largest. The log grows only while no two bases are up
-RAFT_ENTRIES = 5_000  # between etcd's snapshots. It keeps them all in memory
+RETRY_EVERY_S = 0.25
+QUIET_S = 3.0  # a shorter wait is not worth a line in the log
+TURN_S = 10.0  # that a member has to catch up, if another waits for it. It doubles, as both may need longer
+FAILURES, SOUND_RUN_S = (
+    2,
+    60.0,
+)  # its data is suspected once so many runs in a row have failed sooner than that
+TIDY_EVERY_S = 60.0
+MOST_UNUSED_BYTES = (
+    256 << 20
+)  # in etcd's file, which never shrinks by itself, and is sent whole to a new member
 
 logger = logging.getLogger(__name__)
 
@@ -34,132 +42,186 @@ class Member:
         if not shutil.which("etcd"):
             raise FileNotFoundError("several bases need the program etcd. On Debian: apt install etcd-server")
         self._roster, self._data = roster, roster.home / "etcd"
-        self._peer_url = roster.own.url(roster.own.peer_port)
-        self._others, self._stopping = Etcd(roster, roster.others), threading.Event()
-        self._freshness, self._has_warned = Freshness(roster, self._data), False
+        self._own, self._others = Etcd(roster, [roster.own]), Etcd(roster, roster.others)
+        self._stopping, self._is_in_the_way = threading.Event(), threading.Event()
+        self._may_vote = self._is_damaged = False
+        self._failures, self._turn_s, self._said, self._began_s = 0, TURN_S, "", 0.0
+        self._learners_seen_s: dict[str, float] = {}
 
     def stop(self) -> None:
         self._stopping.set()
 
     def found(self, head: Head) -> None:
         """Makes the data of a first member, whose log goes on from that head."""
-        own = self._roster.own
-        log = EtcdLog(Etcd(self._roster, [own.model_copy(update={"host": "127.0.0.1"})]))
-        process = self._start(f"{own.name}={self._peer_url}", "new")
+        log = EtcdLog(Etcd(self._roster, [self._roster.own.model_copy(update={"host": "127.0.0.1"})]))
+        etcd = process.start_first(self._roster, self._data)
         try:
-            while process.poll() is None:
+            while etcd.poll() is None:
                 with suppress(NoAnswer):
                     return log.found(head)
-                time.sleep(RETRY_EVERY_S / 5)
-            raise OSError(f"etcd has ended with exit code {process.returncode}")
+                time.sleep(RETRY_EVERY_S / 2)
+            raise OSError(f"etcd has ended with exit code {etcd.returncode}")
         finally:
-            end(process)
+            process.end(etcd)
 
     def run(self) -> None:
         """Until `stop`."""
-        while not self._stopping.is_set():
-            has_data = any(self._data.glob("member/wal/*.wal"))
-            peers = f"{self._roster.name}={self._peer_url}" if has_data else self._enrol()
-            if (has_data and self._is_old()) or (peers and self._watch(self._start(peers, "existing"))):
-                self._give_up_data()
-            self._stopping.wait(RETRY_EVERY_S)
+        process.require_ports(self._roster)  # before it speaks for this machine, as another may be doing
+        with ExitStack() as held:
+            for other in self._roster.others:
+                held.enter_context(_repeating(partial(self._report_to, Etcd(self._roster, [other]))))
+            self._began_s = time.monotonic()
+            while not self._stopping.is_set():
+                if self._is_damaged:
+                    self._give_up_data()
+                elif not wal.segments_of(self._data):
+                    if peers := self._enrol():
+                        self._run_etcd(peers)
+                elif self._recover():
+                    self._run_etcd()
+                self._stopping.wait(RETRY_EVERY_S)
 
-    def _is_old(self) -> bool:
-        if (is_old := self._freshness.is_old()) and not self._has_warned:
-            logger.warning(
-                "This member of etcd has old or copied data, so it has no vote until the other two are up. "
-                "If all three were copied while all were stopped, delete %s on each, and start them again.",
-                self._freshness.path,
-            )
-        self._has_warned = is_old
-        return is_old
+    def _report_to(self, other: Etcd) -> None:
+        def report() -> Report:
+            position = wal.NOTHING if self._is_damaged else wal.last_position(self._data)
+            return Report(name=self._roster.name, position=position, may_vote=self._may_vote)
 
-    def _watch(self, process: subprocess.Popen[bytes]) -> bool:
-        """Returns whether it ended of its own accord, as it does on data that is old or damaged."""
-        has_vote, noted_s = False, -NOTE_EVERY_S
+        if send_report(other, report).rival == self._roster.name:
+            self._is_in_the_way.set()
+
+    def _recover(self) -> bool:
+        """Returns whether etcd may start. It first says that it will, and then hears the others once more, so
+        two that start at once cannot overlook each other."""
+        own, is_sole_voter = wal.last_position(self._data), wal.is_sole_voter(self._data)
+        others_have_all = threading.Event()
+
+        def ask_others() -> None:
+            self._others.prove_quorum()
+            others_have_all.set()
+
+        with closing(Listener(self._roster)) as listener, _repeating(ask_others):
+            while not self._stopping.wait(random.uniform(0, RETRY_EVERY_S)):
+                if others_have_all.is_set():  # but a sole voter would be a quorum by itself
+                    self._is_damaged, self._may_vote = is_sole_voter, not is_sole_voter
+                    return self._may_vote
+                reports = listener.reports
+                if wait := wait_for(own, is_sole_voter, reports):
+                    self._may_vote &= not all(reports.values())
+                    listener.wait = wait
+                    self._say(f"waits: {wait.reason}. See docs/standby.md, After a restart")
+                elif self._may_vote:
+                    return True
+                else:
+                    self._may_vote = True
+                    listener.ask_anew()
+        return False
+
+    def _run_etcd(self, peers: str = "") -> None:
+        self._may_vote, began_s = True, time.monotonic()
+        etcd = process.start(self._roster, self._data, peers)
         try:
-            while not self._stopping.wait(RETRY_EVERY_S):
-                if (code := process.poll()) is not None:
-                    return code >= 0
-                if time.monotonic() - noted_s >= NOTE_EVERY_S:
-                    with suppress(OSError):
-                        self._freshness.note()
-                        noted_s = time.monotonic()
-                with suppress(NoAnswer):  # which is also the answer until it has caught up
-                    if not has_vote and (own := self._own_among(self._members())):
-                        if own.get("isLearner"):
-                            self._others.call("cluster/member/promote", {"ID": own["ID"]})
-                        has_vote = True
-                        logger.info("This member of etcd has a vote.")
-            return False
+            self._watch(etcd)
+            code = etcd.poll()
         finally:
-            end(process)
+            process.end(etcd)
+        self._may_vote = False
+        if code is None:  # so that a member which it has made way for goes first
+            self._stopping.wait(self._turn_s / 5)
+        has_failed = code is not None and code >= 0 and time.monotonic() < began_s + SOUND_RUN_S
+        self._failures = self._failures + 1 if has_failed else 0
+        if self._failures >= FAILURES:
+            self._is_damaged = process.runs_on_new_data(self._roster)
+            if not self._is_damaged:
+                logger.warning("etcd cannot run on this machine, even on new data. Its own data is kept.")
+                self._stopping.wait(QUIET_S)
+        self._said, self._began_s = "", time.monotonic()
+
+    def _watch(self, etcd: subprocess.Popen[bytes]) -> None:
+        """Until it ends, or should."""
+        has_vote, turn_began_s, tidy_at_s = False, time.monotonic(), 0.0
+        self._is_in_the_way.clear()
+        while not self._stopping.wait(RETRY_EVERY_S) and etcd.poll() is None:
+            if not self._is_in_the_way.is_set():
+                turn_began_s = time.monotonic()
+            elif self._own.has_quorum():
+                self._is_in_the_way.clear()
+            elif time.monotonic() > turn_began_s + self._turn_s:
+                logger.warning("This member of etcd has found no quorum, and lets another try.")
+                self._turn_s *= 2
+                return
+            with suppress(NoAnswer):  # which is also the answer until it has caught up
+                if not has_vote and (own := self._others.member_at(self._roster.own)):
+                    if own.get("isLearner"):
+                        self._others.call("cluster/member/promote", {"ID": own["ID"]})
+                    self._own.prove_quorum()
+                    has_vote, self._turn_s = True, TURN_S
+                    logger.info("This member of etcd has a vote.")
+                if has_vote and time.monotonic() >= tidy_at_s:
+                    tidy_at_s = time.monotonic() + TIDY_EVERY_S
+                    self._tidy()
+
+    def _tidy(self) -> None:
+        """It answers nothing while it copies what is in use, so it waits until that is the lesser part."""
+        status = self._own.call("maintenance/status", {})
+        used_bytes = int(status["dbSizeInUse"])
+        if int(status["dbSize"]) - used_bytes > max(MOST_UNUSED_BYTES, 4 * used_bytes):
+            self._own.call("maintenance/defragment", {})
+        for alarm in self._own.call("maintenance/alarm", {"action": "GET"}).get("alarms", ()):
+            if alarm["alarm"] == "NOSPACE":  # it is in the data, and outlives the quota that raised it
+                self._own.call("maintenance/alarm", alarm | {"action": "DEACTIVATE"})
 
     def _enrol(self) -> str | None:
         """Returns all the members, as etcd wants to be told them."""
+        names = {each.url(each.peer_port): each.name for each in self._roster.machines}
+        own_url = self._roster.own.url(self._roster.own.peer_port)
         try:
-            if own := self._own_among(self._members()):
-                self._others.call("cluster/member/remove", {"ID": own["ID"]})
-            added = self._others.call("cluster/member/add", {"peerURLs": [self._peer_url], "isLearner": True})
-        except NoAnswer:
+            for each in self._others.members():
+                if own_url in each["peerURLs"] or self._has_had_its_turn(each):
+                    self._others.call("cluster/member/remove", {"ID": each["ID"]})
+            added = self._others.call("cluster/member/add", {"peerURLs": [own_url], "isLearner": True})
+        except NoAnswer as error:
+            self._say("has no data, and the others have not yet let it join", error)
             return None
         logger.info("This member of etcd has no data, and is catching up with the others.")
         shutil.rmtree(self._data, ignore_errors=True)
-        names = {each.url(each.peer_port): each.name for each in self._roster.machines}
         return ",".join(f"{names[url]}={url}" for each in added["members"] for url in each["peerURLs"])
+
+    def _has_had_its_turn(self, other: Json) -> bool:
+        """etcd takes one learner at a time. It has no vote, so its removal loses nothing."""
+        if not other.get("isLearner"):
+            return False
+        seen_s = self._learners_seen_s.setdefault(other["ID"], time.monotonic())
+        return time.monotonic() > seen_s + TURN_S * 2 ** (len(self._learners_seen_s) - 1)
 
     def _give_up_data(self) -> None:
         """Only if the others prove to have a quorum without it, and so every commit."""
-        with suppress(NoAnswer, FileNotFoundError):
-            EtcdLog(self._others).look(is_sure=True)
+        if not self._others.has_quorum():
+            return self._say("cannot run on its data, and waits for the other two to form a quorum")
+        if self._data.exists():
             shutil.rmtree(aside := self._data.with_suffix(".replaced"), ignore_errors=True)
             self._data.rename(aside)
             logger.warning("etcd cannot run on its data, which is now %s.", aside)
+        self._is_damaged, self._failures = False, 0
 
-    def _members(self) -> list[Json]:
-        return self._others.call("cluster/member/list", {})["members"]
-
-    def _own_among(self, members: list[Json]) -> Json | None:
-        return next((each for each in members if self._peer_url in each["peerURLs"]), None)
-
-    def _start(self, peers: str, state: str) -> subprocess.Popen[bytes]:
-        own, home = self._roster.own, self._roster.home
-        for port in own.etcd_port, own.peer_port:  # or its failure would be blamed on its data
-            socket.create_server((own.listen, port)).close()
-        tls = {
-            "cert-file": home / CERTIFICATE_NAME,
-            "key-file": home / KEY_NAME,
-            "trusted-ca-file": home / CERTIFICATE_NAME,
-            "client-cert-auth": "true",
-        }
-        options = {
-            "name": own.name,
-            "data-dir": self._data,
-            "listen-client-urls": f"https://{own.listen}:{own.etcd_port}",
-            "listen-peer-urls": f"https://{own.listen}:{own.peer_port}",
-            "advertise-client-urls": own.url(own.etcd_port),
-            "initial-advertise-peer-urls": self._peer_url,
-            "initial-cluster": peers,
-            "initial-cluster-state": state,
-            "pre-vote": "true",  # or one that was cut off would depose the leader as it came back
-            "quota-backend-bytes": QUOTA_BYTES,
-            "snapshot-count": RAFT_ENTRIES,
-            "logger": "zap",
-            "log-level": "error",
-            **tls,
-            **{f"peer-{name}": value for name, value in tls.items()},
-        }
-        environment = {name: value for name, value in os.environ.items() if "proxy" not in name.lower()}
-        return subprocess.Popen(
-            ["etcd", *(f"--{k}={value}" for k, value in options.items())],
-            env=environment,
-            preexec_fn=partial(die_with, os.getpid()),
-        )
+    def _say(self, text: str, cause: Exception | None = None) -> None:
+        if text != self._said and time.monotonic() > self._began_s + QUIET_S:
+            self._said, self._began_s = text, time.monotonic()
+            logger.warning("This member of etcd %s.", f"{text}: {cause}" if cause else text)
 
 
-def end(process: subprocess.Popen[bytes], patience_s: float = WINDING_UP_S) -> None:
-    process.terminate()
-    with suppress(subprocess.TimeoutExpired):
-        process.wait(patience_s)
-    process.kill()
-    process.wait()
+@contextmanager
+def _repeating(chore: Callable[[], None]) -> Iterator[None]:
+    """On a thread of its own, since a machine that is silent must not hold up the rest."""
+    done = threading.Event()
+
+    def repeat() -> None:
+        while not done.is_set():
+            with suppress(OSError):
+                chore()
+            done.wait(RETRY_EVERY_S)
+
+    threading.Thread(target=repeat, name="member", daemon=True).start()
+    try:
+        yield
+    finally:
+        done.set()

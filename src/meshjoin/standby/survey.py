@@ -1,15 +1,20 @@
 """How each machine stands, for the operator."""
 
+import socket
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from typing import NamedTuple
 
-from meshjoin.standby.etcd import Etcd, NoAnswer, get
+from meshjoin.standby.etcd import MOST_PATIENCE_S, Etcd, NoAnswer, get
 from meshjoin.standby.follower import ANNOUNCE_EVERY_S
 from meshjoin.standby.log import HOLDS, LAST, EtcdLog, Holding
+from meshjoin.standby.recovery import WAITING, Wait
 from meshjoin.standby.roster import Machine, Roster
 
 VOTES, ACTIVE, STANDBY, NO_BASE = "votes", "active", "standby", "none"
+ABSENT = "absent"
+TRIES = 3
 
 
 class Standing(NamedTuple):
@@ -23,12 +28,20 @@ class Standing(NamedTuple):
 
 
 def survey(roster: Roster) -> list[Standing]:
+    with ThreadPoolExecutor() as threads:
+        asked = {each.name: threads.submit(member_standing, roster, each) for each in roster.machines}
+        bases = _bases(roster)
+    members = {name: each.result() for name, each in asked.items()}
+    members |= _by_their_links(roster, [each for each in roster.machines if members[each.name] == VOTES])
+    return [Standing(each, members[each.name], bases.get(each.name, NO_BASE)) for each in roster.machines]
+
+
+def _bases(roster: Roster) -> dict[str, str]:
     log, bases = EtcdLog(Etcd(roster)), {each.name: "unknown, without a quorum" for each in roster.bases}
     for _ in range(2 * len(roster.machines)):
         with suppress(NoAnswer):
-            bases = dict.fromkeys(bases, "absent") | _speaking(log)
-            break
-    return [Standing(each, _member(roster, each), bases.get(each.name, NO_BASE)) for each in roster.machines]
+            return dict.fromkeys(bases, ABSENT) | _speaking(log)
+    return bases
 
 
 def _speaking(log: EtcdLog) -> dict[str, str]:
@@ -41,12 +54,55 @@ def _speaking(log: EtcdLog) -> dict[str, str]:
         if revision > since:
             is_behind = held.is_copying or held.number < head.number
             bases[name] = "catching up" if is_behind else ACTIVE if name == active else STANDBY
+    if not active:
+        return {name: "yet to take over" if how == STANDBY else how for name, how in bases.items()}
     return bases
 
 
-def _member(roster: Roster, machine: Machine) -> str:
+def member_standing(roster: Roster, machine: Machine) -> str:
+    """It votes only if it commits a write. All else that a member says may be of the past."""
     etcd = Etcd(roster, [machine])
-    for _ in range(2):
+    for _ in range(TRIES):
+        if not _is_listening(machine):
+            return ABSENT
         with suppress(NoAnswer):
-            return "catching up" if etcd.call("maintenance/status", {}).get("isLearner") else VOTES
-    return "absent"
+            status = etcd.call("maintenance/status", {})
+            if status.get("isLearner"):
+                return "catching up"
+            etcd.prove_quorum()
+            return (
+                f"has an alarm: {' '.join(status['errors'])}"
+                if "alarm" in str(status.get("errors"))
+                else VOTES
+            )
+        with suppress(NoAnswer):
+            return f"waits: {Wait(*etcd.call(WAITING, {})['wait']).reason}"
+    return "has no quorum"
+
+
+def _is_listening(machine: Machine) -> bool:
+    with (
+        suppress(OSError),
+        socket.create_connection((machine.host, machine.etcd_port), MOST_PATIENCE_S),
+    ):
+        return True
+    return False
+
+
+def _by_their_links(roster: Roster, voters: list[Machine]) -> dict[str, str]:
+    """Two that reach only the leader both vote, but would be no quorum without it."""
+    standings = {}
+    for machine in voters:
+        etcd, standings[machine.name] = Etcd(roster, [machine]), "does not answer"
+        for _ in range(TRIES):
+            with suppress(NoAnswer):
+                peers = etcd.peers()
+                reached = [url for each in etcd.members() if each["ID"] in peers for url in each["peerURLs"]]
+                cut = [
+                    each.name
+                    for each in voters
+                    if each != machine and each.url(each.peer_port) not in reached
+                ]
+                standings[machine.name] = f"cut off from {' and '.join(cut)}" if cut else VOTES
+                break
+    return standings
