@@ -35,8 +35,13 @@ class _CutOff(Exception):
 
 class Peers:
     def __init__(
-        self, bases: Bases, backend: Backend, ask_own: Callable[[Passed], Awaitable[Answer]]
+        self,
+        bases: Bases,
+        backend: Backend,
+        ask_own: Callable[[Passed], Awaitable[Answer]],
+        show_changes: Callable[[], None],
     ) -> None:
+        self._show_changes = show_changes
         self.bases, self._backend, self._ask_own = bases, backend, ask_own
         self._http = httpx.AsyncClient(
             verify=bases.tls(),
@@ -85,7 +90,7 @@ class Peers:
     def _catch_up(self) -> str | None:
         active = self.bases.catch_up()
         if (seen := self._backend.stored_changes()) != self._seen:
-            self._backend.note_change()
+            self._show_changes()
             self._seen = seen
         return active
 

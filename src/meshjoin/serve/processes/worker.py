@@ -13,6 +13,7 @@ from typing import Any, NamedTuple, NoReturn
 
 from starlette.middleware.cors import CORSMiddleware
 
+from meshjoin.base.catalog.fleet import FLEET, with_changes
 from meshjoin.deployment import Deployment
 from meshjoin.scenario.model import Origin
 from meshjoin.serve.access import Access
@@ -61,6 +62,9 @@ class _Host:
     is_unwritable: bool
     backend: Backend | None = None
 
+    def __init__(self) -> None:
+        self._changing, self._fleet_version, self._tables_version = threading.Lock(), 0, 0
+
     @property
     def emulator(self) -> NoReturn:
         raise NeedsTheBase
@@ -69,8 +73,22 @@ class _Host:
         raise NeedsTheBase
 
     def hear(self, news: News) -> None:
-        self.deployment = news.deployment or self.deployment  # first, since it may prolong the run
+        with self._changing:  # first, since it may prolong the run
+            if news.deployment and news.deployment.fleet.version >= self._fleet_version:
+                self.deployment = news.deployment
         self.now_ms, self.is_unwritable = news.now_ms, news.is_unwritable
+
+    def show_stored_changes(self) -> None:
+        """Those of another base, of which the news tell only later."""
+        assert self.backend
+        stored = self.backend.archive.catalog(self._tables_version)
+        if any(name == FLEET for _, name, *_ in stored.tables):
+            versions = self.backend.archive.table_versions()
+            with self._changing:
+                self.deployment = with_changes(self.deployment, versions)
+                self._fleet_version = self.deployment.fleet.version
+        self._tables_version = stored.tables_version
+        self.backend.note_change()
 
 
 def work(
@@ -121,7 +139,7 @@ def _serve(
     store = Borrowed(host.store_path, lambda *seen: line.ask("vouch", *seen).result())
     host.backend = backend = Backend(host, access, origin, store, lambda: host.is_unwritable, line.ask)
     app, ask = build_app(backend, Metrics(backend, None), bool(bases)), partial(ask_own_base, line)
-    peers = Peers(bases, backend, ask) if bases else None
+    peers = Peers(bases, backend, ask, host.show_stored_changes) if bases else None
     app.add_middleware(Relay, peers.ask_active if peers else ask, backend, bool(peers))
     app.add_middleware(Compression)
     app.add_middleware(Guard, access, bases.urls if bases else ())
