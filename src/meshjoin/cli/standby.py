@@ -145,17 +145,16 @@ def lost(folder: Deployed, name: Name) -> None:
 
 @app.command()
 def units(folder: Deployed) -> None:
-    """Write the systemd units for this machine, and print their paths."""
-    from meshjoin import disk
+    """Write the systemd units for this machine, and print their paths. Your edits to them stay."""
     from meshjoin.service.folder import STORE_NAME, UNIT_NAME
-    from meshjoin.service.systemd import ETCD_UNIT_NAME, etcd_unit_for, unit_for
+    from meshjoin.service.systemd import ETCD_UNIT_NAME, etcd_unit_for, renew, unit_for
     from meshjoin.store.paths import log_of
 
     made = {ETCD_UNIT_NAME: etcd_unit_for(folder)}
     if _roster(folder).own.has_base:
         made[UNIT_NAME] = unit_for(folder, folder.resolve().name, log_of(folder / STORE_NAME))
     for name, text in made.items():
-        disk.put(folder / name, text.encode())
+        renew(folder / name, text)
         print(folder.resolve() / name)
 
 

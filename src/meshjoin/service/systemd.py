@@ -15,6 +15,9 @@ from meshjoin import disk
 WATCHDOG_S = 120  # several times the longest round that has been seen, at 400 queries
 FEED_EVERY_S = 1.0
 ETCD_UNIT_NAME = "meshjoin-etcd.service"
+_WORD = r'"(?:[^"\\]|\\.)*"'
+_COMMAND = re.compile(rf'{_WORD} "-P" "-m" "meshjoin\.cli\.main" (?:"serve"|"standby" "etcd") {_WORD}')
+_MOUNTS = re.compile("^RequiresMountsFor=.*", re.MULTILINE)
 
 
 def unit_for(folder: Path, name: str, commit_log: Path | None = None) -> str:
@@ -54,12 +57,22 @@ WantedBy=multi-user.target
 """
 
 
+def renew(unit: Path, made: str) -> None:
+    """One that exists is only given that text's interpreter and folder. Its owner's other edits stay."""
+    if not unit.exists():
+        return disk.put(unit, made.encode())
+    (command,), (mounts,), before = _COMMAND.findall(made), _MOUNTS.findall(made), unit.read_text()
+    if (after := _COMMAND.sub(lambda _: command, before)) != before:
+        _rewrite(unit, _MOUNTS.sub(lambda _: mounts, after, count=1))
+    return None
+
+
 def require_mounts(unit: Path, commit_log: Path) -> bool:
     """Has the unit wait for that log's disk. Its owner's other edits stay. Returns whether it has changed."""
     before = unit.read_text() if unit.exists() else ""
-    after = re.sub("(?m)^RequiresMountsFor=.*", lambda _: _mounts(unit.parent, commit_log), before, count=1)
+    after = _MOUNTS.sub(lambda _: _mounts(unit.parent, commit_log), before, count=1)
     if after != before:
-        disk.put(unit, after.encode())
+        _rewrite(unit, after)
     return after != before
 
 
@@ -74,6 +87,11 @@ class Watchdog:
             self._feed_at_s = now_s + FEED_EVERY_S
             with suppress(OSError), socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as line:
                 line.sendto(b"READY=1\nWATCHDOG=1", socket.MSG_DONTWAIT, self._address)
+
+
+def _rewrite(unit: Path, text: str) -> None:
+    """It may have been made private, for a password."""
+    disk.put(unit, text.encode(), mode=unit.stat().st_mode & 0o777)
 
 
 def _mounts(*paths: Path | None) -> str:
