@@ -115,7 +115,7 @@ def test_a_deployment_keeps_what_it_had_and_only_the_active_base_commits(bases):
 
 def test_a_base_that_has_not_noticed_its_successor_can_commit_nothing(bases, monkeypatch):
     a, b, c = bases
-    monkeypatch.setattr(term, "BUSY_S", -1)  # so that no heartbeat tells it
+    monkeypatch.setattr(term, "BLOCKED_S", -1)  # so that no heartbeat tells it
     b.take_over()
     with pytest.raises(Deposed):
         a.say("too late")
@@ -370,3 +370,24 @@ def test_a_new_base_may_have_its_commit_log_on_another_disk(bases, tmp_path):
     b.stop()
     place_log(b.folder.store_path, log := tmp_path / "b.commits", b.folder.key)
     assert b.start().caught_up().said == "alone" and log.stat().st_size
+
+
+def test_a_loop_that_spins_is_superseded_well_within_the_deadline(bases, monkeypatch):
+    a, b, _ = bases
+    monkeypatch.setattr(term, "BLOCKED_S", math.inf)
+    a.follower.term.watch_loop()
+    now_s, beats = term.uptime_s, []
+    monkeypatch.setattr(term, "uptime_s", lambda: now_s() + 21)
+    before = a.log.look().beat
+    once(lambda: beats.append(a.log.look().beat) or beats.count(beats[-1]) > 30 or len({*beats}) > 3)
+    assert len({before, *beats}) <= 2, "only one that was under way"
+    a.follower.term._beat()
+    assert b.take_over()._patience.seconds == 40
+
+
+def test_a_base_whose_announcer_fails_does_not_go_on_without_it(bases, monkeypatch):
+    a, *_ = bases
+    monkeypatch.setattr(a.log, "announce", lambda *_: 1 / 0)
+    once(lambda: a.follower.term.ending)
+    with pytest.raises(ZeroDivisionError):
+        a.follower.catch_up()

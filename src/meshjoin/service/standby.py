@@ -25,15 +25,17 @@ from meshjoin.query.model import QueryError
 from meshjoin.serve.access import Access
 from meshjoin.service.base_loop import Stopping
 from meshjoin.service.clock import WallClock
-from meshjoin.service.folder import Folder
+from meshjoin.service.folder import CONFIG_NAME, Folder
+from meshjoin.service.listening import record_address
 from meshjoin.service.loop import Loop
 from meshjoin.standby.barrier import Barrier
 from meshjoin.standby.follower import LOOK_EVERY_S, Follower
 from meshjoin.standby.log import Sight
 from meshjoin.standby.roster import Roster
-from meshjoin.standby.term import Term
+from meshjoin.standby.term import LEASE_S, Term
 from meshjoin.store.errors import NotActive
 
+DIALLING_S = 2.0  # several times as long as a gateway takes to dial again
 BELIEFS_EVERY_S = 3.0
 BELIEFS_REST = 30  # times as long as it took to leave them, so they have a thirtieth of the loop at most
 
@@ -47,7 +49,9 @@ class StandbyLoop(Loop):
 
     def __init__(self, folder: Folder, roster: Roster) -> None:
         self._is_welcoming = self._is_active = False
+        self._dialled_s: dict[int, float] = {}  # by gateway
         super().__init__(folder)
+        record_address(folder.path / CONFIG_NAME, folder.config.gateways)
         program_mark()
         self.follower = Follower(roster, folder.store_path, folder.key)
         https = folder.config.https
@@ -65,9 +69,11 @@ class StandbyLoop(Loop):
         return replace(access, port=port, bases=urls, certificates=certificates)
 
     def judge(self, hello: g.Hello) -> g.Welcome | g.Goodbye:
-        if self._is_welcoming:
-            return super().judge(hello)
-        return self._turn_away(hello) or g.Welcome(hello.session, g.STANDBY_EPOCH)
+        """It is asked again and again about a gateway that stands by, or that is refused for its epoch."""
+        if goodbye := self._turn_away(hello):
+            return goodbye
+        self._dialled_s = self._dialled_s | {hello.node: time.monotonic()}
+        return super().judge(hello) if self._is_welcoming else g.Welcome(hello.session, g.STANDBY_EPOCH)
 
     def call(self, function: Callable[[Base, int], T]) -> T:
         if not self._is_active:
@@ -94,6 +100,8 @@ class StandbyLoop(Loop):
         while not (self._is_active or is_done()):
             if sight := self._follow():
                 self._note_catalog()
+                if self.now_ms + 1000 * LEASE_S >= sight.head.at_ms:  # or its clock would hold a takeover up
+                    self._offer()
             if sight and self.now_ms >= sight.head.at_ms and (term := self.follower.take_over(sight)):
                 self._take_over(term)
             else:
@@ -111,6 +119,10 @@ class StandbyLoop(Loop):
     def _follow(self) -> Sight | None:
         self.now_ms = self._wall.machine_ms()
         return self.follower.catch_up()
+
+    def _offer(self) -> None:
+        dialling = (node for node, at_s in self._dialled_s.items() if time.monotonic() < at_s + DIALLING_S)
+        self.follower.offer({*self._sessions.values(), *dialling})
 
     def _note_catalog(self) -> None:
         """Planning the queries would be nine tenths of a takeover."""
@@ -173,6 +185,7 @@ class StandbyLoop(Loop):
             self._beliefs_due_s = began_s + max(BELIEFS_EVERY_S, BELIEFS_REST * (time.monotonic() - began_s))
             self._term.leave_beliefs(data)
         self._make_sure()
+        self._offer()
         super()._speak()
 
     def _make_sure(self) -> None:

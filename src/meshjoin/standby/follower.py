@@ -15,13 +15,14 @@ import sqlite3
 import threading
 import time
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import closing, suppress
 from pathlib import Path
 from typing import NoReturn
 
 from meshjoin import disk
 from meshjoin.standby.etcd import Etcd, NoAnswer
+from meshjoin.standby.handover import Rivals
 from meshjoin.standby.log import EtcdLog, Head, Holding, Sight
 from meshjoin.standby.roster import Roster
 from meshjoin.standby.term import LEASE_S, Term, uptime_s
@@ -35,6 +36,8 @@ from meshjoin.store.lineage import Lineage
 
 LOOK_EVERY_S, ANNOUNCE_EVERY_S = 0.1, 1.0
 WINDING_UP_S = 6.0
+OFFER_LASTS_S = 3.0
+DEFER_S = 2.0  # for which it leaves a takeover to a standby that more gateways reach
 
 logger = logging.getLogger(__name__)
 
@@ -53,6 +56,8 @@ class Follower:
         self._beat, self._said = (0, uptime_s()), ""
         self._has_caught_up = self._has_waited = self._is_stopping = False
         self._asked = Counter[str]()  # how often each base has been asked for its store
+        self._gateways, self._offered_s, self._rivals = list[int](), -OFFER_LASTS_S, Rivals()
+        self._announcers_failure: Exception | None = None
         Copies.share(store_path, self)
         threading.Thread(target=self._keep_announcing, name="announcer", daemon=True).start()
 
@@ -94,8 +99,14 @@ class Follower:
             copies.close()
         Copies.share(self._path, None)
 
+    def offer(self, gateways: Iterable[int]) -> None:
+        """The gateways that reach this base. Call it again and again while that is fit to be active."""
+        self._gateways, self._offered_s = sorted(gateways), uptime_s()
+
     def catch_up(self) -> Sight | None:
         """One try. Returns a sight at whose head the store now is. Raises UnreadableStore."""
+        if self._announcers_failure:
+            raise self._announcers_failure
         try:
             sight = self.log.look(is_sure=not self._has_caught_up)
             if sight.beat != self._beat[0]:
@@ -117,15 +128,27 @@ class Follower:
 
     def take_over(self, sight: Sight) -> Term | None:
         """If the active base has resigned, or has let its lease run out. Raises Deposed if it is stopped."""
-        if sight.active.name and uptime_s() - self._beat[1] < LEASE_S:
-            return None
-        if not self._is_on_two_machines():
+        overdue_s = uptime_s() - self._beat[1] - (LEASE_S if sight.active.name else 0)
+        if (
+            overdue_s < 0
+            or (overdue_s < DEFER_S and self._is_outdone(sight))
+            or not self._is_on_two_machines()
+        ):
             return None
         self.term = term = Term(self._roster, self.log)
-        has_room = disk.if_there_is_room(lambda: disk.require_room(self._path.parent))
-        if self._is_stopping or not (has_room and term.begin(sight)):
+        if self._is_stopping or not (self._has_room() and term.begin(sight)):
             self.term = None
         return self.term
+
+    def _has_room(self) -> bool:
+        return disk.if_there_is_room(lambda: disk.require_room(self._path.parent))
+
+    def _is_outdone(self, sight: Sight) -> bool:
+        with suppress(NoAnswer):
+            offers = self.log.offers()
+            others = offers.keys() - {self._roster.name, sight.active.name}
+            return any(offers[name].beats(self._gateways) for name in others)
+        return False
 
     def _is_on_two_machines(self) -> bool:
         """At first the log is on one alone, and so is the store that it goes on from."""
@@ -223,16 +246,35 @@ class Follower:
         )
 
     def _keep_announcing(self) -> None:
-        while not self._is_stopping:
-            with suppress(NoAnswer):
-                self._announce()
-            time.sleep(ANNOUNCE_EVERY_S)
+        try:
+            while not self._is_stopping:
+                with suppress(NoAnswer):
+                    self._announce()
+                    if self.term:
+                        self._make_way()
+                time.sleep(ANNOUNCE_EVERY_S)
+        except Exception as error:
+            self._announcers_failure = error
+            self.abandon(f"one of its threads has failed: {error!r}")
+
+    def _make_way(self) -> None:
+        """Not by what it knew before a long turn of its loop."""
+        offers = self.log.offers() if self._has_offered() else {}
+        if name := self._rivals.better_connected(self._gateways, offers):
+            self.abandon(f"more gateways reach base {name}")
+
+    def _has_offered(self) -> bool:
+        return uptime_s() < self._offered_s + OFFER_LASTS_S
 
     def _announce(self) -> None:
         if (after := self._copying_after) is not None:
-            self.log.announce(self._roster.name, Holding(after, migrations.SCHEMA_VERSION, is_copying=True))
+            self.log.announce(
+                self._roster.name, Holding(after, migrations.SCHEMA_VERSION, is_copying=True), None
+            )
         elif self._has_caught_up and (copies := self._copies):
-            self.log.announce(self._roster.name, Holding(copies.position.number, migrations.SCHEMA_VERSION))
+            is_fit = self._has_offered() and self._has_room()
+            holding = Holding(copies.position.number, migrations.SCHEMA_VERSION)
+            self.log.announce(self._roster.name, holding, self._gateways if is_fit else None)
 
     def _say(self, text: str, cause: Exception | None = None) -> None:
         if text != self._said:

@@ -7,22 +7,25 @@
 | log/N            | entry N, or the first part of it                                       |
 | parts/N/DIGEST/I | its other parts, which are put before it                               |
 | holds/NAME       | how far that base's disk has come                                      |
+| offers/NAME      | which gateways reach that base, if it is fit to be the active one      |
+| patience         | see `handover.Patience`                                                |
 | beliefs/...      | see `Term.leave_beliefs`                                               |
 
 etcd does not check what it reads from its disk, so every value here has a checksum.
 """
 
 import zlib
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from typing import Any, NamedTuple
 
 import msgpack
 
-from meshjoin.standby.etcd import Etcd, NoAnswer, Outcome, get, is_unchanged, no_change, put, was_put_once
+from meshjoin.standby.etcd import Etcd, NoAnswer, Value, get, is_unchanged, no_change, put, was_put_once
 from meshjoin.store.entries import Entry, Position, SharedEntry
 from meshjoin.store.errors import UnreadableStore
 
 HEAD, ACTIVE, HOLDS, BELIEFS, LAST = "head", "active", "holds/", "beliefs/", "~"
+OFFERS, PATIENCE = "offers/", "patience"
 PART_BYTES = 256 << 10  # etcd takes 1.5 MiB, but a large request holds up the heartbeats behind it
 READ_AT_ONCE = 16  # entries
 RECENT_REVISIONS = 48  # about ten seconds. A base that has been silent for longer may have lost its disk
@@ -48,6 +51,14 @@ class Holding(NamedTuple):
     number: int
     version: int
     is_copying: bool = False  # it holds nothing yet, and will need what follows that number
+
+
+class Offer(NamedTuple):
+    gateways: list[int] | None  # None if it could not take over
+    revision: int
+
+    def beats(self, gateways: Collection[int]) -> bool:
+        return len(self.gateways or ()) > len(gateways)
 
 
 class Sight(NamedTuple):
@@ -97,23 +108,28 @@ class EtcdLog:
         found = self.etcd.transact([], [get(BELIEFS)]).values
         return self._joined(self.unpacked(found[BELIEFS].data)) if found else None
 
-    def announce(self, name: str, holding: Holding) -> None:
-        self.etcd.transact([], [put(HOLDS + name, packed(holding))])
+    def announce(self, name: str, holding: Holding, gateways: list[int] | None) -> None:
+        self.etcd.transact([], [put(HOLDS + name, packed(holding)), put(OFFERS + name, packed(gateways))])
+
+    def offers(self) -> dict[str, Offer]:
+        """Of the bases that have lately spoken."""
+        return {name: Offer(self.unpacked(data), at) for name, (data, at) in self._recent(OFFERS)[0].items()}
 
     def holdings(self) -> tuple[dict[str, Holding], int]:
         """Of the bases that have lately spoken, and etcd's revision."""
-        outcome: Outcome = self.etcd.transact([], [get(HOLDS, HOLDS + LAST)])
-        return {
-            key.removeprefix(HOLDS): Holding(*self.unpacked(data))
-            for key, (data, revision) in outcome.values.items()
-            if outcome.revision - revision < RECENT_REVISIONS
-        }, outcome.revision
+        found, revision = self._recent(HOLDS)
+        return {name: Holding(*self.unpacked(each.data)) for name, each in found.items()}, revision
 
     def unpacked(self, data: bytes) -> Any:
         if zlib.crc32(data[4:]).to_bytes(4) != data[:4]:
             self.etcd.distrust()
             raise NoAnswer("a member of etcd has given a damaged value")
         return msgpack.unpackb(data[4:])
+
+    def _recent(self, prefix: str) -> tuple[dict[str, Value], int]:
+        _, revision, found = self.etcd.transact([], [get(prefix, prefix + LAST)])
+        recent = {key: each for key, each in found.items() if revision - each.revision < RECENT_REVISIONS}
+        return {key.removeprefix(prefix): each for key, each in recent.items()}, revision
 
     def _joined(self, keys: list[str]) -> bytes | None:
         parts = []

@@ -2,13 +2,14 @@
 
 import socket
 import time
+from collections.abc import Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from typing import NamedTuple
 
 from meshjoin.standby.etcd import MOST_PATIENCE_S, Etcd, NoAnswer, get
 from meshjoin.standby.follower import ANNOUNCE_EVERY_S
-from meshjoin.standby.log import HOLDS, LAST, EtcdLog, Holding
+from meshjoin.standby.log import HOLDS, LAST, EtcdLog, Holding, Offer
 from meshjoin.standby.recovery import WAITING, Wait
 from meshjoin.standby.roster import Machine, Roster
 
@@ -48,15 +49,28 @@ def _speaking(log: EtcdLog) -> dict[str, str]:
     """The bases that announce themselves while this listens."""
     head, since = log.look().head, log.holdings()[1]
     time.sleep(2 * ANNOUNCE_EVERY_S)
-    active, bases = log.look().active.name, {}
+    active, offers, bases = log.look().active.name, log.offers(), {}
     for key, (data, revision) in log.etcd.transact([], [get(HOLDS, HOLDS + LAST)]).values.items():
         name, held = key.removeprefix(HOLDS), Holding(*log.unpacked(data))
         if revision > since:
             is_behind = held.is_copying or held.number < head.number
-            bases[name] = "catching up" if is_behind else ACTIVE if name == active else STANDBY
-    if not active:
-        return {name: "yet to take over" if how == STANDBY else how for name, how in bases.items()}
+            bases[name] = "catching up" if is_behind else role_of(name, active, offers)
     return bases
+
+
+def role_of(name: str, active: str, offers: Mapping[str, Offer]) -> str:
+    """Of a base that has caught up."""
+    if name == active:
+        return ACTIVE
+    if not active:
+        return "yet to take over"
+    if name not in offers:  # it has yet to be upgraded
+        return STANDBY
+    if (own := offers[name].gateways) is None:
+        return "cannot take over: check its disk, its clock and its log"
+    needed = offers[active].gateways if active in offers else None
+    lacking = ", ".join(str(each) for each in needed or () if each not in own)
+    return f"not dialled by gateway {lacking}" if lacking else STANDBY
 
 
 def member_standing(roster: Roster, machine: Machine) -> str:

@@ -18,7 +18,20 @@ from contextlib import suppress
 
 from meshjoin.standby import log as keys
 from meshjoin.standby.etcd import Json, NoAnswer, Outcome, delete, get, holds, is_unchanged, put
-from meshjoin.standby.log import ACTIVE, BELIEFS, HEAD, LAST, Active, EtcdLog, Head, Sight, packed, split
+from meshjoin.standby.handover import STARTING_S, Patience
+from meshjoin.standby.log import (
+    ACTIVE,
+    BELIEFS,
+    HEAD,
+    LAST,
+    PATIENCE,
+    Active,
+    EtcdLog,
+    Head,
+    Sight,
+    packed,
+    split,
+)
 from meshjoin.standby.roster import Roster
 from meshjoin.store import migrations
 from meshjoin.store.entries import SharedEntry
@@ -29,9 +42,7 @@ LEASE_S = (
 )
 SURE_SHARE = 0.9  # of that, since two machines' clocks do not run quite alike
 BEAT_EVERY_S, RETRY_EVERY_S, TRIM_EVERY_S = 0.5, 0.05, 5.0
-# The heartbeats stop once the loop has used no CPU for the first, as on a disk that hangs, or has not come
-# round for the second. That is long, since a successor would have the same work to do.
-BLOCKED_S, BUSY_S = 5.0, 120.0
+BLOCKED_S = 5.0  # the heartbeats stop once the loop has used no CPU for so long, as on a disk that hangs
 
 
 class Deposed(UncertainCommit):
@@ -52,13 +63,18 @@ class Term:
         self._active = packed(Active(roster.name, self._token))
         self._sure_until_s, self._alive_s, self._beliefs = 0.0, uptime_s(), 0
         self._loop_clock: int | None = None
+        self._patience = Patience(0, uptime_s())
         self._used = 0.0, 0.0  # the loop's CPU time, and when that was first seen
 
     def begin(self, sight: Sight) -> bool:
         """Unless anything has changed since that sight. The store must be at its head."""
         self._head = sight.head._replace(version=migrations.SCHEMA_VERSION)
         conditions = is_unchanged(ACTIVE, sight.beat), holds(HEAD, packed(sight.head))
-        outcome = self._insist(conditions, [put(ACTIVE, self._active), put(HEAD, packed(self._head))])
+        outcome = self._insist(
+            conditions, [put(ACTIVE, self._active), put(HEAD, packed(self._head)), get(PATIENCE)]
+        )
+        with suppress(KeyError, NoAnswer):
+            self._patience = Patience(self._log.unpacked(outcome.values[PATIENCE].data), uptime_s())
         if has_begun := outcome.has_succeeded or outcome.values[ACTIVE].data == self._active:
             for chore, every_s in (self._beat, BEAT_EVERY_S), (self._trim, TRIM_EVERY_S):
                 threading.Thread(target=self._repeat, args=(chore, every_s), name="term", daemon=True).start()
@@ -91,6 +107,7 @@ class Term:
 
     def watch_loop(self) -> None:
         """On the loop, once it has started. From now on it must never wait for long."""
+        self._alive_s = uptime_s()
         self._loop_clock = time.pthread_getcpuclockid(threading.get_ident())
 
     def make_sure(self) -> None:
@@ -121,7 +138,7 @@ class Term:
         while True:
             self._go_on()
             with suppress(NoAnswer):
-                return self._log.etcd.transact(conditions, steps, [get(ACTIVE), get(HEAD)])
+                return self._log.etcd.transact(conditions, steps, [get(ACTIVE), get(HEAD), get(PATIENCE)])
             time.sleep(RETRY_EVERY_S)
 
     def _go_on(self) -> float:
@@ -129,7 +146,9 @@ class Term:
             self.abandon("this base is stopping")
         if self.ending:
             raise Deposed(self.ending)
-        self._alive_s = uptime_s()
+        began_s, self._alive_s = self._alive_s, uptime_s()
+        if self._loop_clock is not None:
+            self._patience.note_turn(began_s, self._alive_s)
         return self._alive_s
 
     def _repeat(self, chore: Callable[[], None], every_s: float) -> None:
@@ -144,19 +163,23 @@ class Term:
             self.abandon("one of its threads has failed")
 
     def _beat(self) -> None:
-        if not self._has_hung(sent_s := uptime_s()):
-            if self._log.etcd.transact(
-                [holds(ACTIVE, self._active)], [put(ACTIVE, self._active)]
-            ).has_succeeded:
-                self._sure_until_s = sent_s + SURE_SHARE * LEASE_S
-            else:
-                self.abandon("another base has taken over")
+        sent_s, is_active, patience_s = uptime_s(), holds(ACTIVE, self._active), self._patience.seconds
+        if self._is_blocked(sent_s):
+            return
+        if sent_s - self._alive_s > max(patience_s, STARTING_S if self._loop_clock is None else 0):
+            self._log.etcd.transact([is_active], [put(PATIENCE, packed(2 * patience_s))])
+        elif self._log.etcd.transact(
+            [is_active], [put(ACTIVE, self._active), put(PATIENCE, packed(patience_s))]
+        ).has_succeeded:
+            self._sure_until_s = sent_s + SURE_SHARE * LEASE_S
+        else:
+            self.abandon("another base has taken over")
 
-    def _has_hung(self, now_s: float) -> bool:
+    def _is_blocked(self, now_s: float) -> bool:
         used_s = now_s if self._loop_clock is None else time.clock_gettime(self._loop_clock)
         if used_s != self._used[0]:
             self._used = used_s, now_s
-        return now_s - self._used[1] > BLOCKED_S or now_s - self._alive_s > BUSY_S
+        return now_s - self._used[1] > BLOCKED_S
 
     def _trim(self) -> None:
         """Only what two bases hold on their disks, and none that is copying a store will need."""

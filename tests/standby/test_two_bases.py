@@ -1,0 +1,75 @@
+"""Two bases and their members of etcd, as real processes."""
+
+import signal
+from contextlib import closing, suppress
+from queue import SimpleQueue
+
+import httpx
+import pytest
+
+from meshjoin.gateway import messages as g
+from meshjoin.gateway.sessions import Wires, over_tls
+from meshjoin.serve.access import Access
+from meshjoin.service.folder import Folder
+from meshjoin.standby.survey import ACTIVE, STANDBY, survey
+from tests.standby.members import founded
+from tests.support.deployments import PATIENCE_S, once
+
+pytestmark = pytest.mark.slow
+
+
+class Pair:
+    def __init__(self, members):
+        self.folders = {name: Folder.open(members.folders[name]) for name in "ab"}
+        self.roster, self._token = members.rosters["a"], Access.load(members.folders["a"]).operator_token
+        members.start("ab")
+        self.bases = {name: members.command("serve", members.folders[name]) for name in "ab"}
+        roles = once(lambda: {ACTIVE, STANDBY} <= (found := self.roles()).keys() and found)
+        self.active, self.standby = roles[ACTIVE], roles[STANDBY]
+
+    def roles(self):
+        return {line.base: line.machine.name for line in survey(self.roster)}
+
+    def ask(self, name, method, path, token=None, **body):
+        """Until that base gives an answer."""
+        url = f"{self.roster.machine(name).api_url}/api/v1{path}"
+        options = {"headers": {"Authorization": f"Bearer {token or self._token}"}, "json": body or None}
+
+        def answer():
+            with suppress(httpx.TransportError):
+                response = httpx.request(method, url, timeout=PATIENCE_S, trust_env=False, **options)
+                return response.status_code not in (502, 503) and response
+
+        return once(answer)
+
+
+@pytest.fixture
+def pair(tmp_path):
+    with founded(tmp_path) as members:
+        yield Pair(members)
+
+
+def test_a_standby_that_was_a_moment_behind_shows_a_node_that_has_been_confirmed(pair):
+    standby = pair.bases[pair.standby]
+    for node in range(101, 106):
+        pair.ask(pair.standby, "GET", "/deployment")
+        standby.send_signal(signal.SIGSTOP)
+        step = {"do": "add", "node": node, "kind": "rain", "x": node, "y": 40}
+        assert pair.ask(pair.active, "POST", "/fleet/changes", steps=[step]).is_success
+        standby.send_signal(signal.SIGCONT)
+        assert node in [
+            each["node"] for each in pair.ask(pair.standby, "GET", "/deployment").json()["stations"]
+        ]
+        assert pair.ask(pair.standby, "GET", f"/readings/rain?node={node}").is_success
+
+
+def test_the_base_that_the_gateway_reaches_takes_over_from_one_that_it_does_not(pair):
+    credentials, machine = pair.folders["a"].credentials_of(0), pair.roster.machine(pair.standby)
+
+    def hello(session):
+        return g.Hello(g.VERSION, session, 0, 1, 0, 0, credentials.token.encode())
+
+    with closing(Wires(inbox := SimpleQueue())) as gateway:
+        gateway.dial(over_tls(machine.host, machine.gateway_port, credentials.certificate), hello)
+        _, welcome = inbox.get(timeout=PATIENCE_S)
+    assert welcome.epoch != g.STANDBY_EPOCH
