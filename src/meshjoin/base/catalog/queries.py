@@ -375,7 +375,9 @@ class Catalog:
 
     def _for_a_window(self, deployment: Deployment, end_ms: int) -> Deployment:
         """With the fleet of those that ended then."""
-        later = (t.version for t in self._tables if t.name == FLEET and end_ms < t.loaded_ms + INSTALL_MS)
+        due = (t.version for t in self._tables if t.name == FLEET and t.loaded_ms + INSTALL_MS <= end_ms)
+        last_due = max(due, default=0)
+        later = (t.version for t in self._tables if t.name == FLEET and t.version > last_due)
         return deployment.as_of(min([deployment.fleet.version + 1, *later]) - 1)
 
     def _entry_of(self, record: QueryRecord, query: Query, deployment: Deployment) -> Entry:
