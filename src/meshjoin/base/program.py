@@ -18,7 +18,6 @@ from meshjoin.base.control.controller import Controller
 from meshjoin.base.control.runner import Delayed, Subprocess
 from meshjoin.base.cycle import BUSY_STEP_MS, Cycle
 from meshjoin.base.desk import Desk
-from meshjoin.base.evidence.heirs import Heirs
 from meshjoin.base.evidence.intake import Intake
 from meshjoin.base.evidence.subscriptions import Subscriptions
 from meshjoin.base.explanation import InAnotherProcess, InThisProcess
@@ -110,7 +109,7 @@ class Base:
         self._publisher = publisher = Publisher(store, self.catalog, self._workers, self.alarms)
         reloads = settings.duration_ms >= RELOADS_FROM_MS
         self.windows = Windows(workload, store, self.catalog, publisher, now_ms, self._has_standby, reloads)
-        self.windows.dossier.bequeath(Heirs(self.catalog.with_forebears if deployment.changed_fleet else ()))
+        self.windows.dossier.bequeath(self.catalog.with_forebears)
         if not reloads:
             self.windows.keep_panes()
         subscriptions = Subscriptions(self.windows.dossier.ledger.anything, is_first_life=now_ms == 0)

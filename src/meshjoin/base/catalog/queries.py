@@ -6,6 +6,7 @@ so a write that fails leaves both as they were.
 
 from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from functools import cached_property
 from operator import mul
@@ -231,13 +232,15 @@ class Catalog:
     def with_forebears(self) -> list[Entry]:
         """Those that owe windows, and the texts that gathered the first parts of those. Oldest first."""
         heirs = [e.record for e in self.owing if e.next_start_ms < e.record.submitted_ms]
-        ids = {
-            old.id
-            for new in heirs
-            for old in self.named(new.name)
-            if new.renews == (old.renews or old.id) and (old.dropped_ms or 0) > new.submitted_ms - INSTALL_MS
-        }
-        return [self.entry(id_) for id_ in sorted(ids | {entry.record.id for entry in self.owing})]
+        # A text hands on what it has inherited, but one that lasted under a round may have had no time to.
+        lately_ms = max(INSTALL_MS, self._deployment.settings.deadline_ms)
+        texts = {entry.record.id: entry for entry in self.owing}
+        for new in heirs:
+            for old in self.named(new.name):
+                if old.admitted and old.id < new.id and (old.dropped_ms or 0) > new.submitted_ms - lately_ms:
+                    with suppress(QueryError):  # another release admitted it
+                        texts[old.id] = self.entry(old.id)
+        return [texts[id_] for id_ in sorted(texts)]
 
     def ending(self, now_ms: int) -> list[Entry]:
         """Texts that have been replaced, and still run for the windows that began before that took effect."""

@@ -14,7 +14,8 @@ from typing import Protocol
 
 import numpy as np
 
-from meshjoin.base.evidence.heirs import Heirs
+from meshjoin.base.catalog import Entry
+from meshjoin.base.evidence.heirs import Bequest, Heirs
 from meshjoin.base.evidence.ledger import Ledger, Span
 from meshjoin.base.evidence.news import News
 from meshjoin.base.evidence.omissions import Omissions
@@ -85,13 +86,15 @@ class Dossier:
         self._new_readings += self.ledger.add_readings(station, readings)
         self.narrow(station, Span(start_ms, end_ms, NOTHING))
 
-    def bequeath(self, heirs: Heirs) -> None:
+    def bequeath(self, texts: Sequence[Entry]) -> None:
         """The batches that it has, unless an earlier life has done that, and those that follow."""
-        self._heirs = heirs
-        self._inherit(self._rounds.batches if heirs else [])
+        self._inherit(self._heirs.follow(texts))
 
-    def _inherit(self, batches: list[Coverage]) -> None:
-        for heir in _beyond(batches, (heir for each in batches for heir in self._heirs.of(each))):
+    def _inherit(self, bequests: Sequence[Bequest], after_ms: int = 0, until_ms: int = NEVER) -> None:
+        after_ms = max(after_ms, min((each.after_ms for each in bequests), default=NEVER))
+        batches = self._rounds.batches_ending_in(after_ms, until_ms)
+        heirs = (self._heirs.of(b, [each for each in bequests if each.after_ms < b.end_ms]) for b in batches)
+        for heir in _beyond(batches, list(chain.from_iterable(heirs))):
             self._add_batch(heir)
 
     def keep_panes(self, store: Store, totals: list[LongTotal]) -> None:
@@ -102,7 +105,7 @@ class Dossier:
             saved = SavedPanes(store, new, keys, self._floor_ms)
             for batch in _beyond(self._rounds.batches, saved.batches):
                 self._rounds.add(batch)
-            self.bequeath(self._heirs)
+            self._inherit([each for each in self._heirs.bequests if each.key in keys])
             saved.load_ledger(self.ledger, self._rounds)
             self._touch(list(range(self._size)), *saved.span)
         self._in_memory = totals
@@ -170,7 +173,7 @@ class Dossier:
         return kept
 
     def slices(self, key: BlockKey) -> list[Said]:
-        return [*self._rounds.slices.get(key, ()), *self._heirs.slices(key, self._rounds.slices)]
+        return self._rounds.slices.get(key, [])
 
     def unjoined_digests(self, key: BlockKey, span: tuple[int, int]) -> list[Said]:
         """Each is one source's."""
@@ -257,7 +260,7 @@ class Dossier:
             finally:
                 self.forget_recalled()
             self._floor_ms = floor_ms
-            self._inherit(self._rounds.batches_ending_in(floor_ms, until_ms) if self._heirs else [])
+            self._inherit(self._heirs.bequests, floor_ms, until_ms)
 
     def forget_recalled(self) -> None:
         self._recalled = None
@@ -267,6 +270,7 @@ class Dossier:
         the base can move it back. Then `keep_panes` must follow."""
         if floor_ms < self._floor_ms:
             self._restore(floor_ms)
+            self._inherit(self._heirs.bequests)
         self._floor_ms = floor_ms
         floor_ms = self.whole_from_ms
         panes_ms = min([floor_ms, *(total.start_ms for total in self.long_totals)])
@@ -337,11 +341,18 @@ class Dossier:
         self._forget_views()
 
 
-def _beyond(batches: list[Coverage], others: Iterable[Coverage]) -> Iterator[Coverage]:
+def _beyond(batches: list[Coverage], others: list[Coverage]) -> Iterator[Coverage]:
     """Those of the others that say something more."""
-    known = {(key, each.end_ms, each.covered, each.stretches) for each in batches for key in each.blocks}
+    keys = {key for other in others for key in other.block_keys}
+
+    def said(batch: Coverage) -> set[tuple]:
+        return {
+            (key, *batch[:2], batch.covered, batch.stretches) for key in keys.intersection(batch.block_keys)
+        }
+
+    known = set[tuple]().union(*map(said, batches))
     for other in others:
-        if (news := {(key, other.end_ms, other.covered, other.stretches) for key in other.blocks}) - known:
+        if (news := said(other)) - known:
             known |= news
             yield other
 

@@ -1,157 +1,223 @@
-"""What a text's evidence says for the same text over a later fleet.
+"""What a text's evidence says for a later text of its query, or for itself over a new fleet or table.
 
-A window that is under way when the fleet changes has its earlier rounds on record under the old text. Without
-them, every source would be asked again. Some evidence is each source's own word, whoever else there is: that
-its readings fail its own predicate, or lie in a band, or add up to so much. That still holds for a source
-that took part before, and for which the new block runs the very same code on the very same static values.
-Whatever rests on a source's partners is never inherited.
+A window that is under way at such a change has its earlier rounds on record under the old text. Without
+them, every source would be asked again, for what its log may no longer hold. Some evidence is each source's
+own word, whoever else there is: that its readings fail its own predicate, or lie in a band, or add up to so
+much in a pane or a slice. That still holds for a source that took part before, and for which the new block
+*means* the same: see `meaning`. Whatever rests on a source's partners is never inherited.
 
+What is inherited is stored under the heir's key, so it passes on at the next change.
 A leaver is no source of the new text. Its own word, until it left, is kept under a key of its own.
 """
 
 from collections.abc import Iterator, Mapping, Sequence
 from hashlib import blake2s
 from itertools import combinations
+from typing import NamedTuple
 
 import numpy as np
 
 from meshjoin.base.catalog import Entry
-from meshjoin.base.evidence.rounds import Coverage, Said
-from meshjoin.planner.placement import BlockKey, keyed_blocks
-from meshjoin.query.algebra import on_left
+from meshjoin.base.evidence.meaning import Conversion, agree, conversions, converted, spelt_out, terms_of
+from meshjoin.base.evidence.rounds import Coverage, Rolled
+from meshjoin.net.ports import NEVER
+from meshjoin.planner.placement import BlockKey, keyed_blocks, pane_ms
+from meshjoin.query.algebra import on_left, timeless
 from meshjoin.query.compile import compile_predicate, static_columns_of
 from meshjoin.query.join import Join
 from meshjoin.query.logical import Totals
-from meshjoin.query.model import Expr
-from meshjoin.wire.plan import Mode
 
 SHORTEST_MS = 60_000  # a window no longer than this begins after the new plan has spread
 
 
+class Bequest(NamedTuple):
+    """From one block to another."""
+
+    old_key: BlockKey
+    key: BlockKey
+    sources: frozenset[int]  # whose predicates mean the same in both
+    summed: Mapping[int, Conversion]  # those of them whose panes serve too
+    has_readings: bool  # the readings that were sent for the old block were not thinned too far for the new
+    after_ms: int  # the heir has no use for batches that ended by then
+    until_ms: int = NEVER  # when the source left, if it is a leaver
+
+
 class Heirs:
     def __init__(self, texts: Sequence[Entry] = ()) -> None:
-        """They come oldest first."""
-        self._heirs: list[tuple[BlockKey, BlockKey, frozenset[int], int]] = []
-        self._left_ms: dict[BlockKey, int] = {}
-        for old, new in combinations(texts, 2):
-            is_later = old.deployment.fleet.version < new.deployment.fleet.version
-            if is_later and old.record.sql == new.record.sql and new.query.size_ms > SHORTEST_MS:
-                keys = (keyed_blocks(each.plan_id, each.query) for each in (old, new))
-                for was, now, old_key, key in zip(old.joins, new.joins, *keys, strict=False):
-                    # Panes that are shorter than the window keep each source's totals apart.
-                    apart_ms = new.query.size_ms if len(now.block.tables) == 1 else 0
-                    self._heirs.append((old_key, key, _unchanged(was, now), apart_ms))
-                    for station, at_ms in new.leavers_since(new.next_start_ms).items():
-                        if was.sources[station]:
-                            self._left_ms[own := leavers_key(new, key[1], was, station)] = at_ms
-                            self._heirs.append((old_key, own, frozenset([station]), apart_ms))
+        self._texts: Sequence[Entry] = ()  # held, so that the catalog need not plan a forebear again
+        self._bequests: dict[tuple[Entry, Entry], list[Bequest]] = {}
+        self.follow(texts)
 
-    def __bool__(self) -> bool:
-        return bool(self._heirs)
+    def follow(self, texts: Sequence[Entry]) -> list[Bequest]:
+        """They come oldest first. Returns what is new."""
+        earlier, takers = self._bequests, [each for each in texts if each.query.size_ms > SHORTEST_MS]
+        if texts == self._texts:
+            return []
+        pairs = [*(pair for pair in combinations(takers, 2) if _succeeds(*pair)), *((t, t) for t in takers)]
+        self._bequests = {pair: earlier[pair] if pair in earlier else [*_bequests(*pair)] for pair in pairs}
+        self._texts = texts
+        return [each for pair in pairs if pair not in earlier for each in self._bequests[pair]]
+
+    @property
+    def bequests(self) -> list[Bequest]:
+        return [each for own in self._bequests.values() for each in own]
 
     def forebears(self, key: BlockKey) -> set[BlockKey]:
-        return {old_key for old_key, heir, *_ in self._heirs if heir == key}
+        return {each.old_key for each in self.bequests if each.key == key}
 
-    def of(self, coverage: Coverage) -> Iterator[Coverage]:
-        alike: dict[frozenset[int], dict[BlockKey, BlockKey]] = {}
-        for old_key, key, sources, apart_ms in self._heirs:
-            if key in self._left_ms and not _has_word_of(coverage, sources, self._left_ms[key]):
+    def of(self, coverage: Coverage, bequests: Sequence[Bequest] | None = None) -> Iterator[Coverage]:
+        """By all the bequests, or by those."""
+        filtered: dict[frozenset[int], dict[BlockKey, tuple]] = {}
+        for each in self.bequests if bequests is None else bequests:
+            if coverage.end_ms > each.until_ms or each.key in coverage.blocks:
                 continue
-            ran = None if key in coverage.blocks else coverage.blocks.get(old_key)
-            if ran and (ran[0] in (Mode.FILTER, Mode.BAND) or 0 < ran[1] < apart_ms):
-                alike.setdefault(sources, {})[key] = old_key
-        for sources, old_keys in alike.items():
-            yield Coverage(
-                coverage.start_ms,
-                coverage.end_ms,
-                {key: coverage.blocks[old_key] for key, old_key in old_keys.items()},
-                tuple(station for station in coverage.covered if station in sources),
-                coverage.unread,
-                {station: band for station, band in coverage.bands.items() if station in sources},
-                {station: kept for station, kept in coverage.peaks.items() if station in sources},
-                {
-                    (key, start_ms): {station: row for station, row in rows.items() if station in sources}
-                    for key, old_key in old_keys.items()
-                    for (of, start_ms), rows in coverage.results.items()
-                    if of == old_key
-                },
-                tuple(each for each in coverage.stretches if each.station in sources),
-            )
-
-    def slices(self, key: BlockKey, of_each: Mapping[BlockKey, list[Said]]) -> Iterator[Said]:
-        """Those of earlier texts that hold for this block."""
-        for old_key, sources in ((old, sources) for old, heir, sources, _ in self._heirs if heir == key):
-            for coverage, each in of_each.get(old_key, ()):
-                covered = tuple(sources.intersection(coverage.covered))
-                if covered and each.end_ms <= self._left_ms.get(key, each.end_ms):
-                    parts = tuple({s: part[s] for s in covered if s in part} for part in each.parts)
-                    yield coverage._replace(covered=covered), each._replace(parts=parts)
+            if (ran := coverage.blocks.get(each.old_key)) is None:
+                yield from _slices(coverage, each)
+            elif ran[1]:
+                yield from _panes(coverage, each)
+            elif each.has_readings:
+                filtered.setdefault(each.sources, {})[each.key] = ran
+        for sources, blocks in filtered.items():
+            if not sources.isdisjoint(coverage.covered):
+                yield _own_word(coverage, sources)._replace(blocks=blocks)
 
 
 def leavers_key(text: Entry, place: int, join: Join, station: int) -> BlockKey:
-    """The same for each of a query's texts in which that source runs the same code on the same values, and
-    has partners on the same sides. Its first part is no plan's."""
-    names = [(expr, static_columns_of(expr)) for expr in _own_code(join)]
-    code = [(compile_predicate(*each), join.static_row(station, each[1])) for each in names]
-    sides = [bool(paired[station]) for paired in join.paired]
-    work = text.record.name.lower(), text.query.size_ms, text.query.advance_ms, _outline(join), code
-    return 0, place, blake2s(repr((station, sides, work)).encode(), digest_size=8).hexdigest()
+    """The same for each of a query's texts that mean the same to that source, and in which it has partners on
+    the same sides. Its first part is no plan's."""
+    sides = [side for side in range(len(join.block.tables)) if join.paired[side][station]]
+    code = [(side, spelt_out((join, timeless(join.block.own[side])), station, True)) for side in sides]
+    terms = [spelt_out((join, t.expr), station, False) for t in terms_of(join) if len(join.block.tables) == 1]
+    return _key_of(place, (station, _work_of(text, join), code, terms))
 
 
-def only_adds_pairs(without: Join, whole: Join, leavers: Sequence[int]) -> bool:
-    """Whether the others have the same partners, code, values and groups with the leavers as without."""
+def only_adds_pairs(without: Join, whole: Join, leavers: Sequence[int]) -> Conversion | None:
+    """How the others' results convert, if the leavers change none of their partners, matches or groups."""
     is_old, size = ~np.isin(whole.left, leavers) & ~np.isin(whole.right, leavers), len(whole.sources)
     pairs = without.left * size + without.right, (whole.left * size + whole.right)[is_old]
     if not np.array_equal(np.sort(pairs[0]), np.sort(pairs[1])):
-        return False
-    one, other = ((_outline(join), _work_of(join, without.sources)) for join in (without, whole))
-    return one == other or not is_old.any()
+        return None
+    if type(without.block.result) is not type(whole.block.result):
+        return None
+    if not is_old.any():
+        return ()
+    ends = without.left, without.right
+    is_alike = (
+        _groups(without, without.sources) == _groups(whole, without.sources)
+        and _unchanged(whole, without)[without.sources].all()
+        and agree((without, without.block.joint), (whole, whole.block.joint), ends).all()
+    )
+    found = conversions(without, whole, ends) if is_alike else []
+    return found[0] if found and found.count(found[0]) == len(found) else None
 
 
-def _work_of(join: Join, sources: np.ndarray) -> object:
-    def values(names: Sequence[str]) -> list[list[int]]:
-        return [join.static_array(name)[sources].tolist() for name in names]
+def _succeeds(old: Entry, new: Entry) -> bool:
+    return old.record.name == new.record.name and pane_ms(old.query) == pane_ms(new.query)
 
-    result, groups = join.block.result, dict[tuple[int, ...], int]()
-    names = [(expr, static_columns_of(expr)) for expr in (*_own_code(join), join.block.joint)]
-    keys = zip(*values(result.keys if isinstance(result, Totals) else ()), strict=True)
-    return (
-        [(compile_predicate(*each), values(each[1])) for each in names],
-        [groups.setdefault(key, len(groups)) for key in keys],
-        getattr(result, "side", None),
+
+def _bequests(old: Entry, new: Entry) -> Iterator[Bequest]:
+    def bequest(old_key: BlockKey, was: Join, key: BlockKey, now: Join, among: np.ndarray | bool) -> Bequest:
+        stations, summed = np.flatnonzero(_unchanged(was, now) & among), {}
+        # Panes that are shorter than the window keep each source's totals apart.
+        is_apart = len(now.block.tables) == 1 and pane_ms(new.query) < min(
+            old.query.size_ms, new.query.size_ms
+        )
+        if is_apart:
+            each = zip(stations.tolist(), conversions(was, now, (stations, stations)), strict=True)
+            summed = {station: conversion for station, conversion in each if conversion is not None}
+        has_readings = all(was.direction(side) in (0, now.direction(side)) for side in (0, 1))
+        return Bequest(old_key, key, frozenset(stations.tolist()), summed, has_readings, new.unbroken_from_ms)
+
+    whole, keys = new.with_leavers(new.next_start_ms), (keyed_blocks(e.plan_id, e.query) for e in (old, new))
+    for was, now, full, old_key, key in zip(old.joins, new.joins, whole.joins, *keys, strict=False):
+        if key != old_key and type(was.block.result) is type(now.block.result):
+            yield bequest(old_key, was, key, now, True)
+        for station, at_ms in whole.left_ms.items():
+            if full.sources[station] and type(was.block.result) is type(full.block.result):
+                own, is_it = leavers_key(new, key[1], full, station), np.arange(len(full.sources)) == station
+                under, of = (
+                    (_compiled_key(new, key[1], full, station), full) if old is new else (old_key, was)
+                )
+                yield bequest(under, of, own, full, is_it)._replace(until_ms=at_ms)
+
+
+def _own_word(coverage: Coverage, sources: frozenset[int] | Mapping[int, object]) -> Coverage:
+    """For no block yet."""
+    return Coverage(
+        coverage.start_ms,
+        coverage.end_ms,
+        {},
+        tuple(station for station in coverage.covered if station in sources),
+        coverage.unread,
+        {station: band for station, band in coverage.bands.items() if station in sources},
+        {station: kept for station, kept in coverage.peaks.items() if station in sources},
+        {},
     )
 
 
-def _has_word_of(coverage: Coverage, sources: frozenset[int], until_ms: int) -> bool:
-    heard = *coverage.covered, *(each.station for each in coverage.stretches)
-    return coverage.end_ms <= until_ms and not sources.isdisjoint(heard)
+def _panes(coverage: Coverage, bequest: Bequest) -> Iterator[Coverage]:
+    old_key, key, _, summed, *_ = bequest
+    heir = _own_word(coverage, summed)._replace(
+        blocks={key: coverage.blocks[old_key]},
+        results={
+            (key, start_ms): {s: converted(row, summed[s]) for s, row in rows.items() if s in summed}
+            for (of, start_ms), rows in coverage.results.items()
+            if of == old_key
+        },
+        stretches=tuple(
+            each._replace(row=converted(each.row, summed[each.station]))
+            for each in coverage.stretches
+            if each.station in summed
+        ),
+    )
+    if heir.covered or heir.stretches:
+        yield heir
 
 
-def _unchanged(was: Join, now: Join) -> frozenset[int]:
-    sides = range(len(now.block.tables))
-    if _outline(was) != _outline(now):
-        return frozenset()
-    is_same = was.sources & now.sources
-    for before, after in zip(_own_code(was), _own_code(now), strict=True):
-        names = static_columns_of(before), static_columns_of(after)
-        if compile_predicate(before, names[0]) != compile_predicate(after, names[1]):
-            return frozenset()
-        for old_name, name in zip(*names, strict=True):
-            is_same &= was.static_array(old_name) == now.static_array(name)
-    for side in sides:  # on which a source without partners says nothing
-        is_same[np.setdiff1d((now.left, now.right)[side], (was.left, was.right)[side])] = False
-    return frozenset(np.flatnonzero(is_same).tolist())
+def _slices(coverage: Coverage, bequest: Bequest) -> Iterator[Coverage]:
+    by_key: dict[BlockKey, Rolled] = {each.key: each for each in coverage.rolled if each.is_slice}
+    if (old := by_key.get(bequest.old_key)) and bequest.key not in by_key:
+        heir = _own_word(coverage, bequest.sources)
+        parts = tuple({s: part[s] for s in heir.covered if s in part} for part in old.parts)
+        if heir.covered:
+            yield heir._replace(rolled=(old._replace(key=bequest.key, parts=parts),))
 
 
-def _outline(join: Join) -> object:
-    result = join.block.result
-    folds = [term.fold for term in result.terms] if isinstance(result, Totals) else []
-    return join.block.tables, type(result), folds, join.direction(0), join.direction(1)
+def _unchanged(was: Join, now: Join) -> np.ndarray:
+    """A mask of the sources that pass the same readings as before, on each side on which they have partners.
+    On any other side a source says nothing."""
+    is_same = now.sources & (was.block.tables == now.block.tables)
+    for side in range(len(now.block.tables)):
+        is_same &= was.paired[side] | ~now.paired[side]
+        stations = np.flatnonzero(is_same & now.paired[side])
+        before, after = ((join, timeless(join.block.own[side])) for join in (was, now))
+        is_same[stations] = agree(before, after, (stations, stations))
+    return is_same
 
 
-def _own_code(join: Join) -> list[Expr]:
-    result = join.block.result
-    return [
-        *map(on_left, join.block.own),
-        *(t.expr for t in (result.terms if isinstance(result, Totals) else ())),
-    ]
+def _groups(join: Join, sources: np.ndarray) -> object:
+    result, groups = join.block.result, dict[tuple[int, ...], int]()
+    names = result.keys if isinstance(result, Totals) else ()
+    keys = zip(
+        [0] * sources.sum(), *(join.static_array(name)[sources].tolist() for name in names), strict=True
+    )
+    return [groups.setdefault(key, len(groups)) for key in keys], getattr(result, "side", None)
+
+
+def _compiled_key(text: Entry, place: int, join: Join, station: int) -> BlockKey:
+    """Under which stores of up to version 11 have a leaver's word."""
+    exprs = [*map(on_left, join.block.own), *(term.expr for term in terms_of(join))]
+    names = [(expr, static_columns_of(expr)) for expr in exprs]
+    code = [(compile_predicate(*each), join.static_row(station, each[1])) for each in names]
+    sides = [bool(paired[station]) for paired in join.paired]
+    return _key_of(place, (station, sides, (*_work_of(text, join), code)))
+
+
+def _work_of(text: Entry, join: Join) -> tuple:
+    folds = [term.fold for term in terms_of(join)]
+    outline = join.block.tables, type(join.block.result), folds, join.direction(0), join.direction(1)
+    return text.record.name.lower(), text.query.size_ms, text.query.advance_ms, outline
+
+
+def _key_of(place: int, work: object) -> BlockKey:
+    return 0, place, blake2s(repr(work).encode(), digest_size=8).hexdigest()

@@ -71,6 +71,10 @@ class Coverage(NamedTuple):
     stretches: tuple[Stretch, ...] = ()  # of sources that a hole has kept out of every batch
     rolled: tuple[Rolled, ...] = ()  # their blocks are not among `blocks`
 
+    @property
+    def block_keys(self) -> list[BlockKey]:
+        return [*self.blocks, *(each.key for each in self.rolled)]
+
     def only(self, keys: Collection[BlockKey]) -> "Coverage | None":
         """What it says of these blocks, each of one table, if anything."""
         blocks = {
@@ -137,7 +141,10 @@ class Rounds:
         return self.batches_ending_in(-NEVER, NEVER)
 
     def batches_ending_in(self, after_ms: int, until_ms: int) -> list[Coverage]:
-        return [batch for round_ in self._ending_in(after_ms, until_ms) for batch in round_.batches]
+        """Those that vouch for any block, and those of slices."""
+        sliced = {id(b): b for own in self.slices.values() for b, _ in own if after_ms < b.end_ms <= until_ms}
+        rounds = self._ending_in(after_ms, until_ms)
+        return [*(batch for round_ in rounds for batch in round_.batches), *sliced.values()]
 
     def add(self, coverage: Coverage) -> None:
         for rolled in coverage.rolled:

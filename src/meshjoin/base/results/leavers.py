@@ -22,6 +22,7 @@ from meshjoin.base.catalog.fleet import RETIRED
 from meshjoin.base.evidence.dossier import Dossier
 from meshjoin.base.evidence.heirs import leavers_key, only_adds_pairs
 from meshjoin.base.evidence.ledger import Span
+from meshjoin.base.evidence.meaning import Conversion, converted
 from meshjoin.base.evidence.omissions import Omissions, find_omissions
 from meshjoin.base.evidence.proof import find_unsettled, missed_by_being_down
 from meshjoin.base.evidence.views import Spans, View, _summarise
@@ -66,6 +67,8 @@ class _UntilTheyLeft(View):
 class Leavers:
     def __init__(self, dossier: Dossier) -> None:
         self._dossier, self._parts = dossier, WeakKeyDictionary[Entry, list[_Part] | None]()
+        self._conversions = WeakKeyDictionary[Entry, Conversion]()
+        """Of the other pairs' partials, whose terms may have another scale than with the leavers."""
         self._drained = WeakSet[Entry]()
 
     def needs(
@@ -106,9 +109,11 @@ class Leavers:
         entry, span = statement.entry, (statement.start_ms, statement.end_ms)
         text = entry.with_leavers(span[0])
         if rolling := self._rolling(entry, cases):
-            return _lacking(rolling.added_to(statement), text.retired_since(span[0]))
+            statement = rolling.added_to(_converted(statement, self._conversions[text]))
+            return _lacking(statement, text.retired_since(span[0]))
         if text is not entry and self._parts_of(entry, text) is not None:
-            return _lacking(self._joined(statement, text), text.retired_since(span[0]))
+            statement = self._joined(_converted(statement, self._conversions[text]), text)
+            return _lacking(statement, text.retired_since(span[0]))
         if text is not entry and (entry.answerer.pair_listing or text.answerer.pair_listing):
             # The archive makes such rows again, from every reading that it has.
             statement = replace(statement, with_leavers=text, readings=text.in_service(statement.readings))
@@ -171,20 +176,16 @@ class Leavers:
         """None if a leaver's mere presence changes what the others do, as when it is somebody's nearest."""
         if text not in self._parts:
             leavers, pairs = list(text.left_ms), zip(entry.joins, text.joins, strict=False)
-            is_alike = (len(entry.joins), entry.query.over_partials) == (
-                len(text.joins),
-                text.query.over_partials,
-            )
-            is_alike = is_alike and all(only_adds_pairs(*each, leavers) for each in pairs)
+            found = [each for joins in pairs if (each := only_adds_pairs(*joins, leavers)) is not None]
             parts = [
-                _Part(
-                    station, leavers_key(entry, at, join, station), _only(join, [station], leavers[:earlier])
-                )
+                _Part(station, key, _only(join, [station], leavers[:earlier]))
                 for at, join in enumerate(text.joins)
                 for earlier, station in enumerate(leavers)
                 if join.sources[station]
+                for key in [leavers_key(entry, at, join, station)]
             ]
-            self._parts[text] = parts if is_alike else None
+            self._conversions[text] = next(iter(found), ())
+            self._parts[text] = parts if len(entry.joins) == len(text.joins) == len(found) else None
         return self._parts[text]
 
 
@@ -199,6 +200,14 @@ def _only(join: Join, stations: Sequence[int], others: Sequence[int]) -> Join:
 
 def _folded(join: Join, parts: Sequence[Callable[[], Partials]]) -> Partials:
     return folded(join.block, [part() for part in parts])
+
+
+def _converted(statement: Statement, conversion: Conversion) -> Statement:
+    if not (partials := statement.partials):
+        return statement
+    return replace(
+        statement, partials=lambda: {s: converted(row, conversion) for s, row in partials().items()}
+    )
 
 
 def _lacking(statement: Statement, nodes: Sequence[int]) -> Statement:

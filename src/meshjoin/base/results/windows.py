@@ -197,7 +197,7 @@ class Windows:
                 self._submit(now_ms, [])
 
     def keep_panes(self, reopened: Iterable[Window] = ()) -> None:
-        """Has the dossier hold those of the long totals. Raises StoreError."""
+        """Has the dossier hold the long totals', and hand evidence on to new texts. Raises StoreError."""
         old, spans = self._reopened.union(reopened), dict[tuple[Entry, bool], tuple[int, int]]()
         each = [(entry, start_ms, TS_LIMIT_MS) for entry, start_ms in self._starts_ms(of_long=True)]
         each += [(w.entry, w.start_ms, w.end_ms) for w in old if w.entry.is_long]
@@ -209,6 +209,7 @@ class Windows:
             blocks = dict.fromkeys(keyed_blocks(entry.plan_id, entry.query), entry.joins[0].sources)
             blocks |= self.examiner.leavers.sources_by_key(entry, span[0])
             totals += [LongTotal(*each, *span) for each in blocks.items()]
+        self.dossier.bequeath(self._catalog.with_forebears)
         self.dossier.keep_panes(self._store, totals)
 
     def _change_shelf(self, now_ms: int, standing: Standing) -> None:

@@ -1,0 +1,192 @@
+"""What a block's code means for one station, or one pair of them, whatever form it was compiled to.
+
+The form depends on all the stations: a threshold is a constant while they share it and a column otherwise,
+and its scale is that of the one with the most decimals. So to compare two blocks, each station's static
+values are put in, and the rest is brought to a normal form:
+
+    a number       a polynomial in the measured values, with whole coefficients
+    a comparison   such a polynomial against 0, in lowest terms
+    AND, OR        a set of operands, none of which is always true or always false
+
+Equal normal forms agree on every reading. Unequal ones may agree too, which only costs evidence.
+"""
+
+from collections import Counter
+from collections.abc import Callable, Hashable, Mapping, Sequence
+from fractions import Fraction
+from itertools import product
+from math import gcd
+from typing import TypeVar
+
+import numpy as np
+
+from meshjoin.query.algebra import fields
+from meshjoin.query.code import Op
+from meshjoin.query.compile import compile_program, static_columns_of
+from meshjoin.query.join import Join
+from meshjoin.query.logical import Term, Totals
+from meshjoin.query.model import Constant, Expr, Operation, Static
+
+T = TypeVar("T")
+
+Code = tuple[Join, Expr]
+Ends = Sequence[np.ndarray]
+"""The left and the right station of each of some pairs."""
+Conversion = tuple[tuple[int, Fraction], ...]
+"""For each term of one block: the place of another's term, and the factor by which the two differ."""
+
+MOST_MONOMIALS = 64  # a longer product is not multiplied out, or nested ones would take exponential time
+
+_Monomial = frozenset[tuple[Hashable, int]]  # each factor, with its power
+_Polynomial = dict[_Monomial, int]
+_Statics = Mapping[Static, int]
+_ONE: _Monomial = frozenset()
+
+
+def agree(one: Code, other: Code, ends: Ends) -> np.ndarray:
+    """A mask of the pairs for which the two predicates hold of the same readings."""
+
+    def compare(ones: _Statics, others: _Statics) -> bool:
+        return condition(one[1], ones) == condition(other[1], others)
+
+    return np.array(_by_pair(one, other, ends, compare, True), bool)
+
+
+def conversions(old: Join, new: Join, ends: Ends) -> list[Conversion | None]:
+    """By pair: how the new block's terms follow from the old one's, if they all do."""
+    columns = []
+    for place, term in enumerate(terms_of(new)):
+        found: list[tuple[int, Fraction] | None] = [None] * len(ends[0])
+        for at, known in sorted(enumerate(terms_of(old)), key=lambda each: each[0] != place):
+            if known.fold == term.fold and None in found:
+                factors = _factors((old, known.expr), (new, term.expr), ends)
+                found = [each or ((at, by) if by else None) for each, by in zip(found, factors, strict=True)]
+        columns.append(found)
+    if not columns:
+        return [()] * len(ends[0])
+    return [None if None in each else each for each in zip(*columns, strict=True)]
+
+
+def converted(row: tuple[int, ...], conversion: Conversion) -> tuple[int, ...]:
+    """A count and its terms, or nothing. Terms are whole for every reading, so no fraction is left."""
+    return row and (row[0], *(int(row[1 + at] * factor) for at, factor in conversion))
+
+
+def terms_of(join: Join) -> tuple[Term, ...]:
+    return join.block.result.terms if isinstance(join.block.result, Totals) else ()
+
+
+def spelt_out(code: Code, station: int, is_predicate: bool) -> str:
+    """Its normal form at that station, as a text that is the same in every process."""
+    join, expr = code
+    statics = {field: int(join.static_array(field.name)[station]) for field in _static_fields(expr)}
+    return _spelt(condition(expr, statics) if is_predicate else frozenset(_number(expr, statics).items()))
+
+
+def condition(expr: Expr, statics: _Statics) -> Hashable:
+    assert isinstance(expr, Operation)
+    if expr.op in (Op.TRUE, Op.FALSE):
+        return expr.op is Op.TRUE
+    if expr.op not in (Op.AND, Op.OR):
+        return _comparison(expr.op, _number(Operation(Op.SUB, expr.operands), statics))
+    decisive, parts = expr.op is Op.OR, set[Hashable]()
+    for part in (condition(operand, statics) for operand in expr.operands):
+        parts |= part[1] if isinstance(part, tuple) and part[0] == expr.op.name else {part}
+    parts.discard(not decisive)
+    if decisive in parts:
+        return decisive
+    return (expr.op.name, frozenset(parts)) if len(parts) > 1 else next(iter(parts), not decisive)
+
+
+def _comparison(op: Op, difference: _Polynomial) -> Hashable:
+    """All values are whole, so `d < 0` is `d + 1 <= 0`, and the constant can be rounded."""
+    constant, divisor = difference.pop(_ONE, 0) + (op is Op.LT), gcd(*difference.values())
+    if op in (Op.LT, Op.LE):
+        if not divisor:
+            return constant <= 0
+        return Op.LE.name, frozenset((m, c // divisor) for m, c in difference.items()), -constant // divisor
+    if not divisor or constant % divisor:
+        return (not divisor and not constant) == (op is Op.EQ)
+    whole = {**difference, _ONE: constant}.items()
+    return op.name, frozenset(frozenset((m, c // by) for m, c in whole) for by in (divisor, -divisor))
+
+
+def _number(expr: Expr, statics: _Statics) -> _Polynomial:
+    total = Counter[_Monomial]()
+    match expr:
+        case Constant(value):
+            total[_ONE] = value
+        case Static():
+            total[_ONE] = statics[expr]
+        case Operation(Op.ADD | Op.SUB as op, (a, b)):
+            total.update(_number(a, statics))
+            (total.update if op is Op.ADD else total.subtract)(_number(b, statics))
+        case Operation(Op.MUL, (a, b)):
+            factors = [_number(a, statics), _number(b, statics)]
+            if len(factors[0]) * len(factors[1]) > MOST_MONOMIALS:
+                factors = [{_alone(frozenset(each.items())): 1} for each in factors]
+            for (one, times), (other, by) in product(*(each.items() for each in factors)):
+                total[frozenset((Counter(dict(one)) + Counter(dict(other))).items())] += times * by
+        case Operation(Op.ABS, (a,)):
+            inner = _number(a, statics)
+            divisor = gcd(*inner.values())
+            signed = (frozenset((m, c // by) for m, c in inner.items()) for by in (divisor, -divisor))
+            total[_alone((Op.ABS.name, frozenset(signed))) if inner.keys() - {_ONE} else _ONE] = divisor
+        case Operation():
+            raise TypeError(f"not a number: {expr}")
+        case _:
+            total[_alone(expr)] = 1
+    return {monomial: times for monomial, times in total.items() if times}
+
+
+def _alone(factor: Hashable) -> _Monomial:
+    return frozenset([(factor, 1)])
+
+
+def _factors(old: Code, new: Code, ends: Ends) -> list[Fraction | None]:
+    """By pair. Only a positive one keeps the least of several values the least."""
+
+    def compare(olds: _Statics, news: _Statics) -> Fraction | None:
+        before, after = _number(old[1], olds), _number(new[1], news)
+        if before.keys() != after.keys():
+            return None
+        factor, *others = {Fraction(after[each], before[each]) for each in before} or {Fraction(1)}
+        return factor if factor > 0 and not others else None
+
+    return _by_pair(old, new, ends, compare, Fraction(1))
+
+
+def _by_pair(
+    one: Code, other: Code, ends: Ends, compare: Callable[[_Statics, _Statics], T], same: T
+) -> list[T]:
+    """There may be a million. Most have the very same code and values in both, or those of another pair."""
+    names = [_static_fields(expr) for _, expr in (one, other)]
+    values = [
+        np.array([join.static_array(f.name)[ends[f.side]] for f in own], int)
+        .reshape(len(own), len(ends[0]))
+        .T
+        for (join, _), own in zip((one, other), names, strict=True)
+    ]
+    programs = {compile_program(expr, static_columns_of(expr)) for _, expr in (one, other)}
+    found = [same] * len(ends[0])
+    differing = np.flatnonzero((values[0] != values[1]).any(axis=1) if len(programs) == 1 else ends[0] >= 0)
+    results: dict[tuple, T] = {}
+    for at, ones, others in zip(
+        differing.tolist(), *(each[differing].tolist() for each in values), strict=True
+    ):
+        if (key := (*ones, *others)) not in results:
+            results[key] = compare(
+                dict(zip(names[0], ones, strict=True)), dict(zip(names[1], others, strict=True))
+            )
+        found[at] = results[key]
+    return found
+
+
+def _static_fields(expr: Expr) -> list[Static]:
+    return sorted({each for each in fields(expr) if isinstance(each, Static)}, key=lambda f: (f.name, f.side))
+
+
+def _spelt(form: object) -> str:
+    if isinstance(form, frozenset):
+        return f"{{{' '.join(sorted(map(_spelt, form)))}}}"
+    return f"({' '.join(map(_spelt, form))})" if isinstance(form, tuple) else repr(form)

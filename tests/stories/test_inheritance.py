@@ -1,0 +1,86 @@
+"""A source's panes and slices pass to a later text that means the same to it, however that is compiled."""
+
+from dataclasses import replace
+from decimal import Decimal
+
+import pytest
+
+from meshjoin.deployment import Lookup
+from tests.support.days import HOUR, slow_mesh
+from tests.support.fleet import change
+from tests.support.mesh import STORM, columns_of, summary
+from tests.support.rolling_joins import NEAR
+
+A_DAY_AND_MORE = "HOPPING (SIZE 25 HOURS, ADVANCE BY 1 HOUR)"
+OVER = "FROM rain JOIN limits USING (node) WHERE mm > most GROUP BY node"
+
+
+def limits(*mm):
+    return Lookup(("node", "most"), tuple((node, Decimal(f"{each:.3f}")) for node, each in enumerate(mm, 1)))
+
+
+@pytest.fixture
+def ten_hours_of(monkeypatch):
+    monkeypatch.setattr("meshjoin.base.program.IDLE_STEP_MS", 20_000)
+
+    def run(select, *mm):
+        mesh = slow_mesh(26)
+        mesh.deployment = replace(mesh.deployment, lookups={"limits": limits(*mm)})
+        mesh.running(summary("wet", select, A_DAY_AND_MORE)).measure(**STORM)
+        mesh.run_to(10.2 * HOUR).fault("crash", 2)  # so that only its panes can stand for it
+        return mesh.run_to(10.5 * HOUR)
+
+    return run
+
+
+def hours_counted(mesh):
+    assert not mesh.verdict(operated=True).violations
+    return {row[0]: row[1] / 12 for row in mesh.answers(HOUR)[-1][0]}
+
+
+def replace_text(mesh, select):
+    sql = summary("wet", select, A_DAY_AND_MORE)
+    assert mesh.base.desk.replace(mesh.simulation.now_ms, sql, at_once=True).admitted
+
+
+def test_panes_outlast_a_new_having_after_another_tables_node_has_left(ten_hours_of):
+    mesh = ten_hours_of(f"SELECT node, count(*) {OVER} HAVING count(*) > 5", 7, 7, 7)
+    change(mesh, lambda fleet: fleet.retire(4))
+    replace_text(mesh, f"SELECT node, count(*) {OVER} HAVING count(*) > 6")
+    assert hours_counted(mesh) == {1: 25, 2: 9, 3: 25}
+
+
+def test_panes_serve_a_text_with_fewer_totals_but_not_one_with_another_filter(ten_hours_of):
+    mesh = ten_hours_of(f"SELECT node, count(*), max(mm), sum(mm) {OVER}", 7, 9.5, 7)
+    replace_text(mesh, f"SELECT node, count(*), sum(2.5 * mm) {OVER.replace('> most', '>= 9.6')}")
+    hours = hours_counted(mesh)
+    assert 0 < hours[2] < 9 and hours[1] < 15
+
+
+@pytest.mark.parametrize(
+    "mm", [(7, 8, 6.55), (7, 7, 6)], ids=["the scale changes", "a column is now a constant"]
+)
+def test_panes_outlast_the_gauge_whose_threshold_shaped_the_code(ten_hours_of, mm):
+    mesh = ten_hours_of(f"SELECT node, count(*), sum(mm - most), min(mm - most) {OVER}", *mm)
+    change(mesh, lambda fleet: fleet.retire(3))
+    mesh.run_to(11 * HOUR).fault("crash", 3)
+    mesh.run_to(15.5 * HOUR).fault("crash", 0, for_s=60)
+    assert hours_counted(mesh) == {1: 25, 2: 9, 3: 9.5}
+
+
+@pytest.mark.parametrize(("own_mm", "from_s"), [(8, 2_100), (9.5, 1_800)])
+def test_slices_outlast_two_loads_and_a_restart_unless_the_sources_own_threshold_changes(own_mm, from_s):
+    select = (
+        f"SELECT r.node, sum(r.mm) {NEAR} JOIN limits l ON l.node = r.node WHERE r.mm > l.most GROUP BY 1"
+    )
+    mesh = columns_of("base", "rain rain soil", seconds=3_360).noisy(9)
+    mesh.deployment = replace(mesh.deployment, lookups={"limits": limits(8, 8)})
+    mesh.running(summary("q", select, "TUMBLING (SIZE 30 MINUTES)"), strategy="path").measure(**STORM)
+    mesh.run_to(2_200).fault("crash", 1)
+    for at_s, table in (2_300, limits(8, 6.55)), (2_800, limits(own_mm, 7)):
+        assert mesh.run_to(at_s).base.desk.load_table(1000 * at_s, "limits", table).version
+    mesh.run_to(3_200).fault("crash", 0, for_s=10)
+    assert not mesh.verdict(operated=True).violations
+    report = mesh.reports(1_800)[-1]
+    left_out = [*report.gaps, *((node, 1_800_000, 3_600_000) for node in report.excluded)]
+    assert left_out == [(1, 1000 * from_s, 3_600_000)]
