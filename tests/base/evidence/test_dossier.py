@@ -1,7 +1,12 @@
+from dataclasses import replace
+
+import numpy as np
 import pytest
 
 from meshjoin.base.evidence.omissions import Omissions
-from tests.support.mesh import TOTAL, summary
+from meshjoin.base.evidence.records import packed
+from meshjoin.base.results.publisher import Publisher
+from tests.support.mesh import FLASH_FLOOD, TOTAL, summary
 from tests.support.offline import MIDDLE_MS, START_MS, Offline
 
 FIELD = ("rain rain soil soil",)
@@ -62,6 +67,38 @@ def test_what_is_not_yet_saved_survives_a_floor_that_moves_back(tmp_path):
     base.take_log(2)
     base.dossier.forget_before(base.dossier.ledger.floor_ms - 1)
     assert pairs(base) == 4 * 9
+
+
+@pytest.mark.parametrize("is_saved", [False, True])
+def test_a_batch_from_below_the_floor_keeps_the_readings_that_it_left_for_the_base_to_join(
+    tmp_path, is_saved
+):
+    base = Offline(tmp_path, FIELD, TOTAL, FLASH_FLOOD)  # for the listing, readings keep their times
+    base.take_batch([1, 3, 4])
+    base.save()
+    base.dossier.forget_before(900_000)
+    base.take_batch([2])
+    if is_saved:  # with no floor, as while a window is on the shelf
+        Publisher(base.store, base.catalog).submit(
+            base.now_ms, [], replace(base.dossier.unsaved(), floor_ms=0)
+        )
+        base.dossier.mark_saved()
+    base.dossier.recall(0, 900_000)
+    assert pairs(base) == 4 * 9
+
+
+def test_a_saved_proof_gets_back_the_readings_that_only_a_question_has_saved(tmp_path):
+    """Stores of a52fd728 hold such proofs."""
+    base = Offline(tmp_path, FIELD, TOTAL)
+    readings = base.log(2, *WINDOW)
+    with base.store.transaction():
+        base.store.add_recalled(
+            *WINDOW, np.array([(2, ts, *values) for ts, values in readings]), packed([], [])
+        )
+    base.dossier.add_readings(2, *WINDOW, ())
+    base.save()
+    base.restart()
+    assert tuple(base.dossier.ledger.readings_of(2, *WINDOW)) == readings
 
 
 @pytest.mark.parametrize("second_pane", ["batch", "logs"])

@@ -49,6 +49,7 @@ CACHED_SPANS, CACHED_VIEWS = 96, 400  # so that windows which are judged togethe
 NO_BLOCK: BlockKey = (0, -1, "")  # no batch vouches for it, so its view is the ledger's alone
 
 _Unjoined = tuple[Readings, np.ndarray | None]  # and which of the block's pairs to join, if not all
+Fetched = Callable[[int, int, int], Iterable[np.ndarray]]  # chunks of readings, by span and width
 
 
 class Saved(Protocol):
@@ -60,7 +61,11 @@ class Saved(Protocol):
 
 
 class Dossier:
-    def __init__(self, deployment: Deployment, store: Saved, floor_ms: int) -> None:
+    def __init__(
+        self, deployment: Deployment, store: Saved, floor_ms: int, fetched: Fetched = lambda *_: ()
+    ) -> None:
+        """`fetched` gives the readings that questions have saved apart."""
+        self._fetched = fetched
         self._deployment, self._store, self._size = deployment, store, len(deployment.stations)
         self._new_readings: list[tuple[int, ...]] = []
         self._new_spans: list[tuple[int, Span]] = []
@@ -86,6 +91,16 @@ class Dossier:
         self._new_readings += self.ledger.add_readings(station, readings)
         self.narrow(station, Span(start_ms, end_ms, NOTHING))
 
+    def add_tuple(self, station: int, start_ms: int, end_ms: int, readings: Sequence[Reading]) -> None:
+        """The same from a batch. That is saved however old it is, so its readings must be too."""
+        if start_ms < (until_ms := min(end_ms, self.ledger.floor_ms)):
+            padding = (0,) * (self._deployment.width - self.ledger.columns[station])
+            self._new_readings += [
+                (station, ts, *values, *padding) for ts, values in readings if ts < until_ms
+            ]
+            self._new_spans.append((station, Span(start_ms, until_ms, NOTHING)))
+        self.add_readings(station, start_ms, end_ms, readings)
+
     def bequeath(self, texts: Sequence[Entry]) -> None:
         """The batches that it has, unless an earlier life has done that, and those that follow."""
         self._inherit(self._heirs.follow(texts))
@@ -103,10 +118,12 @@ class Dossier:
         if new := [total for total in totals if not any(old.holds(total) for old in self._in_memory)]:
             keys = {key for total in new for key in (total.key, *self._heirs.forebears(total.key))}
             saved = SavedPanes(store, new, keys, self._floor_ms)
+            fetched = list(self._fetched(*saved.span, self._deployment.width))
             for batch in _beyond(self._rounds.batches, saved.batches):
                 self._rounds.add(batch)
             self._inherit([each for each in self._heirs.bequests if each.key in keys])
             saved.load_ledger(self.ledger, self._rounds)
+            self._adopt(fetched)
             self._touch(list(range(self._size)), *saved.span)
         self._in_memory = totals
 
@@ -325,6 +342,7 @@ class Dossier:
     def _load(self, start_ms: int, end_ms: int) -> None:
         """What the store holds of this span, and what it has yet to be given. Word of a source counts only
         together with its readings, so both are cut off at the same moment."""
+        fetched = list(self._fetched(start_ms, end_ms, self._deployment.width))
         chunks = map(np.ndarray.tolist, self._store.readings_since(start_ms, self._deployment.width, end_ms))
         for station, ts, *values in chain.from_iterable(chain(chunks, [self._new_readings])):
             if start_ms <= ts < end_ms:
@@ -338,7 +356,15 @@ class Dossier:
             for coverage in batches:
                 if start_ms < coverage.end_ms <= end_ms:
                     self._rounds.add(coverage)
+        self._adopt(fetched)
         self._forget_views()
+
+    def _adopt(self, fetched: Iterable[np.ndarray]) -> None:
+        """Those of a question's readings that the ledger claims to have. They are saved as live ones, since
+        reports will rest on them, and the next load reads only those."""
+        for station, ts, *values in chain.from_iterable(map(np.ndarray.tolist, fetched)):
+            if not self.ledger.unseen(station, ts, ts + 1):
+                self._new_readings += self.ledger.add_readings(station, [(ts, tuple(values))])
 
 
 def _beyond(batches: list[Coverage], others: list[Coverage]) -> Iterator[Coverage]:

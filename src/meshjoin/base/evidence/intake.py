@@ -152,7 +152,7 @@ class Intake:
                 dossier.narrow(station, Span(batch.whole_from_ms(source, plan), end_ms, bounds))
                 unread.append(station)
             else:
-                dossier.add_readings(station, batch.whole_from_ms(source, plan), end_ms, kept)
+                dossier.add_tuple(station, batch.whole_from_ms(source, plan), end_ms, kept)
                 if dossier.ledger.unseen(station, plan.tuple_start_ms(source, end_ms), end_ms):
                     unread.append(station)  # it left out what it had sent in a round that was lost
         blank = [station_of[source] for source in members(batch.blank)]

@@ -123,7 +123,7 @@ class SavedPanes:
         ledger.floor_ms = min(ledger.floor_ms, start_ms)
         uncovered = np.array([_uncovered(rounds, self._totals, hour_ms) for hour_ms in hours_ms])
         kept = np.tile(_sources(self._totals), (len(hours_ms), 1))
-        for rows in self._store.readings_between(start_ms, end_ms, ledger.width):
+        for rows in self._store.readings_since(start_ms, ledger.width, end_ms):
             rows = rows[(start_ms <= rows[:, 1]) & (rows[:, 1] < end_ms)]
             places = (rows[:, 1] - hours_ms[0]) // HOUR_MS, rows[:, 0]
             kept[places] = uncovered[places]

@@ -108,7 +108,7 @@ class Windows:
         self._seen_version, self._was_cut_off = 0, np.zeros(len(self._deployment.stations), bool)
         floor_ms = self._floor_ms(now_ms)
         held_ms = max(floor_ms, recent_ms - KEPT_MS) if reloads else floor_ms
-        self.dossier = Dossier(self._deployment, store, held_ms)
+        self.dossier = Dossier(self._deployment, store, held_ms, store.recalled_readings)
         self._reload = Reload(store, catalog, self.dossier, since_ms, floor_ms, KEPT_MS) if reloads else None
         self.examiner = Examiner(workload, self.dossier)
         self._forerun = Forerun(catalog, self.examiner)
@@ -493,7 +493,7 @@ class Windows:
 
     def _submit(self, now_ms: int, statements: list[Statement]) -> None:
         evidence = self.dossier.unsaved()
-        if statements or evidence.records:
+        if statements or not self.dossier.is_saved:
             floor_ms = 0 if self._reload else min(evidence.floor_ms, self._shelf.first_ms - KEPT_MS)
             keys = {total.key for total in self.dossier.long_totals}
             floor_ms, kept = letting_go(self._store, evidence, floor_ms, keys)
