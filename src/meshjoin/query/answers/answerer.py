@@ -100,7 +100,7 @@ class Answerer:
     @cached_property
     def _over_partials(self) -> Prepared:
         assert self.query.over_partials, "only a query with flags or totals has partials"
-        prepared = self.sandbox.prepare(self.query.over_partials, more=self._as_tables({}))
+        prepared = self.sandbox.prepare(self.query.over_partials, more=self._as_tables({}), is_admitted=True)
         return replace(prepared, schema=self.schema)
 
     def _as_tables(self, partials: Partials) -> dict[str, pa.Table]:

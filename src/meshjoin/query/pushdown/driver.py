@@ -158,13 +158,17 @@ def _summary(cover: Cover, constants: Constants, windows: Windowing) -> Summary:
 def _rewritten(
     statement: Statement, prepared: Prepared, cover: Cover, summary: Summary, sandbox: Sandbox
 ) -> str:
-    """The whole SELECT over the partials, once DuckDB has agreed that it has the same columns."""
+    """The whole SELECT over the partials, once DuckDB has agreed that it has the same columns.
+
+    Its ties are those of the text, which has been judged."""
     tree, original = statement.tree, cover.scope.select
     names = {fold_case(node.name) for node in tree.find_all(exp.Table, exp.TableAlias)}
     if PARTIALS_TABLE in names:
         raise NotApplicable("the query cannot be rewritten with certainty")
     try:
-        columns = (prepared if original is tree else sandbox.prepare(printed(original))).schema.names
+        columns = (
+            prepared if original is tree else sandbox.prepare(printed(original), is_admitted=True)
+        ).schema.names
         items = zip(original.expressions, summary.select.expressions, columns, strict=True)
         summary.select.set("expressions", [_named(before, after, name) for before, after, name in items])
         copy = tree.copy()
@@ -172,7 +176,7 @@ def _rewritten(
         twin.replace(summary.select)
         select = printed(summary.select if twin is copy else copy)
         nothing = {PARTIALS_TABLE: partials_table(summary.result, sandbox.nodes, {})}
-        if sandbox.prepare(select, more=nothing).schema == prepared.schema:
+        if sandbox.prepare(select, more=nothing, is_admitted=True).schema == prepared.schema:
             return select
     except QueryError:
         pass
