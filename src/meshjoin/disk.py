@@ -4,6 +4,8 @@ A write here happens whole or leaves the file as it was, so one that fails can s
 """
 
 import errno
+import fcntl
+import glob
 import os
 import shutil
 from collections.abc import Callable, Iterator
@@ -98,21 +100,34 @@ def sync(*paths: Path) -> None:
 
 
 def put(path: Path, data: bytes | Iterator[bytes], mode: int = 0o666, durably: bool = True) -> None:
-    """Create or replace a file."""
-    draft = path.with_name(path.name + DRAFT_SUFFIX)
+    """Create or replace a file. Pieces may take long, so each of their writers has a draft of its own."""
+    draft = _own_draft(path) if isinstance(data, Iterator) else path.with_name(path.name + DRAFT_SUFFIX)
     try:
         draft.unlink(missing_ok=True)
         with open(os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode), "wb") as file:
+            if isinstance(data, Iterator):
+                fcntl.flock(file, fcntl.LOCK_EX)
             file.writelines(data if isinstance(data, Iterator) else [data])
-        if durably:
-            sync(draft)
-        draft.replace(path)
+            file.flush()
+            if durably:
+                sync(draft)
+            draft.replace(path)
     except BaseException:
         with suppress(OSError):
             draft.unlink()
         raise
     if durably:
         sync(path.parent)
+
+
+def _own_draft(path: Path) -> Path:
+    """A draft is locked before it is written to. One that is neither empty nor locked is left by a kill."""
+    for other in path.parent.glob(f"{glob.escape(path.name)}.{'[0-9a-f]' * 16}{DRAFT_SUFFIX}"):
+        with suppress(OSError), other.open("rb") as file:
+            if file.read(1):
+                fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+                other.unlink()
+    return path.with_name(f"{path.name}.{os.urandom(8).hex()}{DRAFT_SUFFIX}")
 
 
 class Spool:

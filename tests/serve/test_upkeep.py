@@ -11,7 +11,7 @@ from meshjoin.deployment import DAY_MS
 from meshjoin.serve import upkeep
 from meshjoin.serve.errors import Gone
 from meshjoin.serve.logs import AUDIT_NAME, Audit
-from meshjoin.service.config import KEEP_DAYS, Config
+from meshjoin.service.config import Config
 from meshjoin.store.errors import NotActive
 from meshjoin.store.tables import Floor
 from tests.support.commands import meshjoin
@@ -101,8 +101,8 @@ def test_a_base_has_its_first_turn_as_soon_as_it_is_active_and_hears_the_mesh(tm
 
 def test_only_a_deployment_whose_settings_say_so_removes_anything(tmp_path):
     made = meshjoin("init", tmp_path / "site", "--scenario", showers(tmp_path / "scenario", hours=1).folder)
-    assert f"keeps {KEEP_DAYS} days" in made.stdout
+    assert "keeps all its results" in made.stdout
     path = tmp_path / "site" / "service.toml"
-    assert Config.load(path).keep_days == KEEP_DAYS
-    path.write_text("\n".join(line for line in path.read_text().splitlines() if "keep_days" not in line))
     assert Config.load(path).keep_days is None
+    path.write_text(path.read_text().replace("# keep_days", "keep_days"))
+    assert Config.load(path).keep_days == 400

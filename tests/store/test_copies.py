@@ -470,7 +470,7 @@ def test_a_checkpoint_while_a_backup_looks_at_the_store_is_not_taken_for_damage(
         work(store, 9)
         run("cp", "-a", path.parent, later := tmp_path / "later")
     monkeypatch.setattr("meshjoin.store.file._head_of", head_after_a_checkpoint)
-    with closing(Snapshot(seen / path.name, KEY, is_stopped=False)) as snapshot:
+    with closing(Snapshot(seen / path.name, KEY)) as snapshot:
         assert snapshot.copy_to(tmp_path / "copy") == 12
 
 

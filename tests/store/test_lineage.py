@@ -66,7 +66,7 @@ def put_in(site, drill, copy):
 @pytest.mark.parametrize(("commits", "drills"), [(1, 1), (1, 30), (30, 1), (30, 40), (40, 30)])
 def test_the_folders_own_copy_wins_whichever_is_later_or_longer(site, copy, commits, drills, drill_ms):
     foreign = put_in(site, part_ways(site, commits, drills, drill_ms), copy)
-    with closing(Snapshot(site, KEY, is_stopped=True)) as snapshot:
+    with closing(Snapshot(site, KEY)) as snapshot:
         snapshot.copy_to(backup := site.parent.parent / "backup.sqlite")
     with opened(site) as store:
         assert store.state("said") == said(backup) == "site"

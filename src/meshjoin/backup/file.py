@@ -6,15 +6,18 @@ shows a member that has gone. A file has its name only once it has been synced a
 
 import json
 import os
+import shutil
+import socket
 import zlib
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Callable, Iterator
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path, PurePosixPath
-from tempfile import NamedTemporaryFile
+from tempfile import mkdtemp
 from typing import IO, Any
 from zipfile import ZIP_DEFLATED, BadZipFile, ZipFile
 
 from meshjoin import disk
+from meshjoin.folder_lock import FolderLock
 
 VERSION = 1
 LIST_NAME = "meshjoin-backup.json"
@@ -23,8 +26,10 @@ _DAMAGE = BadZipFile, zlib.error, EOFError, KeyError, ValueError, TypeError, Run
 
 
 class Writer:
-    def __init__(self, archive: ZipFile) -> None:
+    def __init__(self, archive: ZipFile, scratch: Path) -> None:
         self._archive = archive
+        self.scratch = scratch
+        """A folder on the backup's disk, which goes once that is written."""
         self.modes: dict[str, int] = {}
         self.commit_log: str | None = None
         """Where that was, if it may outlive the folder."""
@@ -40,27 +45,60 @@ class Writer:
 
 
 @contextmanager
-def writing(path: Path) -> Iterator[Writer]:
-    """Only its owner may read it, since it holds the key and the tokens."""
+def writing(path: Path, check: Callable[[Path], None] | None = None) -> Iterator[Writer]:
+    """Only its owner may read it, since it holds the key and the tokens.
+
+    `check` is given a folder into which it has been extracted, and may forbid it by raising."""
+    taken = FileExistsError(f"{path} already exists, and a backup replaces nothing: choose another name")
     if os.path.lexists(path):
-        raise FileExistsError(f"{path} already exists, and a backup replaces nothing: choose another name")
-    with NamedTemporaryFile(dir=path.parent, prefix=f".{path.name}.") as draft:
+        raise taken
+    with _scratch_in(path.parent) as scratch:
+        (draft := scratch / "draft.zip").touch(0o600)
         with ZipFile(draft, "w", ZIP_DEFLATED, compresslevel=1) as archive:
-            yield (writer := Writer(archive))
+            yield (writer := Writer(archive, scratch))
             listed = {"version": VERSION, "modes": writer.modes, "commit_log": writer.commit_log}
             archive.writestr(LIST_NAME, json.dumps(listed))
-        draft.flush()
-        os.fsync(draft.fileno())
-        with _opened(Path(draft.name)) as (archive, _):
-            if name := archive.testzip():
-                raise BadZipFile(f"{name} does not read back as it was written")
-        os.replace(draft.name, path)
-        Path(draft.name).touch()  # for the context to remove
+        disk.sync(draft)
+        if check:
+            extract(draft, scratch / "trial")
+            check(scratch / "trial")
+        else:
+            with _opened(draft) as (archive, _):
+                if name := archive.testzip():
+                    raise BadZipFile(f"{name} does not read back as it was written")
+        try:
+            path.touch(0o600, exist_ok=False)  # which only one can do. Not every disk can make a hard link
+        except FileExistsError:
+            raise taken from None
+        try:
+            draft.replace(path)
+        except OSError:
+            path.unlink()
+            raise
     disk.sync(path.parent)
 
 
+@contextmanager
+def _scratch_in(folder: Path) -> Iterator[Path]:
+    """It is locked before anything is put in it, so the next backup can tell one that a kill has left.
+
+    Another machine's lock may not show on a shared disk, so each clears away only its own."""
+    prefix = f".meshjoin-draft-{zlib.crc32(socket.gethostname().encode()):08x}-"
+    for other in folder.glob(f"{prefix}*"):
+        with suppress(OSError):
+            if any(other.iterdir()):
+                with closing(FolderLock(other)):
+                    shutil.rmtree(other)
+    scratch = Path(mkdtemp(dir=folder, prefix=prefix))
+    with closing(FolderLock(scratch)):
+        try:
+            yield scratch
+        finally:
+            shutil.rmtree(scratch, ignore_errors=True)
+
+
 def extract(path: Path, folder: Path) -> Path | None:
-    """Returns the writer's `commit_log`. Raises OSError, and may then leave some of the files."""
+    """Returns the writer's `commit_log`. Nothing is synced. Raises OSError, and may then leave some files."""
     with _opened(path) as (archive, listed):
         commit_log = Path(where) if (where := listed.get("commit_log")) else None
         for name, mode in listed["modes"].items():
@@ -71,7 +109,6 @@ def extract(path: Path, folder: Path) -> Path | None:
                     written = file.write(block.rstrip(b"\0"))  # most of a young flash is erased
                     file.seek(len(block) - written, os.SEEK_CUR)
                 file.truncate()
-    disk.sync(*folder.rglob("*"))
     return commit_log
 
 

@@ -11,30 +11,41 @@ import re
 import shutil
 from collections.abc import Iterator
 from contextlib import ExitStack, closing, suppress
+from functools import partial
 from pathlib import Path
-from tempfile import TemporaryDirectory
 from typing import NamedTuple
 
 from meshjoin import disk
 from meshjoin.backup.file import Writer, extract, writing
+from meshjoin.backup.trial import require_a_start
 from meshjoin.emulator.migrations import FACTS_NAME, FOLDER_VERSION, LOG_NAME, version_of
 from meshjoin.emulator.run_folder import KEY_NAME, STORE_NAME, facts_of, is_a_run, key_of
 from meshjoin.emulator.standstill import standing_still
 from meshjoin.emulator.upgrade import scenario_of
 from meshjoin.folder_lock import FolderLock
+from meshjoin.serve.users import USERS_NAME
 from meshjoin.service.folder import CONFIG_NAME, UNIT_NAME
 from meshjoin.service.systemd import unit_for
+from meshjoin.standby.confirmed import Confirmed
+from meshjoin.standby.roster import Roster
 from meshjoin.store import paths
+from meshjoin.store.recovery import disk_errors_explained
+from meshjoin.store.restored import mark_as_restored
 from meshjoin.store.snapshot import Snapshot
 
 SCENARIO_NAME, DRAFT_NAME = "scenario", "restore.draft"
 SCENARIO_FILES = "*.toml", "*.csv", "*.sql", "readings/*", "history/*", "tables/*"
 LEFT_OUT = re.compile(
-    r"base\.(sqlite|commits|backups).*|bases|emulator|scenario|(users|writer)\.id|.*\.(pid|new)"
+    r"base\.(sqlite|commits(?!\.mount$)|backups).*|"
+    r"bases|emulator|scenario|writer\.id|restore\.draft|.*\.(pid|new)"
 )
 """The store, which is read through SQLite, and its copies; the emulated nodes of a deployment, which are not
-the base's; what ties it to other bases; a run's scenario, which is taken from wherever it lies; what is of
-use only for a moment; and what would let in users who are removed after the backup."""
+the base's; what ties it to other bases; a run's scenario, which is taken from wherever it lies; and what is
+of use only for a moment, or only in this very folder."""
+_MARKS_OF_A_WHOLE, _MOVING_NAME = (FACTS_NAME, CONFIG_NAME), "restore.moving"
+_RENAMED = {
+    USERS_NAME: f"{USERS_NAME}.kept"
+}  # or an earlier release would let in users who were removed later
 REBUILT_FROM_THE_LOG = "frames.parquet", "saved.parquet"
 
 
@@ -53,13 +64,18 @@ def back_up(folder: Path, path: Path, scenario: Path | None = None) -> int:
         raise OSError(f"{path} would be lost together with {folder}: put the backup outside it")
     if not (folder / KEY_NAME).exists():
         raise FileNotFoundError(f"{folder} has no {KEY_NAME}, without which a backup could not be used")
-    log = paths.log_of(folder / STORE_NAME)
-    with writing(path) as writer, ExitStack() as stack:
+    try:
+        key, log = key_of(folder), paths.log_of(folder / STORE_NAME)
+    except ValueError:
+        raise OSError(f"{folder / KEY_NAME} is damaged, so a backup could not be used") from None
+    check = None if is_a_run(facts) else partial(require_a_start, original=folder)
+    with writing(path, check) as writer, ExitStack() as stack:
+        confirmed = Confirmed(roster, folder / STORE_NAME) if (roster := Roster.of(folder)) else None
         if is_a_run(facts):  # whose world goes back to the backup, so a later log would not fit
             _add_scenario(writer, _scenario_folder(folder, scenario))
         elif paths.was_a_log(log):
             writer.commit_log = str(log)
-        with standing_still(folder) as is_stopped:
+        with standing_still(folder):
             growing = []
             for name in _names_in(folder, log):
                 with suppress(FileNotFoundError):  # a log that has just been rotated
@@ -68,55 +84,78 @@ def back_up(folder: Path, path: Path, scenario: Path | None = None) -> int:
                         growing.append((name, file, os.fstat(file.fileno()).st_size))
                     else:
                         with (folder / name).open("rb") as file:
-                            writer.add(name, file)
-            snapshot = stack.enter_context(closing(Snapshot(folder / STORE_NAME, key_of(folder), is_stopped)))
+                            writer.add(_RENAMED.get(name, name), file)
+            snapshot = stack.enter_context(closing(Snapshot(folder / STORE_NAME, key)))
         for each in growing:
             writer.add(*each)
-        copy = (
-            Path(stack.enter_context(TemporaryDirectory(dir=path.parent, prefix=f".{path.name}.")))
-            / STORE_NAME
-        )
-        reports = snapshot.copy_to(copy)
+        copied = snapshot.copy_to(copy := writer.scratch / STORE_NAME)
+        snapshot.close()
+        if confirmed:
+            confirmed.require_in(copied.position)
+        if not is_a_run(facts):
+            with disk_errors_explained("copied"):
+                mark_as_restored(copy)  # also for whoever unpacks it by hand
         with copy.open("rb") as file:
             writer.add(STORE_NAME, file)
-    return reports
+        paths.remove(copy)
+    return copied.reports
 
 
-def restore(path: Path, folder: Path) -> Restored:
-    """Raises OSError, and then leaves the folder as it was.
+def restore(path: Path, folder: Path, keeps_users: bool = False) -> Restored:
+    """Raises OSError or StoreError, and then leaves the folder as it was. After a kill, it can be done again.
 
     A deployment's log on a second disk holds all that has been confirmed since, so it is taken up again."""
-    is_new = not folder.exists()
-    if not is_new and not (folder.is_dir() and all(each.name == DRAFT_NAME for each in folder.iterdir())):
-        raise FileExistsError(f"{folder} is not empty, and a restore replaces nothing: choose a new folder")
+    is_new, draft = not folder.exists(), folder / DRAFT_NAME
+    if not is_new:
+        _left_by_a_restore(folder)
     folder.mkdir(mode=0o700, parents=True, exist_ok=True)
     with closing(FolderLock(folder)):
-        shutil.rmtree(draft := folder / DRAFT_NAME, ignore_errors=True)
+        for each in _left_by_a_restore(folder):
+            each.rename(draft / each.name)
+        shutil.rmtree(draft, ignore_errors=True)
         try:
             if (log := extract(path, draft)) and paths.other_owner(folder / STORE_NAME, log):
                 log = None
+            disk.sync(*draft.rglob("*"))
             if log and os.path.isfile(log):
                 paths.link_of(draft / STORE_NAME).symlink_to(log)
+                paths.note_logs_disk(draft / STORE_NAME)
             if is_run := is_a_run(facts := facts_of(draft)):
                 disk.put(
                     draft / FACTS_NAME, json.dumps(facts | {"scenario": SCENARIO_NAME}, indent=2).encode()
                 )
             else:  # the old unit would start the old folder
                 disk.put(draft / UNIT_NAME, unit_for(folder, folder.resolve().name, log).encode())
+                with disk_errors_explained("restored"):
+                    mark_as_restored(draft / STORE_NAME, keeps_users)
+            names = sorted(os.listdir(draft), key=lambda name: name in _MARKS_OF_A_WHOLE)
+            disk.put(draft / _MOVING_NAME, json.dumps(names).encode())
         except BaseException:
             shutil.rmtree(folder if is_new else draft, ignore_errors=True)
             raise
-        for each in sorted(draft.iterdir(), key=lambda each: each.name in (FACTS_NAME, CONFIG_NAME)):
-            disk.sync(folder)  # those two mark a folder as whole, so they come last
-            each.rename(folder / each.name)
-        draft.rmdir()
+        for name in names:
+            disk.sync(folder)
+            (draft / name).rename(folder / name)
+        shutil.rmtree(draft)
         disk.sync(folder, folder.parent)
     return Restored(is_run, log, paths.link_of(folder / STORE_NAME).is_symlink())
+
+
+def _left_by_a_restore(folder: Path) -> list[Path]:
+    """What one that was killed had moved out of its draft. Raises FileExistsError at anything else."""
+    draft, moved = folder / DRAFT_NAME, []
+    if (draft / _MOVING_NAME).exists() and any((draft / name).exists() for name in _MARKS_OF_A_WHOLE):
+        names = json.loads((draft / _MOVING_NAME).read_bytes())
+        moved = [each for each in folder.iterdir() if each.name in names and not (draft / each.name).exists()]
+    if not folder.is_dir() or set(folder.iterdir()) - {draft, *moved}:
+        raise FileExistsError(f"{folder} is not empty, and a restore replaces nothing: choose a new folder")
+    return moved
 
 
 def _names_in(folder: Path, log: Path, prefix: str = "") -> Iterator[str]:
     """Unlike `rglob`, it follows a link to a folder, and raises at one that it cannot read."""
     unwanted = [*REBUILT_FROM_THE_LOG] if (folder / LOG_NAME).exists() else []
+    unwanted += [new for old, new in _RENAMED.items() if (folder / old).exists()]
     if folder.resolve() == log.parent:  # its disk may be mounted inside
         unwanted += [prefix + each.name for each in paths.files_of_log(log)]
     for path in sorted(folder.iterdir()):

@@ -29,16 +29,22 @@ def backup(
 def restore(
     file: Annotated[Path, Argument(help="A file that `meshjoin backup` wrote.")],
     folder: Annotated[Path, Argument(help="A new or empty folder.")],
+    # Gains the users' tokens. Off, since a backup cannot know who was removed after it, whose tokens would
+    # work again. Turn it on if you know that nobody was. See journal/decisions/lost-store.md.
+    keep_users: Annotated[
+        bool, Option("--keep-users", help="Let the backup's users in. Only if none has been removed since.")
+    ] = False,
 ) -> None:
     """Make a base's folder again from a backup, on this machine or another."""
     from meshjoin.backup import folder as folders
     from meshjoin.emulator.run_folder import is_finished
 
-    (is_run, log, is_linked), where = folders.restore(file, folder), quote(str(folder))
+    (is_run, log, is_linked), where = folders.restore(file, folder, keep_users), quote(str(folder))
     print(f"Restored {folder}.")
-    if not is_run:
+    if not (is_run or is_linked or keep_users):
         print(
-            "It has no named users, as some may have been removed since. Add them with `meshjoin user add`."
+            "It has no named users, as some may have been removed since. Add them with `meshjoin user add`, "
+            "or if none has been, restore with --keep-users."
         )
     if is_linked:
         print(f"Its commit log is still at {log}, and will bring it up to date.")

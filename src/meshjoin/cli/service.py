@@ -93,7 +93,7 @@ def init(
     ] = None,
 ) -> None:
     """Make a deployment: its key, tokens, store and systemd unit."""
-    from meshjoin.service.config import API_PORT, GATEWAY_PORT, KEEP_DAYS, Api, Config, Gateways
+    from meshjoin.service.config import API_PORT, GATEWAY_PORT, Api, Config, Gateways
     from meshjoin.service.folder import UNIT_NAME, Folder
 
     now = datetime.now(UTC).replace(microsecond=0)
@@ -113,12 +113,10 @@ def init(
     if kind == ClockKind.EMULATED:
         now = start = source.origin.start if source.origin else start
     listening = {"api": Api(port=port or API_PORT), "gateways": Gateways(port=gateway_port or GATEWAY_PORT)}
-    config = Config.model_validate(
-        {"start": start, "commissioned": now, "clock": kind.value, "keep_days": KEEP_DAYS, **listening}
-    )
+    config = Config.model_validate({"start": start, "commissioned": now, "clock": kind.value, **listening})
     made = Folder.create(folder, source, config)
     print(f"Made {folder}, with {len(source.deployment.stations) - 1} nodes and {len(made.queries)} queries.")
-    print(f"It keeps {KEEP_DAYS} days of results: `keep_days` in its service.toml changes that.")
+    print("It keeps all its results, unless you set `keep_days` in its service.toml.")
     taken = {query.name for query in made.queries}
     if scheduled := [query.name for query in source.queries if query.name not in taken]:
         print(f"Left out, since they have a schedule: {', '.join(scheduled)}.")

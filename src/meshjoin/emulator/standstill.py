@@ -35,8 +35,8 @@ def stand_still_if_asked(run: Path, is_stopping: Callable[[], bool]) -> bool:
 
 
 @contextmanager
-def standing_still(folder: Path) -> Iterator[bool]:
-    """Gives whether its base has stopped, and then none can start. Only an unfinished run needs to be halted.
+def standing_still(folder: Path) -> Iterator[None]:
+    """If its base has stopped, none can start meanwhile. Only an unfinished run needs to be halted.
 
     Raises OSError if the run does not stand still, or not throughout."""
     with (folder / KEY_NAME).open("rb") as request:
@@ -45,10 +45,10 @@ def standing_still(folder: Path) -> Iterator[bool]:
         while not _has_answered(folder):
             if lock := _lock_on(folder):
                 with closing(lock):
-                    yield True
+                    yield
                 return
             if not is_a_run(facts := facts_of(folder)) or facts["finished"]:
-                yield False
+                yield
                 return
             if version_of(facts) != FOLDER_VERSION:
                 raise OSError(
@@ -59,7 +59,7 @@ def standing_still(folder: Path) -> Iterator[bool]:
                     f"the run in {folder} does not answer. Is its disk full? Stop it, and try again"
                 )
             time.sleep(LOOK_EVERY_S)
-        yield False
+        yield
         if not _has_answered(folder):
             raise OSError(f"the run in {folder} was stopped during the backup: try again")
 

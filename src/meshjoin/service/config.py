@@ -15,7 +15,7 @@ from meshjoin.serve.access import LOOPBACK
 from meshjoin.standby.roster import BASES_NAME, KEY_NAME, Roster
 
 API_PORT, GATEWAY_PORT, HTTPS_PORT = 8470, 8471, 8443
-KEEP_DAYS = 400  # of a new deployment: so the same season of last year is still there
+SUGGESTED_KEEP_DAYS = 400  # so the same season of last year is still there
 LEAST_KEEP_DAYS = 2  # since a window may last a day
 
 Port = Annotated[int, Field(ge=1, le=65_535)]
@@ -85,7 +85,9 @@ class Config(_Section):
         return self.model_copy(update={"api": Api(port=own.api_port), "https": https, "gateways": gateways})
 
     def as_toml(self) -> str:
-        keeping = f"keep_days = {self.keep_days}" if self.keep_days else f"# keep_days = {KEEP_DAYS}"
+        keeping = (
+            f"keep_days = {self.keep_days}" if self.keep_days else f"# keep_days = {SUGGESTED_KEEP_DAYS}"
+        )
         return f"""\
 version = {self.version}
 start = {self.start.isoformat()}  # when ts is 0. Windows count from here, and it can never change

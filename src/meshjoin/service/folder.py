@@ -8,13 +8,14 @@ no base starts on a folder in which they have been edited.
 import hmac
 import secrets
 import shutil
+from collections.abc import Callable
 from contextlib import closing
 from dataclasses import replace
 from datetime import datetime
 from functools import partial
 from hashlib import sha256
 from pathlib import Path
-from typing import Self
+from typing import Any, Self
 
 from meshjoin import disk
 from meshjoin.deployment import BASE, FOR_EVER_MS, WIDE_BITS, Deployment
@@ -114,17 +115,23 @@ class Folder:
                 "that has survived with --commit-log. Or give --start-empty, to go on with no reports or "
                 "users, and with the queries and lookup tables that it had at first"
             )
-        store, marks = Store(self.store_path, True, 0, self.key), self._marks()
+        store = Store(self.store_path, True, 0, self.key)
         try:
-            if (stored := store.state(_MARKS)) is None:
-                store.put_state(_MARKS, marks)
-            elif edited := sorted(name for name in marks | stored if marks.get(name) != stored.get(name)):
-                problem = f"{edited[0]} has changed, and what is stored would be misread. Put it back"
-                raise ScenarioError.at(self.path, None, problem)
+            if store.state(_MARKS) is None:
+                store.put_state(_MARKS, self._marks())
+            self.require_unedited(store.state)
         except BaseException:
             store.close()
             raise
         return store
+
+    def require_unedited(self, state_of: Callable[[str], Any]) -> None:
+        """Since the store with that state was marked. Raises ScenarioError."""
+        marks = self._marks()
+        stored = state_of(_MARKS) or marks
+        if edited := sorted(name for name in marks | stored if marks.get(name) != stored.get(name)):
+            problem = f"{edited[0]} has changed, and what is stored would be misread. Put it back"
+            raise ScenarioError.at(self.path, None, problem)
 
     def _marks(self) -> dict[str, str]:
         described, settings = self.path / "deployment", self.deployment.settings

@@ -18,6 +18,7 @@ from meshjoin.service.clock import ANCHOR, EMULATED_TICK_MS, EmulatedClock, Wall
 from meshjoin.service.deposit import deposit_of, lost_changes, make_again
 from meshjoin.service.drills import EmulatorHandle, ask_emulator_of, has_emulator
 from meshjoin.service.folder import Folder
+from meshjoin.service.restored import take_up_backup, unstored_queries
 from meshjoin.store.store import NUMBERS_PER_MS, StoreError
 from meshjoin.wire.frame import CLOCK_SKEW_MS
 
@@ -39,6 +40,7 @@ class Loop(BaseLoop):
         """Takes an epoch, and sets the clock. It is no earlier than `known_ms`."""
         folder, start_unix_ms = self._folder, self.deployment.settings.start_unix_ms or 0
         with closing(folder.open_store()) as store:
+            take_up_backup(store, folder)
             self._written_ms, anchor = store.written_ms, store.state(ANCHOR)
             self.deployment = with_changes(folder.deployment, store.table_versions())
             self._credentials = folder.equip_gateways(self.deployment)
@@ -106,11 +108,14 @@ class Loop(BaseLoop):
                 has_standby=bool(folder.roster),
             )
         )
-        base = self._base
-        known = {record.name.lower() for record in base.store.queries()}
-        for query in folder.queries:
-            if query.name.lower() not in known:
-                base.submit(now_ms, query.sql)
+        texts = unstored_queries(self._base.store, folder, now_ms)
+        for sql, since_ms in texts.items():
+            self._base.submit(now_ms, sql, since_ms)
+        if (
+            min(texts.values(), default=now_ms) < now_ms
+        ):  # it was built to take no evidence from that far back
+            self._base.orders.carry_out(now_ms)
+            self._rebuild()
         self._take(first)
         return True
 

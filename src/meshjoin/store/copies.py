@@ -411,33 +411,42 @@ class Copies:
 
     def _rebuild_store(self) -> None:
         old = self._store
-        self._put_in_place(
+        kept = self._put_in_place(
+            old,
             lambda: Draft(old.path, old.size_bytes, self._durable).of_store(self._log),
             lambda: self._open_store(old.path, self._log.head),
         )
-        self._note(f"{old.path.name} {old.damage}, and has been rebuilt from its commit log")
+        self._note(f"{old.path.name} {old.damage}, and has been rebuilt from its commit log{kept}")
 
     def _rebuild_log(self) -> None:
         old, store = self._log_file, self._store
         paths.claim_log(store.path)
         path = paths.log_of(store.path)
-        self._put_in_place(
+        kept = self._put_in_place(
+            old,
             lambda: Draft(path, store.size_bytes, self._durable).of_log(store.db, self.position),
             lambda: self._open_log(path, self.position),
         )
-        self._note(f"{old.path.name} {old.damage}, and has been rebuilt from the store")
+        self._note(f"{old.path.name} {old.damage}, and has been rebuilt from the store{kept}")
 
-    def _put_in_place(self, make: Callable[[], Draft], open_it: Callable[[], None]) -> None:
-        """Until it is open nothing watches it, so it may have been lost again by then."""
+    def _put_in_place(self, old: OpenCopy, make: Callable[[], Draft], open_it: Callable[[], None]) -> str:
+        """Until it is open nothing watches it, so it may have been lost again by then.
+
+        Returns a remark on what it has displaced."""
+        kept = ""
         for tries_left in reversed(range(MOST_LOSSES)):
             draft = make()
             with self.replacing:
+                if not kept and draft.set_aside_any_but(old.inode):
+                    kept = f". The file that had taken its place is kept as {old.path.name}{paths.REPLACED}"
                 draft.put_in_place()
                 try:
-                    return open_it()
+                    open_it()
+                    break
                 except Exception as error:
                     if not (tries_left and (is_damage(error) or is_missing(error))):
                         raise
+        return kept
 
     def _open_store(self, path: Path, expected: Position | None = None) -> None:
         """The old connection goes with its last cursor. As its file has moved, that touches no other."""

@@ -33,6 +33,11 @@ def log_of(store_path: Path) -> Path:
 def link_log(store_path: Path, log_path: Path) -> None:
     """From now on the log is that file, and the one before it is deleted. See `recovery.place_log`."""
     _require_unshared(store_path, log_path)
+    if _is_unmounted(store_path, log_path) and not log_path.exists():
+        raise FileNotFoundError(
+            f"the commit log {log_path} is not there. Mount its disk, or if that is lost for good, "
+            f"delete {_mount_note_of(store_path)}"
+        )
     remove_log(store_path)
     (link := link_of(store_path)).unlink(missing_ok=True)
     _mount_note_of(store_path).unlink(missing_ok=True)
@@ -54,18 +59,37 @@ def claim_log(store_path: Path) -> None:
     if not link_of(store_path).is_symlink():
         return
     _require_unshared(store_path, log_path := log_of(store_path))
-    note = _mount_note_of(store_path)
-    noted = Path(os.fsdecode(note.read_bytes())) if note.exists() else None
-    if noted and log_path.is_relative_to(noted) and not os.path.ismount(noted):
-        raise _disk_is_away(store_path)
+    require_logs_disk(store_path)
     if _owner_of(log_path).resolve() != store_path.resolve():
-        if not log_path.parent.parent.exists():
-            raise _disk_is_away(store_path)
         log_path.parent.mkdir(exist_ok=True)
         _owner_of(log_path).unlink(missing_ok=True)
         _owner_of(log_path).symlink_to(store_path.resolve())
-    if (mount := _mount_of(log_path)) not in (noted, _mount_of(store_path)):
-        disk.put(note, os.fsencode(mount))
+    note_logs_disk(store_path)
+
+
+def note_logs_disk(store_path: Path) -> None:
+    if (mount := _mount_of(log_of(store_path))) == _mount_of(store_path):
+        _mount_note_of(store_path).unlink(missing_ok=True)
+    elif mount != _noted_mount(store_path):
+        disk.put(_mount_note_of(store_path), os.fsencode(mount))
+
+
+def require_logs_disk(store_path: Path) -> None:
+    """Raises OSError if it is away, since the log may hold commits that the store lacks."""
+    log_path = log_of(store_path)
+    is_away = _is_unmounted(store_path, log_path) or not log_path.parent.parent.exists()
+    if is_away and link_of(store_path).is_symlink():
+        raise _disk_is_away(store_path)
+
+
+def _is_unmounted(store_path: Path, log_path: Path) -> bool:
+    noted = _noted_mount(store_path)
+    return noted is not None and log_path.is_relative_to(noted) and not os.path.ismount(noted)
+
+
+def _noted_mount(store_path: Path) -> Path | None:
+    note = _mount_note_of(store_path)
+    return Path(os.fsdecode(note.read_bytes())) if note.exists() else None
 
 
 def share_a_disk(store_path: Path) -> bool:

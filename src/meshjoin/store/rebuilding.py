@@ -16,7 +16,7 @@ from typing import Self
 from meshjoin import disk
 from meshjoin.store import paths
 from meshjoin.store.entries import Position, position_of, replay
-from meshjoin.store.file import connect, keep_checksum, require_whole_pages
+from meshjoin.store.file import connect, keep_checksum, require_own_log, require_whole_pages
 from meshjoin.store.log import TAIL, CommitLog
 
 Step = Callable[[sqlite3.Connection], object]
@@ -44,6 +44,19 @@ class Draft:
     def of_log(self, store: sqlite3.Connection, position: Position) -> Self:
         """The store must be at that position, and in no transaction that writes."""
         return self._make(store.backup, lambda db: db.execute(TAIL), position)
+
+    def set_aside_any_but(self, inode: int) -> bool:
+        """Returns whether another file lay in its place. That may be the only one with some commits."""
+        try:
+            if self._path.stat().st_ino == inode:
+                return False
+            paths.set_aside(self._path)
+            require_own_log(Path(f"{self._path}{paths.REPLACED}"))
+        except FileNotFoundError:
+            return False
+        except sqlite3.DatabaseError:  # it was moved in beside our own -wal
+            Path(f"{self._path}{paths.REPLACED}-wal").unlink(missing_ok=True)
+        return True
 
     def put_in_place(self) -> None:
         paths.remove(self._path)

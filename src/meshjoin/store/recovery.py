@@ -31,6 +31,7 @@ from meshjoin.store.lineage import Lineage
 from meshjoin.store.log import SqliteLog
 from meshjoin.store.migrations import FIRST_WITH_CHECKSUMS, OLDEST_VERSION, upgrade_store
 from meshjoin.store.rebuilding import Draft
+from meshjoin.store.restored import mark_in
 from meshjoin.store.tables import MESH, SCHEMA, has_schema, mark_of, state_of
 
 QUICKLY_READ_BYTES = 16 << 20  # a start reads all of a copy up to this size. A larger one is read later
@@ -52,6 +53,7 @@ class Copy:
     log: SqliteLog | None = None
     damage: Exception | None = None
     has_diverged: bool = False
+    is_restored: bool = False  # from a backup, with no commit since
 
     def read_lineage(self) -> Lineage | None:
         """None if that shows it to be damaged."""
@@ -170,7 +172,8 @@ def examine(
             and size_of(db) <= read_up_to_bytes
         ):
             require_whole_pages(db)
-        copy.position = position
+        mark = mark_in(db)
+        copy.position, copy.is_restored = position, mark is not None and mark.number == position.number
     except Exception as error:
         copy.condemn(error)
     return copy
@@ -190,6 +193,8 @@ def is_store_the_truth(store: Copy, log: Copy) -> bool:
     """As against the log, if they differ. Raises UnreadableStore if that cannot be known."""
     if not (store.position and log.position):
         return bool(store.position)
+    if store.position == log.position and store.is_restored != log.is_restored:
+        return log.is_restored
     if store.position == log.position:
         return store.version == migrations.SCHEMA_VERSION != log.version
     of_store, of_log = store.read_lineage(), log.read_lineage()
@@ -222,6 +227,7 @@ def _diverged(store: Copy, log: Copy) -> UnreadableStore:
 def _take_a_step(store: Copy, log: Copy, durable: bool, news: list[str]) -> bool:
     """Returns whether none was needed. A copy that proves damaged gives way to the other."""
     is_in_step = (store.position, store.version) == (log.position, log.version)
+    is_in_step &= store.is_restored == log.is_restored
     while store.position or log.position:
         is_store_ahead = is_store_the_truth(store, log) or (is_in_step and store.is_in_wal_mode)
         try:
@@ -252,7 +258,7 @@ def _mend_store(store: Copy, log: Copy, durable: bool, news: list[str]) -> None:
     assert log.log and log.db
     has_schema(log.db, log.path, OLDEST_VERSION)
     entries = log.log.read(store.position) if store.position and store.version == log.version else None
-    if entries and store.is_in_wal_mode:  # as after a kill between the two writes
+    if entries and store.is_in_wal_mode and not store.is_restored:  # as after a kill between the two writes
         try:
             with closing(connect(store.path, isolation_level=None)) as db, db:
                 keep_checksum(db)

@@ -1,14 +1,16 @@
 """The store as it is at one moment, copied while its base goes on writing. Nothing is changed or upgraded.
 
-A running base keeps its store in step with the commit log. Once it has stopped, the store may be lost,
-damaged or an old copy. The log then stands in for it, as it would at the next start.
+The store may be lost, damaged or an old copy, even under a base that runs, since that may have hung.
+The log then stands in for it, as it would at the next start.
 """
 
 import sqlite3
 from contextlib import ExitStack, closing
 from pathlib import Path
+from typing import NamedTuple
 
 from meshjoin.store import paths
+from meshjoin.store.entries import Position, position_of
 from meshjoin.store.errors import UnreadableStore
 from meshjoin.store.file import connect, require_sound_pages, require_whole_pages, size_of
 from meshjoin.store.migrations import FIRST_WITH_CHECKSUMS, OLDEST_VERSION
@@ -17,19 +19,25 @@ from meshjoin.store.recovery import Copy, disk_errors_explained, examine, is_sto
 from meshjoin.store.tables import has_schema
 
 
+class Copied(NamedTuple):
+    position: Position
+    reports: int
+
+
 class Snapshot:
-    def __init__(self, path: Path, key: bytes, is_stopped: bool) -> None:
+    def __init__(self, path: Path, key: bytes) -> None:
         """Raises UnreadableStore, as for another mesh's, or StoreError."""
         self._open = ExitStack()
         with disk_errors_explained("read"):
-            self._store = examine(self._open, path, 0, is_log=False, at_one_moment=True)
+            paths.require_logs_disk(path)
             self._log = log = Copy(paths.log_of(path))
-            if is_stopped and not paths.other_owner(path, log.path):
+            if not paths.other_owner(path, log.path):  # first, so that a sound store is seldom behind it
                 self._log = examine(self._open, log.path, 0, is_log=True, at_one_moment=True)
+            self._store = examine(self._open, path, 0, is_log=False, at_one_moment=True)
         require_one_mesh(self._store, self._log, key)
 
-    def copy_to(self, path: Path) -> int:
-        """And reads all of the copy. Returns its number of reports. Raises as the constructor does."""
+    def copy_to(self, path: Path) -> Copied:
+        """And reads all of the copy. Raises as the constructor does."""
         with disk_errors_explained("copied"):
             store, log = self._store, self._log
             for source in (store, log) if is_store_the_truth(store, log) else (log, store):
@@ -44,7 +52,7 @@ class Snapshot:
         self._open.close()
 
 
-def _copy(source: Copy, path: Path) -> int:
+def _copy(source: Copy, path: Path) -> Copied:
     assert source.db
     has_schema(source.db, source.path, OLDEST_VERSION)
     paths.remove(path)
@@ -56,4 +64,4 @@ def _copy(source: Copy, path: Path) -> int:
             source.db.backup(copy)
             source.db.rollback()  # while it reads, the base's -wal cannot start afresh
             (require_whole_pages if source.version >= FIRST_WITH_CHECKSUMS else require_sound_pages)(copy)
-        return copy.execute("SELECT count(*) FROM reports").fetchone()[0]
+        return Copied(position_of(copy), copy.execute("SELECT count(*) FROM reports").fetchone()[0])

@@ -405,6 +405,10 @@ class Store:
             with suppress(StoreError), self.transaction():
                 pass
 
+    def add_notice(self, text: str) -> None:
+        """As part of the transaction that it tells of."""
+        self._put("INSERT INTO notices", Notice(self._now_ms, text))
+
     @_reads
     def notices(self) -> list[Notice]:
         """The most recent, oldest first."""

@@ -2,7 +2,6 @@
 
 import asyncio
 import json
-import shutil
 import socket
 import sqlite3
 import ssl
@@ -29,7 +28,7 @@ from meshjoin.serve.client import Client
 from meshjoin.serve.errors import ApiError, Unreachable
 from meshjoin.serve.processes.peers import InStep, Peers
 from meshjoin.serve.processes.relay import Reception
-from meshjoin.serve.users import USERS_NAME, AccessWithUsers
+from meshjoin.serve.users import AccessWithUsers
 from meshjoin.service.base_loop import Stopping
 from meshjoin.store.errors import NotActive
 from tests.support.browser import browsing, tile
@@ -92,7 +91,6 @@ class Pair:
         self.urls, self._copying = [mesh.access.url, second.access.url], threading.Lock()
         mesh.access = AccessWithUsers(mesh.access)
         mesh.start_service(bases=Seat(self, mesh.access.url))
-        shutil.copy(mesh.folder / USERS_NAME, folder)
         second.start_service(bases=Seat(self, second.access.url))
         stack.callback(second.stop_service)
 

@@ -30,7 +30,7 @@ def export(scenario: Scenario, deployed: Folder, emulator: Path, run: Path, unti
     """Returns the scenario as it has happened, on the deployment's calendar. Raises OSError.
 
     It ends with the store's last commit, or at `until_ms` if that is later."""
-    with closing(Snapshot(deployed.store_path, deployed.key, is_stopped=False)) as snapshot:
+    with closing(Snapshot(deployed.store_path, deployed.key)) as snapshot:
         legs = legs_in(emulator / RECORDS_NAME)  # after the store, so that they hold all that it rests on
         if not legs or not all(leg.state["scenario"] for leg in legs):
             raise FileNotFoundError(

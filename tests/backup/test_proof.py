@@ -1,0 +1,170 @@
+"""A backup that succeeds can be started on, has all that was confirmed, and is still there afterwards."""
+
+import json
+import os
+import shutil
+import subprocess
+import sys
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+
+from meshjoin.backup.file import writing
+from meshjoin.backup.folder import back_up, restore
+from meshjoin.folder_lock import FolderLock
+from meshjoin.service.folder import Folder
+from meshjoin.store import paths
+from meshjoin.store.errors import StoreError
+from meshjoin.store.recovery import place_log
+from tests.support.copies import COPIES, keep_a_copy
+from tests.support.sites import new_site
+
+
+@pytest.fixture
+def site(tmp_path):
+    return Folder.open(new_site(tmp_path))
+
+
+@pytest.fixture
+def monday(tmp_path):
+    (tmp_path / "backups").mkdir()
+    return tmp_path / "backups" / "monday.zip"
+
+
+@pytest.mark.parametrize(
+    ("name", "added", "cause"),
+    [
+        ("deployment/nodes.csv", "9,rain,100,100\n", "nodes.csv has changed"),
+        ("deployment/tables/limits.csv", "catchment,mm\n1,8\n", "limits.csv has changed"),
+        ("deployment/scenario.toml", "[broken", "scenario.toml"),
+        ("service.toml", "seriall = []\n", "gateways.seriall"),
+        ("service.toml", '[https]\ncertificate = "gone.pem"\nkey = "gone.pem"\n', "gone.pem"),
+        ("api.json", "}", "api.json is damaged"),
+        ("gateways/0.json", "}", "0.json is damaged"),
+        ("gateways/tls.pem", "-----BEGIN CERTIFICATE-----\n", "tls.pem should hold"),
+        ("mesh.key", "x", "mesh.key"),
+    ],
+)
+def test_a_folder_on_which_no_base_could_start_gives_no_backup(site, monday, name, added, cause):
+    (site.path / name).parent.mkdir(exist_ok=True)
+    with (site.path / name).open("a") as file:
+        file.write(added)
+    with pytest.raises(OSError, match=cause) as refusal:
+        back_up(site.path, monday)
+    assert str(site.path) in str(refusal.value) and not any(monday.parent.iterdir())
+
+
+def test_the_log_stands_in_for_an_old_store_under_a_base_that_has_hung(site, monday, tmp_path):
+    old = keep_a_copy(site.store_path, tmp_path / "old")
+    with closing(site.open_store()) as store:
+        store.put_state("said", "last")
+    paths.remove(site.store_path)
+    old.replace(site.store_path)
+    with closing(FolderLock(site.path)):
+        back_up(site.path, monday)
+    restore(monday, tmp_path / "again")
+    with closing(Folder.open(tmp_path / "again").open_store()) as store:
+        assert store.state("said") == "last"
+
+
+@pytest.fixture
+def mount(site, tmp_path, monkeypatch):
+    """Of the disk that has the site's log."""
+    mount, is_mount = tmp_path / "mount", os.path.ismount
+    (mount / "lost+found").mkdir(parents=True)
+    monkeypatch.setattr(os.path, "ismount", lambda path: is_mount(path) or (path / "lost+found").exists())
+    place_log(site.store_path, mount / "log", site.key)
+    return mount
+
+
+def unmount(mount):
+    away = mount.rename(mount.with_name("away"))
+    mount.mkdir()
+    return away
+
+
+def test_without_its_logs_disk_a_store_is_not_known_to_be_current(site, monday, mount):
+    unmount(mount)
+    with pytest.raises(StoreError, match="Mount its disk"):
+        back_up(site.path, monday)
+
+
+@pytest.mark.parametrize("is_there_for_the_restore", [False, True])
+def test_a_restored_base_waits_for_its_logs_disk(site, monday, mount, is_there_for_the_restore):
+    back_up(site.path, monday)
+    with closing(site.open_store()) as store:
+        store.put_state("said", "last")
+    shutil.rmtree(site.path)
+    if is_there_for_the_restore:
+        restore(monday, site.path)
+    away = unmount(mount)
+    if not is_there_for_the_restore:
+        restore(monday, site.path)
+
+    def said():
+        place_log(site.store_path, mount / "log", site.key)
+        with closing(site.open_store()) as store:
+            return store.state("said")
+
+    with pytest.raises(StoreError, match="Mount its disk"):
+        said()
+    away.replace(mount)
+    assert said() == "last"
+
+
+@pytest.mark.parametrize("copy", COPIES)
+def test_a_running_base_keeps_a_file_that_turns_up_in_a_copys_place(site, tmp_path, copy):
+    other = Folder.open(shutil.copytree(site.path, tmp_path / "other"))
+    with closing(other.open_store()) as store:
+        store.put_state("said", "only here")
+    data = (only := keep_a_copy(COPIES[copy](other.store_path), tmp_path / "only")).read_bytes()
+    with closing(site.open_store()) as store:
+        only.replace(place := COPIES[copy](site.store_path))
+        store.put_state("said", "next")
+        assert f"kept as {place.name}.replaced" in store.notices()[-1].text
+    assert Path(f"{place}.replaced").read_bytes() == data
+
+
+def test_of_two_backups_to_one_name_the_slower_is_refused(site, monday, tmp_path):
+    with pytest.raises(FileExistsError, match="replaces nothing"), writing(monday):
+        back_up(site.path, monday)
+    restore(monday, tmp_path / "again")
+    assert Folder.open(tmp_path / "again").key == site.key and list(monday.parent.iterdir()) == [monday]
+
+
+KILLED = """
+import os, sys
+from pathlib import Path
+from meshjoin.backup.file import writing
+
+with writing(Path(sys.argv[1])):
+    os.kill(os.getpid(), 9)
+"""
+
+
+def test_the_draft_of_a_backup_that_was_killed_goes_with_the_next(site, monday):
+    assert subprocess.run([sys.executable, "-c", KILLED, monday]).returncode == -9
+    assert any(monday.parent.iterdir())
+    back_up(site.path, tuesday := monday.with_stem("tuesday"))
+    assert list(monday.parent.iterdir()) == [tuesday]
+
+
+def cut_short(monkeypatch, backup, folder, moves):
+    rename, left = Path.rename, iter(range(moves, -1, -1))
+    with monkeypatch.context() as patch, pytest.raises(SystemExit):
+        patch.setattr(Path, "rename", lambda *both: rename(*both) if next(left) else sys.exit())
+        restore(backup, folder)
+
+
+@pytest.mark.parametrize("moves", [1, 7])
+def test_a_restore_that_was_killed_can_be_done_again(site, monday, tmp_path, monkeypatch, moves):
+    back_up(site.path, monday)
+    cut_short(monkeypatch, monday, again := tmp_path / "again", moves)
+    (again / "mine.json").write_text(json.dumps("not the restore's"))
+    with pytest.raises(FileExistsError):
+        restore(monday, again)
+    (again / "mine.json").unlink()
+    restore(monday, again)
+    Folder.open(again).open_store().close()
+    assert not (again / "restore.draft").exists()
