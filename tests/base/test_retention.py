@@ -3,6 +3,7 @@
 import sqlite3
 from contextlib import closing
 from dataclasses import replace
+from unittest.mock import Mock
 
 import pytest
 
@@ -11,14 +12,16 @@ from meshjoin.alarms.model import Rule
 from meshjoin.base.catalog import Catalog, queries
 from meshjoin.base.past.questions import Asked
 from meshjoin.base.results import windows
+from meshjoin.base.results.batches import JoinedBatch, pack_batches
 from meshjoin.base.results.shelf import saved_spans
 from meshjoin.base.retention import Keeping
 from meshjoin.emulator.board import MESHJOIN
 from meshjoin.store import retention
-from meshjoin.store.errors import Removed
+from meshjoin.store.copies import Copies
+from meshjoin.store.errors import Removed, StoreError
 from meshjoin.store.paths import log_of
 from tests.support.fleet import change
-from tests.support.mesh import DRY, FLASH_FLOOD, STORM, TOTAL, complete, line_of, query
+from tests.support.mesh import DRY, FLASH_FLOOD, STORM, TOTAL, complete, line_of, query, summary
 
 KEEP_MS = 600_000
 
@@ -178,3 +181,37 @@ def test_a_retired_node_holds_nothing_even_if_logs_last_longer_than_the_period_k
     while base.retention.step(3_000_000, Keeping(KEEP_MS)):
         pass
     assert base.store.floor.windows_ms > 700_000, base.store.floor
+
+
+@pytest.mark.parametrize("way", ["reload", "shelf"])
+def test_a_young_window_that_starts_below_the_floor_is_still_revised(mesh, monkeypatch, way):
+    if way == "reload":
+        monkeypatch.setattr("meshjoin.base.program.RELOADS_FROM_MS", 0)
+    prune(mesh.run_to(3_000)).fault("sleep", 3, for_s=1_500 if way == "shelf" else 400)
+    soaked = summary(
+        "soaked", "SELECT count(*) AS n FROM rain", "HOPPING (SIZE 15 MINUTES, ADVANCE BY 1 MINUTE)"
+    )
+    assert mesh.base.desk.submit(3_000_000, soaked, at_once=True).admitted
+
+    def first_window():
+        return [r.status for r in mesh.reports() if (r.query, r.window_end) == ("soaked", 3_120_000)]
+
+    assert mesh.run_to(3_200).base.store.floor.windows_ms > 2_220_000 and first_window() == ["incomplete"]
+    if way != "shelf":
+        mesh.fault("crash", 0, for_s=10)
+    mesh.run_to(5_200)
+    assert first_window()[-1] == "complete"
+
+
+def test_a_round_that_cannot_be_saved_is_saved_with_the_next(mesh, monkeypatch):
+    base = mesh.run_to(300).base
+    base._inbox.joined, base.topology.is_saved = [batch := JoinedBatch(1_000, 7, ((1, 0, 1),))], False
+    with monkeypatch.context() as patch:
+        patch.setattr(Copies, "_require_room", Mock(side_effect=StoreError))
+        base._checkpoint.save(300_000)
+    assert not base.topology.is_saved
+    base._checkpoint.save(300_000)
+    saved = base.store.read(
+        lambda db: db.execute("SELECT data FROM batches WHERE first_ms = 1000").fetchall()
+    )
+    assert saved == [(pack_batches([batch]),)]

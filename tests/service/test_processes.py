@@ -168,9 +168,10 @@ def test_a_log_on_a_second_disk_brings_back_all_that_an_old_backup_lacks(tmp_pat
         base, record = start("serve", folder, "--commit-log", log), Record(client)
         mesh = start("emulate", scenario.folder, "--base", folder, "--speed", 40)
         record.wait_for_a_new_window()
-        token = client.add_user("ada", Role.OPERATOR).token
+        kept, token = (client.add_user(name, Role.OPERATOR).token for name in ("ada", "bea"))
         assert meshjoin("backup", folder, tmp_path / "backup.zip").returncode == 0
         log.unlink()
+        client.remove_user("bea")
         assert client.submit(TOTAL).admitted
         record.wait_for_a_new_window()
         names = [query.name for query in client.queries()]
@@ -184,7 +185,8 @@ def test_a_log_on_a_second_disk_brings_back_all_that_an_old_backup_lacks(tmp_pat
         start("serve", again := tmp_path / "again", "--commit-log", log)
         with Client.for_run(again) as restored:
             (later := Record(restored)).wait_for_a_new_window()
-            assert restored.users() == [], "she may have been removed since the backup"
+            assert [user.name for user in restored.users()] == ["ada"]
+            assert Client(Access.load(again).url, kept).status()
             with pytest.raises(ApiError, match="needs a valid token"):
                 Client(Access.load(again).url, token).status()
             assert [query.name for query in restored.queries()] == names and mesh.poll() is None

@@ -26,7 +26,7 @@ class Gateway:
         self.deposit = next((each.deposit for each in messages if isinstance(each, g.Keep)), self.deposit)
 
     def end(self, reason):
-        raise AssertionError(reason)
+        assert "dialled again" in reason
 
 
 class Life(Loop):

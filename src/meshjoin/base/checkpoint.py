@@ -1,6 +1,6 @@
 """Saves what the base has learnt of the mesh, once a round, so that a restart need not survey it again.
 
-All of it can be learnt again, so a commit that fails is let pass.
+A commit that fails is let pass, and the next round's has all that it held.
 """
 
 from contextlib import suppress
@@ -34,17 +34,19 @@ class Checkpoint:
 
     def save(self, now_ms: int) -> None:
         store, known, topology = self._store, self._knowledge, self._knowledge.topology
-        joined, self._inbox.joined = self._inbox.joined, []
-        with suppress(StoreError), store.transaction():
-            store.put_state("batteries", known.batteries.state)
-            store.put_state("parents", known.controller.parent)
-            store.put_state("unplaced", known.controller.reconciler.state(now_ms))
-            store.put_state("harsh air", known.monitor.air.state)
-            store.put_state("frames", list(map(sum, zip(self.frames_before, self.frames, strict=True))))
-            self._alarms.note_round(known.overview(now_ms))
-            if joined:
-                store.add_batches(min(joined).start_ms, known.round.end_ms, pack_batches(joined))
-            if not topology.is_saved and not known.repair.is_calling_roll:
-                store.put_state("hellos", topology.state)
-                store.put_state("undercounted", topology.undercounted)
-                topology.is_saved = True
+        joined, has_hellos = self._inbox.joined, not (topology.is_saved or known.repair.is_calling_roll)
+        with suppress(StoreError):
+            with store.transaction():
+                store.put_state("batteries", known.batteries.state)
+                store.put_state("parents", known.controller.parent)
+                store.put_state("unplaced", known.controller.reconciler.state(now_ms))
+                store.put_state("harsh air", known.monitor.air.state)
+                store.put_state("frames", list(map(sum, zip(self.frames_before, self.frames, strict=True))))
+                self._alarms.note_round(known.overview(now_ms))
+                if joined:
+                    store.add_batches(min(joined).start_ms, known.round.end_ms, pack_batches(joined))
+                if has_hellos:
+                    store.put_state("hellos", topology.state)
+                    store.put_state("undercounted", topology.undercounted)
+            self._inbox.joined = []
+            topology.is_saved |= has_hellos

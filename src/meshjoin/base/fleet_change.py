@@ -46,7 +46,7 @@ class Proposal(NamedTuple):
 
 def propose(base: Base, now_ms: int, lookup: Lookup) -> Proposal:
     table = base.catalog.next_version(now_ms, FLEET, lookup)
-    renewed = base.desk.texts_reading(now_ms, set(_changed_tables(base.deployment, lookup)))
+    renewed = base.desk.texts_reading(now_ms, set(changed_tables(base.deployment, lookup)))
     texts = {each.record.sql: each.record.name for each in renewed}
     return Proposal(base.catalog.deployment_with(table), texts, base.catalog.tables_version, {})
 
@@ -64,7 +64,7 @@ def carry_out(
     It may be dated back to `at_ms`, if nothing has been reported since. `state` is committed with it."""
     at_ms = now_ms if at_ms is None else at_ms
     table, before, store = base.catalog.next_version(at_ms, FLEET, lookup), base.deployment, base.store
-    renewed = base.desk.texts_reading(at_ms, set(_changed_tables(before, lookup)))
+    renewed = base.desk.texts_reading(at_ms, set(changed_tables(before, lookup)))
     records, first_windows_ms = base.desk.renewals(at_ms, renewed, table)
     moved = {new.node for old, new in _pairs(before, lookup) if old and (old.x, old.y) != (new.x, new.y)}
     base.save(now_ms)
@@ -88,7 +88,12 @@ def _pairs(deployment: Deployment, lookup: Lookup) -> Iterator[tuple[Station | N
     return ((before.get(new.node), new) for new in contents_of(lookup)[0])
 
 
-def _changed_tables(deployment: Deployment, lookup: Lookup) -> Iterator[str]:
+def changed_tables(deployment: Deployment, lookup: Lookup) -> Iterator[str]:
     for old, new in _pairs(deployment, lookup):
-        if not old or new.is_absent or (old.x, old.y, old.static) != (new.x, new.y, new.static):
+        if (
+            not old
+            or old.is_absent
+            or new.is_absent
+            or (old.x, old.y, old.static) != (new.x, new.y, new.static)
+        ):
             yield from (FLEET, new.kind.lower())

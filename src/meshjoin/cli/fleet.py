@@ -8,6 +8,7 @@ from typer import Argument, Option
 from meshjoin.cli.remote import Json, Run, connect
 from meshjoin.cli.service import USUAL_PERIOD_S, tables_of
 from meshjoin.cli.text import clock, listed, print_json, print_rows, print_table
+from meshjoin.deployment import WIDE_BITS
 
 app = typer.Typer(no_args_is_help=True, help="Change the nodes and sensor tables of a running deployment.")
 
@@ -81,7 +82,13 @@ def battery(
 @app.command()
 def add_table(
     name: Annotated[str, Argument(help="The kind of its nodes.")],
-    column: Annotated[list[str], Option(metavar="NAME:PLACES", help="What they measure, such as metres:2.")],
+    column: Annotated[
+        list[str],
+        Option(
+            metavar="NAME:PLACES",
+            help="What they measure, such as metres:2. Add :wide for values past 16 bits.",
+        ),
+    ],
     period: Annotated[int, Option(min=1, max=86_400, help="How often, in seconds.")] = USUAL_PERIOD_S,
     run: Run = None,
     as_json: Json = False,
@@ -89,7 +96,9 @@ def add_table(
     """Add a sensor table, which has no readings until it has nodes."""
     [table] = tables_of([f"{name}.{each.removeprefix(f'{name}.')}" for each in column], []).values()
     columns = {each.name: f"DECIMAL({each.precision},{each.scale})" for each in table.columns}
-    _change(run, as_json, {"do": "add table", "name": name, "period_s": period, "columns": columns})
+    wide = [each.name for each in table.columns if each.bits == WIDE_BITS]
+    step = {"do": "add table", "name": name, "period_s": period, "columns": columns, "wide": wide}
+    _change(run, as_json, step)
 
 
 @app.command("list")

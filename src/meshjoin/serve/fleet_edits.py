@@ -32,7 +32,15 @@ class Edits:
         """Those that have changed, by id."""
         self.tables: dict[str, Table] = {}
         self._deployment, self._now_ms = deployment, now_ms
-        self._all = {station.node: station for station in deployment.stations}
+        self._before = {station.node: station for station in deployment.stations}
+        self._all = dict(self._before)
+
+    @property
+    def happens_once(self) -> bool:
+        """It adds or retires something, so the same steps can only ever be a repeat of it."""
+        return bool(self.tables) or any(
+            s.is_absent or n not in self._before for n, s in self.stations.items()
+        )
 
     @property
     def lookup(self) -> Lookup:
@@ -42,7 +50,8 @@ class Edits:
         before, settings = self._deployment.stations, self._deployment.settings
         if (problem := too_crowded(self._all.values(), settings)) and not too_crowded(before, settings):
             raise ScenarioError(problem)
-        return as_lookup(list(self.stations.values()), list(self.tables.values()))
+        changed = [each for each in self.stations.values() if each != self._before.get(each.node)]
+        return as_lookup(changed, list(self.tables.values()))
 
     def add(self, node: int, kind: str, place: tuple[int, int], cells: Mapping[str, str] = {}) -> None:
         if kind not in (kinds := ["relay", GATEWAY, *self._deployment.settings.tables, *self.tables]):

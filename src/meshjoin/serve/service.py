@@ -91,7 +91,7 @@ def serve(
             *[partial(supervisor.keep_one, handlers)] * max(processes, 1),
             reception.run,
             backend.follow,
-            partial(_keep_records, backend, cursors),
+            partial(_keep_records, backend, cursors, supervisor.announce_change),
         ]
         call_out = partial(
             dispatch, host, Board(backend.results), shared.is_active if shared else lambda: True
@@ -121,7 +121,9 @@ def processes_for(deployment: Deployment) -> int:
     return max(min(len(deployment.stations) // NODES_FOR_A_PROCESS, most), 1)
 
 
-def _keep_records(backend: Backend, cursors: ClientCursors, stop: threading.Event) -> None:
+def _keep_records(
+    backend: Backend, cursors: ClientCursors, announce_change: Callable[[], None], stop: threading.Event
+) -> None:
     """Saves the cursors, logs the store's notices, and rotates the log."""
     logged: list[Notice] = []
     while not stop.wait(FOLLOW_EVERY_S):
@@ -130,5 +132,8 @@ def _keep_records(backend: Backend, cursors: ClientCursors, stop: threading.Even
         for notice in (notices := backend.archive.notices()):
             if notice not in logged:
                 log("notice", logging.WARNING, **notice._asdict())
+        if notices != logged:  # a change that no request has made, such as a user's removal, leaves one
+            backend.note_change()
+            announce_change()
         logged = notices
         rotate_log(backend.host.store_path.parent)

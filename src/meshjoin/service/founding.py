@@ -16,19 +16,19 @@ from meshjoin import disk
 from meshjoin.folder_lock import FolderLock
 from meshjoin.scenario.kept import KEPT_NAME
 from meshjoin.scenario.rows import read_text
-from meshjoin.serve.access import ACCESS_NAME, LOOPBACK, Access
-from meshjoin.serve.users import USERS_NAME, AccessWithUsers
+from meshjoin.serve.access import ACCESS_NAME, LOOPBACK
 from meshjoin.service import folder as names
 from meshjoin.service.config import Config
 from meshjoin.service.credentials import make_certificate
 from meshjoin.service.folder import Folder
+from meshjoin.service.restored import take_up_backup
 from meshjoin.standby.log import Head
 from meshjoin.standby.member import Member
 from meshjoin.standby.roster import BASES_NAME, CERTIFICATE_NAME, KEY_NAME, ROSTER_NAME, Machine, Roster
 from meshjoin.store import migrations
 
 MACHINES = "abc"
-_SAME_EVERYWHERE = "deployment", "gateways", names.KEY_NAME, KEPT_NAME, ACCESS_NAME, USERS_NAME
+_SAME_EVERYWHERE = "deployment", "gateways", names.KEY_NAME, KEPT_NAME, ACCESS_NAME
 _HOST = re.compile(r"[a-z0-9]([a-z0-9.-]{0,251}[a-z0-9])?")
 
 
@@ -93,7 +93,7 @@ def found(folder: Folder, machines: Sequence[Machine]) -> None:
             disk.put(draft / CERTIFICATE_NAME, certificate.encode())
             roster = Roster(home=draft, name=machines[0].name, machines=tuple(machines))
             disk.put(draft / ROSTER_NAME, roster.as_toml().encode())
-            AccessWithUsers(Access.load(folder.path)).load_users(store.state, folder.path)  # names them
+            take_up_backup(store, folder)  # which needs files that the other machines lack
             store.note_lost(f"this deployment now has {len(roster.bases)} bases")
             Member(roster).found(Head(*store.position, migrations.SCHEMA_VERSION))
             for each in roster.others:

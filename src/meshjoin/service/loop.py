@@ -15,14 +15,17 @@ from meshjoin.query.logical import Query
 from meshjoin.serve.host import NoEmulator
 from meshjoin.service.base_loop import BaseLoop
 from meshjoin.service.clock import ANCHOR, EMULATED_TICK_MS, EmulatedClock, WallClock
-from meshjoin.service.deposit import deposit_of, lost_changes, make_again
+from meshjoin.service.deposit import Deposit
 from meshjoin.service.drills import EmulatorHandle, ask_emulator_of, has_emulator
 from meshjoin.service.folder import Folder
+from meshjoin.service.lost_fleet import changes_in, lost_changes, make_again
 from meshjoin.service.restored import take_up_backup, unstored_queries
+from meshjoin.service.rollback import Receipt, Rollback
 from meshjoin.store.store import NUMBERS_PER_MS, StoreError
 from meshjoin.wire.frame import CLOCK_SKEW_MS
 
 EPOCH = "epoch"
+LAST_EPOCH = 2**62  # that is passed, so that the next ones still fit a message
 
 
 class Loop(BaseLoop):
@@ -32,7 +35,8 @@ class Loop(BaseLoop):
         self._is_emulated = folder.config.clock == "emulated"
         self._told_ms = 0
         self._deposit_key, self._deposits = folder.tls_path.read_bytes(), dict[g.Peer, bytes]()
-        self._deposit: bytes | None = None  # its own, once that has been worked out
+        self._deposit: tuple[Receipt, bytes] | None = None  # its own, once that has been worked out
+        self._welcomed: set[int] = set()  # gateways, in this life
         self._known: Mapping[tuple[str, int], Query] = {}  # the texts that it has planned as a standby
         self._open()
 
@@ -46,6 +50,7 @@ class Loop(BaseLoop):
             self._credentials = folder.equip_gateways(self.deployment)
             # From the calendar, so that it rises even if the store is an old copy.
             self._epoch = max(time.time_ns() // 1_000_000, (store.state(EPOCH) or 0) + 1)
+            self._stored_epoch, self._first_undated = self._epoch, store.first_undated_notice()
             self._is_first_life = store.state(EPOCH) is None
             with suppress(StoreError):
                 store.put_state(EPOCH, self._epoch)
@@ -69,10 +74,13 @@ class Loop(BaseLoop):
         """On the wires' thread."""
         if goodbye := self._turn_away(hello):
             return goodbye
-        if hello.epoch > self._epoch:
+        if hello.epoch > self._epoch and not self._may_pass(hello):
             return g.Goodbye(b"it has obeyed a base that started later")
         if self._is_emulated and hello.at_ms < max(self.now_ms, self._written_ms) - CLOCK_SKEW_MS:
             return g.Goodbye(b"its clock is behind the deployment's past")
+        if hello.epoch > self._epoch:
+            self._epoch = hello.epoch + 1
+        self._welcomed.add(hello.node)
         welcome = g.Welcome(hello.session, self._epoch)
         return welcome._replace(tick_ms=EMULATED_TICK_MS) if self._is_emulated else welcome
 
@@ -109,13 +117,15 @@ class Loop(BaseLoop):
             )
         )
         texts = unstored_queries(self._base.store, folder, now_ms)
-        for sql, since_ms in texts.items():
-            self._base.submit(now_ms, sql, since_ms)
+        for query, since_ms in texts.items():
+            self._base.submit(now_ms, query.sql, since_ms)
         if (
             min(texts.values(), default=now_ms) < now_ms
         ):  # it was built to take no evidence from that far back
             self._base.orders.carry_out(now_ms)
             self._rebuild()
+        self._rollback = Rollback(self._base.store, self._stored_epoch, (query.name for query in texts))
+        self._date_notices()
         self._take(first)
         return True
 
@@ -126,18 +136,51 @@ class Loop(BaseLoop):
             return g.Goodbye(b"its token is wrong")
         return None
 
+    def _may_pass(self, hello: g.Hello) -> bool:
+        """An epoch whose time has yet to come is from a clock that was wrong, and a store that has gone back
+        could never reach it. But a gateway that has left this base for another stays with that one."""
+        gateways_ms = 0 if self._is_emulated else hello.at_ms + (self.deployment.settings.start_unix_ms or 0)
+        is_to_come = hello.epoch > max(time.time_ns() // 1_000_000, gateways_ms) + CLOCK_SKEW_MS
+        return (
+            is_to_come
+            and hello.epoch < LAST_EPOCH
+            and hello.node not in self._welcomed
+            and not self._folder.roster
+        )
+
+    def _date_notices(self) -> None:
+        """Those of a start are left before the time is known."""
+        if self._first_undated and not self._clock.may_lag:
+            with suppress(StoreError):
+                self._base.store.date_notices(self._first_undated, self.now_ms)
+                self._first_undated = 0
+
+    def _warnings(self) -> list[str]:
+        return [*super()._warnings(), *self._rollback.warnings(self.now_ms)]
+
     def _take(self, item: Any) -> None:
         super()._take(item)
         match item:
             case (session, g.Keeps(deposit)) if session in self._sessions:
                 try:
-                    for change in lost_changes(self._base.store, self._deposit_key, deposit):
-                        make_again(self._base, self.now_ms, change)
-                        if self._base.is_outgrown:
-                            self._rebuild()
+                    self._catch_up(Deposit.opened(deposit, self._deposit_key))
                     self._deposits[session] = deposit
                 except StoreError:
                     session.end("the base cannot yet store what it keeps")
+
+    def _catch_up(self, deposit: Deposit) -> None:
+        """With what a gateway knows better than the store. Raises StoreError."""
+        for lost in lost_changes(self._base, deposit.changes, deposit.left_out):
+            self._base.orders.carry_out(self.now_ms)  # which a rebuild would forget
+            make_again(self._base, self.now_ms, lost)
+            if self._base.is_outgrown:
+                self._rebuild()
+        if deposit.receipt and self._rollback.is_shown_by(deposit.receipt):
+            self._base.orders.carry_out(self.now_ms)
+            self._rollback.note(self.now_ms, deposit.receipt)
+        if (epoch := self._epoch) != self._rollback.epoch:
+            self._base.store.put_state(EPOCH, epoch)
+            self._rollback.epoch = epoch
 
     def _rebuild(self) -> None:
         super()._rebuild()
@@ -150,15 +193,17 @@ class Loop(BaseLoop):
             for gateway in self._gateways.values():
                 gateway.tell_progress(self.now_ms)
         super()._speak()
+        self._date_notices()
         with suppress(StoreError):
             self._leave_deposits()
 
     def _leave_deposits(self) -> None:
         """Only with a gateway that has shown its own."""
-        if self._deposit is None:
-            self._deposit = deposit_of(self._base.store, self._deposit_key)
-        sessions = self._deposits.keys() & self._sessions.keys()
+        receipt = self._rollback.receipt(self.now_ms)
+        if not self._deposit or self._deposit[0] is not receipt:
+            self._deposit = receipt, Deposit(changes_in(self._base.store), receipt).sealed(self._deposit_key)
+        sessions, (_, sealed) = self._deposits.keys() & self._sessions.keys(), self._deposit
         for session in sessions:
-            if self._deposits[session] != self._deposit:
-                session.send([g.Keep(self._deposit)])
-        self._deposits = dict.fromkeys(sessions, self._deposit)
+            if self._deposits[session] != sealed:
+                session.send([g.Keep(sealed)])
+        self._deposits = dict.fromkeys(sessions, sealed)

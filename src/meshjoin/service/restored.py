@@ -1,6 +1,7 @@
 """What a base does first with a store that has come from a backup, and that no log has brought up to date."""
 
 from meshjoin.node.log import horizon_ms
+from meshjoin.scenario.model import ScheduledQuery
 from meshjoin.serve.users import remove_users, stored_users, upgrade_users
 from meshjoin.service.folder import Folder
 from meshjoin.store.restored import RESTORED, mark_in
@@ -22,7 +23,7 @@ def take_up_backup(store: Store, folder: Folder) -> None:
         store.write("DELETE FROM state WHERE key = ?", [RESTORED])
 
 
-def unstored_queries(store: Store, folder: Folder, now_ms: int) -> dict[str, int]:
+def unstored_queries(store: Store, folder: Folder, now_ms: int) -> dict[ScheduledQuery, int]:
     """The folder's texts that the store has not heard of, each with the time from which it runs.
 
     One that was in the backup's folder may have run ever since, so it goes back as far as the nodes' logs."""
@@ -30,7 +31,7 @@ def unstored_queries(store: Store, folder: Folder, now_ms: int) -> dict[str, int
     logs_ms = (horizon_ms(table, settings.hardware.flash_bytes) for table in settings.tables.values())
     earliest_ms, known = now_ms - max(logs_ms, default=0), {record.name.lower() for record in store.queries()}
     return {
-        query.sql: min(max(since_ms.get(query.name, now_ms), earliest_ms), now_ms)
+        query: min(max(since_ms.get(query.name, now_ms), earliest_ms), now_ms)
         for query in folder.queries
         if query.name.lower() not in known
     }

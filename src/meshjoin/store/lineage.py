@@ -99,6 +99,13 @@ def begin_life(store_path: Path, after: Position, durable: bool) -> Statement:
     )
 
 
+def life_of_commit(db: sqlite3.Connection, number: int) -> str:
+    """Its name, if the store has that many."""
+    require_whole(db, "lives")
+    sql = "SELECT name FROM lives WHERE after_number < ? ORDER BY after_number DESC LIMIT 1"
+    return (db.execute(sql, [number]).fetchone() or [""])[0]
+
+
 def _of_list(listed: Sequence[Any]) -> list[Life]:
     return [Life(number, at_ms, digest, name) for name, (at_ms, number, digest) in listed]
 

@@ -38,4 +38,7 @@ def _run(reference: "weakref.ref[Scrubbed]", closed: threading.Event) -> None:
         except (StoreError, UnreadableStore) as error:
             if trouble != (trouble := str(error)):
                 logger.warning("%s.", trouble)
+        except Exception as error:  # such as a lack of memory. Nothing else would find silent damage
+            if trouble != (trouble := repr(error)):
+                logger.exception("The scan of the store has failed, and will be tried again.")
         del copies

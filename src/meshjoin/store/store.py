@@ -269,6 +269,7 @@ class Store:
     @_reads
     def open_reports(self, since_ms: int) -> list[Report]:
         """The latest revision of each recent window, where more may follow."""
+        since_ms = max(since_ms, floor_of(self._db).windows_ms)
         recent = last_words(self._db, since_ms)  # no window is reported before it ends
         return [each.parsed() for each in recent if each.window_end >= since_ms and not each.final][::-1]
 
@@ -289,13 +290,23 @@ class Store:
         length, last = "query_id, window_end - window_start", "report IN (SELECT report FROM newest)"
         is_odd = f"({length}) IN (SELECT {length} FROM reports WHERE {last}) IS NOT TRUE"
         among = f"window_start >= ?1 AND window_start < ?2 OR window_end <= ?3 AND ({last} OR {is_odd})"
-        ids = {record.id for record in self.queries()}
+        ids, floor_ms = {record.id for record in self.queries()}, floor_of(self._db).windows_ms
         found = [
             each.parsed()
             for each in last_words(self._db, from_ms, among, [until_ms, until_ms + LONGEST_MS + DAY_MS])
             if from_ms <= each.window_start < until_ms and each.query_id in ids and not each.final
+            if each.window_end >= floor_ms
         ]
         return sorted(found, key=lambda report: (report.window_start, report.report))
+
+    @_reads
+    def first_kept_start_ms(self) -> int:
+        """A window that starts earlier has ended below the floor."""
+        lengths = "SELECT coalesce(max(window_end - window_start), 0) FROM reports"
+        [(longest_ms,)] = self._db.execute(f"{lengths} WHERE report IN (SELECT report FROM newest)")
+        return (
+            floor_of(self._db).windows_ms - longest_ms - min(longest_ms, DAY_MS)
+        )  # for a change of the clocks
 
     def add_readings(self, rows: np.ndarray) -> None:
         number, data = max(self.last_chunk + 1, self.first_number), self._packed(rows)
@@ -408,6 +419,15 @@ class Store:
     def add_notice(self, text: str) -> None:
         """As part of the transaction that it tells of."""
         self._put("INSERT INTO notices", Notice(self._now_ms, text))
+
+    @_reads
+    def first_undated_notice(self) -> int:
+        """Its row, or that of the next. A store that is opened at time 0 cannot date them."""
+        return self._db.execute("SELECT coalesce(max(rowid), 0) + 1 FROM notices WHERE at_ms").fetchone()[0]
+
+    def date_notices(self, first: int, now_ms: int) -> None:
+        self._write("UPDATE notices SET at_ms = ?2 WHERE rowid >= ?1 AND at_ms < ?2", [first, now_ms])
+        self._now_ms = now_ms
 
     @_reads
     def notices(self) -> list[Notice]:

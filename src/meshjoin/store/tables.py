@@ -200,7 +200,7 @@ class Wipe(NamedTuple):
 class Floor(NamedTuple):
     """Below it, `retention` has removed things."""
 
-    windows_ms: int = 0  # none that starts earlier is revised any more
+    windows_ms: int = 0  # none that ends earlier is revised any more
     readings_ms: int = 0
     report: int = 0  # the last that has gone
     question: int = 0  # likewise

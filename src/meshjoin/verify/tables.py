@@ -25,7 +25,10 @@ def check_tables(
         loaded_ms, what = table["loaded_ms"], f"the table {table['name']} of {seconds(table['loaded_ms'])}"
         if table["version"] <= submission.tables_version:
             is_its_cause = bool(submission.renews) and table["version"] == submission.tables_version
-            if loaded_ms > submission.submitted_ms or (is_its_cause and loaded_ms != submission.submitted_ms):
+            is_early = loaded_ms > submission.submitted_ms and shape.tables_in(
+                tree, changed[table["version"]]
+            )
+            if is_early or (is_its_cause and loaded_ms != submission.submitted_ms):
                 detail = f"{submission.name}: takes up {what} at {seconds(submission.submitted_ms)}"
                 yield Violation(Promise.EXACT, detail)
         elif shape.tables_in(tree, changed[table["version"]]):

@@ -79,3 +79,19 @@ def test_evidence_is_kept_in_order_until_it_falls_below_the_floor(store):
     publisher(store).submit(0, [], evidence(records=((30, b"c"), (10, b"a"), (20, b"b"))))
     publisher(store).submit(0, [], evidence(floor_ms=20))
     assert list(store.evidence_since(0)) == [b"c", b"b"]
+
+
+def test_a_window_is_reported_as_failed_while_no_engine_starts_and_is_answered_later(
+    store, first, monkeypatch
+):
+    def no_engine(*_):
+        raise OSError("Cannot allocate memory")
+
+    with monkeypatch.context() as patch:
+        patch.setattr("meshjoin.base.results.publisher.listing", no_engine)
+        (trying := publisher(store)).submit(280_000, [first], evidence(RAIN, SOIL))
+        assert trying.publish(280_000) == trying.publish(280_100) == {}
+        [report] = trying.publish(281_000).values()
+    assert "Cannot allocate memory" in report.failure and not report.final
+    [revision] = published(trying, 300_000, [replace(first, previous=report)], evidence())
+    assert (revision.failure, revision.total_rows) == (None, 1)

@@ -40,6 +40,9 @@ from meshjoin.store.store import Report, Store
 from meshjoin.store.tables import Gap
 
 LEAST_LEAD_MS = 1_000  # for a window that is dearer than the one before, or a sandbox that has to start
+RETRYING_MS = (
+    500  # while no SQL engine starts. The window is then reported as failed, and is tried again later
+)
 LAST_UNPROVABLE = "last report before digests"  # a key of the state. The evidence up to that one is void
 
 
@@ -114,6 +117,7 @@ class _Job:
     answer: Future[Answer | None]
     submitted_ms: int
     upto_chunk: int
+    failing_since_ms: int | None = None
 
 
 class Publisher:
@@ -160,7 +164,7 @@ class Publisher:
         where there is nothing new to say. A first report moves its entry's `next_start_ms` on.
 
         All or nothing: after a StoreError nothing has been published, and the call can be made again."""
-        if not (answers := self._answered()):
+        if not (answers := self._answered(now_ms)):
             return {}
         reports: dict[Statement, Report | None] = {}
         with self._store.transaction(now_ms):
@@ -186,9 +190,9 @@ class Publisher:
         """Until these have their answers. The limit is in real time."""
         wait([self._jobs[statement].answer for statement in statements], at_most_ms / 1000)
 
-    def _answered(self) -> dict[Statement, Answer | None]:
+    def _answered(self, now_ms: int) -> dict[Statement, Answer | None]:
         """Those that wait for no earlier statement of their queue."""
-        answers, waiting = {}, set()
+        answers, waiting = dict[Statement, Answer | None](), set()
         for statement, job in self._jobs.items():
             if (
                 not (statement.previous or job.answer.done())
@@ -198,13 +202,23 @@ class Publisher:
                 job.answer.set_result(failed(PASSED_OVER, statement.entry.query.is_summary, 0, None))
             if statement.queue in waiting or not job.answer.done():
                 waiting.add(statement.queue)
-            elif isinstance(job.answer.exception(), OSError):
+            elif isinstance(error := job.answer.exception(), OSError):
                 # The SQL engine could not start. No query is at fault, and there may be room again later.
-                job.answer = self._start(statement)
-                waiting.add(statement.queue)
+                if job.failing_since_ms is None or self._store.failure:
+                    job.failing_since_ms = now_ms
+                if now_ms < job.failing_since_ms + RETRYING_MS:
+                    job.answer = self._start(statement)
+                    waiting.add(statement.queue)
+                else:
+                    answers[statement] = self._failed(statement, error)
             else:
                 answers[statement] = job.answer.result()
         return answers
+
+    def _failed(self, statement: Statement, error: OSError) -> Answer:
+        before = statement.previous
+        rows, stored = (before.total_rows, self._store.answer(before.report)) if before else (0, None)
+        return failed(reason_for(error), statement.is_summary, rows, stored)
 
     def _start(self, statement: Statement) -> Future[Answer | None]:
         before, text, held = statement.previous, statement.text, None

@@ -65,7 +65,7 @@ class Reload:
         for report in page:
             window = report.query_id, report.window_start
             is_open = not report.final and window not in self._revised
-            if is_open and report.window_end >= self._since_ms and report.window_start >= floor_ms:
+            if is_open and report.window_end >= max(self._since_ms, floor_ms):
                 found.append(report.parsed())
             if report.revision:
                 self._revised.add(window)

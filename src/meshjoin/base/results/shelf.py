@@ -64,7 +64,7 @@ class Shelf:
     def take_down(self, reachable: np.ndarray) -> tuple[int, int] | None:
         """The span in which the next windows to reopen start. Those of the last must all be final by now,
         or have been put back. Raises StoreError."""
-        floor_ms = self._store.floor.windows_ms if self.spans else 0
+        floor_ms = self._store.first_kept_start_ms() if self.spans else 0
         self.spans = {
             s: (max(first, floor_ms), last) for s, (first, last) in self.spans.items() if last >= floor_ms
         }

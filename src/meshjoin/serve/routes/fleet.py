@@ -2,15 +2,17 @@
 
 import time
 from collections.abc import Sequence
+from contextlib import suppress
+from dataclasses import replace
 from functools import partial
 
 from fastapi import APIRouter, HTTPException, Response
 
-from meshjoin.base.catalog.fleet import FLEET, contents_of
+from meshjoin.base.catalog.fleet import FLEET, as_lookup, contents_of
 from meshjoin.base.catalog.queries import INSTALL_MS
 from meshjoin.base.fleet_change import Proposal, carry_out, propose
 from meshjoin.base.program import Base
-from meshjoin.deployment import FOR_EVER_MS
+from meshjoin.deployment import FOR_EVER_MS, Deployment, Lookup
 from meshjoin.scenario.manifest import sensor_table
 from meshjoin.scenario.model import Origin, ScenarioError
 from meshjoin.serve import fleet_schemas as f
@@ -53,7 +55,7 @@ def change_fleet(backend: Served, order: f.FleetOrder) -> f.FleetChange:
         raise HTTPException(409, "a run keeps its scenario's fleet: make a deployment with `meshjoin init`")
 
     def commit(proposal: Proposal, base: Base, now_ms: int) -> f.FleetChange | None:
-        if not (lookup := _edits(base, now_ms, order.steps, origin).lookup).rows:
+        if not (lookup := _change(base, now_ms, order.steps, origin)).rows:
             changed_ms = [
                 each.loaded_ms + INSTALL_MS for each in base.store.table_versions() if each.name == FLEET
             ]
@@ -68,7 +70,7 @@ def change_fleet(backend: Served, order: f.FleetOrder) -> f.FleetChange:
         )
 
     def planned() -> Proposal:
-        proposal = host.call(lambda base, ms: propose(base, ms, _edits(base, ms, order.steps, origin).lookup))
+        proposal = host.call(lambda base, ms: propose(base, ms, _change(base, ms, order.steps, origin)))
         if objection := proposal.objection():
             raise HTTPException(409, objection)
         return proposal
@@ -84,8 +86,27 @@ def change_fleet(backend: Served, order: f.FleetOrder) -> f.FleetChange:
     return change
 
 
-def _edits(base: Base, now_ms: int, steps: Sequence[f.Step], origin: Origin | None) -> Edits:
-    edits = Edits(base.catalog.deployment_with(None), now_ms)
+def _change(base: Base, now_ms: int, steps: Sequence[f.Step], origin: Origin | None) -> Lookup:
+    """Empty for a repeat: steps that give an earlier change, when they are done to the fleet before that."""
+    deployment = base.catalog.deployment_with(None)
+    named = {getattr(step, field, None) for step in steps for field in ("node", "by")}
+    for version, name, at_ms, lookup in base.store.table_versions():
+        if name == FLEET and {each.node for each in contents_of(lookup)[0]} <= named:
+            with suppress(HTTPException, ScenarioError):
+                edits = _edits(_before(deployment, version, lookup), at_ms, steps, origin)
+                if edits.happens_once and contents_of(edits.lookup) == contents_of(lookup):
+                    return as_lookup([])
+    return _edits(deployment, now_ms, steps, origin).lookup
+
+
+def _before(deployment: Deployment, version: int, change: Lookup) -> Deployment:
+    then, added = deployment.as_of(version - 1), {table.name for table in contents_of(change)[1]}
+    tables = {name: table for name, table in then.settings.tables.items() if name not in added}
+    return replace(then, stations=then.fleet.enrolled, settings=replace(then.settings, tables=tables))
+
+
+def _edits(deployment: Deployment, now_ms: int, steps: Sequence[f.Step], origin: Origin | None) -> Edits:
+    edits = Edits(deployment, now_ms)
     for number, step in enumerate(steps, 1):
         try:
             match step:

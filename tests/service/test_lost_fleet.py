@@ -1,0 +1,129 @@
+"""A restored base takes changes of the fleet back from its gateway, after an operator has made others."""
+
+from random import Random
+
+import pytest
+
+from meshjoin.backup.folder import back_up, restore
+from meshjoin.base.catalog.fleet import FLEET
+from meshjoin.base.fleet_change import carry_out
+from meshjoin.deployment import Lookup
+from meshjoin.gateway.messages import DEPOSIT_BYTES
+from meshjoin.serve.fleet_edits import Edits
+from meshjoin.service.deposit import Deposit
+from meshjoin.service.rollback import Receipt
+from tests.support.known_issues import known_issue, promised
+from tests.support.mesh import TOTAL, summary
+from tests.support.sites import Gateway, life_of, new_site
+
+PROBES = summary("probes", "SELECT count(*) AS n FROM soil")
+LIMITED = summary("limited", "SELECT count(*) AS n FROM soil s, limits l WHERE s.saturation > l.most")
+
+
+def change(life, how):
+    how(edits := Edits(life.base.deployment, life.now_ms))
+    carry_out(life.base, life.now_ms, edits.lookup)
+    life._rebuild()
+
+
+def load(life, most):
+    assert not life.base.desk.load_table(life.now_ms, "limits", Lookup(("most",), ((most,),))).reason
+
+
+def submit(life, sql):
+    assert life.base.desk.submit(life.now_ms, sql).admitted
+
+
+def node_4(life):
+    return next(each for each in life.deployment.stations if each.node == 4)
+
+
+def times_s(life):
+    return [each.loaded_ms // 1000 for each in life.base.store.table_versions() if each.name == FLEET]
+
+
+@pytest.fixture
+def gateway():
+    return Gateway()
+
+
+@pytest.fixture
+def restored(tmp_path, gateway):
+    """It lacks a move of node 4 at 100 s, and has yet to meet its gateway."""
+    with life_of(site := new_site(tmp_path), 10, gateway):
+        pass
+    back_up(site, tmp_path / "backup.zip")
+    with life_of(site, 100, gateway) as life:
+        change(life, lambda fleet: fleet.move(4, (300, -40)))
+    restore(tmp_path / "backup.zip", tmp_path / "again")
+    with life_of(tmp_path / "again", 400) as life:
+        yield life
+
+
+def test_a_new_battery_says_nothing_of_where_a_node_is(restored, gateway):
+    change(restored, lambda fleet: fleet.fit_battery(4, 30_000))
+    (second := Gateway()).deposit = gateway.deposit
+    for each in gateway, second, gateway:
+        restored.meet(each)
+        node = node_4(restored)
+        assert (node.x, node.y, node.fitted_ms, node.fitted_j) == (300, -40, 400_000, 30_000)
+        assert times_s(restored) == [400, 100]
+
+
+def test_nor_does_it_after_a_second_restore(restored, gateway, tmp_path):
+    change(restored, lambda fleet: fleet.fit_battery(4, 30_000))
+    restored.meet(other := Gateway())
+    restore(tmp_path / "backup.zip", tmp_path / "third")
+    with life_of(tmp_path / "third", 500, gateway) as life:
+        life.meet(other)
+        assert (node_4(life).x, node_4(life).fitted_j) == (300, 30_000)
+
+
+def test_a_later_move_overrules_it(restored, gateway):
+    change(restored, lambda fleet: fleet.move(4, (310, 5)))
+    restored.meet(gateway)
+    assert (node_4(restored).x, times_s(restored)) == (310, [400])
+
+
+@pytest.mark.parametrize(
+    "repeat",
+    [lambda life: submit(life, TOTAL), lambda life: submit(life, PROBES), lambda life: load(life, 8)],
+)
+def test_it_keeps_its_time_whatever_else_has_been_repeated(restored, gateway, repeat):
+    repeat(restored)
+    first_ms = {each.record.name: each.next_start_ms for each in restored.base.catalog.running}
+    restored.meet(gateway)
+    assert times_s(restored) == [100]
+    assert {each.record.name: each.next_start_ms for each in restored.base.catalog.running} == first_ms
+    for each in restored.base.catalog.owing:
+        assert "soil" not in each.answerer.tables or each.deployment.stations[4].x == 300
+
+
+@known_issue("returned-change-waits-for-a-later")
+def test_and_so_it_does_for_a_query_whose_table_has_been_loaded_since(restored, gateway):
+    load(restored, 8)
+    submit(restored, LIMITED)
+    restored.meet(gateway)
+    assert node_4(restored).x == 300
+    promised(times_s(restored) == [100], restored.notices)
+
+
+def test_a_deposit_that_is_full_has_the_latest_changes_and_a_bare_receipt():
+    dice = Random(1)
+    changes = [(at_ms, Lookup(("a",), ((dice.randbytes(100).hex(),),))) for at_ms in range(400)]
+    receipt = Receipt(
+        2**62, 2**40, "0123456789abcdef", 2**32, {dice.randbytes(9).hex(): "" for _ in range(2_000)}
+    )
+    sealed = Deposit(changes, receipt).sealed(b"key")
+    kept, bare, left_out = Deposit.opened(sealed, b"key")
+    assert 0.8 * DEPOSIT_BYTES < len(sealed) <= DEPOSIT_BYTES and bare == receipt._replace(digests=None)
+    assert [at_ms for at_ms, _ in kept] == list(range(left_out, 400))
+    assert Deposit.opened(sealed, b"another's") == Deposit()
+
+
+def test_a_query_that_is_still_being_planned_is_not_forgotten(restored, gateway, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(type(restored.base.orders), "_planned", lambda *_: None)
+        assert restored.base.submit(restored.now_ms, TOTAL) is None
+    restored.meet(gateway)
+    assert {each.record.name for each in restored.base.catalog.running} == {"flash_flood", "total"}
