@@ -6,6 +6,7 @@ Each archive holds a `scenario`; a run of it that was `killed`, with its store, 
 the same commit then resumed until it had `finished`; and in `served.json`, what the API gave before the kill.
 From 8add9a9 on, it also holds a killed deployment, `site`; a backup of that, `site.zip`; and in `site.json`,
 what its API gave before the backup. From a52fd72 on, that has alarms, receivers and a changed fleet.
+With a second word, such as `losses`, it makes an archive of a rarer state, in tests/upgrade/states.
 Add one for each release. Never make one again: only what a release really wrote is worth testing.
 """
 
@@ -31,6 +32,7 @@ import pyarrow.parquet as pq
 from tests.support.deployments import free_ports
 
 FIXTURES = Path(__file__).parents[1] / "upgrade" / "fixtures"
+STATES = FIXTURES.with_name("states")
 KILLED_MS, DURATION_S = 1_500_000, 1_800  # by the kill, each node's log has wrapped
 MANIFEST = f"""warmup_s = 240
 duration_s = {DURATION_S}
@@ -163,6 +165,11 @@ def unpack(commit, folder):
     return json.loads((folder / "served.json").read_text())
 
 
+def unpack_state(name, folder):
+    with tarfile.open(STATES / f"{name}.tar.xz") as archive:
+        archive.extractall(folder, filter="data")
+
+
 def write_scenario(folder):
     for part in ("readings", "tables"):
         (folder / part).mkdir(parents=True)
@@ -232,11 +239,44 @@ def deploy(folder, env):
         assert not start(folder, "backup", "site", "site.zip", env=env).wait()
 
 
-def make(commit, folder):
+def prepare(commit, folder):
+    """Returns the environment in which the command is that commit's."""
     source = subprocess.run(["git", "archive", commit, "src"], capture_output=True, check=True).stdout
     subprocess.run(["tar", "-x", "-C", folder], input=source, check=True)
     env = os.environ | {"PYTHONPATH": str(folder / "src")}
     write_scenario(folder / "scenario")
+    return env
+
+
+def pack(path, folder, *names):
+    with tarfile.open(path, "x:xz") as archive:
+        for name in "scenario", *names:
+            archive.add(folder / name, name, filter=without_owner)
+
+
+def make_losses(commit, folder):
+    """Two runs that were killed inside a `wipe` and a `rollback` of their base."""
+    env = prepare(commit, folder)
+    for kind, *more in ["wipe"], ["rollback", "--back", "400"]:
+        with Served(folder, kind, "--speed", "30", "--port", unused_port(), env=env) as run:
+            run.wait(300_000)
+            run.call("POST", "/queries", sql=INSIDE)
+            run.wait(750_000)
+            run.call("PUT", "/tables/limits", text="catchment,most\n1,10.5\n2,7\n")
+            run.call("PUT", "/queries/totals", sql=run.get("/queries/totals")["sql"].replace("sum", "max"))
+            run.call("POST", "/queries/inside/pause")
+            run.wait(900_000)
+            (folder / f"{kind}.json").write_text(
+                json.dumps({n: run.get(f"/{n}") for n in ("queries", "tables")})
+            )
+            assert not start(folder, "fault", kind, "0", *more, "--for", "200", "--run", kind, env=env).wait()
+            time.sleep(2)
+    time.sleep(5)  # for their nodes to notice
+    pack(STATES / f"{commit}-losses.tar.xz", folder, "wipe", "wipe.json", "rollback", "rollback.json")
+
+
+def make(commit, folder):
+    env = prepare(commit, folder)
     with Served(folder, "killed", "--speed", "30", env=env) as run:
         operate(run)
         (folder / "served.json").write_text(json.dumps(run.everything()))
@@ -245,9 +285,8 @@ def make(commit, folder):
     shutil.copytree(folder / "killed", folder / "finished")
     with Served(folder, "finished", "--resume", env=env) as run:
         assert run.process.wait() == 0
-    with tarfile.open(FIXTURES / f"{commit}.tar.xz", "x:xz") as archive:
-        for name in ("scenario", "killed", "finished", "served.json", "site", "site.zip", "site.json"):
-            archive.add(folder / name, name, filter=without_owner)
+    names = "killed", "finished", "served.json", "site", "site.zip", "site.json"
+    pack(FIXTURES / f"{commit}.tar.xz", folder, *names)
 
 
 def without_owner(entry):
@@ -256,7 +295,7 @@ def without_owner(entry):
 
 if __name__ == "__main__":
     with TemporaryDirectory() as scratch:
-        make(sys.argv[1], Path(scratch))
+        {"": make, "losses": make_losses}["".join(sys.argv[2:])](sys.argv[1], Path(scratch))
 
 
 def has_all_of(now, then):

@@ -1,26 +1,26 @@
-"""Entries of docs/known-issues.md. Each changes a real run folder into what its release could have left."""
+"""Entries of docs/known-issues.md. Each makes what an earlier release could have left."""
 
 import json
-import marshal
-import struct
 
-from meshjoin.emulator.upgrade import scenario_to_resume
+from meshjoin.wire.messages import Hole
+from tests.base.evidence.test_replanning import SUM, as_it_is, upgraded
 from tests.support.commands import meshjoin
 from tests.support.known_issues import known_issue, promised
-from tests.support.releases import KILLED_MS, unpack
+from tests.support.offline import END_MS, START_MS
+from tests.support.releases import unpack
 
 
-@known_issue("upgrade-inside-a-wipe")
-def test_a_run_whose_pause_was_still_to_be_repeated_is_upgraded(tmp_path):
-    unpack("fc189c9", tmp_path)
-    entry = marshal.dumps({"orders": [("pause", "totals", KILLED_MS, None, None)]})
-    with (tmp_path / "killed" / "resume.log").open("ab") as log:
-        log.write(struct.pack("<I", len(entry)) + entry)
-    try:
-        scenario_to_resume(tmp_path / "killed", tmp_path / "scenario")
-    except OSError as error:
-        promised("given back a lost catalog" not in str(error), error)
-        raise
+@known_issue("upgraded-summary-stays-incomplete")
+def test_a_total_of_fc189c9_gains_a_source_that_returns_after_the_others_logs_have_wrapped(
+    tmp_path, monkeypatch
+):
+    base = upgraded(tmp_path, monkeypatch, SUM, as_it_is, cut_off=[3])
+    for node in 1, 2:
+        base.intake.take_fact(node, Hole(node, START_MS, END_MS, True))
+    base.take_log(3)
+    base.step()
+    last = base.archive.revisions(base.reports()[0])[-1]
+    promised(base.rows(last) == base.truth(last), base.rows(last))
 
 
 @known_issue("verify-blames-old-reports")

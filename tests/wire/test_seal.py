@@ -47,6 +47,13 @@ def test_a_frame_of_the_first_version_is_rejected_and_only_a_trace_reads_it(monk
     assert receiver().open(NOW_MS, frame) is None and overhear(KEY, NOW_MS, frame, version=1) == SECRET
 
 
+def test_so_is_one_of_the_second_which_builds_with_other_packets_shared(monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr("meshjoin.wire.seal._flags", lambda wants_ack: b"\0" + b"\x01" * wants_ack)
+        frame = sealed()
+    assert receiver().open(NOW_MS, frame) is None and overhear(KEY, NOW_MS, frame, version=2) == SECRET
+
+
 def test_no_bit_can_be_changed_and_no_byte_cut_off():
     frame = sealed()
     forgeries = [

@@ -21,6 +21,7 @@ class Order(NamedTuple):
     name: str
     given_ms: int
     sql: str | None = None  # for a drop, only if it is submitted at the same moment
+    after_id: int = 0  # the texts up to that one do not stand in its way: see `migrations.earlier_orders`
 
     @property
     def arguments(self) -> tuple[str, int]:
@@ -35,6 +36,8 @@ class Order(NamedTuple):
         if self.action == "drop":
             earlier = (r for r in texts if r.submitted_ms < at_ms or r in own)
             return all(_has_ended(r, at_ms) and not r.paused for r in earlier)
+        if self.after_id:
+            texts = [r for r in texts if r.id > self.after_id]
         latest = [r for r in texts if r.submitted_ms <= at_ms][-1:]
         return bool(own) or any(not _has_ended(r, at_ms - 1) for r in latest)
 

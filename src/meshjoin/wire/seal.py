@@ -19,8 +19,9 @@ from meshjoin.deployment import MAX_NODE_ID
 from meshjoin.wire.bits import unwrap
 from meshjoin.wire.frame import BROADCAST, CLOCK_SKEW_MS, TAG_BYTES, Frame
 
-WIRE_VERSION = 2
-"""The tag covers it, at no cost in bits. So a frame of another version is rejected, and never misread."""
+WIRE_VERSION = 3
+"""The tag covers it, at no cost in bits. So a frame of another version is rejected, and never misread.
+Raise it with any change to what a packet holds or means, released or not."""
 COUNT_BITS = 26
 EPOCH_MS = 1_000
 FRESH_MS, LONGEST_FRESH_MS = 20_000, 60_000  # a frame may wait for the radio, and be retried

@@ -13,6 +13,7 @@ import pyarrow.parquet as pq
 
 from meshjoin.emulator.log_entries import Entry, framed
 from meshjoin.emulator.migrations import Step
+from meshjoin.emulator.migrations.earlier_orders import as_catalog
 from meshjoin.emulator.migrations.earlier_scenarios import Rules, as_then, fingerprint_2, read_by
 from meshjoin.scenario.fingerprint import another_scenario
 from meshjoin.scenario.kept import KEPT_NAME, as_kept
@@ -41,20 +42,28 @@ def migrate(step: Step) -> None:
 
 
 def _changed(log: Path, scenario: Scenario) -> Iterator[Entry]:
-    orders = []
+    state: Entry = {}
     for entry in _entries(log):
         if "scenario" in entry:
             if entry["scenario"] != _fingerprint_1(scenario):
                 raise another_scenario(log.parent)
             entry["scenario"] = fingerprint_2(scenario)
-        if "orders" in entry:
-            entry["orders"] = orders = [order[:4] for order in entry["orders"]]
-        yield entry
-    if any(action not in ("submit", "drop") for action, *_ in orders):
-        raise OSError(
-            f"the run in {log.parent} stopped while its base was being given back a lost catalog. Resume it "
-            "with the meshjoin that wrote it until the base is up, and then upgrade. Nothing has been changed"
+        state |= entry
+        yield entry | {"orders": []} if "orders" in entry else entry
+    if state.get("orders"):
+        copy, orders = as_catalog(
+            state["orders"], log.with_name("base.sqlite"), _wiped_by_ms(state, scenario)
         )
+        yield {"confirmed": [copy], "orders": orders}
+
+
+def _wiped_by_ms(state: Entry, scenario: Scenario) -> int:
+    """When the run stopped, if that was inside a wipe of its base."""
+    now_ms = state.get("now_ms", 0)
+    for start_ms, end_ms, kind, nodes, _ in *map(as_then, scenario.faults), *state.get("outages", ()):
+        if kind == "wipe" and 0 in nodes and start_ms <= now_ms and (end_ms is None or now_ms < end_ms):
+            return int(now_ms)
+    return 0
 
 
 def _entries(path: Path) -> Iterator[Any]:

@@ -98,7 +98,8 @@ class Listener:
         if line.original != self._place:
             return Heard(Role.RETRY, line.original)
         version, decode = WIRE_VERSION, codec.decode
-        if (payload := overhear(self._key, now_ms, frame)) is None:
+        # The packets of version 2, as it was released, are laid out as the present ones.
+        if (payload := overhear(self._key, now_ms, frame) or overhear(self._key, now_ms, frame, 2)) is None:
             version, decode, payload = 1, first_wire.decode, overhear(self._key, now_ms, frame, 1)
         parts = self._packet(line, frame, payload)
         with suppress(Malformed):

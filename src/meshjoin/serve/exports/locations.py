@@ -44,7 +44,9 @@ class Locations:
             self._note_change(each.version, each.loaded_ms, contents_of(each.lookup)[0])
 
     def versions_at(self, times_ms: np.ndarray) -> np.ndarray:
-        passed = np.searchsorted([each.loaded_ms for each in self._changes], times_ms, "right")
+        """A change that a restored base has taken back may be dated before the version that precedes it."""
+        from_ms = np.minimum.accumulate([each.loaded_ms for each in reversed(self._changes)])[::-1]
+        passed = np.searchsorted(from_ms, times_ms, "right")
         return np.array([0, *(each.version for each in self._changes)])[passed]
 
     def of(self, node: int, version: int) -> Location | None:

@@ -1,0 +1,15 @@
+# A summary that `fc189c9` left incomplete may stay so (open)
+
+**How it showed.** A total lacks one gauge when its store is upgraded. That gauge returns after the others' logs have wrapped. The window keeps its published, provisional total, and never gains the gauge's part.
+
+**Found by.** Reading. The manual admitted it.
+
+**Cause.** That release did not record which plan its evidence was gathered for. So the others' part must be proved again from their logs, which no longer have it.
+
+**Fix.** None. No rule can call such a window complete: a store whose text was planned rightly, and one whose text was planned with another condition, can hold the same evidence while their true totals differ.
+
+**Test.** `tests/upgrade/test_open_issues.py`, as an expected failure.
+
+**Cost.** Such a window stays `incomplete`, and says so. Only stores from before `26dd028` have any.
+
+**Tried and failed.** [Three ways of trusting that evidence](evidence-vouches-for-another-plan.md) were built earlier, and each gave a wrong total that was marked complete. Nothing new was built this time. Not tried: to add the returning gauge to the unproved totals and keep the rows provisional.
