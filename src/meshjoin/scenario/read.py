@@ -80,6 +80,9 @@ def read_scenario(folder: Path | str, tables: Tables | None = None) -> Scenario:
     rules = read_alarm_rules(folder, [query.name for query in queries])
     settings = replace(manifest.settings, tables=measured)
     deployment = Deployment(settings, stations, history, lookups, alarm_rules=rules)
+    ratios = _read_links(links, nodes) if links.exists() else None
+    if ratios and not tables and (problem := too_crowded(stations, settings, ratios)):
+        raise ScenarioError.at(links, None, problem)
     return Scenario(
         folder=folder,
         deployment=deployment,
@@ -87,7 +90,7 @@ def read_scenario(folder: Path | str, tables: Tables | None = None) -> Scenario:
         may_refuse=manifest.may_refuse,
         queries=_scheduled(queries, folder / "schedule.csv"),
         faults=read_faults(faults, deployment) if faults.exists() else (),
-        links=_read_links(links, nodes) if links.exists() else None,
+        links=ratios,
         readings=readings,
         origin=manifest.origin,
         air=manifest.air,
