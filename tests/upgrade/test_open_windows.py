@@ -90,6 +90,25 @@ def test_so_do_pairs_that_were_and_now_are_a_plain_listing(tmp_path, monkeypatch
     assert base.rows(base.hear(1, 2, 3)) == base.added() == [(1, 2), (1, 3)]
 
 
+@pytest.mark.parametrize("recalled", [2, 3])
+def test_pairs_that_a52fd72_counted_from_a_questions_readings_can_be_read(tmp_path, monkeypatch, recalled):
+    base = Upgraded(tmp_path, PAIRS, "rain soil soil")
+    add_readings = base.store.add_readings
+
+    def add_apart(rows):
+        if len(live := rows[rows[:, 0] != recalled]):
+            add_readings(live)
+        base.store.add_recalled(START_MS, base.end_ms, rows[rows[:, 0] == recalled], b"")
+
+    monkeypatch.setattr(base.store, "add_readings", add_apart)
+    base.hear(1, 2, cut_off=[3])
+    base.hear(3)
+    assert [[*map(as_tuples, each)] for each in base.published()] == [
+        [[(1, 2)]] * 2,
+        [[(1, 3)], [(1, 2), (1, 3)]],
+    ]
+
+
 def test_a_listing_whose_text_is_now_a_summary_goes_on_as_a_listing(tmp_path, monkeypatch):
     plan_as(as_the_other_kind, monkeypatch)
     last = across(base := Upgraded(tmp_path, NEAREST), monkeypatch.undo)

@@ -10,6 +10,7 @@ import sqlite3
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import cache, lru_cache, partial, wraps
+from itertools import chain
 from pathlib import Path
 from random import Random
 from typing import Any, Concatenate, ParamSpec, TypeVar
@@ -61,6 +62,7 @@ P = ParamSpec("P")
 T = TypeVar("T")
 
 PAGE_REPORTS = 1_000
+RECALLED = 2**63 - 1  # in the place of a chunk's number, for a reading that only a question has saved
 SAMPLED_WINDOWS, SAMPLED_MATCHES = 10_000, 20_000_000  # `joined_in_mesh` stops at whichever comes first
 
 
@@ -342,7 +344,7 @@ class Archive:
         [(stored,)] = self._select("SELECT data FROM answers WHERE report = ?", [report.report]) or [(None,)]
         if stored is None and not report.is_summary:
             if pairs := answerer.pair_listing:
-                report = report._replace(after_chunk=0) if whole_window else report
+                report = report._replace(after_chunk=0, rows=report.total_rows) if whole_window else report
                 return pairs.to_arrow(self._pair_rows(pairs, report))
             stored = self._made_again(answerer, report)
         with damage_explained(self._path):
@@ -374,7 +376,20 @@ class Archive:
 
     def _pair_rows(self, pairs: PairListing, report: Report) -> np.ndarray:
         readings, chunks = self._readings_of(report)
-        return pairs.rows(readings, is_new=chunks > report.after_chunk)
+        rows = pairs.rows(readings, is_new=chunks > report.after_chunk)
+        if len(rows) >= report.rows:
+            return rows
+        # The release a52fd728 could count readings that only a question had saved, at any of the revisions.
+        sql = "SELECT number FROM recalled WHERE last_ms >= ? AND first_ms < ? ORDER BY +number"
+        for (number,) in self._select(sql, [report.window_start, report.window_end]):
+            readings, chunks = self._readings_of(report, number)
+            for are_new in True, False:
+                more = pairs.rows(
+                    readings, np.where(chunks == RECALLED, are_new, chunks > report.after_chunk)
+                )
+                if len(more) == report.rows:
+                    return more
+        return rows
 
     def _made_again(self, answerer: Answerer, report: Report) -> bytes | None:
         """Its text was a plain listing of pairs when it was reported, and is planned otherwise now."""
@@ -382,10 +397,10 @@ class Archive:
         earlier = Readings(*(column[chunks <= report.after_chunk] for column in readings))
         return listing(answerer, readings, None, listing(answerer, earlier, None, None).stored).stored
 
-    def _readings_of(self, report: Report) -> tuple[Readings, np.ndarray]:
+    def _readings_of(self, report: Report, upto_recalled: int = 0) -> tuple[Readings, np.ndarray]:
         """Of the stations that its answerer knows. Any that has been added since is nothing to its text."""
         deployment = self.answerer(report.query_id).deployment
-        span = report.window_start, report.window_end, report.upto_chunk
+        span = report.window_start, report.window_end, report.upto_chunk, upto_recalled
         readings, chunks = self._window(*span, len(deployment.stations), deployment.width)
         if left_ms := self._leavers_of(report):
             is_kept = is_in_service(readings, left_ms)
@@ -405,16 +420,21 @@ class Archive:
         return retirements(deployment, self.table_versions()) if deployment.changed_fleet else []
 
     def _load_window(
-        self, start_ms: int, end_ms: int, upto_chunk: int, stations: int, width: int
+        self, start_ms: int, end_ms: int, upto_chunk: int, upto_recalled: int, stations: int, width: int
     ) -> tuple[Readings, np.ndarray]:
         sql = f"SELECT chunk FROM readings WHERE {OF_A_REPORT}"
         numbers = self._select(sql, [start_ms, end_ms, upto_chunk])
-        return readings_in(
-            ((n, self._chunk(n, width)) for (n,) in numbers), start_ms, end_ms, stations, width
-        )
+        chunks = ((number, self._chunk(number, width)) for (number,) in numbers)
+        sql = "SELECT readings FROM recalled WHERE last_ms >= ? AND first_ms < ? AND number <= ?"
+        found = self._select(sql, [start_ms, end_ms, upto_recalled]) if upto_recalled else []
+        recalled = ((RECALLED, self._unpacked(data, width)) for (data,) in found)
+        return readings_in(chain(chunks, recalled), start_ms, end_ms, stations, width)
 
     def _load_chunk(self, number: int, width: int) -> np.ndarray:
         [(data,)] = self._select("SELECT data FROM readings WHERE chunk = ?", [number]) or [(b"",)]
+        return self._unpacked(data, width)
+
+    def _unpacked(self, data: bytes, width: int) -> np.ndarray:
         [first_width] = self._read(lambda db: [state_of(db, FIRST_WIDTH)]) or [None]
         with damage_explained(self._path):
             return unpack_readings(data, width, first_width)
