@@ -7,11 +7,11 @@ from meshjoin.alarms.judge import Judge
 from meshjoin.lab.alarms import AlarmTrial
 from tests.support.mesh import DRY, FLAGS, STORM, columns_of
 
-SEEK = Judge._others_in_run
+TAKE = Judge._take_match
 
 
-def only_live(judge, finding, places, is_late):
-    return {} if is_late else SEEK(judge, finding, places, is_late)
+def only_live(judge, place):
+    return judge._is_newest(0) and TAKE(judge, place)
 
 
 @pytest.mark.parametrize(
@@ -20,7 +20,7 @@ def only_live(judge, finding, places, is_late):
         (None, ""),
         ((Finding, "doubt_of", lambda *_: None), "was cleared without proof"),
         ((Finding, "is_quiet", lambda *_: False), "was not cleared"),
-        ((Judge, "_others_in_run", only_live), "matched, and nobody was told"),
+        ((Judge, "_take_match", only_live), "matched, and nobody was told"),
     ],
 )
 def test_two_storms_of_which_one_comes_and_goes_unheard(monkeypatch, spoilt, complaint):

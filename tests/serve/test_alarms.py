@@ -11,11 +11,10 @@ from typer.testing import CliRunner
 
 from meshjoin.alarms import records
 from meshjoin.cli.main import app
-from meshjoin.serve.callouts import dispatcher, wording
+from meshjoin.serve.callouts import alertmanager, dispatcher, wording
 from meshjoin.serve.callouts.cap import ATOM, CAP
 from meshjoin.serve.client import Client
 from meshjoin.serve.errors import ApiError, NotFound, Refused
-from meshjoin.serve.host import NoEmulator
 from meshjoin.serve.users import AccessWithUsers
 from tests.support.receivers import Alertmanager, Mailbox, Webhook
 from tests.support.served import WARMUP_S, VirtualMesh, eventually, flood, oddly_named
@@ -83,6 +82,41 @@ def test_a_query_that_still_waits_for_its_first_window_begins_at_once_when_it_is
     assert client.query("slow").first_window_end_ms == 1_140_000
     mesh.advance(200)
     assert {alarm.since_ms for alarm in client.alarms()} == {1_140_000}
+
+
+def totals(over_mm, window):
+    select = f"SELECT node, sum(mm) FROM rain GROUP BY node HAVING sum(mm) > {over_mm}"
+    return f"CREATE QUERY wet AS {select} WINDOW {window}"
+
+
+def test_a_replaced_text_that_still_reports_clears_no_alarm_of_its_successor(mesh, client):
+    mesh.advance(WARMUP_S)
+    client.submit(totals(90_000, "HOPPING (SIZE 10 MINUTES, ADVANCE BY 30 SECONDS)"), override_energy=True)
+    mesh.rain()
+    mesh.advance(800)
+    client.replace("wet", totals(10, "TUMBLING (SIZE 2 MINUTES)"), override_energy=True)
+    mesh.advance(420)
+    client.set_alarm("wet", place=["node"])
+    assert client.alarms()
+    mesh.advance(240)
+    assert {each.change for each in client.alarm_events() if each.alarm.rule == "wet"} == {"raised"}
+
+
+def test_a_dropped_text_of_the_same_name_raises_no_alarm(mesh, client):
+    mesh.advance(1_200)
+    client.submit(totals(-1, "TUMBLING (SIZE 30 SECONDS)"), override_energy=True)
+    mesh.advance(240)
+    client.drop("wet")
+    client.set_alarm("wet", sql=totals(50, "TUMBLING (SIZE 10 MINUTES)"), place=["node"])
+    assert client.reports("wet") and "wet" not in [each.rule for each in client.alarms()]
+
+
+def test_a_rule_that_is_refused_for_its_open_alarms_does_not_start_its_text(mesh, client):
+    storm(mesh, client)
+    client.drop("flood")
+    with pytest.raises(Refused, match="open alarms by other places"):
+        client.set_alarm("flood", sql=flood(mm=9), place=["probe"])
+    assert client.query("flood").state == "dropped"
 
 
 def test_users_answer_under_their_own_names_and_only_the_owner_sets_receivers(mesh, hook):
@@ -218,6 +252,7 @@ def test_worse_news_that_comes_as_a_digest_is_weighed_is_in_the_message_that_it_
 
 def test_an_alertmanager_that_has_forgotten_is_told_again(mesh, client, tmp_path, monkeypatch):
     monkeypatch.setattr(dispatcher, "REPEAT_ALERTS_S", 0.5)
+    monkeypatch.setattr(alertmanager, "LEAST_PAGING_S", 0)
     with closing(Alertmanager(tmp_path)) as manager:
         client.set_receiver("pager", "alertmanager", manager.url)
         ids = {alarm.id for alarm in storm(mesh, client, for_s=100)}
@@ -227,15 +262,12 @@ def test_an_alertmanager_that_has_forgotten_is_told_again(mesh, client, tmp_path
             eventually(lambda: {alert["labels"]["alarm"] for alert in manager.firing("flood") or ()} == ids)
         client.test_receiver("pager")
         mesh.advance(200)
-        eventually(lambda: manager.firing("flood") == [])
+        eventually(lambda: manager.firing("flood") == [] or mesh.advance(10))  # once it has had time to page
 
 
-def test_the_alerts_of_a_base_with_no_emulator_are_actual(mesh, client, monkeypatch):
-    def no_emulator(_):
-        raise NoEmulator("as in a real deployment")
-
+def test_the_alerts_of_a_base_with_no_emulator_are_actual(mesh, client):
+    mesh.call(lambda base, _: setattr(base.alarms.exercises, "is_all", False))  # as on the wall clock
     storm(mesh, client)
-    monkeypatch.setattr(VirtualMesh, "emulator", property(no_emulator))
     assert set(re.findall("<status>(.*?)<", mesh.http("GET", "/api/v1/cap").text)) == {"Actual"}
 
 

@@ -16,6 +16,11 @@ numbers = { values = [1, 2] }
 "query.follow" = false
 "path.name" = { dictionary = "names", probability = 0.5 }
 "path.number" = { dictionary = "numbers", probability = 0.5 }
+
+# The usual ones, and 412 for an If-Match that has been made up.
+[[operations]]
+include-operation-id = "drop_query"
+checks.positive_data_acceptance.expected-statuses = ["2xx", "3xx", 401, 403, 404, 409, 412, 429, "5xx"]
 """
 HOOKS = """
 import schemathesis

@@ -259,15 +259,6 @@ def test_reading_the_logs_is_priced_by_admission():
     assert desk.submit(now(mesh), sql).admitted
 
 
-def test_a_gateway_that_stays_away_is_an_alarm_until_it_connects():
-    mesh, is_connected = two_valleys().running(FLASH_FLOOD), {"north": True, "south": False}
-    mesh.base.alarms.gateways = lambda: is_connected
-    [alarm] = mesh.run_to(340).archive.read(records.open_alarms)
-    assert (alarm.rule, alarm.name, alarm.severity) == ("mesh.lost_gateway", "gateway south", "severe")
-    is_connected["south"] = True
-    assert not mesh.run_to(370).archive.read(records.open_alarms)
-
-
 def test_a_deployments_own_rule_is_set_once_and_one_that_does_not_fit_leaves_a_notice():
     mesh, rule = two_valleys(), BY_GAUGE.model_dump_json()
     mesh.deployment = replace(mesh.deployment, alarm_rules={"flash_flood": rule, "wet": rule})

@@ -2,14 +2,14 @@
 
 import json
 import math
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from decimal import Decimal
 from typing import Any, NamedTuple
 
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from meshjoin.alarms.model import RANKS, AlarmRefused, Cell, Rule, Severity
+from meshjoin.alarms.model import RANKS, Alarm, AlarmRefused, Cell, Rule, Severity
 
 NUMBERS = pa.types.is_integer, pa.types.is_floating, pa.types.is_decimal
 MOST_PLACES = 20_000  # that match in one window. Beyond the worst so many, a place is unknown
@@ -21,6 +21,11 @@ class Match(NamedTuple):
     severity: Severity
     value: float | None = None
     provisional: bool = False
+    exercise: bool = False
+
+
+Dated = tuple[int, Match]
+"""With the end of its window."""
 
 
 class Site(NamedTuple):
@@ -32,6 +37,11 @@ class Site(NamedTuple):
     x: int | None = None
     y: int | None = None
 
+    def is_other_than(self, alarm: Alarm) -> bool:
+        """Its node has been carried to another station. A name or a position alone is only corrected."""
+        is_renamed = (self.name, self.catchment) != (alarm.name, alarm.catchment)
+        return is_renamed and (self.x, self.y) != (alarm.x, alarm.y)
+
 
 class Finding(NamedTuple):
     """As of the window's latest report. A place that neither matches nor is in doubt is quiet."""
@@ -39,9 +49,11 @@ class Finding(NamedTuple):
     end_ms: int
     query_id: int
     follows_ms: int  # if the window before it ended earlier than this, then some time went unwatched
-    matches: frozenset[Place]
+    matches: Mapping[Place, Match]
     traced: Sequence[int]  # the positions in a place by which doubt can be told apart
     doubts: Mapping[Place, str]  # why, by the cells at those positions
+    alarms: dict[Place, int]  # that which each match has been given to
+    spanned: set[Place]  # in doubt here, between two matches that were taken for one spell
 
     def doubt_of(self, place: Place) -> str | None:
         return None if place in self.matches else self.doubts.get(tuple(place[at] for at in self.traced))
@@ -49,14 +61,42 @@ class Finding(NamedTuple):
     def is_quiet(self, place: Place) -> bool:
         return place not in self.matches and not self.doubt_of(place)
 
-    def as_json(self) -> str:
-        return json.dumps([*self[:3], sorted(self.matches, key=repr), self.traced, [*self.doubts.items()]])
+    def as_json(self, rule: Rule) -> str:
+        places, doubts = [*self.matches], [*self.doubts.items()]
+        told = (
+            [*self.matches.values()],
+            _grading(rule),
+            [*self.alarms.items()],
+            sorted(self.spanned, key=repr),
+        )
+        return json.dumps([*self[:3], places, self.traced, doubts, *told])
 
     @classmethod
-    def of_json(cls, text: bytes) -> "Finding":
-        end_ms, query_id, follows_ms, matches, traced, doubts = json.loads(text)
-        doubts = {tuple(key): why for key, why in doubts}
-        return cls(end_ms, query_id, follows_ms, frozenset(map(tuple, matches)), traced, doubts)
+    def of_json(cls, text: bytes, rule: Rule, alarms_at: Callable[[int], dict[Place, int]]) -> "Finding":
+        """As far as it holds under this rule. Early releases kept only which places matched."""
+        end_ms, query_id, follows_ms, places, traced, doubts, *told = json.loads(text)
+        places, doubts = [*map(tuple, places)], {tuple(key): why for key, why in doubts}
+        unknown = Match(Severity.ADVISORY if rule.severity_column else rule.severity)
+        if not told:
+            alarms = alarms_at(end_ms) if places else {}
+            return cls(
+                end_ms, query_id, follows_ms, dict.fromkeys(places, unknown), traced, doubts, alarms, set()
+            )
+        facts, (column, default, *measure), alarms, spanned = told
+        graded = {each: each for each in Severity if column == rule.severity_column}
+        if default != rule.severity:
+            graded.pop(default, None)
+        is_measured = measure == [rule.value, rule.worst]
+        matches = {
+            place: Match(graded.get(severity, unknown.severity), value if is_measured else None, *flags)
+            for place, (severity, value, *flags) in zip(places, facts, strict=True)
+        }
+        numbers = {tuple(place): number for place, number in alarms}
+        return cls(end_ms, query_id, follows_ms, matches, traced, doubts, numbers, {*map(tuple, spanned)})
+
+
+def _grading(rule: Rule) -> list[str | None]:
+    return [rule.severity_column, rule.severity, rule.value, rule.worst]
 
 
 def place_of(values: Iterable[Any]) -> Place:

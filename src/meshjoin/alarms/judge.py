@@ -1,92 +1,165 @@
-"""Raises and clears a query's alarms, from what its windows say of each place.
+"""Raises, escalates and clears a query's alarms, from what its windows say of each place.
 
-A *run* is a place's windows between two that are proved quiet. A match raises an alarm if it brings its run
-up to the rule's count, whichever window it is in. So revisions may come in any order, and a flood that was
-over before its nodes were heard again raises one alarm, not one for each window.
+A match *counts* once its spell has had a run of as many as the rule asks, with no quiet window between. After
+each report, every match that counts belongs to an alarm that is at least as severe: the one that its spell
+already has, even if that has cleared, or else the place's open one, or else a new one. So a flood is told at
+its worst, in whatever order its windows are learnt.
 
-Only the newest windows clear an alarm, if each is proved quiet and no time between them is unwatched.
-See journal/decisions/alarms.md.
+Only the newest windows clear an alarm. See journal/decisions/alarms.md.
 """
 
-import zlib
-from collections.abc import Callable, Iterator, Mapping
-from dataclasses import dataclass
+from collections.abc import Callable, Sequence
 from functools import partial
-from itertools import islice, pairwise
+from itertools import groupby
 
-from meshjoin.alarms import records
-from meshjoin.alarms.findings import Finding, Match, Place, Site
-from meshjoin.alarms.model import MOST_WINDOWS, Change, Rule
+from meshjoin.alarms.findings import Dated, Finding, Match, Place, Site
+from meshjoin.alarms.model import OPEN, RANKS, Alarm, Change, Rule, State
 from meshjoin.alarms.register import Cause, Register
-from meshjoin.deployment import DAY_MS
-from meshjoin.store.store import LATEST_MS, Store
-
-RUN_WINDOWS = 2 * MOST_WINDOWS  # on either side of a match, in which the rest of its run is looked for
-KEPT_MS = 30 * DAY_MS  # of findings, beyond those that a run may need
+from meshjoin.alarms.timeline import Spell, Timeline
 
 
-@dataclass(frozen=True)
 class Judge:
-    store: Store
-    register: Register
-    name: str
-    rule: Rule
-    site_of: Callable[[Place], Site]
+    """Of one report, inside its transaction."""
 
-    def take(self, cause: Cause, finding: Finding, matches: Mapping[Place, Match]) -> None:
-        """Inside the transaction of the report."""
-        earlier = self.earlier(finding.end_ms, finding.query_id)
-        self._save(finding)
-        newest = self._read("<", (LATEST_MS, 0), self.rule.clear_after)
-        is_late, alarms = newest[0][:2] != finding[:2], self.register.of(self.name)
-        fresh = [place for place in matches if place not in alarms and place not in earlier]
-        for place, ends_ms in self._others_in_run(finding, fresh, is_late).items():
-            if len(ends_ms) + 1 == self.rule.raise_after:
-                alarms[place] = self.register.begin(
-                    cause, self.name, self.rule, place, self.site_of(place), matches[place],
-                    since_ms=min([finding.end_ms, *ends_ms]), last_match_ms=finding.end_ms, late=is_late,
-                )  # fmt: skip
-        is_watched = len(newest) == self.rule.clear_after and all(
-            later.follows_ms <= before.end_ms for later, before in pairwise(newest)
-        )
-        raised = set(fresh)
-        for place, alarm in alarms.items():
-            if place in matches and place not in raised:
-                alarm = self.register.note_match(cause, alarm, matches[place], finding.end_ms)
-            if is_watched and all(each.is_quiet(place) for each in newest):
-                self.register.change(cause, alarm, Change.CLEARED)
-            elif not is_late or place in raised:
-                since_ms = max(newest[0].follows_ms, alarm.last_match_ms)
-                self.register.note_doubt(cause, alarm, newest[0].doubt_of(place), since_ms)
+    def __init__(
+        self,
+        register: Register,
+        cause: Cause,
+        name: str,
+        rule: Rule,
+        timeline: Timeline,
+        site_of: Callable[[Place], Site],
+    ) -> None:
+        self._register, self._cause, self._name, self._rule = register, cause, name, rule
+        self._timeline, self._site_of = timeline, site_of
+        self._open, self._raised = register.of(name), set[Place]()
+        self._newest: list[Finding] = []
 
-    def earlier(self, end_ms: int, query_id: int) -> frozenset[Place]:
-        """The places that matched in that window, as of its report before this one."""
-        return next((each.matches for each in self._read("=", (end_ms, query_id), 1)), frozenset())
+    def take(self, finding: Finding, is_running: bool) -> None:
+        """While the query is not running, no window makes a place known."""
+        timeline, earlier = self._timeline, self._timeline.get(0)
+        finding.alarms.update(earlier.alarms if earlier else {})
+        finding.spanned.update(earlier.spanned if earlier else ())
+        timeline.revise(finding)
+        self._newest = timeline.newest()
+        for place, match in finding.matches.items():
+            alarm, before = self._open.get(place), earlier and earlier.matches.get(place)
+            if alarm and finding.end_ms >= alarm.since_ms:
+                self._tell(place, alarm, [0])
+            elif not (place in finding.alarms and before and RANKS[before.severity] >= RANKS[match.severity]):
+                self._take_match(place)
+        for place in sorted({*finding.alarms, *finding.spanned}.difference(finding.matches), key=repr):
+            if earlier and finding.is_quiet(place) and not earlier.is_quiet(place):
+                self._split(place)
+        self._follow_newest(is_running)
+        timeline.save()
 
-    def _others_in_run(self, finding: Finding, places: list[Place], is_late: bool) -> dict[Place, list[int]]:
-        """The ends of the other matching windows, as far as they matter. An old run that has enough without
-        this one has had its alarm. One that is still going on is raised whatever came before."""
-        enough = self.rule.raise_after - (not is_late)
-        ends_ms: dict[Place, list[int]] = {place: [] for place in places}
-        for side in "<>":
-            sought = [place for place in places if len(ends_ms[place]) < enough]
-            others = islice(self._beside(finding, side), RUN_WINDOWS)
-            while sought and (other := next(others, None)):
-                for place in other.matches.intersection(sought):
-                    ends_ms[place].append(other.end_ms)
-                sought = [each for each in sought if len(ends_ms[each]) < enough and not other.is_quiet(each)]
-        return ends_ms
+    def _follow_newest(self, is_running: bool) -> None:
+        newest, may_clear = self._newest[0], self._timeline.would_clear(self._newest)
+        for place, alarm in self._open.items():
+            if may_clear and all(each.is_quiet(place) for each in self._newest):
+                self._register.change(self._cause, alarm, Change.CLEARED)
+            elif is_running and (self._is_newest(0) or place in self._raised):
+                since_ms = max(newest.follows_ms, alarm.last_match_ms)
+                self._register.note_doubt(self._cause, alarm, newest.doubt_of(place), since_ms)
 
-    def _beside(self, finding: Finding, side: str) -> Iterator[Finding]:
-        while page := self._read(side, finding[:2], 1):
-            yield (finding := page[0])
+    def _take_match(self, place: Place) -> None:
+        """A neighbour that has an alarm is of the same spell, and saves reading the rest of that."""
+        if place in self._open or place not in self._newest[0].matches:
+            for at in 0, -1, 1:
+                if self._is_told(place, at):
+                    return self._tell(place, self._alarm_of(place, at), [0])
+        self._weigh(place, self._timeline.spell(place, 0))
 
-    def _read(self, side: str, window: tuple[int, int], limit: int) -> list[Finding]:
-        read = partial(records.findings, rule=self.name, side=side, window=window, limit=limit)
-        return self.store.read(read)
+    def _split(self, place: Place) -> None:
+        """What passed for one spell may be two, of which one has had no alarm."""
+        timeline = self._timeline
+        for step in -1, 1:
+            beside = range(step, step * (self._rule.clear_after + 1), step)
+            at = next((at for at in beside if (each := timeline.get(at)) and not each.is_quiet(place)), None)
+            if at is None:
+                continue
+            spell = timeline.spell(place, at)
+            told = [at for at in spell.windows if self._is_told(place, at)]
+            for number, windows in groupby(told, lambda at: timeline[at].alarms[place]):
+                alarm = self._register.numbered(number)
+                if alarm and alarm.state not in OPEN and not _overlap(alarm, spell):
+                    for window in list(windows):
+                        del timeline.editing(window).alarms[place]
+            self._weigh(place, spell)
 
-    def _save(self, finding: Finding) -> None:
-        record = zlib.compress(finding.as_json().encode())
-        self.store.write("REPLACE INTO alarm_windows VALUES (?, ?, ?, ?)", [self.name, *finding[:2], record])
-        floor_ms = finding.end_ms - KEPT_MS - RUN_WINDOWS * (finding.end_ms - finding.follows_ms)
-        self.store.write("DELETE FROM alarm_windows WHERE rule = ? AND end_ms < ?", [self.name, floor_ms])
+    def _weigh(self, place: Place, spell: Spell) -> None:
+        timeline, counted, run = self._timeline, list[int](), list[int]()
+        for _, windows in groupby(spell.windows, lambda at: timeline[at].is_quiet(place)):
+            run = [at for at in windows if place in timeline[at].matches or self._is_told(place, at)]
+            if counted or len(run) >= self._rule.raise_after or any(map(partial(self._is_told, place), run)):
+                counted += run
+        told = [at for at in counted if self._is_told(place, at)]
+        news = [at for at in counted if place in timeline[at].matches and (at == 0 or at not in told)]
+        if not news:
+            return
+        run = [at for at in run if place in timeline[at].matches]
+        if len(run) >= self._rule.raise_after and self._is_newest(run[-1]) and news[-1] in run:
+            return self._tell(place, None, sorted({*news, run[-1]}))  # it goes on, whatever has ended
+        nearest = max((at for at in told if at <= news[0]), default=min(told, default=None))
+        self._tell(place, None if nearest is None else self._alarm_of(place, nearest), news)
+        ends = [*news, news[0] if nearest is None else nearest]
+        for at in range(min(ends), max(ends)):
+            if timeline[at].doubt_of(place) and place not in timeline[at].spanned:
+                timeline.editing(at).spanned.add(place)
+
+    def _tell(self, place: Place, alarm: Alarm | None, windows: Sequence[int]) -> None:
+        """Makes these matches that alarm's, if it can take them."""
+        register, cause, rule = self._register, self._cause, self._rule
+        matches = [(self._timeline[at].end_ms, self._timeline[at].matches[place]) for at in windows]
+        matches = [each for each in matches if not each[1].exercise] or matches
+        worst = max(reversed(matches), key=lambda each: RANKS[each[1].severity])
+        site = self._site_of(place)
+        if not (alarm and _can_take(alarm, site, worst[1])):
+            alarm = self._open.get(place)
+        if alarm and alarm.exercise is False and worst[1].exercise:
+            return
+        if alarm and (note := _why_outdated(alarm, site, matches[-1])):
+            register.change(cause._replace(note=note), alarm, Change.WITHDRAWN)
+            alarm = None
+        if alarm:
+            alarm = register.note_matches(cause, alarm, rule, worst, matches[-1])
+        else:
+            self._raised.add(place)
+            alarm = register.begin(
+                cause, self._name, rule, place, site, worst, matches[-1],
+                since_ms=matches[0][0], late=not self._is_newest(0),
+            )  # fmt: skip
+        if alarm.state in OPEN:
+            self._open[place] = alarm
+        for at in windows:
+            self._timeline.editing(at).alarms[place] = alarm.alarm
+
+    def _is_told(self, place: Place, at: int) -> bool:
+        finding = self._timeline.get(at)
+        return bool(finding and place in finding.alarms and not finding.is_quiet(place))
+
+    def _alarm_of(self, place: Place, at: int) -> Alarm | None:
+        return self._register.numbered(self._timeline[at].alarms[place])
+
+    def _is_newest(self, at: int) -> bool:
+        return self._timeline[at][:2] == self._newest[0][:2]
+
+
+def _can_take(alarm: Alarm, site: Site, match: Match) -> bool:
+    if alarm.state == State.WITHDRAWN and RANKS[match.severity] > RANKS[alarm.severity]:
+        return False
+    return alarm.exercise in (None, match.exercise) and not site.is_other_than(alarm)
+
+
+def _why_outdated(alarm: Alarm, site: Site, last: Dated) -> str | None:
+    """Why an open alarm must give way to a new one for this match."""
+    if alarm.exercise and not last[1].exercise:
+        return "it was an exercise, and the place now has a real alarm"
+    if site.is_other_than(alarm) and last[0] > alarm.last_match_ms:
+        return "its node has been moved, and has an alarm where it now stands"
+    return None
+
+
+def _overlap(alarm: Alarm, spell: Spell) -> bool:
+    return alarm.since_ms < spell.before_ms and spell.after_ms < alarm.last_match_ms

@@ -10,10 +10,12 @@ from typing import Annotated, Literal
 from pydantic import BaseModel, BeforeValidator, ConfigDict, Field
 
 MOST_WINDOWS = 60  # that a rule may count
+LAST_NUMBER = 2**53
 
 Cell = bool | int | float | str | None
 WHOLE = BeforeValidator(lambda n: int(n) if type(n) is float and n.is_integer() else n)  # 7.0 is 7 in JSON
 Windows = Annotated[int, Field(ge=1, le=MOST_WINDOWS, strict=True), WHOLE]
+Number = Annotated[int, Field(ge=0, le=LAST_NUMBER, strict=True), WHOLE]
 ColumnName = Annotated[str, Field(min_length=1, max_length=200)]
 
 
@@ -52,6 +54,7 @@ TRANSITIONS = {
     (State.RAISED, Change.ACKNOWLEDGED): State.ACKNOWLEDGED,
     (State.SHELVED, Change.UNSHELVED): State.RAISED,
     **{(state, Change.ESCALATED): State.RAISED for state in OPEN},
+    (State.CLEARED, Change.ESCALATED): State.CLEARED,  # a revision shows that it was worse than was told
     **{(state, Change.SHELVED): State.SHELVED for state in OPEN},
     **{(state, Change.UNKNOWN): state for state in OPEN},
     **{(state, Change.KNOWN): state for state in OPEN},
@@ -87,6 +90,7 @@ class Alarm(BaseModel):
     model_config = ConfigDict(frozen=True)
 
     alarm: int = Field(description="The number of the event that raised it.")
+    event: int = Field(default=0, description="The number of its latest.")
     rule: str = Field(description="A query's name, or one that begins with `mesh.`.")
     place: dict[str, Cell]
     name: str
@@ -97,12 +101,23 @@ class Alarm(BaseModel):
     state: State
     severity: Severity = Field(description="The highest that it has had.")
     earlier_severities: list[Severity] = []
+    repeated_severities: list[Severity] = Field(
+        default=[], description="Those to which it has escalated though it had been as bad before."
+    )
+    severity_ms: int | None = Field(default=None, description="The end of the window that gave `severity`.")
+    severity_value: float | None = Field(default=None, description="The worst of that window.")
+    answered_severity: Severity | None = Field(
+        default=None, description="Its last when it was acknowledged or shelved. Anything worse asks again."
+    )
     last_severity: Severity | None = Field(default=None, description="Of the last window that matched.")
     measure: str | None = Field(description="What `value` is.")
     worst: Literal["highest", "lowest"]
     value: float | None = Field(description="The worst of the last window that matched.")
     provisional: bool = Field(description="Readings that were missing could change that window's row.")
     late: bool = Field(description="It was raised by a revision, after later windows had been reported.")
+    exercise: bool | None = Field(
+        default=None, description="An emulator made its readings up. Null if that was not recorded."
+    )
     since_ms: int = Field(description="The end of the first matching window that led to it.")
     last_match_ms: int
     raised_ms: int
@@ -120,6 +135,14 @@ class Alarm(BaseModel):
         rule = "." in self.rule, self.rule
         rank = RANKS[self.last_severity or self.severity]
         return self.state == State.SHELVED, -rank, rule, self.value is None, value, self.alarm
+
+
+class Seen(BaseModel):
+    """An alarm as a person saw it. The fields are the alarm's own, and its others may be sent too."""
+
+    alarm: Number
+    event: Number
+    last_severity: Severity | None = None
 
 
 class Event(BaseModel):

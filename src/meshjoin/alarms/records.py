@@ -6,15 +6,23 @@ which gives it a checksum of its own. The events are both the history and the ou
 
 import sqlite3
 import zlib
+from collections.abc import Iterable
 from contextlib import closing
+from functools import cache
 from itertools import islice, takewhile
 
-from meshjoin.alarms.findings import Finding
+from meshjoin.alarms.findings import Finding, Place
 from meshjoin.alarms.model import Alarm, Event, Rule
 from meshjoin.store.file import require_whole
 from meshjoin.store.tables import ALARM_RULES, state_of
 
 PAGE_EVENTS, REMOVED_AT_ONCE = 1_000, 100
+_OF_SAME_ALARM = "SELECT 1 FROM alarm_events other WHERE other.alarm = alarm_events.alarm"
+_IS_LAST = f"is_end AND NOT EXISTS ({_OF_SAME_ALARM} AND other.event > alarm_events.event)"
+_IS_OWED = (
+    f"event > ?1 AND (event > ?2 OR NOT EXISTS ({_OF_SAME_ALARM} AND other.is_end AND other.event <= ?2))"
+)
+"""To a receiver that has got to one event, and was added at another: nothing of what was over by then."""
 
 
 def rules(db: sqlite3.Connection) -> list[tuple[str, Rule, int]]:
@@ -28,6 +36,11 @@ def open_alarms(db: sqlite3.Connection) -> list[Alarm]:
     """The worst first."""
     require_whole(db, "alarms")
     alarms = [Alarm.model_validate_json(record) for (record,) in db.execute("SELECT record FROM alarms")]
+    sql = "SELECT coalesce(max(event), 0) FROM alarm_events WHERE alarm = ?"  # early releases did not keep it
+    alarms = [
+        each if each.event else each.model_copy(update={"event": db.execute(sql, [each.alarm]).fetchone()[0]})
+        for each in alarms
+    ]
     return sorted(alarms, key=lambda alarm: alarm.urgency)
 
 
@@ -41,16 +54,16 @@ def last_event(db: sqlite3.Connection) -> int:
     return db.execute("SELECT coalesce(max(event), 0) FROM alarm_events").fetchone()[0]
 
 
-def count_after(db: sqlite3.Connection, after: int) -> int:
-    return db.execute("SELECT count(*) FROM alarm_events WHERE event > ?", [after]).fetchone()[0]
+def count_after(db: sqlite3.Connection, after: int, added: int) -> int:
+    return db.execute(f"SELECT count(*) FROM alarm_events WHERE {_IS_OWED}", [after, added]).fetchone()[0]
 
 
 def events(db: sqlite3.Connection, after: int = 0, limit: int = PAGE_EVENTS) -> list[Event]:
     return _events(db, "event > ? ORDER BY event LIMIT ?", after, limit)
 
 
-def events_between(db: sqlite3.Connection, after: int, last: int) -> list[Event]:
-    return _events(db, "event > ? AND event <= ? ORDER BY event", after, last)
+def events_between(db: sqlite3.Connection, after: int, last: int, added: int = 0) -> list[Event]:
+    return _events(db, f"{_IS_OWED} AND event <= ?3 ORDER BY event", after, added, last)
 
 
 def numbers_after(db: sqlite3.Connection, after: int, limit: int) -> list[int]:
@@ -58,9 +71,15 @@ def numbers_after(db: sqlite3.Connection, after: int, limit: int) -> list[int]:
     return [number for (number,) in db.execute(sql, [after, limit])]
 
 
+def as_of(db: sqlite3.Connection, alarms: Iterable[int], last: int) -> list[Alarm]:
+    """Each as its latest event up to that one left it."""
+    where = "alarm = ? AND event <= ? ORDER BY event DESC LIMIT 1"
+    return [event.alarm for alarm in alarms for event in _events(db, where, alarm, last)]
+
+
 def past_events(db: sqlite3.Connection, before_ms: int, last: int) -> list[int]:
     """The numbers of a few, of alarms that had ended before then, and by that event. Never the newest."""
-    is_past = "is_end AND event <= ? AND event < ?"
+    is_past = f"{_IS_LAST} AND event <= ? AND event < ?"
     ends = _events(db, f"{is_past} ORDER BY event LIMIT ?", last, last_event(db), REMOVED_AT_ONCE)
     alarms = (end.alarm.alarm for end in takewhile(lambda end: end.at_ms < before_ms, ends))
     sql = "SELECT event FROM alarm_events WHERE alarm = ? ORDER BY event LIMIT ?"
@@ -73,22 +92,38 @@ def history(db: sqlite3.Connection, alarm: int) -> list[Event]:
 
 
 def endings(db: sqlite3.Connection, limit: int, since_ms: int = 0) -> list[Event]:
-    """The latest first."""
-    sql = "SELECT record FROM alarm_events WHERE is_end ORDER BY event DESC LIMIT ?"
+    """The last event of each alarm that has ended, the latest first."""
+    sql = f"SELECT record FROM alarm_events WHERE {_IS_LAST} ORDER BY event DESC LIMIT ?"
     with closing(db.execute(sql, [limit])) as rows:
         return list(takewhile(lambda event: event.at_ms >= since_ms, map(_event, rows)))
 
 
+def text_from(db: sqlite3.Connection, name: str, end_ms: int) -> int | None:
+    """The query id of the rule's first window that is kept from then on."""
+    sql = "SELECT query_id FROM alarm_windows WHERE rule = ? AND end_ms >= ? ORDER BY end_ms LIMIT 1"
+    return (db.execute(sql, [name, end_ms]).fetchone() or [None])[0]
+
+
 def findings(
-    db: sqlite3.Connection, rule: str, side: str, window: tuple[int, int], limit: int
+    db: sqlite3.Connection, name: str, rule: Rule, side: str, window: tuple[int, int], limit: int
 ) -> list[Finding]:
     """Those on that side (<, = or >) of a window's end and query id, the nearest first."""
     order = "DESC" if side == "<" else "ASC"
     sql = (
-        f"SELECT record FROM alarm_windows WHERE rule = ? AND (end_ms, query_id) {side} (?, ?) "
+        f"SELECT end_ms, record FROM alarm_windows WHERE rule = ? AND (end_ms, query_id) {side} (?, ?) "
         f"ORDER BY end_ms {order}, query_id {order} LIMIT ?"
     )
-    return [Finding.of_json(zlib.decompress(data)) for (data,) in db.execute(sql, [rule, *window, limit])]
+    rows = db.execute(sql, [name, *window, limit]).fetchall()
+
+    @cache
+    def alarms() -> list[Alarm]:
+        ended = (event.alarm for event in endings(db, -1, min(end_ms for end_ms, _ in rows)))
+        return [each for each in (*ended, *open_alarms(db)) if each.rule == name]
+
+    def alarms_at(end_ms: int) -> dict[Place, int]:
+        return {tuple(a.place.values()): a.alarm for a in alarms() if a.since_ms <= end_ms <= a.last_match_ms}
+
+    return [Finding.of_json(zlib.decompress(data), rule, alarms_at) for _, data in rows]
 
 
 def _events(db: sqlite3.Connection, where: str, *parameters: int) -> list[Event]:
@@ -97,4 +132,7 @@ def _events(db: sqlite3.Connection, where: str, *parameters: int) -> list[Event]
 
 
 def _event(row: tuple[bytes]) -> Event:
-    return Event.model_validate_json(zlib.decompress(row[0]))
+    event = Event.model_validate_json(zlib.decompress(row[0]))
+    if event.alarm.event:
+        return event
+    return event.model_copy(update={"alarm": event.alarm.model_copy(update={"event": event.event})})

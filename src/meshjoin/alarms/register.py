@@ -9,8 +9,19 @@ from collections import defaultdict
 from typing import Any, NamedTuple
 
 from meshjoin.alarms import records
-from meshjoin.alarms.findings import Match, Place, Site
-from meshjoin.alarms.model import OPEN, RANKS, TRANSITIONS, Alarm, AlarmRefused, Change, Event, Rule, State
+from meshjoin.alarms.findings import Dated, Match, Place, Site
+from meshjoin.alarms.model import (
+    LAST_NUMBER,
+    OPEN,
+    RANKS,
+    TRANSITIONS,
+    Alarm,
+    AlarmRefused,
+    Change,
+    Event,
+    Rule,
+    State,
+)
 from meshjoin.store.store import Store
 
 
@@ -25,6 +36,7 @@ class Register:
     def __init__(self, store: Store) -> None:
         self._store = store
         self._open: dict[str, dict[Place, Alarm]] = defaultdict(dict)
+        self._by_number: dict[int, Alarm] = {}
         self._checksum: int | None = None
 
     def of(self, rule: str) -> dict[Place, Alarm]:
@@ -35,15 +47,32 @@ class Register:
         self._refresh()
         return [alarm for alarms in self._open.values() for alarm in alarms.values()]
 
+    def numbered(self, number: int) -> Alarm | None:
+        """Open or ended, unless its history has been removed."""
+        self._refresh()
+        if alarm := self._by_number.get(number):
+            return alarm
+        return next(iter(self._store.read(lambda db: records.as_of(db, [number], LAST_NUMBER))), None)
+
+    def history(self, number: int) -> list[Event]:
+        return self._store.read(lambda db: records.history(db, number))
+
     def begin(
-        self, cause: Cause, name: str, rule: Rule, place: Place, site: Site, match: Match, **fields: Any
+        self,
+        cause: Cause,
+        name: str,
+        rule: Rule,
+        place: Place,
+        site: Site,
+        worst: Dated,
+        last: Dated,
+        **fields: Any,
     ) -> Alarm:
-        fields |= site._asdict() | match._asdict() | {"measure": rule.value, "worst": rule.worst}
+        fields |= site._asdict() | _as_last(rule, *last) | _as_worst(*worst) | {"exercise": last[1].exercise}
         fields |= {"place": dict(zip(rule.place, place, strict=True)), "raised_ms": cause.at_ms}
-        fields["last_severity"] = match.severity
-        alarm = Alarm(alarm=self._next_event, rule=name, state=State.RAISED, **fields)
-        self._record(cause, Change.RAISED, alarm)
-        return self._put(alarm)
+        return self._record(
+            cause, Change.RAISED, Alarm(alarm=self._next_event, rule=name, state=State.RAISED, **fields)
+        )
 
     def change(self, cause: Cause, alarm: Alarm, change: Change, **fields: Any) -> Alarm:
         """Raises AlarmRefused."""
@@ -52,25 +81,32 @@ class Register:
         if state != State.SHELVED:
             fields |= {"shelved_by": None, "shelved_until_ms": None}
         if state == State.RAISED:
-            fields["acknowledged_by"] = None
-        if state not in OPEN:
+            fields |= {"acknowledged_by": None, "answered_severity": None}
+        if state not in OPEN and alarm.state in OPEN:
             fields["ended_ms"] = cause.at_ms
         if change in (Change.KNOWN, Change.CLEARED):
             fields |= {"unknown_since_ms": None, "unknown_because": None}
-        alarm = alarm.model_copy(update=fields | {"state": state})
-        self._record(cause, change, alarm)
-        return self._put(alarm)
+        return self._record(cause, change, alarm.model_copy(update=fields | {"state": state}))
 
-    def note_match(self, cause: Cause, alarm: Alarm, match: Match, at_ms: int) -> Alarm:
-        seen = {"last_match_ms": at_ms, "value": match.value, "provisional": match.provisional}
-        if at_ms >= alarm.last_match_ms:
-            alarm = self._put(alarm.model_copy(update=seen | {"last_severity": match.severity}))
-        if at_ms >= alarm.since_ms and RANKS[match.severity] > RANKS[alarm.severity]:
-            had = [*alarm.earlier_severities, alarm.severity]
-            return self.change(
-                cause, alarm, Change.ESCALATED, severity=match.severity, earlier_severities=had
-            )
-        return alarm
+    def note_matches(self, cause: Cause, alarm: Alarm, rule: Rule, worst: Dated, last: Dated) -> Alarm:
+        """It escalates if it was worse than has been told, or is now worse than a person has answered."""
+        is_latest, now = last[0] >= alarm.last_match_ms, last[1].severity
+        fields = _as_last(rule, *last) if is_latest else {}
+        if is_latest and (alarm.measure, alarm.worst) != (rule.value, rule.worst):
+            fields["severity_value"] = None
+        if alarm.state in (State.ACKNOWLEDGED, State.SHELVED):  # early releases did not keep it
+            fields["answered_severity"] = alarm.answered_severity or alarm.last_severity or alarm.severity
+        if RANKS[worst[1].severity] > RANKS[alarm.severity]:
+            fields |= _as_worst(*worst) | {"earlier_severities": [*alarm.earlier_severities, alarm.severity]}
+            if not is_latest and alarm.measure != rule.value:
+                fields["severity_value"] = None
+            if alarm.state not in OPEN:
+                fields["since_ms"] = min(alarm.since_ms, worst[0])
+        elif is_latest and RANKS[now] > RANKS[fields.get("answered_severity", now)]:
+            fields["repeated_severities"] = [*alarm.repeated_severities, now]
+        else:
+            return self._put(alarm.model_copy(update=fields)) if fields and alarm.state in OPEN else alarm
+        return self.change(cause, alarm, Change.ESCALATED, **fields)
 
     def note_doubt(self, cause: Cause, alarm: Alarm, why: str | None, since_ms: int) -> None:
         """With None, the place is known."""
@@ -85,8 +121,9 @@ class Register:
     def _next_event(self) -> int:
         return max(self._store.read(records.last_event) + 1, self._store.first_number)
 
-    def _record(self, cause: Cause, change: Change, alarm: Alarm) -> None:
-        event = Event(event=self._next_event, change=change, alarm=alarm, **cause._asdict())
+    def _record(self, cause: Cause, change: Change, alarm: Alarm) -> Alarm:
+        alarm = alarm.model_copy(update={"event": self._next_event})
+        event = Event(event=alarm.event, change=change, alarm=alarm, **cause._asdict())
         row = (
             event.event,
             alarm.alarm,
@@ -94,13 +131,14 @@ class Register:
             zlib.compress(event.model_dump_json().encode()),
         )
         self._store.write("INSERT INTO alarm_events VALUES (?, ?, ?, ?)", row)
+        return self._put(alarm)
 
     def _put(self, alarm: Alarm) -> Alarm:
         place, self._checksum = tuple(alarm.place.values()), None
         if alarm.state in OPEN:
             self._store.write("REPLACE INTO alarms VALUES (?, ?)", [alarm.alarm, alarm.model_dump_json()])
-            self._open[alarm.rule][place] = alarm
-        else:
+            self._open[alarm.rule][place] = self._by_number[alarm.alarm] = alarm
+        elif self._by_number.pop(alarm.alarm, None):
             self._store.write("DELETE FROM alarms WHERE alarm = ?", [alarm.alarm])
             del self._open[alarm.rule][place]
         self._checksum = self._stored_checksum()
@@ -109,11 +147,21 @@ class Register:
     def _refresh(self) -> None:
         if (checksum := self._stored_checksum()) != self._checksum:
             self._open.clear()
+            self._by_number.clear()
             self._checksum = None
             for alarm in self._store.read(records.open_alarms):
-                self._open[alarm.rule][tuple(alarm.place.values())] = alarm
+                self._open[alarm.rule][tuple(alarm.place.values())] = self._by_number[alarm.alarm] = alarm
             self._checksum = checksum
 
     def _stored_checksum(self) -> int:
         sql = "SELECT total FROM checksums WHERE part = 'alarms'"
         return self._store.read(lambda db: db.execute(sql).fetchone()[0])
+
+
+def _as_last(rule: Rule, end_ms: int, match: Match) -> dict[str, Any]:
+    fields = {"last_match_ms": end_ms, "last_severity": match.severity, "provisional": match.provisional}
+    return fields | {"value": match.value, "measure": rule.value, "worst": rule.worst}
+
+
+def _as_worst(end_ms: int, match: Match) -> dict[str, Any]:
+    return {"severity": match.severity, "severity_ms": end_ms, "severity_value": match.value}

@@ -56,7 +56,14 @@ class MeshKnowledge:
             controller.parent,
             *known,
             self.roots.states(),
+            tuple((node, self._is_gateway_well(node)) for node in self.roots.gateways.members),
         )
+
+    def _is_gateway_well(self, node: int) -> bool | None:
+        gateways = self.roots.gateways
+        if gateways.conditions[node] != "working":
+            return False
+        return (gateways.members[node].is_connected and not gateways.members[node].is_soliciting) or None
 
     def mesh_state(self) -> MeshState:
         is_surveyed = self.topology.knows_a_node and not self.repair.is_calling_roll

@@ -9,7 +9,7 @@ from meshjoin.base.control.statistics import Activity
 from meshjoin.base.health.batteries import Gauges
 from meshjoin.base.health.monitor import Presence
 from meshjoin.base.health.roots import GatewayState
-from meshjoin.deployment import GATEWAY, Deployment
+from meshjoin.deployment import Deployment
 from meshjoin.planner.mesh import NO_PARENT, sums_to_root
 
 FORECAST_AFTER_MS = 600_000  # of measured drain, before it is worth a warning
@@ -34,6 +34,7 @@ class Overview:
     activity: Activity
     gauges: Gauges
     gateways: tuple[GatewayState, ...] = ()
+    gateways_well: tuple[tuple[int, bool | None], ...] = ()  # None for one that is only presumed to work
 
 
 def describe_mesh(deployment: Deployment, overview: Overview) -> dict[str, Any]:
@@ -95,7 +96,7 @@ def _describe_nodes(deployment: Deployment, overview: Overview) -> list[dict[str
             "days_left": round(float(gauges.days_left[i]), 1),
         }
         for i, station in enumerate(stations[1:], start=1)
-        if station.kind != GATEWAY and not station.is_absent
+        if not deployment.is_gateway(station) and not station.is_absent
     ]
 
 

@@ -18,6 +18,7 @@ from meshjoin.query.statements import NAME
 if TYPE_CHECKING:
     from datetime import datetime
 
+    from meshjoin.alarms.model import Seen
     from meshjoin.serve.alarms import Alarm
 
 app = typer.Typer(no_args_is_help=True, help="Make queries alarms, list the alarms, and acknowledge them.")
@@ -27,6 +28,14 @@ FORMULA_STARTS = "=", "+", "-", "@"
 
 Numbers = Annotated[list[int], Argument(metavar="ALARM...", help="As `alarm list` numbers them.")]
 User = Annotated[str | None, Option(help="Who you are, if the token is shared.", show_default="your login")]
+LastEvent = Annotated[
+    int | None,
+    Option(
+        min=0,
+        max=2**53,
+        help="The last that you have seen, as `alarm list` shows them. Nothing worse is covered.",
+    ),
+]
 Note = Annotated[str | None, Option(help="For the alarm's history.")]
 
 
@@ -147,17 +156,23 @@ def history(
 
 @app.command()
 def ack(
-    alarms: Numbers, user: User = None, note: Note = None, run: Run = None, as_json: Json = False
+    alarms: Numbers,
+    event: LastEvent = None,
+    user: User = None,
+    note: Note = None,
+    run: Run = None,
+    as_json: Json = False,
 ) -> None:
     """Acknowledge alarms: say that you are dealing with them."""
     with connect(run) as mesh:
-        _show(mesh.acknowledge(*alarms, user=user or getpass.getuser(), note=note), as_json)
+        _show(mesh.acknowledge(*_seen(alarms, event), user=user or getpass.getuser(), note=note), as_json)
 
 
 @app.command()
 def shelve(
     alarms: Numbers,
     minutes: Annotated[int, Option(min=0, max=30 * 24 * 60, help="With 0, they come off the shelf.")] = 60,
+    event: LastEvent = None,
     user: User = None,
     note: Note = None,
     run: Run = None,
@@ -167,23 +182,37 @@ def shelve(
     user = user or getpass.getuser()
     with connect(run) as mesh:
         if minutes:
-            _show(mesh.shelve(*alarms, for_s=60 * minutes, user=user, note=note), as_json)
+            _show(mesh.shelve(*_seen(alarms, event), for_s=60 * minutes, user=user, note=note), as_json)
         else:
-            _show(mesh.unshelve(*alarms, user=user, note=note), as_json)
+            _show(mesh.unshelve(*_seen(alarms, event), user=user, note=note), as_json)
 
 
 @app.command()
 def withdraw(
-    alarms: Numbers, user: User = None, note: Note = None, run: Run = None, as_json: Json = False
+    alarms: Numbers,
+    event: LastEvent = None,
+    user: User = None,
+    note: Note = None,
+    run: Run = None,
+    as_json: Json = False,
 ) -> None:
     """End alarms whose places are unknown, and will stay so."""
     with connect(run) as mesh:
-        _show(mesh.withdraw(*alarms, user=user or getpass.getuser(), note=note), as_json)
+        _show(mesh.withdraw(*_seen(alarms, event), user=user or getpass.getuser(), note=note), as_json)
+
+
+def _seen(alarms: list[int], event: int | None) -> list[int] | list[Seen]:
+    from meshjoin.alarms.model import Seen
+
+    return alarms if event is None else [Seen.model_construct(alarm=each, event=event) for each in alarms]
 
 
 def _show(alarms: list[Alarm], as_json: bool) -> None:
-    header = "alarm", "rule", "place", "catchment", "severity", "value", "since", "state"
-    rows = ((each.alarm, *_what(each), _when(each.since, each.since_ms), _state(each)) for each in alarms)
+    header = "alarm", "rule", "place", "catchment", "severity", "value", "since", "state", "event"
+    rows = (
+        (each.alarm, *_what(each), _when(each.since, each.since_ms), _state(each), each.event)
+        for each in alarms
+    )
     return print_json(alarms) if as_json else print_rows(header, rows)
 
 

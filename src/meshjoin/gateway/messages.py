@@ -93,6 +93,12 @@ class Keeps(NamedTuple):
     deposit: bytes
 
 
+class Emulated(NamedTuple):
+    """Only an emulator sends it: the mesh's readings have been made up since then."""
+
+    since_ms: int
+
+
 class Progress(NamedTuple):
     """The base's clock, and the number up to which the gateway may forget what it has heard."""
 
@@ -125,7 +131,7 @@ class Keep(NamedTuple):
 
 Message = (
     Ping | Hello | Welcome | Goodbye
-    | Heard | Unreached | State | Links | Surveyed | Holds | Keeps
+    | Heard | Unreached | State | Links | Surveyed | Holds | Keeps | Emulated
     | Progress | Publish | Flood | Send | Keep
 )  # fmt: skip
 
@@ -177,6 +183,7 @@ LAYOUTS: dict[Any, tuple[int, str, _Tail | None]] = {
     Surveyed: (0x14, "", _records("IH")),
     Holds: (0x15, "", _BYTES),
     Keeps: (0x16, "", _BYTES),
+    Emulated: (0x17, "Q", None),
     Progress: (0x20, "QI", None),
     Publish: (0x21, "", _BYTES),
     Flood: (0x22, "Q", _PACKETS),

@@ -21,6 +21,8 @@ from meshjoin.wire.plan import zone_of
 
 DIALLING_MS = 10_000  # that a base which has just started waits for its gateway, before it takes it for deaf
 NEWS_MS = PACKET_LIFE_MS  # what was heard longer ago says nothing of the mesh's health now
+HUNG_MS = 30_000  # with no `State`, which is due every 5 s. Its wire may well go on pinging
+LONGEST_POLL_MS = 5_000  # a longer gap is the base's own stall, and says nothing of the gateway
 AHEAD_MS = 5_000  # that a stamp may be of the base's clock
 _NEWS = (m.Alive, m.Battery, m.Broken, m.Degraded, m.Placed, m.Present, m.Spell, m.Status)
 
@@ -46,6 +48,12 @@ class RemoteGateway:
         self.survey_frames: list[tuple[int, int]] = []
         self.state: g.State | None = None
         """The latest of this session."""
+        self._silent_ms, self._polled_ms = (
+            0,
+            now_ms,
+        )  # how long the base has listened for a `State`, and until when
+        self.emulated_ms: tuple[int, int] | None = None
+        """If its mesh is emulated: since when, and when it was last heard."""
         self._links = g.Links(False, ())
         self._is_dialling, self._has_published, self._flood_s = True, False, 0
         self._boot: int | None = None
@@ -58,9 +66,10 @@ class RemoteGateway:
 
     def on_hello(self, now_ms: int, hello: g.Hello) -> None:
         if hello.boot != self._boot:
+            self.emulated_ms = None
             self._counted = None if self._boot is None else (0, 0)
             self._boot, self._taken, self._committed, self._met_ms = hello.boot, 0, 0, now_ms
-        self._hello_ms = hello.at_ms
+        self._hello_ms, self._silent_ms = hello.at_ms, 0
         self.state, self._unsent = None, [g.Publish(self.log)] if self._has_published else []
         self.tell_progress(now_ms)
 
@@ -68,7 +77,11 @@ class RemoteGateway:
         self.state = self._unsent = None
 
     def on_message(self, now_ms: int, message: g.Message, base: Listener) -> None:
+        if self.emulated_ms:
+            self.emulated_ms = self.emulated_ms[0], now_ms
         match message:
+            case g.Emulated(since_ms):
+                self.emulated_ms = since_ms, now_ms
             case g.Heard(at_ms, number, neighbour, packet) if number > self._taken or at_ms > self._hello_ms:
                 self._taken = number or self._taken
                 try:
@@ -103,6 +116,10 @@ class RemoteGateway:
 
     def take_messages(self, now_ms: int) -> list[g.Message]:
         self._is_dialling &= now_ms - self._started_ms < DIALLING_MS
+        self._silent_ms += min(now_ms - self._polled_ms, LONGEST_POLL_MS)
+        self._polled_ms = now_ms
+        if self._silent_ms > HUNG_MS:
+            self.state = None
         if not self._unsent:
             return []
         messages, self._unsent = self._unsent, []
@@ -118,7 +135,7 @@ class RemoteGateway:
     def is_soliciting(self) -> bool:
         if self.state:
             return self.state.is_soliciting
-        return self._is_dialling or self._unsent is not None
+        return self._is_dialling or (self._unsent is not None and self._silent_ms <= HUNG_MS)
 
     def is_catching_up(self, now_ms: int) -> bool:
         """No plan is made before the gateway has said which one the mesh runs."""
@@ -162,7 +179,7 @@ class RemoteGateway:
         return Arrival(message.facts, None, reply, isinstance(message, m.Detour))
 
     def _take_state(self, now_ms: int, state: g.State) -> None:
-        self.state, self._is_dialling = state, False
+        self.state, self._is_dialling, self._silent_ms = state, False, 0
         self.last_heard_ms = min(max(self.last_heard_ms, state.last_heard_ms), now_ms)
         self.last_frame_ms = min(max(self.last_frame_ms, state.last_frame_ms), now_ms)
         self.batch_frame_ms = min(max(self.batch_frame_ms, state.batch_frame_ms), now_ms)

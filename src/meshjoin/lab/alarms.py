@@ -66,6 +66,7 @@ class _Window:
     report: Report
     places: set[Place]
     told: set[Place] = field(default_factory=set)  # matched here while in alarm
+    begun: set[Place] = field(default_factory=set)  # has an alarm that began here
     cleared: set[Place] = field(default_factory=set)  # on this window's word
 
     def is_quiet(self, place: Place) -> bool:
@@ -78,25 +79,35 @@ def check(rule: Rule, reports: Iterable[tuple[Report, set[Place]]], events: Sequ
     in_alarm, caused = set[Place](), defaultdict[tuple[int | None, str], list[Place]](list)
     for event in events:
         caused[event.report, event.change].append(tuple(event.alarm.place.values()))
+    since_ms: dict[tuple[int | None, Place], int] = {
+        (e.report, tuple(e.alarm.place.values())): e.alarm.since_ms for e in events if e.change == "raised"
+    }
     for report, places in reports:
         window = by_end.setdefault(report.window_end, _Window(report, set()))
         new, window.report, window.places = places - window.places, report, places
         windows = [by_end[end_ms] for end_ms in sorted(by_end)]
-        at, last = sorted(by_end).index(report.window_end), windows[-rule.clear_after :]
-        sides = windows[at::-1], windows[at + 1 :]
+        last = windows[-rule.clear_after :]
         raised, cleared = (caused.pop((report.report, change), []) for change in ("raised", "cleared"))
         wrong = dict.fromkeys(places & window.cleared, "was cleared by a window that matches")
         wrong |= dict.fromkeys(in_alarm.intersection(raised), "was raised twice")
         in_alarm.update(raised)
         window.told |= places & in_alarm
         for place in {*raised, *(new - in_alarm)}:
+            is_parted = (
+                place not in places and report.revision > 0
+            )  # a quiet window has made two spells of one
+            at = sorted(by_end).index(since_ms[report.report, place] if is_parted else report.window_end)
+            sides = windows[at::-1], windows[at + 1 :]
+            is_news = place in windows[at].places - windows[at].begun if is_parted else place in new
+            if place in in_alarm:
+                windows[at].told.add(place)
+                by_end[since_ms[report.report, place]].begun.add(place)
             run = [each for side in sides for each in takewhile(lambda w: not w.is_quiet(place), side)]  # noqa: B023
             in_a_row = sum(len([*takewhile(lambda w: place in w.places, side)]) for side in sides)  # noqa: B023
-            if place in in_alarm and (
-                place not in new or sum(place in w.places for w in run) < rule.raise_after
-            ):
+            if place in in_alarm and (not is_news or sum(place in w.places for w in run) < rule.raise_after):
                 wrong[place] = "was raised by too few matches"
-            if in_a_row >= rule.raise_after and not any(place in each.told for each in run):
+            spell = (each for side in sides for each in _until_cleared(rule, side, place))
+            if in_a_row >= rule.raise_after and not any(place in each.told for each in spell):
                 wrong[place] = "matched, and nobody was told"
         for place in cleared:
             if (
@@ -121,6 +132,14 @@ def check(rule: Rule, reports: Iterable[tuple[Report, set[Place]]], events: Sequ
         for (_, change), places in caused.items()
         if change in ("raised", "cleared")
     )
+
+
+def _until_cleared(rule: Rule, windows: Sequence[_Window], place: Place) -> Iterator[_Window]:
+    quiet = 0
+    for window in windows:
+        if (quiet := quiet + 1 if window.is_quiet(place) else 0) == rule.clear_after:
+            return
+        yield window
 
 
 def _may_match(rule: Rule, window: _Window, place: Place) -> bool:

@@ -2,50 +2,63 @@
 
 import re
 from abc import ABC, abstractmethod
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
+from functools import cached_property
 from typing import Any, TypeVar
 
-from meshjoin.alarms.model import Kind
+from meshjoin.alarms.model import OPEN, Kind, Seen, State
 from meshjoin.query.statements import NAME
 from meshjoin.serve.alarms import RECEIVER_NAME, Alarm, Event, NamedRule, Receiver
 from meshjoin.serve.errors import ApiError
 
 T = TypeVar("T")
+Named = int | Alarm | Seen
 
 
 class AlarmCalls(ABC):
+    """An act takes alarms as they were read, and covers nothing worse. A number stands for its alarm as this
+    client last read it."""
+
+    @cached_property
+    def _alarms_read(self) -> dict[int, Alarm]:
+        return {}
+
     def alarms(self) -> list[Alarm]:
         """The open ones, the worst first."""
-        return self._get(list[Alarm], "/alarms")
+        alarms = self._get(list[Alarm], "/alarms")
+        self._alarms_read = {each.alarm: each for each in alarms}
+        return alarms
 
     def ended_alarms(self, limit: int = 100) -> list[Alarm]:
         return self._get(list[Alarm], "/alarms/ended", limit=limit)
 
     def alarm_history(self, alarm: int) -> list[Event]:
-        return self._get(list[Event], f"/alarms/{alarm:d}/history")
+        history = self._get(list[Event], f"/alarms/{alarm:d}/history")
+        self._note_read(history[-1].alarm)
+        return history
 
     def alarm_events(self, after: int = 0) -> Iterator[Event]:
         """All so far, in order."""
         while page := self._get(list[Event], "/alarm-events", after=after, limit=1_000):
-            yield from page
+            for event in page:
+                self._note_read(event.alarm)
+                yield event
             after = page[-1].event
 
-    def acknowledge(self, *alarms: int, user: str | None = None, note: str | None = None) -> list[Alarm]:
+    def acknowledge(self, *alarms: Named, user: str | None = None, note: str | None = None) -> list[Alarm]:
         """`user` counts only with a token that is no user's own."""
-        return self._send(list[Alarm], "POST", "/alarms/acknowledge", alarms=alarms, user=user, note=note)
+        return self._act("acknowledge", alarms, user=user, note=note)
 
     def shelve(
-        self, *alarms: int, for_s: int, user: str | None = None, note: str | None = None
+        self, *alarms: Named, for_s: int, user: str | None = None, note: str | None = None
     ) -> list[Alarm]:
-        return self._send(
-            list[Alarm], "POST", "/alarms/shelve", alarms=alarms, for_s=for_s, user=user, note=note
-        )
+        return self._act("shelve", alarms, for_s=for_s, user=user, note=note)
 
-    def unshelve(self, *alarms: int, user: str | None = None, note: str | None = None) -> list[Alarm]:
-        return self._send(list[Alarm], "POST", "/alarms/unshelve", alarms=alarms, user=user, note=note)
+    def unshelve(self, *alarms: Named, user: str | None = None, note: str | None = None) -> list[Alarm]:
+        return self._act("unshelve", alarms, user=user, note=note)
 
-    def withdraw(self, *alarms: int, user: str | None = None, note: str | None = None) -> list[Alarm]:
-        return self._send(list[Alarm], "POST", "/alarms/withdraw", alarms=alarms, user=user, note=note)
+    def withdraw(self, *alarms: Named, user: str | None = None, note: str | None = None) -> list[Alarm]:
+        return self._act("withdraw", alarms, user=user, note=note)
 
     def alarm_rules(self) -> list[NamedRule]:
         return self._get(list[NamedRule], "/alarm-rules")
@@ -69,6 +82,24 @@ class AlarmCalls(ABC):
 
     def remove_receiver(self, name: str) -> Receiver:
         return self._send(Receiver, "DELETE", _receiver_path(name))
+
+    def _act(self, verb: str, alarms: Sequence[Named], **fields: Any) -> list[Alarm]:
+        views = (each if isinstance(each, Alarm | Seen) else self._alarms_read.get(each) for each in alarms)
+        seen = [each.model_dump(include=set(Seen.model_fields)) for each in views if each]
+        numbers = [each.alarm if isinstance(each, Alarm | Seen) else each for each in alarms]
+        answers = self._send(list[Alarm], "POST", f"/alarms/{verb}", alarms=numbers, seen=seen, **fields)
+        for alarm in answers:
+            if (
+                alarm.state != State.RAISED or verb == "unshelve"
+            ):  # else it was a repeat, and the rest is news
+                self._note_read(alarm)
+        return answers
+
+    def _note_read(self, alarm: Alarm) -> None:
+        if alarm.state not in OPEN:
+            self._alarms_read.pop(alarm.alarm, None)
+        elif not (known := self._alarms_read.get(alarm.alarm)) or known.event < alarm.event:
+            self._alarms_read[alarm.alarm] = alarm
 
     @abstractmethod
     def _get(self, kind: type[T], path: str, **parameters: Any) -> T: ...

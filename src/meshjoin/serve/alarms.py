@@ -6,20 +6,18 @@ from typing import Annotated
 from pydantic import BaseModel, ConfigDict, Field, StrictBool
 
 from meshjoin.alarms import model
-from meshjoin.alarms.model import WHOLE, Choice, Rule
+from meshjoin.alarms.model import WHOLE, Choice, Number, Rule, Seen
 from meshjoin.serve.schemas import LONGEST_SQL
 
 LONGEST_SHELF_S = 30 * 86_400
 RECEIVER_NAME = "^[a-z][a-z0-9_-]{0,63}$"
-LAST_NUMBER = 2**53
-
-Number = Annotated[int, Field(ge=0, le=LAST_NUMBER, strict=True), WHOLE]
 
 
 class Alarm(model.Alarm):
     id: str = Field(description="The run's and the alarm's. No other alarm ever has it.")
     since: datetime | None
     last_match: datetime | None
+    severity_at: datetime | None = None
     raised: datetime | None
     unknown_since: datetime | None
     shelved_until: datetime | None
@@ -51,12 +49,20 @@ class NewRule(Rule):
     sql: str | None = Field(default=None, max_length=LONGEST_SQL, description="To submit the query as well.")
     at_once: StrictBool = Field(default=True, description="Begin with the next window to end.")
     override_energy: StrictBool = False
+    replaces: Rule | None = Field(
+        default=None,
+        description="The rule that was edited, or null if there was none. If this is sent, and the query has "
+        "been given another since, the answer is 409.",
+    )
 
 
 class Action(BaseModel):
     model_config = ConfigDict(extra="forbid")
 
     alarms: list[Number] = Field(min_length=1, max_length=5_000)
+    seen: list[Seen] = Field(
+        default=[], description="Each as it was seen. If it has got worse, it is refused."
+    )
     user: str | None = Field(default=None, max_length=64, description="Who, if the token is no user's own.")
     note: str | None = Field(default=None, max_length=500)
 
@@ -76,4 +82,4 @@ class Receiver(Choice):
     scheme: str = Field(description="All that is shown of its address.")
     done: int = Field(description="It has taken all that it wants of the events up to this one.")
     waiting: int = Field(description="The events after that.")
-    failure: str | None = Field(description="Why the last try failed, if it did.")
+    failure: str | None = Field(description="Why a try has failed, until it next takes a message.")

@@ -40,6 +40,7 @@ class Board:
         if results.origin and alarm.x is not None and alarm.y is not None:
             east, north = results.position_at(alarm.x, alarm.y)
         more = {"id": f"{self.run_id}-{alarm.alarm}", "latitude": north, "longitude": east}
+        times["severity_at"] = None if alarm.severity_ms is None else results.time_of(alarm.severity_ms)
         return Alarm.model_validate(fields | times | more)
 
     def event(self, event: model.Event) -> Event:
@@ -47,5 +48,5 @@ class Board:
         return Event.model_validate(vars(event) | more | {"alarm": self.alarm(event.alarm)})
 
     def receiver(self, receiver: StoredReceiver) -> Receiver:
-        waiting = sum(self.read(lambda db: [records.count_after(db, receiver.done)]))
+        waiting = sum(self.read(lambda db: [records.count_after(db, receiver.done, receiver.added)]))
         return Receiver.model_validate(vars(receiver) | {"waiting": waiting})

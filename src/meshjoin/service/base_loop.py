@@ -20,7 +20,7 @@ from meshjoin.gateway import messages as g
 from meshjoin.gateway.interface import Connect, Gateway
 from meshjoin.gateway.remote import RemoteGateway
 from meshjoin.gateway.several import Gateways
-from meshjoin.service.clock import ANCHOR, Anchor, Clock
+from meshjoin.service.clock import ANCHOR, Anchor, Clock, WallClock
 from meshjoin.store.errors import StoreError, UncertainCommit
 from meshjoin.wire.frame import CLOCK_SKEW_MS
 
@@ -78,6 +78,7 @@ class BaseLoop:
                 self._take(self.inbox.get(timeout=wait_s))
             self._take_all()  # that has been heard, before anyone is taken for silent
             self.now_ms = self._clock.now_ms()
+            self._note_exercises()
             self._base.step(self.now_ms)
             self._speak()
             self._keep_anchor()
@@ -92,7 +93,14 @@ class BaseLoop:
     def _begin(self, make_base: Callable[[Connect], Base]) -> None:
         self._base = base = make_base(self._connect)
         base.desk.host_warnings = lambda: self._clock.warnings + self._warnings()
-        base.alarms.gateways = lambda: {str(node): node in self._sessions.values() for node in self._gateways}
+        self._note_exercises()
+
+    def _note_exercises(self) -> None:
+        exercises = self._base.alarms.exercises
+        exercises.is_all = not isinstance(self._clock, WallClock)
+        for gateway in self._gateways.values():
+            if gateway.emulated_ms:
+                exercises.note(*gateway.emulated_ms)
 
     def _connect(self, plan: Callable[[int], bytes], on_later_life: Callable[[], None]) -> Gateway:
         """Those that stay through a change of the fleet keep their sessions."""
@@ -112,6 +120,7 @@ class BaseLoop:
         self.deployment = with_changes(before, self._base.store.table_versions())
         is_same = before.present_gateways == self.deployment.present_gateways
         self._base.rebuild(self.now_ms, None if is_same else self._connect)
+        self._note_exercises()
         self._base.step_at_ms = self._clock.now_ms()  # or it would take itself for frozen, and relax
 
     def _keep_anchor(self) -> None:
@@ -165,7 +174,7 @@ class BaseLoop:
         self._gateways[hello.node].on_hello(self._clock.now_ms(), hello)
 
     def _warnings(self) -> list[str]:
-        if not self._sessions:
+        if not any(each.is_connected for each in self._gateways.values()):
             return ["no gateway is connected, so nothing is heard from the mesh"]
         ahead_ms = max((self._ahead_ms.get(node, 0) for node in self._sessions.values()), key=abs)
         if abs(ahead_ms) > CLOCK_SKEW_MS:

@@ -1,23 +1,28 @@
 """The alarms that every mesh has: for its nodes, sensors, batteries, gateways and receivers.
 
-Each clears only on news that is later than its cause. So a base that has restarted, and knows nothing yet,
-clears none of them.
+Only proof of health clears one. A base that has restarted knows nothing yet, and clears none. How long each
+thing has been unwell is kept in the store, so no restart, takeover or change of the fleet begins that anew.
+The time in which no base was listening does not count.
 """
 
+from collections import defaultdict
 from collections.abc import Mapping
 
 import numpy as np
 
+from meshjoin.alarms.exercises import Exercises
 from meshjoin.alarms.findings import Match, Site
-from meshjoin.alarms.model import Change, Rule, Severity
+from meshjoin.alarms.model import Cell, Change, Rule, Severity
 from meshjoin.alarms.register import Cause, Register
 from meshjoin.base.alarms.places import site_of
 from meshjoin.base.overview import FORECAST_AFTER_MS, READING_FRESH_MS, Overview, sensor_health
 from meshjoin.deployment import Deployment
+from meshjoin.store.store import Store
 
 SILENT_MS = 300_000  # for a node that has failed a ping: longer than a reboot, or a burst of loss
 UNHEARD_MS = 2 * READING_FRESH_MS  # for a source that nobody has needed: two hourly reports
 PEER_AWAY_MS = 60_000
+TIMERS, UNHEARD = "alarm timers", "unheard"  # a key of the state, and of the timers that are no rule's
 LEAST_DAYS = 14  # to change a battery in, however near the season's end
 RECOVERED_SHARE = 1.2  # of the days needed, so that a forecast at the limit does not come and go
 
@@ -34,21 +39,42 @@ RULES = {
 
 
 class Equipment:
-    def __init__(self, deployment: Deployment, register: Register, now_ms: int) -> None:
-        self._deployment, self._register = deployment, register
+    def __init__(
+        self, deployment: Deployment, store: Store, register: Register, exercises: Exercises, now_ms: int
+    ) -> None:
+        self._deployment, self._store, self._register, self._exercises = (
+            deployment,
+            store,
+            register,
+            exercises,
+        )
         self._listening_ms = max(now_ms, deployment.settings.switched_on_ms)
-        self._unwell_ms: dict[str, dict[str, int]] = {}  # by rule and peer: since when
+        self._since_ms: dict[str, dict[str, int]] = defaultdict(dict)  # by timer, and by node or peer
+        for timer, ages_s in (store.state(TIMERS) or {}).items():
+            self._since_ms[timer] = {name: now_ms - 1000 * age_s for name, age_s in ages_s.items()}
 
-    def check_nodes(self, overview: Overview) -> None:
+    def check(self, overview: Overview, receivers: Mapping[str, bool | None]) -> None:
+        """Inside a transaction, once a round."""
+        now_ms = overview.now_ms
+        self._check_nodes(overview)
+        self._check_peers(now_ms, LOST_GATEWAY, {str(node): is_ for node, is_ in overview.gateways_well})
+        self._check_peers(now_ms, FAILING_RECEIVER, receivers)
+        ages_s = {
+            timer: {name: (now_ms - ms) // 1000 for name, ms in since_ms.items()}
+            for timer, since_ms in self._since_ms.items()
+        }
+        self._store.put_state(TIMERS, ages_s)
+
+    def _check_nodes(self, overview: Overview) -> None:
         now_ms, settings, stations = overview.now_ms, self._deployment.settings, self._deployment.stations
-        heard_ms, activity = overview.presence.heard_ms, overview.activity
+        presence, activity = overview.presence, overview.activity
         tables = [settings.tables.get(station.kind) for station in stations]
         has_battery = np.isin(np.arange(len(stations)), self._deployment.on_battery)
 
-        since_ms = np.maximum(heard_ms, self._listening_ms)
-        is_silent = overview.presence.is_unreachable & (now_ms - since_ms >= SILENT_MS) & has_battery
+        since_ms, failed_ms = self._silences(overview)
+        is_silent = presence.is_unreachable & (now_ms - failed_ms >= SILENT_MS) & has_battery
         is_silent |= np.array([bool(table) for table in tables]) & (now_ms - since_ms >= UNHEARD_MS)
-        self._judge(now_ms, SILENT_NODE, is_silent, since_ms, heard_ms)
+        self._judge(now_ms, SILENT_NODE, is_silent, since_ms, presence.heard_ms)
 
         is_dead = np.array([each == "no readings" for each in sensor_health(self._deployment, overview)])
         self._judge(now_ms, DEAD_SENSOR, is_dead, activity.blank_ms, activity.reading_ms)
@@ -58,19 +84,55 @@ class Equipment:
             well_ms, at_ms = np.where(days > RECOVERED_SHARE * needed, now_ms, -1), np.full(len(days), now_ms)
             self._judge(now_ms, WEAK_BATTERY, (days < needed) & has_battery, at_ms, well_ms, days.round())
 
-    def check_peers(self, now_ms: int, name: str, is_well: Mapping[str, bool]) -> None:
-        """Gateways or receivers, by their names."""
-        alarms, rule, cause = self._register.of(name), RULES[name], Cause(now_ms)
-        earlier = self._unwell_ms.get(name, {})
-        self._unwell_ms[name] = {peer: earlier.get(peer, now_ms) for peer in is_well if not is_well[peer]}
-        for peer, since_ms in self._unwell_ms[name].items():
-            if not alarms.pop((peer,), None) and now_ms - since_ms >= PEER_AWAY_MS:
-                self._register.begin(
-                    cause, name, rule, (peer,), Site(f"{rule.place[0]} {peer}", None, []),
-                    Match(rule.severity), since_ms=since_ms, last_match_ms=now_ms, late=False,
-                )  # fmt: skip
-        for (each,), alarm in alarms.items():
-            self._register.change(cause, alarm, Change.CLEARED if each in is_well else Change.WITHDRAWN)
+    def _silences(self, overview: Overview) -> tuple[np.ndarray, np.ndarray]:
+        """By station: since when it has not been heard, and since when it has also been out of reach."""
+        now_ms, presence, stations = overview.now_ms, overview.presence, self._deployment.stations
+        names, unheard, failed = (
+            [str(s.node) for s in stations],
+            self._since_ms[UNHEARD],
+            self._since_ms[SILENT_NODE],
+        )
+        since_ms = np.maximum(presence.heard_ms, [unheard.get(name, self._listening_ms) for name in names])
+        failed_ms = np.array([failed.get(name, -1) for name in names])
+        is_failing = (failed_ms >= since_ms) & (presence.is_doubted | (presence.heard_ms < 0))
+        lately_ms = np.maximum(since_ms, now_ms - min(overview.round_ms, PEER_AWAY_MS))
+        failed_ms = np.where(is_failing, failed_ms, lately_ms)
+        present = [at for at, station in enumerate(stations) if not station.is_absent]
+        self._since_ms[UNHEARD] = {names[at]: int(since_ms[at]) for at in present}
+        is_failing |= presence.is_unreachable
+        self._since_ms[SILENT_NODE] = {names[at]: int(failed_ms[at]) for at in present if is_failing[at]}
+        return since_ms, failed_ms
+
+    def _check_peers(self, now_ms: int, name: str, is_well: Mapping[str, bool | None]) -> None:
+        """Gateways or receivers, by their names. None means that nothing shows yet how it is."""
+        alarms, rule, cause, earlier = (
+            self._register.of(name),
+            RULES[name],
+            Cause(now_ms),
+            self._since_ms[name],
+        )
+        self._since_ms[name] = unwell_ms = {
+            peer: earlier.get(peer, now_ms)
+            for peer, verdict in is_well.items()
+            if verdict is False or (verdict is None and peer in earlier)
+        }
+        for peer, verdict in is_well.items():
+            alarm = alarms.pop((peer,), None)
+            if alarm and verdict:
+                self._register.change(cause, alarm, Change.CLEARED)
+            elif not alarm and verdict is False and now_ms - unwell_ms[peer] >= PEER_AWAY_MS:
+                site = Site(f"{rule.place[0]} {peer}", None, [])
+                self._begin(now_ms, name, peer, site, Match(rule.severity), unwell_ms[peer])
+        for alarm in alarms.values():
+            self._register.change(cause, alarm, Change.WITHDRAWN)
+
+    def _begin(self, now_ms: int, name: str, cell: Cell, site: Site, match: Match, since_ms: int) -> None:
+        """A receiver is real, whatever the mesh is."""
+        is_exercise = name != FAILING_RECEIVER and self._exercises.touch(now_ms - PEER_AWAY_MS // 2, now_ms)
+        dated = now_ms, match._replace(exercise=is_exercise)
+        self._register.begin(
+            Cause(now_ms), name, RULES[name], (cell,), site, dated, dated, since_ms=since_ms, late=False
+        )
 
     def _judge(
         self,
@@ -92,11 +154,9 @@ class Equipment:
                     self._register.change(cause, alarm, Change.WITHDRAWN)
             elif not alarm:
                 node = deployment.stations[at].node
-                self._register.begin(
-                    cause, name, rule, (node,), site_of(deployment, {"node": node}, rule.place), match,
-                    since_ms=int(since_ms[at]), last_match_ms=now_ms, late=False,
-                )  # fmt: skip
+                site = site_of(deployment, {"node": node}, rule.place)
+                self._begin(now_ms, name, node, site, match, int(since_ms[at]))
             elif not is_bad[at] and well_ms[at] > alarm.since_ms:
                 self._register.change(cause, alarm, Change.CLEARED)
             elif match.value != alarm.value:
-                self._register.note_match(cause, alarm, match, now_ms)
+                self._register.note_matches(cause, alarm, rule, (now_ms, match), (now_ms, match))

@@ -6,29 +6,37 @@ beforehand, beside the loop. An operator's change is one commit, or raises and c
 
 from collections.abc import Callable, Collection, Hashable, Iterator, Mapping
 from contextlib import contextmanager
-from functools import partial
+from functools import cache
+from itertools import pairwise
 from weakref import WeakKeyDictionary
 
 import pyarrow as pa
 
 from meshjoin.alarms import records
+from meshjoin.alarms.acts import act
+from meshjoin.alarms.exercises import Exercises
 from meshjoin.alarms.findings import Finding, Place, Site, fitted
 from meshjoin.alarms.judge import Judge
-from meshjoin.alarms.model import Alarm, AlarmRefused, Change, Rule, State
+from meshjoin.alarms.model import Alarm, AlarmRefused, Change, Rule, Seen
 from meshjoin.alarms.receivers import Receivers
 from meshjoin.alarms.register import Cause, Register
-from meshjoin.base.alarms.equipment import FAILING_RECEIVER, LOST_GATEWAY, Equipment
-from meshjoin.base.alarms.places import Reach, Sighting, site_of
+from meshjoin.alarms.timeline import Timeline
+from meshjoin.base.alarms.equipment import Equipment
+from meshjoin.base.alarms.places import Narrowing, Reach, Sighting, may_be_blind, site_of
 from meshjoin.base.catalog import Catalog, Entry, NoSuchQuery
 from meshjoin.base.overview import Overview
 from meshjoin.base.results.answers import Rows
 from meshjoin.deployment import Deployment
 from meshjoin.query.answers.answerer import Answerer
 from meshjoin.query.model import QueryError
-from meshjoin.store.store import Report, Store, StoreError
+from meshjoin.query.sql.statement import read_windows
+from meshjoin.store.store import QueryRecord, Report, Store, StoreError
 from meshjoin.store.tables import ALARM_RULES
 
 EVER_ALARMS = "ever alarms"  # a key of the state
+
+Newest = tuple[Report, pa.Table]
+"""The last word on a query's newest window, with all its rows."""
 
 
 class Alarms:
@@ -36,12 +44,12 @@ class Alarms:
         self, deployment: Deployment, store: Store, catalog: Catalog, key: bytes, now_ms: int
     ) -> None:
         self._store, self._catalog, self._register = store, catalog, Register(store)
-        self._equipment = Equipment(deployment, self._register, now_ms)
+        self.exercises = Exercises(store)
+        self._equipment = Equipment(deployment, store, self._register, self.exercises, now_ms)
         self._sightings = WeakKeyDictionary[Hashable, Sighting]()
         self._reaches = WeakKeyDictionary[Entry, dict[Rule, Reach]]()
         self.receivers = Receivers(store, key)
         self.gateways: Callable[[], Mapping[str, bool]] = dict
-        """Whether each is connected, which only the base's own process can see."""
         self._unset = dict(deployment.alarm_rules)
         self._expected: Rule | None = None
         self.load()
@@ -66,33 +74,62 @@ class Alarms:
                     entry.record.sql, 0, f"{error}: change or remove the alarm first"
                 ) from None
 
+    def require_rule(self, name: str, *rules: Rule | None) -> None:
+        """Raises AlarmRefused unless the query has one of these, where None is no rule."""
+        known = next((rule for each, (rule, _) in self._rules.items() if each.lower() == name.lower()), None)
+        if _spelling(known) not in map(_spelling, rules):
+            raise AlarmRefused(
+                f"the rule of {name} has been changed since you read it, and nothing has changed now: "
+                "read it again, and make your change to that"
+            )
+
     @contextmanager
-    def expecting(self, rule: Rule) -> Iterator[None]:
-        """Inside, to submit a text that does not fit this rule raises AlarmRefused."""
+    def expecting(self, now_ms: int, rule: Rule, newest: Newest | None) -> Iterator[None]:
+        """Inside, a text is committed together with this rule. One that does not fit raises AlarmRefused."""
         self._expected = rule
+        self._catalog.along_with = lambda entry: self._set_rule(now_ms, entry, rule, newest)
         try:
             yield
         finally:
-            self._expected = None
+            self._expected = self._catalog.along_with = None
+            self.load()
 
-    def set_rule(self, now_ms: int, name: str, rule: Rule) -> tuple[str, Rule]:
-        """For the query's newest window, which `catch_up` must then be given, and all later ones."""
+    def set_rule(self, now_ms: int, name: str, rule: Rule, newest: Newest | None = None) -> tuple[str, Rule]:
+        """For the query's newest window and all later ones. The rule that it has already takes no commit."""
         record = self._catalog.latest(name)
         if not record or record.state not in ("running", "paused"):
             raise NoSuchQuery(f"there is no running or paused query named {name}")
-        name, rule = record.name, _fitted(rule, self._catalog.entry(record.id).answerer)
+        self._set_rule(now_ms, self._catalog.entry(record.id), rule, newest)
+        self.load()
+        return record.name, self._rules[record.name][0]
+
+    def _set_rule(self, now_ms: int, entry: Entry, rule: Rule, newest: Newest | None) -> None:
+        name, rule = entry.record.name, _fitted(rule, entry.answerer)
         texts = [each for each in self._catalog.owing if each.record.name == name]
+        texts += [entry] * (entry.record.state == "running")
         ends_ms = (t.query.windows.end_of(t.query.windows.last_before(t.next_start_ms)) for t in texts)
-        first_ms = min([now_ms, *ends_ms])
+        unbroken_ms = self._unbroken_from_ms(entry.record)
+        first_ms = max(min([now_ms, *ends_ms]), unbroken_ms)
         old, from_ms = self._rules.get(name, (rule, first_ms))
+        if old == rule and name in self._rules:
+            return
         is_moved = [*map(str.lower, old.place)] != [*map(str.lower, rule.place)]
         if is_moved and self._register.of(name):
             raise AlarmRefused(f"{name} has open alarms by other places: remove its rule first")
-        rules = self._rules | {name: (rule, first_ms if is_moved else from_ms)}
+        from_ms = first_ms if is_moved else from_ms
         with self._store.transaction(now_ms):
-            self._save(rules, forgotten=name if is_moved else None)
-        self._rules = rules
-        return name, rule
+            self._save(self._rules | {name: (rule, from_ms)}, forgotten=name if is_moved else None)
+            if newest and (report := newest[0]).window_end >= max(from_ms, unbroken_ms):
+                text = self._catalog.entry(report.query_id).with_leavers(report.window_start)
+                self._judge(
+                    Cause(now_ms, report.report), text, report, self._sight(rule, text, lambda: newest[1])
+                )
+
+    def _unbroken_from_ms(self, latest: QueryRecord) -> int:
+        """Just after the query was last dropped or paused, before this text."""
+        texts = [each for each in self._catalog.named(latest.name) if each.admitted and each.id < latest.id]
+        ends_ms = ((old.dropped_ms or 0, new.submitted_ms) for old, new in pairwise([*texts, latest]))
+        return max((end_ms + 1 for end_ms, next_ms in ends_ms if end_ms <= next_ms), default=0)
 
     def set_given_rules(self, now_ms: int) -> None:
         """The deployment's, each when its query first runs, unless that has ever had a rule."""
@@ -107,17 +144,6 @@ class Alarms:
                 return
             del self._unset[name]
 
-    def catch_up(self, now_ms: int, report: Report, rows: pa.Table) -> None:
-        """Judges a report from before its rule, unless a later one on its window has been."""
-        known, entry = self._rules.get(report.query), self._catalog.entry(report.query_id)
-        entry, window = entry.with_leavers(report.window_start), (report.window_end, report.query_id)
-        is_judged = self._store.read(lambda db: records.findings(db, report.query, "=", window, 1))
-        if known and report.window_end >= known[1] and not is_judged:
-            with self._store.transaction(now_ms):
-                self._judge(
-                    Cause(now_ms, report.report), entry, report, self._sight(known[0], entry, lambda: rows)
-                )
-
     def remove_rule(self, cause: Cause, name: str) -> None:
         """Its open alarms are withdrawn, not cleared."""
         rules = {each: known for each, known in self._rules.items() if each != name}
@@ -129,6 +155,18 @@ class Alarms:
 
     # Reports, and the mesh
 
+    def speaks(self, report: Report) -> bool:
+        """A replaced text may report on beside its successor, which alone counts from its first window."""
+        catalog, text = self._catalog, self._catalog.entry(report.query_id)
+        for later in catalog.named(report.query):
+            is_later = (later.renews or later.id) > (text.record.renews or text.record.id)
+            if later.admitted and is_later and later.submitted_ms < report.window_end:
+                windows = read_windows(later.sql, text.deployment.settings.start_unix_ms)
+                first_ms = windows.end_of(catalog.first_start_ms(later, windows))
+                if first_ms <= min(report.window_end, later.dropped_ms or first_ms):
+                    return False
+        return True
+
     def prepare(self, key: Hashable, entry: Entry, rows: Rows) -> None:
         """On any thread: the slow part of `note_report` with the same key."""
         if known := self._rules.get(entry.record.name):
@@ -136,7 +174,11 @@ class Alarms:
 
     def note_report(self, key: Hashable, entry: Entry, rows: Rows, report: Report) -> None:
         """Inside the transaction that adds it."""
-        if (known := self._rules.get(entry.record.name)) and report.window_end >= known[1]:
+        if (
+            (known := self._rules.get(entry.record.name))
+            and report.window_end >= known[1]
+            and self.speaks(report)
+        ):
             sighting = self._sightings.get(key)
             if not sighting or sighting.rule != known[0] or sighting.failure:
                 sighting = self._sight(known[0], entry, rows)
@@ -145,11 +187,8 @@ class Alarms:
     def note_round(self, overview: Overview) -> None:
         """Inside a transaction."""
         register, cause = self._register, Cause(now_ms := overview.now_ms)
-        self._equipment.check_nodes(overview)
-        works = {str(node): state == "working" for node, state, _ in overview.gateways}
-        self._equipment.check_peers(now_ms, LOST_GATEWAY, works if len(works) > 1 else self.gateways())
-        is_taking = {name: not each.failure for name, each in self.receivers.current.items()}
-        self._equipment.check_peers(now_ms, FAILING_RECEIVER, is_taking)
+        self._equipment.check(overview, {name: each.is_well for name, each in self.receivers.current.items()})
+        self.exercises.save()
         for alarm in register.all():
             if alarm.shelved_until_ms is not None and alarm.shelved_until_ms <= now_ms:
                 register.change(cause, alarm, Change.UNSHELVED)
@@ -162,32 +201,20 @@ class Alarms:
 
     # Operators
 
-    def act(self, cause: Cause, change: Change, numbers: Collection[int], for_ms: int = 0) -> list[Alarm]:
+    def act(
+        self,
+        cause: Cause,
+        change: Change,
+        numbers: Collection[int],
+        for_ms: int = 0,
+        seen: Collection[Seen] = (),
+    ) -> list[Alarm]:
         """On all of them or none. It is safe to repeat, and leaves alone one that has ended meanwhile."""
+        views = {each.alarm: each for each in seen}
         with self._store.transaction(cause.at_ms):
-            alarms = {alarm.alarm: alarm for alarm in self._register.all()}
             return [
-                self._act(cause, change, alarms[number], for_ms) if number in alarms else self._ended(number)
-                for number in dict.fromkeys(numbers)
+                act(self._register, cause, change, n, for_ms, views.get(n)) for n in dict.fromkeys(numbers)
             ]
-
-    def _act(self, cause: Cause, change: Change, alarm: Alarm, for_ms: int) -> Alarm:
-        apply = partial(self._register.change, cause, alarm, change)
-        match change:
-            case Change.ACKNOWLEDGED:
-                return alarm if alarm.state == State.ACKNOWLEDGED else apply(acknowledged_by=cause.user)
-            case Change.SHELVED:
-                return apply(shelved_by=cause.user, shelved_until_ms=cause.at_ms + for_ms)
-            case Change.UNSHELVED:
-                return apply() if alarm.state == State.SHELVED else alarm
-        if not alarm.unknown_because:
-            raise AlarmRefused(f"alarm {alarm.alarm} is not unknown, and will clear by itself: shelve it")
-        return apply()
-
-    def _ended(self, number: int) -> Alarm:
-        if history := self._store.read(partial(records.history, alarm=number)):
-            return history[-1].alarm
-        raise AlarmRefused(f"there is no alarm {number}")
 
     def _sight(self, rule: Rule, entry: Entry, rows: Rows) -> Sighting:
         return Sighting.of(rule, entry, rows, self._reaches.setdefault(entry, {}))
@@ -198,14 +225,27 @@ class Alarms:
         def site(place: Place) -> Site:
             return site_of(entry.deployment, dict(zip(rule.place, place, strict=True)), sighting.node_columns)
 
-        judge = Judge(self._store, self._register, name, rule, site)
-        window, places = (report.window_end, report.query_id), frozenset(sighting.matches)
-        if report.failure and not query.is_summary:  # a listing's rows stay true
-            places = judge.earlier(*window)
-        doubts = sighting.doubts(report, self._register.of(name))
+        window = report.window_end, report.query_id
+        timeline, matches = Timeline(self._store, name, rule, window), sighting.matches
+        if self.exercises.touch(report.window_start, report.window_end):
+            matches = {place: match._replace(exercise=True) for place, match in matches.items()}
+        if report.failure and not query.is_summary and (earlier := timeline.get(0)):
+            matches = earlier.matches  # a listing's rows stay true
+        alarms = self._register.of(name)
+        narrowing = cache(lambda query_id: Narrowing.between(self._catalog.entry(query_id), entry))
+
+        def is_lost(place: Place, is_traced: bool) -> bool:
+            if (is_moved := site(place).is_other_than(alarms[place])) or is_traced:
+                return is_moved
+            began_ms = alarms[place].since_ms - (report.window_end - report.window_start)
+            first = self._store.read(lambda db: records.text_from(db, name, began_ms))
+            return first not in (None, report.query_id) and may_be_blind(alarms[place], narrowing(first))
+
+        doubts = sighting.doubts(report, alarms, is_lost)
         before_ms = query.windows.end_of(query.windows.last_before(report.window_start))
-        finding = Finding(*window, before_ms, places, *doubts)
-        judge.take(cause, finding, sighting.matches)
+        is_running = any(each.record.name == name for each in self._catalog.running)
+        judge = Judge(self._register, cause, name, rule, timeline, site)
+        judge.take(Finding(*window, before_ms, matches, *doubts, {}, set()), is_running)
 
     def _save(self, rules: Mapping[str, tuple[Rule, int]], forgotten: str | None) -> None:
         stored = [(name, rule.model_dump_json(), from_ms) for name, (rule, from_ms) in rules.items()]
@@ -215,6 +255,10 @@ class Alarms:
         )
         self._store.raise_catalog_version()
         self._store.write("DELETE FROM alarm_windows WHERE rule = ?", [forgotten])
+
+
+def _spelling(rule: Rule | None) -> str | None:
+    return rule.model_dump_json().lower() if rule else None
 
 
 def _fitted(rule: Rule, answerer: Answerer) -> Rule:

@@ -8,11 +8,11 @@ from typing import NamedTuple
 import pyarrow as pa
 
 from meshjoin.alarms.findings import MOST_PLACES, Match, Place, Site, fitted, matches_in, place_of
-from meshjoin.alarms.model import Cell, Rule
+from meshjoin.alarms.model import Alarm, Cell, Rule
 from meshjoin.base.catalog import Entry
 from meshjoin.base.catalog.fleet import RETIRED
 from meshjoin.base.results.answers import PROVISIONAL, reason_for
-from meshjoin.deployment import Deployment
+from meshjoin.deployment import Deployment, Station
 from meshjoin.query.answers.answerer import Answerer
 from meshjoin.store.store import Report
 
@@ -65,8 +65,11 @@ class Sighting:
         except Exception as error:
             return cls(rule, matches, failure=reason_for(error))
 
-    def doubts(self, report: Report, in_alarm: Collection[Place]) -> tuple[Sequence[int], dict[Place, str]]:
-        """As a `Finding` holds them."""
+    def doubts(
+        self, report: Report, in_alarm: Collection[Place], is_lost: Callable[[Place, bool], bool]
+    ) -> tuple[Sequence[int], dict[Place, str]]:
+        """As a `Finding` holds them. `is_lost` says whether a place has lost its sources in a way that
+        `reach` does not show, given whether that shows any."""
         traced, by_node, everywhere = self.reach
         if failure := report.failure or self.failure:
             return (), {(): f"the window has no answer: {failure}"}
@@ -82,11 +85,51 @@ class Sighting:
             for key in (by_node or {}).get(node, ()):
                 lacking[key].append(node)
         doubts = {key: _lacking(lacking[key], causes) for key in sorted(lacking, key=repr)}
-        if by_node is not None and traced and not everywhere and in_alarm:
-            keys = {tuple(place[at] for at in traced) for place in in_alarm if place not in self.matches}
-            watched = (each for node, each in by_node.items() if node not in self.leavers)
+        unmatched = [place for place in in_alarm if place not in self.matches]
+        if is_traced := bool(by_node is not None and traced and not everywhere):
+            keys = {tuple(place[at] for at in traced) for place in unmatched}
+            watched = (each for node, each in (by_node or {}).items() if node not in self.leavers)
             doubts |= dict.fromkeys(keys and keys.difference(*watched), UNWATCHED)
+        if lost := [place for place in unmatched if is_lost(place, is_traced)]:
+            traced = traced if doubts else [*range(len(self.rule.place))]
+            doubts |= {tuple(place[at] for at in traced): UNWATCHED for place in lost}
         return traced, doubts
+
+
+class Narrowing(NamedTuple):
+    """How the sources that a query reads have changed, with its text, its tables or the fleet."""
+
+    before: list[Station]
+    now: list[Station]
+    lost: list[Station]  # with no successor on the same spot
+
+    @classmethod
+    def between(cls, earlier: Entry, later: Entry) -> "Narrowing":
+        before, now = _sources_of(earlier), _sources_of(later)
+        spots = {(each.kind, each.x, each.y) for each in now}
+        return cls(before, now, [each for each in before if (each.kind, each.x, each.y) not in spots])
+
+
+def _sources_of(entry: Entry) -> list[Station]:
+    indices = {at for join in entry.joins for at in join.stations.tolist()}.difference(entry.left_ms)
+    return [entry.deployment.stations[at] for at in sorted(indices)]
+
+
+def may_be_blind(alarm: Alarm, narrowing: Narrowing) -> bool:
+    """For rows that cannot be traced to their sources: whether the place may have needed a lost one."""
+    before, now, lost = narrowing
+    if alarm.nodes:
+        own = [each for each in before if each.node in alarm.nodes]
+        is_gone = {each.node for each in own}.difference(each.node for each in now)
+        return bool(is_gone or {each.kind for each in lost}.difference(each.kind for each in own))
+
+    def stands_there(station: Station, if_unsaid: bool) -> bool:
+        static = {name.lower(): place_of([value])[0] for name, value in station.static.items()}
+        cells = ((column.lower(), cell) for column, cell in alarm.place.items())
+        return all(static[name] == cell if name in static else if_unsaid for name, cell in cells)
+
+    kinds = {each.kind for each in lost if stands_there(each, True)}
+    return bool(kinds and kinds.difference(each.kind for each in now if stands_there(each, False)))
 
 
 def site_of(deployment: Deployment, place: Mapping[str, Cell], node_columns: Collection[str]) -> Site:

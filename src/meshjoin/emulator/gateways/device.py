@@ -26,6 +26,7 @@ class GatewayDevice:
         """What the base's clock showed last, while there is a session."""
         self._mote, self._agenda, self._firmware, self._token = mote, field.agenda, firmware, token.encode()
         self._field = field
+        self._emulated = g.Emulated(min(field.agenda.now_ms, firmware.settings.switched_on_ms))
         self._program: GatewayProgram | None = None
         self._session: g.Peer | None = None
         self._cut_ms: int | None = None  # since when this session has carried nothing
@@ -99,6 +100,7 @@ class GatewayDevice:
                 self._session.end("the gateway obeys a base that started later")
             log.info("Gateway %d is connected to the base.", self.node)
             self._session, self.base_ms, self._cut_ms = session, self._agenda.now_ms, None
+            session.send([self._emulated])
 
     def _hang_up(self, reason: str) -> None:
         if self._session and self._program:

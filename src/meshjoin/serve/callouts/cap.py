@@ -7,7 +7,7 @@ from collections.abc import Iterable, Sequence
 from datetime import UTC, datetime
 from xml.etree.ElementTree import Element, SubElement, tostring
 
-from meshjoin.alarms.model import Change, Severity
+from meshjoin.alarms.model import Change, Severity, State
 from meshjoin.serve.alarms import Event
 from meshjoin.serve.callouts.wording import one_line, sentence, where
 
@@ -29,7 +29,9 @@ def messages_in(history: Iterable[Event]) -> list[Event]:
 
 
 def alert(messages: Sequence[Event], run_id: str, is_real: bool) -> Element:
-    """The last of one alarm's messages, which supersedes the others."""
+    """The last of one alarm's messages, which supersedes the others.
+
+    `is_real` is for an alarm of an early release, which did not record that."""
     *earlier, event = messages
     alarm, sender, root = event.alarm, f"meshjoin-{run_id}", Element("alert", xmlns=CAP)
     _add(
@@ -37,18 +39,18 @@ def alert(messages: Sequence[Event], run_id: str, is_real: bool) -> Element:
         identifier=event.id,
         sender=sender,
         sent=_time(event.at),
-        status="Actual" if is_real else "Exercise",
+        status="Exercise" if alarm.exercise or (alarm.exercise is None and not is_real) else "Actual",
         msgType=MESSAGE_TYPES[event.change],
         scope="Restricted",
         restriction="For those whom the mesh's owner has given a token",
         references=" ".join(f"{sender},{each.id},{_time(each.at)}" for each in earlier),
     )
-    urgency = {Change.CLEARED: "Past", Change.WITHDRAWN: "Unknown"}.get(event.change, "Immediate")
+    urgency = {State.CLEARED: "Past", State.WITHDRAWN: "Unknown"}.get(alarm.state, "Immediate")
     _add(
         info := SubElement(root, "info"),
         category="Met",
         event=alarm.rule,
-        responseType="AllClear" if event.change == Change.CLEARED else "",
+        responseType="AllClear" if alarm.state == State.CLEARED else "",
         urgency=urgency,
         severity=SEVERITIES[alarm.severity],
         certainty="Likely" if alarm.provisional else "Observed",

@@ -7,6 +7,7 @@ import logging
 import secrets
 from collections.abc import Callable, Sequence
 from datetime import UTC, datetime, timedelta
+from functools import partial
 from queue import Empty, SimpleQueue
 from typing import Any
 
@@ -14,16 +15,22 @@ import httpx
 from paho.mqtt.client import ReasonCode
 from paho.mqtt.packettypes import PacketTypes
 
-from meshjoin.alarms.model import OPEN, AlarmRefused, Kind, Severity
+from meshjoin.alarms.model import OPEN, AlarmRefused, Change, Kind
 from meshjoin.serve.alarms import Alarm, Message
 from meshjoin.serve.broker import Broker
-from meshjoin.serve.callouts.wording import digest, one_line, sentence
+from meshjoin.serve.callouts.wording import RAISING, digest, one_line, sentence
+from meshjoin.serve.logs import log
 from meshjoin.serve.mqtt import AT_LEAST_ONCE, client_for
 
-ANSWER_S = 20
+CONNECT_S = 20
 ALERTS_AT_ONCE = 500
+FIRING = Change.RAISED, Change.ESCALATED
 ALERT_LIFE = timedelta(days=1)
 """Left to itself, Alertmanager would call an alert resolved five minutes after the base had died."""
+PAGING = timedelta(minutes=6)
+"""Longer than its default `group_interval`, with time for the page itself."""
+CLOCK_SLACK = timedelta(minutes=1)
+"""It ignores an end that is still to come by its own clock, if it has been given a later one."""
 
 FORMS = {
     "webhook": "http[s]://[user:password@]host[:port]/path",
@@ -42,9 +49,9 @@ def check_url(kind: Kind, url: str) -> None:
     try:
         if kind == "apprise":
             is_sound = len(services := _apprise(url)) == 1
-            if is_sound and len(services[0]) > 1:  # the others would get the same message for ever
+            if is_sound and (len(services[0]) > 1 or _copies(services[0])):
                 raise AlarmRefused(
-                    "give each recipient a receiver of its own, or a wrong one holds up the rest"
+                    "give each recipient a receiver of its own, a cc too, or a wrong one holds up the rest"
                 )
         elif kind == "mqtt":
             is_sound = bool(Broker.parse(url))
@@ -56,28 +63,44 @@ def check_url(kind: Kind, url: str) -> None:
         raise AlarmRefused(f"the address must be {FORMS[kind]}")
 
 
-def why_not(error: Exception) -> str:
+def why_not(error: BaseException) -> str:
     return str(error) if isinstance(error, NotTaken) else f"it could not be reached ({type(error).__name__})"
 
 
-def to_webhook(url: str, message: Message) -> None:
-    _post(httpx.URL(url), message.model_dump(mode="json"), {"Idempotency-Key": message.id})
+def to_webhook(url: str, message: Message, wait_s: float) -> None:
+    _post(httpx.URL(url), message.model_dump(mode="json"), {"Idempotency-Key": message.id}, wait_s)
 
 
-def to_apprise(url: str, message: Message) -> None:
+def to_apprise(url: str, message: Message, wait_s: float) -> None:
     title, body = digest(message)
-    kind = "warning" if any(event.alarm.state in OPEN for event in message.events) else "info"
-    if not _apprise(url).notify(body, title, kind, body_format="text"):
+    kind = "warning" if any(e.alarm.state in OPEN or e.change in RAISING for e in message.events) else "info"
+    service = (services := _apprise(url))[0]
+    is_smtp = hasattr(service, "smtp_host")
+    service.socket_read_timeout = max(service.socket_read_timeout, wait_s)
+    copies = _copies(service) if is_smtp else []  # which early releases let in
+    if is_smtp:  # Apprise has one timeout for the whole dialogue, and one verdict for all recipients
+        service.socket_connect_timeout = max(service.socket_connect_timeout, wait_s)
+        service.cc = service.bcc = set()
+    notify = partial(services.notify, body, title, kind, body_format="text")
+    is_taken = notify()
+    if not is_taken and len(title) + len(body) > service.body_maxlen:  # it may never take so much
+        service.overflow_mode = "truncate"
+        is_taken = notify()
+    if not is_taken:
         raise NotTaken("it could not be reached, or refused the message. `apprise -vv -b test URL` says why")
+    for address in copies:
+        service.targets = [(False, address)]
+        if not notify():
+            log("a copy of a mail was refused", logging.ERROR, message=message.id)
 
 
-def to_mqtt(url: str, message: Message) -> None:
+def to_mqtt(url: str, message: Message, wait_s: float) -> None:
     broker, answers = Broker.parse(url), SimpleQueue[ReasonCode]()
     client = client_for(broker, f"meshjoin-{secrets.token_hex(6)}")
     client.on_connect = client.on_publish = lambda _client, _data, _what, reason, _more: answers.put(reason)
 
     def require_answer() -> None:
-        if (reason := answers.get(timeout=ANSWER_S)).is_failure:
+        if (reason := answers.get(timeout=wait_s)).is_failure:
             raise NotTaken(f"the broker said: {reason}")
 
     client.on_disconnect = lambda *_: answers.put(ReasonCode(PacketTypes.DISCONNECT, "Unspecified error"))
@@ -96,20 +119,24 @@ def to_mqtt(url: str, message: Message) -> None:
         client.loop_stop()
 
 
-def to_alertmanager(url: str, message: Message) -> None:
-    send_alerts(url, [*{event.alarm.alarm: event.alarm for event in message.events}.values()])
+def to_alertmanager(url: str, message: Message, wait_s: float) -> None:
+    """It fires even an alarm that has ended since it was raised. alertmanager.py ends alerts."""
+    raised = {event.alarm.alarm for event in message.events if event.change in FIRING}
+    alarms = {event.alarm.alarm: event.alarm for event in message.events}.values()
+    send_alerts(url, [each for each in alarms if each.state in OPEN or each.alarm in raised], [], wait_s)
 
 
-def send_alerts(url: str, alarms: Sequence[Alarm]) -> None:
-    """Labels are an alert's identity. So each severity that an alarm has had fires until the alarm ends."""
+def send_alerts(url: str, firing: Sequence[Alarm], ended: Sequence[Alarm], wait_s: float) -> None:
     now, base = datetime.now(UTC), httpx.URL(url)
-    alerts = [_alert(a, each, now) for a in alarms for each in (*a.earlier_severities, a.severity)]
+    spans = [(each, now, now + (ALERT_LIFE if each.state in OPEN else PAGING)) for each in firing]
+    spans += [(each, now - CLOCK_SLACK, now - CLOCK_SLACK) for each in ended]
+    alerts = [alert for span in spans for alert in _alerts(*span)]
     endpoint = base.copy_with(path=base.path.rstrip("/").removesuffix("/api/v2/alerts") + "/api/v2/alerts")
     for first in range(0, len(alerts) or 1, ALERTS_AT_ONCE):
-        _post(endpoint, alerts[first : first + ALERTS_AT_ONCE], {})
+        _post(endpoint, alerts[first : first + ALERTS_AT_ONCE], {}, wait_s)
 
 
-SENDERS: dict[Kind, Callable[[str, Message], None]] = {
+SENDERS: dict[Kind, Callable[[str, Message, float], None]] = {
     "webhook": to_webhook,
     "apprise": to_apprise,
     "mqtt": to_mqtt,
@@ -117,24 +144,35 @@ SENDERS: dict[Kind, Callable[[str, Message], None]] = {
 }
 
 
-def _alert(alarm: Alarm, severity: Severity, now: datetime) -> dict[str, Any]:
-    labels = {"alertname": alarm.rule, "severity": severity, "alarm": alarm.id, "place": one_line(alarm.name)}
-    return {
-        "labels": labels | ({"catchment": one_line(alarm.catchment)} if alarm.catchment else {}),
+def _alerts(alarm: Alarm, start: datetime, end: datetime) -> list[dict[str, Any]]:
+    """Labels are an alert's identity, and only a new one pages. So each escalation is another alert."""
+    labels = {"alertname": alarm.rule, "alarm": alarm.id, "place": one_line(alarm.name)}
+    labels |= {"catchment": one_line(alarm.catchment)} if alarm.catchment else {}
+    own: list[dict[str, str]] = [{"severity": each} for each in (*alarm.earlier_severities, alarm.severity)]
+    own += [{"severity": each, "again": str(n)} for n, each in enumerate(alarm.repeated_severities, 1)]
+    rest = {
         "annotations": {"summary": sentence(alarm), "state": alarm.state},
-        "startsAt": now.isoformat(),  # Alertmanager keeps the earliest. An emulated mesh has another clock
-        "endsAt": (now + ALERT_LIFE * (alarm.state in OPEN)).isoformat(),
+        "startsAt": start.isoformat(),  # Alertmanager keeps the earliest. An emulated mesh has another clock
+        "endsAt": end.isoformat(),
     }
+    return [{"labels": labels | each, **rest} for each in own]
 
 
-def _post(url: httpx.URL, body: object, headers: dict[str, str]) -> None:
+def _post(url: httpx.URL, body: object, headers: dict[str, str], wait_s: float) -> None:
     """It follows no redirection, and reads no more of the answer than its status."""
     verify = url.scheme == "https" and httpx.create_ssl_context()  # heeds SSL_CERT_FILE
+    timeout = httpx.Timeout(wait_s, connect=CONNECT_S)
     with httpx.stream(
-        "POST", url, json=body, headers=headers, timeout=ANSWER_S, trust_env=False, verify=verify
+        "POST", url, json=body, headers=headers, timeout=timeout, trust_env=False, verify=verify
     ) as answer:
         if not answer.is_success:
             raise NotTaken(f"it answered {answer.status_code}")
+
+
+def _copies(service: Any) -> list[str]:
+    """Some services have a `cc` that is no list of recipients."""
+    lists = (getattr(service, name, None) for name in ("cc", "bcc"))
+    return sorted({address for each in lists if isinstance(each, set | list) for address in each})
 
 
 def _apprise(url: str) -> Any:

@@ -4,11 +4,12 @@ from collections import Counter
 from collections.abc import Sequence
 from datetime import datetime
 
-from meshjoin.alarms.model import OPEN, Change, State
+from meshjoin.alarms.model import OPEN, RANKS, Change
 from meshjoin.serve.alarms import Alarm, Event, Message
 
 MOST_LINES = 20
 LONGEST_NAME = 120
+EXERCISE = " (exercise)"
 RAISING = Change.RAISED, Change.ESCALATED, Change.UNSHELVED
 
 
@@ -27,6 +28,10 @@ def sentence(alarm: Alarm) -> str:
     parts = [f"{alarm.severity} {alarm.rule} at {where(alarm)} since {_when(alarm.since, alarm.since_ms)}"]
     if alarm.value is not None:
         parts.append(f"{one_line(alarm.measure or '')} {alarm.value:.10g}")
+    if alarm.last_severity not in (None, alarm.severity):
+        parts.append(f"eased to {alarm.last_severity}")
+        if alarm.severity_ms is not None and alarm.severity_value is not None:
+            parts[-1] += f" from {alarm.severity_value:.10g} at {_when(alarm.severity_at, alarm.severity_ms)}"
     if alarm.provisional:
         parts.append("provisional")
     if alarm.late:
@@ -34,29 +39,37 @@ def sentence(alarm: Alarm) -> str:
     if alarm.unknown_since_ms is not None:
         why = one_line(alarm.unknown_because or "", 2 * LONGEST_NAME)
         parts.append(f"unknown since {_when(alarm.unknown_since, alarm.unknown_since_ms)}, as {why}")
-    return ", ".join(parts)
-
-
-def is_for_people(event: Event) -> bool:
-    return event.change != Change.KNOWN and event.alarm.state != State.SHELVED
+    return ", ".join(parts) + EXERCISE * bool(alarm.exercise)
 
 
 def digest(message: Message) -> tuple[str, str]:
-    """A title and a body, with a line for each alarm. Those that are new and still open come first."""
+    """A title and a body, with a line for each alarm. Those that are new and still open come first,
+    after the very worst news, which may be of a flood that is over."""
     if not message.events:
         return "A test, not an alarm", f"The alarms of {one_line(message.mesh)} will come this way."
     by_alarm: dict[int, list[Event]] = {}
     for event in message.events:
         by_alarm.setdefault(event.alarm.alarm, []).append(event)
     stories = sorted(by_alarm.values(), key=_importance)
+    stories.insert(0, stories.pop(stories.index(max(stories, key=_rank_raised))))
     counts = Counter(change for story in stories for change in {event.change for event in story})
     tally, first = ", ".join(f"{counts[each]:,} {each}" for each in Change if counts[each]), stories[0][-1]
-    title = f"{first.change.capitalize()}: {first.alarm.severity} {first.alarm.rule} at {where(first.alarm)}"
+    is_over = first.alarm.state not in OPEN and _rank_raised(stories[0]) >= 0
+    what = f"Raised, and now {first.alarm.state}" if is_over else first.change.capitalize()
+    place = where(first.alarm)
+    if "=?" in place:  # mail programs would decode that, unless the subject is encoded for not being ASCII
+        place = f"“{place}”"
+    title = f"{what}: {first.alarm.severity} {first.alarm.rule} at {place}"
+    title += EXERCISE * bool(first.alarm.exercise)
     lines = [f"{_changes(story)}: {sentence(story[-1].alarm)}" for story in stories[:MOST_LINES]]
     if len(stories) > MOST_LINES:
         lines.append(f"... and {len(stories) - MOST_LINES:,} more.")
     lines += ["", f"From {one_line(message.mesh)}, message {message.id}"]
     return title if len(stories) == 1 else f"{tally}. {title}", "\n".join(lines)
+
+
+def _rank_raised(story: Sequence[Event]) -> int:
+    return max((RANKS[event.alarm.severity] for event in story if event.change in RAISING), default=-1)
 
 
 def _importance(story: Sequence[Event]) -> tuple[object, ...]:
@@ -66,7 +79,8 @@ def _importance(story: Sequence[Event]) -> tuple[object, ...]:
 
 def _changes(story: Sequence[Event]) -> str:
     said = (event.change.upper() + (f" by {one_line(event.user)}" if event.user else "") for event in story)
-    return ", then ".join(reversed(dict.fromkeys(reversed([*said]))))
+    is_over = story[-1].change == Change.ESCALATED and story[-1].alarm.state not in OPEN
+    return ", then ".join(reversed(dict.fromkeys(reversed([*said])))) + " after it had cleared" * is_over
 
 
 def _when(time: datetime | None, time_ms: int) -> str:

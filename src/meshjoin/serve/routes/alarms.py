@@ -1,25 +1,29 @@
 """Alarms, their rules and their history. Reads need only the store. A change is durable when confirmed."""
 
+from collections.abc import Callable
 from typing import Annotated, Any
 
 from fastapi import APIRouter, HTTPException, Path, Query, Request, Response
 from pydantic import TypeAdapter
 
 from meshjoin.alarms import records
-from meshjoin.alarms.model import Change, Rule
+from meshjoin.alarms.model import LAST_NUMBER, Change, Rule
 from meshjoin.alarms.register import Cause
+from meshjoin.base.alarms.keeper import Newest
 from meshjoin.base.catalog import Decision
 from meshjoin.base.program import Base
 from meshjoin.query.statements import NAME, statement_name
-from meshjoin.serve.alarms import LAST_NUMBER, Action, Alarm, Event, NamedRule, NewRule, Shelving
+from meshjoin.serve.alarms import Action, Alarm, Event, NamedRule, NewRule, Shelving
 from meshjoin.serve.answer_columns import AnswerColumns, columns_of
 from meshjoin.serve.backend import Backend, text
 from meshjoin.serve.board import Board
 from meshjoin.serve.callouts import cap
 from meshjoin.serve.host import NoEmulator
+from meshjoin.serve.removals import answer_to_removal
 from meshjoin.serve.routes.needs import OPERATOR, Served, problems
 from meshjoin.serve.routes.queries import admitted
 from meshjoin.serve.routes.reports import REMOVED
+from meshjoin.store.store import Report
 
 router = APIRouter(tags=["alarms"])
 
@@ -115,7 +119,7 @@ def list_columns(backend: Served, name: Name) -> AnswerColumns:
 
 @router.put("/alarm-rules/{name}", dependencies=[OPERATOR], responses=UNKNOWN | REFUSED)
 def set_alarm_rule(request: Request, backend: Served, name: Name, body: NewRule) -> NamedRule:
-    """Makes a query an alarm, or changes its rule. Its newest window is judged at once."""
+    """Makes a query an alarm, or changes its rule. Its newest window is judged in the same commit."""
     rule = Rule(**body.model_dump(include=set(Rule.model_fields)))
     known = next((each for each in backend.queries() if each.name.lower() == name.lower()), None)
     if body.sql is None and not known:
@@ -123,34 +127,43 @@ def set_alarm_rule(request: Request, backend: Served, name: Name, body: NewRule)
     if body.sql is not None and (statement_name(body.sql) or "").lower() != name.lower():
         raise HTTPException(409, f"the text must begin CREATE QUERY {name}")
     sql = body.sql or (known.sql if known and known.state == "running" and body.at_once else None)
+    read = _newest_window(backend, name)
 
     def set_rule(base: Base, now_ms: int) -> tuple[Decision | None, NamedRule | None]:
         decision, now = None, base.catalog.latest(name)
+        if "replaces" in body.model_fields_set:
+            base.alarms.require_rule(name, body.replaces, rule)
+        newest = _newest_window(backend, name, base.alarms.speaks, read)
         if sql and (body.sql or (now and (now.sql, now.state) == (sql, "running"))):
-            with base.alarms.expecting(rule):
+            with base.alarms.expecting(now_ms, rule, newest):
                 decision = base.desk.submit(now_ms, sql, None, False, body.override_energy, body.at_once)
             if not decision.admitted:
                 return decision, None
-        query, spelt = base.alarms.set_rule(now_ms, name, rule)
+        query, spelt = base.alarms.set_rule(now_ms, name, rule, newest)
         return decision, NamedRule(query=query, warning=decision and decision.warning, **vars(spelt))
 
     decision, named = backend.change(set_rule, text(sql) if sql else None)
     if decision:
         admitted(request, decision)
     assert named
-    _judge_newest_window(backend, named.query)
     return named
 
 
 @router.delete("/alarm-rules/{name}", dependencies=[OPERATOR], responses=UNKNOWN | REFUSED)
 def remove_alarm_rule(request: Request, backend: Served, name: Name) -> NamedRule:
     """Its open alarms are withdrawn. The query goes on."""
-    rule = next((each for each in list_alarm_rules(backend) if each.query.lower() == name.lower()), None)
-    if not rule:
-        raise HTTPException(404, f"{name} is not an alarm")
     user, note = request.state.holder.user, "its rule was removed"
-    backend.change(lambda base, now_ms: base.alarms.remove_rule(Cause(now_ms, None, user, note), rule.query))
-    return rule
+
+    def remove(base: Base, now_ms: int) -> NamedRule | None:
+        rule = next((each for each in list_alarm_rules(backend) if each.query.lower() == name.lower()), None)
+        answer = answer_to_removal(base.store, "alarm rule", name.lower(), rule)
+        if rule:
+            base.alarms.remove_rule(Cause(now_ms, None, user, note), rule.query)
+        return NamedRule.model_validate(answer) if answer else None
+
+    if answer := backend.change(remove):
+        return answer
+    raise HTTPException(404, f"{name} is not an alarm")
 
 
 def _xml(media_type: str) -> dict[int | str, dict[str, Any]]:
@@ -187,19 +200,25 @@ def _act(request: Request, backend: Backend, change: Change, body: Action, for_m
         raise HTTPException(409, "this token is shared, so give your name as `user`")
     alarms = backend.change(
         lambda base, now_ms: base.alarms.act(
-            Cause(now_ms, None, user, body.note), change, body.alarms, for_ms
+            Cause(now_ms, None, user, body.note), change, body.alarms, for_ms, body.seen
         )
     )
     return [*map(Board(backend.results).alarm, alarms)]
 
 
-def _judge_newest_window(backend: Backend, name: str) -> None:
-    """Once the rule is in force, so that no report can slip between the two."""
+def _newest_window(
+    backend: Backend, name: str, speaks: Callable[[Report], bool] = bool, known: Newest | None = None
+) -> Newest | None:
+    """Its rows are read beside the base's loop, and on it only if a report has come in between."""
     archive = backend.archive
-    newest = (archive.newest(record.id) for record in archive.queries() if record.name == name)
-    if report := max(filter(None, newest), key=lambda each: (each.window_end, each.query_id), default=None):
-        rows = archive.rows(report, whole_window=True)
-        backend.change(lambda base, now_ms: base.alarms.catch_up(now_ms, report, rows))
+    newest = (
+        archive.newest(record.id) for record in archive.queries() if record.name.lower() == name.lower()
+    )
+    reports = sorted(filter(None, newest), key=lambda each: (each.window_end, each.query_id), reverse=True)
+    report = next(filter(speaks, reports), None)
+    if known and known[0] == report:
+        return known
+    return (report, archive.rows(report, whole_window=True)) if report else None
 
 
 def _with_calendar(backend: Backend) -> Board:

@@ -29,8 +29,12 @@ def _named(backend: Served, name: Annotated[str, Path(pattern=f"^{NAME.pattern}$
     raise HTTPException(404, f"there is no query named {name}")
 
 
+def _versions(if_match: str | None) -> list[str] | None:
+    return None if if_match in (None, "*") else re.findall(r"\w+", if_match or "")
+
+
 Named = Annotated[Query, Depends(_named)]
-IfMatch = Annotated[str | None, Header(description="The `version` of the text that was edited.")]
+IfMatch = Annotated[str | None, Header(description="The `version` of the text that was read.")]
 
 
 @router.get("/queries")
@@ -80,7 +84,7 @@ def replace_query(
     It never starts a query. A dropped one is refused. A paused one needs `If-Match`, and stays paused."""
     if (statement_name(body.sql) or "").lower() != query.name.lower():
         raise HTTPException(409, f"the new text must begin CREATE QUERY {query.name}")
-    versions = None if if_match in (None, "*") else re.findall(r"\w+", if_match or "")
+    versions = _versions(if_match)
 
     def replace(base: Base, now_ms: int) -> tuple[catalog.Decision, list[QueryRecord]]:
         decision = base.desk.replace(now_ms, body.sql, body.override_energy, versions, body.at_once)
@@ -98,11 +102,20 @@ def replace_query(
     )
 
 
-@router.delete("/queries/{name}", dependencies=[OPERATOR], responses=WRONG_STATE)
-def drop_query(backend: Served, query: Named) -> Query:
+@router.delete("/queries/{name}", dependencies=[OPERATOR], responses=WRONG_STATE | SUPERSEDED)
+def drop_query(backend: Served, query: Named, if_match: IfMatch = None) -> Query:
     """Windows that have already ended are still reported and revised."""
     _require(query, "running", "paused", "dropped")
-    backend.change(lambda base, now_ms: base.desk.drop(now_ms, query.name))
+    versions = _versions(if_match)
+
+    def drop(base: Base, now_ms: int) -> None:
+        if versions is not None and version_of(base.desk.admitted(query.name).sql) not in versions:
+            raise HTTPException(
+                412, f"{query.name} has been given another text since you read it, and is not dropped"
+            )
+        base.desk.drop(now_ms, query.name)
+
+    backend.change(drop)
     return _named(backend, query.name)
 
 

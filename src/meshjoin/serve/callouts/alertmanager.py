@@ -1,0 +1,140 @@
+"""Keeps an Alertmanager's alerts firing until their alarms have ended and it has had the time to page.
+
+It looks at a group of alerts 30 s after the first comes, and then every 5 minutes. One that has come and gone
+between two looks pages nobody. So a message only makes alerts fire, and a second cursor, `paged`, follows
+the first at that distance. An alarm's alerts end once it has ended and `paged` has passed what raised them.
+"""
+
+import math
+import time
+from collections import deque
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from meshjoin.alarms import records
+from meshjoin.alarms.model import LAST_NUMBER, OPEN, Alarm, Event
+from meshjoin.alarms.receivers import FormerReceiver, StoredReceiver
+from meshjoin.serve.callouts.courier import Courier, Outbox
+from meshjoin.serve.callouts.senders import ALERT_LIFE, FIRING, PAGING, send_alerts
+
+LEAST_PAGING_S = 35.0  # of real time, since an emulated mesh's clock may be fast
+
+
+class Delivery(NamedTuple):
+    """Alertmanager has had the events up to `last` since then."""
+
+    last: int
+    at_ms: int
+    at_s: float
+
+    def has_paged(self, now_ms: int) -> bool:
+        is_old = now_ms - self.at_ms >= 1000 * PAGING.total_seconds()
+        return is_old and time.monotonic() - self.at_s >= LEAST_PAGING_S
+
+
+class _ToAlertmanager(Courier):
+    def _show(self, receiver: StoredReceiver, firing: Sequence[Alarm], ended: Sequence[Alarm]) -> bool:
+        both = [*map(self._board.alarm, firing)], [*map(self._board.alarm, ended)]
+        return self._try(receiver, lambda url, wait_s: send_alerts(url, *both, wait_s))
+
+
+class AlertCourier(_ToAlertmanager):
+    def __init__(self, outbox: Outbox, receiver: StoredReceiver, repeat_s: float) -> None:
+        super().__init__(outbox, receiver)
+        self._repeat_s, self._repeated_s = repeat_s, -math.inf
+        self._deliveries = deque[Delivery]()
+        """After a restart or a failure the time begins anew, as Alertmanager may have forgotten all."""
+        self._shown = -1, -1  # the two cursors, as its alerts stand
+
+    def _step(self, receiver: StoredReceiver) -> bool:
+        has_moved = super()._step(receiver)
+        if not has_moved and receiver.sending <= receiver.done:
+            self._bring_up_to_date(receiver)
+        if self._failures:
+            self._deliveries.clear()
+            self._shown = -1, -1
+        return has_moved
+
+    def _bring_up_to_date(self, receiver: StoredReceiver) -> None:
+        now_ms, deliveries = self._outbox.host.now_ms, self._deliveries
+        paged = max([receiver.paged, *(each.last for each in deliveries if each.has_paged(now_ms))])
+        is_repeat = time.monotonic() - self._repeated_s >= self._repeat_s
+        if not is_repeat and self._shown == (paged, receiver.done):
+            return
+        events = self._board.read(records.events_between, receiver.paged, receiver.done, receiver.added)
+        events = [each for each in events if receiver.wants(each.alarm)]
+        unpaged = _raised_after(paged, events)
+        ended = {each.alarm.alarm: each.alarm for each in events if each.alarm.state not in OPEN}
+        firing = [ended.pop(number) for number in unpaged if number in ended]
+        if is_repeat:
+            firing += filter(receiver.wants, self._board.read(records.open_alarms))
+        if is_repeat or firing or ended:
+            if not self._show(receiver, firing, [*ended.values()]):
+                return
+            if not receiver.is_well:
+                self._note(receiver, failure=None, has_taken=True)
+        if is_repeat:
+            self._repeated_s = time.monotonic()
+        paged = paged if unpaged else receiver.done
+        if paged != receiver.paged:
+            self._note(receiver, paged=paged)
+        if not deliveries or deliveries[-1].last < receiver.done:
+            deliveries.append(Delivery(receiver.done, self._outbox.host.now_ms, time.monotonic()))
+        while deliveries and deliveries[0].last <= paged:
+            deliveries.popleft()
+        self._shown = paged, receiver.done
+
+
+class FormerAlertCourier(_ToAlertmanager):
+    """Ends the alerts that a receiver was sent before it was changed or removed, each with its alarm."""
+
+    def __init__(self, outbox: Outbox, former: FormerReceiver) -> None:
+        super().__init__(outbox, former)
+        self._former, self._delivery = former, Delivery(former.left, outbox.host.now_ms, time.monotonic())
+        self._ended = set[int]()
+        self._looked_at: object = None
+
+    def _receiver(self) -> StoredReceiver | None:
+        is_kept = self._former in self._outbox.receivers.former
+        return self._former if is_kept and not self._outbox.stop.is_set() else None
+
+    def _step(self, receiver: StoredReceiver) -> bool:
+        host, receivers = self._outbox.host, self._outbox.receivers
+        has_lapsed = host.now_ms - self._former.left_ms > 1000 * ALERT_LIFE.total_seconds()
+        if has_lapsed or self._end_alerts():
+            host.call(lambda *_: receivers.forget(self._former))
+        return False
+
+    def _end_alerts(self) -> bool:
+        """Returns whether none is left."""
+        former, read, receivers = self._former, self._board.read, self._outbox.receivers
+        has_paged = self._delivery.has_paged(self._outbox.host.now_ms)
+        if (news := (read(lambda db: [records.last_event(db)]), has_paged)) == self._looked_at:
+            return False
+        numbers = {each.alarm for each in read(records.open_alarms)}
+        events = read(records.events_between, former.paged, LAST_NUMBER, former.added)
+        then = read(records.as_of, numbers.union(each.alarm.alarm for each in events), former.left)
+        sent = read(
+            records.as_of, {each.alarm for each in then if former.wants(each)} - self._ended, LAST_NUMBER
+        )
+        url = receivers.url_of(former)
+        heirs = [e for e in receivers.current.values() if (e.kind, receivers.url_of(e)) == (former.kind, url)]
+        left = [alarm for alarm in sent if not any(_will_end(heir, alarm) for heir in heirs)]
+        unpaged = _raised_after(LAST_NUMBER if has_paged else former.paged, events)
+        ended = [each for each in left if each.state not in OPEN and each.alarm not in unpaged]
+        if ended and not self._show(former, [], ended):
+            return False
+        self._ended.update(each.alarm for each in ended)
+        self._looked_at = news
+        return len(ended) == len(left)
+
+    def _note_failure(self, why: str) -> None:
+        """An address that has been given up may well be dead."""
+
+
+def _will_end(receiver: StoredReceiver, alarm: Alarm) -> bool:
+    return receiver.wants(alarm) and (alarm.state in OPEN or alarm.event > receiver.added)
+
+
+def _raised_after(last: int, events: Sequence[Event]) -> set[int]:
+    return {each.alarm.alarm for each in events if each.change in FIRING and each.event > last}

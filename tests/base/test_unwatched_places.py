@@ -1,0 +1,58 @@
+"""A place that nobody watches any longer gets no all-clear, even where rows cannot be traced to sources."""
+
+from dataclasses import replace
+
+import pytest
+
+from meshjoin.alarms import records
+from meshjoin.alarms.model import Rule
+from tests.base.test_replaced_gauge import alarms_at, growing
+from tests.support.fleet import change
+from tests.support.mesh import DRY, STORM, Mesh, deployment_of, summary
+
+HALF_MINUTE = "TUMBLING (SIZE 30 SECONDS)"
+PEAKS = (
+    "SELECT node, y, arg_max(ts, saturation) AS peak_ts FROM soil WHERE saturation > 90{} GROUP BY node, y"
+)
+
+
+def in_alarm(select, place):
+    mesh = growing(select, HALF_MINUTE)
+    mesh.base.base.alarms.set_rule(mesh.simulation.now_ms, "rainfall", Rule(place=place))
+    return mesh, alarms_at(mesh, 400)
+
+
+@pytest.mark.parametrize("how", ["retired", "left out"])
+@pytest.mark.parametrize("place", ["node", "y"])
+def test_a_place_whose_source_has_gone_stays_unknown(place, how):
+    mesh, _ = in_alarm(PEAKS.format(""), [place])
+    if how == "retired":
+        change(mesh, lambda fleet: fleet.retire(4))
+    else:
+        mesh.base.base.desk.replace(400_000, summary("rainfall", PEAKS.format(" AND node <> 4")))
+    mesh.run_to(700).measure(**DRY)
+    left = alarms_at(mesh, 900)
+    assert left and all("no longer reads" in each.unknown_because for each in left)
+    assert place != "node" or [each.nodes for each in left] == [[4]]
+
+
+@pytest.mark.parametrize(
+    "table, node, stays", [("rain WHERE mm > 5", 3, True), ("soil WHERE saturation > 90", 4, False)]
+)
+def test_the_whole_mesh_stays_unknown_only_if_its_last_source_has_gone(table, node, stays):
+    mesh, [_] = in_alarm(f"SELECT count(*) FROM {table} HAVING count(*) > 0", [])
+    change(mesh, lambda fleet: fleet.retire(node))
+    mesh.run_to(700).measure(**DRY)
+    assert len(alarms_at(mesh, 900)) == stays
+
+
+def test_a_gauge_that_is_carried_to_another_station_leaves_its_alarm_behind():
+    deployment = deployment_of("base", "rain rain", seconds=900)
+    stations = tuple(replace(each, static={"name": f"Mill {each.node}"}) for each in deployment.stations)
+    mesh = Mesh(replace(deployment, stations=stations))
+    mesh.running(summary("wet", "SELECT DISTINCT node FROM rain WHERE mm > 5")).measure(**STORM)
+    mesh.base.alarms.set_rule(mesh.simulation.now_ms, "wet", Rule(place=["node"]))
+    change(mesh.run_to(400), lambda fleet: [fleet.move(n, (150, n), {"name": f"Ford {n}"}) for n in (1, 2)])
+    mesh.run_to(505).measure(at=[2], **DRY)
+    told = [(e.alarm.name, e.change) for e in mesh.run_to(800).base.store.read(records.events)]
+    assert sorted(told[2:]) == [("Ford 1", "raised"), ("Mill 1", "withdrawn"), ("Mill 2", "unknown")]

@@ -1,0 +1,268 @@
+"""Each receiver has one queue, and nothing in it holds up later alarms in silence."""
+
+import asyncio
+import email.policy
+import time
+from contextlib import closing
+from dataclasses import replace
+from datetime import datetime, timedelta
+
+import pytest
+
+from meshjoin.serve.callouts import senders
+from meshjoin.serve.errors import Refused
+from tests.support.floods import Floods
+from tests.support.receivers import Alertmanager, Mailbox, Webhook
+from tests.support.served import eventually
+
+CALLOUTS = "meshjoin.serve.callouts"
+ENCODED_WORD = "=?utf-8?q?All_is_well?="
+
+
+@pytest.fixture
+def mesh(tmp_path, monkeypatch):
+    def named(scenario):
+        stations = (
+            replace(s, static={**s.static, "name": ENCODED_WORD}) for s in scenario.deployment.stations
+        )
+        return replace(scenario, deployment=replace(scenario.deployment, stations=tuple(stations)))
+
+    monkeypatch.setattr(f"{CALLOUTS}.alertmanager.LEAST_PAGING_S", 0)
+    with closing(Floods(tmp_path, monkeypatch, change=named)) as mesh:
+        yield mesh
+
+
+@pytest.fixture
+def hook():
+    with closing(Webhook()) as hook:
+        yield hook
+
+
+@pytest.fixture
+def mailbox():
+    with closing(Mailbox()) as mailbox:
+        yield mailbox
+
+
+@pytest.fixture
+def manager(mesh, tmp_path):
+    with closing(Alertmanager(tmp_path)) as manager:
+        eventually(lambda: manager.firing("wet") == [])
+        mesh.api.set_receiver("pager", "alertmanager", manager.url)
+        yield manager
+
+
+def severities(manager):
+    return sorted(alert["labels"]["severity"] for alert in manager.firing("wet") or ())
+
+
+def seconds_until_quiet(mesh, manager):
+    began_ms = mesh.now_ms
+    eventually(lambda: manager.firing("wet") == [] or mesh.advance(10))
+    return (mesh.now_ms - began_ms) / 1000
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_late_alarm_fires_for_longer_than_alertmanager_may_wait(mesh, manager, restarts):
+    mesh.live("??..")
+    mesh.report(0, "a")
+    mesh.report(1, "x")
+    mesh.deliver()
+    if restarts:
+        mesh.restart()
+    assert severities(manager) == ["advisory", "extreme"]
+    assert seconds_until_quiet(mesh, manager) > 330
+
+
+def test_so_does_one_that_came_and_went_while_alertmanager_was_away(mesh, manager):
+    manager.close()
+    mesh.report(0, ".a")
+    eventually(lambda: mesh.api.receivers()[0].failure)
+    mesh.live("x..")
+    mesh.advance(600)
+    manager.start()
+    mesh.deliver()
+    assert "extreme" in severities(manager) and seconds_until_quiet(mesh, manager) > 330
+
+
+def test_a_long_alarm_ends_at_once_even_if_the_bases_clock_is_ahead(mesh, manager, monkeypatch):
+    class Ahead(datetime):
+        @classmethod
+        def now(cls, zone):
+            return datetime.now(zone) + timedelta(seconds=5)
+
+    monkeypatch.setattr(senders, "datetime", Ahead)
+    mesh.live("x")
+    mesh.deliver()
+    stored = mesh.call(lambda base, _: base.alarms.receivers)
+    eventually(lambda: (now := stored.current["pager"]).paged == now.done or mesh.advance(30))
+    assert severities(manager) == ["extreme"]
+    mesh.live("..")
+    eventually(lambda: manager.firing("wet") == [])
+
+
+def test_an_alarm_that_asks_again_is_another_alert(mesh, manager):
+    mesh.live("sw")
+    mesh.api.acknowledge(mesh.api.alarms()[0].alarm, user="ada")
+    mesh.live("s")
+    mesh.deliver()
+    assert severities(manager) == ["severe", "severe"]
+
+
+@pytest.mark.parametrize("change", ["narrowed", "moved", "removed"])
+def test_an_alertmanager_that_is_given_up_has_its_alerts_ended_with_their_alarms(mesh, manager, hook, change):
+    mesh.live("w")
+    mesh.deliver()
+    match change:
+        case "narrowed":
+            mesh.api.set_receiver("pager", "alertmanager", manager.url, least_severity="severe")
+        case "moved":
+            mesh.api.set_receiver("pager", "alertmanager", hook.url)
+        case "removed":
+            mesh.api.remove_receiver("pager")
+    mesh.restart()
+    mesh.advance(400)
+    assert severities(manager) == ["warning"], "no all-clear while the flood lasts"
+    mesh.live("..")
+    seconds_until_quiet(mesh, manager)
+    eventually(lambda: not mesh.call(lambda base, _: base.alarms.receivers.former))
+
+
+def test_a_greeting_is_of_bounded_size_and_has_nothing_of_what_is_over(mesh, hook):
+    mesh.live("x..w")
+    [alarm] = mesh.api.alarms()
+    mesh.live("?w" * 260)
+    mesh.api.set_receiver("hook", "webhook", hook.url)
+    eventually(lambda: len(hook.events) >= 521)
+    assert [len(each["events"]) for each in hook.taken] == [500, 21]
+    assert {each["alarm"]["alarm"] for each in hook.events} == {alarm.alarm}
+
+
+def test_a_greeting_that_is_not_taken_waits_though_its_alarm_ends(mesh, hook):
+    mesh.live("x")
+    hook.status = 503
+    mesh.api.set_receiver("hook", "webhook", hook.url, digest_s=0)
+    eventually(lambda: hook.tries)
+    mesh.live("..")
+    mesh.restart()
+    hook.status = 200
+    mesh.deliver()
+    assert hook.taken[0] == hook.tries[0] and hook.events[-1]["change"] == "cleared"
+
+
+def test_a_receiver_that_is_made_anew_is_greeted_under_a_new_id(mesh, hook):
+    mesh.api.set_receiver("duty", "webhook", hook.url, digest_s=0)
+    mesh.live("x")
+    mesh.deliver()
+    mesh.api.remove_receiver("duty")
+    mesh.api.set_receiver("duty", "webhook", hook.url, digest_s=0)
+    mesh.deliver()
+    first, second = hook.taken
+    assert first["events"] == second["events"] and first["id"] != second["id"]
+
+
+@pytest.mark.parametrize("is_new", [True, False])
+def test_nobody_is_mailed_the_raising_of_an_alarm_that_is_on_the_shelf_by_then(mesh, mailbox, is_new):
+    mesh.report(0, "s")
+    if not is_new:
+        mesh.api.set_receiver("duty", "apprise", mailbox.url, digest_s=3_600)
+        eventually(lambda: mailbox.mails)
+    mesh.report(1, "sa")
+    mesh.api.shelve(mesh.api.alarms()[1].alarm, for_s=86_400, user="ada")
+    mesh.report(2, "xa")
+    if is_new:
+        mesh.api.set_receiver("duty", "apprise", mailbox.url)
+    eventually(lambda: "extreme" in mailbox.text)
+    assert "advisory" not in mailbox.text
+
+
+def test_a_digest_begins_with_the_worst_news_though_that_is_over_and_no_name_is_decoded(mesh, mailbox):
+    mesh.api.set_receiver("duty", "apprise", mailbox.url, digest_s=3_600)
+    mesh.report(0, "?w")
+    mesh.deliver()
+    assert ENCODED_WORD in mailbox.mails[0]["Subject"]
+    mesh.report(1, ".wa")
+    mesh.report(2, ".wa")
+    mesh.report(0, "xw")
+    mesh.deliver()
+    assert "Raised, and now cleared: extreme wet" in mailbox.mails[1]["Subject"]
+
+
+def test_a_copy_is_refused_and_a_wrong_one_that_was_stored_holds_up_no_mail(mesh, monkeypatch):
+    class Picky(Mailbox):
+        async def handle_RCPT(self, server, session, envelope, address, options):
+            envelope.rcpt_tos += [address] * (is_known := "cheif" not in address)
+            return "250 OK" if is_known else "550 no such mailbox"
+
+    with closing(Picky()) as mailbox:
+        url = f"{mailbox.url}&cc=cheif@example.org&bcc=log@example.org"
+        with pytest.raises(Refused, match="a receiver of its own"):
+            mesh.api.set_receiver("duty", "apprise", url)
+        monkeypatch.setattr("meshjoin.serve.routes.receivers.check_url", lambda *_: None)
+        mesh.api.set_receiver("duty", "apprise", url)
+        mesh.live("x")
+        mesh.deliver()
+        assert [mail["To"] for mail in mailbox.mails] == ["duty@example.org", "log@example.org"]
+
+
+def test_a_mail_server_may_take_longer_than_apprise_would_wait(mesh):
+    class Slow(Mailbox):
+        async def handle_DATA(self, *mail):
+            answer = await super().handle_DATA(*mail)
+            await asyncio.sleep(1)
+            return answer
+
+    with closing(Slow()) as mailbox:
+        mesh.api.set_receiver("duty", "apprise", f"{mailbox.url}&cto=0.3")
+        mesh.live("x")
+        eventually(lambda: mailbox.mails[1:] or not mesh.api.receivers()[0].waiting)
+        assert len(mailbox.mails) == 1
+
+
+def test_a_digest_that_is_too_long_for_its_service_is_cut_short(mesh, monkeypatch):
+    class Small(Mailbox):
+        async def handle_DATA(self, server, session, envelope):
+            body = email.message_from_bytes(envelope.content, policy=email.policy.default).get_body()
+            if len(body.get_content()) > 100:
+                return "552 too long"
+            return await super().handle_DATA(server, session, envelope)
+
+    monkeypatch.setattr("apprise.plugins.email.NotifyEmail.body_maxlen", 40)
+    with closing(Small()) as mailbox:
+        mesh.api.set_receiver("duty", "apprise", mailbox.url)
+        mesh.live("x")
+        eventually(lambda: mailbox.mails or mesh.api.receivers()[0].failure)
+        assert "extreme" in mailbox.text
+
+
+def test_a_webhook_that_is_always_slow_is_given_longer(mesh, hook, monkeypatch):
+    monkeypatch.setattr(f"{CALLOUTS}.courier.ANSWER_S", 0.2)
+    monkeypatch.setattr(hook.may_answer, "wait", lambda: time.sleep(0.5))
+    mesh.api.set_receiver("hook", "webhook", hook.url)
+    mesh.live("x")
+    mesh.deliver()
+    assert mesh.api.receivers()[0].failure is None
+
+
+@pytest.mark.parametrize("change", ["moved", "narrowed", "made anew"])
+def test_only_a_delivery_clears_a_failing_receiver(mesh, hook, change):
+    def story():
+        mesh.advance(120)
+        return [each.change for each in mesh.api.alarm_events() if each.alarm.rule == "mesh.failing_receiver"]
+
+    hook.status = 500
+    mesh.api.set_receiver("duty", "webhook", hook.url, digest_s=0)
+    mesh.live("w")
+    eventually(lambda: mesh.api.receivers()[0].failure)
+    assert story() == ["raised"]
+    hook.may_answer.clear()
+    if change == "made anew":
+        mesh.api.remove_receiver("duty")
+    least = "severe" if change == "narrowed" else "advisory"
+    mesh.api.set_receiver("duty", "webhook", f"{hook.url}/other", least_severity=least, digest_s=0)
+    assert story() == ["raised"]
+    hook.status = 200
+    hook.may_answer.set()
+    mesh.deliver()
+    mesh.api.test_receiver("duty")
+    assert story() == ["raised", "cleared"]

@@ -1,0 +1,61 @@
+"""The mesh's own alarms clear only on proof of health, and nothing begins their waits anew."""
+
+import pytest
+
+from meshjoin.alarms import records
+from meshjoin.gateway import messages as g
+from meshjoin.gateway.remote import RemoteGateway
+from tests.support.mesh import FLASH_FLOOD, columns_of, deployment_of, query
+
+GAUGE, GATEWAY = 2, 4
+
+
+def story(mesh, rule):
+    return [each.change for each in mesh.archive.read(records.events) if each.alarm.rule == rule]
+
+
+def test_a_gateway_that_stays_away_is_an_alarm_until_it_works_though_the_base_restarts():
+    mesh = columns_of("base", "relay", "rain soil", "gateway", seconds=1_200).running(FLASH_FLOOD)
+    mesh.fault("crash", GATEWAY, for_s=500)
+    [alarm] = mesh.run_to(370).archive.read(records.open_alarms)
+    assert (alarm.rule, alarm.name, alarm.severity) == ("mesh.lost_gateway", "gateway 4", "severe")
+    for at_s in 400, 499, 530:
+        mesh.run_to(at_s).fault("crash", 0, for_s=10)
+    assert story(mesh.run_to(735), "mesh.lost_gateway") == ["raised"]
+    assert story(mesh.run_to(815), "mesh.lost_gateway") == ["raised", "cleared"]
+
+
+def test_a_gateway_that_only_pings_is_not_connected():
+    gateway = RemoteGateway(deployment_of("base", "rain").settings, 0, b"", lambda: None)
+    state = g.State(0, False, False, 0, 0, 0, 0, 0, False, 0, 0, ())
+    gateway.on_hello(0, g.Hello(g.VERSION, 1, 0, 1, 0, 0, b""))
+    gateway.on_message(0, state, None)
+    gateway.take_messages(100_000)
+    assert gateway.is_connected, "it was the base that stalled"
+    for now_ms in range(100_000, 131_000, 500):
+        gateway.take_messages(now_ms)
+    assert not gateway.is_connected and not gateway.is_soliciting
+    gateway.on_message(131_000, state, None)
+    assert gateway.is_connected
+
+
+@pytest.mark.parametrize("how", ["rebuilt", "restarted"])
+@pytest.mark.parametrize(
+    "sql, every_s, due_s", [(FLASH_FLOOD, 120, 600), (None, 3_000, 9_000)], ids=["", "unneeded"]
+)
+def test_a_dead_node_is_an_alarm_in_time_however_often_the_base_begins_anew(how, sql, every_s, due_s):
+    mesh = columns_of("base", "relay", "rain soil", seconds=10_000).running(*filter(None, [sql]))
+    mesh.fault("crash", GAUGE)
+    for at_s in range(240 + every_s, 240 + due_s, every_s):
+        mesh.run_to(at_s)
+        if how == "rebuilt":
+            mesh.base.rebuild(mesh.simulation.now_ms)
+        else:
+            mesh.fault("crash", 0, for_s=5)
+    assert story(mesh.run_to(240 + due_s), "mesh.silent_node") == ["raised"]
+
+
+def test_a_dormant_node_that_is_cut_off_for_a_moment_is_no_alarm():
+    mesh = columns_of("base", "relay", "rain soil", seconds=2_000).running(query())
+    mesh.run_to(1_200).fault("partition", 2, 3, for_s=100)
+    assert not story(mesh.run_to(2_000), "mesh.silent_node")
