@@ -4,6 +4,7 @@ A call that gets no answer may yet take effect, however much later. So each must
 """
 
 import re
+import time
 from base64 import b64decode, b64encode
 from collections.abc import Sequence
 from contextlib import suppress
@@ -14,6 +15,7 @@ import httpx
 from meshjoin.standby.roster import Machine, Roster
 
 LEAST_PATIENCE_S, MOST_PATIENCE_S = 0.5, 4.0  # it doubles once every member has failed, as all may be slow
+MARGIN, DECAY = 3, 0.8  # an answer makes it so many times its own delay, or that share of what it was
 SLOWEST_BYTES_PER_S = 250_000
 _ACTIVE_PEER = re.compile(r'^etcd_network_active_peers\{.*Remote="(\w+)"\} [1-9]', re.MULTILINE)
 
@@ -41,12 +43,13 @@ class Etcd:
     def __init__(self, roster: Roster, members: Sequence[Machine] = ()) -> None:
         self._urls = [each.url(each.etcd_port) for each in members or (roster.own, *roster.others)]
         self._http = httpx.Client(verify=roster.tls(), trust_env=False)
-        self._turn = self._failures = 0
+        self._turn, self._failures, self._patience_s = 0, 0, LEAST_PATIENCE_S
 
     def call(self, method: str, request: Json, expected_bytes: int = 0) -> Json:
         turn, members = self._turn, len(self._urls)
         url = f"{self._urls[turn % members]}/v3/{method}"
-        patience_s = min(LEAST_PATIENCE_S * 2 ** min(self._failures // members, 8), MOST_PATIENCE_S)
+        patience_s = min(self._patience_s * 2 ** min(self._failures // members, 8), MOST_PATIENCE_S)
+        began_s = time.monotonic()
         try:
             timeout_s = patience_s + expected_bytes / SLOWEST_BYTES_PER_S
             response = self._http.post(url, json=request, timeout=timeout_s)
@@ -57,6 +60,9 @@ class Etcd:
             if turn == self._turn:
                 self._turn, self._failures = turn + 1, self._failures + 1
             raise NoAnswer(f"{url}: {error}") from None
+        self._patience_s = max(
+            LEAST_PATIENCE_S, MARGIN * (time.monotonic() - began_s), DECAY * min(self._patience_s, patience_s)
+        )
         self._failures = 0
         return answer
 
