@@ -1,15 +1,23 @@
 """What a machine's folder keeps when it becomes one of three, and when it runs alone again."""
 
+import json
 import sys
+from contextlib import closing
 
 import pytest
 
+from meshjoin.serve.bases import BROKER_CURSOR
+from meshjoin.serve.cursors import BROKER_NAME
+from meshjoin.serve.logs import AUDIT_NAME, Audit
 from meshjoin.service.config import Config, Gateways
 from meshjoin.service.folder import CONFIG_NAME, UNIT_NAME, Folder
+from meshjoin.service.founding import found, on_one_machine
 from meshjoin.service.listening import record_address
 from meshjoin.service.standby import StandbyLoop
 from tests.standby.members import DAY, founded
 from tests.support.commands import meshjoin
+from tests.support.deployments import free_ports, showers
+from tests.support.installed import program
 
 DATES = f"start = {DAY}\ncommissioned = {DAY}  # ours"
 
@@ -60,3 +68,19 @@ def test_units_keep_their_owners_edits_and_follow_their_folder(tmp_path):
         and sys.executable in renewed
         and f'{unit.parent}"' not in renewed
     )
+
+
+def test_the_brokers_cursor_and_the_audit_log_go_to_all_the_bases(tmp_path):
+    program("etcd")
+    folder = Folder.create(tmp_path / "a", showers(tmp_path / "s", 1), Config(start=DAY, commissioned=DAY))
+    for acknowledged, user in (7, "ann"), (9, "bob"):  # it runs alone in between
+        (folder.path / BROKER_NAME).write_text(str(acknowledged))
+        Audit(folder.path).record("asked", user=user)
+        with (folder.path / AUDIT_NAME).open("a") as audit:
+            audit.write('{"time": "torn')
+        found(folder, on_one_machine(folder.config, 3, free_ports(13)))
+        (folder.path / "bases").rename(tmp_path / user)
+    with closing(folder.open_store()) as store:
+        lines = store.read(lambda db: db.execute("SELECT record FROM audit ORDER BY line").fetchall())
+        assert [json.loads(line)["user"] for (line,) in lines] == ["ann", "bob"]
+        assert store.state(BROKER_CURSOR) == 9

@@ -22,6 +22,7 @@ from meshjoin.service.config import Config
 from meshjoin.service.credentials import make_certificate
 from meshjoin.service.folder import Folder
 from meshjoin.service.restored import take_up_backup
+from meshjoin.service.shared_records import share_records
 from meshjoin.standby.log import Head
 from meshjoin.standby.member import Member
 from meshjoin.standby.roster import BASES_NAME, CERTIFICATE_NAME, KEY_NAME, ROSTER_NAME, Machine, Roster
@@ -94,6 +95,7 @@ def found(folder: Folder, machines: Sequence[Machine]) -> None:
             roster = Roster(home=draft, name=machines[0].name, machines=tuple(machines))
             disk.put(draft / ROSTER_NAME, roster.as_toml().encode())
             take_up_backup(store, folder)  # which needs files that the other machines lack
+            share_records(folder, store)
             store.note_lost(f"this deployment now has {len(roster.bases)} bases")
             Member(roster).found(Head(*store.position, migrations.SCHEMA_VERSION))
             for each in roster.others:
