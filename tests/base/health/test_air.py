@@ -25,5 +25,5 @@ def test_the_word_is_renewed_while_spells_go_on_and_is_withdrawn_when_they_cease
 
 def test_a_base_that_starts_keeps_the_word_for_as_long_as_the_nodes_do():
     for now_ms, is_harsh in ((100_000, True), (HARSH_MS + 1_000, False)):
-        (air := Air(nodes=20)).resume(now_ms, told_ms=1_000)
+        (air := Air(nodes=20)).resume(now_ms, 1_000)
         assert air.is_harsh == is_harsh and not air.is_news(now_ms)

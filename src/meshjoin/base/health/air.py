@@ -5,6 +5,7 @@ again at once, links are failing in spells, and every node is told to be more pa
 spells that they sit out, and the word is withdrawn when those cease.
 """
 
+from collections.abc import Sequence
 from enum import IntEnum
 
 from meshjoin.net.timing import HARSH_MS
@@ -17,7 +18,10 @@ WEARING_SHARE = 1 / 2
 once in 5. With three or four packets in a minute, that makes 0.16 to 0.28 of the sources, against 0.54."""
 EARLY_SHARE = 1 / 3  # the same in the warm-up, by whose end they may have spoken only once or twice
 WEARING_WITHIN_MS = 60_000  # or two rounds. Given minutes, even the brief ones trouble that many
-UNTESTED_MS = 3_600_000  # for which wearing air is taken to go on, if the mesh falls too quiet to meet spells
+UNTESTED_MS = 3_600_000  # after wearing air, until a few sources can show calm. Before, it takes half as many
+
+State = int | tuple[int | None, int, int] | None
+"""When the air was declared harsh. If it is wearing, also when that last showed, and how many spoke."""
 
 
 class Spells(IntEnum):
@@ -35,6 +39,7 @@ class Air:
         self._enough = FEWEST_SPELLS + nodes // NODES_PER_SPELL
         self._spells: dict[int, int] = {}  # by station: when it last met one
         self._wearing_ms = self._wearing_speakers = 0  # when it last was, and the most that spoke in it
+        self._untested_ms = 0  # since then: when too few last spoke to show calm, or the base began to listen
 
     def of_part(self, nodes: int) -> "Air":
         part = Air(nodes, self._warmup_ms)
@@ -62,17 +67,27 @@ class Air:
         if self.is_harsh and met >= max(self._enough, share * speakers):
             self._wearing_ms, self._wearing_speakers = now_ms, max(speakers, self._wearing_speakers)
             return Spells.WEARING
-        if 2 * speakers < self._wearing_speakers and now_ms - self._wearing_ms < UNTESTED_MS:
+        witnesses = self._wearing_speakers / 2
+        if now_ms - self._wearing_ms >= UNTESTED_MS:
+            witnesses = min(witnesses, self._enough / WEARING_SHARE)
+        if speakers < witnesses:
+            self._untested_ms = max(self._untested_ms, now_ms)
+        if self._wearing_speakers and self._untested_ms >= max(self._wearing_ms, now_ms - CALM_MS):
             return Spells.WEARING
         self._wearing_speakers = 0
         return Spells.SOME if self.is_harsh else Spells.NONE
 
     @property
-    def state(self) -> int | None:
-        return self._told_ms if self.is_harsh else None
+    def state(self) -> State:
+        told_ms = self._told_ms if self.is_harsh else None
+        return (told_ms, self._wearing_ms, self._wearing_speakers) if self._wearing_speakers else told_ms
 
-    def resume(self, now_ms: int, told_ms: int | None) -> None:
-        """A base that starts learns, from its store or its neighbours, when the air was declared harsh."""
+    def resume(self, now_ms: int, state: State) -> None:
+        """A base that starts learns it from its store, or from its neighbours."""
+        if isinstance(state, Sequence):
+            (told_ms, self._wearing_ms, self._wearing_speakers), self._untested_ms = state, now_ms
+        else:
+            told_ms = state
         if told_ms is not None and now_ms - told_ms < HARSH_MS:
             self.is_harsh, self._told_ms, self._harsh_since_ms = True, told_ms, now_ms
 
