@@ -3,6 +3,7 @@ explanations and the state of the mesh. Answers are plain data.
 """
 
 from collections.abc import Callable, Hashable, Sequence
+from concurrent.futures import Future
 from contextlib import suppress
 from dataclasses import replace
 from functools import cached_property, partial
@@ -14,10 +15,12 @@ from meshjoin.base.catalog.queries import Planned, plan_and_price
 from meshjoin.base.explanation import Application, Explainer, Study, explain, price
 from meshjoin.base.health.air import Spells
 from meshjoin.base.health.topology import Topology
+from meshjoin.base.misfits import Misfits, Price, find_misfits
 from meshjoin.base.overview import Overview, describe_mesh
 from meshjoin.planner.admission import Objection, Wear, objections
 from meshjoin.planner.mesh import Mesh
 from meshjoin.planner.plan import Snapshot
+from meshjoin.planner.quality import Quality
 from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.workload import Workload
 from meshjoin.query.logical import Query
@@ -78,6 +81,9 @@ class Desk(CatalogApi):
         self._has_survey, self._judged_on_the_map = has_survey, set[Query]()
         self._is_judging_each, self._spells = False, Spells.NONE
         self._is_wearing = False
+        self._finding: Future[Misfits] | None = None
+        self._finding_for: Hashable = None
+        self._misfits = Misfits()  # as last found
         self.prices: Prices | None = None
         """While it is set, nothing is priced against the mesh's budgets on the loop: see `Unpriced`."""
         self.host_warnings: Callable[[], list[str]] = list
@@ -159,10 +165,48 @@ class Desk(CatalogApi):
 
     def status(self, now_ms: int) -> dict[str, Any]:
         status = describe_mesh(self._workload.deployment, self._knowledge.overview(now_ms))
-        return status | {"warnings": [*self.host_warnings(), *status["warnings"]]}
+        return status | {"warnings": [*self.host_warnings(), *status["warnings"], *self._misfit_warnings()]}
+
+    def misfits(self) -> Future[Misfits]:
+        """They are sought beside the loop, and again when the queries change or new nodes say whom they
+        hear."""
+        running, explainer = self.catalog.running, self._explainer
+        basis = tuple(running), len(self._knowledge.topology.hellos)
+        if self._finding and (basis == self._finding_for or not self._finding.done()):
+            return self._finding
+        applied = Application((), (), self._strategy, self._knowledge.wear(), self._quality_with_newcomers())
+
+        def priced(queries: Sequence[Query], asking: int) -> list[Objection]:
+            return explainer.finish(price, replace(applied, lasting=queries, asking=asking))
+
+        self._finding, self._finding_for = explainer.begin(partial(self._find, running, priced)), basis
+        return self._finding
 
     def close(self) -> None:
         self._explainer.close()
+
+    def _find(self, running: Sequence[Entry], priced: Price) -> Misfits:
+        self._misfits = found = find_misfits(running, priced)
+        return found
+
+    def _misfit_warnings(self) -> list[str]:
+        if not self._workload.deployment.changed_fleet:
+            return []
+        if (finding := self.misfits()).done() and (error := finding.exception()):
+            return [f"the queries could not be judged for the changed fleet: {error!r}"]
+        running = {each.record.name for each in self.catalog.running}
+        return [
+            f"{name} no longer fits the fleet: {why}"
+            for name, why in self._misfits.items()
+            if name in running
+        ]
+
+    def _quality_with_newcomers(self) -> Quality | None:
+        """The map stands in for the links of those that have not yet said whom they hear."""
+        if not (mesh := self._judged_mesh()):
+            return None
+        mapped, is_known = self._mapped_mesh, self._knowledge.topology.is_known
+        return mesh.quality.at_least(mapped.quality.where(~(is_known[mapped.src] & is_known[mapped.dst])))
 
     def _note_spells(self, now_ms: int) -> None:
         """If the air proves harsh toward the end of the warm-up, all that runs is in doubt. A quiet mesh

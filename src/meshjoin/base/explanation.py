@@ -7,6 +7,7 @@ has it finished in another process.
 
 import threading
 from collections.abc import Callable, Mapping, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
 from concurrent.futures.process import BrokenProcessPool
 from dataclasses import dataclass, replace
 from typing import Any, Protocol, TypeVar
@@ -100,24 +101,30 @@ def explain(workload: Workload, study: Study) -> dict[str, Any]:
 
 @dataclass(frozen=True)
 class Application:
-    """Of the last of the `lasting` queries, to run beside the others."""
+    """Of the last `asking` of the `lasting` queries, to run beside the others."""
 
     lasting: Sequence[Query]
     ending: Sequence[Query]
     strategy: Strategy
     wear: Wear
     quality: Quality | None  # of the links, as admission takes them. None before the survey
+    asking: int = 1
 
 
 def price(workload: Workload, applied: Application) -> list[Objection]:
     deployment = workload.deployment
     mesh = Mesh.mapped(deployment) if applied.quality is None else Mesh(deployment, applied.quality)
-    return objections(workload, mesh, applied.lasting, applied.strategy, applied.wear, applied.ending)
+    return objections(
+        workload, mesh, applied.lasting, applied.strategy, applied.wear, applied.ending, applied.asking
+    )
 
 
 class Explainer(Protocol):
     def finish(self, work: Callable[[Workload, A], T], argument: A) -> T:
         """Any thread may call it, and waits for the answer."""
+
+    def begin(self, task: Callable[[], T]) -> Future[T]:
+        """For a task of the base's own that calls `finish`."""
 
     def close(self) -> None: ...
 
@@ -131,6 +138,10 @@ class InThisProcess:
     def finish(self, work: Callable[[Workload, A], T], argument: A) -> T:
         return work(self._workload, argument)
 
+    def begin(self, task: Callable[[], T]) -> Future[T]:
+        (done := Future[T]()).set_result(task())
+        return done
+
     def close(self) -> None:
         pass
 
@@ -141,6 +152,7 @@ class InAnotherProcess:
     def __init__(self, deployment: Deployment) -> None:
         self._deployment, self._lock = deployment, threading.Lock()
         self._pool: WorkerPool | None = None
+        self._thread, self._is_closed = ThreadPoolExecutor(1, "explainer"), False
 
     def finish(self, work: Callable[[Workload, A], T], argument: A) -> T:
         with self._lock:
@@ -150,10 +162,19 @@ class InAnotherProcess:
                 self._pool = None
                 return self._ask(work, argument)
 
+    def begin(self, task: Callable[[], T]) -> Future[T]:
+        return self._thread.submit(task)
+
     def close(self) -> None:
+        self._is_closed = True
+        self._thread.shutdown(wait=False, cancel_futures=True)
         if pool := self._pool:
             pool.shutdown(wait=False, cancel_futures=True)
 
     def _ask(self, work: Callable[[Workload, A], T], argument: A) -> T:
         self._pool = pool = self._pool or new_pool(self._deployment)
-        return result_of(pool.submit(with_workload, work, argument))
+        try:
+            return result_of(pool.submit(with_workload, work, argument))
+        finally:
+            if self._is_closed:  # perhaps before this process began
+                pool.shutdown(wait=False)

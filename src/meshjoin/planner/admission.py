@@ -26,7 +26,7 @@ from meshjoin.planner.load import VALUE_BITS
 from meshjoin.planner.mesh import Mesh
 from meshjoin.planner.placement import BlockKey, Placement, pane_ms
 from meshjoin.planner.sizes import UNEVEN_READING_BITS
-from meshjoin.planner.stations import batteries_j
+from meshjoin.planner.stations import absent, batteries_j
 from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.workload import Workload
 from meshjoin.query.logical import Query
@@ -70,31 +70,36 @@ def objections(
     strategy: Strategy,
     wear: Wear = UNWORN,
     ending: Sequence[Query] = (),
+    asking: int = 1,
 ) -> list[Objection]:
-    """The last query is the one that is asking to be admitted. Those that are `ending` are being replaced,
+    """The last so many queries are `asking` to be admitted. Those that are `ending` are being replaced,
     and have windows still to come: they take memory and air meanwhile, but will not run for the season."""
+    if (is_retired := absent(mesh.deployment)).any():  # the map and the survey still have their links
+        links = mesh.quality.where(~(is_retired[mesh.src] | is_retired[mesh.dst]))
+        mesh = Mesh(mesh.deployment, links, mesh.roots)
     lasting = Demand(workload, mesh, queries, strategy)
     spending = Demand(workload, mesh, queries, strategy, is_harsh=True) if wear.is_harsh else lasting
     energy = _energy(mesh, spending.season(), wear, lasting.has_no_history)
-    plan, ram, air = _at_once(workload, mesh, queries[-1], lasting)
+    plan, ram, air = _at_once(workload, mesh, queries[-asking:], lasting)
     if ending and not (plan or ram):
         meanwhile = Demand(workload, mesh, [*ending, *queries], strategy)
-        found = _at_once(workload, mesh, queries[-1], meanwhile, OVERLAP_ROUNDS)
+        found = _at_once(workload, mesh, queries[-asking:], meanwhile, OVERLAP_ROUNDS)
         names = ", ".join(dict.fromkeys(each.name for each in ending))
         advice = f". That is only while the old text of {names} runs: drop that first"
         plan, ram, crowded = (each and Objection(each.budget, each.reason + advice) for each in found)
         air = air or crowded
-    return [objection for objection in (_log(workload, queries[-1]), plan, ram, energy, air) if objection]
+    log = next(filter(None, (_log(workload, query) for query in queries[-asking:])), None)
+    return [objection for objection in (log, plan, ram, energy, air) if objection]
 
 
 def _at_once(
-    workload: Workload, mesh: Mesh, query: Query, demand: Demand, rounds: float = 1
+    workload: Workload, mesh: Mesh, asking: Sequence[Query], demand: Demand, rounds: float = 1
 ) -> list[Objection | None]:
     """To what must fit at every moment."""
     available_ms = min(int(rounds * demand.round_ms), demand.left_ms)
     return [
         _query_plan(workload, demand.placed, demand.round_ms),
-        _ram(mesh, query, demand.clusters),
+        _ram(mesh, asking, demand.clusters),
         _air(mesh, demand.due.worst(), demand.clusters, available_ms),
     ]
 
@@ -142,14 +147,15 @@ def _query_plan(workload: Workload, placed: Mapping[BlockKey, Placement], round_
     )
 
 
-def _ram(mesh: Mesh, query: Query, clusters: Sequence[Cluster]) -> Objection | None:
+def _ram(mesh: Mesh, asking: Sequence[Query], clusters: Sequence[Cluster]) -> Objection | None:
     """Tuples that do not fit a node go on unjoined, so what must fit is one cluster's burst in the queues."""
     stations, ram_bytes = mesh.deployment.stations, mesh.deployment.settings.hardware.ram_bytes
     available_bytes = Budget.of(ram_bytes).queue_bytes
     enough_bytes = max(available_bytes, int(LEAST_BURST_BYTES / QUEUE_REFILLS))
+    tables = {name for query in asking for block in query.blocks for name in block.tables}
     for table, hops, members, bits in clusters:
         needed_bytes = math.ceil(len(members) * bits / 8 * len(hops) / QUEUE_REFILLS)
-        if needed_bytes > enough_bytes and any(table.name in block.tables for block in query.blocks):
+        if needed_bytes > enough_bytes and table.name in tables:
             return Objection(
                 "memory",
                 f"memory: node {stations[hops[-1]].node} would need {needed_bytes:,} bytes of RAM to queue "
