@@ -179,10 +179,11 @@ def test_neither_an_open_stream_nor_the_bases_absence_counts_as_silence(tmp_path
 def test_made_up_names_take_only_so_much_room(tmp_path, monkeypatch):
     monkeypatch.setattr(cursors, "MOST_PLACES_LENGTH", 8)
     noted = ClientCursors(tmp_path)
-    for number in range(100, 110):
-        noted.note_time(number)
-        noted.note_said("", number, Reader(str(number)))
-    assert cursor_after(noted, tmp_path) == 108
+    for minute in range(100, 1_000):
+        noted.note_time(60_000 * minute)
+        noted.note_said("", minute, Reader(str(minute)))
+    assert cursor_after(noted, tmp_path) == 930  # the first of the ten minutes in which the last hour began
+    assert len(Cursors.of_run(tmp_path).clients.places) == 2 + 7
 
 
 def test_a_cursor_from_before_there_were_names_still_counts(tmp_path):
@@ -280,7 +281,6 @@ def test_nor_crowd_it_out_with_made_up_names(tmp_path, monkeypatch):
     assert cursor_after(noted, tmp_path) == 3
 
 
-@known_issue("viewer-releases-a-place")
 @pytest.mark.parametrize("role", ["", cursors.OF_A_VIEWER])
 def test_nor_do_made_up_names_crowd_out_a_client_of_their_own_role(tmp_path, monkeypatch, role):
     monkeypatch.setattr(cursors, "MOST_PLACES_LENGTH", 50)
@@ -289,4 +289,4 @@ def test_nor_do_made_up_names_crowd_out_a_client_of_their_own_role(tmp_path, mon
     for number in range(100, 120):
         noted.note_time(number)
         noted.note_said("", number, Reader(f"{role}{number}"))
-    promised(cursor_after(noted, tmp_path) == 3, "its place is lost")
+    assert cursor_after(noted, tmp_path) == 3

@@ -12,5 +12,9 @@
 
 **Cost.** In `clients.cursor`, a viewer's name begins with `viewer:`. A place that an earlier version noted counts as an operator's, so a viewer's old one lapses only after its hour. So does that of a client that changes its role. A wipe in that hour repeats windows.
 
-**Tried and failed.** Viewers have one token, so nothing tells them apart: one that knows another's name can still speak for it. Made-up names can also still crowd out a client of their own role (`test_nor_do_made_up_names_crowd_out_a_client_of_their_own_role`, expected to fail).
-Two mends were worked through, and not built. To refuse a new name would let one viewer shut out every console. To fold the places that go into one floor would let a poller that makes up names hold that floor for ever, so that a wipe repeats every window since.
+**Tried and failed.** Viewers have one token, so nothing tells them apart: one that knows another's name can still speak for it.
+To refuse a new name would let one viewer shut out every console. To fold the places that go into one floor would let a poller that makes up names hold that floor for ever.
+
+**Later.** Made-up names could still crowd out a client of their own role. A place that must make room now goes into a pool, one for each query and each ten minutes in which its clients were last heard.
+A pool holds its earliest place, and lapses an hour after its last client was heard. So there are seven at most for a query, and none is held for ever: `test_nor_do_made_up_names_crowd_out_a_client_of_their_own_role`, `test_made_up_names_take_only_so_much_room`.
+A pooled client can no longer move or release its old place, so a wipe within 70 minutes repeats windows.

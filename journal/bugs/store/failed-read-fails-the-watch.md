@@ -10,6 +10,6 @@
 
 **Test.** `tests/base/test_store_file.py::test_a_read_that_fails_tells_the_watch_nothing_and_it_looks_again`
 
-**Cost.** A copy over the store goes unnoticed for as long as its first page cannot be read.
+**Cost.** None now. A copy over the store went unnoticed for as long as its first page could not be read. The watch has since come to read no page at all: `tests/store/test_limits.py::test_the_watch_needs_no_read_of_the_store`.
 
 **Tried and failed.** Nothing.

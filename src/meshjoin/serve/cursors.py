@@ -13,7 +13,6 @@ import threading
 from collections.abc import Hashable, Iterable
 from concurrent.futures import Future
 from contextlib import suppress
-from itertools import takewhile
 from pathlib import Path
 from typing import NamedTuple
 
@@ -25,7 +24,11 @@ OF_A_VIEWER = "viewer:"  # before its name, so that no viewer can speak for a cl
 MOST_NAMES_LENGTH = 20_000  # of all together. Beyond it, a name is noted only if a query has it
 HOLD_MS = 3_600_000  # of silence. About as far back as a large mesh is asked for windows that are in doubt
 REOPENING_MS = 120_000  # for as long as `Client.watch` tries
-MOST_PLACES_LENGTH = 100_000  # of their keys together. Beyond it, the longest silent lose hold, viewers first
+MOST_PLACES_LENGTH = (
+    100_000  # of their keys together. Beyond it, the longest silent are pooled, viewers first
+)
+POOLED = " "  # begins the name of a pool, and no client's
+POOL_MS = HOLD_MS // 6  # those last heard within one such span share a pool, so that it lapses with them
 
 Numbers = dict[str, int]  # of reports, by the name of the query that was asked for, in lower case
 
@@ -143,9 +146,10 @@ class ClientCursors:
                 self._raise(self._places, key := _key(reader, query), after)
                 self._raise(self._reach, key, after)
                 self._hear(key)
-                while sum(map(len, self._places)) > MOST_PLACES_LENGTH:
-                    viewers = (each for each in self._heard_ms if each.startswith(OF_A_VIEWER))
-                    self._release(next(viewers, next(iter(self._heard_ms))))
+                while (
+                    sum(map(len, own := [k for k in self._heard_ms if k[0] != POOLED])) > MOST_PLACES_LENGTH
+                ):
+                    self._pool(next((each for each in own if each.startswith(OF_A_VIEWER)), own[0]))
 
     def note_left(self, name: str) -> None:
         with self._lock:
@@ -162,7 +166,7 @@ class ClientCursors:
                 del self._streams[stream], self._broken_ms[stream]
             for key in {key for *_, key in self._streams.values()} & self._heard_ms.keys():
                 self._hear(key)
-            for key in list(takewhile(lambda key: now_ms > self._heard_ms[key] + HOLD_MS, self._heard_ms)):
+            for key in [key for key, heard_ms in self._heard_ms.items() if now_ms > heard_ms + HOLD_MS]:
                 self._release(key)
 
     def note_sent(self, query: str, number: int, reader: Reader = NAMELESS) -> None:
@@ -205,6 +209,16 @@ class ClientCursors:
     def _hear(self, key: str) -> None:
         self._heard_ms.pop(key, None)
         self._heard_ms[key] = self._now_ms
+
+    def _pool(self, key: str) -> None:
+        """Its name is forgotten, but a pool holds the earliest place of all that have gone into it."""
+        heard_ms, query = self._heard_ms[key], key.partition("/")[2]
+        pool = f"{POOLED}{heard_ms // POOL_MS} {query}/{query}"
+        for numbers in self._places, self._reach:
+            number = numbers.get(key, self._places[key])
+            numbers[pool] = min(number, numbers.get(pool, number))
+        self._heard_ms[pool] = max(heard_ms, self._heard_ms.get(pool, 0))
+        self._release(key)
 
     def _release(self, key: str) -> None:
         for part in self._places, self._reach, self._heard_ms:
