@@ -8,7 +8,7 @@ This page lists the decisions that stand. One that has been partly replaced says
 |---|---|
 | [superseded](superseded/README.md) | decisions that have been replaced |
 | [checks](checks/README.md) | independent checks, and what each found |
-| bugs: [admission](bugs/admission/README.md), [answers](bugs/answers/README.md), [api](bugs/api/README.md), [emulator](bugs/emulator/README.md), [import](bugs/import/README.md), [lateness](bugs/lateness/README.md), [store](bugs/store/README.md), [verify](bugs/verify/README.md) | how each showed, its cause, the fix and its test |
+| bugs: [admission](bugs/admission/README.md), [answers](bugs/answers/README.md), [api](bugs/api/README.md), [console](bugs/console/README.md), [emulator](bugs/emulator/README.md), [import](bugs/import/README.md), [lateness](bugs/lateness/README.md), [store](bugs/store/README.md), [verify](bugs/verify/README.md) | how each showed, its cause, the fix and its test |
 
 Some figures are from scenarios that came with the Flood Authority's requirements, and are not in this repository.
 `tarrow` is the main one, much like the preset `storm`; `creek` and `valley` are small meshes. The *referee* is

@@ -8,7 +8,7 @@ import pytest
 from playwright.sync_api import expect
 
 from tests.support.browser import browsing, press, tile
-from tests.support.served import WARMUP_S, VirtualMesh, eventually
+from tests.support.served import WARMUP_S, VirtualMesh, eventually, flood
 
 NAMES = ["Mill", "Upper Mill", "Gauge 1", "Gauge 11"]
 HEAVY = "CREATE QUERY heavy AS SELECT node, mm FROM rain WHERE mm > 8 WINDOW TUMBLING (SIZE 30 SECONDS)"
@@ -51,7 +51,7 @@ def alarmed(mesh, page):
 
 
 def open_query(page, name):
-    page.locator("#queries").get_by_text(name, exact=True).click()
+    page.locator("button.query", has_text=name).click()
 
 
 def test_a_search_finds_only_what_it_names_and_only_that_is_acknowledged(page, alarmed, client):
@@ -181,3 +181,46 @@ def test_two_files_with_no_ascii_letter_in_their_names_are_two_layers(page, mesh
         field.set_input_files({"name": name, "mimeType": "application/geo+json", "buffer": point})
         expect(page.get_by_role("button", name="Remove")).to_have_count(count)
     assert len(client.map_layers()) == 2
+
+
+def hold_back(page, path):
+    """The page goes on being given what it has now."""
+    held = []
+
+    def repeat(route):
+        held[:] = held or [route.fetch(headers=route.request.headers | {"if-none-match": '"none"'}).json()]
+        route.fulfill(json=held[0])
+
+    page.route(f"**/api/v1/{path}", repeat)
+    while not held:
+        page.wait_for_timeout(50)
+
+
+def test_a_warning_that_has_turned_severe_unseen_is_not_acknowledged(page, alarmed, client):
+    hold_back(page, "alarms")
+    alarmed.http("PUT", "/api/v1/alarm-rules/heavy", json={"place": ["node"], "severity": "severe"})
+    alarmed.advance(60)
+    page.get_by_role("button", name="Acknowledge", exact=True).first.click()
+    expect(page.locator("#banner")).to_contain_text("got worse")
+    assert {(each.state, each.severity) for each in client.alarms()} == {("raised", "severe")}
+
+
+def test_a_rule_that_was_changed_unseen_is_not_overwritten(page, alarmed):
+    hold_back(page, "alarm-rules")
+    open_query(page, "heavy")
+    press(page, "Alarm")
+    page.get_by_label("Windows to raise it").fill("3")
+    alarmed.http("PUT", "/api/v1/alarm-rules/heavy", json={"place": ["node"], "clear_after": 9})
+    press(page, "Save the alarm")
+    expect(page.locator("#banner .alarm")).to_contain_text("heavy")
+    [rule] = alarmed.http("GET", "/api/v1/alarm-rules").json()
+    assert (rule["raise_after"], rule["clear_after"]) == (1, 9)
+
+
+def test_a_text_that_was_replaced_unseen_is_not_dropped(page, mesh, client):
+    page.on("dialog", lambda dialog: (client.replace("flood", flood(mm=9)), dialog.accept()))
+    page.goto(mesh.access.console_url)
+    open_query(page, "flood")
+    press(page, "Drop")
+    expect(page.locator("#banner")).to_contain_text("another text")
+    assert client.query("flood").state == "running"

@@ -123,3 +123,9 @@ def test_a_slow_reader_gets_its_whole_answer_over_tls(tmp_path, monkeypatch):
                 assert len(answer.read()) == len(body)
         finally:
             stop.set()
+
+
+def test_an_act_on_the_most_alarms_fits_a_request(mesh):
+    seen = [{"alarm": n, "event": n, "last_severity": "advisory"} for n in range(10**14, 10**14 + 5_000)]
+    body = {"alarms": [each["alarm"] for each in seen], "seen": seen, "user": "Ada"}
+    assert mesh.http("POST", "/api/v1/alarms/acknowledge", json=body).status_code == 409  # no such alarms

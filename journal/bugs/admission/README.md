@@ -36,3 +36,8 @@
 | [uneven-sampling-drains-a-battery](uneven-sampling-drains-a-battery.md) | Sensors that sample a little off the grid emptied a battery within the season | Readings cost three times what they did at admission, also for sensors that keep perfect time. |
 | [uneven-sampling-overloads-the-air](uneven-sampling-overloads-the-air.md) | Sensors that sample a little off the grid overloaded the air, and made every query late | A storm's round is priced at about twice the time that it was. |
 | [union-is-priced-by-one-side](union-is-priced-by-one-side.md) | A join over a `UNION` was priced by one side, or not at all | Sides that share the same readings between them by value are each priced as the fullest, so near the limit such a union is refused where its flat form fits. |
+| [dense-map-unchecked](dense-map-unchecked.md) | A mesh that was too dense was not refused if it had measured links | None. |
+| [fleet-change-skips-admission](fleet-change-skips-admission.md) | A change of the fleet could put running queries past their budgets, and nobody was told | Once its fleet has changed, a base prices its queries once more after each start and each change of queries, in the process that admission uses. |
+| [question-cost-leaves-out-retired-gauges](question-cost-leaves-out-retired-gauges.md) | A question fetched a retired gauge's log at a stated cost of nothing | Such a question is planned once more, on the base's loop, and may now be refused for its energy. |
+| [retired-nodes-relay-for-free](retired-nodes-relay-for-free.md) | Admission routed traffic through retired nodes, whose batteries never ran out | A source that only a retired node leads to is priced as having no route, even if that node has been left on. |
+| [silence-passes-for-calm](silence-passes-for-calm.md) | After a restart or a quiet hour, a query was priced as if bursts of loss had ceased | After a gale that passes, a mesh in which almost nothing sends prices the bursts until something does. |

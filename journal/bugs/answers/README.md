@@ -51,3 +51,10 @@
 | [wave-of-another-plan-after-reboot](wave-of-another-plan-after-reboot.md) | A child that had rebooted remembered no change of plan, and its wave was read under the old one | Five full waves after each reboot, with the default deadline. |
 | [wave-of-another-plan](wave-of-another-plan.md) | A relay that missed a change of the round's length read its child's wave under the old plan, and a wrong total was called complete | No byte of the format changes. |
 | [wave-replayed-into-a-new-plan](wave-replayed-into-a-new-plan.md) | A lost wave of the old plan was replayed, and read as a round of the new one | See [wave-of-another-plan](wave-of-another-plan.md). |
+| [changes-are-backdated-after-an-outage](changes-are-backdated-after-an-outage.md) | Changes were backdated after an outage | A base that has booted with no gateway and no NTP takes no such change, and its reports are late, until it has one. |
+| [old-node-is-let-in](old-node-is-let-in.md) | A node with other packets was not turned away | Nodes of `a52fd728` are turned away too, so nodes and gateways must be upgraded together. |
+| [replaced-gauge-is-left-out-by-its-name](replaced-gauge-is-left-out-by-its-name.md) | A replaced gauge was left out of a ranking by name | In that window the two gauges can truly tie, as under `GROUP BY node, name`, and either may then come first. |
+| [upgrade-changes-rows-of-an-old-listing](upgrade-changes-rows-of-an-old-listing.md) | After an upgrade, old reports had another column and other rows | Such a window can change from `listing` to `summary`, so a reader must go by each report's `kind`. |
+| [upgrade-lists-dated-readings-twice](upgrade-lists-dated-readings-twice.md) | After an upgrade, a listing had each reading under two dates | The SQL of such a revision runs twice, and the rows that it adds are in 1970 like those before them. |
+| [upgrade-repeats-rows-of-an-open-window](upgrade-repeats-rows-of-an-open-window.md) | After an upgrade, a revision repeated the pairs that its window had published | One read of a window's chunks on the base's loop for each try at its first revision after such an upgrade. |
+| [upgraded-summary-stays-incomplete](upgraded-summary-stays-incomplete.md) | A summary that `fc189c9` left incomplete may stay so (open) | Such a window stays `incomplete`, and says so. |

@@ -56,3 +56,29 @@
 | [submit-becomes-discard](submit-becomes-discard.md) | The first keystroke turned the editor's Replace button into Discard | None. |
 | [superseded-base-calls-out](superseded-base-calls-out.md) | A base that thawed could make an alert that had ended fire for a day | One read of etcd for each message. |
 | [digest-leaves-early](digest-leaves-early.md) | A digest left early, without the worse news that set it off | None. |
+| [add-table-drops-wide](add-table-drops-wide.md) | `fleet add-table` made a wide column narrow | A table that was added so stays narrow, and must be added again under another name. |
+| [api-process-that-hangs-early-stays](api-process-that-hangs-early-stays.md) | An API process that hung as it started was never replaced | A machine on which a start takes over two minutes never serves. |
+| [audit-drops-body-of-receiver-names](audit-drops-body-of-receiver-names.md) | A name that began with `receiver` kept a body out of the audit log | None. |
+| [documented-gateway-version-refused](documented-gateway-version-refused.md) | A gateway that was built from its page was turned away | None. |
+| [export-ends-at-the-api-clock](export-ends-at-the-api-clock.md) | An export lacked a window whose report had already come | One exchange between the two processes for each export. |
+| [export-invents-a-gap-at-a-replacement](export-invents-a-gap-at-a-replacement.md) | An export had a gap where a text was replaced, and none where it was paused | None. |
+| [filtered-total-is-exported-as-instantaneous](filtered-total-is-exported-as-instantaneous.md) | A rain total was exported as a value at one moment | Such series change their type, which a FEWS import may have to be told. |
+| [frame-counter-falls-with-retired-gateway](frame-counter-falls-with-retired-gateway.md) | The count of rejected frames fell when a gateway was retired | None. |
+| [https-cuts-a-slow-reader](https-cuts-a-slow-reader.md) | HTTPS cut a slow reader off | A closing connection may keep its place in the pool for longer. |
+| [idle-client-finds-healthy-base-unreachable](idle-client-finds-healthy-base-unreachable.md) | A client that paused for 5 s found a healthy base unreachable | Idle connections hold their files for longer, within their role's share. |
+| [lookup-name-drops-a-fews-series](lookup-name-drops-a-fews-series.md) | A lookup table's column took a series out of a PI file | `x` and `y` now count as columns of `nodes.csv`, and get no series. |
+| [moved-gauge-takes-its-past-to-another-fews-series](moved-gauge-takes-its-past-to-another-fews-series.md) | A moved gauge took its past to another station's series | A gauge that has moved is in two series of one file. |
+| [newest-window-sticks-after-longer-text](newest-window-sticks-after-longer-text.md) | The newest window stayed the old text's, for as long as the new window is | None. |
+| [numpy-milliseconds-are-read-as-seconds](numpy-milliseconds-are-read-as-seconds.md) | A number out of a data frame was read as seconds | A `numpy.datetime64` is now refused. |
+| [overlapping-gauges-rename-the-fews-series](overlapping-gauges-rename-the-fews-series.md) | Five minutes of two gauges side by side cost a station its series for good | None. |
+| [remote-client-spoils-shared-answers](remote-client-spoils-shared-answers.md) | One remote client spoilt everyone's status | None. |
+| [removed-operators-changes-go-on](removed-operators-changes-go-on.md) | A removed operator's waiting changes were still made | One more search of the tokens for each change. |
+| [repeated-fleet-change-is-refused](repeated-fleet-change-is-refused.md) | A change of the fleet with two steps on one node was refused when it was repeated | A change is tried against each earlier one that has only its nodes. |
+| [repeated-removal-is-refused](repeated-removal-is-refused.md) | A repeated removal was refused | One more commit for each removal. |
+| [replaced-text-empties-its-exported-column](replaced-text-empties-its-exported-column.md) | After a new text, an exported column was empty | A program that read `peak_1` must read `peak`. |
+| [shortened-window-blocks-the-fews-export](shortened-window-blocks-the-fews-export.md) | A shorter window blocked the PI export for good | The earlier text's value at that moment is only in the other formats. |
+| [shown-query-cannot-be-replaced](shown-query-cannot-be-replaced.md) | A text that held its own version line could never be replaced | None. |
+| [station-export-forgets-a-moved-gauge](station-export-forgets-a-moved-gauge.md) | A station's export had another station's rain | What a node logged before it was added, or after it was retired, is no longer in its station's export. |
+| [stopping-base-answers-500](stopping-base-answers-500.md) | A stopping base answered 500 | None. |
+| [token-in-utf16-body-is-taken](token-in-utf16-body-is-taken.md) | A token in a UTF-16 body passed the guard | One more pass over each body. |
+| [viewers-hold-up-operators-status](viewers-hold-up-operators-status.md) | Viewers held up an operator's status | Up to eight such requests a second reach the base's process from each API process, for each path, where four did. |

@@ -12,3 +12,14 @@
 | [polygons-in-degrees](polygons-in-degrees.md) | Polygons in degrees held no station, and parts that overlapped left one out | On a mesh with an origin, a table in metres that lies within 360 by 90 m of the base must now name its units. |
 | [tiny-hardware-traceback](tiny-hardware-traceback.md) | Settings that no node can run with ended the run with a traceback | A scenario needs 512 bytes of RAM, 512 of flash and a payload of 16. |
 | [unclosed-quote-drops-lookup-rows](unclosed-quote-drops-lookup-rows.md) | A stray quote in a CSV file swallowed the rows after it | A note of several lines is refused if it opens with a line break, or a line has the commas to reach its column, or its row has more cells than the header. |
+| [bracketed-time-header-is-refused](bracketed-time-header-is-refused.md) | A time's header with a remark in brackets was not found | None. |
+| [code-7777-is-kept-as-rain](code-7777-is-kept-as-rain.md) | 7777 was kept as rain | A true peak of 111.1 that stands apart needs `--measured`. |
+| [dwd-historical-minutes-are-refused](dwd-historical-minutes-are-refused.md) | DWD's historical minutes were refused for the wrong cause | Files with such spans need one option. |
+| [empty-utc-offset-overrules-zone](empty-utc-offset-overrules-zone.md) | An empty column `UTC Offset` overruled `--zone` | None. |
+| [hhmm-without-zeros-is-read-as-hours](hhmm-without-zeros-is-read-as-hours.md) | 00:15 without its zeros was read as 15:00 | Such a file must be edited. |
+| [hour-and-minute-columns-are-stamped-midnight](hour-and-minute-columns-are-stamped-midnight.md) | Readings with columns for the hour and minute were stamped midnight | None for files with whole times. |
+| [offset-column-becomes-a-measurement](offset-column-becomes-a-measurement.md) | A column of offsets became a measurement | Such a file needs `--zone`, as does one with a measurement that is called just `Offset`. |
+| [percent-and-fraction-become-one-column](percent-and-fraction-become-one-column.md) | Per cent and a fraction became one column | Headers that do mean the same must be written alike. |
+| [position-with-the-wrong-sign](position-with-the-wrong-sign.md) | A station with the wrong sign was imported hundreds of kilometres away | Within 25 km of the equator or the prime meridian, a wrong sign still passes. |
+| [title-offset-passes-for-utc](title-offset-passes-for-utc.md) | A title that gave an offset from UTC passed for UTC | A title with UTC and an unrelated signed number needs `--zone UTC`. |
+| [zentra-export-refused](zentra-export-refused.md) | A ZENTRA file with no `#` before its count was refused | None. |

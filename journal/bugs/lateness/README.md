@@ -60,3 +60,5 @@
 | [wiped-base-loses-the-plan](wiped-base-loses-the-plan.md) | A wiped base gave up fetching the plan, and could read no wave for ten minutes | Its roll call waits for the plan, for up to 40 s. |
 | [written-off-follower](written-off-follower.md) | A probe that returned in silence was named in first reports for up to 200 s | Such a source, if it is dead for good, costs one probe (about 17 mJ at three hops) in every round whose window needs it, and that window's report waits for the probe. |
 | [written-off-returns-late](written-off-returns-late.md) | A source that had been away for over 22 minutes was named by the first report after its return | While a source is GONE, reports that name it come 10 s after their window, not 1 s. |
+| [no-engine-holds-a-query-for-ever](no-engine-holds-a-query-for-ever.md) | While no SQL engine could start, a query had no reports at all | A shortage of a few seconds gives a failed report and a revision, where it gave one later report. |
+| [short-stalls-put-off-every-deadline](short-stalls-put-off-every-deadline.md) | Short stalls put every deadline off for ever | After a long stall, a window has only the time that it had left, so it may name a source that another minute would have brought. |

@@ -56,3 +56,25 @@
 | [second-loss-after-a-rebuild](second-loss-after-a-rebuild.md) | A second loss just after a rebuild showed a reader no reports, or killed the base | One more `stat` for each connection. |
 | [long-alarm-loses-its-history](long-alarm-loses-its-history.md) | An alarm that had outlasted `keep_days` lost its raising as it ended, so its CAP all-clear referred to nothing | Its events stay until its end is old. |
 | [clock-leap-empties-the-store](clock-leap-empties-the-store.md) | A leap of the clock made retention remove recent reports, readings and the audit log | Nothing is removed while no node is heard. |
+| [backup-of-an-edited-folder-cannot-start](backup-of-an-edited-folder-cannot-start.md) | A backup of an edited folder succeeded, and no base could start on it | A folder with a mistake in it gives no backup until that is put right, and nor does one whose log's disk is away. |
+| [backups-at-once-overwrite-each-other](backups-at-once-overwrite-each-other.md) | Two backups to one name both succeeded | A kill between those two calls leaves an empty file, which `restore` refuses. |
+| [battery-after-restore-undoes-a-move](battery-after-restore-undoes-a-move.md) | A new battery after a restore undid a confirmed move | None. |
+| [both-copies-old-go-unnoticed](both-copies-old-go-unnoticed.md) | A base whose whole store had gone back served as if it were current | A gateway writes its deposit every ten minutes. |
+| [epoch-from-the-future](epoch-from-the-future.md) | After one start with a clock far ahead, no restored base could use the gateways | While epochs are ahead of the calendar, of two bases that both run, a gateway obeys the one that it meets last. |
+| [failed-checkpoint-drops-its-batches](failed-checkpoint-drops-its-batches.md) | A round whose commit failed lost its batches | They wait in memory for as long as the disk is full. |
+| [first-backup-brings-back-no-windows](first-backup-brings-back-no-windows.md) | A backup from before the first start brought back no windows | A deployment that is moved by a backup before it has ever run reports windows from before its nodes were on. |
+| [killed-backup-and-restore](killed-backup-and-restore.md) | A killed backup left its draft, and a killed restore blocked the next | None. |
+| [late-mount-destroys-the-surviving-log](late-mount-destroys-the-surviving-log.md) | A restored base destroyed the surviving log when its disk was mounted late | A displaced file takes up room until it is deleted. |
+| [many-starts-let-an-old-store-win](many-starts-let-an-old-store-win.md) | After many starts, an old store displaced the good commit log | One migration, and about 90 bytes for each life, of which a start has one or two. |
+| [new-deployment-removes-unasked](new-deployment-removes-unasked.md) | A new deployment removed its reports after 400 days, which nobody had chosen | A new deployment's store grows until its operator sets `keep_days`. |
+| [old-report-rests-on-a-question](old-report-rests-on-a-question.md) | A report that `a52fd728` had counted from a question's readings could not be read | None for other reports. |
+| [overlapping-exports-cut-the-file](overlapping-exports-cut-the-file.md) | Of two exports to one file, the first gave its name to the second's draft | None. |
+| [repeated-query-misdates-a-fleet-change](repeated-query-misdates-a-fleet-change.md) | A repeated query put off a change of the fleet that came back from a gateway | None. |
+| [restore-with-the-log-loses-users](restore-with-the-log-loses-users.md) | A restore lost every user, though the commit log had survived | With a surviving log the restored store is always rebuilt, where a short gap was replayed. |
+| [retention-gives-up-a-young-window](retention-gives-up-a-young-window.md) | Retention gave up a window that had only just ended | The evidence for windows that wait for a retired node stays for up to a window and a day longer. |
+| [retention-removes-a-fresh-notice](retention-removes-a-fresh-notice.md) | Retention removed the notice of a rebuild within a minute | One more commit at a start that has such a notice. |
+| [returning-fleet-change-drops-first-queries](returning-fleet-change-drops-first-queries.md) | A change of the fleet from a gateway made a base forget its first queries | The loop waits for those plans. |
+| [scan-dies-unnoticed](scan-dies-unnoticed.md) | An unforeseen error ended the scan of the store for good | None. |
+| [upgrade-inside-a-wipe](upgrade-inside-a-wipe.md) | A run that `fc189c9` left inside a wipe or a rollback could not be upgraded | After such a wipe, windows that start less than two minutes after the run stopped are not reported. |
+| [upgrade-is-stopped-by-an-old-query](upgrade-is-stopped-by-an-old-query.md) | One query that is now refused stopped every resume | None for new texts. |
+| [upgrade-refuses-a-table-called-gateway](upgrade-refuses-a-table-called-gateway.md) | A run with a sensor table called `gateway` could not be opened | None. |

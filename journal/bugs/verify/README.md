@@ -26,3 +26,4 @@
 | [verify-passes-a-failed-program](verify-passes-a-failed-program.md) | `verify` and `report` passed a run in which a program had raised an exception | `verify` and `report` print one more line. |
 | [verify-repeats-a-recovery](verify-repeats-a-recovery.md) | `meshjoin verify` said that a battery lasts 80 days, with no query running | In such a run the rate may rest on as little as 90 s. |
 | [doctor-finds-nothing-to-spoil](doctor-finds-nothing-to-spoil.md) | Dropping a record's revisions did not always break a promise, so a test failed by chance | None. |
+| [report-crashes-on-gateways](report-crashes-on-gateways.md) | `meshjoin report` crashed on a run with several gateways | None. |

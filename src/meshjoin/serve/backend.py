@@ -150,7 +150,7 @@ class Backend:
         self.changes += 1
         if isinstance(self.access, AccessWithUsers):
             with self._reloading:
-                self.access.load_users(self.archive.state, self.host.store_path.parent)
+                self.access.load_users(self.archive.state)
 
     def stored_changes(self) -> object:
         """Another value whenever the catalog or the users have changed, at whichever base."""

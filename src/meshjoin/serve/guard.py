@@ -21,6 +21,7 @@ from meshjoin.serve.logs import log
 from meshjoin.serve.map_layers import LARGEST_LAYER_BYTES, LAYERS_PATH, TOO_LARGE
 
 LARGEST_BODY_BYTES = 131_072
+ACTS_PATH, LARGEST_ACT_BYTES = "/api/v1/alarms/", 1 << 20  # for 5,000 alarms, each as it was seen
 READING_METHODS = ("GET", "HEAD", "OPTIONS")
 POLICY = "default-src 'self'; img-src 'self' data:; frame-ancestors 'none'"
 SAFETY_HEADERS = {b"x-content-type-options": b"nosniff", b"cache-control": b"no-cache"}
@@ -69,9 +70,8 @@ class Guard:
             "method": request.method,
             "path": self._access.without_tokens(scope["path"]),
         }
-        is_layer = role == Role.OPERATOR and scope["path"].startswith(LAYERS_PATH)
         try:
-            body = await _bounded_body(request, LARGEST_LAYER_BYTES if is_layer else LARGEST_BODY_BYTES)
+            body = await _bounded_body(request, _largest_bytes(role, scope["path"]))
         except ClientDisconnect:
             return None
         scope["facts"] = facts  # for the audit log
@@ -97,11 +97,17 @@ class Guard:
             # Anyone else is turned away for their token. `Client` needs that answer, to prove its own.
             return problem(413, TOO_LARGE) if scope["facts"]["role"] == Role.OPERATOR else None
         if body is None:
-            return problem(413, f"a request may hold at most {LARGEST_BODY_BYTES} bytes")
+            largest_bytes = _largest_bytes(scope["facts"]["role"], scope["path"])
+            return problem(413, f"a request may hold at most {largest_bytes} bytes")
         sent = f"{scope['path']} {unquote(scope['query_string'])} {text_of(body)}"
         if scope["facts"]["role"] and self._access.without_tokens(sent) != sent:  # viewers are shown texts
             return problem(400, "a token belongs in the Authorization header alone")
         return None
+
+
+def _largest_bytes(role: Role | None, path: str) -> int:
+    larger = {LAYERS_PATH: LARGEST_LAYER_BYTES, ACTS_PATH: LARGEST_ACT_BYTES} if role == Role.OPERATOR else {}
+    return next((most for start, most in larger.items() if path.startswith(start)), LARGEST_BODY_BYTES)
 
 
 async def _bounded_body(request: Request, largest_bytes: int) -> bytes | None:

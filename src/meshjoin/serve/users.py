@@ -72,7 +72,7 @@ class AccessWithUsers(Access):
     def users(self) -> Sequence[User]:
         return self._users
 
-    def load_users(self, state_of: Callable[[str], Any], folder: Path | None = None) -> None:
+    def load_users(self, state_of: Callable[[str], Any]) -> None:
         self._take(_LIST.validate_python(state_of(USERS) or []))
 
     def add(self, store: Store, new: NewUser) -> UserWithToken:

@@ -165,7 +165,8 @@ function act(what, alarms, more = {}) {
   }
   sessionStorage.setItem("signature", state.signature);
   attempt(async () => {
-    await send("POST", `/alarms/${what}`, { alarms: alarms.map(({ alarm }) => alarm), user, ...more });
+    const seen = alarms.map(({ alarm, event, last_severity }) => ({ alarm, event, last_severity }));
+    await send("POST", `/alarms/${what}`, { alarms: alarms.map(({ alarm }) => alarm), seen, user, ...more });
     await Promise.all([refreshAlarms(), showHistory(history[0]?.alarm)]);
   });
 }

@@ -90,7 +90,8 @@ export const severityField = ({ severity, severity_column }, change) => [
 ];
 
 async function save({ name }, rule) {
-  const { warning } = await send(rule ? "PUT" : "DELETE", `/alarm-rules/${name}`, rule ?? undefined);
+  const replaces = JSON.parse((edits.has(name) ? edits.get(name).original : textOf(ruleOf({ name }))) ?? null);
+  const { warning } = await send(rule ? "PUT" : "DELETE", `/alarm-rules/${name}`, rule ? { ...rule, replaces } : undefined);
   warnings.set(name, warning);
   await refresh();
   edits.delete(name);
