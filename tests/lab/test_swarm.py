@@ -33,11 +33,19 @@ LATE_REPORTS = {"940116-full": 2}  # that name a reachable source; no more are a
 
 def saved_in(name):
     """An archive is named for its seed, with `-full` if it has 900 nodes."""
-    few_cores = pytest.mark.skipif(len(os.sched_getaffinity(0)) < FULL_SIZE_CORES, reason="too few cores")
+    is_spared = len(os.sched_getaffinity(0)) < FULL_SIZE_CORES and not os.environ.get("CI")
+    few_cores = pytest.mark.skipif(is_spared, reason="too few cores, and CI is not set")
     return [
         pytest.param(path, marks=[few_cores] * ("-full" in path.name), id=path.name.removesuffix(SUFFIX))
         for path in sorted((Path(__file__).parent / name).glob(f"*{SUFFIX}"))
     ]
+
+
+@pytest.mark.parametrize(("ci", "skips"), [("true", False), ("", True)])
+def test_no_saved_trial_is_skipped_in_ci_however_few_its_cores(monkeypatch, ci, skips):
+    monkeypatch.setattr(os, "sched_getaffinity", lambda _: {0})
+    monkeypatch.setenv("CI", ci)
+    assert any(mark.args[0] for trial in saved_in("once_failed") for mark in trial.marks) == skips
 
 
 @pytest.mark.parametrize("seed", SHORT_SWARM)

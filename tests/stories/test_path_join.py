@@ -220,7 +220,16 @@ def test_readings_that_the_base_cannot_decode_settle_nothing(monkeypatch, ram_by
 
     in_answers = type("", (), {"decode": spoiling(series.decode)})
     monkeypatch.setattr("meshjoin.base.evidence.intake.series", in_answers)
-    monkeypatch.setattr(children, "follow_batch", spoiling(children.follow_batch))
+    monkeypatch.setattr("meshjoin.base.inbox.read_batch", spoiling(read_batch))
+    on_wave = children.Children.on_wave
+
+    def only_at_the_base(self, *arguments):
+        with monkeypatch.context() as meanwhile:
+            if self._transport.node == 0:
+                meanwhile.setattr(children, "follow_batch", spoiling(children.follow_batch))
+            return on_wave(self, *arguments)
+
+    monkeypatch.setattr(children.Children, "on_wave", only_at_the_base)
     mesh.run_until(lambda: spoilt)
     mesh.keeps_every_promise()
     assert mesh.story_of(330) == [complete(rows=3 * 63 * len(GAUGES))]

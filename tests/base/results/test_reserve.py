@@ -1,0 +1,26 @@
+"""A base with a standby reports early, and revises the window when its full time is up."""
+
+from meshjoin.base.results.examiner import Examiner
+from tests.support.mesh import STORM, TOTAL, columns_of
+from tests.support.wired import WITH_A_STANDBY
+
+
+def test_that_revision_is_judged_by_the_last_word_even_of_a_source_that_it_does_not_need(monkeypatch):
+    """Such word can displace a partial sum."""
+    mesh = columns_of("base", "relay relay", "rain soil soil").with_software(WITH_A_STANDBY)
+    mesh.running(TOTAL).measure(**STORM)
+    mesh.run_to(400).base.cut()
+    windows, state, was_stale = mesh.base.base.windows, Examiner.statement, []
+    mesh.run_until(lambda: windows.is_in_reserve)
+
+    def watched(examiner, window, *arguments):
+        if window.start_ms == 390_000:
+            was_stale.append(examiner.has_news(window, window.involved))
+        return state(examiner, window, *arguments)
+
+    monkeypatch.setattr(Examiner, "statement", watched)
+    for _ in range(2):  # after the first, nothing more is needed of the gauge
+        windows.dossier.add_readings(3, 390_000, 420_000, ((395_000, (90,)),))
+        mesh.run_to(mesh.now_s + 2)
+    mesh.run_until(lambda: not windows.is_in_reserve)
+    assert was_stale == [False]
