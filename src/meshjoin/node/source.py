@@ -173,7 +173,7 @@ class Source:
             notes.append(Confirm(self._node, self._unconfirmed_ms, end_ms))
             self._unconfirmed_ms = None
         if batch:
-            return batch, notes
+            return batch, notes if batch.blank else [*notes, *self._idle_windows(now_ms, plan, end_ms)]
         from_ms = (
             self._sent_ahead_ms
             if start_ms < self._sent_ahead_ms < end_ms
@@ -186,6 +186,21 @@ class Source:
         holes = [fact for fact in self._evidence(now_ms, request) if isinstance(fact, Hole)]
         is_just_back = any(hole.end_ms > start_ms for hole in holes)
         return None, [*notes, *(holes if is_just_back else self.answer(now_ms, request))]
+
+    def _idle_windows(self, now_ms: int, plan: Fragments, end_ms: int) -> Iterator[Bounded]:
+        """Long ones with no reading, that ended in mid-round. Only a blank batch would show them."""
+        windows = {
+            (max(start_ms, 0), start_ms + size_ms)
+            for role in plan.roles(self._number)
+            if (size_ms := role.fragment.window_ms) > plan.round_ms
+            for start_ms in plan.windows(role.fragment, end_ms)
+            if start_ms + size_ms < end_ms and plan.partners(role, self._number)
+        }
+        for start_ms, until_ms in sorted(windows):
+            # Any less than two periods is only jitter, and they are quick to read.
+            spans = ((from_ms, until_ms) for from_ms in (until_ms - 2 * self._period_ms, start_ms))
+            if all(self.log.read(*span, now_ms) == [(*span, [])] for span in spans):
+                yield Bounded(self._node, start_ms, until_ms, band.NOTHING)
 
     def _batch(
         self, now_ms: int, plan: Fragments, end_ms: int, held: band.Band | None

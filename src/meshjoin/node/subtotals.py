@@ -107,24 +107,31 @@ def has_subtotals(fragment: Fragment) -> bool:
 
 
 def subtotals(plan: Fragments, source: int, log: Log, end_ms: int, now_ms: int) -> Iterator[Fact]:
-    """The log must have vouched for the round. A hole that reaches into the round is left to its answer."""
-    outputs = [
-        (role.number, window_ms)
-        for role in plan.roles(source)
-        if has_subtotals(role.fragment) and plan.partners(role, source)
-        for window_ms in plan.windows(role.fragment, end_ms)
-    ]
-    if not outputs:
-        return
-    node, from_ms = plan.nodes[source], min(window_ms for _, window_ms in outputs)
-    for start_ms, until_ms, readings in log.read(from_ms, end_ms, now_ms)[:MOST_STRETCHES]:
-        if (start_ms, until_ms, readings) == (from_ms, end_ms, []):  # no subtotal shows a dead sensor
-            yield Bounded(node, start_ms, until_ms, NOTHING)
-            return
-        if from_ms < start_ms <= end_ms - plan.round_ms:
-            yield Hole(node, *log.hole_at(from_ms, now_ms))
-        from_ms = until_ms
-        batch = start_batch(plan, source, end_ms, tuple(readings), None)
-        for output in (output for output in outputs if output[1] < until_ms):
-            row = next(iter(batch.totals.get(output, {}).values()), (1,) * (output in batch.flags))
-            yield Subtotal(node, max(start_ms, output[1]), until_ms, plan.checksum, output[0], row)
+    """Of the windows that end in that round, for which the log must have vouched.
+
+    Each is read by itself: it may end before the round does, and a longer one's holes are not its own.
+    A hole that reaches into the round is left to the round's answer."""
+    numbers_of: dict[tuple[int, int], list[int]] = {}
+    for role in plan.roles(source):
+        if has_subtotals(role.fragment) and plan.partners(role, source):
+            for start_ms in plan.windows(role.fragment, end_ms):
+                numbers_of.setdefault((start_ms, start_ms + role.fragment.window_ms), []).append(role.number)
+    node, holes_until_ms, idle_until_ms = plan.nodes[source], set[int](), 0
+    for window, numbers in sorted(numbers_of.items()):
+        if window[1] <= idle_until_ms:
+            continue
+        stretches = log.read(*window, now_ms)
+        if stretches == [(*window, [])]:  # no subtotal shows a dead sensor
+            yield Bounded(node, *window, NOTHING)
+            idle_until_ms = window[1]
+            continue
+        afters_ms = window[0], *(each.end_ms for each in stretches)
+        newest = list(zip(afters_ms, stretches, strict=False))[-MOST_STRETCHES:]
+        for after_ms, (start_ms, until_ms, readings) in newest:
+            if after_ms < start_ms <= end_ms - plan.round_ms and start_ms not in holes_until_ms:
+                holes_until_ms.add(start_ms)
+                yield Hole(node, *log.hole_at(after_ms, now_ms))
+            batch = start_batch(plan, source, end_ms, tuple(readings), None)
+            for output in ((number, window[0]) for number in numbers):
+                row = next(iter(batch.totals.get(output, {}).values()), (1,) * (output in batch.flags))
+                yield Subtotal(node, start_ms, until_ms, plan.checksum, output[0], row)

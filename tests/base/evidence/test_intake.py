@@ -178,6 +178,19 @@ def test_subtotals_that_are_repeated_or_overlap_count_once_also_after_a_restart(
     assert [each[:2] for each in base.dossier.view(base.key(), *span).lacking(1)] == [(700_000, 800_000)]
 
 
+def test_an_empty_subtotal_within_the_round_in_which_its_window_began_counts_for_nothing(tmp_path):
+    """Stores of a52fd728 hold such subtotals, which were meant for the window before."""
+    base = Offline(
+        tmp_path, ("rain",), summary("q", "SELECT sum(mm) FROM rain", "TUMBLING (SIZE 610 SECONDS)")
+    )
+    edition = base.edition()
+    round_end_ms = 610_000 + -610_000 % edition.plan.round_ms
+    for end_ms, row in (round_end_ms, ()), (1_220_000, (61, 610)):
+        base.intake.take_subtotal(1, Subtotal(1, 610_000, end_ms, edition.plan.checksum, 0, row), edition)
+    join = base.catalog.owing[0].joins[0]
+    assert base.dossier.partials(base.key(), join, 610_000, 1_220_000, Omissions())() == {1: (61, 610)}
+
+
 @pytest.mark.parametrize(
     "fact",
     [(600, 1_201, ()), (700, 700, ()), (600, 700, (1,)), (600, 700, (1, 2, 3)), (600, 700, (), 1)],

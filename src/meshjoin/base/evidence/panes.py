@@ -53,7 +53,7 @@ def panes_of(key: BlockKey, rounds: list[Round], start_ms: int, end_ms: int) -> 
             for at_ms in range(max(first_ms, start_ms), min(last_ms, end_ms), size_ms):
                 rounds_of.setdefault((at_ms, at_ms + size_ms), []).append(round_)
     batches = {span: counted(each, key) for span, each in rounds_of.items()}
-    return [Pane(*span, each, counted_stretches(each)) for span, each in batches.items()]
+    return [Pane(*span, each, counted_stretches(each, span[0])) for span, each in batches.items()]
 
 
 class ThinView(SpanView):

@@ -15,7 +15,7 @@ import numpy as np
 
 from meshjoin.digest import Digest
 from meshjoin.net.ports import NEVER
-from meshjoin.net.timing import LONGEST_ROUND_MS
+from meshjoin.net.timing import LONGEST_ROUND_MS, next_multiple
 from meshjoin.planner.placement import BlockKey
 from meshjoin.query.logical import Partials
 from meshjoin.wire.band import Band
@@ -214,9 +214,18 @@ def counted(rounds: list[Round], key: BlockKey) -> list[Coverage]:
     return chosen
 
 
-def counted_stretches(batches: list[Coverage]) -> list[Stretch]:
-    """Of one pane's counted batches, so that no reading is in two results. In order."""
-    if not (stretches := sorted(stretch for batch in batches for stretch in batch.stretches)):
+def counted_stretches(batches: list[Coverage], start_ms: int) -> list[Stretch]:
+    """Of the counted batches of the pane that starts then, so that no reading is in two results. In order.
+
+    An empty one counts only if it outlasts the round in which the pane before ended. Stores hold such
+    stretches that were worked out for that pane, and say nothing of this one."""
+    stretches = sorted(
+        each
+        for batch in batches
+        for each in batch.stretches
+        if each.row or each.end_ms > next_multiple(start_ms - 1, batch.end_ms - batch.start_ms)
+    )
+    if not stretches:
         return []
     covered, chosen = {station for batch in batches for station in batch.covered}, list[Stretch]()
     for stretch in (stretch for stretch in stretches if stretch.station not in covered):

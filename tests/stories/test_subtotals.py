@@ -1,0 +1,67 @@
+"""A source sends subtotals of windows that end in mid-round, or together with longer ones."""
+
+import pytest
+
+from tests.support.mesh import columns_of, summary
+from tests.support.rolling_joins import WETNESS
+
+COUNTS = "SELECT node, count(*) FROM rain GROUP BY node"
+SHORTENS_ROUNDS = summary(
+    "heavy", "SELECT DISTINCT node FROM rain WHERE mm > 8", "TUMBLING (SIZE 10 SECONDS)"
+)
+
+
+def total(name, size_s, select=COUNTS):
+    return summary(name, select, f"TUMBLING (SIZE {size_s} SECONDS)")
+
+
+def last_report(mesh, end_s):
+    return [r for r in mesh.reports() if (r.query, r.window_end) == ("q", 1000 * end_s)][-1]
+
+
+def counts(mesh, end_s):
+    report = last_report(mesh, end_s)
+    return report.status, sorted(tuple(row.values())[:2] for row in mesh.archive.rows(report).to_pylist())
+
+
+def ending_in_mid_round():
+    mesh = columns_of("base", "rain rain", seconds=2_100).running(total("q", 450), SHORTENS_ROUNDS)
+    assert mesh.base.controller.round_ms == 20_000
+    return mesh
+
+
+def test_a_boot_as_one_window_ends_takes_no_reading_from_the_next():
+    mesh = ending_in_mid_round()
+    mesh.run_to(1_330).fault("crash", 2, for_s=20)
+    mesh.run_to(1_790).fault("sleep", 2, for_s=40)
+    assert counts(mesh.run_to(2_200), 1_800) == ("complete", [(1, 45), (2, 45)])
+    mesh.keeps_every_promise()
+
+
+def test_a_window_that_ends_in_mid_round_is_completed_by_a_subtotal():
+    mesh = ending_in_mid_round()
+    mesh.run_to(1_330).fault("sleep", 1, for_s=120)
+    mesh.keeps_every_promise()
+    assert counts(mesh, 1_350) == ("complete", [(1, 45), (2, 45)])
+
+
+def test_reboots_early_in_a_long_window_cost_nothing_to_a_short_one_that_ends_with_it():
+    mesh = columns_of("base", "rain rain", seconds=1_700).running(total("q", 600), total("longer", 1_800))
+    for reboot in range(8):
+        mesh.run_to(330 + 30 * reboot).fault("crash", 1, for_s=5)
+    mesh.keeps_every_promise()
+    assert counts(mesh, 1_800) == ("complete", [(1, 60), (2, 60)])
+
+
+def test_a_short_window_lists_a_dead_sensor_that_rebooted_in_a_longer_one():
+    mesh = columns_of("base", "rain rain", seconds=1_700).not_sampling(1, 500, 9_000)
+    mesh.running(total("q", 600), total("longer", 1_800)).run_to(300).fault("crash", 1, for_s=5)
+    mesh.keeps_every_promise()
+    assert [last_report(mesh, end_s).no_reading for end_s in (1_200, 1_800)] == [(1,), (1,)]
+
+
+@pytest.mark.parametrize("select", [COUNTS, WETNESS], ids=["total", "join"])
+def test_a_dead_sensor_is_listed_though_it_works_again_before_the_round_ends(select):
+    mesh = columns_of("base", "rain rain soil", seconds=1_600).not_sampling(1, 880, 1_350)
+    mesh.running(total("q", 450, select), SHORTENS_ROUNDS, strategy="path").keeps_every_promise()
+    assert [last_report(mesh, end_s).no_reading for end_s in (900, 1_350, 1_800)] == [(), (1,), ()]
