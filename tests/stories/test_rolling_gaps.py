@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.support.days import HOUR, slow_mesh
 from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import FLASH_FLOOD, STORM, columns_of
 from tests.support.rolling_joins import EXCESS, FLOODED, NEAR, WETNESS, rolling
@@ -65,15 +66,25 @@ def test_a_reboot_takes_only_its_own_seconds_from_any_window(node):
         assert whose == node and 1_440_000 <= start_ms < end_ms <= 1_465_000, report
 
 
-@pytest.mark.parametrize(
-    "strategy", ["at-base", pytest.param("path", marks=known_issue("lost-probe-lacks-its-dry-past"))]
-)
+@pytest.mark.parametrize("strategy", ["at-base", "path"])
 def test_a_probe_that_is_destroyed_in_the_rain_keeps_its_part_from_before_the_rain(strategy):
     mesh = columns_of("base", "relay", "rain soil soil", seconds=2_160).noisy(20)
     mesh.running(rolling("q", WETNESS.replace("r.mm > 0", "r.mm > 8"), 1_800, 60), strategy=strategy)
     mesh.run_to(1_510).measure(**STORM)
     mesh.run_to(2_150).fault("crash", 3)
     mesh.keeps_every_promise()
-    *earlier, last = mesh.reports(600)[-1].gaps
-    assert last.start_ms >= 2_100_000 and all(gap.end_ms <= 1_500_000 for gap in earlier)
+    [gap] = mesh.reports(600)[-1].gaps
+    assert gap.start_ms >= 2_100_000
+
+
+@known_issue("lost-probe-lacks-its-dry-past")
+def test_so_does_one_in_a_window_of_very_many_slices(monkeypatch):
+    monkeypatch.setattr("meshjoin.base.program.IDLE_STEP_MS", 20_000)
+    sql = rolling("q", WETNESS.replace("r.mm > 0", "r.mm > 8"), 5 * HOUR, 300)
+    mesh = slow_mesh(6).running(sql, strategy="path")
+    mesh.run_to(4 * HOUR).measure(**STORM)
+    mesh.run_to(4.9 * HOUR).fault("crash", 4)
+    mesh.keeps_every_promise()
+    *earlier, last = mesh.reports(300)[-1].gaps
+    assert last.start_ms >= 4_800 * HOUR
     promised(not earlier, earlier)

@@ -22,6 +22,7 @@ from meshjoin.base.repair.needs import (
 from meshjoin.base.results.answers import may_pass
 from meshjoin.base.results.case import Case
 from meshjoin.base.results.leavers import Leavers
+from meshjoin.base.results.lost_slices import LostSlices
 from meshjoin.base.results.publisher import Statement
 from meshjoin.deployment import BASE
 from meshjoin.net.ports import NEVER
@@ -79,7 +80,7 @@ class Window:
 
 class Examiner:
     def __init__(self, workload: Workload, dossier: Dossier) -> None:
-        self.leavers = Leavers(dossier)
+        self.leavers, self.lost_slices = Leavers(dossier), LostSlices(dossier)
         self._workload, self._deployment, self._dossier = workload, workload.deployment, dossier
         self.running: Running | None = None
         """In the mesh, once that is known. It decides what is asked for, never what is true."""

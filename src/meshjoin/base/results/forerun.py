@@ -6,12 +6,13 @@ soon as it is known how far it reaches, with the air that is left over. This onl
 still proved when it ends, from whatever has arrived. See journal/decisions/changed-table.md.
 
 The same goes for each pane of a water day or of a week's total. If one is lost it is asked for at once, since
-its source may have overwritten it by the window's end, or have been destroyed.
+its source may have overwritten it by the window's end, or have been destroyed. And so for `lost_slices`.
 """
 
 from meshjoin.base.catalog import INSTALL_MS, Catalog, Entry
 from meshjoin.base.repair.needs import Needs, gathered
 from meshjoin.base.results.examiner import Examiner, Standing, Window
+from meshjoin.base.results.lost_slices import owes_slices
 from meshjoin.node.subtotals import SHORT_WINDOW_MS
 from meshjoin.planner.placement import pane_ms
 from meshjoin.query.logical import Matches
@@ -40,7 +41,11 @@ class Forerun:
 
     @property
     def has_work(self) -> bool:
-        return bool(self.entries) or any(e.leavers_since(e.next_start_ms) for e in self._catalog.owing)
+        return (
+            bool(self.entries)
+            or any(e.leavers_since(e.next_start_ms) for e in self._catalog.owing)
+            or any(owes_slices(each) for own in (self._examiner.running or {}).values() for each in own)
+        )
 
     def needs(self, now_ms: int, standing: Standing) -> Needs:
         """Only of sources within reach. The others are sought when the window ends."""
@@ -57,7 +62,17 @@ class Forerun:
         each = [need for window in self._begun.values() for need in window.needs.items()]
         for entry in self._catalog.owing:
             each += self._examiner.leavers.last_needs(entry, standing.reachable)
-        return gathered((station, need) for station, need in each if standing.reachable[station])
+        within_reach = gathered((station, need) for station, need in each if standing.reachable[station])
+        return self._slices(now_ms, standing) | within_reach
+
+    def _slices(self, now_ms: int, standing: Standing) -> Needs:
+        """Whose batches have had their time, of the texts that have reached the nodes."""
+        catalog, examiner = self._catalog, self._examiner
+        spread = [entry for entry in catalog.owing if entry.record.submitted_ms <= now_ms - SPREAD_MS]
+        if not (entries := [entry for entry in spread if catalog.owes(entry, entry.next_start_ms)]):
+            return {}
+        due_ms = now_ms - entries[0].deployment.settings.deadline_ms
+        return examiner.lost_slices.needs(entries, examiner.running or {}, due_ms, standing.reachable)
 
 
 def _has_long_panes(entry: Entry) -> bool:

@@ -1,0 +1,110 @@
+"""Asks for the slices of a rolling join that have not reached the base, while their sources still have them.
+
+A slice rides in one round's batch. No window need end then, so no proof would miss it until its source had
+been destroyed. A source is asked for:
+
+    every slice, if it would have sent each unasked: it has a predicate of its own, and is never dormant
+    otherwise, those before its latest slice with a reading that passes
+
+The second takes in the time before a probe was woken. See journal/decisions/slices.md.
+"""
+
+from collections.abc import Iterable
+from typing import NamedTuple
+
+import numpy as np
+
+from meshjoin.base.catalog import Entry
+from meshjoin.base.evidence.dossier import Dossier
+from meshjoin.base.evidence.intake import Running
+from meshjoin.base.evidence.ledger import Span
+from meshjoin.base.repair.needs import Need, Needs, gathered
+from meshjoin.node.subtotals import LAST_MOMENT_MS
+from meshjoin.planner.placement import BlockKey, keyed_blocks
+from meshjoin.planner.slices import SLICE_MS, SLICES_IN_A_WINDOW, eager_tables
+from meshjoin.query.join import Join
+from meshjoin.wire.messages import DIGESTS
+from meshjoin.wire.plan import NO_LEAD, Fragment
+from meshjoin.wire.sections import HOLES
+
+MOST_DRY_SLICES = 2 * SLICES_IN_A_WINDOW
+"""In a window, up to which those from before a source's first are fetched. A day's 288 from every probe would
+fill the air just as a storm begins."""
+
+
+class _Owed(NamedTuple):
+    key: BlockKey
+    join: Join
+    fragment: Fragment
+    ends_ms: range
+    held: int  # how many slices the base had
+
+
+def owes_slices(fragment: Fragment) -> bool:
+    """A window of five minutes can lose no more than a longer one does at its end."""
+    return bool(fragment.slice_ms) and fragment.window_ms > SLICE_MS
+
+
+class LostSlices:
+    def __init__(self, dossier: Dossier) -> None:
+        self._dossier, self._masks = dossier, dict[_Owed, np.ndarray]()
+
+    def needs(
+        self, entries: Iterable[Entry], running: Running, until_ms: int, reachable: np.ndarray
+    ) -> Needs:
+        """Of the slices that have ended by then, in windows that have no report yet."""
+        earlier, self._masks = self._masks, {}
+        for entry in entries:
+            for key, join in zip(keyed_blocks(entry.plan_id, entry.query), entry.joins, strict=True):
+                for fragment in filter(owes_slices, running.get(key, ())):
+                    first_ms = entry.next_start_ms + fragment.slice_ms
+                    first_ms += (fragment.window_ms - first_ms) % fragment.slice_ms
+                    ends_ms = range(first_ms, until_ms + 1, fragment.slice_ms)
+                    owed = _Owed(key, join, fragment, ends_ms, len(self._dossier.slices(key)))
+                    self._masks[owed] = earlier[owed] if owed in earlier else self._lacking(owed)
+        found = [
+            (station, need)
+            for owed, mask in self._masks.items()
+            for station in np.flatnonzero(mask.any(axis=0) & reachable).tolist()
+            if (need := self._need(owed, station, mask[:, station]))
+        ]
+        # To ask for both at once would fetch the readings of all the time between.
+        return dict(found) | gathered(each for each in found if each[1].asks == DIGESTS)
+
+    def _lacking(self, owed: _Owed) -> np.ndarray:
+        """A mask by slice and station."""
+        key, join, fragment, ends_ms, _ = owed
+        is_held, passes = np.zeros((2, len(ends_ms), len(join.sources)), bool)
+        for coverage, each in self._dossier.slices(key):
+            if each.end_ms in ends_ms and (each.end_ms - each.start_ms, each.uses) == (
+                ends_ms.step,
+                join.uses,
+            ):
+                is_held[at := ends_ms.index(each.end_ms), list(coverage.covered)] = True
+                passes[at, [station for part in each.parts[:HOLES] for station in part]] = True
+        is_owed = np.logical_or.accumulate(passes[::-1])[::-1]
+        if fragment.window_ms > MOST_DRY_SLICES * fragment.slice_ms:
+            is_owed &= np.logical_or.accumulate(passes)
+        for side, table in enumerate(join.block.tables):
+            if table in eager_tables(join.block) and fragment.lead in (side, NO_LEAD):
+                is_owed |= join.paired[side]
+        return is_owed & join.sources & ~is_held
+
+    def _need(self, owed: _Owed, station: int, is_lacking: np.ndarray) -> Need | None:
+        """For its newest run of them, unless the ledger has all that the source could say of those."""
+        slice_ms, ends_ms = owed.ends_ms.step, np.array(owed.ends_ms)[is_lacking]
+        is_unseen = np.zeros(len(ends_ms), bool)
+        for span in self._askable(station, int(ends_ms[0]) - slice_ms, int(ends_ms[-1])):
+            is_unseen |= (span.start_ms < ends_ms) & (ends_ms - slice_ms < span.end_ms)
+        if not (wanted_ms := set(ends_ms[is_unseen].tolist())):
+            return None
+        first_ms = last_ms = max(wanted_ms)
+        own = self._dossier.unjoined_digests(owed.key, (last_ms - owed.fragment.window_ms, last_ms))
+        if any(coverage.covered == (station,) for coverage, _ in own):  # it has had to withhold that one
+            return Need(*self._askable(station, last_ms - slice_ms, last_ms)[-1][:2], frozenset())
+        while first_ms - slice_ms in wanted_ms:
+            first_ms -= slice_ms
+        return Need(first_ms - LAST_MOMENT_MS, last_ms, frozenset(), DIGESTS)
+
+    def _askable(self, station: int, start_ms: int, end_ms: int) -> list[Span]:
+        return [span for span in self._dossier.ledger.unseen(station, start_ms, end_ms) if not span.lost]
