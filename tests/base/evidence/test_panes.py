@@ -87,3 +87,14 @@ def test_what_is_kept_gives_the_same_totals_and_gaps_and_never_vouches_for_a_rea
             gone = set(taken(station, 0, now_ms)) - set(thinned.ledger.readings_of(station, 0, now_ms))
             assert all(thinned.ledger.unseen(station, ts, ts + 1) for ts, _ in gone)
     store.close()
+
+
+def test_two_long_totals_of_other_sources_each_see_their_own_sensors_work(tmp_path):
+    store = Store(tmp_path / "store", False, 0)
+    dossier, keys = Dossier(DEPLOYMENT, store, 0), {1: KEY, 2: (2, 0, "other")}
+    dossier.keep_panes(store, [LongTotal(key, np.arange(5) == s, 0, TS_LIMIT_MS) for s, key in keys.items()])
+    for station in keys:
+        dossier.add_readings(station, 0, END_MS, taken(station, 0, END_MS))
+    for station, key in keys.items():
+        view = dossier.view(key, 0, END_MS)
+        assert station in view.readings.station and not view.no_reading[station]

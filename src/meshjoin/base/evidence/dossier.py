@@ -141,13 +141,14 @@ class Dossier:
 
     def view(self, key: BlockKey, start_ms: int, end_ms: int) -> View:
         rounds = [] if key == NO_BLOCK else self._rounds.vouching(key, start_ms, end_ms)
-        # Blocks that ran in the same way share a view.
+        # Blocks that ran in the same way share a view. A long total's has only its own sources' readings.
+        own = key if any(total.key == key for total in self.long_totals) else None
         kinds = tuple(
             (round_, mode if mode == Mode.BAND or mode >= Mode.FLAGS else None, round_.span_of(key))
             for round_ in rounds
             for mode, _ in [round_.blocks[key]]
         )
-        if (start_ms, end_ms, kinds) not in self._views:
+        if (start_ms, end_ms, kinds, own) not in self._views:
             if len(self._views) >= CACHED_VIEWS:
                 self._forget_views()
             vouchers = [
@@ -165,10 +166,10 @@ class Dossier:
                 for station, kept in round_.peaks.items():
                     peaks[station] = peaks.get(station, ()) + kept
             summed = _by_station(stretch for pane in panes for stretch in pane.stretches)
-            self._views[start_ms, end_ms, kinds] = View(
+            self._views[start_ms, end_ms, kinds, own] = View(
                 self._span_view(start_ms, end_ms, key), vouchers, peaks, summed
             )
-        return self._views[start_ms, end_ms, kinds]
+        return self._views[start_ms, end_ms, kinds, own]
 
     def rolling_view(
         self, key: BlockKey, join: Join, span: tuple[int, int], is_likely: bool
