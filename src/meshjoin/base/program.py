@@ -84,7 +84,7 @@ class Base:
         gateways stay, unless it is to connect others. If this raises, the base is of no more use."""
         warnings, checkpoint = self.desk.host_warnings, self._checkpoint
         rejected, repeated = map(sum, zip(checkpoint.frames_before, checkpoint.frames, strict=True))
-        gateways, receivers = self.alarms.gateways, self.alarms.receivers  # which other threads hold
+        receivers = self.alarms.receivers  # which other threads hold
         self._connect = connect or self._connect
         known = self.catalog.known
         windows, monitor, had_picture = self.windows, self.monitor, self.repair.has_picture
@@ -93,7 +93,7 @@ class Base:
         self.windows.back_ms, self.windows.stalls = windows.back_ms, windows.stalls  # every deadline stands
         if had_picture and not self.controller.editions.rezoned:
             self.repair.take_over(now_ms, monitor)
-        self.alarms.gateways, self.alarms.receivers = gateways, receivers
+        self.alarms.receivers = receivers
         self.desk.host_warnings = warnings
         self._checkpoint.frames_before = rejected - self.rejected_frames, repeated - self.repeated_frames
 

@@ -94,7 +94,6 @@ class Windows:
         recent_ms = min(now_ms, store.last_reported_ms()) - KEPT_MS
         since_ms = min(recent_ms - longest_ms, self._shelf.held_from_ms)
         reports = [] if reloads else store.open_reports(since_ms)
-        reports = [report for report in reports if report.window_start >= store.floor.windows_ms]
         self._open = dict.fromkeys(map(self._window_of, reports))
         self._unrevised = dict(self._open)  # those whose evidence has changed since their latest report
         self._unrevised_before = 0  # how many, before the latest turn
