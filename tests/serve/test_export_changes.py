@@ -170,6 +170,18 @@ def test_a_replacement_leaves_no_gap_in_any_span(old, new, at_once):
         assert gaps(exported(mesh, from_s, to_s)) == []
 
 
+def test_nor_does_a_change_of_the_fleet_while_both_texts_report():
+    rewrite(mesh := valley(window=hopping(6)), 310)
+    change(mesh.run_to(600), lambda fleet: fleet.move(1, None, {"station": "Ford"}))
+    assert gaps(exported(mesh.run_to(1_100), 600, 1_080)) == []
+
+
+def test_a_pause_just_after_a_change_of_the_fleet_shows_whole():
+    change((mesh := valley()).run_to(365), lambda fleet: fleet.move(1, None, {"station": "Ford"}))
+    mesh.run_to(370).base.desk.pause(370_000, "q")
+    assert gaps(exported(mesh.run_to(700), 240, 660)) == [(360, 660)]
+
+
 def test_a_pause_shows_though_the_next_text_has_no_window_in_it():
     (mesh := valley()).run_to(370).base.desk.pause(370_000, "q")
     mesh.base.desk.submit(370_000, summary("q", TOTALS, "TUMBLING (SIZE 11 MINUTES)"), replace=True)

@@ -1,5 +1,6 @@
 """How the texts of a query make one export: whose windows are due when, and one type for a column."""
 
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
 
 import pyarrow as pa
@@ -22,18 +23,20 @@ def terms_of(
 
     Those are the windows that it owed, and those that a pause or a drop cost it before a later text began.
     The first text also accounts for the time before it."""
-    terms, by_id = {}, {record.id: record for record in records}
+    terms, texts = {}, defaultdict(list)  # each text with its renewals, for a new table or fleet
+    for record in records:
+        texts[record.renews or record.id].append(record)
     taken_start_ms = taken_end_ms = until_ms + 1  # by the later texts
-    for record in reversed(records):
-        own, submitted_ms = windows[record.id], by_id.get(record.renews or 0, record).submitted_ms
-        first_ms = max(
-            first_start_ms(settings, own, submitted_ms, record.at_once),
-            own.first_ending_from(record.submitted_ms + INSTALL_MS),
-        )
+    for text, *renewals in reversed(texts.values()):
+        own = windows[text.id]
+        first_ms = first_start_ms(settings, own, text.submitted_ms, text.at_once)
         last_ms = min(own.end_of(own.last_before(taken_start_ms)), taken_end_ms - 1)
-        after_ms = 0 if record is records[0] else own.end_of(first_ms) - 1
-        terms[record.id] = after_ms, min(max(last_ms, record.dropped_ms or 0), until_ms)
-        if record.at_once:
+        for record in reversed([text, *renewals]):
+            from_ms = own.end_of(max(first_ms, own.first_ending_from(record.submitted_ms + INSTALL_MS)))
+            after_ms = 0 if record is records[0] else from_ms - 1
+            terms[record.id] = after_ms, min(max(last_ms, record.dropped_ms or 0), until_ms)
+            last_ms = min(last_ms, after_ms)
+        if text.at_once:
             taken_end_ms = min(taken_end_ms, own.end_of(first_ms))
         else:
             taken_start_ms = min(taken_start_ms, first_ms)
