@@ -2,6 +2,7 @@
 
 import signal
 from contextlib import closing, suppress
+from functools import partial
 from queue import SimpleQueue
 
 import httpx
@@ -14,6 +15,7 @@ from meshjoin.service.folder import Folder
 from meshjoin.standby.survey import ACTIVE, STANDBY, survey
 from tests.standby.members import founded
 from tests.support.deployments import PATIENCE_S, once
+from tests.support.known_issues import known_issue, promised
 
 pytestmark = pytest.mark.slow
 
@@ -23,7 +25,14 @@ class Pair:
         self.folders = {name: Folder.open(members.folders[name]) for name in "ab"}
         self.roster, self._token = members.rosters["a"], Access.load(members.folders["a"]).operator_token
         members.start("ab")
-        self.bases = {name: members.command("serve", members.folders[name]) for name in "ab"}
+        self._members, self.bases = members, {}
+        self.restart()
+
+    def restart(self):
+        for base in self.bases.values():
+            base.terminate()
+            base.wait(PATIENCE_S)
+        self.bases = {name: self._members.command("serve", self.folders[name].path) for name in "ab"}
         roles = once(lambda: {ACTIVE, STANDBY} <= (found := self.roles()).keys() and found)
         self.active, self.standby = roles[ACTIVE], roles[STANDBY]
 
@@ -73,3 +82,24 @@ def test_the_base_that_the_gateway_reaches_takes_over_from_one_that_it_does_not(
         gateway.dial(over_tls(machine.host, machine.gateway_port, credentials.certificate), hello)
         _, welcome = inbox.get(timeout=PATIENCE_S)
     assert welcome.epoch != g.STANDBY_EPOCH
+
+
+@known_issue("old-change-undoes-a-later")
+def test_a_change_with_no_ticket_that_a_proxy_held_up_undoes_no_later_one(pair):
+    def load(age):
+        return pair.ask(pair.standby, "PUT", "/tables/limits", text=f"age\n{age}\n").raise_for_status()
+
+    given_up_but_on_its_way = partial(load, "older")
+    load("newer")
+    given_up_but_on_its_way()
+    rows = pair.ask(pair.active, "GET", "/tables/limits").json()["rows"]
+    promised(rows == [["newer"]], rows)
+
+
+@known_issue("standby-tokens-never-renew")
+def test_a_temporary_token_ends_once_all_the_bases_have_been_restarted(pair):
+    leaked = pair.ask("a", "GET", "/identity").json()["temporary_token"]
+    pair.restart()
+    assert pair.ask("a", "GET", "/identity").is_success
+    status = pair.ask("a", "GET", "/identity", leaked).status_code
+    promised(status == 401, status)
