@@ -19,6 +19,8 @@ A commit goes to etcd, and then to [both local copies](commit-log.md), as before
 | a member with an old disk | it has forgotten commits that it vouched for, so with a member that lags it can elect a leader that lacks them. Raft cannot tell. A stamp beside its data shows a copied file by its `ctime`, and a snapshot by a count that the others remember. It is then replaced like an empty one, once the other two have proved a quorum by a write. To treat every restart so would be safe even when all three start together, but a power cut that one machine did not survive would then stop the service |
 | stale reads after a pause (etcd's issue 20418, fixed only in 2026) | no commit rests on a read, and a base refuses to serve only after a look that has a write in it. The API's barrier is a plain read, so on an older etcd it could let one stale answer through. None was seen |
 
+Both of the last two rows later proved wrong. [Members now compare their logs](member-recovery.md), and [the barrier has a write in it](../bugs/api/thawed-machine-answers-from-the-past.md).
+
 etcd's page on its guarantees promises strict serializability only for keys, and says that a watch may be delayed without bound. So standbys poll, ten times a second.
 
 **No lease of etcd's.** The active base puts its key again twice a second, and a standby that has seen no new revision for 4 s swaps it. etcd renews every lease when it changes its own leader, so there the two waits add up:
@@ -120,5 +122,5 @@ A takeover itself took 2.2 to 6.8 s, and nine tenths of that was planning the qu
 
 ## Not tried
 
-A current etcd, since no packaged one after 3.4 was at hand. The units under a running systemd, though `systemd-analyze verify` passes them. A disk that really hangs. Separate machines and power cuts have [a check of their own](../checks/2027-01-08-power-cuts.md).
+A current etcd, since no packaged one after 3.4 was at hand. A second look found only 3.4.16. The units under a running systemd, though `systemd-analyze verify` passes them. A disk that really hangs. Separate machines and power cuts have [a check of their own](../checks/2027-01-08-power-cuts.md).
 By hand only: HTTPS between three addresses, and an upgrade of the store's version under changes, which lost none.
