@@ -175,3 +175,41 @@ def test_an_exercise_stays_one_and_gives_way_to_a_real_flood(mesh):
     assert mesh.story()[2:] == ["withdrawn extreme", "raised advisory"]
     drill, _, _, real = (mesh.http("GET", f"/api/v1/cap/{each.event}").text for each in mesh.events())
     assert "<status>Exercise<" in drill and "<status>Actual<" in real
+
+
+def test_no_exercise_clears_a_real_alarm(mesh):
+    mesh.call(lambda base, _: setattr(base.alarms.exercises, "is_all", False))
+    mesh.live("x")
+    mesh.call(lambda base, _: base.alarms.exercises.note(8_000_000, 20_000_000))
+    mesh.live("...")
+    assert "an exercise" in mesh.api.alarms()[0].unknown_because
+
+
+def test_an_alarm_that_has_cleared_does_not_take_in_a_flood_that_has_just_begun(mesh):
+    mesh.live("x..")
+    mesh.rule(raise_after=2, clear_after=3)
+    mesh.live("w")
+    mesh.rule(raise_after=1, clear_after=3)
+    assert mesh.story()[2:] == ["raised warning"]
+
+
+def test_a_withdrawal_does_not_cover_a_flood_that_came_after_it(mesh):
+    mesh.live("x?")
+    mesh.api.withdraw(mesh.api.alarms()[0].alarm, user="ada")
+    mesh.live("??..")
+    mesh.report(3, "s")
+    assert mesh.story()[2:] == ["raised severe", "cleared severe"]
+
+
+def test_a_rule_that_is_changed_during_a_pause_judges_no_stale_window(mesh):
+    mesh.live("w.")
+    mesh.api.pause("wet")
+    mesh.rule(clear_after=1)
+    assert mesh.story() == ["raised warning"]
+
+
+def test_a_changed_rule_counts_the_matches_of_a_place_that_has_since_been_cut_off(mesh):
+    mesh.rule(raise_after=3)
+    mesh.live("x??")
+    mesh.rule(raise_after=1)
+    assert mesh.story() == ["raised extreme"]

@@ -3,8 +3,11 @@
 import pytest
 
 from meshjoin.alarms import records
+from meshjoin.alarms.exercises import Exercises
 from meshjoin.gateway import messages as g
 from meshjoin.gateway.remote import RemoteGateway
+from meshjoin.service.base_loop import BaseLoop
+from meshjoin.service.clock import WallClock
 from tests.support.mesh import FLASH_FLOOD, columns_of, deployment_of, query
 
 GAUGE, GATEWAY = 2, 4
@@ -59,3 +62,17 @@ def test_a_dormant_node_that_is_cut_off_for_a_moment_is_no_alarm():
     mesh = columns_of("base", "relay", "rain soil", seconds=2_000).running(query())
     mesh.run_to(1_200).fault("partition", 2, 3, for_s=100)
     assert not story(mesh.run_to(2_000), "mesh.silent_node")
+
+
+@pytest.mark.parametrize("is_emulated", [True, False])
+def test_on_the_wall_clock_it_is_the_gateway_that_says_what_is_an_exercise(tmp_path, is_emulated):
+    mesh = columns_of("base", "rain").running()
+    loop = BaseLoop(mesh.deployment, tmp_path)
+    loop._base, loop._clock = mesh.base, WallClock(0)
+    [gateway] = loop._connect(lambda _: b"", lambda: None).members.values()
+    gateway.on_message(90_000, g.Emulated(60_000) if is_emulated else g.Ping(), None)
+    loop._note_exercises()
+    mesh.base.alarms.exercises.save()
+    stored = Exercises(mesh.base.store)
+    stored.is_all = mesh.base.alarms.exercises.is_all
+    assert [stored.touch(ms, ms + 30_000) for ms in (0, 60_000, 120_000)] == [False, is_emulated, False]

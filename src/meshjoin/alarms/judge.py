@@ -15,7 +15,7 @@ from itertools import groupby
 from meshjoin.alarms.findings import Dated, Finding, Match, Place, Site
 from meshjoin.alarms.model import OPEN, RANKS, Alarm, Change, Rule, State
 from meshjoin.alarms.register import Cause, Register
-from meshjoin.alarms.timeline import Spell, Timeline
+from meshjoin.alarms.timeline import SPELL_WINDOWS, Spell, Timeline
 
 
 class Judge:
@@ -35,7 +35,7 @@ class Judge:
         self._open, self._raised = register.of(name), set[Place]()
         self._newest: list[Finding] = []
 
-    def take(self, finding: Finding, is_running: bool) -> None:
+    def take(self, finding: Finding, is_running: bool, is_new_rule: bool) -> None:
         """While the query is not running, no window makes a place known."""
         timeline, earlier = self._timeline, self._timeline.get(0)
         finding.alarms.update(earlier.alarms if earlier else {})
@@ -51,6 +51,8 @@ class Judge:
         for place in sorted({*finding.alarms, *finding.spanned}.difference(finding.matches), key=repr):
             if earlier and finding.is_quiet(place) and not earlier.is_quiet(place):
                 self._split(place)
+        if is_new_rule and finding.doubts:
+            self._weigh_unknown()
         self._follow_newest(is_running)
         timeline.save()
 
@@ -70,6 +72,13 @@ class Judge:
                 if self._is_told(place, at):
                     return self._tell(place, self._alarm_of(place, at), [0])
         self._weigh(place, self._timeline.spell(place, 0))
+
+    def _weigh_unknown(self) -> None:
+        """A new rule may be content with the matches from before a place was cut off."""
+        earlier = filter(None, map(self._timeline.get, range(-SPELL_WINDOWS, 0)))
+        for place in sorted({place for each in earlier for place in each.matches}, key=repr):
+            if place not in self._open and self._timeline[0].doubt_of(place):
+                self._weigh(place, self._timeline.spell(place, 0))
 
     def _split(self, place: Place) -> None:
         """What passed for one spell may be two, of which one has had no alarm."""
@@ -101,6 +110,13 @@ class Judge:
         run = [at for at in run if place in timeline[at].matches]
         if len(run) >= self._rule.raise_after and self._is_newest(run[-1]) and news[-1] in run:
             return self._tell(place, None, sorted({*news, run[-1]}))  # it goes on, whatever has ended
+        is_young = len(run) < self._rule.raise_after and not set(run) & set(told)
+        if is_young and place not in self._open and self._is_newest(spell.windows[-1]):
+            news = [
+                at for at in news if at not in run
+            ]  # it may yet raise one, which an ended one must not hide
+        if not news:
+            return
         nearest = max((at for at in told if at <= news[0]), default=min(told, default=None))
         self._tell(place, None if nearest is None else self._alarm_of(place, nearest), news)
         ends = [*news, news[0] if nearest is None else nearest]
@@ -115,7 +131,7 @@ class Judge:
         matches = [each for each in matches if not each[1].exercise] or matches
         worst = max(reversed(matches), key=lambda each: RANKS[each[1].severity])
         site = self._site_of(place)
-        if not (alarm and _can_take(alarm, site, worst[1])):
+        if not (alarm and _can_take(alarm, site, worst[1], matches[-1][0])):
             alarm = self._open.get(place)
         if alarm and alarm.exercise is False and worst[1].exercise:
             return
@@ -146,8 +162,9 @@ class Judge:
         return self._timeline[at][:2] == self._newest[0][:2]
 
 
-def _can_take(alarm: Alarm, site: Site, match: Match) -> bool:
-    if alarm.state == State.WITHDRAWN and RANKS[match.severity] > RANKS[alarm.severity]:
+def _can_take(alarm: Alarm, site: Site, match: Match, last_ms: int) -> bool:
+    is_more = RANKS[match.severity] > RANKS[alarm.severity] or last_ms > (alarm.ended_ms or 0)
+    if alarm.state == State.WITHDRAWN and is_more:
         return False
     return alarm.exercise in (None, match.exercise) and not site.is_other_than(alarm)
 

@@ -22,7 +22,7 @@ from meshjoin.alarms.receivers import Receivers
 from meshjoin.alarms.register import Cause, Register
 from meshjoin.alarms.timeline import Timeline
 from meshjoin.base.alarms.equipment import Equipment
-from meshjoin.base.alarms.places import Narrowing, Reach, Sighting, may_be_blind, site_of
+from meshjoin.base.alarms.places import UNWATCHED, Narrowing, Reach, Sighting, may_be_blind, site_of
 from meshjoin.base.catalog import Catalog, Entry, NoSuchQuery
 from meshjoin.base.overview import Overview
 from meshjoin.base.results.answers import Rows
@@ -119,7 +119,8 @@ class Alarms:
         from_ms = first_ms if is_moved else from_ms
         with self._store.transaction(now_ms):
             self._save(self._rules | {name: (rule, from_ms)}, forgotten=name if is_moved else None)
-            if newest and (report := newest[0]).window_end >= max(from_ms, unbroken_ms):
+            is_running = entry.record.state == "running"
+            if is_running and newest and (report := newest[0]).window_end >= max(from_ms, unbroken_ms):
                 text = self._catalog.entry(report.query_id).with_leavers(report.window_start)
                 self._judge(
                     Cause(now_ms, report.report), text, report, self._sight(rule, text, lambda: newest[1])
@@ -227,25 +228,29 @@ class Alarms:
 
         window = report.window_end, report.query_id
         timeline, matches = Timeline(self._store, name, rule, window), sighting.matches
-        if self.exercises.touch(report.window_start, report.window_end):
+        if is_exercise := self.exercises.touch(report.window_start, report.window_end):
             matches = {place: match._replace(exercise=True) for place, match in matches.items()}
         if report.failure and not query.is_summary and (earlier := timeline.get(0)):
             matches = earlier.matches  # a listing's rows stay true
         alarms = self._register.of(name)
         narrowing = cache(lambda query_id: Narrowing.between(self._catalog.entry(query_id), entry))
 
-        def is_lost(place: Place, is_traced: bool) -> bool:
-            if (is_moved := site(place).is_other_than(alarms[place])) or is_traced:
-                return is_moved
-            began_ms = alarms[place].since_ms - (report.window_end - report.window_start)
-            first = self._store.read(lambda db: records.text_from(db, name, began_ms))
-            return first not in (None, report.query_id) and may_be_blind(alarms[place], narrowing(first))
+        def why_blind(place: Place, is_traced: bool) -> str | None:
+            if (alarm := alarms[place]).exercise is False and is_exercise:
+                return "its readings are those of an exercise"
+            if site(place).is_other_than(alarm):
+                return UNWATCHED
+            began_ms = alarm.since_ms - (report.window_end - report.window_start)
+            first = None if is_traced else self._store.read(lambda db: records.text_from(db, name, began_ms))
+            is_blind = first not in (None, report.query_id) and may_be_blind(alarm, narrowing(first))
+            return UNWATCHED if is_blind else None
 
-        doubts = sighting.doubts(report, alarms, is_lost)
+        doubts = sighting.doubts(report, alarms, why_blind)
         before_ms = query.windows.end_of(query.windows.last_before(report.window_start))
         is_running = any(each.record.name == name for each in self._catalog.running)
+        known, _ = self._rules.get(name, (None, 0))
         judge = Judge(self._register, cause, name, rule, timeline, site)
-        judge.take(Finding(*window, before_ms, matches, *doubts, {}, set()), is_running)
+        judge.take(Finding(*window, before_ms, matches, *doubts, {}, set()), is_running, rule != known)
 
     def _save(self, rules: Mapping[str, tuple[Rule, int]], forgotten: str | None) -> None:
         stored = [(name, rule.model_dump_json(), from_ms) for name, (rule, from_ms) in rules.items()]

@@ -66,10 +66,10 @@ class Sighting:
             return cls(rule, matches, failure=reason_for(error))
 
     def doubts(
-        self, report: Report, in_alarm: Collection[Place], is_lost: Callable[[Place, bool], bool]
+        self, report: Report, in_alarm: Collection[Place], why_blind: Callable[[Place, bool], str | None]
     ) -> tuple[Sequence[int], dict[Place, str]]:
-        """As a `Finding` holds them. `is_lost` says whether a place has lost its sources in a way that
-        `reach` does not show, given whether that shows any."""
+        """As a `Finding` holds them. `why_blind` gives any other reason why a place in alarm is not watched,
+        and is told whether its sources could be traced."""
         traced, by_node, everywhere = self.reach
         if failure := report.failure or self.failure:
             return (), {(): f"the window has no answer: {failure}"}
@@ -90,9 +90,9 @@ class Sighting:
             keys = {tuple(place[at] for at in traced) for place in unmatched}
             watched = (each for node, each in (by_node or {}).items() if node not in self.leavers)
             doubts |= dict.fromkeys(keys and keys.difference(*watched), UNWATCHED)
-        if lost := [place for place in unmatched if is_lost(place, is_traced)]:
+        if blind := {place: why for place in unmatched if (why := why_blind(place, is_traced))}:
             traced = traced if doubts else [*range(len(self.rule.place))]
-            doubts |= {tuple(place[at] for at in traced): UNWATCHED for place in lost}
+            doubts |= {tuple(place[at] for at in traced): why for place, why in blind.items()}
         return traced, doubts
 
 

@@ -133,12 +133,14 @@ class Courier:
         began_s = time.monotonic()
         outcome = in_a_thread(lambda: send(self._outbox.receivers.url_of(receiver), wait_s))
         while not wait([outcome], self._outbox.poll_s).done:
+            if time.monotonic() - began_s > PATIENCE_FACTOR * wait_s:  # it sends a byte now and then
+                break
             if not (now := self._receiver()):
                 return False
             if time.monotonic() - began_s > ANSWER_S and not now.failure:
                 self._note_failure(f"it has not answered for {ANSWER_S:g} s")
         self._took_s = time.monotonic() - began_s
-        if error := outcome.exception():
+        if error := outcome.exception() if outcome.done() else TimeoutError():
             self._retry_s = time.monotonic() + min(2**self._failures, self._outbox.longest_retry_s)
             self._note_failure(why_not(error))
         self._failures = self._failures + 1 if error else 0

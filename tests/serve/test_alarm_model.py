@@ -1,0 +1,181 @@
+"""Alarms and receivers against a small model of docs/alarms.md, in seeded runs."""
+
+from collections import defaultdict
+from contextlib import ExitStack, closing, suppress
+from dataclasses import dataclass, field
+from random import Random
+
+import pytest
+
+from meshjoin.serve.errors import Refused
+from tests.support.floods import LEVELS, QUIET, UNKNOWN, WINDOW_MS, Floods
+from tests.support.receivers import Webhook
+
+STEPS, PLACES = 150, range(3)
+RANK = {each: rank for rank, both in enumerate(LEVELS.items()) for each in both}
+
+
+def window_of(end_ms):
+    return end_ms // WINDOW_MS - 2
+
+
+def floods_in(letters, raise_after, clear_after):
+    """Each spell that is owed an alarm: its first and last window, and its worst rank."""
+    first = 0
+    for spell in letters.split(QUIET * clear_after):
+        runs = [run.replace(UNKNOWN, "") for run in spell.split(QUIET)]
+        if enough := [at for at, run in enumerate(runs) if len(run) >= raise_after]:
+            yield first, first + len(spell) - 1, max(map(RANK.get, "".join(runs[enough[0] :])))
+        first += len(spell) + clear_after
+
+
+@dataclass
+class Listener:
+    hook: Webhook
+    over: set  # the events of alarms that had ended when it was added
+    least: list = field(default_factory=list)  # each rank that it has asked for
+
+
+class Run:
+    def __init__(self, mesh, stack, seed):
+        self.mesh, self.stack, self.dice = mesh, stack, Random(seed)
+        self.raise_after, self.clear_after, self.ruled_from = 1, 2, 0
+        self.events, self.listeners, self.hooks = [], {}, []
+        self.open_at = defaultdict(set)  # by window: the alarms that were open as it was reported
+        self.ada, self.read, self.last_act, self.answered = mesh.client(), [], None, {}
+
+    def new_window(self):
+        weather = self.dice.choice(["..?", "???.", "aaws?", "awsx.?"])
+        self.report(len(self.mesh.windows), [self.dice.choice(weather) for _ in PLACES])
+
+    def revise(self):
+        """What was unknown may be anything. A provisional row may change, or go."""
+        if windows := self.mesh.windows:
+            at = self.dice.randrange(max(len(windows) - 12, 0), len(windows))
+            self.report(
+                at, [it if it == QUIET else self.dice.choice(it * 3 + "..awsx") for it in windows[at]]
+            )
+
+    def report(self, window, letters):
+        self.open_at[window] |= {each.alarm for each in self.mesh.api.alarms()}
+        self.mesh.report(window, "".join(letters))
+
+    def change_rule(self):
+        self.raise_after, self.clear_after = self.dice.randint(1, 3), self.dice.randint(1, 3)
+        self.ruled_from = max(len(self.mesh.windows) - 1, 0)
+        value = self.dice.choice(["peak", "total"])
+        self.mesh.rule(raise_after=self.raise_after, clear_after=self.clear_after, value=value)
+
+    def look(self):
+        self.read, self.last_act = self.ada.alarms(), None
+
+    def act(self):
+        if self.read and not self.last_act:
+            seen, is_shelving = self.dice.choice(self.read), self.dice.random() < 0.5
+            verb, more = (self.ada.shelve, {"for_s": 3_600}) if is_shelving else (self.ada.acknowledge, {})
+            try:
+                verb(seen.alarm, user="ada", **more)
+            except Refused:
+                assert self.mesh.events() == self.events
+                assert seen not in self.mesh.api.alarms() or seen.state == "shelved", "refused for nothing"
+                return
+            if self.mesh.events() != self.events:
+                self.answered[seen.alarm] = RANK[seen.last_severity]
+                self.last_act = lambda: verb(seen.alarm, user="ada", **more)
+
+    def repeat(self):
+        if self.last_act:
+            with suppress(Refused):
+                self.last_act()
+            assert self.mesh.events() == self.events, "a repeated act took effect"
+
+    def set_receiver(self):
+        name, least = self.dice.choice(["duty", "chief"]), self.dice.choice([*LEVELS.values()])
+        if name in self.listeners and self.dice.random() < 0.5:
+            self.check_receivers()
+            self.mesh.api.remove_receiver(name)
+            del self.listeners[name]
+        if name not in self.listeners:
+            still = {each.alarm for each in self.mesh.api.alarms()}
+            over = {each.event for each in self.events if each.alarm.alarm not in still}
+            self.listeners[name] = Listener(self.stack.enter_context(closing(Webhook())), over)
+            self.hooks.append(self.listeners[name].hook)
+        self.listeners[name].least.append(RANK[least])
+        url = self.listeners[name].hook.url
+        self.mesh.api.set_receiver(name, "webhook", url, least_severity=least, rules=["wet"], digest_s=0)
+
+    def break_receiver(self):
+        for each in self.listeners.values():
+            each.hook.status = self.dice.choice([200, 503])
+
+    def check_alarms(self):
+        known, self.events = len(self.events), self.mesh.events()
+        for place in PLACES:
+            letters = "".join(each[place] for each in self.mesh.windows)
+            events = [each for each in self.events if each.alarm.nodes == [self.mesh.gauges[place]]]
+            self.check_place(letters, events, [each for each in self.events[known:] if each in events])
+
+    def check_place(self, letters, events, new):
+        alarms = [*{each.alarm.alarm: each.alarm for each in events}.values()]
+        now = {each.alarm: each for each in self.mesh.api.alarms()}
+        alarms, opened = (
+            [now.get(a.alarm, a) for a in alarms],
+            [now[a.alarm] for a in alarms if a.alarm in now],
+        )
+        is_calm, ruled = letters.endswith(QUIET * self.clear_after), letters[self.ruled_from :]
+        assert len(opened) <= (not is_calm)
+        assert opened or sum(it in LEVELS for it in ruled[-self.raise_after :]) < self.raise_after
+        for first, last, worst in floods_in(
+            UNKNOWN * self.ruled_from + ruled, self.raise_after, self.clear_after
+        ):
+            near = range(first - self.clear_after, last + self.clear_after + 1)
+            own = [a for a in alarms if window_of(a.since_ms) <= last and first <= window_of(a.last_match_ms)]
+            own += [a for a in alarms if any(a.alarm in self.open_at[at] for at in near)]
+            assert any(RANK[a.severity] >= worst for a in own), (
+                f"windows {first} to {last} of {letters} went untold"
+            )
+            begun = [a for a in alarms if max(first, self.ruled_from + 1) <= window_of(a.since_ms) <= last]
+            begun = [a for a in begun if letters[window_of(a.since_ms)] != QUIET]
+            assert len(begun) <= 1, f"windows {first} to {last} of {letters} were told twice"
+        for event in new:
+            assert event.change != "cleared" or is_calm
+            if event.change in ("raised", "escalated"):
+                assert {event.alarm.severity, event.alarm.last_severity} & set(map(LEVELS.get, letters))
+        for alarm in opened:
+            assert alarm.state == "raised" or RANK[alarm.last_severity] <= self.answered[alarm.alarm]
+            assert alarm.value is None or (alarm.value % 3 == 0) == (alarm.measure == "total")
+
+    def check_receivers(self):
+        for each in self.listeners.values():
+            each.hook.status = 200
+        self.mesh.deliver()
+        messages = {}
+        for message in (message for hook in self.hooks for message in hook.tries):
+            assert messages.setdefault(message["id"], message) == message, "an id was used again"
+        for each in self.listeners.values():
+            taken = [*dict.fromkeys(event["event"] for event in each.hook.events)]
+            owed, allowed = (
+                {e.event for e in self.events if RANK[e.alarm.severity] >= least} - each.over
+                for least in (max(each.least), min(each.least))
+            )
+            assert owed <= set(taken) <= allowed
+            assert [number for number in taken if number in owed] == sorted(owed)
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_alarms_and_receivers_keep_to_the_manual(tmp_path, monkeypatch, seed):
+    with ExitStack() as stack:
+        run = Run(mesh := stack.enter_context(closing(Floods(tmp_path, monkeypatch))), stack, seed)
+        steps = {
+            run.new_window: 25,
+            run.revise: 40,
+            run.change_rule: 2,
+            run.look: 8,
+            run.act: 8,
+            run.repeat: 5,
+        }
+        steps |= {run.set_receiver: 4, run.break_receiver: 4, mesh.restart: 1}
+        for step in run.dice.choices([*steps], [*steps.values()], k=STEPS):
+            step()
+            run.check_alarms()
+        run.check_receivers()
