@@ -22,7 +22,7 @@ never raises the flood that was missed. With `raise_after = 1` it raises and cle
 
 The second idea was to ignore a match inside the span of an earlier alarm. That swallows a second flood in the same outage, and depends on revisions coming oldest first.
 
-So the store keeps each window's finding, for 30 days, and a match raises an alarm if it is the one that brings its run up to the count. That does not depend on order.
+So the store keeps each window's finding, for 30 days, and a match raises an alarm if it is the one that brings its run up to the count. Whether one is raised then does not depend on order. Its severity did, until [spells](alarm-spells.md).
 A run that is still going on is raised whatever came before, so a withdrawn alarm comes back if its place matches again.
 
 ## Which is the worst
