@@ -181,6 +181,14 @@ def test_but_not_one_that_its_folder_still_uses(site, far, tmp_path):
     assert (said_in(tmp_path / "drill"), said_in(site.path)) == (None, "last")
 
 
+def test_the_restore_says_how_to_take_that_over(site, far, tmp_path):
+    restored = meshjoin("restore", tmp_path / "backup.zip", new := tmp_path / "new")
+    assert f"delete {far}.owner" in restored.stdout
+    far.with_suffix(".owner").unlink()
+    place_log(new / "base.sqlite", far, site.key)
+    assert said_in(new) == "last"
+
+
 def test_and_if_its_disk_is_away_the_restore_says_how_to_use_it(site, far, tmp_path):
     shutil.rmtree(site.path)
     far.rename(moved := tmp_path / "mounted-elsewhere")

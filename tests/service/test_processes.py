@@ -322,7 +322,7 @@ def test_a_gateway_is_added_carries_the_mesh_while_the_first_is_down_and_is_reti
             )
         )
         once(lambda: states() == {0: "working", 6: "working"})
-        client.change_fleet({"do": "retire", "node": 6})
+        assert client.change_fleet({"do": "retire", "node": 6}).unfit in ({}, None)
         record.wait_for_a_new_window()
         once(lambda: states() == {0: "working"})
         assert base.poll() is None

@@ -11,6 +11,6 @@ Reading for the same mistake found two more. The log stood in for the store only
 
 **Test.** `tests/backup/test_proof.py::test_a_folder_on_which_no_base_could_start_gives_no_backup`, and the two tests after it.
 
-**Cost.** A folder with a mistake in it gives no backup until that is put right, and nor does one whose log's disk is away. The backup is written out once more, in place of only being read back.
+**Cost.** A folder with a mistake in it gives no backup until that is put right, and nor does one whose log's disk is away. The backup is written out once more, in place of only being read back. Timed alternately, three times each, the medians before and after were 2.3 and 2.9 s for a store of 1 MB, and 14.0 and 14.2 s for 300 MB of random bytes. Both pairs of ranges overlap.
 
 **Tried and failed.** The trial does not open the store as a base does. That would upgrade the copy and make its log, which needs twice the room, and the copy has just been checked row by row.

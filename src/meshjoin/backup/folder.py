@@ -51,8 +51,9 @@ REBUILT_FROM_THE_LOG = "frames.parquet", "saved.parquet"
 
 class Restored(NamedTuple):
     is_run: bool
-    commit_log: Path | None  # on a second disk, unless another folder still uses it
-    is_linked: bool  # as that log is still there
+    commit_log: Path | None  # on a second disk
+    is_linked: bool  # as that log is still there, and free
+    logs_owner: Path | None  # the store of another folder that still has it
 
 
 def back_up(folder: Path, path: Path, scenario: Path | None = None) -> int:
@@ -73,7 +74,7 @@ def back_up(folder: Path, path: Path, scenario: Path | None = None) -> int:
         confirmed = Confirmed(roster, folder / STORE_NAME) if (roster := Roster.of(folder)) else None
         if is_a_run(facts):  # whose world goes back to the backup, so a later log would not fit
             _add_scenario(writer, _scenario_folder(folder, scenario))
-        elif paths.was_a_log(log):
+        elif paths.link_of(folder / STORE_NAME).is_symlink():
             writer.commit_log = str(log)
         with standing_still(folder):
             growing = []
@@ -114,10 +115,10 @@ def restore(path: Path, folder: Path, keeps_users: bool = False) -> Restored:
             each.rename(draft / each.name)
         shutil.rmtree(draft, ignore_errors=True)
         try:
-            if (log := extract(path, draft)) and paths.other_owner(folder / STORE_NAME, log):
-                log = None
+            log = extract(path, draft)
+            owner = log and paths.other_owner(folder / STORE_NAME, log)
             disk.sync(*draft.rglob("*"))
-            if log and os.path.isfile(log):
+            if log and not owner and os.path.isfile(log):
                 paths.link_of(draft / STORE_NAME).symlink_to(log)
                 paths.note_logs_disk(draft / STORE_NAME)
             if is_run := is_a_run(facts := facts_of(draft)):
@@ -138,7 +139,7 @@ def restore(path: Path, folder: Path, keeps_users: bool = False) -> Restored:
             (draft / name).rename(folder / name)
         shutil.rmtree(draft)
         disk.sync(folder, folder.parent)
-    return Restored(is_run, log, paths.link_of(folder / STORE_NAME).is_symlink())
+    return Restored(is_run, log, paths.link_of(folder / STORE_NAME).is_symlink(), owner)
 
 
 def _left_by_a_restore(folder: Path) -> list[Path]:

@@ -39,7 +39,7 @@ def restore(
     from meshjoin.backup import folder as folders
     from meshjoin.emulator.run_folder import is_finished
 
-    (is_run, log, is_linked), where = folders.restore(file, folder, keep_users), quote(str(folder))
+    (is_run, log, is_linked, owner), where = folders.restore(file, folder, keep_users), quote(str(folder))
     print(f"Restored {folder}.")
     if not (is_run or is_linked or keep_users):
         print(
@@ -48,6 +48,12 @@ def restore(
         )
     if is_linked:
         print(f"Its commit log is still at {log}, and will bring it up to date.")
+    elif owner:
+        print(
+            f"Its commit log {log} holds all that has been confirmed since, but still belongs to "
+            f"{owner.parent}. If no base will run there again, delete {log}.owner, and name the log "
+            "with --commit-log at the very first start."
+        )
     elif log:
         print(
             f"Its commit log was {log}, which is not here. If that disk has survived, it holds all that "

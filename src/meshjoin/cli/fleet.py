@@ -154,3 +154,8 @@ def _change(run: Run, as_json: bool, *steps: dict[str, Any]) -> None:
         print(f"Done, for the windows that end at {clock(change.applies_from_ms + 999, began)} or later.")
         if change.first_windows_ms:
             print(f"It bears on {listed(list(change.first_windows_ms))}.")
+    if not as_json:
+        for name, why in (change.unfit or {}).items():
+            print(f"Warning: {name} no longer fits the fleet: {why}.")
+        if change.unfit is None:
+            print("The queries are still being judged: `meshjoin status` will name any that no longer fit.")

@@ -77,6 +77,11 @@ class FleetChange(BaseModel):
     first_windows_ms: dict[str, int] = Field(
         description="For each query that it bears on, the start of its first window on the new fleet."
     )
+    unfit: dict[str, str] | None = Field(
+        default=None,
+        description="The queries that no longer fit the nodes, each with the reason. They run on. "
+        "Null if that is not known yet: `/status` will warn of them.",
+    )
 
 
 class FleetVersion(BaseModel):

@@ -17,6 +17,7 @@ from meshjoin.scenario.manifest import sensor_table
 from meshjoin.scenario.model import Origin, ScenarioError
 from meshjoin.serve import fleet_schemas as f
 from meshjoin.serve.fleet_edits import Edits
+from meshjoin.serve.misfits import misfits_on
 from meshjoin.serve.routes.mesh import described
 from meshjoin.serve.routes.needs import OPERATOR, Served, exact, problems
 
@@ -83,7 +84,7 @@ def change_fleet(backend: Served, order: f.FleetOrder) -> f.FleetChange:
         with backend.judging:
             change = backend.change(partial(commit, planned()))
     backend.note_change()
-    return change
+    return change.model_copy(update={"unfit": misfits_on(host)})
 
 
 def _change(base: Base, now_ms: int, steps: Sequence[f.Step], origin: Origin | None) -> Lookup:
