@@ -9,7 +9,6 @@ from meshjoin.gateway.remote import RemoteGateway
 from meshjoin.wire import messages as m
 from tests.support.basin import SETTINGS, compiled
 from tests.support.channel import KEY, Air
-from tests.support.known_issues import known_issue, promised
 
 
 def wiped(edition):
@@ -38,12 +37,11 @@ def slowly(air, last_chunk=1_000):
     return since_ms
 
 
-@known_issue("wiped-base-gives-up-the-plan")
 def test_the_base_waits_for_as_long_as_the_plan_is_coming():
     air, remote, wait = wiped(edition := compiled("totals"))
     since_ms = slowly(air)
     wait()
-    promised(remote.log == edition.log, air.now_ms - since_ms)
+    assert remote.log == edition.log
     assert air.now_ms - since_ms > FETCHING_MS
 
 

@@ -30,5 +30,5 @@ That had to reach 900 nodes through a full channel. This is inferred from the tr
 
 **Cost.** Hellos start later by the time of the fetch.
 
-**Still open.** 4000171 was not traced again, and 3000038 was not run again. A base whose gateway is at the end of a wire cannot see chunks come, so it still gives up after 40 s.
+**Still open.** 4000171 was not traced again, and 3000038 was not run again. A base whose gateway is at the end of a wire could not see chunks come, and was [mended later](wiped-base-gives-up-the-plan.md).
 Hellos still take a third of the channel for minutes, and the base orders a whole tree although the nodes have one. A parent in each hello would spare that.

@@ -99,6 +99,12 @@ class Emulated(NamedTuple):
     since_ms: int
 
 
+class Fetched(NamedTuple):
+    """When it last got a chunk that it lacked, of the plan that it is fetching."""
+
+    at_ms: int
+
+
 class Progress(NamedTuple):
     """The base's clock, and the number up to which the gateway may forget what it has heard."""
 
@@ -131,7 +137,7 @@ class Keep(NamedTuple):
 
 Message = (
     Ping | Hello | Welcome | Goodbye
-    | Heard | Unreached | State | Links | Surveyed | Holds | Keeps | Emulated
+    | Heard | Unreached | State | Links | Surveyed | Holds | Keeps | Emulated | Fetched
     | Progress | Publish | Flood | Send | Keep
 )  # fmt: skip
 
@@ -184,6 +190,7 @@ LAYOUTS: dict[Any, tuple[int, str, _Tail | None]] = {
     Holds: (0x15, "", _BYTES),
     Keeps: (0x16, "", _BYTES),
     Emulated: (0x17, "Q", None),
+    Fetched: (0x18, "Q", None),
     Progress: (0x20, "QI", None),
     Publish: (0x21, "", _BYTES),
     Flood: (0x22, "Q", _PACKETS),

@@ -144,6 +144,8 @@ class GatewayProgram:
                 )  # the others may have spread a later one meanwhile
             if not state.is_soliciting:
                 self._tell_if_new(g.Surveyed(tuple(self._radio.survey_frames[:MOST_SURVEY_FRAMES])))
+        if state.is_fetching and self._radio.fetched_ms:
+            self._tell_if_new(g.Fetched(self._radio.fetched_ms))
         self._tell_if_new(state)
         messages, self._unsent, self._state_at_ms = self._unsent, [], now_ms + self._tick_ms
         self._rearm()

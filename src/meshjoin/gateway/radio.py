@@ -113,6 +113,11 @@ class Radio:
         return self._plans.is_fetching
 
     @property
+    def fetched_ms(self) -> int:
+        """When it last got a chunk that it lacked, or 0."""
+        return self._plans.progress_ms
+
+    @property
     def flood_s(self) -> int:
         """The stamp of its own latest flood."""
         return self._flooding.flood.stamp_s
@@ -127,7 +132,7 @@ class Radio:
         return self._plan
 
     def is_catching_up(self, now_ms: int) -> bool:
-        idle_ms = now_ms - max(self._started_ms, self._plans.progress_ms)
+        idle_ms = now_ms - max(self._started_ms, self.fetched_ms)
         return self._discovery.is_soliciting or (self.is_fetching and idle_ms < FETCHING_MS)
 
     def hello(self) -> m.Hello:

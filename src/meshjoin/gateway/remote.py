@@ -42,7 +42,8 @@ class RemoteGateway:
         self.node = node
         self.timing, self._shape, self._settings = Timing.of(settings), usual_shape(settings), settings
         self.log, self._on_later_life = log, on_later_life
-        self.last_heard_ms = self.last_frame_ms = self._started_ms = self._met_ms = now_ms
+        self.last_heard_ms = self.last_frame_ms = self._started_ms = now_ms
+        self._fetched_ms = now_ms  # when this boot was met, or last got a chunk of the plan
         self.batch_frame_ms = self.rejected_frames = self.repeated_frames = 0
         self.heard_flood = m.Flood(0)
         self.survey_frames: list[tuple[int, int]] = []
@@ -68,7 +69,7 @@ class RemoteGateway:
         if hello.boot != self._boot:
             self.emulated_ms = None
             self._counted = None if self._boot is None else (0, 0)
-            self._boot, self._taken, self._committed, self._met_ms = hello.boot, 0, 0, now_ms
+            self._boot, self._taken, self._committed, self._fetched_ms = hello.boot, 0, 0, now_ms
         self._hello_ms, self._silent_ms = hello.at_ms, 0
         self.state, self._unsent = None, [g.Publish(self.log)] if self._has_published else []
         self.tell_progress(now_ms)
@@ -95,6 +96,8 @@ class RemoteGateway:
                 base.on_unreached(now_ms, m.Broken(self.node, neighbour, probed))
             case g.State():
                 self._take_state(now_ms, message)
+            case g.Fetched(at_ms):
+                self._fetched_ms = max(self._fetched_ms, min(at_ms, now_ms))
             case g.Links():
                 self._links = message
             case g.Surveyed(frames):
@@ -139,8 +142,8 @@ class RemoteGateway:
 
     def is_catching_up(self, now_ms: int) -> bool:
         """No plan is made before the gateway has said which one the mesh runs."""
-        state = self.state
-        return not state or state.is_soliciting or (state.is_fetching and now_ms - self._met_ms < FETCHING_MS)
+        state, idle_ms = self.state, now_ms - self._fetched_ms
+        return not state or state.is_soliciting or (state.is_fetching and idle_ms < FETCHING_MS)
 
     def hello(self) -> m.Hello:
         return m.Hello(self.node, *self._links)
