@@ -58,6 +58,9 @@ class RemoteGateway:
         self._links = g.Links(False, ())
         self._is_dialling, self._has_published, self._flood_s = True, False, 0
         self._boot: int | None = None
+        self._boot_before: int | None = None
+        self.twin_ms: int | None = None
+        """When a power-on that had been displaced last came back, which shows that there are two devices."""
         self._counted: tuple[int, int] | None = None  # its rejected and repeated frames, as last told
         self._taken = self._committed = 0  # numbers of that boot
         self._hello_ms = 0  # only what was heard until then can come a second time
@@ -67,6 +70,9 @@ class RemoteGateway:
 
     def on_hello(self, now_ms: int, hello: g.Hello) -> None:
         if hello.boot != self._boot:
+            if hello.boot == self._boot_before:
+                self.twin_ms = now_ms
+            self._boot_before = self._boot
             self.emulated_ms = None
             self._counted = None if self._boot is None else (0, 0)
             self._boot, self._taken, self._committed, self._fetched_ms = hello.boot, 0, 0, now_ms

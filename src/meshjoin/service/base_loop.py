@@ -26,6 +26,7 @@ from meshjoin.wire.frame import CLOCK_SKEW_MS
 
 T = TypeVar("T")
 
+TWIN_WARNING_MS = 120_000
 LONGEST_WAIT_S = 0.5  # after which the machine's clock is read again, as it may have been set
 
 log = logging.getLogger(__name__)
@@ -174,6 +175,9 @@ class BaseLoop:
         self._gateways[hello.node].on_hello(self._clock.now_ms(), hello)
 
     def _warnings(self) -> list[str]:
+        for node, gateway in self._gateways.items():
+            if gateway.twin_ms is not None and self.now_ms - gateway.twin_ms < TWIN_WARNING_MS:
+                return [f"two devices dial as gateway {node}, and displace each other: switch one off"]
         if not any(each.is_connected for each in self._gateways.values()):
             return ["no gateway is connected, so nothing is heard from the mesh"]
         ahead_ms = max((self._ahead_ms.get(node, 0) for node in self._sessions.values()), key=abs)
