@@ -11,3 +11,5 @@
 **Test.** `tests/serve/test_export_changes.py`: `test_a_replacement_leaves_no_gap_in_any_span`, `test_a_pause_shows_though_the_next_text_has_no_window_in_it`
 
 **Cost.** None.
+
+**Tried and failed.** The first fix took each renewal, for a new fleet or table, for a text of its own. In 180 drawn runs of replacements, pauses and changes of the fleet, 11 had a gap with no pause. Nine were invented by that (`test_nor_does_a_change_of_the_fleet_while_both_texts_report`). The other two were the first text's windows from before it owed any, which the check now allows. Those 11 hold.

@@ -10,4 +10,4 @@
 
 **Test.** `tests/serve/test_export_changes.py`: `test_and_so_are_its_series`
 
-**Cost.** A gauge that has moved is in two series of one file.
+**Cost.** A PI file of results takes about a fifth longer, with all the changes to exports together. For 40 gauges, ten minutes went from 69 to 86 ms and two hours from 155 to 184 ms. Two hours of readings went from 69 to 72 ms. These are medians of three alternating runs of `a52fd728` and `9ee225ea`. A gauge that has moved is in two series of one file.
