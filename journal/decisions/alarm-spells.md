@@ -24,7 +24,7 @@ Alertmanager's API page and its `Alert.Merge` were read for this. The texts of S
 
 ## Checks
 
-`tests/serve/test_alarm_model.py` runs 150 seeded steps of reports, revisions, rules, acts, receivers, failures and restarts against a model of the manual. CI has 8 seeds.
+`tests/serve/test_alarm_model.py` runs 150 seeded steps of reports, revisions, rules, acts, receivers, failures and restarts against a model of the manual. CI has 8 seeds, and all fail at `a52fd728`: two for an untold flood, three for a wrong measure, and three for a repeated act.
 Seeds 0 to 59 found [one bug](../bugs/alarms/ended-alarm-hides-a-new-flood.md) in this design, and two mistakes in the model: it forbade the refusal of a repeat, and counted quiet edges into a spell.
 
 **Cost.** An `escalated` event can follow `cleared`, and a short alarm's alert ends up to 6 minutes late. The time to judge a window has not been measured again.

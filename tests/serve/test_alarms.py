@@ -108,7 +108,7 @@ def test_a_dropped_text_of_the_same_name_raises_no_alarm(mesh, client):
     mesh.advance(240)
     client.drop("wet")
     client.set_alarm("wet", sql=totals(50, "TUMBLING (SIZE 10 MINUTES)"), place=["node"])
-    assert client.reports("wet") and "wet" not in [each.rule for each in client.alarms()]
+    assert [*client.reports("wet")] and "wet" not in [each.rule for each in client.alarms()]
 
 
 def test_a_rule_that_is_refused_for_its_open_alarms_does_not_start_its_text(mesh, client):

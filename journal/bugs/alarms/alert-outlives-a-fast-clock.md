@@ -1,6 +1,6 @@
 # An alert did not end if the base's clock was ahead of Alertmanager's
 
-**How it showed.** With the base 5 s ahead, a cleared alarm's alert went on firing.
+**How it showed.** Only by reading. The test runs the base 5 s ahead of a real Alertmanager, but cannot run on the old code.
 
 **Found by.** Reading Alertmanager's `Alert.Merge`.
 

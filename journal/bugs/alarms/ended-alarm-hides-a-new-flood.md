@@ -1,6 +1,6 @@
 # An alarm that had ended took in a flood that came after it
 
-**How it showed.** After two changes of a rule, the newest window matched and no alarm was open. It was never released.
+**How it showed.** After two changes of a rule, the newest window matched and no alarm was open. Both tests also fail at `a52fd728`.
 
 **Found by.** The seeded model of the manual.
 

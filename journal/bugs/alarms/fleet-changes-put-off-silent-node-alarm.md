@@ -12,4 +12,4 @@
 
 **Cost.** Each round's commit has a number more for each node.
 
-**Tried and failed.** Nothing.
+**Tried and failed.** The test's two runs of 140 minutes pass without the fix too, so only the five minutes are shown.
