@@ -4,7 +4,7 @@ A report's alarms are written in its own transaction, so no kill can part them. 
 beforehand, beside the loop. An operator's change is one commit, or raises and changes nothing.
 """
 
-from collections.abc import Callable, Collection, Hashable, Iterator, Mapping
+from collections.abc import Collection, Hashable, Iterator, Mapping
 from contextlib import contextmanager
 from functools import cache
 from itertools import pairwise
@@ -49,7 +49,6 @@ class Alarms:
         self._sightings = WeakKeyDictionary[Hashable, Sighting]()
         self._reaches = WeakKeyDictionary[Entry, dict[Rule, Reach]]()
         self.receivers = Receivers(store, key)
-        self.gateways: Callable[[], Mapping[str, bool]] = dict
         self._unset = dict(deployment.alarm_rules)
         self._expected: Rule | None = None
         self.load()
