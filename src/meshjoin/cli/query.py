@@ -28,7 +28,6 @@ if TYPE_CHECKING:
 app = typer.Typer(no_args_is_help=True, help="Manage the queries of a running mesh, and watch their results.")
 app.command()(once)
 
-WATCH_PATIENCE_S = 60.0
 VERSION_LINE = re.compile(r"^-- (\w+), version (\w+)\s*$", re.MULTILINE)
 EARLIER_TEXT = "  (of an earlier text)"
 
@@ -245,7 +244,7 @@ def _watched(
     mesh: Client, query: str, after: int, rows: bool
 ) -> Iterator[tuple[Report, list[dict[str, Value]]]]:
     """Each report, with the rows that it adds if they are wanted. Says so if the base has lost any."""
-    for report in mesh.watch(query, after, WATCH_PATIENCE_S):
+    for report in mesh.watch(query, after):
         follows = report.follows_in_query if query else report.follows
         if follows < after and not _is_kept(mesh, after):
             print(f"The base has lost its reports after #{follows}: see its status.", file=sys.stderr)
@@ -269,7 +268,7 @@ def _is_kept(mesh: Client, number: int) -> bool:
     from meshjoin.serve.client import patiently
 
     try:
-        patiently(lambda: mesh.report(number), WATCH_PATIENCE_S)
+        patiently(lambda: mesh.report(number))
     except NotFound:
         return False
     return True
