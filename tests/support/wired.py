@@ -9,6 +9,7 @@ from meshjoin.emulator.board import MESHJOIN
 from meshjoin.gateway import messages as g
 from meshjoin.gateway.program import GatewayProgram, Kept
 from meshjoin.gateway.remote import RemoteGateway
+from meshjoin.gateway.several import Gateways
 from meshjoin.net.ports import NEVER, Outbox
 
 WIRED = replace(MESHJOIN, base=f"{__name__}:Wired")
@@ -16,7 +17,7 @@ WITH_A_STANDBY = replace(MESHJOIN, base=f"{__name__}:WithAStandby")
 
 
 class Wired:
-    """To the emulator, the two are node 0."""
+    """To the emulator, the two are node 0. It tends the wires of any other gateways itself."""
 
     delay_ms = 5  # each way
     is_stuck, rejected_frames, has_standby = False, 0, False
@@ -38,11 +39,17 @@ class Wired:
 
     def start_base(self, now_ms, beliefs=b""):
         def connect(plan, on_later_life):
-            self.remote = RemoteGateway(self._arguments[0].settings, now_ms, plan(0), on_later_life)
-            return self.remote
+            deployment = self._arguments[0]
+            members = {
+                node: RemoteGateway(deployment.settings, now_ms, plan(node), on_later_life, node)
+                for node in deployment.registry.nodes_at(deployment.gateways)
+            }
+            self.remotes = dict(members)
+            self.remote = self.remotes.pop(0)
+            return Gateways(members, now_ms) if self.remotes else self.remote
 
         self.base = Base(*self._arguments, now_ms, connect, durable=False, has_standby=self.has_standby)
-        self._epoch = now_ms
+        self.epoch = now_ms
         self.beliefs = Beliefs(self.base, self._arguments[1])
         self.is_warm = self.beliefs.take_up(now_ms, beliefs)
         self.plug_in(now_ms)
@@ -53,7 +60,7 @@ class Wired:
         self.base = None
 
     def plug_in(self, now_ms):
-        if self.base and self.gateway.on_welcome(now_ms, g.Welcome(0, self._epoch)):
+        if self.base and self.gateway.on_welcome(now_ms, g.Welcome(0, self.epoch)):
             self.remote.on_hello(now_ms, g.Hello(g.VERSION, 0, 0, self.gateway.boot, 0, now_ms, b""))
             self._wire = deque()
             self._go_on(now_ms)
@@ -87,6 +94,15 @@ class Wired:
             self.base.step(now_ms)
             self.remote.note_saved(now_ms, self.base.has_saved_all)
         self._go_on(now_ms)
+
+    def on_wire(self, now_ms, gateway, message):
+        remote = self.remotes[gateway]
+        if isinstance(message, g.Hello):
+            remote.on_hello(now_ms, message)
+        elif isinstance(message, g.Goodbye):
+            remote.on_goodbye()
+        elif self.base:
+            remote.on_message(now_ms, message, self.base)
 
     def on_frame(self, now_ms, frame):
         self.gateway.on_frame(now_ms, frame)

@@ -24,7 +24,7 @@ from typing import Any
 
 import numpy as np
 
-from meshjoin.base.program import Base
+from meshjoin.base.program import REDIALLING_MS, Base
 from meshjoin.node.fragments import Fragments
 from meshjoin.planner.workload import Workload
 from meshjoin.query.join import Join
@@ -74,6 +74,7 @@ class Beliefs:
         (
             base := self._base
         ).windows.back_ms = back_ms  # so no deadline is put off, even if the rest is of no use
+        base.roots.gateways.await_until(now_ms + REDIALLING_MS)
         signed = left[2 * TIME_BYTES :]
         data = signed[SIGNATURE_BYTES:]
         if not hmac.compare_digest(signed[:SIGNATURE_BYTES], self._signature(data)):

@@ -42,6 +42,11 @@ class Gateways:
                 self.conditions[node] = "disconnected"
         return was_settled and self.working != before
 
+    def await_until(self, until_ms: int) -> None:
+        """Shortens the time that they have to dial."""
+        if self._awaited_until_ms and until_ms > self.timing.surveyed_ms + DIALLING_MS:
+            self._awaited_until_ms = min(self._awaited_until_ms, until_ms)
+
     @property
     def is_settled(self) -> bool:
         """All have had the time to dial a base that is starting, and to find their neighbours."""
