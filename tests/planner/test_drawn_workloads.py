@@ -4,6 +4,7 @@ from dataclasses import replace
 
 import pytest
 
+from meshjoin.deployment import Hardware
 from meshjoin.emulator.virtual import simulate
 from meshjoin.planner.admission import objections
 from meshjoin.planner.mesh import Mesh
@@ -14,10 +15,12 @@ from meshjoin.verify.verdict import verify
 from tests.planner.drawn import FIRST_TIGHT_SEED, drawn_workload
 
 
-def budgets_exceeded(seed, longest_s, names, folder):
+def budgets_exceeded(seed, longest_s, names, folder, battery_j=Hardware.battery_j):
     """By some queries of a workload on 900 nodes."""
     scenario = drawn_workload(seed, folder, nodes=900, longest_s=longest_s)
-    deployment = scenario.deployment
+    settings = scenario.deployment.settings
+    settings = replace(settings, hardware=replace(settings.hardware, battery_j=battery_j))
+    deployment = replace(scenario.deployment, settings=settings)
     queries = [plan_query(query.sql, deployment) for query in scenario.queries if query.name in names]
     found = objections(Workload(deployment), Mesh.mapped(deployment), queries, Strategy.AUTO)
     return [each.budget for each in found]
@@ -46,6 +49,13 @@ def test_probes_that_one_query_keeps_awake_are_priced_for_what_they_send_to_anot
 def test_queries_that_fit_the_mean_season_but_not_a_wet_one_are_refused(tmp_path):
     """In steady rain the first battery lasts 175 days."""
     assert budgets_exceeded(954, 600, {"q0", "q1", "q2"}, tmp_path) == ["energy"]
+
+
+@pytest.mark.parametrize(("radio_mw", "budgets"), [(0.16, ["energy"]), (0.4, [])])
+def test_a_rolling_join_that_is_seldom_due_is_priced_for_sending_every_pair(radio_mw, budgets, tmp_path):
+    """Over an hour, the hottest radio draws 0.17 mW."""
+    battery_j = (Hardware.idle_mw + radio_mw) * 180 * 86.4
+    assert budgets_exceeded(942, 600, {"q0"}, tmp_path, battery_j) == budgets
 
 
 def test_a_mesh_that_speaks_twice_an_hour_lasts_the_season_on_small_batteries(tmp_path):

@@ -13,12 +13,13 @@ from meshjoin.node.source import answer_bytes
 from meshjoin.planner.season import MARGIN, Profile
 from meshjoin.planner.slices import eager_tables
 from meshjoin.planner.workload import Workload
-from meshjoin.query.logical import Block
+from meshjoin.query.logical import Block, Pairs
 from meshjoin.wire.digest_code import REMEMBERED_ROUNDS
 
 PRESENCE_BITS, COUNT_BITS = 0.5, 1.5
 RECENT_VALUE_BITS, FRESH_VALUE_BITS = 3.0, 7.0  # beside the window before's, or only a neighbour's
 STEP_BITS, ROW_COUNT_BITS = 2.0, 2.2  # for each row of a bag
+FRESH_RESULT_BITS, FRESH_PAIR_BITS = 4.0, 7.0  # of a source, and for each partner that a result may name
 USUAL_VALUES = 600  # that a column takes in a season, where these figures hold
 BITS_PER_HELD_BYTE = 2.2
 BURST_MS, BAG_MARGIN = 900_000, 2
@@ -48,6 +49,16 @@ def slices_bits(workload: Workload, profile: Profile, slice_ms: int, round_ms: i
     for side, table in enumerate(block.tables if slice_ms else ()):
         is_sliced = profile.passes[side] & (profile.matches | (table in eager_tables(block)))
         bits = np.maximum(bits, is_sliced * digest_bits(workload, block, side, slice_ms, rounds) / rounds)
+    return bits
+
+
+def fresh_result_bits(profile: Profile) -> np.ndarray:
+    """By [snapshot, station]: what one window's results take on the way to the base, if every link has
+    forgotten the window before. Otherwise only their changes are sent."""
+    join, bits = profile.join, FRESH_RESULT_BITS * np.logical_or(*profile.passes)
+    if isinstance(join.block.result, Pairs):
+        partners = np.bincount(join.left, minlength=len(join.sources))[join.stations]
+        bits += FRESH_PAIR_BITS * partners * profile.sends
     return bits
 
 

@@ -15,7 +15,7 @@ import numpy as np
 from scipy.sparse import csr_array
 
 from meshjoin.node.collection import LARGEST_BATCH_FRAMES
-from meshjoin.planner.digest_sizes import digest_bits, slices_bits
+from meshjoin.planner.digest_sizes import digest_bits, fresh_result_bits, slices_bits
 from meshjoin.planner.energy import WAVE_BITS, days_left, frame_bits, link_cost, spell_tries
 from meshjoin.planner.load import leads_of
 from meshjoin.planner.mesh import NO_PARENT, Mesh, depths, sums_to_root
@@ -26,6 +26,7 @@ from meshjoin.planner.sums import sums_of
 from meshjoin.planner.ways import BlockKey, Placement, is_seldom
 from meshjoin.planner.workload import Workload
 from meshjoin.query.logical import Block
+from meshjoin.wire.digest_code import REMEMBERED_ROUNDS
 from meshjoin.wire.plan import Mode
 
 SAMPLED_ROUNDS = 24  # that stand for the season
@@ -89,7 +90,7 @@ class Senders(NamedTuple):
     held_hops: np.ndarray
     has_tuple: np.ndarray
     digest_bits: list[np.ndarray]  # in the mean round, and in one in which every window ends
-    slice_bits: list[np.ndarray]  # likewise
+    slice_bits: list[np.ndarray]  # likewise, with the results that are sent in full
 
     def traffic(self, sizes: Sizes) -> Traffic:
         round_ms, speaks, shipped, summarised, held_hops, has_tuple, digest_bits, slice_bits = self
@@ -152,6 +153,10 @@ def senders_of(
             larger = np.maximum(left, right, out=left)
             for total, windows in zip(bits, (1 / hop_rounds, np.ceil(1 / hop_rounds)), strict=True):
                 total[:, at] += windows * larger
+        if hop_rounds > REMEMBERED_ROUNDS:
+            fresh = stretched(fresh_result_bits(profile), length) * passes
+            for total, windows in zip(slice_bits, (1 / hop_rounds, 1), strict=True):
+                total[:, at] += windows * fresh
         if each.slice_ms:
             sliced = stretched(slices_bits(workload, profile, each.slice_ms, round_ms), length) * passes
             for total, times in zip(slice_bits, (1, max(each.slice_ms / round_ms, 1)), strict=True):

@@ -328,7 +328,21 @@ def test_a_union_of_three_parts_that_is_named_three_times_is_not(submit, select)
     assert decision.admitted, decision
 
 
+@pytest.mark.parametrize("rows", ["LIMIT 10", "LIMIT 100 OFFSET 5", "FETCH FIRST 10 ROWS ONLY"])
+def test_a_join_of_the_few_rows_that_a_limit_leaves_is_admitted(submit, rows):
+    select = f"SELECT {COLUMNS} FROM (FROM rain ORDER BY ts, node {rows}) r JOIN soil s {NEAR}"
+    assert submit(select, "TUMBLING (SIZE 30 MINUTES)", deployment=villages(1, 12)).admitted
+
+
 @known_issue("subquery-rows-are-not-counted")
+def test_a_join_that_tests_the_ranking_of_a_subquery_is_priced_by_its_rows(submit):
+    ranked = "SELECT *, row_number() OVER (PARTITION BY node ORDER BY ts) AS place FROM rain"
+    select = f"SELECT {COLUMNS} FROM ({ranked}) r JOIN soil s {NEAR} WHERE place < 1000"
+    promised(
+        not submit(select, "TUMBLING (SIZE 30 MINUTES)", deployment=villages(1, 12)).admitted, "admitted"
+    )
+
+
 def test_a_join_that_reads_a_subquery_with_a_limit_is_priced_by_its_rows(submit):
     select = f"SELECT {COLUMNS} FROM (FROM rain ORDER BY ts, node LIMIT 1000000) r JOIN soil s {NEAR}"
     promised(

@@ -23,7 +23,7 @@ from sqlglot import exp, parse_one
 from meshjoin.deployment import Deployment, Table
 from meshjoin.query.answers.keys import keys_of, power_of
 from meshjoin.query.answers.station_joins import StationJoin, Use
-from meshjoin.query.answers.unnesting import is_split, kept_power, query_behind
+from meshjoin.query.answers.unnesting import is_split, kept_power, kept_rows, limit_of, query_behind
 from meshjoin.query.model import QueryError, fold_case
 from meshjoin.query.pushdown.filters import conjuncts_in, qualified, required_of
 from meshjoin.query.sandbox.process import QueryFailed
@@ -78,7 +78,7 @@ class Counter:
         Where they go into a set, as of a UNION, rows that are alike count once."""
         key = id(query), is_set
         if query and key not in self._rows:
-            most, inner = _limit(query), query.unnest()
+            most, inner = limit_of(query), query.unnest()
             counts = (
                 self._unlimited_rows(inner, is_summary, is_set)
                 if inner is query
@@ -144,7 +144,12 @@ class Counter:
 
     def _each_has(self, join: StationJoin, use: Use) -> dict[Source, float]:
         sensors = (source for source in (*join.firm, use.source) if source.sensor)
-        return {source: self.readings(source.sensor) ** kept_power(source.node) for source in sensors}
+        each_has = {source: self.readings(source.sensor) ** kept_power(source.node) for source in sensors}
+        for source in (source for source in each_has if kept_rows(source.node) < inf):
+            with suppress(QueryError, QueryFailed):
+                [stations] = self._run(f"SELECT count(DISTINCT {_column(source, 'node')}) {use.clauses}")[0]
+                each_has[source] = min(each_has[source], kept_rows(source.node) / max(stations.as_py(), 1))
+        return each_has
 
     def _tied(self, scope: Scope, each_has: dict[Source, float]) -> dict[Source, float]:
         """Less the combinations that fail the conditions on their times alone, as tried on a grid."""
@@ -212,15 +217,6 @@ def _total(parts: Iterable[Iterable[Count]]) -> Count:
 
 def _column(source: Source, name: str) -> str:
     return printed(exp.column(name, source.alias, quoted=True))
-
-
-def _limit(query: exp.Expr) -> float:
-    limit = query.args.get("limit")
-    with suppress(ValueError):
-        if limit and not any(each.args.get("percent") for each in limit.find_all(exp.LimitOptions)):
-            count = limit.args.get("expression") or limit.args.get("count")  # LIMIT or FETCH
-            return int(count.name) if count else 1
-    return inf
 
 
 def _must_be_absent(scope: Scope, source: Source) -> bool:

@@ -6,7 +6,9 @@ resolves, so a condition on that is taken to pass. A full or a right join become
 as many pairs. A SELECT that reads a UNION becomes a UNION of two.
 """
 
+from contextlib import suppress
 from itertools import permutations
+from math import inf
 
 from sqlglot import exp
 
@@ -69,6 +71,20 @@ def kept_power(table: exp.Expr) -> float:
     return table.meta.get("kept_power", 1)
 
 
+def kept_rows(table: exp.Expr) -> float:
+    """The most that the LIMIT of a subquery that was merged leaves, of all its stations together."""
+    return table.meta.get("kept_rows", inf)
+
+
+def limit_of(query: exp.Expr) -> float:
+    limit = query.args.get("limit")
+    with suppress(ValueError):
+        if limit and not any(each.args.get("percent") for each in limit.find_all(exp.LimitOptions)):
+            count = limit.args.get("expression") or limit.args.get("count")  # LIMIT or FETCH
+            return int(count.name) if count else 1
+    return inf
+
+
 def is_split(select: exp.Expr) -> bool:
     """Whether it does only a part of the work of a SELECT that reads a UNION."""
     return select.meta.get("is_split", False)
@@ -111,7 +127,10 @@ def _mark_extremes(scope: Scope) -> None:
 
 def _can_merge(item: exp.Expr, inner: Scope) -> bool:
     select, outer = inner.select, item.parent_select
-    if not outer or item.alias_column_names or not inner.is_plain or not has_only(select, *_CLAUSES):
+    if not outer or item.alias_column_names or not inner.is_plain:
+        return False
+    is_joined_table = outer.args.get("joins") and [bool(each.sensor) for each in inner.sources] == [True]
+    if not has_only(select, *_CLAUSES, *(("limit", "offset") if is_joined_table else ())):
         return False
     if any(source.columns is None for source in inner.sources):
         return False
@@ -207,6 +226,7 @@ def _renamed(inner: Scope, alias: str) -> tuple[exp.Select, dict[str, exp.Expr]]
     for source, table in zip(inner.sources, (clause.this for clause in clauses), strict=True):
         table.set("alias", exp.TableAlias(this=exp.to_identifier(names[source], quoted=True)))
         table.meta["kept_power"] = min(kept_power(table), power_of(source, keys))
+        table.meta["kept_rows"] = min(kept_rows(table), limit_of(inner.select))
     for old, new in zip(inner.select.find_all(exp.Column), list(copy.find_all(exp.Column)), strict=True):
         if old.parent_select is inner.select and (reference := inner.resolve(old)):
             new.set("table", exp.to_identifier(names[reference.source], quoted=True))
