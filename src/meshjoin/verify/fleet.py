@@ -10,11 +10,18 @@ from collections.abc import Collection, Iterator, Mapping
 from dataclasses import replace
 from typing import Any
 
+from sqlglot import exp
+
 from meshjoin.deployment import Deployment, Lookup, Station
+from meshjoin.verify import shape
+from meshjoin.verify.naming import unexcused_at_first
+from meshjoin.verify.outages import Outages
 from meshjoin.verify.record import FLEET, Record, Report
 from meshjoin.verify.submissions import Version
 from meshjoin.verify.truth import Row
 from meshjoin.verify.violation import Promise, Violation, listed
+
+WITHOUT_ITS_READINGS = 1  # in "is retired", as earlier releases wrote it
 
 
 def stations_at(
@@ -44,13 +51,21 @@ def changed_tables(deployment: Deployment, record: Record) -> dict[int, set[str]
 class Retirements:
     """A window that began before a node of its tables was retired has that leaver's readings until then.
 
-    It may name a leaver with no other excuse. Only if it does may it be answered as if there were none."""
+    It may name a leaver for good, if that was ever out of reach. Only a query that cannot count a leaver
+    may be answered as if there were none, and must then name it."""
 
     def __init__(self, record: Record, version: Version, tables: Collection[str]) -> None:
         self._version, self._at_ms = version, dict[int, int]()
+        self._uncounted: set[int] = set()
         for entry, cells in _changes(record, version.tables_version):
             if cells["is retired"] and cells["kind"] in tables:
                 self._at_ms[cells["node"]] = entry["loaded_ms"]
+                if cells["is retired"] == WITHOUT_ITS_READINGS:
+                    self._uncounted.add(cells["node"])
+
+    def may_leave_out(self, leavers: Collection[int], query: exp.Expr) -> bool:
+        """Only through `nodes` can a leaver's mere presence change what other sources contribute."""
+        return bool(leavers and (shape.tables_in(query, [FLEET]) or self._uncounted.intersection(leavers)))
 
     def by_leavers(self) -> Iterator[tuple[dict[int, int], Version]]:
         """Each run of windows that have the same ones, with when those left."""
@@ -61,6 +76,13 @@ class Retirements:
                 left_ms = {node: at_ms for node, at_ms in self._at_ms.items() if at_ms >= until_ms}
                 yield left_ms, replace(self._version, allowed_starts_ms=own, reports=reports)
             from_ms = until_ms
+
+    def check_fetched(self, deployment: Deployment, outages: Outages) -> Iterator[Violation]:
+        for report in self._version.reports:
+            named = self._lacked_by(report).intersection(report.missing) if not report.revision else None
+            if named and (innocent := unexcused_at_first(named, report, deployment, outages)):
+                detail = f"names {listed(innocent)}, retired but reachable and whole"
+                yield Violation(Promise.ON_TIME, f"{report.title}: {detail}")
 
     def check_named(self, is_summary: bool) -> Iterator[Violation]:
         for report in self._version.reports:

@@ -10,10 +10,11 @@ from meshjoin.verify.outages import Outages
 from meshjoin.verify.record import Record, Report
 from meshjoin.verify.submissions import Version
 from meshjoin.verify.violation import Promise, Violation, listed, seconds
-from meshjoin.verify.windows import with_expiry
+from meshjoin.verify.windows import by_window, with_expiry
 from meshjoin.verify.word import Word
 
 CATCH_UP_MS = 600_000
+BLIND_WINDOWS = 3  # in a row. One that was repaired from a source's own results may not show its silence
 
 
 def check_naming(
@@ -149,3 +150,25 @@ def check_no_reading(
                 yield Violation(
                     promise, f"{report.title}: has no reading of {listed(nodes)}, which {complaint}"
                 )
+
+
+def check_dead_sensors(
+    reports: Sequence[Report],
+    sources: Collection[int],
+    record: Record,
+    word: Word,
+    deployment: Deployment,
+    outages: Outages,
+) -> Iterator[Violation]:
+    """For a query of one table, whose sources are never dormant. One that runs, is heard and takes no reading
+    may not stay out of `no_reading`."""
+    omitted: dict[int, int] = {}  # from so many windows in a row
+    for _, (*_, report) in sorted(by_window(reports).items()):
+        idle = set(sources) - record.sampled(report.window_start, report.window_end)
+        idle = set() if report.failure else idle.difference(report.no_reading, report.missing)
+        heard = {n for n in idle if word[report.reported_at][deployment.index_of[n]] >= report.window_end}
+        hidden = _unexcused(heard, report, report.window_start, report.reported_at, deployment, outages)
+        omitted = {node: omitted.get(node, 0) + 1 for node in hidden}
+        if dead := {node for node, windows in omitted.items() if windows == BLIND_WINDOWS}:
+            detail = f"does not say that it has no reading of {listed(dead)}, nor did those before it"
+            yield Violation(Promise.NEVER_PARTIAL, f"{report.title}: {detail}")

@@ -63,6 +63,7 @@ class Outages:
         periods_ms = {name: table.period_ms for name, table in deployment.settings.tables.items()}
         self._period_ms = {station.node: periods_ms.get(station.kind, 0) for station in deployment.stations}
         self._spells: dict[int, list[Spell]] = defaultdict(list)
+        self._sampled_ms = {node: trace.ts for node, trace in scenario.readings.items()}
         self._overwritten_ms: dict[int, int] = {}
         self._partitions: list[tuple[Spell, Mask]] = []
         self._cuts: list[tuple[Spell, list[int]]] = []  # of these gateways' wires
@@ -161,7 +162,13 @@ class Outages:
         to that, if it begins at once or the base has lost its panes."""
         settings, later = deployment.settings, copy(self)
         later._overwritten_ms = {
-            station.node: asked_ms - _least_logged_ms(table, settings.hardware.flash_bytes)
+            station.node: _logged_from_ms(
+                table,
+                settings.hardware.flash_bytes,
+                self._sampled_ms.get(station.node, np.zeros(0, np.int64)),
+                asked_ms,
+                len(self._gaps(station.node, asked_ms)),
+            )
             for station in deployment.stations
             if (table := settings.tables.get(station.kind))
         }
@@ -276,10 +283,15 @@ class Outages:
         return from_ms + needed_ms
 
 
-def _least_logged_ms(table: Table, flash_bytes: int) -> int:
-    """A log has three quarters of the flash at least, and a period may take two records, or a burst."""
+def _logged_from_ms(table: Table, flash_bytes: int, ts: Integers, by_ms: int, faults: int) -> int:
+    """A log has three quarters of the flash at least. It takes a record for each sample, one for each period
+    that passes without any, and up to two for a fault."""
     record_bytes = 10 + sum(column.bits for column in table.columns) // 8
-    return flash_bytes * 3 // 4 // record_bytes * table.period_ms // max(table.burst, 2)
+    room = flash_bytes * 3 // 4 // record_bytes - 2 * faults
+    back_ms = np.array([by_ms, *ts[ts < by_ms][::-1].tolist(), -FOREVER_MS])
+    records = np.append(0, np.cumsum(-(np.diff(back_ms) // table.period_ms)))
+    at = max(int(records.searchsorted(room)) - 1, 0)
+    return int(max(back_ms[at] - (room - records[at]) * table.period_ms, back_ms[at + 1]))
 
 
 def _spell_of(fault: Fault) -> Spell:

@@ -64,10 +64,13 @@ class ResultCheck:
                 yield Violation(Promise.EXACT, detail)
 
     def _check_text(self, version: Version) -> Iterator[Violation]:
-        sides = shape.tables_in(shape.parse(version.question.select), self._deployment.settings.tables)
-        for left_ms, part in [*Retirements(self._record, version, sides).by_leavers()] or [({}, version)]:
+        tree = shape.parse(version.question.select)
+        retirements = Retirements(
+            self._record, version, shape.tables_in(tree, self._deployment.settings.tables)
+        )
+        for left_ms, part in [*retirements.by_leavers()] or [({}, version)]:
             found = list(self._check_answers(part, left_ms))
-            if found and (not left_ms or any(self._check_answers(part, {}))):
+            if found and (not retirements.may_leave_out(left_ms, tree) or any(self._check_answers(part, {}))):
                 yield from found
 
     def _use_tables(self, version: int, left_ms: Mapping[int, int] = {}) -> None:
@@ -106,7 +109,13 @@ class ResultCheck:
             asked_ms = max(version.submitted_ms, outages.base_remembers_from_ms) + naming.CATCH_UP_MS
             outages = outages.first_asked_at(asked_ms, self._deployment)
         yield from naming.check_naming(others, sources, self._deployment, outages)
+        yield from retirements.check_fetched(self._deployment, outages) if left_ms else ()
         yield from naming.check_no_reading(reports, sources, self._record, self._word, self._deployment)
+        if len(meaning.sides) == 1:
+            staying = sources - left_ms.keys()
+            yield from naming.check_dead_sensors(
+                reports, staying, self._record, self._word, self._deployment, outages
+            )
         files = self._rows_of(version)
         problems = [shape_problem(file.schema, meaning) for file in files]
         if problem := next(filter(None, problems), None):

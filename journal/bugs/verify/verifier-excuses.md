@@ -1,0 +1,16 @@
+# `meshjoin verify` excused a retired node's readings, and half of every log
+
+**How it showed.** An engine that was made to leave out a living, retired gauge passed. And in a total of over a day, any hole older than 45 hours passed, where a steady sensor's log lasts nearly five days.
+
+**Found by.** [An independent check](../../checks/2027-01-08-strictness-2.md).
+
+**Cause.** A retired node could be named with no other excuse, and any query could be answered as if it had never been. Every sample was taken to need two records, or a whole burst.
+
+**Fix.** A first report may name a retired node only as it may any other. Only a query that reads `nodes`, or a retirement by an earlier release, may do without it. A log's reach is counted from the node's own samples: 91 hours for a steady one, as the verifier grants the log three quarters of the flash.
+**Still open:** the store is believed about live changes. That needs a record of operators' requests which the base did not write, and a run folder has none.
+
+**Test.** `tests/verify/test_excuses.py`. Its last test is expected to fail.
+
+**Cost.** None known.
+
+**Tried and failed.** To withdraw the old answer alone changed nothing: the same report passed as one that counts the gauge and excludes it.

@@ -1,0 +1,75 @@
+"""An engine that is made to break a promise quietly must not pass."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from meshjoin.base.catalog import Entry
+from meshjoin.base.results.examiner import Examiner
+from meshjoin.node.log import horizon_ms
+from meshjoin.verify.outages import Outages
+from meshjoin.verify.violation import Promise
+from tests.support.fleet import change
+from tests.support.known_issues import known_issue, promised
+from tests.support.mesh import STORM, TOTAL, columns_of, line_of, summary
+
+HOUR_MS = 3_600_000
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        summary("q", "SELECT sum(mm) FROM rain"),
+        summary("q", "SELECT node, ts FROM rain WHERE mm > 50"),
+        pytest.param(TOTAL, marks=known_issue("verify-misses-a-dead-sensor")),
+    ],
+    ids=["total", "listing", "join"],
+)
+def test_reports_that_hide_a_dead_sensor_do_not_pass(monkeypatch, sql):
+    def verdict():
+        mesh = line_of("base", "rain", "rain", "soil", seconds=120).not_sampling(2, 0, 1_000).running(sql)
+        mesh.measure(**STORM)
+        return mesh.verdict()
+
+    def hiding(*arguments, **options):
+        statement = honest(*arguments, **options)
+        hidden.update(statement.no_reading)
+        return replace(statement, no_reading=())
+
+    assert verdict().ok
+    honest, hidden = Examiner.statement, set()
+    monkeypatch.setattr(Examiner, "statement", hiding)
+    broken = verdict().broken()
+    assert hidden == {2}
+    promised(Promise.NEVER_PARTIAL in broken, "the reports pass")
+
+
+def test_a_window_that_leaves_out_the_readings_of_a_retired_gauge_does_not_pass(monkeypatch):
+    monkeypatch.setattr(Entry, "with_leavers", lambda entry, _: entry)
+    mesh = columns_of("base", "rain rain", seconds=960)
+    mesh.running(summary("q", "SELECT count(*) FROM rain", "TUMBLING (SIZE 10 MINUTES)"))
+    change(mesh.run_to(900), lambda fleet: fleet.retire(2))
+    verdict = mesh.verdict(operated=True)
+    assert mesh.reports(600)[-1].excluded == (2,)
+    assert not verdict.ok
+
+
+@pytest.mark.parametrize(
+    ("step_ms", "lost_h", "kept_h"), [(10_000, 92, 90), (10_001, 47, 45), (1_000, 10, 9)]
+)
+def test_a_log_is_excused_only_what_its_own_samples_could_have_overwritten(step_ms, lost_h, kept_h):
+    scenario, asked_ms = line_of("base", "rain").running(until_s=1).scenario, 200 * HOUR_MS
+    trace = replace(scenario.readings[1], ts=np.arange(0, asked_ms, step_ms))
+    outages = Outages(replace(scenario, readings={1: trace}), (), 0)
+    outages, settings = outages.first_asked_at(asked_ms, scenario.deployment), scenario.deployment.settings
+    assert outages.has_hole(1, asked_ms - lost_h * HOUR_MS, asked_ms, asked_ms)
+    assert not outages.has_hole(1, asked_ms - kept_h * HOUR_MS, asked_ms, asked_ms)
+    assert lost_h * HOUR_MS <= horizon_ms(settings.tables["rain"], settings.hardware.flash_bytes)
+
+
+@known_issue("verifier-excuses")
+def test_a_base_that_drops_a_query_unasked_does_not_pass():
+    mesh = line_of("base", "rain", seconds=120).running(summary("q", "SELECT sum(mm) FROM rain"))
+    mesh.run_to(300).base.desk.drop(300_000, "q")
+    promised(not mesh.verdict(operated=True).ok, "the drop passes for an operator's")
