@@ -162,13 +162,18 @@ def check_dead_sensors(
 ) -> Iterator[Violation]:
     """For a query of one table, whose sources are never dormant. One that runs, is heard and takes no reading
     may not stay out of `no_reading`."""
-    omitted: dict[int, int] = {}  # from so many windows in a row
+    omitted: dict[int, tuple[int, int]] = {}  # from so many windows in a row, of which the first ended then
     for _, (*_, report) in sorted(by_window(reports).items()):
         idle = set(sources) - record.sampled(report.window_start, report.window_end)
         idle = set() if report.failure else idle.difference(report.no_reading, report.missing)
         heard = {n for n in idle if word[report.reported_at][deployment.index_of[n]] >= report.window_end}
         hidden = _unexcused(heard, report, report.window_start, report.reported_at, deployment, outages)
-        omitted = {node: omitted.get(node, 0) + 1 for node in hidden}
-        if dead := {node for node, windows in omitted.items() if windows == BLIND_WINDOWS}:
+        earlier = {node: omitted.get(node, (0, report.window_end)) for node in hidden}
+        omitted = {node: (windows + 1, first_ms) for node, (windows, first_ms) in earlier.items()}
+        by_ms = report.window_end - deployment.settings.deadline_ms  # a source tells only of whole rounds
+        if dead := {
+            node for node, (windows, ms) in omitted.items() if windows >= BLIND_WINDOWS and ms <= by_ms
+        }:
             detail = f"does not say that it has no reading of {listed(dead)}, nor did those before it"
             yield Violation(Promise.NEVER_PARTIAL, f"{report.title}: {detail}")
+            return
