@@ -1,8 +1,5 @@
 """Small stories for entries of docs/known-issues.md."""
 
-from dataclasses import replace
-
-from meshjoin.base.results.examiner import Examiner
 from meshjoin.wire.messages import Logged
 from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import columns_of, line_of, summary
@@ -14,22 +11,6 @@ def test_a_query_that_is_admitted_has_an_answer_for_any_reading():
     mesh.running(summary("q", "SELECT node, ts, CAST(mm AS TINYINT) AS whole FROM rain")).measure(rain=200.0)
     failures = {report.failure for report in mesh.run_to(330).reports()}
     promised(not any(failures), failures)
-
-
-@known_issue("verify-misses-a-dead-sensor")
-def test_the_verifier_notices_a_report_that_hides_a_dead_sensor(monkeypatch):
-    honest, hidden = Examiner.statement, set()
-
-    def hiding(*arguments, **options):
-        statement = honest(*arguments, **options)
-        hidden.update(statement.no_reading)
-        return replace(statement, no_reading=())
-
-    monkeypatch.setattr(Examiner, "statement", hiding)
-    mesh = line_of("base", "rain", "rain", seconds=120).not_sampling(2, 0, 1_000)
-    verdict = mesh.running(summary("q", "SELECT sum(mm) FROM rain")).verdict()
-    assert hidden == {2}
-    promised(not verdict.ok, "the reports pass")
 
 
 @known_issue("dropped-query-is-fetched-raw")

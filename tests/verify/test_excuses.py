@@ -1,5 +1,6 @@
 """An engine that is made to break a promise quietly must not pass."""
 
+import json
 from dataclasses import replace
 
 import numpy as np
@@ -7,8 +8,10 @@ import pytest
 
 from meshjoin.base.catalog import Entry
 from meshjoin.base.results.examiner import Examiner
+from meshjoin.base.retention import Keeping
 from meshjoin.node.log import horizon_ms
 from meshjoin.verify.outages import Outages
+from meshjoin.verify.verdict import verify
 from meshjoin.verify.violation import Promise
 from tests.support.fleet import change
 from tests.support.known_issues import known_issue, promised
@@ -66,6 +69,19 @@ def test_a_log_is_excused_only_what_its_own_samples_could_have_overwritten(step_
     assert outages.has_hole(1, asked_ms - lost_h * HOUR_MS, asked_ms, asked_ms)
     assert not outages.has_hole(1, asked_ms - kept_h * HOUR_MS, asked_ms, asked_ms)
     assert lost_h * HOUR_MS <= horizon_ms(settings.tables["rain"], settings.hardware.flash_bytes)
+
+
+def test_windows_that_retention_has_removed_are_excused_and_no_later_ones():
+    listing = summary("q", "SELECT node, ts FROM rain")
+    mesh = line_of("base", "rain", "soil", seconds=900).running(listing, TOTAL).run_to(1_100)
+    while mesh.base.retention.step(mesh.simulation.now_ms, Keeping(600_000)):
+        pass
+    assert Promise.IN_ORDER in mesh.verdict().broken()
+    motes, facts = mesh.simulation.world.motes, json.loads((path := mesh.folder / "run.json").read_text())
+    measured = replace(mesh.scenario, readings={node: motes[node].sensor.trace for node in (1, 2)})
+    for early_ms in 0, 60_000:
+        path.write_text(json.dumps(facts | {"removed_before_ms": mesh.archive.floor().windows_ms - early_ms}))
+        assert verify(measured, mesh.folder).ok == (not early_ms)
 
 
 @known_issue("verifier-excuses")

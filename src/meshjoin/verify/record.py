@@ -110,6 +110,7 @@ class Record:
     speed: float | None
     ended_ms: int | None  # None if the run does not say
     finish_ms: int  # later than the scenario's if the base had to catch up. 0 if the run does not say
+    removed_before_ms: int  # by retention: reports that came before this
     restored_ms: list[int]  # when the base's store was found to have gone back, with no fault to cause it
     shortened_ms: Mapping[int, int]  # by its start, how far a rollback went whose backups had been deleted
     resumed_ms: list[int]  # where the run had been stopped, each time that it was resumed
@@ -192,6 +193,7 @@ def read_record(folder: Path) -> Record:
         speed=speed,
         ended_ms=run.get("ended_ms"),
         finish_ms=run.get("finish_ms", 0),
+        removed_before_ms=run.get("removed_before_ms", 0),
         restored_ms=run.get("restored_ms", []),
         shortened_ms=dict(run.get("shortened_ms", [])),
         resumed_ms=run.get("resumed_ms", []),

@@ -15,7 +15,7 @@ from meshjoin.scenario.model import Scenario
 from meshjoin.verify import failures, naming, shape, summaries, tables, windows
 from meshjoin.verify.fleet import Retirements, changed_tables, stations_at
 from meshjoin.verify.outages import Outages
-from meshjoin.verify.question import NotAQuestion
+from meshjoin.verify.question import NotAQuestion, from_first
 from meshjoin.verify.record import Frames, Record, Report
 from meshjoin.verify.rows import RowCheck
 from meshjoin.verify.submissions import History, Version
@@ -51,7 +51,7 @@ class ResultCheck:
             own = {report.report for report in judged if report.query == name}
             if stray := record.reports_with_rows(name) - own:
                 yield Violation(Promise.EXACT, f"{name}: has rows under report {min(stray)}, not its own")
-        for version in history.versions:
+        for version in (_kept(each, record.removed_before_ms) for each in history.versions):
             yield from windows.check_order(version)
             yield from windows.check_revisions(version.reports)
             yield from windows.check_deadlines(version, settings, self._outages)
@@ -172,6 +172,19 @@ class ResultCheck:
         with ThreadPoolExecutor(self._threads) as pool:
             for found in pool.map(lambda each: list(check(each)), windows.by_window(reports).values()):
                 yield from found
+
+
+def _kept(version: Version, from_ms: int) -> Version:
+    """Without the windows that ended so early that retention may have removed a report on them."""
+    question = version.question
+    owed, allowed = (
+        from_first(starts_ms, lambda ms: question.end_of(ms) >= from_ms)
+        for starts_ms in (question.owed_starts_ms, version.allowed_starts_ms)
+    )
+    reports = [report for report in version.reports if report.window_end >= from_ms]
+    return replace(
+        version, question=replace(question, owed_starts_ms=owed), allowed_starts_ms=allowed, reports=reports
+    )
 
 
 def _with_all_windows(version: Version) -> Version:
