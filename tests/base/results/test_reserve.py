@@ -19,8 +19,16 @@ def test_that_revision_is_judged_by_the_last_word_even_of_a_source_that_it_does_
         return state(examiner, window, *arguments)
 
     monkeypatch.setattr(Examiner, "statement", watched)
-    for _ in range(2):  # after the first, nothing more is needed of the gauge
-        windows.dossier.add_readings(3, 390_000, 420_000, ((395_000, (90,)),))
-        mesh.run_to(mesh.now_s + 2)
+    windows.dossier.add_readings(3, 390_000, 420_000, ((395_000, (90,)),))
+    use_reserve, [window], turns = windows.use_reserve, windows._cut_short, []
+
+    def just_after_word(*arguments):
+        """Of every source at first, and then only of one that the window has no more need of."""
+        windows.dossier.news.note([3] if turns else [3, 4, 5], 390_000, 420_000)
+        turns.append(3 in window.needs)
+        use_reserve(*arguments)
+
+    monkeypatch.setattr(windows, "use_reserve", just_after_word)
+    monkeypatch.setattr(windows, "revise", lambda *_: None)  # as on a base that is busy throughout
     mesh.run_until(lambda: not windows.is_in_reserve)
-    assert was_stale == [False]
+    assert not turns[-1] and was_stale == [False]
