@@ -55,6 +55,24 @@ def test_tumbling_windows_follow_the_clock_and_leave_no_moment_out(window, first
         start_ms = windows.after(start_ms)
 
 
+@pytest.mark.parametrize(
+    ("spans", "first", "hours"),
+    [
+        ("SIZE 1 DAY, ADVANCE BY 7 DAYS, OFFSET 6 DAYS", "2026-03-29T00:00", 23),
+        ("SIZE 1 DAY, ADVANCE BY 7 DAYS, OFFSET 6 DAYS", "2026-10-24T23:00", 25),
+        ("SIZE 12 HOURS, ADVANCE BY 1 DAY, OFFSET 21 HOURS", "2026-03-28T21:00", 11),
+        ("SIZE 36 HOURS, ADVANCE BY 1 DAY, OFFSET 21 HOURS", "2026-10-23T20:00", 37),
+        ("SIZE 30 MINUTES, ADVANCE BY 1 DAY, OFFSET 90 MINUTES", "2026-03-29T01:30", 0.5),  # which is skipped
+    ],
+)
+def test_a_window_whose_size_is_no_multiple_of_its_advance_ends_by_the_clock_too(spans, first, hours):
+    began_ms = unix_ms("2026-01-01T14:45")
+    windows = read_windows(summary("q", TOTALS, f"HOPPING ({spans}, TIME ZONE 'Europe/London')"), began_ms)
+    start_ms = unix_ms(first) - began_ms
+    assert (end_ms := windows.end_of(start_ms)) == start_ms + hours * HOUR_MS
+    assert windows.first_ending_from(end_ms) == start_ms < windows.first_ending_from(end_ms + 1)
+
+
 @settings(max_examples=150, deadline=None)
 @given(
     st.sampled_from(["UTC", "Europe/London", "America/Santiago", "Australia/Lord_Howe", "Africa/Casablanca"]),

@@ -87,8 +87,10 @@ class Windowing:
 
     def first_ending_from(self, time_ms: int) -> int:
         """The first that ends at or after this moment. It may start before the run does."""
-        advances, rest_ms = divmod(self.size_ms, self.advance_ms)
-        return self._start_of(self._number_from(time_ms - rest_ms) - advances)
+        start_ms = self.first_from(time_ms - self.size_ms - self.leap_ms)
+        while self.end_of(start_ms) < time_ms:
+            start_ms = self.after(start_ms)
+        return start_ms
 
     def after(self, start_ms: int) -> int:
         return self.first_from(start_ms + 1)
@@ -98,17 +100,18 @@ class Windowing:
         return self._start_of(self._number_from(time_ms) - 1)
 
     def end_of(self, start_ms: int) -> int:
-        """One of so many advances ends where a later one starts."""
-        if not self.clock:
+        """Its size later on the clock, unless a change of the clocks could skip all of it."""
+        if not self.clock or self.size_ms <= self.leap_ms:
             return start_ms + self.size_ms
-        (advances, rest_ms), number = divmod(self.size_ms, self.advance_ms), self._number_from(start_ms)
-        return start_ms + self._start_of(number + advances) - self._start_of(number) + rest_ms
+        number = self._number_from(start_ms)
+        return start_ms + self._start_of(number, self.size_ms) - self._start_of(number)
 
-    def _start_of(self, number: int) -> int:
-        start_ms = number * self.advance_ms + self.offset_ms
+    def _start_of(self, number: int, later_ms: int = 0) -> int:
+        """Or the moment at which the clock shows so much more."""
+        time_ms = number * self.advance_ms + self.offset_ms + later_ms
         if not self.clock:
-            return start_ms
-        shown_ms = start_ms + self.clock.ahead_ms(0)
+            return time_ms
+        shown_ms = time_ms + self.clock.ahead_ms(0)
         return shown_ms - self.clock.ahead_ms(shown_ms)
 
     def _number_from(self, time_ms: int) -> int:

@@ -9,7 +9,6 @@ from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from datetime import datetime, timedelta
-from functools import cache
 from zoneinfo import ZoneInfo, available_timezones
 
 from meshjoin.deployment import Settings
@@ -91,17 +90,15 @@ def _on_the_clock(
     advance, origin = advance_ms * _MS, datetime(2000, 1, 3, tzinfo=zone) + offset_ms * _MS
     first = origin + (began.astimezone(zone) - origin) // advance * advance
     days = range(until_ms // UNIT_MS["DAY"] + 2)
-    shown = ((first + timedelta(days=day)).utcoffset() or timedelta() for day in days)
+    shown = {(first + timedelta(days=day)).utcoffset() or timedelta() for day in days}
     if len({each % advance for each in shown}) == 1:
         return (first - began) // _MS % advance_ms, {}
-    whole, rest_ms = divmod(size_ms, advance_ms)
-    edges_ms = [
-        (first + count * advance - began) // _MS for count in range(until_ms // advance_ms + whole + 3)
-    ]
-    return 0, {start: end + rest_ms for start, end in zip(edges_ms, edges_ms[whole:], strict=False)}
+    starts, size = [first + count * advance for count in range(until_ms // advance_ms + 3)], size_ms * _MS
+    may_be_skipped = size <= max(shown) - min(shown)
+    ends = (start - began + size if may_be_skipped else start + size - began for start in starts)
+    return 0, {(start - began) // _MS: end // _MS for start, end in zip(starts, ends, strict=True)}
 
 
-@cache
 def _zone(name: str) -> ZoneInfo:
     for known in available_timezones():
         if known.lower() == name.lower():
