@@ -24,7 +24,6 @@ from tests.query.pushdown.basin import (
     plan,
     sources,
 )
-from tests.support.known_issues import known_issue, promised
 
 NEAR = "ST_DWithin(r.pos, s.pos, 5)"
 PAIRS = f"FROM rain r JOIN soil s ON {NEAR}"
@@ -366,11 +365,41 @@ def test_so_does_a_condition_on_an_alias_unless_a_column_has_that_name(item, con
     assert len(join.left) == len(pairs_of(f"rain r JOIN soil s ON {plain}"))
 
 
-@known_issue("static-join-names-strangers")
 def test_so_does_a_condition_with_a_correlated_subquery():
     body = "rain r JOIN soil s ON (SELECT max(size) FROM crews c WHERE c.zone = r.zone) = s.zone"
-    found = {node for pair in pairs_of(body) for node in pair}
-    promised(found == {2, 12, 22, 8, 15}, found)
+    assert {node for pair in pairs_of(body) for node in pair} == {2, 12, 22, 8, 15}
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "list_transform([r.zone], lambda z: z + 1)[1] = s.zone",
+        "[z + 1 for z in [r.zone]][1] = s.zone",
+        "EXISTS (SELECT 1 FROM nodes n WHERE n.node = r.node AND n.zone + 1 = s.zone)",
+    ],
+)
+def test_and_one_with_a_lambda(condition):
+    assert pairs_of(f"rain r JOIN soil s ON {condition}") == pairs_of(
+        "rain r JOIN soil s ON r.zone + 1 = s.zone"
+    )
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "(SELECT max(size) FROM crews WHERE size < mm) = s.zone",
+        "(SELECT count(*) FROM crews WHERE r.ts > size) > s.zone",
+        "(SELECT max(size) FROM crews WHERE size < wet) = s.zone",
+        "(SELECT max(length(r::VARCHAR) + size) FROM crews) % 3 = s.zone",
+        "list_transform([r], lambda z: z['m' || 'm'])[1] > s.zone",
+        "list_transform([r.zone], lambda z: z + mm.abs())[1] > s.zone",
+        "list_transform([s.zone], lambda z: z + length(r.concat('')))[1] % 2 = 0",
+        "(SELECT max(zone) FROM rain WHERE node = r.node) = s.zone",
+    ],
+)
+def test_but_none_that_could_read_a_reading(condition):
+    blocks = checked(f"SELECT r.node, s.node, r.mm AS wet FROM rain r, soil s WHERE {condition}").blocks
+    assert {block.static for block in blocks if block.tables == ("rain", "soil")} == {TRUE}
 
 
 @pytest.mark.parametrize(

@@ -19,10 +19,10 @@ from meshjoin.query.logical import Block, Matches
 from meshjoin.query.model import TRUE, Expr, fold_case
 from meshjoin.query.pushdown.constants import Constants, TableConstants
 from meshjoin.query.pushdown.partners import among_partners
-from meshjoin.query.sql.dialect import printed
+from meshjoin.query.sql.dialect import call_name, printed
 from meshjoin.query.sql.lower import Lowering
 from meshjoin.query.sql.scalars import columns_of, is_constant, is_scalar_step
-from meshjoin.query.sql.scope import Reference, Scope, Source
+from meshjoin.query.sql.scope import NODES, Reference, Scope, Source
 
 Resolve = Callable[[exp.Column], Reference | None]
 _PLAIN = exp.Func, exp.Collate, exp.Var, exp.Tuple  # beside scalars. In WHERE, no call is an aggregate
@@ -101,14 +101,56 @@ def cover(
             (static if is_static else dynamic).append(lowering.predicate(conjunct.node))
             (tested if lowering.is_exact else weakened).append(conjunct)
     unsettled = [each for c in weakened if (each := _written_out(c, scope)).is_fixed_for(sides)]
-    if len(sides) == 2 and unsettled:
-        fixed = [*unsettled, *(each for each in tested if each.is_fixed_for(sides))]
-        static.append(among_partners(sides[0], sides[1], list(map(qualified, fixed))))
+    as_written = [printed(exp.paren(c.node)) for c in weakened if _names_only_statics(c, scope, sides)]
+    if len(sides) == 2 and (unsettled or as_written):
+        fixed = [*map(qualified, [*unsettled, *(each for each in tested if each.is_fixed_for(sides))])]
+        tries = [[*fixed, *as_written]] * bool(as_written) + [fixed] * bool(unsettled)
+        found = (among_partners(sides[0], sides[1], conditions) for conditions in tries)
+        static.append(next((each for each in found if each != TRUE), TRUE))
     whole = conjunction(*dynamic)
     left, right, joint = split_by_side(whole) if len(sides) == 2 else (whole, TRUE, TRUE)
     tables = tuple(stations.source.sensor.name for stations in sides if stations.source.sensor)
     block = Block(tables, conjunction(*static), (left, right), joint, Matches())
     return Cover(block, scope, sides, covers, tested, weakened)
+
+
+def _names_only_statics(conjunct: Conjunct, scope: Scope, sides: Sequence[TableConstants]) -> bool:
+    """For one with a lambda or a correlated subquery, whose names only DuckDB can resolve.
+
+    It means the same over the two sides' stations alone if they are all that its SELECT reads, and no word
+    in it, whatever that is bound to, is spelt like a reading's column, an alias or a sensor table."""
+    node, select = conjunct.node, scope.select
+    if (
+        conjunct.is_fixed_for(sides)
+        or select.parent
+        or node.parent_select is not select
+        or select.find(exp.CTE)
+    ):
+        return False
+    if {*scope.sources} != {table for side in sides for table in side.tables}:
+        return False
+    joins = select.args.get("joins") or []
+    if (own := node.find_ancestor(exp.Join)) and not (
+        own is joins[-1] and all(j.args.get("on") for j in joins)
+    ):
+        return False  # an ON that does not see every table may resolve a name otherwise
+    deployment = sides[0].constants.deployment
+    measured = (column.name for table in deployment.settings.tables.values() for column in table.columns)
+    barred = {"ts", *map(fold_case, [*measured, *deployment.settings.tables]), *scope.aliases}
+    static_tables, rows = {NODES, *map(fold_case, deployment.lookups)}, {each.alias for each in scope.sources}
+    words = list(node.find_all(exp.Identifier, exp.Var))
+    return (
+        barred.isdisjoint(fold_case(word.name) for word in words)
+        and all(fold_case(table.name) in static_tables for table in node.find_all(exp.Table))
+        and all(_qualifies_a_column(word) for word in words if fold_case(word.name) in rows)
+        and all(star.parent and call_name(star.parent) == "count" for star in node.find_all(exp.Star))
+        and not node.find(exp.Columns, exp.PositionalColumn)
+    )
+
+
+def _qualifies_a_column(word: exp.Expr) -> bool:
+    """Anywhere else a table's name may stand for its whole row."""
+    return isinstance(word.parent, exp.Column) and word.arg_key == "table"
 
 
 def _written_out(conjunct: Conjunct, scope: Scope) -> Conjunct:

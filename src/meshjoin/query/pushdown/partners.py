@@ -23,7 +23,7 @@ from meshjoin.query.sql.lower import CannotLower
 
 
 def among_partners(left: TableConstants, right: TableConstants, conditions: Sequence[str]) -> Expr:
-    """Holds for every pair that meets them all. Each of their columns must name its table."""
+    """Holds for every pair that meets them all. It is TRUE if DuckDB cannot tell which do."""
     constants, where = left.constants, " AND ".join(conditions)
     tables = f"{left.from_clause}, {right.from_clause.removeprefix('FROM ')}"
     try:
