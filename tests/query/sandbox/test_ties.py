@@ -3,9 +3,11 @@
 import numpy as np
 import pytest
 
+from meshjoin.query.answers.answerer import Answerer
 from meshjoin.query.boxes import Readings
-from tests.query.sandbox.sample import SANDBOX
-from tests.support.known_issues import known_issue, promised
+from meshjoin.query.pushdown.driver import plan_query
+from tests.support.catchments import BASIN
+from tests.support.mesh import summary
 
 GAUGES, PROBES = (1, 3, 5), (2, 4)
 WET = [(n, ts, 100 if n in GAUGES else 990) for n in GAUGES + PROBES for ts in (1_000, 2_000)]
@@ -15,10 +17,10 @@ SPAN = "CASE r.node WHEN 1 THEN INTERVAL 1 DAY ELSE to_hours(10 * r.node) END"
 
 def answers(select):
     """With no dry readings, with many of a gauge, and with many of a probe."""
-    found = set()
+    found, answerer = set(), Answerer(plan_query(summary("q", select), BASIN), BASIN)
     for dry in (), (1,), (2,):
         rows = np.array(sorted(WET + [(node, ts, 0) for node in dry for ts in range(3_000, 5_000)]))
-        answer = SANDBOX.run(SANDBOX.prepare(select), Readings(rows[:, 0], rows[:, 1], rows[:, 2:]))
+        answer = answerer.answer(Readings(rows[:, 0], rows[:, 1], rows[:, 2:]))
         found.add(tuple(value for row in answer.to_pylist() for value in row.values()))
     return found
 
@@ -43,10 +45,24 @@ def test_under_a_join_the_least_of_the_tied_is_taken(select, answer):
     assert answers(select) == {answer}
 
 
-@known_issue("ties-in-asof")
-def test_an_asof_join_of_subqueries_takes_the_same_of_two_tied_partners():
-    found = answers(
-        """SELECT s.node FROM (FROM rain WHERE mm > 8) r
-        ASOF JOIN (FROM soil WHERE saturation > 95) s ON r.ts >= s.ts"""
-    )
-    promised(len(found) == 1, found)
+@pytest.mark.parametrize(
+    "select",
+    [
+        "SELECT s.node FROM (FROM rain WHERE mm > 8) r "
+        "ASOF JOIN (FROM soil WHERE saturation > 95) s ON r.ts >= s.ts",
+        f"SELECT arg_max(10 * r.node + s.node, r.mm) FILTER (r.ts > 0) {JOIN}",
+        f"SELECT arg_max(10 * r.node + s.node, r.mm, 1)[1] {JOIN}",
+        f"SELECT arg_max_null(10 * r.node + s.node, r.mm) {JOIN}",
+        f"SELECT (10 * r.node + s.node).arg_max(r.mm), arg_max(r.node, r.mm) {JOIN}",
+        f"SELECT DISTINCT arg_max(10 * r.node + s.node, r.mm) OVER () {JOIN}",
+        f"SELECT arg_max((10 * r.node + s.node)::VARCHAR COLLATE NOCASE, r.mm) {JOIN}",
+    ],
+)
+def test_any_other_tie_is_broken_alike_whatever_else_has_reached_the_base(select):
+    [answer] = answers(select)
+    assert int(answer[0]) % 10 in PROBES
+
+
+def test_a_whole_row_names_its_field_after_the_call_that_was_written():
+    [(text,)] = answers(f"SELECT t::VARCHAR FROM (SELECT arg_max(r.node, r.node) {JOIN}) t")
+    assert text == "{'arg_max(r.node, r.node)': 5}"

@@ -12,6 +12,7 @@ import pyarrow as pa
 
 from meshjoin.deployment import Deployment
 from meshjoin.query.answers.influence import Influence, Reach
+from meshjoin.query.answers.needed import needed
 from meshjoin.query.answers.pair_listing import PairListing
 from meshjoin.query.boxes import Readings
 from meshjoin.query.join import Join
@@ -21,6 +22,7 @@ from meshjoin.query.pushdown.constants import Constants
 from meshjoin.query.sandbox.process import QueryFailed
 from meshjoin.query.sandbox.session import Prepared, sandbox_of
 from meshjoin.query.sandbox.tables import partials_table
+from meshjoin.query.sandbox.ties import may_tie
 from meshjoin.query.sql.lineage import origins_of
 from meshjoin.query.sql.scope import Scopes
 from meshjoin.query.sql.statement import read_select
@@ -48,6 +50,7 @@ class Answerer:
         """From the partials, if there are any. Raises QueryFailed."""
         try:
             if partials is None:
+                readings = needed(self.joins, readings) if self._may_tie else readings
                 answer = self.sandbox.run(self.prepared, readings, None, ANSWER_LIMIT_S, is_dated)
             else:
                 tables = self._as_tables(partials)
@@ -88,6 +91,10 @@ class Answerer:
         """The columns of the answer that are some table's `node`, or a reading's `ts`."""
         origins = zip(self.schema, self._origins, strict=True)
         return [field.name for field, origin in origins if origin == name and pa.types.is_integer(field.type)]
+
+    @cached_property
+    def _may_tie(self) -> bool:
+        return may_tie(self.prepared.tree, self.prepared.untied)
 
     @cached_property
     def _origins(self) -> list[str | None]:

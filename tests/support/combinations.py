@@ -1,0 +1,155 @@
+"""Draws the combinations that wrong totals have come from, on a mesh of three gauges and two probes.
+
+Windows are no multiple of the round, and several end together. Nodes reboot in bursts, and are struck as a
+window ends and again as the next does. Texts, a table and the fleet change in mid-window. The verifier judges
+every report against DuckDB. For more seeds than the tests draw:
+
+    python -m tests.support.combinations FIRST COUNT
+"""
+
+import sys
+from collections.abc import Iterator
+from dataclasses import replace
+from decimal import Decimal
+from random import Random
+from typing import NamedTuple
+
+from meshjoin.deployment import Lookup
+from meshjoin.verify.record import read_record
+from tests.support.fleet import change
+from tests.support.mesh import WARMUP_S, Mesh, columns_of, summary
+from tests.support.rolling_joins import NEAR
+
+BASE, RELAY, GAUGES, PROBES = 0, 1, (2, 3, 4), (5, 6)
+PANES_S = 305, 310, 330, 370, 450, 450, 600
+CALM_S = 520  # at the end. With the drain, that is long enough for every revision to be owed
+FIRST_LIMITS = dict(zip(GAUGES, (7, 7, 6.55), strict=True))
+OWN_LIMIT = "JOIN limits l ON l.node = r.node WHERE r.mm > l.most"
+TOTALS = (
+    "SELECT node, count(*), sum(mm) FROM rain GROUP BY node HAVING count(*) > @",
+    "SELECT count(*), sum(mm), max(mm) FROM rain",
+    "SELECT node, max(mm), count(*) FROM rain WHERE mm > @ GROUP BY node",
+    "SELECT DISTINCT node FROM rain WHERE mm > @ + 2",
+    f"SELECT r.node, count(*), sum(r.mm - l.most), min(r.mm) FROM rain r {OWN_LIMIT} GROUP BY 1",
+    f"SELECT r.node, min(r.mm), avg(r.mm) FROM rain r {OWN_LIMIT} GROUP BY 1 HAVING count(*) > @",
+)
+JOINS = (
+    f"SELECT r.node, count(*), sum(r.mm - l.most) {NEAR} {OWN_LIMIT} AND s.saturation > 96 GROUP BY 1",
+    f"SELECT count(*), sum(r.mm * s.saturation) {NEAR} WHERE r.mm > @",
+    f"SELECT count(DISTINCT s.node) {NEAR} {OWN_LIMIT} AND r.mm + s.saturation > 100 + @",
+)
+
+
+class Draw(NamedTuple):
+    end_s: int  # of the last window that is owed
+    strategy: str
+    texts: list[str]
+    stopped: list[tuple[int, int, int]]  # a sensor, and from when to when
+    events: list[tuple]  # each begins with its time and its kind
+
+
+def draw(seed: int) -> Draw:
+    dice = Random(f"combinations {seed}")
+    pane_s = dice.choice(PANES_S)
+    last_s, texts, events = 6 * pane_s, [], []
+    for number in range(dice.randint(2, 4)):
+        selects = JOINS if number and dice.random() < 0.35 else TOTALS
+        size, advance = dice.choice(
+            ((1, 1), (2, 2), (3, 3), (2, 1), (3, 1), (4, 1)) if number else ((1, 1), (2, 1))
+        )
+        window = f"HOPPING (SIZE {size * pane_s} SECONDS, ADVANCE BY {advance * pane_s} SECONDS)"
+        select = dice.choice(selects)
+        texts.append(summary(f"q{number}", select.replace("@", "7"), window))
+        for _ in range(dice.choice((0, 0, 1, 2))):
+            other = dice.choice((select, dice.choice(selects))).replace("@", dice.choice(("6", "7", "7.05")))
+            sql = summary(f"q{number}", other, window)
+            events.append((dice.randint(pane_s, last_s), "text", sql, dice.random() < 0.8))
+    if short_s := dice.choice((0, 10, 10, 21, 25)):
+        heavy = "SELECT DISTINCT node FROM rain WHERE mm > 50"
+        texts.append(summary("short", heavy, f"TUMBLING (SIZE {short_s} SECONDS)"))
+    mm = FIRST_LIMITS
+    for at_s in sorted(dice.randint(pane_s, last_s) for _ in range(dice.choice((0, 1, 3)))):
+        mm = {**mm, dice.choice(GAUGES): dice.choice((6.55, 7, 7, 7.5, 8))}
+        events.append((at_s, "table", mm))
+    if dice.random() < 0.3:
+        events.append((dice.randint(pane_s, last_s), "retire", dice.choice((GAUGES[-1], PROBES[-1]))))
+    from_s = dice.randint(1, 4) * pane_s + dice.randint(-25, 5)
+    stopped = [(dice.choice(GAUGES), from_s, from_s + dice.randint(1, 3) * pane_s + dice.randint(0, 30))]
+    events += [
+        (dice.randint(WARMUP_S, last_s), "rain", dice.choice((0, 6))) for _ in range(dice.randint(0, 2))
+    ]
+    events += (faults := [each for _ in range(dice.randint(1, 4)) for each in _faults(dice, pane_s)])
+    end_s = max(last_s, *(at_s + for_s for at_s, *_, for_s in faults)) + CALM_S
+    strategy = dice.choice(("auto", "path", "path"))
+    return Draw(end_s, strategy, texts, stopped * (dice.random() < 0.4), sorted(events, key=lambda e: e[0]))
+
+
+def _faults(dice: Random, pane_s: int) -> Iterator[tuple]:
+    node, edge_s = dice.choice((*GAUGES, *GAUGES, *PROBES)), dice.randint(2, 5) * pane_s
+    match dice.choice(("edges", "edges", "edges", "reboots", "any")):
+        case "edges":
+            down_s = dice.randint(3, 25)
+            kind = dice.choice(("crash", "crash", "pause"))
+            yield edge_s - down_s + dice.choice((0, 0, 1, 4, -3)), "fault", kind, node, down_s
+            yield edge_s + pane_s - dice.randint(5, 20), "fault", "sleep", node, dice.randint(40, 130)
+        case "reboots":
+            step_s = dice.randint(8, 30)
+            for reboot in range(dice.randint(7, 12)):
+                yield edge_s - pane_s + 20 + step_s * reboot, "fault", "crash", node, 3
+        case "any":
+            kind = dice.choice(("crash", "pause", "sleep", "partition", "wipe", "rollback"))
+            node = dice.choice((BASE, RELAY)) if kind == "crash" else node
+            yield edge_s - dice.randint(0, pane_s), "fault", kind, node, dice.randint(5, pane_s + 60)
+
+
+def problems(seed: int) -> list[str]:
+    mesh = played(draw(seed))
+    return [*map(str, mesh.verdict(operated=True).violations), *_hidden_dead_sensors(mesh)]
+
+
+def played(drawn: Draw) -> Mesh:
+    mesh = columns_of("base", "relay", "rain rain rain soil soil", seconds=drawn.end_s - WARMUP_S).noisy(35)
+    mesh.deployment = replace(mesh.deployment, lookups={"limits": _limits(FIRST_LIMITS)})
+    for each in drawn.stopped:
+        mesh.not_sampling(*each)
+    mesh.running(*drawn.texts, strategy=drawn.strategy).measure(rain=6, soil=95)
+    base_back_s = 0
+    for at_s, *event in drawn.events:
+        mesh.run_to(at_s)
+        match event:
+            case "rain", mm:
+                mesh.measure(rain=mm)
+            case "fault", kind, node, for_s:
+                mesh.fault(kind, node, for_s=for_s)
+                base_back_s = max(base_back_s, (at_s + for_s) * (node == BASE))
+            case _ if at_s <= base_back_s:
+                pass
+            case "text", sql, at_once:
+                assert mesh.base.desk.replace(1000 * at_s, sql, at_once=at_once).admitted
+            case "table", mm:
+                assert mesh.base.desk.load_table(1000 * at_s, "limits", _limits(mm)).version
+            case "retire", node:
+                change(mesh, lambda fleet, node=node: fleet.retire(node))
+    return mesh
+
+
+def _limits(mm: dict[int, float]) -> Lookup:
+    return Lookup(("node", "most"), tuple((node, Decimal(f"{each:.3f}")) for node, each in mm.items()))
+
+
+def _hidden_dead_sensors(mesh: Mesh) -> Iterator[str]:
+    """The first query is a total of one table, and the first two gauges are never retired."""
+    record = read_record(mesh.folder)
+    for report in (each for each in mesh.reports() if (each.query, each.status) == ("q0", "complete")):
+        idle = set(GAUGES[:2]) - record.sampled(report.window_start, report.window_end)
+        if hidden := idle - set(report.no_reading):
+            yield f"q0, window to {report.window_end // 1000} s: does not list {hidden}, with no reading"
+
+
+if __name__ == "__main__":
+    first, count = map(int, sys.argv[1:])
+    failed = 0
+    for seed in range(first, first + count):
+        failed += bool(found := problems(seed))
+        print(seed, "; ".join(found[:3]) or "holds", flush=True)
+    sys.exit(bool(failed))
