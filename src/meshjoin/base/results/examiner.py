@@ -64,6 +64,7 @@ class Window:
     involved: np.ndarray | None = None  # the stations whose word could change what is unsettled
     judged_at: int = -1  # the version of the dossier's news
     running: Running | None = None  # in the mesh then. Its statement must rest on the same proof
+    by_readings: frozenset[BlockKey] = frozenset()  # its blocks that were then not proved by digests
     held_since_ms: int = NEVER  # since when its revision has waited for a source that is within reach
     is_answering: bool = False  # its statement is with the publisher
     is_ageing: bool = False  # the partners of its missing sources may soon overwrite it
@@ -88,8 +89,9 @@ class Examiner:
     def find_needs(self, window: Window, standing: Standing) -> None:
         window.unsettled, window.judged_at, needs = [], self._dossier.news.version, []
         self._dossier.news.watch(window.start_ms, window.end_ms)
-        window.running = self.running
+        window.running, window.by_readings = self.running, frozenset()
         cases = self._cases(window)
+        window.by_readings = frozenset(case.key for case in cases if not case.rolling)
         for case in cases:
             window.unsettled.append(
                 pairs := case.unsettled(np.int8(4) * ~standing.reachable + standing.is_due + 1)
@@ -248,7 +250,8 @@ class Examiner:
                     has_digests = _digests(window.running, key, *span)
                 else:
                     has_digests = query.size_ms > SHORT_WINDOW_MS or dossier.has_rolled(key)
-                rolling = dossier.rolling_view(key, join, span, has_digests)
+                if key not in window.by_readings:
+                    rolling = dossier.rolling_view(key, join, span, has_digests)
             if rolling and isinstance(block.result, Matches):
                 view = dossier.view_of_matched(rolling)
             else:
