@@ -10,11 +10,11 @@ SIX_HOURS = "HOPPING (SIZE 6 HOURS, ADVANCE BY 1 HOUR)"
 
 def test_they_are_in_a_listings_rows_and_outlast_a_restart(monkeypatch):
     monkeypatch.setattr("meshjoin.base.program.IDLE_STEP_MS", 20_000)
-    mesh = slow_mesh(9).running(until_s=4 * HOUR)
+    mesh = slow_mesh(9).running(until_s=6 * HOUR)
     mesh.measure(**STORM)
-    mesh.run_to(4.5 * HOUR).measure(rain=0, soil=40)
-    past = mesh.run_to(6 * HOUR).base.past
-    number = past.ask(mesh.simulation.now_ms, Asked(TOTALS, 3_500 * HOUR, 5_000 * HOUR)).id
+    mesh.run_to(6.25 * HOUR).measure(rain=0, soil=40)
+    past = mesh.run_to(6.4 * HOUR).base.past
+    number = past.ask(mesh.simulation.now_ms, Asked(TOTALS, 6_000 * HOUR, 6_300 * HOUR)).id
     assert mesh.run_to(6.5 * HOUR) and past.get(number).state == "complete"
     for sql in (
         summary("days", TOTALS, "HOPPING (SIZE 2 DAYS, ADVANCE BY 1 HOUR)"),
@@ -24,8 +24,9 @@ def test_they_are_in_a_listings_rows_and_outlast_a_restart(monkeypatch):
         ),
     ):
         assert mesh.base.desk.submit(mesh.simulation.now_ms, sql, at_once=True).admitted
+        mesh.run_to(6.7 * HOUR)
     mesh.run_to(7.5 * HOUR).fault("crash", 0, for_s=60)
     reports = mesh.run_to(8.5 * HOUR).reports()
     assert {report.status for report in reports} == {"complete"}
     assert [mesh.archive.rows(r)[0][0].as_py() for r in reports if r.query == "hours"] == [3 * 72] * 2
-    assert [len(mesh.archive.rows(r)) for r in reports if r.query == "pairs"] == [3 * 6 * 6] * 2
+    assert [len(mesh.archive.rows(r)) for r in reports if r.query == "pairs"] == [3 * 3 * 3] * 2

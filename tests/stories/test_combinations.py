@@ -1,0 +1,11 @@
+"""Awkward windows, faults at their edges and changes in their midst, all at once."""
+
+import pytest
+
+from tests.support.combinations import problems
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", range(1, 13))
+def test_every_report_is_exact_and_every_window_is_completed(seed):
+    assert not problems(seed)
