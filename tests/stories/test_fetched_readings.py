@@ -10,7 +10,7 @@ SIX_HOURS = "HOPPING (SIZE 6 HOURS, ADVANCE BY 1 HOUR)"
 
 def test_they_are_in_a_listings_rows_and_outlast_a_restart(monkeypatch):
     monkeypatch.setattr("meshjoin.base.program.IDLE_STEP_MS", 20_000)
-    mesh = slow_mesh(9).running(until_s=6 * HOUR)
+    mesh = slow_mesh(50).running(until_s=6 * HOUR)
     mesh.measure(**STORM)
     mesh.run_to(6.25 * HOUR).measure(rain=0, soil=40)
     past = mesh.run_to(6.4 * HOUR).base.past
