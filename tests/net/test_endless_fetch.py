@@ -5,11 +5,10 @@ from random import Random
 import pytest
 
 from meshjoin.wire import messages as m
-from meshjoin.wire.codec import CHUNK_HEADER_BYTES
+from meshjoin.wire.codec import CHUNK_HEADER_BYTES, CHUNK_STAMP_BITS
 from tests.support.basin import SETTINGS
 from tests.support.channel import Air
-from tests.support.dissemination import booted, held_by_all
-from tests.support.known_issues import known_issue, promised
+from tests.support.dissemination import held_by_all
 
 LONG_PLAN = Random(5).randbytes(8_000)
 CHUNKS = -(-len(LONG_PLAN) // (SETTINGS.radio.payload_bytes - CHUNK_HEADER_BYTES))
@@ -26,21 +25,59 @@ class Lopsided(set):
         return super().__contains__(link) and (link != self._weak or self._random.random() < self._share)
 
 
-def fetching_from_a_relay_that_it_hardly_hears(seed, *other_ways):
-    """Node 3 has heard of the plan only from relay 1, which hears it well."""
+def paused_as_it_asks_relay_1(*other_ways):
+    """Node 3 sleeps through all the other advertisements."""
     air = Air((0, 1, 3), *other_ways).surveyed()
-    air.lose = lambda sent: sent.frame.src not in (0, 1, 3) and isinstance(sent.message, m.Beacon)
+    air.lose = lambda sent: sent.frame.src == 2 and isinstance(sent.message, m.Beacon)
     air.publish(LONG_PLAN).run_to(100_000, lambda: air.said(m.Fetch, src=3, dst=1))
-    air.links = Lopsided(air.links, (1, 3), 0.1, seed)
-    air.run_for(40_000).lose = lambda sent: False
-    assert booted(air.chips[1]).read() == LONG_PLAN
+    air.frozen = {3}
+    air.run_for(60_000).lose = lambda sent: False
     return air
 
 
-@known_issue("lopsided-fetch-drains-a-relay")
+def fetching_from_a_relay_that_it_hardly_hears(seed, *other_ways):
+    air = paused_as_it_asks_relay_1(*other_ways)
+    air.frozen, air.log, air.links = set(), [], Lopsided(air.links, (1, 3), 0.1, seed)
+    return air
+
+
 @pytest.mark.parametrize("seed", range(3))
 @pytest.mark.parametrize("other_way", [(0, 2, 3), (0, 4, 5, 2, 3)], ids=["as near", "farther"])
 def test_a_node_that_gets_few_of_its_servers_chunks_turns_to_a_better_holder(other_way, seed):
     air = fetching_from_a_relay_that_it_hardly_hears(seed, other_way)
     assert held_by_all(air.run_for(1_800_000)) == LONG_PLAN
-    promised(len(air.said(m.Chunk, src=1)) < 4 * CHUNKS, len(air.said(m.Chunk, src=1)))
+    assert len(air.said(m.Chunk, src=1)) < 4 * CHUNKS
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_it_goes_back_to_that_server_if_the_other_holder_has_only_what_it_passed_on_itself(seed):
+    air = fetching_from_a_relay_that_it_hardly_hears(seed, (3, 4))
+    assert held_by_all(air.run_for(1_800_000)) == LONG_PLAN
+    assert air.said(m.Fetch, src=3, dst=4)
+
+
+def behind_a_server_whose_later_version_it_never_hears_of(*other_ways):
+    air = paused_as_it_asks_relay_1(*other_ways)
+    air.run_for(10_000).publish(LONG_PLAN[::-1]).run_for(120_000).log.clear()
+    air.frozen, air.lose = set(), lambda sent: sent.frame.src == 1 and isinstance(sent.message, m.Beacon)
+    return air.run_for(1_800_000)
+
+
+def test_a_node_that_is_sent_another_versions_chunks_learns_of_it_from_other_neighbours():
+    assert held_by_all(behind_a_server_whose_later_version_it_never_hears_of((0, 2, 3))) == LONG_PLAN[::-1]
+
+
+def test_with_no_other_neighbour_it_asks_for_little_until_it_hears_of_that_version():
+    air = behind_a_server_whose_later_version_it_never_hears_of()
+    assert len(air.said(m.Chunk, src=1)) < 10 * CHUNKS
+    air.lose = lambda sent: False
+    assert held_by_all(air.run_for(120_000)) == LONG_PLAN[::-1]
+
+
+def test_a_node_that_slept_through_a_later_plan_gets_it_though_its_chunks_pass_for_the_earlier_ones():
+    air = paused_as_it_asks_relay_1()
+    air.run_to(1000 * (air.root.plans.held.stamp_s + (2 << CHUNK_STAMP_BITS)))
+    air.publish(LONG_PLAN[::-1]).run_for(120_000)
+    air.frozen, air.log = set(), []
+    assert held_by_all(air.run_for(600_000)) == LONG_PLAN[::-1]
+    assert len(air.said(m.Chunk, src=1)) < 4 * CHUNKS

@@ -185,6 +185,8 @@ class Radio:
             self._hearing.on_timer(now_ms)
         if self._guests.wake_at_ms <= now_ms:
             self._guests.on_timer(now_ms)
+        if self._plans.wake_at_ms <= now_ms and self._plans.wants_another_holder:
+            self._discovery.look(now_ms)
         for part in (self._transport, self._flooding, self._discovery, self._children, self._plans):
             if part.wake_at_ms <= now_ms:
                 part.on_timer(now_ms)

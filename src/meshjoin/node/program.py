@@ -170,6 +170,8 @@ class Node:
             self._plans.serve(now_ms)
         if self._plans.wake_at_ms <= now_ms and (server := self._plans.doubted_server) is not None:
             self._compare_plans(now_ms, server)
+        if self._plans.wake_at_ms <= now_ms and self._plans.wants_another_holder:
+            self._discovery.look(now_ms)
         for part in (
             self._transport,
             self._flooding,
