@@ -150,7 +150,7 @@ class Dissemination:
     def on_version(self, now_ms: int, src: int, version: Version, tail: bytes = b"") -> bool:
         """Returns whether this node now has something new to advertise."""
         if (
-            version.stamp_s < self.newest.stamp_s
+            (version.stamp_s < self.newest.stamp_s and not self._is_served_instead(version))
             or version == self.held
             or version.zone != self.zone
             or not version.size_bytes
@@ -284,6 +284,12 @@ class Dissemination:
         ):
             self._server, self._idle_fetches = holder, 0
             self.wake_at_ms = now_ms + self._pause_ms()
+
+    def _is_served_instead(self, version: Version) -> bool:
+        """It is the very plan that is being fetched in vain, under an earlier stamp. A gateway stamps a plan
+        for itself, and if it crashes before any node has all of it, nobody is left with that stamp."""
+        is_same_plan = version[1:] == self.newest[1:] and version.stamp_s >= self.held.stamp_s
+        return is_same_plan and self.is_fetching and self._vain_fetches >= 2
 
     def _count_misses(self, number: int) -> None:
         """That chunk has come from the server. Broadcasts have no acknowledgements to correct its ETX by."""
