@@ -189,7 +189,7 @@ Of the small seeds 7100001 to 7100200 with gateways, 197 kept every promise. The
 
 - **7100017 and 7100044 are fixed.** A partition left sources on the far side from their zone's gateway. No window needed them for over a minute, so their first call counted as one for the long dead, and stayed inside the zone.
   That minute now runs from the first call.
-- **7100162 is open,** as `gateway-forgets-its-stamp`. A wiped gateway gave the plan to four nodes that were cut off with it, and crashed as they began to fetch.
+- **7100162 was [mended later](../bugs/lateness/gateway-forgets-its-stamp.md).** A wiped gateway gave the plan to four nodes that were cut off with it, and crashed as they began to fetch.
   It came back with the mesh's stamp for that plan, and they take none of its chunks. The likely cause is that it had first stamped the plan afresh, so they wait for a later stamp.
 
 A run of `province` also crashed: `node/untimed.py` looked up the table of a partner in another zone. Such a tuple now keeps its times. At `a20c3651`, by the referee, `province` keeps every promise and lasts 385 days (seed 1), and `shire-damage` 119 (seed 3).

@@ -77,14 +77,6 @@ def test_a_trial_that_is_still_late_is_no_later_and_breaks_no_other_promise(arch
     promised(outcome.ok, outcome.reason)
 
 
-@known_issue("gateway-forgets-its-stamp")
-@pytest.mark.parametrize("archive", saved_in("stuck_fetching"))
-def test_nodes_get_the_plan_though_their_gateway_crashes_as_they_fetch_it(archive, pytestconfig):
-    outcome = niced(pytestconfig, run_saved, Replay(archive))
-    assert all(p.startswith("on time") and p.endswith("reachable and whole") for p in outcome.problems)
-    promised(outcome.ok, outcome.reason)
-
-
 @pytest.mark.parametrize("worst", ["exact: 1 rows false", "never silently partial: lacks 1", "saved: 1 not"])
 def test_late_reports_do_not_hide_anything_worse(worst):
     problems = "on time: names 5", worst, "on time: names 6"

@@ -81,3 +81,10 @@ def test_a_node_that_slept_through_a_later_plan_gets_it_though_its_chunks_pass_f
     air.frozen, air.log = set(), []
     assert held_by_all(air.run_for(600_000)) == LONG_PLAN[::-1]
     assert len(air.said(m.Chunk, src=1)) < 4 * CHUNKS
+
+
+def test_nodes_get_a_plan_whose_only_holder_has_gone_back_to_an_earlier_stamp():
+    air = Air((0, 1, 2)).surveyed().publish(LONG_PLAN)
+    air.run_to(100_000, lambda: len(air.said(m.Chunk)) == 3)
+    air.root.plans.publish(air.root.plans.held.stamp_s - 5, LONG_PLAN)
+    assert held_by_all(air.run_for(300_000)) == LONG_PLAN
