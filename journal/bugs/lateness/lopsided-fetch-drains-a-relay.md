@@ -24,7 +24,7 @@ The last needs no poor link at all. It was found by accident, as a test's two pl
 **Test.** `tests/net/test_endless_fetch.py`.
 
 **Cost.** A node whose only holder is behind such a link spends time on neighbours that have nothing: its fetch ended after 366 to 504 s, against 363 to 462. That holder still sends the plan ten times over.
-TRIALS
+All 81 small saved trials hold, and these rules fire in none. Of 23 that were compared, all but [7100162](gateway-forgets-its-stamp.md) have the same frames as before.
 
 **Tried and failed.** A stamp in `Fetch` would let a server refuse, and is the cleaner design. It was not built, as it changes the wire and the length of every request, and does nothing for the first case.
 The limits are generous so that ordinary fetches keep their frames.
