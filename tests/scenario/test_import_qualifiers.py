@@ -21,12 +21,17 @@ def mills(folder, text, **options):
             f"{title}\n{sheet()}"
             for title in (
                 *("UTC offset: +10:00", "Offset from UTC: 10 hours", "UTC + 10", "GMT (+10)", "UTC: 10"),
-                *("Clock 10 h ahead of GMT", "Differenz zu UTC: 10 Stunden", "UTC\u221210"),
+                *(
+                    "UTCOffset: +10:00",
+                    "Clock 10 h ahead of GMT",
+                    "Differenz zu UTC: 10 Stunden",
+                    "UTC\u221210",
+                ),
             )
         ),
         *(
             sheet(f"time,{name},mm", "10,0.2")
-            for name in ("UTC Offset (h)", "gmtoffset", "tz_hours", "Offset")
+            for name in ("UTC Offset (h)", "gmtoffset", "tz_hours", "Zone Offset", "OffsetFromUTC", "Offset")
         ),
         *(sheet(f"{header},mm") for header in ("Time (local)", "Time (UTC + 10)", "Time [UTC+9.5]")),
     ],
@@ -56,7 +61,7 @@ def test_an_empty_column_of_offsets_leaves_the_zone_to_the_option(tmp_path):
 
 @pytest.mark.parametrize(
     ("header", "clocks"),
-    [("time", ["15", "1030"]), ("time", ["1500", "103000"]), ("Time (min)", ["10", "15"])],
+    [("time", ["15", "1030"]), ("time", ["1500", "103000"]), ("Time (local)", ["10", "15"])],
 )
 def test_a_time_with_no_colon_must_be_plain_from_its_width(tmp_path, header, clocks):
     with pytest.raises(ScenarioError, match=r"Mill\.csv:2: the time in .* is unclear"):
@@ -65,7 +70,15 @@ def test_a_time_with_no_colon_must_be_plain_from_its_width(tmp_path, header, clo
 
 @pytest.mark.parametrize(
     ("header", "cells"),
-    [("hour,minute", "14,30"), ("HHMM", "1430"), ("Hour (UTC)", "9"), ("time,minute", "14,30")],
+    [
+        ("hour,minute", "14,30"),
+        ("HHMM", "1430"),
+        ("Time (min)", "1010"),
+        ("ObsTime", "1430"),
+        ("hour_of_day", "9"),
+        ("Hour (UTC)", "9"),
+        ("time,minute", "14,30"),
+    ],
 )
 def test_a_part_of_the_time_is_not_taken_for_a_measurement_unasked(tmp_path, header, cells):
     text = f"date,{header},mm\n" + "".join(f"2026-03-0{day},{cells},0.2\n" for day in (1, 2))
@@ -120,3 +133,21 @@ def test_dwds_minutes_are_read_and_a_span_of_them_only_when_asked(tmp_path):
 def test_a_position_whose_sign_is_in_doubt_stops_the_import(tmp_path, stations, problem):
     with pytest.raises(ScenarioError, match=problem):
         imported(tmp_path, stations, {"Mill.csv": sheet()})
+
+
+def test_a_header_with_an_unknown_remark_gives_way_to_a_plain_one(tmp_path):
+    with pytest.raises(ScenarioError, match="--zone"):
+        mills(tmp_path, sheet("Date (UTC),Time (local),mm", "2026-03-01 20:00,0.2"))
+    assert times(mills(tmp_path, sheet("Time,Timestamp (ms)", "250")))[0] == "2026-03-01 10:00"
+
+
+def test_a_layout_in_the_header_gives_the_order(tmp_path):
+    with pytest.raises(ScenarioError, match="yyyy-dd-mm cannot be read"):
+        mills(tmp_path, sheet("Date (yyyy-dd-mm),mm"))
+    text = "Date (MM.DD.YYYY),mm\n07.01.2026,1\n07.02.2026,2\n"
+    assert times(mills(tmp_path, text)) == ["2026-07-01 00:00", "2026-07-02 00:00"]
+
+
+@pytest.mark.parametrize("header", ["Time (in UTC)", "Time (UTC/GMT)", "Time (UTC; end of interval)"])
+def test_a_remark_leaves_the_headers_zone_in_force(tmp_path, header):
+    assert times(mills(tmp_path, sheet(f"{header},mm"), zone="Europe/Berlin"))[0] == "2026-03-01 10:00"

@@ -7,6 +7,7 @@ import ssl
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from types import SimpleNamespace
 
 import httpx
@@ -14,10 +15,11 @@ import pytest
 from starlette.responses import Response
 
 from meshjoin.serve.access import Access, Role
-from meshjoin.serve.connections import Https, Server
+from meshjoin.serve.connections import SHARES, Https, Server
 from meshjoin.serve.processes.relay import Passed, Reception, Relay
 from tests.support.deployments import certify
-from tests.support.served import PATIENCE_S, flood
+from tests.support.served import PATIENCE_S, WARMUP_S, flood
+from tests.support.sockets import connect, request
 
 JSON = {"Content-Type": "application/json"}
 
@@ -40,9 +42,9 @@ def test_a_token_is_found_in_a_body_however_that_is_written(mesh, encoding):
 def test_only_a_receivers_own_body_is_left_out_of_the_audit_log(mesh):
     body = json.dumps({"text": "limit_mm\n5\n"})
     named = "tables/receivers", "queries/receiver_rain", "alarm-rules/receiver_rain"
-    for path in (*named, "receivers/hook", "receiver/hook"):
+    for path in (*named, "receivers/hook", "receiver/hook", "alarms/receivers/hook"):
         mesh.http("PUT", f"/api/v1/{path}", headers=JSON, content=body)
-    assert audited(mesh) == [body] * 3 + [""] * 2
+    assert audited(mesh) == [body] * 3 + [""] * 3
 
 
 def test_a_request_that_reaches_a_base_as_it_stops_is_turned_away():
@@ -129,3 +131,14 @@ def test_an_act_on_the_most_alarms_fits_a_request(mesh):
     seen = [{"alarm": n, "event": n, "last_severity": "advisory"} for n in range(10**14, 10**14 + 5_000)]
     body = {"alarms": [each["alarm"] for each in seen], "seen": seen, "user": "Ada"}
     assert mesh.http("POST", "/api/v1/alarms/acknowledge", json=body).status_code == 409  # no such alarms
+
+
+def test_idle_connections_make_room_before_a_stream_does(mesh, monkeypatch):
+    monkeypatch.setitem(SHARES, Role.VIEWER, 1 / 256)
+    with ExitStack() as held:
+        stream = connect(held, mesh, request("/stream", mesh.access.viewer_token))
+        assert stream.recv(12)
+        for _ in range(40):
+            assert connect(held, mesh, request("/identity", mesh.access.viewer_token)).recv(12)
+        mesh.advance(WARMUP_S + 60)
+        assert any(line.startswith(b"data: ") for line in stream.makefile("rb"))

@@ -6,7 +6,7 @@
 
 **Cause.** `/receiver` was sought anywhere in the path.
 
-**Fix.** It counts only where the kind of thing stands. A mistyped path to a receiver still keeps its password out.
+**Fix.** It does not count in a user's name for something. A mistyped path to a receiver still keeps its password out.
 
 **Test.** `tests/serve/test_guards_and_handlers.py::test_only_a_receivers_own_body_is_left_out_of_the_audit_log`
 

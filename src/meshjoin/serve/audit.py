@@ -6,7 +6,6 @@ catalog is still answered if it has nothing left to change.
 An endpoint may add to the record of its answer, by setting `request.state.audited`.
 """
 
-import re
 from collections.abc import Callable
 from contextlib import suppress
 from contextvars import ContextVar
@@ -26,7 +25,7 @@ HAS_ENDED = "the run has ended, so nothing can be changed"
 PREVIEW_PATH = "/api/v1/preview"  # a POST that changes nothing
 CATALOG_PATHS = ("/api/v1/queries", "/api/v1/tables", "/api/v1/questions")  # changed only through the store
 DATED_PATHS = (*CATALOG_PATHS, "/api/v1/fleet", "/api/v1/alarm-rules")  # the time decides which windows
-SECRET_PATH = re.compile(r"(/+(api|v\d+))*/+receiver", re.IGNORECASE)  # even mistyped, it is sent passwords
+SECRET_PATH = "/receiver"  # its bodies hold passwords, even if the rest of the path is mistyped
 NOT_AUDITED = "the audit log cannot be written"
 
 
@@ -56,13 +55,14 @@ class Auditor:
         if self._has_ended():
             return await problem(409, HAS_ENDED)(scope, receive, send)
         body, facts = await request.body(), scope["facts"]
-        is_left_out = SECRET_PATH.match(scope["path"]) or scope["path"].startswith(LAYERS_PATH)  # megabytes
+        is_dated = scope["path"].startswith(DATED_PATHS)
+        is_secret = SECRET_PATH in scope["path"].lower() and not is_dated  # where it is only a user's name
+        is_left_out = is_secret or scope["path"].startswith(LAYERS_PATH)  # or megabytes
         text = "" if is_left_out else self._access.without_tokens(text_of(body))
         try:
             is_audited = await run_in_threadpool(self._audit.record, "asked", **facts, body=text)
         except NotActive as error:
             return await not_active(str(error))(scope, receive, send)
-        is_dated = scope["path"].startswith(DATED_PATHS)
         asked.set(Asked(is_audited, is_dated, lambda: self._access.role_in(request.headers) == role))
         if not is_audited and not scope["path"].startswith(CATALOG_PATHS):
             reason = f"{NOT_AUDITED}. This request was not carried out: try again when there is room"

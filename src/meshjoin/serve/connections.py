@@ -1,8 +1,8 @@
 """The web server, with bounds on what its connections may hold: open files, and bytes that nobody reads.
 
 Each role has its own share of the connections, and so have those that have shown no token. When a share is
-full, the connection whose last request is the oldest is closed. So silence, a slow request or an unread
-answer can crowd out only its own kind, a newcomer always gets in, and files are left for the store.
+full, an idle one is closed, or else the one whose last request is the oldest. So silence, a slow request or
+an unread answer can crowd out only its own kind, a newcomer always gets in, and files are left for the store.
 """
 
 import asyncio
@@ -109,7 +109,7 @@ class _Pool:
         self.forget(transport)
         peers = self._open[role]
         if len(peers) >= self._files * SHARES[role]:
-            self._close(next(iter(peers)))
+            self._close(next(filter(_is_idle, peers), next(iter(peers))))
         peers[transport] = None
 
     def hold(self, transport: asyncio.Transport) -> None:
@@ -128,6 +128,11 @@ class _Pool:
         self.forget(transport)
         self.unread.pop(transport, None)
         transport.abort()
+
+
+def _is_idle(transport: asyncio.Transport) -> bool:
+    cycle = getattr(transport.get_protocol(), "cycle", None)
+    return bool(cycle and cycle.response_complete and not transport.get_write_buffer_size())
 
 
 class _Connection(H11Protocol):

@@ -6,21 +6,22 @@ error names the option that settles it.
 
 import re
 from collections.abc import Iterator, Sequence
+from datetime import UTC
 from math import cos, hypot, radians
 
 from meshjoin.scenario.importer.numbers import number_in
-from meshjoin.scenario.importer.sheets import BRACKETS, Mask, Sheet, identifier
-from meshjoin.scenario.importer.sources import Sources, is_among
-from meshjoin.scenario.importer.zones import DAY_MS, HOUR_MS, Times, other_zone_in, zone_in
+from meshjoin.scenario.importer.sheets import BRACKETS, Mask, Sheet, identifier, without_the_understood
+from meshjoin.scenario.importer.sources import DateOrder, Sources, is_among
+from meshjoin.scenario.importer.zones import DAY_MS, HOUR_MS, Times, other_zone_in, zone_in, zone_named
 from meshjoin.scenario.model import ScenarioError
 from meshjoin.scenario.rows import Row
 
-_LAYOUT = re.compile(r"(?i)(?:[ymdhs]+[-/.: T]?){2,}(?<![(\[]ms)|ISO[ -]?8601|24 ?h(?:ours?|rs?)?")
+_DATE_LAYOUT = re.compile(r"(?i)\b(y+|m+|d+)[-/. ](y+|m+|d+)[-/. ](y+|m+|d+)(?![a-su-z])")
 _ZONE_COLUMN = (
-    r"(?i)(?:^|_)(?:utc|gmt|tz|dst|time_?zone|time_?offset)(?:_|$|offset)|^offset(?:_h\w*|_min\w*)?$"
+    r"(?i)(?:^|_)(?:utc|gmt|tz|dst|time_?zone|(?:time|zone)_?offset)(?:_|$|offset)|^offset(?:_h\w*|_min\w*)?$"
 )
 _PARTS = {  # of a time that is a whole number of these, by the name of a column that may hold the rest
-    DAY_MS: r"hour|hr|hh|hh_?mm|hour_?min\w*|hr_?mn|(?:\w+_)?time|time_of_day"
+    DAY_MS: r"(?:hour|hr)(?:_\w+)?|hh|hh_?mm|hourmin\w*|hrmn|(?:\w+_)?time|time_of_day"
     r"|stunde|(?:uhr)?zeit|heure|h?ora|uur",
     HOUR_MS: r"minutes?|minut[oa]|minuut|mi",
     60_000: r"seconds?|sec|ss|sekunde|seconde|segundo",
@@ -35,9 +36,34 @@ def time_headers(sheet: Sheet) -> list[str]:
 
 
 def has_remark(header: str) -> bool:
-    """In brackets, in any language, and beyond a zone or a layout such as yyyy-mm-dd hh:mm."""
-    inside = "".join(BRACKETS.findall(header.replace(zone_in(header), "")))
-    return bool(re.search(r"[^\W_]", _LAYOUT.sub("", inside)))
+    """In brackets, and in any language."""
+    return bool(re.search(r"[^\W_]", _remark_in(header)))
+
+
+def _remark_in(header: str) -> str:
+    return "".join(BRACKETS.findall(without_the_understood(header)))
+
+
+def stated_zone(sheet: Sheet) -> str:
+    """By the headers. Not if a remark beside it may be an offset, or the time has a remark of its own."""
+    for header in time_headers(sheet):
+        if zone_in(header) or has_remark(header):
+            remark = _remark_in(header)
+            return (
+                ""
+                if re.search(r"\d", remark) or (other_zone_in(header) and zone_named(zone_in(header)) == UTC)
+                else zone_in(header)
+            )
+    return ""
+
+
+def stated_order(sheet: Sheet) -> DateOrder | None:
+    for header in time_headers(sheet):
+        if layout := _DATE_LAYOUT.search(header):
+            if (order := "".join(field[0] for field in layout.groups()).lower()) not in list(DateOrder):
+                raise sheet.error(None, f"dates such as {layout[0]} cannot be read. Write them as 2026-03-01")
+            return DateOrder(order)
+    return None
 
 
 def require_no_sign_of_a_zone(sheet: Sheet, sources: Sources) -> None:
@@ -47,7 +73,7 @@ def require_no_sign_of_a_zone(sheet: Sheet, sources: Sources) -> None:
         if said := other_zone_in(line):
             raise ScenarioError.at(sheet.path, number, f"this speaks of a zone ({said}), {advice}")
     others = (sheet.headers[place] for place in _other_columns(sheet, sources))
-    named = (header for header in others if re.search(_ZONE_COLUMN, identifier(header)))
+    named = (header for header in others if re.search(_ZONE_COLUMN, _words(header)))
     for header in (*filter(has_remark, time_headers(sheet)), *named):
         raise sheet.error(None, f"the header {header!r} may name a zone, {advice}")
 
@@ -56,11 +82,15 @@ def require_whole_times(sheet: Sheet, local: Times, wanted: Mask, sources: Sourc
     for place in _other_columns(sheet, sources):
         name = identifier(header := sheet.headers[place])
         for unit_ms, names in _PARTS.items():
-            is_named = re.fullmatch(names, identifier(BRACKETS.sub("", header)), re.IGNORECASE)
+            is_named = re.fullmatch(names, _words(BRACKETS.sub("", header)), re.IGNORECASE)
             texts = sheet.columns[place].used(wanted).values() if is_named else ()
             if any(map(number_in, texts)) and not (local[wanted] % unit_ms).any():
                 problem = f"the column {header!r} may be part of the time"
                 raise sheet.error(None, f"{problem}. Write the time in one column, or give --measured {name}")
+
+
+def _words(header: str) -> str:
+    return re.sub(r"(?<=[a-z])(?=[A-Z])", "_", identifier(header))
 
 
 def _other_columns(sheet: Sheet, sources: Sources) -> Iterator[int]:
@@ -90,7 +120,7 @@ def require_plain_positions(rows: Sequence[Row], sources: Sources) -> None:
 
 def _require_no_hemisphere(rows: Sequence[Row], axis: str, sources: Sources) -> None:
     positive, negative = _HEMISPHERES[axis]
-    letters = f"{min(positive)}_?{min(negative)}"
+    letters = "(?:(?:{})_?){{2}}".format("|".join(positive | negative))
     for name in (name for name in rows[0].cells if not is_among(name, sources.text)):
         if re.search(f"(?i)hemi|^{axis[:3]}|^{letters}(?:_|$)", name):
             for row in rows:

@@ -31,6 +31,7 @@ CHUNK_BATCHES = 2_000
 UNDECODED = "\ufffd"
 ENCODING_ADVICE = "name its encoding, as with --encoding cp1252 or --encoding utf-16"
 BRACKETS = re.compile(r"[(\[][^)\]]*[)\]]")
+_LAYOUT = re.compile(r"(?i)(?:[ymdhs]+[-/.: T]?){2,}(?<![(\[]ms)|ISO[ -]?8601|24 ?h(?:ours?|rs?)?")
 _DATE = re.compile(r"\s*\d+[-/.]\w+[-/.]\d")
 _LAST_IS_A_NUMBER = re.compile(r'[,;\t|][ "]*-?[\d.,]+[ "]*$')
 
@@ -117,12 +118,21 @@ def identifier(header: str) -> str:
 
 
 def _place_of(role: str, headers: Sequence[str]) -> int | None:
-    written = headers
+    """A header that fits only without an unknown remark, as `Timestamp (received)`, gives way to others."""
+    forms = [headers]
     if role in ("time", "date"):  # as in `Date Time, GMT+01:00`
-        bare = [header.replace(zone_in(header), "") for header in headers]
-        written = [*bare, *(BRACKETS.sub("", header) for header in bare)]
-    names = [identifier(header).lower().strip("_") for header in written]
-    return next((names.index(each) % len(headers) for each in SPELLINGS[role] if each in names), None)
+        bare = [re.sub(r"(?i)[(\[]local(?: time)?", "", without_the_understood(each)) for each in headers]
+        forms = [bare, [BRACKETS.sub("", each) for each in headers]]
+    for form in forms:
+        names = [identifier(header).lower().strip("_") for header in form]
+        for spelling in (each for each in SPELLINGS[role] if each in names):
+            return names.index(spelling)
+    return None
+
+
+def without_the_understood(header: str) -> str:
+    """Of a time's header: its zone, and a layout such as (yyyy-mm-dd hh:mm)."""
+    return BRACKETS.sub(lambda remark: _LAYOUT.sub("", remark[0]), header.replace(zone_in(header), ""))
 
 
 def read_sheets(path: Path, key: str, sources: Sources) -> Iterator[Sheet]:

@@ -19,7 +19,7 @@ import pyarrow.compute as pc
 from meshjoin.scenario.importer import qualifiers, zones
 from meshjoin.scenario.importer.sheets import Cells, Mask, Rows, Sheet
 from meshjoin.scenario.importer.sources import DateOrder, Remarks, Sources
-from meshjoin.scenario.importer.zones import Times, offsets_ms, passes, zone_in, zone_named
+from meshjoin.scenario.importer.zones import Times, offsets_ms, passes, zone_named
 from meshjoin.scenario.model import YEARS, ScenarioError
 
 NO_TIME = np.iinfo(np.int64).min
@@ -118,6 +118,7 @@ def _read(texts: pa.StringArray, order: DateOrder) -> tuple[Times, Cells]:
 
 def _date_order(sheet: Sheet, stamps: Cells, sources: Sources, remarks: Remarks) -> DateOrder:
     """That in which the most of its days exist."""
+    stated = qualifiers.stated_order(sheet) or sources.dates
     parts = [
         pc.utf8_slice_codeunits(stamps.texts.take(rows), 0, date.end())
         for shape, rows in _by_shape(stamps.texts)
@@ -127,7 +128,7 @@ def _date_order(sheet: Sheet, stamps: Cells, sources: Sources, remarks: Remarks)
         return DateOrder.YMD
     days = pa.concat_arrays(parts).unique()
     usual = [DateOrder.DMY] if "." in days[0].as_py() else list(DateOrder)  # dots go with the day first
-    orders = [sources.dates] if sources.dates else sheet.format.date_orders or usual
+    orders = [stated] if stated else sheet.format.date_orders or usual
     tried = {order: _read(days, order)[0] for order in orders}
     fits = {order: int((local != NO_TIME).sum()) for order, local in tried.items()}
     best, *rivals = [order for order in orders if fits[order] == max(fits.values())]
@@ -192,9 +193,7 @@ def given_zone(sources: Sources) -> tzinfo | None:
 
 def _zone_of_file(sheet: Sheet) -> str:
     """If the file or its format states one."""
-    stated = [
-        zone_in(header) for header in qualifiers.time_headers(sheet) if not qualifiers.has_remark(header)
-    ]
+    stated = [qualifiers.stated_zone(sheet)]
     if sheet.format.zone_in_head:
         stated += re.findall(sheet.format.zone_in_head, sheet.above)
     return next(filter(None, [*stated, sheet.format.zone]), "")

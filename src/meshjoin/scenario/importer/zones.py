@@ -58,7 +58,7 @@ def zone_in(text: str) -> str:
 
 def other_zone_in(text: str) -> str:
     """The first that is not UTC, or else words that speak of such a zone."""
-    mentions = _MENTION.findall(text)
+    mentions = _MENTION.findall(re.sub("(?i)offset", " ", text))  # as in UTCOffset
     words = f"{_LOCAL_TIME}|{_DISTANCE if mentions else _SOME_ZONE}"
     others = [each for each in mentions if zone_named(each) != UTC]
     return next(iter([*others, *re.findall(words, text, re.IGNORECASE)]), "")
