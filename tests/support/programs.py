@@ -12,6 +12,7 @@ from collections import deque
 from contextlib import closing
 from pathlib import Path
 from types import SimpleNamespace
+from unittest.mock import Mock
 from zlib import crc32
 
 from meshjoin.emulator.board import Software
@@ -197,7 +198,7 @@ class WiredSink(Sink):
 
     def __init__(self, deployment, key, store_path, strategy, now_ms, connect, **options):
         super().__init__(deployment, key, store_path, strategy, now_ms, 0, **options)
-        self.desk, self.alarms = SimpleNamespace(), SimpleNamespace()
+        self.desk, self.alarms = SimpleNamespace(), SimpleNamespace(exercises=Mock())
         connect(lambda _: b"", None)
 
     def on_arrival(self, now_ms, neighbour, arrival, *_):
