@@ -8,7 +8,7 @@ This page lists the decisions that stand. One that has been partly replaced says
 |---|---|
 | [superseded](superseded/README.md) | decisions that have been replaced |
 | [checks](checks/README.md) | independent checks, and what each found |
-| bugs: [admission](bugs/admission/README.md), [answers](bugs/answers/README.md), [api](bugs/api/README.md), [console](bugs/console/README.md), [emulator](bugs/emulator/README.md), [import](bugs/import/README.md), [lateness](bugs/lateness/README.md), [store](bugs/store/README.md), [verify](bugs/verify/README.md) | how each showed, its cause, the fix and its test |
+| bugs: [admission](bugs/admission/README.md), [alarms](bugs/alarms/README.md), [answers](bugs/answers/README.md), [api](bugs/api/README.md), [console](bugs/console/README.md), [emulator](bugs/emulator/README.md), [import](bugs/import/README.md), [lateness](bugs/lateness/README.md), [store](bugs/store/README.md), [verify](bugs/verify/README.md) | how each showed, its cause, the fix and its test |
 
 Some figures are from scenarios that came with the Flood Authority's requirements, and are not in this repository.
 `tarrow` is the main one, much like the preset `storm`; `creek` and `valley` are small meshes. The *referee* is
@@ -61,6 +61,10 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [gateway](decisions/gateway.md), [several gateways](decisions/several-gateways.md), [service](decisions/service.md), [fleet](decisions/fleet.md) | a base that runs for ever, behind a gateway |
 | [api-processes](decisions/api-processes.md), [retention](decisions/retention.md), [reload](decisions/reload.md) | no client delays a report; the store lets the past go; a base reads its past while it runs |
 | [standby](decisions/standby.md) | the commit log in etcd, and a warm takeover |
+| [member-recovery](decisions/member-recovery.md) | a member of etcd votes only once it has heard both other machines |
+| [lost-store](decisions/lost-store.md) | what a base can find out when its store is lost whole |
+| [windows-across-releases](decisions/windows-across-releases.md) | a window keeps the meaning that it has published |
+| [alarm-spells](decisions/alarm-spells.md) | every match that counts belongs to an alarm that is as severe |
 | [serving](decisions/serving.md), [console](decisions/console.md) | the API and the console |
 | [alarms](decisions/alarms.md), [beginning-at-once](decisions/beginning-at-once.md) | what raises and clears an alarm, and how people are told; no waiting for a long window |
 | [replays](decisions/replays.md) | turning replays away when the nonce does not come from the clock |

@@ -41,3 +41,7 @@
 | [question-cost-leaves-out-retired-gauges](question-cost-leaves-out-retired-gauges.md) | A question fetched a retired gauge's log at a stated cost of nothing | Such a question is planned once more, on the base's loop, and may now be refused for its energy. |
 | [retired-nodes-relay-for-free](retired-nodes-relay-for-free.md) | Admission routed traffic through retired nodes, whose batteries never ran out | A source that only a retired node leads to is priced as having no route, even if that node has been left on. |
 | [silence-passes-for-calm](silence-passes-for-calm.md) | After a restart or a quiet hour, a query was priced as if bursts of loss had ceased | After a gale that passes, a mesh in which almost nothing sends prices the bursts until something does. |
+| [large-damage-ends-the-season](large-damage-ends-the-season.md) | What was admitted does not last the season once a gateway is lost | None, as it is open. |
+| [large-frames-are-late](large-frames-are-late.md) | Wide readings in very large frames are admitted, and are late | None, as it is open. |
+| [seldom-flags-are-underpriced](seldom-flags-are-underpriced.md) | A rolling join that is seldom due was priced at a third of what it drew | On 900 nodes such pairs are priced at twice their draw, so small batteries may refuse one that would fit. |
+| [subquery-rows-are-not-counted](subquery-rows-are-not-counted.md) | A join of millions of rows was admitted if a subquery had a `LIMIT` | A burst is priced on top of the limit, though it cannot pass that. |

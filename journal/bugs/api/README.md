@@ -82,3 +82,10 @@
 | [stopping-base-answers-500](stopping-base-answers-500.md) | A stopping base answered 500 | None. |
 | [token-in-utf16-body-is-taken](token-in-utf16-body-is-taken.md) | A token in a UTF-16 body passed the guard | One more pass over each body. |
 | [viewers-hold-up-operators-status](viewers-hold-up-operators-status.md) | Viewers held up an operator's status | Up to eight such requests a second reach the base's process from each API process, for each path, where four did. |
+| [idle-connections-push-out-a-stream](idle-connections-push-out-a-stream.md) | Idle connections pushed out a stream | None. |
+| [mistyped-path-audits-a-password](mistyped-path-audits-a-password.md) | A mistyped path put a receiver's password into the audit log | None. |
+| [old-change-undoes-a-later](old-change-undoes-a-later.md) | A change with no ticket can undo a later one (open) | None. |
+| [standby-shows-the-old-fleet](standby-shows-the-old-fleet.md) | A standby showed the old fleet after a change had been confirmed | One more read of the catalog in each API process after a change. |
+| [standby-tokens-never-renew](standby-tokens-never-renew.md) | Temporary tokens outlive a restart of several bases (open) | None. |
+| [thawed-machine-answers-from-the-past](thawed-machine-answers-from-the-past.md) | A machine that had been paused answered with a table that had been replaced | The barrier before an answer takes 1 to 2 ms longer, and a sync on each member. |
+| [watch-gives-up-after-a-minute](watch-gives-up-after-a-minute.md) | `query watch` gave up on a base that was away for a minute | A base that is gone for good ends the command a minute later. |

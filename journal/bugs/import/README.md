@@ -23,3 +23,7 @@
 | [position-with-the-wrong-sign](position-with-the-wrong-sign.md) | A station with the wrong sign was imported hundreds of kilometres away | Within 25 km of the equator or the prime meridian, a wrong sign still passes. |
 | [title-offset-passes-for-utc](title-offset-passes-for-utc.md) | A title that gave an offset from UTC passed for UTC | A title with UTC and an unrelated signed number needs `--zone UTC`. |
 | [zentra-export-refused](zentra-export-refused.md) | A ZENTRA file with no `#` before its count was refused | None. |
+| [bracketed-column-takes-over-the-time](bracketed-column-takes-over-the-time.md) | A second column with a remark was taken for the time | None. |
+| [layout-in-a-header-is-ignored](layout-in-a-header-is-ignored.md) | A layout in a date's header was passed over | None. |
+| [qualifier-columns-still-pass](qualifier-columns-still-pass.md) | Other names for an hour or an offset still passed for measurements | None. |
+| [remark-hides-the-headers-zone](remark-hides-the-headers-zone.md) | A remark hid the zone in a header | None. |

@@ -62,3 +62,10 @@
 | [written-off-returns-late](written-off-returns-late.md) | A source that had been away for over 22 minutes was named by the first report after its return | While a source is GONE, reports that name it come 10 s after their window, not 1 s. |
 | [no-engine-holds-a-query-for-ever](no-engine-holds-a-query-for-ever.md) | While no SQL engine could start, a query had no reports at all | A shortage of a few seconds gives a failed report and a revision, where it gave one later report. |
 | [short-stalls-put-off-every-deadline](short-stalls-put-off-every-deadline.md) | Short stalls put every deadline off for ever | After a long stall, a window has only the time that it had left, so it may name a source that another minute would have brought. |
+| [base-without-gateways-stays-active](base-without-gateways-stays-active.md) | No standby took over from a base that had lost only its gateways | One more read of etcd a second. |
+| [etcd-stalls](etcd-stalls.md) | The client made a slow etcd slower | For some calls after a slow answer, a member that freezes is left later. |
+| [gateway-forgets-its-stamp](gateway-forgets-its-stamp.md) | Nodes waited for ever for a stamp that their gateway had forgotten | None was measured. |
+| [lopsided-fetch-drains-a-relay](lopsided-fetch-drains-a-relay.md) | A fetch of the plan did not end, and drained the relay that served it | Such a node sends a solicit with every fourth request, which its neighbours answer. |
+| [slow-takeover](slow-takeover.md) | A base whose loop spun stayed active for two minutes | The first honest turn of over 24 s causes a failover, and is done again. |
+| [successor-waits-for-a-dead-gateway](successor-waits-for-a-dead-gateway.md) | A base that took over waited ten seconds for a gateway that was down | A gateway that takes over 2 s to speak to a successor costs the mesh two changes of its roots. |
+| [wiped-base-gives-up-the-plan](wiped-base-gives-up-the-plan.md) | A wiped base gave up the plan that its gateway was still fetching | 17 bytes on the wire for each chunk that a gateway fetches, and nothing on the air. |

@@ -78,3 +78,18 @@
 | [upgrade-inside-a-wipe](upgrade-inside-a-wipe.md) | A run that `fc189c9` left inside a wipe or a rollback could not be upgraded | After such a wipe, windows that start less than two minutes after the run stopped are not reported. |
 | [upgrade-is-stopped-by-an-old-query](upgrade-is-stopped-by-an-old-query.md) | One query that is now refused stopped every resume | None for new texts. |
 | [upgrade-refuses-a-table-called-gateway](upgrade-refuses-a-table-called-gateway.md) | A run with a sensor table called `gateway` could not be opened | None. |
+| [announcer-dies-unnoticed](announcer-dies-unnoticed.md) | A base went on without its announcer | None. |
+| [backup-of-a-stale-standby-passes](backup-of-a-stale-standby-passes.md) | A backup of a standby that had hung lacked what was confirmed | A backup of one of several bases needs a quorum of etcd. |
+| [copied-member-folder-votes](copied-member-folder-votes.md) | A member voted on a copy of etcd's own folder | None of its own. |
+| [etcd-quota-stops-the-bases-for-good](etcd-quota-stops-the-bases-for-good.md) | etcd's quota would have stopped the bases for good | While only one base is up, the log can fill the disk. |
+| [etcd-variable-costs-a-member-its-data](etcd-variable-costs-a-member-its-data.md) | A variable in the shell cost a member its data | A damaged member is replaced a few seconds later. |
+| [first-machine-confirms-alone](first-machine-confirms-alone.md) | The first of three machines confirmed changes alone | After `standby init` there is no service until a second base runs. |
+| [going-alone-shuts-out-the-gateways](going-alone-shuts-out-the-gateways.md) | The last of three bases shut its gateways out | `serve` edits `service.toml` once. |
+| [new-standby-with-commit-log-never-joins](new-standby-with-commit-log-never-joins.md) | A new base with `--commit-log` never copied a store | None. |
+| [old-disk-votes-beside-a-restarted-member](old-disk-votes-beside-a-restarted-member.md) | A member on an old disk voted beside one that had restarted | While one machine is down, a restart of a second stops the service until the first is started, replaced or declared lost. |
+| [replacement-asks-only-one-base](replacement-asks-only-one-base.md) | A new base asked only one other for its store | None. |
+| [restore-passes-over-the-surviving-log](restore-passes-over-the-surviving-log.md) | A restore said nothing of a log that had survived | None. |
+| [standby-init-leaves-records-behind](standby-init-leaves-records-behind.md) | `standby init` left the MQTT cursor and the audit log on one machine | The store grows by the audit log. |
+| [standby-units-overwrites-edits](standby-units-overwrites-edits.md) | `standby units` overwrote an edited unit | To get a whole new unit, delete the old one first. |
+| [status-is-well-with-a-member-cut-off](status-is-well-with-a-member-cut-off.md) | `standby status` exited with 0 while a member was cut off | A deployment with a gateway on a serial port no longer gets exit code 0, since that machine cannot be lost. |
+| [stuck-learner-keeps-the-third-machine-out](stuck-learner-keeps-the-third-machine-out.md) | A learner that never started kept the third machine out | If two machines join at once, a slow one may have to begin again. |

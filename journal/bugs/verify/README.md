@@ -27,3 +27,7 @@
 | [verify-repeats-a-recovery](verify-repeats-a-recovery.md) | `meshjoin verify` said that a battery lasts 80 days, with no query running | In such a run the rate may rest on as little as 90 s. |
 | [doctor-finds-nothing-to-spoil](doctor-finds-nothing-to-spoil.md) | Dropping a record's revisions did not always break a promise, so a test failed by chance | None. |
 | [report-crashes-on-gateways](report-crashes-on-gateways.md) | `meshjoin report` crashed on a run with several gateways | None. |
+| [tests-that-proved-less](tests-that-proved-less.md) | Four checks proved less than they seemed to | CI on few cores takes longer. |
+| [verifier-excuses](verifier-excuses.md) | `meshjoin verify` excused a retired node's readings, and half of every log | None known. |
+| [verify-blames-removed-windows](verify-blames-removed-windows.md) | `meshjoin verify` said that windows which retention had removed were never reported | The floor is taken on the store's word. |
+| [verify-misses-a-dead-sensor](verify-misses-a-dead-sensor.md) | `meshjoin verify` passed reports that hid a dead sensor | One or two such windows still pass, since a window that is repaired from a source's subtotals may not show its silence. |

@@ -1,0 +1,36 @@
+# Bugs: alarms and receivers
+
+| entry | what went wrong | what the fix cost |
+|---|---|---|
+| [alarm-names-the-wrong-measure](alarm-names-the-wrong-measure.md) | An alarm gave the new rule's value under the old rule's name | None. |
+| [alert-outlives-a-fast-clock](alert-outlives-a-fast-clock.md) | An alert did not end if the base's clock was ahead of Alertmanager's | None. |
+| [alertmanager-is-never-sent-the-raising](alertmanager-is-never-sent-the-raising.md) | Alertmanager got an alarm only as an alert that had ended | None. |
+| [cap-exercise-turns-actual](cap-exercise-turns-actual.md) | An exercise's CAP message became Actual when the emulator stopped | A window that overlaps an exercise at all is one. |
+| [changed-rule-is-not-judged](changed-rule-is-not-judged.md) | A changed rule did not judge the newest window | None. |
+| [dormant-node-is-silent-at-once](dormant-node-is-silent-at-once.md) | A dormant node's first failed ping could raise its alarm | A dormant node that has died is an alarm five minutes later than before. |
+| [dropped-draft-raises-alarms](dropped-draft-raises-alarms.md) | A dropped draft raised alarms for a later query of its name | None. |
+| [eased-alarm-turns-severe-untold](eased-alarm-turns-severe-untold.md) | An alarm that was answered after it had eased turned severe again untold | A value that wavers about a threshold asks once more, if it was answered below it. |
+| [ended-alarm-hides-a-new-flood](ended-alarm-hides-a-new-flood.md) | An alarm that had ended took in a flood that came after it | None. |
+| [exercise-passes-for-real](exercise-passes-for-real.md) | An emulator on another machine gave Actual alerts | The gateway's protocol has one more message, which real gateways never send. |
+| [failing-receiver-is-cleared-untold](failing-receiver-is-cleared-untold.md) | Setting a failing receiver again cleared its alarm | None. |
+| [fleet-changes-put-off-silent-node-alarm](fleet-changes-put-off-silent-node-alarm.md) | Each change of the fleet or restart put off a silent node's alarm | Each round's commit has a number more for each node. |
+| [greeting-exceeds-500-events](greeting-exceeds-500-events.md) | A greeting had no bound | None. |
+| [hung-gateway-counts-as-working](hung-gateway-counts-as-working.md) | A gateway that only pinged counted as working | None. |
+| [late-alarm-pages-nobody](late-alarm-pages-nobody.md) | Through Alertmanager on its defaults, a late alarm paged nobody | A short alarm's alert ends up to 6 minutes late, and a restart or a failed delivery begins that time anew. |
+| [late-extreme-flood-is-swallowed](late-extreme-flood-is-swallowed.md) | An extreme flood caused no event if a later, milder alarm was open | An old flood that is no worse than the place's open alarm has no event of its own. |
+| [late-flood-keeps-its-mildest-severity](late-flood-keeps-its-mildest-severity.md) | A flood that was learnt by revisions kept the severity of its mildest window | An `escalated` event can follow `cleared`. |
+| [moved-gauge-takes-its-alarm-along](moved-gauge-takes-its-alarm-along.md) | A gauge that was moved took its alarm along | None. |
+| [narrowed-alertmanager-keeps-firing](narrowed-alertmanager-keeps-firing.md) | An Alertmanager that was narrowed, moved or removed went on firing for a day | A removed address is kept, encrypted, and may be called for up to a day. |
+| [new-mail-receiver-told-of-shelved-alarm](new-mail-receiver-told-of-shelved-alarm.md) | People were mailed the raising of an alarm that was on the shelf | None. |
+| [new-receiver-is-not-told-of-open-alarms](new-receiver-is-not-told-of-open-alarms.md) | A receiver that was made anew was greeted under an old id, or not at all | Ids are 13 characters longer. |
+| [old-text-clears-the-new-texts-alarm](old-text-clears-the-new-texts-alarm.md) | A replaced text cleared its successor's alarm | None. |
+| [place-name-is-decoded-in-mail-subject](place-name-is-decoded-in-mail-subject.md) | Mail programs decoded a place's name in the subject | None. |
+| [refused-rule-starts-its-query](refused-rule-starts-its-query.md) | A request to set a rule could fail after its first commit | If a report comes during the request, its rows are read on the base's loop. |
+| [repeated-acknowledgement-covers-escalation](repeated-acknowledgement-covers-escalation.md) | An act covered an escalation that its maker had never seen | A user who names no event cannot make the very same act again after an escalation. |
+| [restart-clears-lost-gateway](restart-clears-lost-gateway.md) | A restart cleared the alarm of a gateway that was still lost | An only gateway that hears nobody for a minute is now an alarm too. |
+| [retiring-a-gauge-gives-the-all-clear](retiring-a-gauge-gives-the-all-clear.md) | Retiring a flooded gauge gave the all-clear | Where a place's columns are no node's, one lost source keeps all those alarms open until they are withdrawn. |
+| [retried-greeting-loses-raising](retried-greeting-loses-raising.md) | A greeting that was tried again lost the alarms that had ended meanwhile | None. |
+| [rule-overwrites-a-colleagues](rule-overwrites-a-colleagues.md) | Saving a rule or dropping a query silently undid a colleague's change | None. |
+| [slow-mail-server-gets-one-mail-for-ever](slow-mail-server-gets-one-mail-for-ever.md) | A slow receiver got one message for ever | A mail server that hangs holds its own mail for 2 minutes or more, where it was 15 s. |
+| [twin-gateways-go-unnoticed](twin-gateways-go-unnoticed.md) | Nothing warned of two devices that dial as one gateway | None. |
+| [wrong-cc-blocks-alarm-mail](wrong-cc-blocks-alarm-mail.md) | A mistyped cc repeated one mail for ever | Each copy needs a receiver of its own. |
