@@ -89,3 +89,11 @@ def test_a_base_that_drops_a_query_unasked_does_not_pass():
     mesh = line_of("base", "rain", seconds=120).running(summary("q", "SELECT sum(mm) FROM rain"))
     mesh.run_to(300).base.desk.drop(300_000, "q")
     promised(not mesh.verdict(operated=True).ok, "the drop passes for an operator's")
+
+
+@pytest.mark.parametrize("why", ["ruled out", "slow"])
+def test_a_sensor_that_is_ruled_out_or_slow_is_not_taken_for_a_hidden_one(why):
+    mesh = line_of("base", "rain", "rain", seconds=480)
+    mesh.sampling_every(300_000, "rain") if why == "slow" else mesh.not_sampling(1, 0, 1_000)
+    where = "WHERE x > 200" * (why == "ruled out")
+    mesh.running(summary("q", f"SELECT node, sum(mm) FROM rain {where} GROUP BY node")).keeps_every_promise()

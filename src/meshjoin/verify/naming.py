@@ -171,9 +171,9 @@ def check_dead_sensors(
         earlier = {node: omitted.get(node, (0, report.window_end)) for node in hidden}
         omitted = {node: (windows + 1, first_ms) for node, (windows, first_ms) in earlier.items()}
         by_ms = report.window_end - deployment.settings.deadline_ms  # a source tells only of whole rounds
-        if dead := {
-            node for node, (windows, ms) in omitted.items() if windows >= BLIND_WINDOWS and ms <= by_ms
-        }:
+        dead = {node for node, (windows, ms) in omitted.items() if windows >= BLIND_WINDOWS and ms <= by_ms}
+        period_ms = max(table.period_ms for table in deployment.settings.tables.values())
+        if dead and (dead := dead - record.sampled(report.window_start - 2 * period_ms, report.window_end)):
             detail = f"does not say that it has no reading of {listed(dead)}, nor did those before it"
             yield Violation(Promise.NEVER_PARTIAL, f"{report.title}: {detail}")
             return

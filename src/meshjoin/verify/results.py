@@ -94,6 +94,10 @@ class ResultCheck:
             self._truth, self._tables_version = Truth(scenario, self._record.saved, self._threads), version
             self._rows = RowCheck(self._truth, self._outages, self._word)
 
+    def _needs_every_source(self, meaning: Meaning) -> bool:
+        measured = self._deployment.settings.tables[meaning.sides[0]].columns
+        return shape.filters_only_by(meaning.tree, {column.name.lower() for column in measured})
+
     def _check_answers(self, version: Version, left_ms: Mapping[int, int]) -> Iterator[Violation]:
         self._use_tables(version.tables_version, left_ms)
         meaning = self._truth.meaning_of(version.question)
@@ -111,7 +115,7 @@ class ResultCheck:
         yield from naming.check_naming(others, sources, self._deployment, outages)
         yield from retirements.check_fetched(self._deployment, outages) if left_ms else ()
         yield from naming.check_no_reading(reports, sources, self._record, self._word, self._deployment)
-        if len(meaning.sides) == 1:
+        if len(meaning.sides) == 1 and self._needs_every_source(meaning):
             staying = sources - left_ms.keys()
             yield from naming.check_dead_sensors(
                 reports, staying, self._record, self._word, self._deployment, outages

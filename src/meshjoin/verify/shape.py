@@ -228,3 +228,9 @@ def _conjuncts(condition: exp.Expr | None) -> Iterator[exp.Expr]:
 
 def _names_in(condition: exp.Expr) -> set[str]:
     return {column.name.lower() for column in condition.find_all(exp.Column)}
+
+
+def filters_only_by(tree: exp.Query, columns: set[str]) -> bool:
+    """If those are measured, no station is ruled out by what it is or where it stands."""
+    tested = (column for each in tree.find_all(exp.Where, exp.Having) for column in each.find_all(exp.Column))
+    return not tree.find(exp.Join) and all(column.name.lower() in columns for column in tested)
