@@ -20,7 +20,7 @@ Only the last option was built.
 It says when the lost commits were seen, and names what was otherwise. `status` warns until each has been set again, or for a week. A user whom the receipt does not bear out is removed at once.
 
 - **To stop until an operator agrees** would turn a snapshot at night into hours with no flood alarms at all. An alarm on last week's threshold is better than none.
-- **To wait for a gateway before answering** would leave a base whose wire is cut without its console, just when that is needed. And the wait would prove nothing: see the first row below.
+- **To wait for a gateway before answering** would leave a base whose wire is cut without its console, just when that is needed. It would help only where a gateway had seen the change. [Such a case is open](../bugs/store/removed-user-acts-before-the-receipt.md).
 - **To put the changes back** needs their contents. One table or layer can be larger than the 32 KB that a gateway keeps, and a query without its table would give wrong rows. A restore is also how an operator undoes a change.
 
 **Cost.** A gateway writes its deposit every ten minutes, and can read the names in it. The fleet's changes have 128 bytes less room. If they leave none for the digests, the base still finds that it has gone back, but must doubt everything, and removes all users from before the receipt.

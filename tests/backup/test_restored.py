@@ -1,12 +1,14 @@
 """The first start on a restored deployment: its users, and the queries of its folder."""
 
 import shutil
+from unittest.mock import Mock
 
 import pytest
 
 from meshjoin.backup.folder import back_up, restore
 from meshjoin.service.folder import Folder
 from meshjoin.store.recovery import place_log
+from tests.support.deployments import once
 from tests.support.sites import life_of, new_site
 
 
@@ -99,6 +101,64 @@ def test_an_earlier_releases_users_are_those_that_it_let_in(site, file, keys, is
         (site / "users.id").write_text(f"{file}\n")
     with life_of(site, 20) as life:
         assert life.admits(ada) == is_admitted
+
+
+def as_an_earlier_release_stores_them(life):
+    life.base.store.put_state("users 61", life.base.store.state("users by name"))
+    life.base.store.write("DELETE FROM state WHERE key = 'users by name'", [])
+
+
+def test_a_backups_mark_is_void_once_an_earlier_release_has_run_on_it(site):
+    with life_of(site, 10) as life:
+        life.base.store.put_state("restored", (life.base.store.position.number, False))
+        ada = life.add_user("ada")
+        as_an_earlier_release_stores_them(life)
+    (site / "users.id").write_text("a")
+    with life_of(site, 20) as life:
+        assert life.admits(ada)
+
+
+@pytest.mark.parametrize("keeps_users", [False, True])
+@pytest.mark.parametrize("source", ["an earlier release", "one of several bases"])
+def test_users_that_a_log_cannot_vouch_for_are_named_or_kept(
+    site, backup, tmp_path, monkeypatch, source, keeps_users
+):
+    name_log(site, tmp_path / "second-disk")
+    with life_of(site, 10) as life:
+        ada = life.add_user("ada")
+        if source == "an earlier release":
+            as_an_earlier_release_stores_them(life)
+        else:
+            monkeypatch.setattr("meshjoin.backup.folder.Roster", Mock())
+            monkeypatch.setattr("meshjoin.backup.folder.Confirmed", Mock())
+    back_up(site, backup)
+    shutil.rmtree(site)
+    restore(backup, site, keeps_users)
+    with life_of(site, 20) as life:
+        assert life.admits(ada) == keeps_users != ("ada (operator)" in life.notices)
+        bea = life.add_user("bea")
+    with life_of(site, 30) as life:
+        assert life.admits(bea)
+
+
+@pytest.mark.parametrize("is_away_at_the_start", [False, True])
+def test_a_log_that_the_base_went_on_without_lets_nobody_in(site, backup, tmp_path, is_away_at_the_start):
+    (second := tmp_path / "second").mkdir()
+    name_log(site, log := second / "log")
+    with life_of(site, 10) as life:
+        ada = life.add_user("ada")
+    back_up(site, backup)
+    (site / "base.commits").unlink()
+    away = second.rename(tmp_path / "away" if is_away_at_the_start else second)
+    with life_of(site, 20) as life:
+        if is_away_at_the_start:
+            away.rename(second)
+            once(lambda: not log.exists())
+        life.access.remove(life.base.store, "ada")
+    shutil.rmtree(site)
+    restore(backup, site)
+    with life_of(site, 30) as life:
+        assert not life.admits(ada) and (second / "log.replaced").exists()
 
 
 def test_a_backup_from_before_the_first_start_owes_the_windows_since(site, backup, tmp_path):

@@ -1,6 +1,7 @@
 """A restored base takes changes of the fleet back from its gateway, after an operator has made others."""
 
 from random import Random
+from unittest.mock import Mock
 
 import pytest
 
@@ -10,6 +11,8 @@ from meshjoin.base.fleet_change import carry_out
 from meshjoin.deployment import Lookup
 from meshjoin.gateway.messages import DEPOSIT_BYTES
 from meshjoin.serve.fleet_edits import Edits
+from meshjoin.serve.fleet_schemas import FleetOrder
+from meshjoin.serve.routes import fleet as routes
 from meshjoin.service.deposit import Deposit
 from meshjoin.service.rollback import Receipt
 from tests.support.known_issues import known_issue, promised
@@ -77,6 +80,25 @@ def test_nor_does_it_after_a_second_restore(restored, gateway, tmp_path):
     with life_of(tmp_path / "third", 500, gateway) as life:
         life.meet(other)
         assert (node_4(life).x, node_4(life).fitted_j) == (300, 30_000)
+
+
+def test_a_move_back_overrules_it_though_the_store_has_the_node_there(restored, gateway, monkeypatch):
+    def call(function):
+        return function(restored.base, restored.now_ms)
+
+    monkeypatch.setattr(routes, "LULL_AWAITED_S", 0)
+    monkeypatch.setattr(routes, "misfits_on", lambda _: {})
+    old, backend = node_4(restored), Mock(change=call, host=Mock(call=call, deployment=restored.deployment))
+    routes.change_fleet(backend, FleetOrder(steps=[{"do": "move", "node": 4, "x": old.x, "y": old.y}]))
+    restored.meet(gateway)
+    assert node_4(restored) == old
+
+
+@known_issue("replacement-misses-a-lost-move")
+def test_a_node_that_has_replaced_it_since_is_moved_too(restored, gateway):
+    change(restored, lambda fleet: fleet.replace(4, 61))
+    restored.meet(gateway)
+    promised((new := restored.deployment.stations[-1]).x == 300, new)
 
 
 def test_a_later_move_overrules_it(restored, gateway):

@@ -71,6 +71,34 @@ def test_so_it_does_for_a_base_that_starts_empty(site):
         assert "repeat the lost changes to query flash_flood" in life.warnings
 
 
+def test_a_second_restore_hears_of_what_the_first_had_lost(site, tmp_path):
+    with life_of(site, 10, gateway := Gateway()) as life:
+        ada = life.add_user("ada")
+    back_up(site, backup := tmp_path / "backup.zip")
+    with life_of(site, 20, gateway) as life:
+        life.base.desk.submit(life.now_ms, TOTAL)
+    for at_s, keeps_users in (30, False), (40, True):
+        restore(backup, again := tmp_path / str(at_s), keeps_users)
+        with life_of(again, at_s, gateway) as life:
+            assert "query total" in life.warnings and life.admits(ada) == keeps_users
+
+
+@known_issue("removed-user-acts-before-a-gateway")
+def test_a_user_whose_removal_was_lost_is_shut_out_from_the_first_answer(site):
+    with life_of(site, 10, gateway := Gateway()) as life:
+        ada = life.add_user("ada")
+    snapshot = snapshot_of(site)
+    with life_of(site, 20, gateway) as life:
+        life.access.remove(life.base.store, "ada")
+    go_back(site, snapshot)
+    with life_of(site, 30) as life:
+        was_admitted = life.admits(ada)
+        life.base.desk.submit(life.now_ms, TOTAL)
+        life.meet(gateway)
+        assert "query total" in life.warnings, "she may have added it"
+        promised(not was_admitted, "she was let in")
+
+
 def test_a_gateway_that_is_itself_behind_alarms_nobody(site):
     with life_of(site, 10, away := Gateway()):
         pass

@@ -25,6 +25,7 @@ from meshjoin.emulator.upgrade import scenario_of
 from meshjoin.folder_lock import FolderLock
 from meshjoin.serve.users import USERS_NAME
 from meshjoin.service.folder import CONFIG_NAME, UNIT_NAME
+from meshjoin.service.restored import DOUBTED_NAME, VOUCHED_NAME
 from meshjoin.service.systemd import unit_for
 from meshjoin.standby.confirmed import Confirmed
 from meshjoin.standby.roster import Roster
@@ -37,7 +38,7 @@ SCENARIO_NAME, DRAFT_NAME = "scenario", "restore.draft"
 SCENARIO_FILES = "*.toml", "*.csv", "*.sql", "readings/*", "history/*", "tables/*"
 LEFT_OUT = re.compile(
     r"base\.(sqlite|commits(?!\.mount$)|backups).*|"
-    r"bases|emulator|scenario|writer\.id|restore\.draft|.*\.(pid|new)"
+    r"bases|emulator|scenario|writer\.id|users\.vouched|restore\.draft|.*\.(pid|new)"
 )
 """The store, which is read through SQLite, and its copies; the emulated nodes of a deployment, which are not
 the base's; what ties it to other bases; a run's scenario, which is taken from wherever it lies; and what is
@@ -93,6 +94,8 @@ def back_up(folder: Path, path: Path, scenario: Path | None = None) -> int:
         snapshot.close()
         if confirmed:
             confirmed.require_in(copied.position)
+            with (writer.scratch / DOUBTED_NAME).open("w+b") as empty:
+                writer.add(DOUBTED_NAME, empty)
         if not is_a_run(facts):
             with disk_errors_explained("copied"):
                 mark_as_restored(copy)  # also for whoever unpacks it by hand
@@ -129,6 +132,8 @@ def restore(path: Path, folder: Path, keeps_users: bool = False) -> Restored:
                 disk.put(draft / UNIT_NAME, unit_for(folder, folder.resolve().name, log).encode())
                 with disk_errors_explained("restored"):
                     mark_as_restored(draft / STORE_NAME, keeps_users)
+                if keeps_users:
+                    disk.put(draft / VOUCHED_NAME, b"")
             names = sorted(os.listdir(draft), key=lambda name: name in _MARKS_OF_A_WHOLE)
             disk.put(draft / _MOVING_NAME, json.dumps(names).encode())
         except BaseException:

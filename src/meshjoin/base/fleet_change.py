@@ -17,6 +17,8 @@ from meshjoin.query.logical import Query
 from meshjoin.query.model import QueryError
 from meshjoin.store.tables import FIRST_WIDTH
 
+LAST_MOVED = "last moved"  # a key of the state: when each node was last given a place, even its own
+
 
 class Proposal(NamedTuple):
     deployment: Deployment  # as it would be

@@ -21,6 +21,7 @@ from meshjoin.service.folder import Folder
 from meshjoin.service.lost_fleet import changes_in, lost_changes, make_again
 from meshjoin.service.restored import take_up_backup, unstored_queries
 from meshjoin.service.rollback import Receipt, Rollback
+from meshjoin.store.abandoned import give_up_earlier_log
 from meshjoin.store.store import NUMBERS_PER_MS, StoreError
 from meshjoin.wire.frame import CLOCK_SKEW_MS
 
@@ -44,6 +45,7 @@ class Loop(BaseLoop):
         """Takes an epoch, and sets the clock. It is no earlier than `known_ms`."""
         folder, start_unix_ms = self._folder, self.deployment.settings.start_unix_ms or 0
         with closing(folder.open_store()) as store:
+            give_up_earlier_log(self.store_path)
             take_up_backup(store, folder)
             self._written_ms, anchor = store.written_ms, store.state(ANCHOR)
             self.deployment = with_changes(folder.deployment, store.table_versions())

@@ -11,7 +11,7 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
 from meshjoin.base.catalog.fleet import FLEET, as_lookup, contents_of
-from meshjoin.base.fleet_change import carry_out, changed_tables, propose
+from meshjoin.base.fleet_change import LAST_MOVED, carry_out, changed_tables, propose
 from meshjoin.base.program import Base
 from meshjoin.deployment import GATEWAY, Lookup, Station, Table
 from meshjoin.store.store import NUMBERS_PER_MS, Store
@@ -37,7 +37,9 @@ def lost_changes(base: Base, kept: Sequence[Change], left_out: int) -> list[Lost
     """Of those that a gateway has kept, in their order. So many came before them."""
     own, first = _versions(base.store), base.deployment.fleet.first
     taken_back = dict(base.store.state(FIRST_MADE) or ())
-    set_ms: dict[tuple[int, object], int] = {}
+    set_ms: dict[tuple[int, object], int] = {
+        (int(node), "place"): at_ms for node, at_ms in (base.store.state(LAST_MOVED) or {}).items()
+    }
     for (made_ms, each), news in zip(own, _news(first, (each.lookup for _, each in own)), strict=True):
         if (
             each.version not in taken_back

@@ -1,26 +1,47 @@
 """What a base does first with a store that has come from a backup, and that no log has brought up to date."""
 
+import sqlite3
+from typing import Any
+
 from meshjoin.node.log import horizon_ms
 from meshjoin.scenario.model import ScheduledQuery
-from meshjoin.serve.users import remove_users, stored_users, upgrade_users
+from meshjoin.serve.users import USERS, USERS_NAME, remove_users, stored_users, upgrade_users
 from meshjoin.service.folder import Folder
 from meshjoin.store.restored import RESTORED, mark_in
 from meshjoin.store.store import Store
+from meshjoin.store.tables import state_of
 
+# Files of a restored folder, which count even if a log takes the store's place.
+VOUCHED_NAME = "users.vouched"  # by their owner
+DOUBTED_NAME = "users.doubted"  # it was one of several bases, so the others may have outlived its log
 _OWED_SINCE = "queries owed since"  # a key of the state
 
 
 def take_up_backup(store: Store, folder: Folder) -> None:
     """Once, and only if it is one. Raises StoreError."""
+    mark, is_of_earlier_release = store.read(mark_in), store.state(USERS) is None
+    if mark and is_of_earlier_release and mark.number < store.position.number:
+        mark = None  # that release has run on it since, and began with no users
+    is_vouched, is_doubted = ((folder.path / name).exists() for name in (VOUCHED_NAME, DOUBTED_NAME))
     with store.transaction():
         upgrade_users(store, folder.path)
-        if not (mark := store.read(mark_in)):
-            return
-        since_ms = max(store.written_ms, folder.deployment.settings.switched_on_ms)
-        if not mark.keeps_users:
+        is_unnamed = is_of_earlier_release and not any(folder.path.glob(f"{USERS_NAME}*"))
+        if is_unnamed and (last := store.read(_last_list_of_earlier_release)):
+            store.put_state(USERS, last)
+            is_doubted = True  # an earlier restore may have ended that list
+        if (mark or is_doubted) and not (is_vouched or (mark and mark.keeps_users)):
             remove_users(store, store.read(stored_users), "a backup cannot know who was removed after it")
-        store.put_state(_OWED_SINCE, {query.name: since_ms for query in folder.queries})
+        if mark:
+            since_ms = max(store.written_ms, folder.deployment.settings.switched_on_ms)
+            store.put_state(_OWED_SINCE, {query.name: since_ms for query in folder.queries})
         store.write("DELETE FROM state WHERE key = ?", [RESTORED])
+    for name in VOUCHED_NAME, DOUBTED_NAME:
+        (folder.path / name).unlink(missing_ok=True)
+
+
+def _last_list_of_earlier_release(db: sqlite3.Connection) -> Any:
+    sql = "SELECT key FROM state WHERE key GLOB 'users *' AND key != ? ORDER BY rowid DESC"
+    return (found := db.execute(sql, [USERS]).fetchall()) and state_of(db, found[0][0])
 
 
 def unstored_queries(store: Store, folder: Folder, now_ms: int) -> dict[ScheduledQuery, int]:

@@ -35,6 +35,7 @@ class _Found(NamedTuple):
     number: int  # of the latest receipt that the store has been found to lack
     at_ms: int
     stale: dict[str, str | None]  # what the store then had, of each thing that was otherwise
+    lost: dict[str, str | None] | None = None  # and what the receipt had
 
 
 class Rollback:
@@ -49,7 +50,7 @@ class Rollback:
 
     def receipt(self, now_ms: int) -> Receipt:
         """The same one, until there is cause for another. Raises StoreError."""
-        store, digests = self._store, self._present()
+        store, digests = self._store, self._as_last_set(now_ms)
         if not self._receipt or self._receipt.digests != digests or now_ms >= self._renew_ms:
             number = store.position.number
             self._receipt = Receipt(self.epoch, number, self._life_of(number), int(time.time()), digests)
@@ -78,16 +79,19 @@ class Rollback:
             own = store.read(self._inventory.of)
             stale -= {f"user {user.name}" for user in users}
             left = {name: own.get(name) for name in sorted(stale | self._unrepeated(now_ms))}
-            store.put_state(_FOUND, found := _Found(receipt.epoch, receipt.number, now_ms, left))
+            theirs = dict.fromkeys(stale, "?") if receipt.digests is None else receipt.digests
+            lost = (self._found.lost or {}) | {name: theirs.get(name) for name in stale}
+            store.put_state(_FOUND, found := _Found(receipt.epoch, receipt.number, now_ms, left, lost))
         self._found = found
 
     def _stale_by(self, receipt: Receipt) -> set[str]:
         """What is otherwise there, unless it is known to have been set since."""
         own, theirs = self._present(), receipt.digests
         names = {name for name in own | (theirs or {}) if theirs is None or own.get(name) != theirs.get(name)}
-        names -= {name for name in names - self._first_queries if own.get(name) != self._at_first.get(name)}
-        users = self._store.read(stored_users)
-        return names - {f"user {user.name}" for user in users if user.added.timestamp() > receipt.unix_s}
+        touched = {name for name in names - self._first_queries if own.get(name) != self._at_first.get(name)}
+        added_s = {f"user {user.name}": user.added.timestamp() for user in self._store.read(stored_users)}
+        names -= {name for name, at_s in added_s.items() if at_s > receipt.unix_s or name in touched}
+        return names if names & added_s.keys() else names - touched  # a removed user may have touched them
 
     def warnings(self, now_ms: int) -> list[str]:
         if not (names := sorted(self._unrepeated(now_ms))):
@@ -100,6 +104,12 @@ class Rollback:
     def _unrepeated(self, now_ms: int) -> set[str]:
         stale = self._found.stale if now_ms < self._found.at_ms + WARN_FOR_MS else {}
         return {name for name, digest in stale.items() if self._digests.get(name) == digest}
+
+    def _as_last_set(self, now_ms: int) -> Digests:
+        """With the lost changes that are yet to be repeated, so that a second restore hears of them too."""
+        own, lost = self._present(), self._found.lost or {}
+        both = own | {name: lost[name] for name in self._unrepeated(now_ms) & lost.keys()}
+        return {name: digest for name, digest in both.items() if digest}
 
     def _present(self) -> Digests:
         if (position := self._store.position) != self._seen:

@@ -20,6 +20,7 @@ from shutil import disk_usage
 from typing import TypeVar
 
 from meshjoin.store import paths
+from meshjoin.store.abandoned import give_up_earlier_log
 from meshjoin.store.entries import (
     Entry,
     Position,
@@ -428,6 +429,9 @@ class Copies:
             lambda: self._open_log(path, self.position),
         )
         self._note(f"{old.path.name} {old.damage}, and has been rebuilt from the store{kept}")
+        if path != old.path:
+            with suppress(OSError):  # the next start tries again
+                give_up_earlier_log(store.path)
 
     def _put_in_place(self, old: OpenCopy, make: Callable[[], Draft], open_it: Callable[[], None]) -> str:
         """Until it is open nothing watches it, so it may have been lost again by then.

@@ -51,6 +51,7 @@ def export(scenario: Scenario, deployed: Folder, emulator: Path, run: Path, unti
         "strategy": "auto",
         "speed": 1,
         "program_failures": sum(leg.state.get("failures", 0) for leg in legs),
+        "removed_before_ms": archive.floor().windows_ms,
         "first_fleet": made.registry.nodes,
         "unwired_ms": unwired_ms(legs, gateways, ended_ms),
     }

@@ -10,7 +10,7 @@ from fastapi import APIRouter, HTTPException, Response
 
 from meshjoin.base.catalog.fleet import FLEET, as_lookup, contents_of
 from meshjoin.base.catalog.queries import INSTALL_MS
-from meshjoin.base.fleet_change import Proposal, carry_out, propose
+from meshjoin.base.fleet_change import LAST_MOVED, Proposal, carry_out, propose
 from meshjoin.base.program import Base
 from meshjoin.deployment import FOR_EVER_MS, Deployment, Lookup
 from meshjoin.scenario.manifest import sensor_table
@@ -56,7 +56,12 @@ def change_fleet(backend: Served, order: f.FleetOrder) -> f.FleetChange:
         raise HTTPException(409, "a run keeps its scenario's fleet: make a deployment with `meshjoin init`")
 
     def commit(proposal: Proposal, base: Base, now_ms: int) -> f.FleetChange | None:
-        if not (lookup := _change(base, now_ms, order.steps, origin)).rows:
+        lookup = _change(base, now_ms, order.steps, origin)
+        moved = {str(s.node): now_ms for s in order.steps if isinstance(s, f.Move) and _place(s, origin)}
+        last_moved = (base.store.state(LAST_MOVED) or {}) | moved
+        if not lookup.rows:
+            if moved:  # this store may have lost a move, which that overrules
+                base.store.put_state(LAST_MOVED, last_moved)
             changed_ms = [
                 each.loaded_ms + INSTALL_MS for each in base.store.table_versions() if each.name == FLEET
             ]
@@ -65,7 +70,9 @@ def change_fleet(backend: Served, order: f.FleetOrder) -> f.FleetChange:
             )
         if not proposal.covers(propose(base, now_ms, lookup)):
             return None
-        version, first_windows_ms, _ = carry_out(base, now_ms, lookup, proposal.queries)
+        version, first_windows_ms, _ = carry_out(
+            base, now_ms, lookup, proposal.queries, now_ms, {LAST_MOVED: last_moved}
+        )
         return f.FleetChange(
             version=version, applies_from_ms=now_ms + INSTALL_MS, first_windows_ms=first_windows_ms
         )
