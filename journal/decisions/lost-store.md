@@ -33,11 +33,8 @@ Each row gives two histories that leave every survivor the same, and that need d
 |---|---|---|---|
 | `rollback-that-no-gateway-saw` | the wires are cut, a snapshot is taken, and the base stays off | the same, but it runs, confirms a change, and its disk goes back | nothing can tell. To confirm changes only through a gateway would close this, but then no token could be revoked while the wires are down. A second disk or a standby closes it |
 | `lost-store-loses-changes`, for users | after the backup nothing is changed, and the disk is lost | a user is removed while no gateway is connected, and the disk is lost | the same token must work in one and fail in the other. It fails, unless the owner gives `--keep-users` |
-| the same, for a large table | one file of a megabyte is loaded | another is | 32 KB cannot tell all such files apart. Small changes could come back: that is not built, for the reasons above |
-| `latent-damage` | a row holds one value, is garbled in the log, and the store is lost | it held another, with the same checksum | the row is gone. The undamaged rows could be salvaged, which is not built |
 | `log-wraps` | a source measures one value while cut off, and overwrites it | it measured another | its flash holds fewer bits than it has measured |
 | `store-grows` | a node is destroyed | it is switched off, and returns next year with its log | its windows must be kept for the second. Only the operator knows, and says so by retiring it |
-| `restore-repeats-mqtt` | the backup has a backlog, and the broker stays away | the broker returns and takes it, and its subscribers do too | the backlog must be sent in the first. A retained message with the cursor would tell them apart, but needs a new topic and the right to read it, and is not built. This is one way to over 100 repeats. Whether it was the way of [those that were seen](../checks/2027-01-08-together.md) is not known |
 | `lost-store-takes-back-complete-windows` | | | [shown before](../bugs/store/lost-store-takes-back-complete-windows.md) |
 
 The rest are about a run whose base the emulator wipes. After that, a window comes again for all readers or for none, and the base must choose before they ask.
@@ -49,8 +46,18 @@ The rest are about a run whose base the emulator wipes. After that, a window com
 | `subscriber-loses-rows-in-a-wipe` | a subscriber has had a report, and wants no rows | it is away, and will want them | the broker's acknowledgement is the same |
 | `leave-overtakes-a-request` | a client is killed, or its request is overtaken by its `/leave` | it is frozen, or asks again after leaving | the base hears the same, and holds the place |
 | `departed-reader-is-owed-everything` | the last client never returns | it returns tomorrow | to be late is better than to lose its windows |
-| `wipe-outruns-a-silent-stream` | a silent client has taken five days of reports | a proxy holds them | to repeat all would hold up new windows for hours. [That was estimated](../bugs/store/wipe-trusts-what-was-sent.md), so the bound is a choice |
 | `wipe-before-the-first-reader`, `wipe-ends-a-dropped-query` | nobody ever reads | a first reader comes after the wipe | the contract forbids those windows in the first. [The attempt `369c09a`](../bugs/store/wipe-trusts-what-was-sent.md) brought them back, and broke it |
 
 In none of these is a reader with a cursor left unaware: the next report's `follows` is below the last number that it has seen.
 `viewer-releases-a-place` had no such pair, and [is fixed](../bugs/api/viewer-releases-a-place.md). The [unreadable first page](../bugs/store/failed-read-fails-the-watch.md) had gone with an earlier change.
+
+## What is left by choice
+
+These were first listed above. An independent check pointed out that they are limits of this design, and that another could do better. None was built.
+
+| entry | one history | the other | so |
+|---|---|---|---|
+| `lost-store-loses-changes`, for other changes | one file of a megabyte is loaded | another is | 32 KB cannot tell all such files apart. Small changes could come back: that is not built, for the reasons above |
+| `latent-damage` | a row holds one value, is garbled in the log, and the store is lost | it held another, with the same checksum | the row is gone. The undamaged rows could be salvaged, which is not built |
+| `restore-repeats-mqtt` | the backup has a backlog, and the broker stays away | the broker returns and takes it, and its subscribers do too | the backlog must be sent in the first. A retained message with the cursor would tell them apart, but needs a new topic and the right to read it, and is not built. This is one way to over 100 repeats. Whether it was the way of [those that were seen](../checks/2027-01-08-together.md) is not known |
+| `wipe-outruns-a-silent-stream` | a silent client has taken five days of reports | a proxy holds them | to repeat all would hold up new windows for hours. [That was estimated](../bugs/store/wipe-trusts-what-was-sent.md), so the bound is a choice |

@@ -48,9 +48,9 @@ def test_it_ends_though_a_load_comes_whenever_it_is_planned_and_the_loop_plans_n
             load_table(backend, table, TableFile(text=f"mm\n{9 + number}\n"))
         return objection(proposal)
 
-    def noting_plans(base, now_ms, lookup, planned):
+    def noting_plans(base, now_ms, lookup, planned, *more):
         plans.extend(planned)
-        return carry_out(base, now_ms, lookup, planned)
+        return carry_out(base, now_ms, lookup, planned, *more)
 
     monkeypatch.setattr(Proposal, "objection", among_loads)
     monkeypatch.setattr(fleet, "carry_out", noting_plans)

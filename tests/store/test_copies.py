@@ -471,7 +471,7 @@ def test_a_checkpoint_while_a_backup_looks_at_the_store_is_not_taken_for_damage(
         run("cp", "-a", path.parent, later := tmp_path / "later")
     monkeypatch.setattr("meshjoin.store.file._head_of", head_after_a_checkpoint)
     with closing(Snapshot(seen / path.name, KEY)) as snapshot:
-        assert snapshot.copy_to(tmp_path / "copy") == 12
+        assert snapshot.copy_to(tmp_path / "copy").reports == 12
 
 
 def test_a_start_without_the_logs_disk_says_how_to_go_on(path, tmp_path, undisturbed):
