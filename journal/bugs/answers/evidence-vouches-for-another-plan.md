@@ -54,3 +54,5 @@ That is what failed above, because revisions replaced published totals with NULL
 by an answer that has lost a source for good, nor by one that only lacks more sources. It stays as it was published: incomplete, and never called complete on the old evidence.
 The price is one fetch of the open windows at an upgrade from `fc189c9`, and that such a summary gets no revision if its missing source returns after the others' logs have wrapped.
 `test_what_a_version_with_no_digests_stored_is_proved_again` has the three texts.
+
+So the three-text case that "stays open" above is closed. A later reading listed it as `old-evidence-passes-for-another-plan`. That test was run again, and holds.

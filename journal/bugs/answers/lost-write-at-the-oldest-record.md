@@ -20,3 +20,5 @@ Cells that lost 256 writes in a row passed both, for one sample. So a gap as lon
 passes the check once in 2^24 times instead of 2^32. Readings that are sent still have all 32 bits. A true pause of so many laps is named as a hole that may have held readings.
 
 **Independent check.** 66 logs of 2 to 33 records, with reboots, torn writes, rollbacks and wipes, some for more than 256 laps, hid no saved reading, and 38 small meshes were exact. No damage to one byte passes for another lap. Readings were hidden only with extra ticks and boots forced into one millisecond, and a sensor's timer never ticks twice in one (`tests/emulator/test_sensor.py::test_no_two_ticks_share_a_millisecond`). One tick among boots does no harm (`tests/node/test_log.py::test_boots_in_the_millisecond_of_a_tick_hide_no_reading`). A scenario that gives a node two readings at one `ts` is refused.
+
+**The manual** went on saying that 256 lost writes pass for a pause (`lost-writes-pass-for-a-pause`). The last test above is that very case, so the sentence was out of date.

@@ -15,3 +15,7 @@
 **Independent check.** Only a short list of functions was asked about, so `split_part`, a collation or a great-circle distance still paired everyone. Now any condition is, unless it has a lambda or a correlated subquery. Those may read other values than the two stations', and remain as an expected failure.
 
 A third check found **wrong answers** from these mends, before they were released: a comprehension's variable was taken for a column or an alias, and so was a table's own name, which left true pairs out of complete windows. A condition is now asked about only if every part of it is of a kind that is known to be safe (`test_a_name_that_duckdb_binds_to_something_else_takes_no_source_away`).
+
+**Lambdas and correlated subqueries, later.** DuckDB is given such a condition as it was written, over the two sides' stations. That is done only if they are all that the outermost SELECT reads,
+and no word of the condition is spelt like a measured column, `ts`, an alias, a sensor table or a whole row. The first attempt gave a wrong answer in `tests/query/pushdown/test_names.py`:
+an `ON` that does not see every table can resolve a name otherwise. So it must stand in `WHERE` or in the last `ON`. Inside `WITH` or a subquery every station is still a source, and that remains an expected failure.

@@ -24,6 +24,7 @@ from tests.query.pushdown.basin import (
     plan,
     sources,
 )
+from tests.support.known_issues import known_issue, promised
 
 NEAR = "ST_DWithin(r.pos, s.pos, 5)"
 PAIRS = f"FROM rain r JOIN soil s ON {NEAR}"
@@ -368,6 +369,13 @@ def test_so_does_a_condition_on_an_alias_unless_a_column_has_that_name(item, con
 def test_so_does_a_condition_with_a_correlated_subquery():
     body = "rain r JOIN soil s ON (SELECT max(size) FROM crews c WHERE c.zone = r.zone) = s.zone"
     assert {node for pair in pairs_of(body) for node in pair} == {2, 12, 22, 8, 15}
+
+
+@known_issue("static-join-names-strangers")
+def test_also_within_another_query():
+    body = "rain r JOIN soil s ON (SELECT max(size) FROM crews c WHERE c.zone = r.zone) = s.zone"
+    found = set(sources(plan(f"FROM (SELECT r.node FROM {body})").blocks[0]))
+    promised(found == {2, 12, 22, 8, 15}, found)
 
 
 @pytest.mark.parametrize(

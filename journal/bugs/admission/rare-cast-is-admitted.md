@@ -1,0 +1,15 @@
+# A cast that fails only for an unusual reading is admitted (open)
+
+**How it showed.** `CAST(mm AS TINYINT)` is admitted. A window with 200 mm is reported as incomplete, with that reason.
+
+**Found by.** An independent check.
+
+**Cause.** Admission tries only casts of text. A sensor table declares a column's type, and not the values that its sensor can give.
+
+**Fix.** None. Two deployments can be the same when a text is submitted, and only one later measure 200 mm. So any rule either refuses a query that would never fail, or admits one that will.
+
+**Test.** `tests/stories/test_open_issues.py::test_a_query_that_is_admitted_has_an_answer_for_any_reading`, which is expected to fail.
+
+**Cost.** None.
+
+**Tried and failed.** To refuse any cast that fails on admission's made-up readings, which include each type's extremes. Run on 11 texts, that refused the one above. It also refused five that no real reading fails: `avg(saturation)::DECIMAL(5,2)`, `max(saturation)::DECIMAL(4,1)`, `(saturation / 100)::DECIMAL(4,3)`, `round(saturation)::UTINYINT` and `(mm * 10)::UINTEGER`. And it admitted `sum(mm)::SMALLINT` and `ts::INT`, which can fail. It would take a declared range for each column.
