@@ -53,6 +53,14 @@ def test_reboots_early_in_a_long_window_cost_nothing_to_a_short_one_that_ends_wi
     assert counts(mesh, 1_800) == ("complete", [(1, 60), (2, 60)])
 
 
+def test_readings_from_before_many_reboots_are_in_the_first_report():
+    mesh = columns_of("base", "rain rain", seconds=2_500).running(total("shorter", 450), total("q", 1_350))
+    for reboot in range(14):
+        mesh.run_to(1_820 + 22 * reboot).fault("crash", 1, for_s=3)
+    [report] = (r for r in mesh.run_to(2_800).reports(1_350) if r.query == "q")
+    assert report.final and report.gaps[0].start_ms > 1_810_000
+
+
 def test_a_short_window_lists_a_dead_sensor_that_rebooted_in_a_longer_one():
     mesh = columns_of("base", "rain rain", seconds=1_700).not_sampling(1, 500, 9_000)
     mesh.running(total("q", 600), total("longer", 1_800)).run_to(300).fault("crash", 1, for_s=5)

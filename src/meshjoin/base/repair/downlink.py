@@ -36,6 +36,7 @@ from meshjoin.wire.messages import (
     Hole,
     Logged,
     Order,
+    Request,
 )
 
 FIRST_WINDOW_FRAMES, LEAST_WINDOW_FRAMES, MOST_WINDOW_FRAMES = 80, 10, 160
@@ -115,6 +116,9 @@ class Downlink:
         self._hop_ms, self._hop_spread_ms = 2.0 * self._try_ms, 0.5 * self._try_ms
         self._flights: dict[int, _Flight] = {}  # by the time of issue, which names a dispatch
         self._recent: dict[int, _Flight] = {}  # the same, for those whose orders may yet be found undelivered
+        self._last_answered: dict[int, Request] = {}
+        self.repeated_until_ms: dict[int, int] = {}
+        """By station: the end of the latest request that it has answered twice in a row."""
         self.issued_ms = self._shrunk_ms = self.answered_ms = 0
 
     @property
@@ -301,6 +305,9 @@ class Downlink:
                 if not (is_evidence and fact[1] < request.end_ms and request.start_ms < fact[2]):  # type: ignore
                     continue
                 self._weigh(station, fact)
+                if self._last_answered.get(station) == request:
+                    self.repeated_until_ms[station] = request.end_ms
+                self._last_answered[station] = request
             if not flight.is_urgent:
                 self._pace(now_ms - flight.sent_ms, flight.size_bytes[station])
             del flight.routes[station]

@@ -269,11 +269,14 @@ class Scheduler:
 
     def _up_to_date(self, needs: Needs) -> Needs:
         """A source that sends no batches is asked for the latest round too, before its windows are opened.
-        For a few that costs less than a second trip, unless they are in a burst."""
+        For a few that costs less than a second trip, unless they are in a burst.
+
+        But an answer begins with the newest. One that is cut before what is lacking only repeats itself."""
         end_ms, spoke_ms = self.round.end_ms, self.controller.statistics.spoke_ms
         silent_ms = end_ms - 2 * (self.round.next_end_ms - end_ms)
         behind = (s for s, need in needs.items() if need.end_ms < end_ms and spoke_ms[s] < silent_ms)
         behind = (s for s in behind if not self.downlink.is_bursting(s))
+        behind = (s for s in behind if self.downlink.repeated_until_ms.get(s) != end_ms)
         is_few = len(needs) <= MANY_SOURCES
         return needs | {s: needs[s]._replace(end_ms=end_ms) for s in behind} if is_few else needs
 
