@@ -58,3 +58,20 @@ The last is `lost-probe-lacks-its-dry-past`. A probe slept for the first 15 minu
 One remedy is slices from every probe all the year. The other is to fetch its earlier slices when it first matches: for a day's window and 600 probes, at the 14 bits that a slice of a sum takes, about 300 KB just as the storm begins. Neither was built.
 
 To keep every source up to its last round, something of each must reach the base in every round, as in a join at the base. That gave `totals-long` 344 days against 549, and had two of `rolling`'s five queries refused.
+
+## Fetching slices
+
+The base now [asks for the slices that it lacks](../bugs/answers/lost-slice-is-never-fetched.md). A source that always sends them is asked for each. Any other is asked for those before its latest
+slice with a reading that passes. That is the second remedy above, and it closes `lost-probe-lacks-its-dry-past` for windows of up to 48 slices: four hours of a window that hops by minutes, or a tumbling day.
+
+Measured once on the 200 nodes of `rolling` nearest the base, seed 1, with a storm and no faults:
+
+| | days in this weather | radio | frames | longest delay |
+|---|---|---|---|---|
+| `a52fd728` | 599 | 46.1 J | 64,615 | 7.2 s |
+| with fetching | 550 | 55.4 J | 71,552 | 7.6 s |
+
+All that was fetched was the probes' dry past: 225 answers from 95 probes, of 12 KB. Admission does not price it. The full 900 nodes were not measured.
+
+An answer has each window's whole digest beside its slice, so those probes sent about 125 bytes each for up to an hour. For a day of 288 slices and 600 probes that would be of the order of a megabyte,
+as a storm begins, through a base that takes 300 to 800 bytes a second. That is an estimate, and was not run. So such windows keep the known issue. It would take a request for slices alone, merged to a 24th of the window.
