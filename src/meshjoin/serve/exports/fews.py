@@ -76,34 +76,41 @@ def _one_window_at_a_time(rows: pa.Table) -> tuple[pa.Table, pa.Table]:
 
 
 def _places(results: Results, series: Series, rows: pa.Table) -> list[_Place]:
-    """A row's place is told by its own text, and by the fleet of its time. The newest row names it."""
+    """A row's place is told by its own text, and by the fleet of its time. The newest row names it.
+
+    A reader of the file knows a place only by its id, so in results one id is one place."""
     locations = Locations(results.present().fleet.first, results.archive.table_versions())
     eras = rows["query_id"] if series.layouts else locations.versions_at(rows["ts"].to_numpy())
     parts = defaultdict(list)
     for (era,), within in _grouped([eras], np.arange(len(rows))):
         layout = series.layouts[era] if series.layouts else Layout(["node"], ["node"], fleet=era)
-        columns = [rows[name].take(within) for name in layout.place]
+        columns = [_in_own_type(rows[name].take(within), layout.numbers.get(name)) for name in layout.place]
         if any(pa.types.is_nested(column.type) for column in columns):
             raise CannotExport("a list cannot name a place: give the columns that do as `place`")
         for cells, at in _grouped(columns, within):
-            key, ids, names, nodes = list[object](), list[str](), list[str](), []
+            ids, names, nodes, where = list[str](), list[str](), [], None
             for column, cell in zip(layout.place, cells, strict=True):
                 id_ = name = "NULL" if cell is None else str(cell)
                 if where := locations.of(cell, layout.fleet) if column in layout.nodes else None:
                     id_, name = where.code or f"node{cell}", where.station.name or f"node {cell}"
-                    cell = (where.station.kind, where.code) if where.code else ("node", cell)
                     nodes.append(column)
                     if series.layouts and where.whole_from_ms:
                         at = at[rows["window_start_ms"].take(at).to_numpy() >= where.whole_from_ms]
                     at = at if where.is_shown else at[:0]
-                key, ids, names = [*key, cell], [*ids, id_], [*names, name]
+                ids, names = [*ids, id_], [*names, name]
             if len(at):
                 node = nodes[0] if len(nodes) == 1 else None
-                parts[tuple(key)].append(_Place("_".join(ids), ", ".join(names), node, at))
+                place = _Place("_".join(ids), ", ".join(names), node, at)
+                code = where.code if where and not series.layouts else None  # it may read like a node's id
+                parts[place.id, code].append(place)
     return [
         max(own, key=lambda part: part.rows[-1])._replace(rows=np.sort(np.concatenate([p.rows for p in own])))
         for own in parts.values()
     ]
+
+
+def _in_own_type(column: pa.ChunkedArray, kind: pa.DataType | None) -> pa.ChunkedArray:
+    return column if kind is None else column.cast(kind, safe=False)
 
 
 def _grouped(columns: Sequence[Any], rows: np.ndarray) -> Iterator[tuple[list[Any], np.ndarray]]:

@@ -23,6 +23,7 @@ class Layout(NamedTuple):
     nodes: Sequence[str]  # those that are a node's id
     accumulated: Sequence[str] = ()  # those that add up over time
     fleet: int = 0  # the version that the text is bound to
+    numbers: Mapping[str, pa.DataType] = {}  # their own types, which the export's may be wider than
 
 
 class Series(NamedTuple):

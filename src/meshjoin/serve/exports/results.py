@@ -7,7 +7,7 @@ has an earlier revision, which is incomplete. So nothing passes for complete tha
 
 import heapq
 import sqlite3
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from functools import partial
 from itertools import groupby
 from typing import NamedTuple
@@ -63,18 +63,20 @@ class ResultsExport:
         self._ids = [id_ for id_ in self._windows if any(self._reports(id_, 1))] or [records[-1].id]
         self._schemas = {id_: self._own_schema(id_) for id_ in self._ids}
         self._stations: dict[int, pa.Table] = {}  # by the version of the fleet
-        self._names: dict[str, str] = {}  # in the export, by the texts' own in lower case
         fields = {"window_start": TIME, "window_end": TIME}
         fields |= {name: pa.string() if name == "window_status" else pa.int64() for name in _Window._fields}
+        empty = {id_: schema.empty_table() for id_, schema in self._schemas.items()}
+        self._names = _free_names([name for each in self._schemas.values() for name in each.names], fields)
+        derived = [name for id_, rows in empty.items() for name in self._derived(id_, rows)]
+        self._derived_names = _free_names(derived, [*fields, *self._names.values()])
         places = {}
-        for id_ in self._ids:
-            rows, own_places = self._with_places(id_, self._schemas[id_].empty_table())
-            for field in rows.schema:
-                name = self._names.setdefault(field.name.lower(), free_name(field.name, fields))
-                fields[name] = common_type(fields.get(name, field.type), field.type)
-            for names in own_places:
-                node, east, north = (self._names[name.lower()] for name in names)
-                places[node] = east, north
+        for id_, rows in empty.items():
+            for name, column in self._columns(id_, rows).items():
+                fields[name] = common_type(fields.get(name, column.type), column.type)
+            for node in results.node_columns(id_):
+                axes = self._stations_of(id_).column_names[-2:]
+                east, north = (self._derived_names[f"{node}_{axis}".lower()] for axis in axes)
+                places[self._names[node.lower()]] = east, north
         self.schema = pa.schema(fields)
         self.node_columns: Sequence[str] = list(places)
         self.positions: Sequence[tuple[str, str]] = list(places.values())
@@ -93,7 +95,8 @@ class ResultsExport:
             keys = [name for name, kind, origin in columns if origin == STATIC or not is_number(kind)]
             own = [name for name in dict.fromkeys(place) if name in names[id_]] or nodes or keys
             totals = [name for name, _, origin in columns if origin == TOTAL]
-            layouts[id_] = Layout(own, nodes, totals, answerer.deployment.fleet.version)
+            numbers = {name: kind for name, kind, _ in columns if is_number(kind)}
+            layouts[id_] = Layout(own, nodes, totals, answerer.deployment.fleet.version, numbers)
             values |= dict.fromkeys(name for name in names[id_] if name not in (*own, *nodes, *keys))
         if not values:
             raise CannotExport(f"{self.name} has no column of numbers to make a time series of")
@@ -178,31 +181,41 @@ class ResultsExport:
             for name in "window_start", "window_end":
                 columns[name] = real_times(self._results, columns[f"{name}_ms"])
             if query_id and counts.any():
-                rows, _ = self._with_places(
-                    query_id, pa.concat_tables(filter(None, answers)).combine_chunks()
-                )
-                has_row = counts[owners] > 0
+                rows, has_row = pa.concat_tables(filter(None, answers)).combine_chunks(), counts[owners] > 0
+                rows = pa.table(self._columns(query_id, rows))
                 rows = rows.take(pa.array(has_row.cumsum() - 1, mask=~has_row))
-                for own in rows.column_names:
-                    field = self.schema.field(self._names[own.lower()])
-                    columns[field.name] = as_type(rows[own], field.type)
+                for name in rows.column_names:
+                    columns[name] = as_type(rows[name], self.schema.field(name).type)
             cells = [columns.get(field.name, pa.nulls(len(owners), field.type)) for field in self.schema]
             yield pa.table(cells, schema=self.schema)
 
-    def _with_places(self, query_id: int, rows: pa.Table) -> tuple[pa.Table, list[tuple[str, ...]]]:
-        """With real times, and each node's name and position. Also the columns of each node and position."""
-        answerer, places = self._results.archive.answerer(query_id), []
-        if (fleet := answerer.deployment.fleet.version) not in self._stations:
-            self._stations[fleet] = described(self._results, answerer.deployment.stations)
-        stations, columns = self._stations[fleet], dict(zip(rows.column_names, rows.columns, strict=True))
-        for name, times in self._results.real_times(query_id, rows).items():
-            columns[free_name(name, columns)] = times
+    def _columns(self, query_id: int, rows: pa.Table) -> dict[str, pa.ChunkedArray]:
+        """A text's own, and those derived from them, by their names in the export."""
+        own = {self._names[name.lower()]: rows[name] for name in rows.column_names}
+        derived = self._derived(query_id, rows)
+        return own | {self._derived_names[name.lower()]: column for name, column in derived.items()}
+
+    def _derived(self, query_id: int, rows: pa.Table) -> dict[str, pa.ChunkedArray]:
+        """Real times, and each node's name and position."""
+        stations, columns = self._stations_of(query_id), self._results.real_times(query_id, rows)
         for node in self._results.node_columns(query_id):
             own = stations.take(pc.index_in(rows[node].cast(pa.int64()), stations["node"].combine_chunks()))
-            for name in own.column_names[1:]:
-                columns[free_name(f"{node}_{name}", columns)] = own[name]
-            places.append((node, *list(columns)[-2:]))
-        return pa.table(columns), places
+            columns |= {f"{node}_{name}": own[name] for name in own.column_names[1:]}
+        return columns
+
+    def _stations_of(self, query_id: int) -> pa.Table:
+        deployment = self._results.archive.answerer(query_id).deployment
+        if (fleet := deployment.fleet.version) not in self._stations:
+            self._stations[fleet] = described(self._results, deployment.stations)
+        return self._stations[fleet]
+
+
+def _free_names(wanted: Iterable[str], taken: Collection[str]) -> dict[str, str]:
+    """A name for each that is not taken, by the wanted one in lower case."""
+    names: dict[str, str] = {}
+    for name in wanted:
+        names.setdefault(name.lower(), free_name(name, [*taken, *names.values()]))
+    return names
 
 
 def _starts_ms(windows: Windowing, after_ms: int, until_ms: int) -> tuple[int, int] | None:
