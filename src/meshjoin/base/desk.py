@@ -19,8 +19,8 @@ from meshjoin.base.misfits import Misfits, Price, find_misfits
 from meshjoin.base.overview import Overview, describe_mesh
 from meshjoin.planner.admission import Objection, Wear, objections
 from meshjoin.planner.mesh import Mesh
+from meshjoin.planner.newcomers import with_newcomers
 from meshjoin.planner.plan import Snapshot
-from meshjoin.planner.quality import Quality
 from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.workload import Workload
 from meshjoin.query.logical import Query
@@ -174,7 +174,8 @@ class Desk(CatalogApi):
         basis = tuple(running), len(self._knowledge.topology.hellos)
         if self._finding and (basis == self._finding_for or not self._finding.done()):
             return self._finding
-        applied = Application((), (), self._strategy, self._knowledge.wear(), self._quality_with_newcomers())
+        mesh = self._judged_mesh()
+        applied = Application((), (), self._strategy, self._knowledge.wear(), mesh.quality if mesh else None)
 
         def priced(queries: Sequence[Query], asking: int) -> list[Objection]:
             return explainer.finish(price, replace(applied, lasting=queries, asking=asking))
@@ -201,13 +202,6 @@ class Desk(CatalogApi):
             if name in running
         ]
 
-    def _quality_with_newcomers(self) -> Quality | None:
-        """The map stands in for the links of those that have not yet said whom they hear."""
-        if not (mesh := self._judged_mesh()):
-            return None
-        mapped, is_known = self._mapped_mesh, self._knowledge.topology.is_known
-        return mesh.quality.at_least(mapped.quality.where(~(is_known[mapped.src] & is_known[mapped.dst])))
-
     def _note_spells(self, now_ms: int) -> None:
         """If the air proves harsh toward the end of the warm-up, all that runs is in doubt. A quiet mesh
         meets no spells, so a new query is in doubt too whenever the air proves wearing."""
@@ -231,7 +225,8 @@ class Desk(CatalogApi):
 
     def _judged_mesh(self) -> Mesh | None:
         mesh, topology = self._knowledge.surveyed_mesh(), self._knowledge.topology
-        return mesh and mesh.uninterrupted(topology.hellos, topology.undercounted)
+        mesh = mesh and mesh.uninterrupted(topology.hellos, topology.undercounted)
+        return mesh and with_newcomers(mesh, topology.is_known)
 
     def _objections(self, query: Query, others: Sequence[Query], mesh: Mesh | None = None) -> list[Objection]:
         if (mesh := mesh or self._judged_mesh()) is None:
