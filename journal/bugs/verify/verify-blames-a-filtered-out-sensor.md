@@ -8,7 +8,7 @@
 
 **Fix.** It judges only queries that filter by measurements alone, and sensors that have missed two periods.
 
-**Test.** `tests/verify/test_excuses.py::test_a_sensor_that_is_ruled_out_or_slow_is_not_taken_for_a_hidden_one`
+**Test.** `tests/verify/test_excuses.py::test_a_sensor_that_is_ruled_out_or_slow_is_not_taken_for_a_hidden_one`. Only its first case fails without the fix: the slow sensor was reported, and not reproduced.
 
 **Cost.** A dead sensor can be hidden in a query with any other filter, as it could before.
 
