@@ -62,6 +62,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [api-processes](decisions/api-processes.md), [retention](decisions/retention.md), [reload](decisions/reload.md) | no client delays a report; the store lets the past go; a base reads its past while it runs |
 | [standby](decisions/standby.md) | the commit log in etcd, and a warm takeover |
 | [member-recovery](decisions/member-recovery.md) | a member of etcd votes only once it has heard both other machines |
+| [inheritance](decisions/inheritance.md) | which evidence passes to a query's next text, table or fleet |
 | [lost-store](decisions/lost-store.md) | what a base can find out when its store is lost whole |
 | [windows-across-releases](decisions/windows-across-releases.md) | a window keeps the meaning that it has published |
 | [alarm-spells](decisions/alarm-spells.md) | every match that counts belongs to an alarm that is as severe |
@@ -79,7 +80,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [resume](decisions/resume.md) | a run that is killed |
 | [growth](decisions/growth.md), [sliced-simulation](decisions/sliced-simulation.md), [ten-thousand-processes](decisions/ten-thousand-processes.md) | the base, the simulator and the emulator at 10,000 nodes |
 | [simulation-speed](decisions/simulation-speed.md), [first-minutes](decisions/first-minutes.md), [test-suite](decisions/test-suite.md) | where the time goes in a simulation, in `make run` and in the tests |
-| [verifier](decisions/verifier.md), [swarm](decisions/swarm.md), [double-counts](decisions/double-counts.md), [one-judge](decisions/one-judge.md), [soak-and-census](decisions/soak-and-census.md) | checking the promises |
+| [verifier](decisions/verifier.md), [swarm](decisions/swarm.md), [combinations](decisions/combinations.md), [double-counts](decisions/double-counts.md), [one-judge](decisions/one-judge.md), [soak-and-census](decisions/soak-and-census.md) | checking the promises |
 | [verifying-any-query](decisions/verifying-any-query.md) | the truth of summaries, and of queries that change while they run |
 | [odd-trials](decisions/odd-trials.md), [saved-seeds](decisions/saved-seeds.md) | unusual trials; keeping failed seeds safe from changes to the generator |
 | [measuring-the-wait](decisions/measuring-the-wait.md) | judging repair by how long windows wait |

@@ -45,3 +45,5 @@
 | [large-frames-are-late](large-frames-are-late.md) | Wide readings in very large frames are admitted, and are late | None, as it is open. |
 | [seldom-flags-are-underpriced](seldom-flags-are-underpriced.md) | A rolling join that is seldom due was priced at a third of what it drew | On 900 nodes such pairs are priced at twice their draw, so small batteries may refuse one that would fit. |
 | [subquery-rows-are-not-counted](subquery-rows-are-not-counted.md) | A join of millions of rows was admitted if a subquery had a `LIMIT` | A burst is priced on top of the limit, though it cannot pass that. |
+| [enrolled-node-blocks-admission](enrolled-node-blocks-admission.md) | A node that was enrolled but not yet installed kept queries out | While such a node is unheard, each judgement takes two more searches of the graph, which was not timed. |
+| [rare-cast-is-admitted](rare-cast-is-admitted.md) | A cast that fails only for an unusual reading is admitted (open) | None. |

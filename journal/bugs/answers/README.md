@@ -58,3 +58,15 @@
 | [upgrade-lists-dated-readings-twice](upgrade-lists-dated-readings-twice.md) | After an upgrade, a listing had each reading under two dates | The SQL of such a revision runs twice, and the rows that it adds are in 1970 like those before them. |
 | [upgrade-repeats-rows-of-an-open-window](upgrade-repeats-rows-of-an-open-window.md) | After an upgrade, a revision repeated the pairs that its window had published | One read of a window's chunks on the base's loop for each try at its first revision after such an upgrade. |
 | [upgraded-summary-stays-incomplete](upgraded-summary-stays-incomplete.md) | A summary that `fc189c9` left incomplete may stay so (open) | Such a window stays `incomplete`, and says so. |
+| [arg-max-field-name](arg-max-field-name.md) | A row that was cast to text named a field least_arg_max | In such a query a tie need not go to the least value, unless the call is given a name. |
+| [complete-total-lacks-a-reading](complete-total-lacks-a-reading.md) | A total that lacked a reading was reported complete | A source reads its log once for each length of window that is due, not once for all. |
+| [dead-sensor-passes-for-dry-after-a-reboot](dead-sensor-passes-for-dry-after-a-reboot.md) | A dead sensor passed for dry in a window that ended with a longer one | None. |
+| [late-batch-completes-a-window-empty](late-batch-completes-a-window-empty.md) | A batch that came very late completed its windows without their matches | None. |
+| [long-totals-share-a-view](long-totals-share-a-view.md) | A second long total called its working sensors dead | None. |
+| [lost-slice-is-never-fetched](lost-slice-is-never-fetched.md) | A slice that was lost on its way was never asked for | Each lost slice takes a request and a digest. |
+| [question-makes-complete-windows-lack-readings](question-makes-complete-windows-lack-readings.md) | After a question, complete windows lacked the readings that it had fetched | Those readings are stored twice, and a load also reads the questions' readings of its span. |
+| [reboots-starve-a-later-window](reboots-starve-a-later-window.md) | Reboots in a long window kept a later, short one incomplete | None. |
+| [stray-digest-empties-a-proved-window](stray-digest-empties-a-proved-window.md) | A stray digest emptied a window that had been proved from readings | None. |
+| [ties-in-asof](ties-in-asof.md) | The strategy decided ties in ASOF joins and unusual calls of arg_max | The base joins such a window once more, which admission does not price. |
+| [total-ending-in-mid-round-never-completes](total-ending-in-mid-round-never-completes.md) | A total whose window ended in mid-round was never completed | None. |
+| [zoned-window-keeps-24-hours](zoned-window-keeps-24-hours.md) | A zoned window kept 24 hours on a day of 23 or 25 | Such windows end an hour sooner or later than they did, on two days of the year. |

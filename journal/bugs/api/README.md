@@ -89,3 +89,5 @@
 | [standby-tokens-never-renew](standby-tokens-never-renew.md) | Temporary tokens outlive a restart of several bases (open) | None. |
 | [thawed-machine-answers-from-the-past](thawed-machine-answers-from-the-past.md) | A machine that had been paused answered with a table that had been replaced | The barrier before an answer takes 1 to 2 ms longer, and a sync on each member. |
 | [watch-gives-up-after-a-minute](watch-gives-up-after-a-minute.md) | `query watch` gave up on a base that was away for a minute | A base that is gone for good ends the command a minute later. |
+| [export-mixes-a-position-into-a-column](export-mixes-a-position-into-a-column.md) | An exported column held one text's rain and another's position | None. |
+| [fews-series-split-when-grouped-by-station](fews-series-split-when-grouped-by-station.md) | After a text grouped by station, a PI file split or misplaced its series | Two places of one window that come to the same `locationId` are now refused, where the file had two series that no reader could tell apart. |

@@ -69,3 +69,4 @@
 | [slow-takeover](slow-takeover.md) | A base whose loop spun stayed active for two minutes | The first honest turn of over 24 s causes a failover, and is done again. |
 | [successor-waits-for-a-dead-gateway](successor-waits-for-a-dead-gateway.md) | A base that took over waited ten seconds for a gateway that was down | A gateway that takes over 2 s to speak to a successor costs the mesh two changes of its roots. |
 | [wiped-base-gives-up-the-plan](wiped-base-gives-up-the-plan.md) | A wiped base gave up the plan that its gateway was still fetching | 17 bytes on the wire for each chunk that a gateway fetches, and nothing on the air. |
+| [widened-request-repeats-itself](widened-request-repeats-itself.md) | After many reboots, a source was asked for the same readings until the deadline | None. |

@@ -93,3 +93,13 @@
 | [standby-units-overwrites-edits](standby-units-overwrites-edits.md) | `standby units` overwrote an edited unit | To get a whole new unit, delete the old one first. |
 | [status-is-well-with-a-member-cut-off](status-is-well-with-a-member-cut-off.md) | `standby status` exited with 0 while a member was cut off | A deployment with a gateway on a serial port no longer gets exit code 0, since that machine cannot be lost. |
 | [stuck-learner-keeps-the-third-machine-out](stuck-learner-keeps-the-third-machine-out.md) | A learner that never started kept the third machine out | If two machines join at once, a slow one may have to begin again. |
+| [abandoned-log-lets-a-removed-user-in](abandoned-log-lets-a-removed-user-in.md) | A log that the base had gone on without let a removed user in | One more small file in the folder. |
+| [lost-move-undoes-a-later-move](lost-move-undoes-a-later-move.md) | A lost move undid a later move back | A move that changes nothing is a commit. |
+| [new-having-after-a-battery-change-cuts-long-totals](new-having-after-a-battery-change-cuts-long-totals.md) | A new battery and then a new HAVING cost a long total its earlier panes | The evidence of the windows that are under way is stored once more at each such change. |
+| [old-backup-drops-users-silently](old-backup-drops-users-silently.md) | An earlier release's backup came back with no users, and no word of it | With such a backup and such a log, users still need `--keep-users`. |
+| [removed-user-acts-before-the-receipt](removed-user-acts-before-the-receipt.md) | A user whose removal was lost changed a table before a gateway connected | Proper changes from those minutes are named too. |
+| [retired-gauge-cuts-the-others-long-totals](retired-gauge-cuts-the-others-long-totals.md) | Retiring one gauge cost the others their long totals | A retired source's evidence has a new key, to which a start copies what an older store has. |
+| [second-fleet-change-discards-slices](second-fleet-change-discards-slices.md) | A second change, or a restart, took back inherited slices | The slices of the windows under way are stored again at each change. |
+| [second-restore-forgets-what-was-lost](second-restore-forgets-what-was-lost.md) | A second restore was not told what the first had lost | None. |
+| [second-upgrade-removes-all-users](second-upgrade-removes-all-users.md) | After going back to the earlier release, the next upgrade removed every user | None. |
+| [table-load-discards-slices](table-load-discards-slices.md) | Loading a table discarded the slices of gauges that it did not touch | As for [a new text](new-having-after-a-battery-change-cuts-long-totals.md). |
