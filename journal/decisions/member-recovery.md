@@ -33,5 +33,6 @@ A clients' record over 21 faults of machines, among them kills of two members an
 **Cost.** While one machine is down, a restart of a second stops the service until the first is started, replaced or declared lost. So does a power cut that only two survive.
 
 **What no rule at a start can cover.** A virtual machine that is taken back together with its memory never starts. To itself and to a member that was away, it is the same as one that was paused.
+An expected failure in `tests/standby/test_member.py` shows the loss with real members, which it runs without that rule. No real virtual machine was tried.
 
 **Not traced.** Once in a test, a member ended because its client port was in use as it started. 975 quick closings of the listener under load did not repeat it, and other tests were drawing ports on that machine. A member now waits 5 s for its ports.

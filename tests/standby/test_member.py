@@ -4,14 +4,17 @@ import os
 import shutil
 import signal
 import socket
+from contextlib import ExitStack
 
 import pytest
 
+from meshjoin.standby import process
 from meshjoin.standby.etcd import Etcd, delete, put
 from meshjoin.standby.member import Member
 from tests.standby.members import answer, founded
 from tests.support.commands import meshjoin
 from tests.support.deployments import once
+from tests.support.known_issues import known_issue, promised
 
 
 @pytest.fixture
@@ -69,6 +72,22 @@ def test_a_member_with_old_data_makes_no_quorum_that_lacks_a_commit(three, the_o
     assert waits(three, "c")
     three.start("a")
     assert [three.read(name) for name in "bca"] == [b"by a and c"] * 3
+
+
+@known_issue("memory-snapshot-keeps-its-vote")
+def test_a_machine_that_is_taken_back_with_its_memory_makes_no_quorum_that_lacks_a_commit(three):
+    """A machine that is resumed does not start. So etcd alone stands in for c, and for b, which was paused."""
+    three.kill("b")
+    three.signal("c", signal.SIGSTOP)
+    go_back = snapshot(three.data("c") / "member")
+    three.signal("c", signal.SIGCONT)
+    three.write("a", b"by a and c")
+    three.kill("ac")
+    go_back()
+    with ExitStack() as resumed:
+        for name in "bc":
+            resumed.callback(process.end, process.start(three.rosters[name], three.data(name)), 0)
+        promised((value := three.read("b")) == b"by a and c", value)
 
 
 def test_a_first_member_whose_disk_goes_back_to_the_founding_is_no_quorum_by_itself(new):
