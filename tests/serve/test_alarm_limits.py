@@ -6,7 +6,6 @@ import pytest
 
 from tests.support.floods import Floods
 from tests.support.known_issues import known_issue, promised
-from tests.support.receivers import Webhook
 
 
 @pytest.fixture
@@ -22,13 +21,3 @@ def test_a_first_act_that_names_no_event_does_not_cover_an_escalation_since_the_
     mesh.live("x")
     mesh.client().acknowledge(seen.alarm, user="ada")
     promised(mesh.api.alarms()[0].state == "raised", mesh.story())
-
-
-@known_issue("widened-receiver-is-not-greeted")
-def test_a_receiver_that_is_widened_is_told_of_the_open_alarms_that_it_now_wants(mesh):
-    with closing(Webhook()) as hook:
-        mesh.live("w")
-        for least in "severe", "advisory":
-            mesh.api.set_receiver("duty", "webhook", hook.url, least_severity=least, digest_s=0)
-            mesh.deliver()
-        promised(hook.events, "it was told nothing")

@@ -150,6 +150,28 @@ def test_a_greeting_that_is_not_taken_waits_though_its_alarm_ends(mesh, hook):
     assert hook.taken[0] == hook.tries[0] and hook.events[-1]["change"] == "cleared"
 
 
+def test_a_receiver_that_is_widened_is_told_of_the_open_alarms_that_it_now_wants(mesh, hook):
+    mesh.live("a..w")
+    for least in "severe", "advisory", "advisory":
+        mesh.api.set_receiver("duty", "webhook", hook.url, least_severity=least, digest_s=0)
+        mesh.deliver()
+    assert [(each["change"], each["alarm"]["severity"]) for each in hook.events] == [("raised", "warning")]
+
+
+def test_a_receiver_that_is_widened_still_gets_what_waited_though_that_is_over(mesh, hook):
+    mesh.api.set_receiver("duty", "webhook", hook.url, least_severity="severe", digest_s=0)
+    mesh.report(0, "w.")
+    mesh.deliver()
+    hook.status = 503
+    for window, places in enumerate(["wx", "w.", "w."], 1):
+        mesh.report(window, places)
+    mesh.api.set_receiver("duty", "webhook", hook.url, digest_s=0)
+    hook.status = 200
+    mesh.deliver()
+    told = [(each["change"], each["alarm"]["severity"]) for each in hook.events]
+    assert told[-3:] == [("raised", "warning"), ("raised", "extreme"), ("cleared", "extreme")]
+
+
 def test_a_receiver_that_is_made_anew_is_greeted_under_a_new_id(mesh, hook):
     mesh.api.set_receiver("duty", "webhook", hook.url, digest_s=0)
     mesh.live("x")

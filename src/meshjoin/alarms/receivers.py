@@ -28,7 +28,7 @@ class StoredReceiver(Choice):
     name: str
     scheme: str
     sealed_url: str  # another each time that it is set
-    added: int  # the last event before it was
+    added: int  # it is owed nothing of the alarms that were over by this event
     done: int  # the last event that it has taken, or did not want
     sending: int  # the last of the message that is on its way, if that is later
     message: str = ""  # the end of that one's id
@@ -83,17 +83,17 @@ class Receivers:
         """One that is changed keeps its place, so what waited for a wrong address goes to the right one."""
         if name not in self.current and len(self.current) >= MOST_RECEIVERS:
             raise AlarmRefused(f"a base has at most {MOST_RECEIVERS} receivers")
+        alarms = self._store.read(records.open_alarms)
         if old := self.current.get(name):
             fields = old.model_dump()
-            if (old.kind, old.least_severity, old.rules) != (
-                choice.kind,
-                choice.least_severity,
-                choice.rules,
-            ):
-                fields["sending"] = old.done  # with other events, it is another message
+            if any(fields[each] != getattr(choice, each) for each in ("kind", "least_severity", "rules")):
+                untold = (each for each in alarms if choice.wants(each) and not old.wants(each))
+                done = min([old.done, *(each.alarm - 1 for each in untold)])
+                fields |= {"added": max(old.added, old.paged), "done": done, "paged": min(old.paged, done)}
+                fields["sending"] = done  # with other events, it is another message
         else:
             last = self._store.read(records.last_event)
-            done = min((alarm.alarm - 1 for alarm in self._store.read(records.open_alarms)), default=last)
+            done = min((alarm.alarm - 1 for alarm in alarms), default=last)
             fields = {"name": name, "added": last, "done": done, "sending": done, "paged": done}
         fields |= {"scheme": url.partition(":")[0], "sealed_url": self._cipher.encrypt(url.encode()).decode()}
         receiver = StoredReceiver.model_validate(fields | choice.model_dump())
