@@ -76,7 +76,7 @@ def test_a_member_with_old_data_makes_no_quorum_that_lacks_a_commit(three, the_o
 
 @known_issue("memory-snapshot-keeps-its-vote")
 def test_a_machine_that_is_taken_back_with_its_memory_makes_no_quorum_that_lacks_a_commit(three):
-    """A machine that is resumed does not start. So etcd alone stands in for c, and for b, which was paused."""
+    """A resumed machine does not start. So etcd alone stands in for c, and for b, which was paused."""
     three.kill("b")
     three.signal("c", signal.SIGSTOP)
     go_back = snapshot(three.data("c") / "member")
