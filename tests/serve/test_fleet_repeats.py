@@ -65,3 +65,16 @@ def test_the_command_adds_a_wide_column_as_wide(life, monkeypatch):
     monkeypatch.setattr(commands, "_change", lambda run, as_json, step: changes(life, step))
     commands.add_table("level", ["total:1:wide", "metres:2", "fine:5"])
     assert [each.bits for each in life.deployment.settings.tables["level"].columns] == [32, 16, 32]
+
+
+def test_a_step_that_would_have_done_nothing_in_an_earlier_change_is_no_part_of_its_repeat(life):
+    home = next(each for each in life.deployment.stations if each.node == 1)
+    assert changes(life, RETIRE) and changes(life, move(1, 333))
+    assert changes(life, RETIRE, move(1, home.x) | {"y": home.y})
+    assert home in life.deployment.stations
+
+
+def test_a_node_that_has_been_retired_since_is_not_said_to_be_added(life):
+    assert changes(life, ADD) and changes(life, RETIRE | {"node": 61})
+    with pytest.raises(HTTPException, match="was retired"):
+        changes(life, ADD)

@@ -149,7 +149,7 @@ def _change(run: Run, as_json: bool, *steps: dict[str, Any]) -> None:
     if as_json:
         print_json(change)
     elif change.version is None:
-        print("The fleet is like that already.")
+        print("The fleet is like that already, or this very change has been made before.")
     else:
         print(f"Done, for the windows that end at {clock(change.applies_from_ms + 999, began)} or later.")
         if change.first_windows_ms:

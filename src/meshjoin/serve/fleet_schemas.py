@@ -72,7 +72,7 @@ class FleetOrder(_Request):
 
 
 class FleetChange(BaseModel):
-    version: int | None = Field(description="Null if the fleet was like that already.")
+    version: int | None = Field(description="Null if the fleet was like that already, or for a repeat.")
     applies_from_ms: int = Field(description="To the windows that end then or later.")
     first_windows_ms: dict[str, int] = Field(
         description="For each query that it bears on, the start of its first window on the new fleet."

@@ -102,7 +102,8 @@ def _change(base: Base, now_ms: int, steps: Sequence[f.Step], origin: Origin | N
         if name == FLEET and {each.node for each in contents_of(lookup)[0]} <= named:
             with suppress(HTTPException, ScenarioError):
                 edits = _edits(_before(deployment, version, lookup), at_ms, steps, origin)
-                if edits.happens_once and contents_of(edits.lookup) == contents_of(lookup):
+                is_same = edits.happens_once and contents_of(edits.lookup) == contents_of(lookup)
+                if is_same and not any(edits.asks_anew(s) for s in deployment.stations if s.node in named):
                     return as_lookup([])
     return _edits(deployment, now_ms, steps, origin).lookup
 
