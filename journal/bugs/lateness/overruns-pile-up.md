@@ -18,4 +18,7 @@ A window that was passed over is tried later: see [passing-failure-is-final](../
 **Independent check.** Untried windows were final, and revisions could pile up like first reports; both mended. Ten endless lanes with a 1 s advance,
 on the real threads with time scaled, had at most 2,600 windows waiting. But a window that is passed over is quick, so its lane's next try took
 an ordinary thread, and the other queries' answers waited up to 20 s. Now only a quick window that was really tried brings a lane back
-(`tests/base/results/test_workers.py::test_so_do_slow_lanes_that_have_just_passed_over_a_window`). A lane's very first overrun still takes an ordinary thread.
+(`tests/base/results/test_workers.py::test_so_do_slow_lanes_that_have_just_passed_over_a_window`).
+
+**First overruns.** Eight of those at once still took every thread for 15 s. Any other answer now gets a try of half a second meanwhile, on one of two spare threads, and waits only if it needs more
+(`test_so_do_lanes_that_overrun_for_the_first_time`, and the test after it). That costs up to two more sandboxes, and the tries that are cut short. More threads would only have moved the limit, and each may need a sandbox's memory.

@@ -6,11 +6,17 @@ from contextlib import closing
 from functools import partial
 from threading import Event, current_thread
 
+import numpy as np
 import pytest
 
 from meshjoin.base.results import workers as module
-from meshjoin.base.results.workers import MOST_AT_ONCE, TURNS, OnThreads
-from tests.support.known_issues import known_issue, promised
+from meshjoin.base.results.workers import BRIEF_S, MOST_AT_ONCE, TURNS, OnThreads
+from meshjoin.query.answers.answerer import Answerer
+from meshjoin.query.boxes import Readings
+from meshjoin.query.pushdown.driver import plan_query
+from tests.stories.test_live_overrun import ENDLESS, MEDIAN
+from tests.support.known_issues import promised
+from tests.support.mesh import deployment_of
 
 PATIENCE_S = 30  # only a failing test waits this long
 
@@ -57,7 +63,6 @@ def test_so_do_slow_lanes_that_have_just_passed_over_a_window(workers, monkeypat
         freed.set()
 
 
-@known_issue("overruns-pile-up")
 def test_so_do_lanes_that_overrun_for_the_first_time(workers):
     freed = Event()
     try:
@@ -66,6 +71,22 @@ def test_so_do_lanes_that_overrun_for_the_first_time(workers):
         promised(wait([workers.start("another", int)], 3).done, "it waits for an overrun to end")
     finally:
         freed.set()
+
+
+def test_meanwhile_a_quick_query_is_answered_and_a_dear_one_gets_its_full_time_later(workers):
+    deployment, freed = deployment_of("base", "rain"), Event()
+    quick, endless = (Answerer(plan_query(sql, deployment), deployment) for sql in (MEDIAN, ENDLESS))
+    readings = Readings(np.array([1]), np.array([0]), np.array([[90]]))
+    dear = partial(endless.sandbox.run, endless.prepared, readings, None, 2 * BRIEF_S)
+    try:
+        for lane in range(MOST_AT_ONCE):
+            workers.start(lane, freed.wait)
+        waiting = [workers.start(("dear", lane), dear) for lane in range(TURNS + 1)]
+        assert len(workers.start("quick", partial(quick.answer, readings)).result(2 * PATIENCE_S)) == 1
+        assert not any(each.done() for each in waiting)
+    finally:
+        freed.set()
+    assert all(f"{2 * BRIEF_S:g} s of" in str(each.exception(2 * PATIENCE_S)) for each in waiting)
 
 
 def test_a_slow_lane_is_set_aside_only_until_a_real_try_is_quick(workers, monkeypatch):

@@ -7,6 +7,8 @@ Only a few turns are taken at once, since each may need a sandbox process of its
 outlasts its turn goes on, and the turn passes to the next lane. So a slow query holds up only its own lane.
 After a very slow piece, a lane waits for threads that are set aside, until it has had a real try that was
 quick. So queries that overrun in every window cannot take all the threads, however many they are.
+Those that overrun for the first time can. Each other piece then has a brief try on a spare thread, and waits
+for an ordinary one only if that is not enough.
 """
 
 import time
@@ -15,11 +17,14 @@ from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import suppress
 from typing import Any, Protocol, TypeVar
 
+from meshjoin.query.sandbox.process import CutShort, briefly
+
 TURNS = 2
 TURN_S = 0.25  # ten times an ordinary answer
 MOST_AT_ONCE = 8  # which bounds the sandbox's processes, and so its memory
 SLOW_S = 5.0  # all that admission allows one window
 MOST_SLOW_AT_ONCE = 2
+BRIEF_S = 0.5  # of the sandbox's processor time
 
 T = TypeVar("T")
 
@@ -57,6 +62,8 @@ class OnThreads:
         self._turns = ThreadPoolExecutor(TURNS, "answer-turn")
         self._threads = ThreadPoolExecutor(MOST_AT_ONCE, "answer")
         self._slow_threads = ThreadPoolExecutor(MOST_SLOW_AT_ONCE, "slow-answer")
+        self._spare_threads = ThreadPoolExecutor(TURNS, "brief-answer")
+        self._on_threads: set[Future[Any]] = set()  # or waiting for one of the ordinary ones
         self._slow: set[Hashable] = set()
         self._last: dict[Hashable, Future[Any]] = {}  # by lane
         self._prune_at = 0
@@ -72,11 +79,25 @@ class OnThreads:
                 if time.monotonic() - began_s > SLOW_S:
                     self._slow.add(lane)
 
+        def in_full() -> Future[None]:
+            self._on_threads.add(result)
+            result.add_done_callback(self._on_threads.discard)
+            return self._threads.submit(_fulfil, result, timed)
+
+        def try_briefly() -> None:
+            try:
+                with briefly(BRIEF_S):
+                    _fulfil(result, timed)
+            except CutShort:
+                in_full()
+
         def take_turn() -> None:
             if lane in self._slow:
                 self._slow_threads.submit(_fulfil, result, timed)
+            elif len(self._on_threads) < MOST_AT_ONCE:
+                wait([in_full()], TURN_S)
             else:
-                wait([self._threads.submit(_fulfil, result, timed)], TURN_S)
+                wait([self._spare_threads.submit(try_briefly)], TURN_S)
 
         def queue(_: object = None) -> None:
             with suppress(RuntimeError):  # the base has been closed
@@ -99,6 +120,7 @@ class OnThreads:
         """What has not been started never will be."""
         self._turns.shutdown(wait=False, cancel_futures=True)
         self._slow_threads.shutdown(wait=False, cancel_futures=True)
+        self._spare_threads.shutdown(wait=False, cancel_futures=True)
         self._threads.shutdown(wait=False)
 
 

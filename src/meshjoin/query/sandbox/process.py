@@ -50,6 +50,10 @@ class Overdrawn(Exception):
     """An `allowance` has run out. It is no QueryFailed, after which a planner would try something else."""
 
 
+class CutShort(BaseException):
+    """See `briefly`. It says nothing of the query, so nothing that handles a failure may catch it."""
+
+
 class _Worker:
     def __init__(self) -> None:
         """Raises OSError if it cannot start, which is no query's fault."""
@@ -116,6 +120,7 @@ class _Worker:
 
 _idle: deque[_Worker] = deque()
 _allowance_s = ContextVar("allowance_s", default=inf)
+_brief_s = ContextVar("brief_s", default=inf)
 
 
 @contextmanager
@@ -126,6 +131,16 @@ def allowance(total_s: float) -> Iterator[None]:
         yield
     finally:
         _allowance_s.reset(before)
+
+
+@contextmanager
+def briefly(each_s: float) -> Iterator[None]:
+    """Meanwhile, a request of this thread that needs more processor time than that raises CutShort."""
+    before = _brief_s.set(each_s)
+    try:
+        yield
+    finally:
+        _brief_s.reset(before)
 
 
 def _charge(used_s: float) -> None:
@@ -142,10 +157,12 @@ def ask(verb: str, *arguments: object, limit_s: float = TIME_LIMIT_S) -> Any:
             )
         worker = _Worker() if tries else _take()
         try:
-            result, failure, used_s = worker.exchange((limit_s, verb, arguments))
+            result, failure, used_s = worker.exchange((min(limit_s, _brief_s.get()), verb, arguments))
         except (EOFError, OSError, pickle.UnpicklingError):
             _charge(0.0 if worker.was_stopped else limit_s)
             if worker.stop() == -signal.SIGPROF:
+                if _brief_s.get() < limit_s:
+                    raise CutShort from None
                 raise QueryFailed(f"it needs more than {limit_s:g} s of processor time") from None
             tries += not worker.was_stopped
             continue
