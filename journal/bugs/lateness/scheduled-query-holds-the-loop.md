@@ -14,8 +14,10 @@ time at which it was given, so it owes the same windows. In virtual time the loo
 
 **Test.** `tests/serve/test_backend.py::test_nor_is_that_of_a_scheduled_one`, `tests/base/catalog/test_orders.py`
 
-**Cost.** Such a query may be admitted up to 60 s of mesh time after it is given, which is half of its time for installing. Then the loop waits for the plan, and the
-emulator's clock with it. So it does for a scheduled drop that comes meanwhile, which may not overtake it (`test_the_loop_never_waits_for_the_plan`, expected to fail).
+**Second fix.** The loop still waited for the plan after 60 s of mesh time, or when a drop was scheduled meanwhile. Now an order of another name that needs no plan goes first, and after those 60 s
+a fast clock is only slowed to real time (`test_the_loop_never_waits_for_the_plan`, and the three after it).
+
+**Cost.** A text that takes over a minute of real time to plan may be late with its own first windows. It still reports them all.
 
 **Independent check.** An operator's change that came meanwhile held the loop too. It now waits beside it, for one more call of the loop in each change
 (`tests/serve/test_backend.py::test_a_change_that_comes_while_that_is_planned_waits_beside_the_loop`).

@@ -1,6 +1,8 @@
 """A scheduled text that takes long to plan, on a base that runs in real time."""
 
-from threading import Event, Timer
+import time
+from concurrent.futures import wait
+from threading import Event
 
 import pytest
 
@@ -8,7 +10,6 @@ from meshjoin.base.catalog import orders
 from meshjoin.base.catalog.queries import INSTALL_MS
 from meshjoin.emulator.orders import Order
 from meshjoin.scenario.model import ScheduledQuery
-from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import line_of, summary
 
 PATIENCE_S = 60  # only a failing test waits this long
@@ -36,17 +37,20 @@ def test_the_other_queries_are_reported_meanwhile_and_it_owes_the_same_windows(p
     mesh, freed = planning
     before = len(mesh.reports())
     assert len(mesh.run_to(355).reports()) > before and not mesh.base.catalog.named("slow")
-    Timer(0.1, freed.set).start()
+    freed.set()
+    wait(mesh.base.orders.being_planned())
     assert mesh.run_to(362).base.catalog.latest("slow").submitted_ms == 300_000
     first = next(report for report in mesh.run_to(540).reports() if report.query == "slow")
     assert (first.window_start, first.missing) == (300_000 + INSTALL_MS, [])
 
 
-def test_no_other_change_overtakes_it(planning):
+def test_its_own_drop_does_not_overtake_it(planning):
     mesh, freed = planning
-    Timer(0.1, freed.set).start()
     mesh.base.drop(300_000, "slow")
-    assert mesh.base.catalog.latest("slow").state == "dropped"
+    assert not mesh.base.catalog.named("slow")
+    freed.set()
+    wait(mesh.base.orders.being_planned())
+    assert mesh.run_to(302).base.catalog.latest("slow").state == "dropped"
 
 
 def test_a_base_that_crashes_meanwhile_is_given_it_again(planning):
@@ -57,18 +61,33 @@ def test_a_base_that_crashes_meanwhile_is_given_it_again(planning):
     assert (first.window_start, first.missing) == (300_000 + INSTALL_MS, [])
 
 
-@known_issue("scheduled-query-holds-the-loop")
-@pytest.mark.parametrize(
-    "go_on",
-    [lambda mesh: mesh.run_to(365), lambda mesh: mesh.base.drop(300_000, "other")],
-    ids=["a minute on", "a scheduled drop"],
-)
-def test_the_loop_never_waits_for_the_plan(planning, go_on):
-    """While the bug is open, it goes on only once it has the plan, however late that is."""
+def test_the_loop_never_waits_for_the_plan(planning):
+    mesh, _ = planning
+    assert mesh.run_to(430).reports()[-1].window_end == 420_000 and not mesh.base.catalog.named("slow")
+
+
+def test_a_fast_clock_is_slowed_to_real_time_once_half_the_time_for_installing_has_gone(request, monkeypatch):
+    began_s = time.monotonic()
+    mesh, _ = request.getfixturevalue("planning")
+    monkeypatch.undo()
+    assert not mesh.run_to(366).base.catalog.named("slow") and time.monotonic() - began_s > 4
+
+
+def test_nor_does_it_wait_for_a_scheduled_drop_which_ends_its_query_on_time(planning):
+    mesh, _ = planning
+    mesh.base.submit(300_000, summary("other", "SELECT node FROM rain"))
+    mesh.base.drop(300_000, "other")
+    assert max(report.window_end for report in mesh.run_to(363).reports()) == 300_000
+    assert len(mesh.base.catalog.named("other")) == 1 and not mesh.base.catalog.named("slow")
+
+
+def test_a_text_whose_plan_comes_after_its_first_windows_reports_them_all(planning):
     mesh, freed = planning
-    Timer(2, freed.set).start()
-    go_on(mesh)
-    promised(not mesh.base.catalog.named("slow"), "it waited")
+    mesh.run_to(560)
+    freed.set()
+    wait(mesh.base.orders.being_planned())
+    whole = {r.window_start for r in mesh.run_to(700).reports() if r.query == "slow" and not r.missing}
+    assert whole >= set(range(300_000 + INSTALL_MS, 600_000, 30_000))
 
 
 @pytest.mark.parametrize("is_dropped", [False, True])

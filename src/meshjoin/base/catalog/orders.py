@@ -3,19 +3,22 @@
 While the store has no room they wait here, in order, just as they would wait for a base that was down.
 Each keeps the time at which it was given, so it owes the same windows however late it is carried out.
 
-A text is planned beside the loop. If that takes long, the base goes on with its other queries meanwhile, for
-as long as only submissions wait, and each is left time to be installed.
+A text is planned beside the loop. If that takes long, the base goes on with its other queries meanwhile, and
+with the orders that need no plan and are of other names. A fast clock is slowed to real time before it can
+use up the time that the text has for being installed.
 """
 
-from collections import deque
+import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 
 from meshjoin.base.catalog.admission import Decision
 from meshjoin.base.catalog.api import CatalogApi, NoSuchQuery
 from meshjoin.base.catalog.queries import INSTALL_MS, Planned
+from meshjoin.query.statements import statement_name
 from meshjoin.store.store import CatalogCopy, StoreError
 
 RETRY_MS = 10_000  # each try runs admission, which takes seconds on a large mesh
@@ -24,19 +27,21 @@ HOLD_S = 1.0  # of real time, in which an ordinary text is planned
 BeginPlanning = Callable[[list[str], bool], Callable[[], dict[str, Planned]]]
 
 
-@dataclass
+@dataclass(eq=False)
 class _Order:
     change: Callable[[int], Decision | None]
+    name: str = ""  # of its query, in lower case
+    given_ms: int = 0  # at 0 no query runs, so the loop may as well wait for it
     sql: str | None = None
-    due_ms: int = 0  # from then on the loop waits for it
     planning: Future[dict[str, Planned]] | None = None
+    lead_s: float = 0.0  # that the base's clock may have of real time, while it is planned
 
 
 class Orders:
     def __init__(self, api: CatalogApi, begin_planning: BeginPlanning, patient_until_ms: int) -> None:
         """The loop goes on without a plan only before `patient_until_ms`. In virtual time it never does."""
         self._api, self._begin_planning, self._patient_until_ms = api, begin_planning, patient_until_ms
-        self._waiting = deque[_Order]()
+        self._waiting = list[_Order]()
         self._retry_ms: int | None = None  # set while the store has no room
         self.is_restoring = False
         """The catalog lacks changes that have been confirmed, so nobody may be shown it."""
@@ -44,8 +49,8 @@ class Orders:
     def submit(self, now_ms: int, sql: str, submitted_ms: int | None = None) -> Decision | None:
         """None if it has to wait."""
         given_ms = now_ms if submitted_ms is None else submitted_ms
-        due_ms = given_ms and min(given_ms + INSTALL_MS // 2, self._patient_until_ms)  # at 0, no query runs
-        return self._give(now_ms, _Order(lambda at_ms: self._api.submit(at_ms, sql, given_ms), sql, due_ms))
+        submit, name = partial(self._api.submit, sql=sql, submitted_ms=given_ms), statement_name(sql) or ""
+        return self._give(now_ms, _Order(submit, name.lower(), given_ms, sql))
 
     def drop(self, now_ms: int, name: str, dropped_ms: int | None = None) -> None:
         """To drop a query that was refused is no error."""
@@ -54,7 +59,7 @@ class Orders:
             with suppress(NoSuchQuery):
                 self._api.drop(at_ms, name, now_ms if dropped_ms is None else dropped_ms)
 
-        self._give(now_ms, _Order(drop))
+        self._give(now_ms, _Order(drop, name.lower(), now_ms))
 
     def restore(self, now_ms: int, copy: CatalogCopy, once_stored: Callable[[], None]) -> None:
         def restore(at_ms: int) -> None:
@@ -78,32 +83,43 @@ class Orders:
 
     def carry_out(self, now_ms: int, is_patient: bool = False) -> Decision | None:
         """All that wait. Call it before any other change, which must not overtake them. Raises StoreError."""
-        decision, self._retry_ms = None, None
-        while self._waiting:
-            may_wait = is_patient and all(now_ms < order.due_ms for order in self._waiting)
-            if (planned := self._planned(self._waiting[0], may_wait)) is None:
-                return None
+        decision, self._retry_ms, passed = None, None, set[str]()
+        may_wait = is_patient and now_ms < self._patient_until_ms and all(o.given_ms for o in self._waiting)
+        for order in list(self._waiting):
+            decision, planned = None, None
+            if order.name not in passed and not self._needs_a_plan(order):
+                planned = dict[str, Planned]()
+            elif order.sql and not passed:
+                planned = self._planned(now_ms, order, order.sql, may_wait)
+            if planned is None:
+                passed.add(order.name)
+                continue
             self._api.catalog.planned, others = planned, self._api.catalog.planned
             try:
-                decision = self._waiting[0].change(now_ms)
+                decision = order.change(now_ms)
             except StoreError:
                 self._retry_ms = now_ms + RETRY_MS
                 raise
             finally:
                 self._api.catalog.planned = others
-            self._waiting.popleft()
+            self._waiting.remove(order)
         return decision
 
-    def _planned(self, order: _Order, may_wait: bool) -> dict[str, Planned] | None:
+    def _needs_a_plan(self, order: _Order) -> bool:
+        """Under the name of a running query, a text is not even judged."""
+        known = self._api.catalog.latest(order.name)
+        return bool(order.sql) and not (known and known.state == "running")
+
+    def _planned(self, now_ms: int, order: _Order, sql: str, may_wait: bool) -> dict[str, Planned] | None:
         """None if that is not ready, and may wait."""
-        if order.sql is None:
-            return {}
+        lead_s = now_ms / 1000 - time.monotonic()
         if order.planning is None:
             beside = ThreadPoolExecutor(1, "order")
-            order.planning = beside.submit(self._begin_planning([order.sql], True))
+            order.planning = beside.submit(self._begin_planning([sql], True))
+            order.lead_s = lead_s + max(order.given_ms + INSTALL_MS // 2 - now_ms, 0) / 1000
             beside.shutdown(wait=False)
             wait([order.planning], HOLD_S)
-        if may_wait and not order.planning.done():
+        if may_wait and not wait([order.planning], min(lead_s - order.lead_s, HOLD_S)).done:
             return None
         return {} if order.planning.exception() else dict(order.planning.result())  # judging meets it again
 
