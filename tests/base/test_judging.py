@@ -279,7 +279,6 @@ def test_a_query_is_refused_for_spells_though_its_first_window_comes_soon():
     assert record.state == "refused"
 
 
-@known_issue("spells-are-found-too-late")
 def test_it_is_refused_so_soon_whichever_frames_the_spells_take():
     for seed in range(2, 6):
         mesh = in_spells(warmup_s=120).running(PROBES, seed=seed)

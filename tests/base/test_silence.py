@@ -1,11 +1,14 @@
 """Only traffic can show that bursts of loss have ceased. Neither silence nor a restart does."""
 
 import json
+from itertools import permutations
+from random import Random
 
 from meshjoin.base.health.air import Air, Spells
+from meshjoin.base.health.survey import shows_bursts
 from tests.base.test_judging import in_spells
 from tests.support.admission import PROBES, submit
-from tests.support.known_issues import known_issue, promised
+from tests.support.known_issues import promised
 
 ROUND_MS, HOUR_MS = 30_000, 3_600_000
 
@@ -46,10 +49,44 @@ def test_a_query_that_was_refused_for_bursts_of_loss_is_refused_after_a_restart_
     assert "failing in spells" in str(submit(mesh.run_to(900), PROBES).reason)
 
 
-@known_issue("silence-passes-for-calm")
 def test_the_first_query_of_a_mesh_that_has_never_spoken_is_refused_for_bursts_of_loss():
     for seed in range(1, 9):
         mesh = in_spells().running(seed=seed).run_to(1_200)
         submit(mesh, PROBES)
         [record] = mesh.run_to(1_400).archive.queries()
         promised(record.state == "refused", "it runs on, and does not last the season")
+
+
+def test_it_is_refused_at_once_since_the_survey_has_shown_them():
+    mesh = in_spells(burst_ms=1_500).running().run_to(300)
+    mesh.fault("crash", 0, for_s=5)
+    assert "failing in spells" in str(submit(mesh.run_to(900), PROBES).reason)
+
+
+def test_links_that_are_only_lopsided_are_not_taken_for_bursty():
+    mesh, dice = in_spells(burst_ms=0), Random(1)
+    near = [(a.node, b.node) for a, b in permutations(mesh.deployment.stations, 2) if abs(a.x - b.x) <= 180]
+    mesh.with_links({link: dice.uniform(0.4, 1) for link in near}).running()
+    assert shows_bursts(mesh.base.topology.hellos.values())
+    assert "failing in spells" not in str(submit(mesh, PROBES).reason)
+
+
+def test_a_third_of_the_sources_make_the_air_wearing_if_they_go_on_meeting_bursts():
+    def after(*troubled):
+        air = Air(nodes=40)
+        assert rounds(air, ROUND_MS, 300_000, speakers=36, troubled=4)[-1] == Spells.SOME
+        starts_ms = range(300_000, HOUR_MS, ROUND_MS)
+        return max(
+            rounds(air, ms, ms + 1, 36, each)[0] for ms, each in zip(starts_ms, troubled, strict=False)
+        )
+
+    assert after(12, 12, 12) == after(18) == Spells.WEARING
+    assert after(13, 4, 4, 4) == after(11, 11, 11, 11) == Spells.SOME
+
+
+def test_bursts_of_a_second_and_a_half_that_begin_after_the_survey_are_priced_too():
+    """The first battery lasts about 170 days."""
+    mesh = in_spells(burst_ms=1_500, burst_from_ms=100_000).running().run_to(400)
+    submit(mesh, PROBES)
+    [record] = mesh.run_to(700).archive.queries()
+    assert "failing in spells" in str(record.reason or record.warning)

@@ -206,9 +206,9 @@ class Desk(CatalogApi):
         """If the air proves harsh toward the end of the warm-up, all that runs is in doubt. A quiet mesh
         meets no spells, so a new query is in doubt too whenever the air proves wearing."""
         left_ms = self._workload.deployment.settings.warmup_ms - now_ms
+        spells, was_wearing = self._knowledge.spells(), self._is_wearing
         if left_ms > NEW_QUERY_MS:
             return  # a gale may yet pass before the first window
-        spells, was_wearing = self._knowledge.spells(), self._is_wearing
         self._is_wearing = spells == Spells.WEARING
         if left_ms > 0 and spells > self._spells:
             doubted = self.catalog.running
@@ -229,6 +229,7 @@ class Desk(CatalogApi):
         return mesh and with_newcomers(mesh, topology.is_known)
 
     def _objections(self, query: Query, others: Sequence[Query], mesh: Mesh | None = None) -> list[Objection]:
+        is_again = mesh is not None
         if (mesh := mesh or self._judged_mesh()) is None:
             self._judged_on_the_map.add(query)
         ended = {id(each.query) for each in self.catalog.owing if each.record.dropped_ms is not None}
@@ -238,6 +239,7 @@ class Desk(CatalogApi):
         lasting = [*(each for each in others if id(each) not in ended), query]
         ending = [each for each in others if id(each) in ended]
         wear = self._knowledge.wear()
+        wear = wear._replace(is_harsh=self._is_wearing) if is_again else wear
         if self.prices is None:
             return objections(
                 self._workload, mesh or self._mapped_mesh, lasting, self._strategy, wear, ending

@@ -13,10 +13,10 @@ from meshjoin.net.timing import HARSH_MS
 REMEMBERED_MS, CALM_MS = 600_000, 240_000
 FEWEST_SPELLS, NODES_PER_SPELL = 2, 120  # nodes that must have met one, for it to be more than chance
 PASSING_MS = 60_000  # after the air is called harsh, in which spells may still be news of one fault
-WEARING_SHARE = 1 / 2
-"""Of the sources that speak. A packet meets a spell of half a second once in 11 to 20 times, and one of 3 s
-once in 5. With three or four packets in a minute, that makes 0.16 to 0.28 of the sources, against 0.54."""
-EARLY_SHARE = 1 / 3  # the same in the warm-up, by whose end they may have spoken only once or twice
+WEARING_SHARE = 1 / 3
+"""Of the sources that speak. In a minute, spells of 0.5 s trouble 0.15 of them, and spells of 1.5 s 0.4.
+The brief ones can reach it once, when the nodes' first reports come together, but do not stay there."""
+SURE_SHARE = 1 / 2  # that needs no second look. Nor is there time for one in the warm-up
 WEARING_WITHIN_MS = 60_000  # or two rounds. Given minutes, even the brief ones trouble that many
 UNTESTED_MS = 3_600_000  # after wearing air, until a few sources can show calm. Before, it takes half as many
 
@@ -37,7 +37,9 @@ class Air:
         """As the mesh was last told."""
         self._told_ms = self._harsh_since_ms = 0
         self._enough = FEWEST_SPELLS + nodes // NODES_PER_SPELL
+        self._fewest_witnesses = round(self._enough / SURE_SHARE)
         self._spells: dict[int, int] = {}  # by station: when it last met one
+        self._troubled_ms = set[int]()  # when lately it looked wearing
         self._wearing_ms = self._wearing_speakers = 0  # when it last was, and the most that spoke in it
         self._untested_ms = 0  # since then: when too few last spoke to show calm, or the base began to listen
 
@@ -55,6 +57,12 @@ class Air:
     def note_spell(self, now_ms: int, station: int) -> None:
         self._spells[station] = now_ms
 
+    def note_surveyed_spells(self, surveyed_ms: int) -> None:
+        """They are taken to be wearing until a few sources have shown calm."""
+        self._wearing_ms = max(self._wearing_ms, surveyed_ms)
+        self._untested_ms = max(self._untested_ms, surveyed_ms)
+        self._wearing_speakers = max(self._wearing_speakers, 2 * self._fewest_witnesses)
+
     def has_spells(self, now_ms: int) -> bool:
         """It is harsh, or half as many nodes as that takes have met a spell."""
         return self.is_harsh or 2 * self._spells_since(now_ms - CALM_MS) >= self._enough
@@ -63,13 +71,15 @@ class Air:
         """Only those that send meet spells. So silence, as after a refusal, is no sign of calm."""
         within_ms = CALM_MS if self._wearing_speakers else min(max(WEARING_WITHIN_MS, 2 * round_ms), CALM_MS)
         met = self._spells_since(max(self._harsh_since_ms + PASSING_MS, now_ms - within_ms))
-        share = EARLY_SHARE if now_ms <= self._warmup_ms else WEARING_SHARE
-        if self.is_harsh and met >= max(self._enough, share * speakers):
-            self._wearing_ms, self._wearing_speakers = now_ms, max(speakers, self._wearing_speakers)
-            return Spells.WEARING
+        if self.is_harsh and met >= max(self._enough, WEARING_SHARE * speakers):
+            self._troubled_ms = {now_ms, *(ms for ms in self._troubled_ms if now_ms - ms <= 3 * within_ms)}
+            has_lasted = self._wearing_speakers or now_ms - min(self._troubled_ms) >= within_ms
+            if has_lasted or met >= SURE_SHARE * speakers or now_ms <= self._warmup_ms:
+                self._wearing_ms, self._wearing_speakers = now_ms, max(speakers, self._wearing_speakers)
+                return Spells.WEARING
         witnesses = self._wearing_speakers / 2
         if now_ms - self._wearing_ms >= UNTESTED_MS:
-            witnesses = min(witnesses, self._enough / WEARING_SHARE)
+            witnesses = min(witnesses, self._fewest_witnesses)
         if speakers < witnesses:
             self._untested_ms = max(self._untested_ms, now_ms)
         if self._wearing_speakers and self._untested_ms >= max(self._wearing_ms, now_ms - CALM_MS):

@@ -8,6 +8,7 @@ from typing import Any
 
 import numpy as np
 
+from meshjoin.base.health.survey import are_losses_scattered, shows_bursts
 from meshjoin.deployment import Deployment
 from meshjoin.planner.mesh import WEAK, Mesh
 from meshjoin.wire.messages import QUALITY_STEPS, Hello
@@ -32,6 +33,7 @@ class Topology:
         """The gateways that work."""
         self.is_known = np.isin(np.arange(len(deployment.stations)), list(self.hellos))
         """By station: its hello has come."""
+        self._may_show_bursts = not self.is_mostly_known  # or an earlier life has looked
         # By link: its quality at most, and until when.
         self._poorer: dict[tuple[int, int], tuple[float, int]] = {}
         self._surveyed: Mesh | None = None
@@ -84,6 +86,14 @@ class Topology:
         is_long, index_of = silent_ms >= MISSED_SHARE * survey_ms, self.deployment.index_of
         if is_long and len(frames) * silent_ms > MISSED_FRAMES * (survey_ms - silent_ms):
             self.undercounted = sorted({index_of[node] for _, node in frames if node in index_of})
+        self._may_show_bursts &= not are_losses_scattered(frames, survey_ms)
+
+    def take_news_of_bursts(self) -> bool:
+        """True at most once: when enough of the survey has come, and it shows bursts of loss."""
+        if not (self._may_show_bursts and self.is_mostly_known):
+            return False
+        self._may_show_bursts = False
+        return shows_bursts(self.hellos.values())
 
     def degrade(self, now_ms: int, one: int, other: int, quality: int) -> None:
         self._cap(now_ms, one, other, quality / QUALITY_STEPS)
