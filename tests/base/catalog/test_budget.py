@@ -334,13 +334,48 @@ def test_a_join_of_the_few_rows_that_a_limit_leaves_is_admitted(submit, rows):
     assert submit(select, "TUMBLING (SIZE 30 MINUTES)", deployment=villages(1, 12)).admitted
 
 
-@known_issue("subquery-rows-are-not-counted")
 def test_a_join_that_tests_the_ranking_of_a_subquery_is_priced_by_its_rows(submit):
     ranked = "SELECT *, row_number() OVER (PARTITION BY node ORDER BY ts) AS place FROM rain"
     select = f"SELECT {COLUMNS} FROM ({ranked}) r JOIN soil s {NEAR} WHERE place < 1000"
     promised(
         not submit(select, "TUMBLING (SIZE 30 MINUTES)", deployment=villages(1, 12)).admitted, "admitted"
     )
+
+
+PLACE = "row_number() OVER (PARTITION BY node ORDER BY ts)"
+RANKED = f"WITH r AS (SELECT *, {PLACE} AS place FROM rain) SELECT {COLUMNS} FROM r JOIN soil s {NEAR}"
+MINUTES = "(SELECT x, ts // 60000 AS minute, avg(mm) AS mean FROM rain GROUP BY ALL) m"
+
+
+@pytest.mark.parametrize(
+    ("select", "admitted"),
+    [
+        (f"{RANKED} WHERE place > 1", False),
+        (f"{RANKED} WHERE place % 2 = 0", False),
+        (f"{RANKED} WHERE place = 1 OR mm > 0", False),
+        (f"{RANKED} AND place BETWEEN 1 AND 3", True),
+        (f"{RANKED} WHERE 3 >= r.place AND mm > 0", True),
+        (f"SELECT {COLUMNS} FROM (FROM rain QUALIFY {PLACE} <= 100) r JOIN soil s {NEAR}", False),
+        (
+            f"SELECT {COLUMNS} FROM rain r JOIN soil s {NEAR} QUALIFY rank() OVER (ORDER BY mm) < 4000000",
+            False,
+        ),
+        (f"SELECT {COLUMNS} FROM rain r JOIN soil s {NEAR} QUALIFY rank() OVER (ORDER BY mm) < 1000", True),
+        (f"SELECT {COLUMNS} FROM rain r JOIN soil s {NEAR} QUALIFY mm >= avg(mm) OVER ()", False),
+        ("FROM (FROM rain QUALIFY row_number() OVER (ORDER BY ts, node) <= 2000) r, soil s", False),
+        (f"{PAIRS} SELECT p.*, s.ts FROM (FROM p ORDER BY ALL LIMIT 5000) p, soil s", False),
+        (f"{PAIRS} SELECT p.*, s.ts FROM (FROM p ORDER BY ALL LIMIT 5) p, soil s", True),
+        (f"SELECT a.ts, b.ts, mean FROM soil a JOIN soil b USING (node), {MINUTES}", False),
+        (f"SELECT a.ts, b.ts, mean FROM soil a JOIN soil b USING (node) JOIN {MINUTES} ON m.x = a.x", False),
+        (
+            f"SELECT a.ts FROM soil a JOIN soil b USING (node) JOIN {MINUTES} ON minute = a.ts // 60000",
+            True,
+        ),
+    ],
+)
+def test_rankings_limits_and_groups_leave_as_many_rows_as_their_text_allows(submit, select, admitted):
+    decision = submit(select, "TUMBLING (SIZE 30 MINUTES)", deployment=villages(1, 12))
+    assert decision.admitted if admitted else "the base (node 0) would need" in str(decision.reason), decision
 
 
 def test_a_join_that_reads_a_subquery_with_a_limit_is_priced_by_its_rows(submit):
@@ -373,7 +408,6 @@ def test_rows_that_are_chosen_for_a_gap_in_a_nullable_column_are_counted(submit,
     assert not submit(select, "TUMBLING (SIZE 30 MINUTES)", deployment=village).admitted
 
 
-@known_issue("union-is-priced-many-times")
 def test_a_union_of_constants_does_not_multiply_the_price_of_a_join(submit):
     limits = " UNION ALL ".join(f"SELECT {n} AS n, {n / 2} AS most" for n in range(1, 13))
     tables = f"({limits}) v JOIN rain r ON r.node = n AND r.mm > most JOIN soil s {NEAR}"

@@ -21,9 +21,18 @@ from scipy.spatial import KDTree
 from sqlglot import exp, parse_one
 
 from meshjoin.deployment import Deployment, Table
-from meshjoin.query.answers.keys import keys_of, power_of
+from meshjoin.query.answers.keys import keys_left_open, keys_of, power_of, rows_per_key
 from meshjoin.query.answers.station_joins import StationJoin, Use
-from meshjoin.query.answers.unnesting import is_split, kept_power, kept_rows, limit_of, query_behind
+from meshjoin.query.answers.unnesting import (
+    columns_of,
+    conditions_in,
+    is_split,
+    kept_power,
+    kept_rows,
+    kept_times,
+    limit_of,
+    query_behind,
+)
 from meshjoin.query.model import QueryError, fold_case
 from meshjoin.query.pushdown.filters import conjuncts_in, qualified, required_of
 from meshjoin.query.sandbox.process import QueryFailed
@@ -48,6 +57,9 @@ class Count(NamedTuple):
         in_storm = min(share * self.usual, clusters * self.in_cluster)
         return share * self.usual + in_storm * (self.bursting / self.in_cluster - 1)
 
+    def times(self, factor: float) -> "Count":
+        return Count(*(each and factor * each for each in self))
+
 
 class Counter:
     def __init__(
@@ -68,6 +80,7 @@ class Counter:
                 each_has = self._each_has(join, use)
                 for clauses in _with_one_strip(use.clauses) if are_tried else [use.clauses]:
                     counts += self._count(clauses, each_has)
+            counts = self._with_subqueries(scope, counts)
             yield from counts
             if is_split(scope.select):
                 parts.append(counts)
@@ -117,6 +130,11 @@ class Counter:
         elif scope := next((scope for scope in self._scopes if scope.select is query), None):
             keys = keys_of(scope, is_summary, is_set)
             counts = list(self._own_rows(scope, keys))
+            if keys is None:
+                counts = self._with_subqueries(scope, counts)
+            elif (per_key := rows_per_key(scope.select)) > 1:
+                uncut = _total([self._own_rows(scope, None)])
+                counts = [min(count.times(per_key), uncut) for count in counts]
             if keys is None and not scope.conjuncts:
                 counts += [c for each in scope.sources for c in self.rows(query_behind(each.node), True)]
         return counts
@@ -140,11 +158,26 @@ class Counter:
             times = prod(each_has[s] ** power_of(s, keys) for s in each_has if s not in timed)
             each_has = self._tied(scope, {s: each_has[s] for s in timed})
             for count in self._count(use.clauses, each_has, shown):
-                yield Count(*(times * each for each in count))
+                yield count.times(times)
+
+    def _with_subqueries(self, scope: Scope, counts: list[Count]) -> list[Count]:
+        """A join may read subqueries that could not be merged. Each combination meets all of their rows that
+        no equality rules out."""
+        factor, has_rows = 1.0, any(source.sensor for source in scope.sources)
+        for source in scope.sources if len(scope.sources) > 1 else ():
+            if not source.filters_only and (query := query_behind(source.node)):
+                rows = _total([self.rows(query, True)]).usual
+                inner = next((each for each in self._scopes if each.select is query), None)
+                if has_rows and inner and rows > 1 and (equated := _equated(scope, source)):
+                    alike = _total([self._own_rows(inner, keys_left_open(inner, equated))])
+                    rows = min(rows, alike.usual * rows_per_key(inner.select))
+                factor, has_rows = factor * max(rows, 1), has_rows or rows > 1
+        return counts if factor == 1 else [count.times(factor) for count in counts or [Count(1)]]
 
     def _each_has(self, join: StationJoin, use: Use) -> dict[Source, float]:
         sensors = (source for source in (*join.firm, use.source) if source.sensor)
-        each_has = {source: self.readings(source.sensor) ** kept_power(source.node) for source in sensors}
+        taken = {source: self.readings(source.sensor) for source in sensors}
+        each_has = {s: min(n ** kept_power(s.node) * kept_times(s.node), n) for s, n in taken.items()}
         for source in (source for source in each_has if kept_rows(source.node) < inf):
             with suppress(QueryError, QueryFailed):
                 [stations] = self._run(f"SELECT count(DISTINCT {_column(source, 'node')}) {use.clauses}")[0]
@@ -213,6 +246,16 @@ def _total(parts: Iterable[Iterable[Count]]) -> Count:
     """Of the worst count of each part."""
     worst = (max(part, key=lambda count: (count.passing(1), count), default=Count()) for part in parts)
     return Count(*map(sum, zip(*worst, strict=True)))
+
+
+def _equated(scope: Scope, source: Source) -> set[str]:
+    """The columns of a subquery that must equal something."""
+    tests = (each for each in conditions_in(scope.select) if isinstance(each, exp.EQ | exp.NullSafeEQ))
+    joins = scope.select.args.get("joins") or ()
+    columns = [column for test in tests for column in columns_of(source.node, test) if column.parent is test]
+    return {
+        fold_case(each.name) for each in (*columns, *(n for j in joins for n in j.args.get("using") or ()))
+    }
 
 
 def _column(source: Source, name: str) -> str:

@@ -4,7 +4,8 @@ from collections.abc import Collection, Iterator, Sequence
 
 from sqlglot import exp
 
-from meshjoin.query.sql.dialect import DIALECT
+from meshjoin.query.answers.ranking import Cut, narrowest_cut
+from meshjoin.query.model import fold_case
 from meshjoin.query.sql.scalars import is_scalar_step
 from meshjoin.query.sql.scope import Reference, Scope, Source
 
@@ -19,29 +20,43 @@ def power_of(source: Source, keys: Sequence[Reference] | None) -> float:
 def keys_of(scope: Scope, is_summary: bool, is_set: bool) -> list[Reference] | None:
     """The columns in which the SELECT's rows differ, or None if each combination may have a row."""
     select = scope.select
-    distinct, group, qualify = map(select.args.get, ("distinct", "group", "qualify"))
+    distinct, group = map(select.args.get, ("distinct", "group"))
     has_star = any(item.is_star for item in select.expressions)
     shown = [column for item in select.expressions for column in _outside_aggregates(item.unalias())]
     if group:
         return None if has_star else _references(scope, [*shown, *group.find_all(exp.Column)])
     if distinct and (on := distinct.args.get("on")):
         return _references(scope, list(on.find_all(exp.Column)))
-    if qualify and not _keeps_many(qualify.this.unnest()):
-        parts = (
-            part for window in select.find_all(exp.Window) for part in window.args.get("partition_by") or ()
-        )
-        return _references(scope, [column for part in parts for column in part.find_all(exp.Column)])
+    if cut := _cut_of(select):
+        return _references(scope, [column for part in cut.partition for column in part.find_all(exp.Column)])
     is_one_row = is_summary and not shown and not any(item.find(exp.Window) for item in select.expressions)
     return _references(scope, shown) if (distinct or is_set or is_one_row) and not has_star else None
 
 
-def _keeps_many(test: exp.Expr) -> bool:
-    """It compares a row with its neighbour, or asks for all but the first few. Any other may keep one."""
-    calls = [window.this.sql(DIALECT).lower().partition("(")[0] for window in test.find_all(exp.Window)]
-    if isinstance(test, exp.GT | exp.NEQ) and test.expression.is_int and calls == ["row_number"]:
-        return True
-    is_comparison = isinstance(test, exp.EQ | exp.NEQ | exp.GT | exp.GTE | exp.LT | exp.LTE)
-    return is_comparison and calls in (["lag"], ["lead"]) and not test.find(exp.Literal)
+def rows_per_key(select: exp.Select) -> float:
+    return cut.rows if (cut := _cut_of(select)) and not select.args.get("group") else 1
+
+
+def keys_left_open(scope: Scope, equated: Collection[str]) -> list[Reference]:
+    """Those in which its rows still differ, once a reader has fixed these of its columns."""
+    keys = keys_of(scope, True, False)
+    if keys is None:
+        keys = [
+            Reference(source, name) for source in scope.sources if source.sensor for name in ("node", "ts")
+        ]
+    items = (item for item in scope.select.expressions if fold_case(item.output_name) in equated)
+    fixed = _references(scope, [column for item in items for column in _outside_aggregates(item.unalias())])
+    if scope.select.is_star:
+        fixed += [key for key in keys if key.name in equated]
+    return [
+        key
+        for key in keys
+        if key not in fixed and Reference(key.source, "node" if key.is_static else "ts") not in fixed
+    ]
+
+
+def _cut_of(select: exp.Select) -> Cut | None:
+    return narrowest_cut(select, [qualify.this]) if (qualify := select.args.get("qualify")) else None
 
 
 def _outside_aggregates(item: exp.Expr) -> Iterator[exp.Column]:

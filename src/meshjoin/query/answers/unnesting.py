@@ -13,10 +13,11 @@ from math import inf
 from sqlglot import exp
 
 from meshjoin.deployment import Deployment
-from meshjoin.query.answers.keys import keys_of, power_of
+from meshjoin.query.answers.keys import keys_of, power_of, rows_per_key
+from meshjoin.query.answers.ranking import narrowest_cut
 from meshjoin.query.model import fold_case
 from meshjoin.query.sql.scalars import is_scalar
-from meshjoin.query.sql.scope import Scope, Scopes, has_only
+from meshjoin.query.sql.scope import Scope, Scopes, conjuncts_of, has_only
 
 MOST_MERGES, MOST_PARTS = 16, 500  # a merge copies expressions, so that a statement could grow without end
 MOST_SPLITS, PARTS_PER_SPLIT = 24, 150  # each UNION that is written adds to those limits
@@ -45,6 +46,9 @@ def unnested(statement: exp.Expr, deployment: Deployment) -> exp.Expr:
         _mark_extremes(scope)
     splits = min(len(list(tree.find_all(exp.SetOperation))), MOST_SPLITS)
     for _ in range(MOST_MERGES + 2 * splits):
+        for reading in reversed(list(tree.find_all(exp.From, exp.Join))):
+            _hand_down_cut(reading.this)
+            _write_out_constants(reading.this)
         scopes = {id(scope.select): scope for scope in Scopes(tree, deployment)}
         items = [clause.this for clause in tree.find_all(exp.From, exp.Join)]
         behind = ((item, scopes.get(id(query_behind(item)))) for item in items)
@@ -69,6 +73,11 @@ def union_to_split(tree: exp.Expr) -> exp.Expr | None:
 def kept_power(table: exp.Expr) -> float:
     """Of a station's n readings, the subqueries that were merged leave n ** power rows."""
     return table.meta.get("kept_power", 1)
+
+
+def kept_times(table: exp.Expr) -> float:
+    """They leave so many times that, as when a ranking keeps the first ten."""
+    return table.meta.get("kept_times", 1)
 
 
 def kept_rows(table: exp.Expr) -> float:
@@ -125,6 +134,44 @@ def _mark_extremes(scope: Scope) -> None:
                     reference.source.node.meta["kept_power"] = 0
 
 
+def conditions_in(select: exp.Expr) -> list[exp.Expr]:
+    """The conjuncts of its WHERE and of each ON."""
+    where, joins = select.args.get("where"), select.args.get("joins") or ()
+    conditions = [where and where.this, *(join.args.get("on") for join in joins)]
+    return [each for condition in conditions if condition for each in conjuncts_of(condition)]
+
+
+def columns_of(item: exp.Expr, within: exp.Expr) -> list[exp.Column]:
+    """Those that may be of this item of FROM."""
+    names, outer = ("", fold_case(item.alias_or_name)), item.parent_select
+    return [
+        c for c in within.find_all(exp.Column) if c.parent_select is outer and fold_case(c.table) in names
+    ]
+
+
+def _hand_down_cut(item: exp.Expr) -> None:
+    """The reader's test of a subquery's ranking becomes the QUALIFY of a copy of that subquery."""
+    inner, outer = query_behind(item), item.parent_select
+    if not (outer and isinstance(inner, exp.Select) and inner.find(exp.Window)) or item.alias_column_names:
+        return
+    own = (each for each in conditions_in(outer) if columns_of(item, each) == list(each.find_all(exp.Column)))
+    if cuts := [each for each in own if narrowest_cut(inner, [each])]:
+        for cut in cuts:
+            cut.replace(exp.true())
+        name = exp.to_identifier(item.alias_or_name or "unnamed", quoted=True)
+        item.replace(inner.qualify(*cuts).subquery(name))
+
+
+def _write_out_constants(item: exp.Expr) -> None:
+    """Those of a subquery with no FROM, so that a condition on them can choose among the stations."""
+    inner, outer = query_behind(item), item.parent_select
+    if outer and isinstance(inner, exp.Select) and has_only(inner, "expressions", "distinct"):
+        values = {fold_case(each.alias): each.unalias() for each in inner.expressions}
+        for column in (column for each in conditions_in(outer) for column in columns_of(item, each)):
+            if isinstance(value := values.get(fold_case(column.name)), exp.Literal):
+                column.replace(value.copy())
+
+
 def _can_merge(item: exp.Expr, inner: Scope) -> bool:
     select, outer = inner.select, item.parent_select
     if not outer or item.alias_column_names or not inner.is_plain:
@@ -143,12 +190,6 @@ def _can_merge(item: exp.Expr, inner: Scope) -> bool:
         and (join.side or join.is_semi_or_anti_join)
     ):
         return False
-    ranks = {fold_case(each.alias) for each in names if each.find(exp.Window)}
-    tested = (
-        each for clause in (outer.args.get("where"), *joins) if clause for each in clause.find_all(exp.Column)
-    )
-    if any(fold_case(column.name) in ranks and column.parent_select is outer for column in tested):
-        return False  # such a condition may keep one row in thousands
     keys, sensors = keys_of(inner, True, False), {source for source in inner.sources if source.sensor}
     told_apart = {key.source for key in keys or () if key.name in ("node", "pos", "ts")}
     return keys is None or (bool(sensors) and sensors <= told_apart)
@@ -226,6 +267,7 @@ def _renamed(inner: Scope, alias: str) -> tuple[exp.Select, dict[str, exp.Expr]]
     for source, table in zip(inner.sources, (clause.this for clause in clauses), strict=True):
         table.set("alias", exp.TableAlias(this=exp.to_identifier(names[source], quoted=True)))
         table.meta["kept_power"] = min(kept_power(table), power_of(source, keys))
+        table.meta["kept_times"] = max(kept_times(table), rows_per_key(inner.select))
         table.meta["kept_rows"] = min(kept_rows(table), limit_of(inner.select))
     for old, new in zip(inner.select.find_all(exp.Column), list(copy.find_all(exp.Column)), strict=True):
         if old.parent_select is inner.select and (reference := inner.resolve(old)):
