@@ -91,7 +91,6 @@ def test_readings_off_the_grid_that_the_air_could_not_carry_are_refused(period_m
     promised(not (late := late_windows(mesh)), late)
 
 
-@known_issue("admitted-at-the-edge-of-the-air")
 def test_a_listing_that_is_only_just_admitted_is_on_time_whichever_frames_are_lost():
     for seed in range(2, 12):
         mesh = mesh_of("base", *["relay"] * 4, "rain " + "soil " * 15, seconds=120)

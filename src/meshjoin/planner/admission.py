@@ -8,6 +8,7 @@ that would fit. The limits below were fitted to runs: see journal/decisions/admi
 import math
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import replace
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -40,6 +41,7 @@ BUSY_MARGIN = 1.5  # on a relay of many frames: long waves are repeated more, an
 BUSY_UPKEEPS = (4, 7)  # the margin rises to that as the forecast grows from so many times the upkeep
 SOUND_LINKS = 0.75  # the share that must be good, for that to be enough
 BURST_CROSSINGS = 1.5  # the dearest burst upsets the round's timing, and some of it is sent again
+STEADY_ROUNDS = 0.8  # that every round may take. The rest is for catching up after a slow wave
 OVERLAP_ROUNDS = 1.1  # that a round may take while old texts still run: its wave is then late, but in time
 QUEUE_REFILLS = (
     8.5  # a burst waits in the logs, and crosses each hop a queueful at a time, this often at most
@@ -97,11 +99,11 @@ def _at_once(
 ) -> list[Objection | None]:
     """To what must fit at every moment."""
     available_ms = min(int(rounds * demand.round_ms), demand.left_ms)
-    return [
-        _query_plan(workload, demand.placed, demand.round_ms),
-        _ram(mesh, asking, demand.clusters),
-        _air(mesh, demand.due.worst(), demand.clusters, available_ms),
-    ]
+    steady_ms = min(int(STEADY_ROUNDS * demand.round_ms), available_ms) if rounds == 1 else available_ms
+    peak = partial(_air, mesh, demand.due.worst(), demand.clusters)
+    if (air := peak(steady_ms)) and steady_ms < available_ms:
+        air = peak(available_ms) or _air(mesh, demand.steady().worst(), (), steady_ms)
+    return [_query_plan(workload, demand.placed, demand.round_ms), _ram(mesh, asking, demand.clusters), air]
 
 
 def _log(workload: Workload, query: Query) -> Objection | None:

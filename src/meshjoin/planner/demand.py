@@ -45,6 +45,10 @@ class Demand:
         """The season's rounds, if every window ended in each."""
         self.clusters = list(_worst_clusters(mesh, self.due, placed))
 
+    def steady(self) -> Traffic:
+        """Its mean rounds, with no burst."""
+        return self._senders.traffic(self._sizer.cautious(is_due=False))
+
     def season(self) -> Traffic:
         """Its rounds, if the clusters were in a burst whenever they sent."""
         bursting = [station for cluster in self.clusters for station in cluster.members.tolist()]
