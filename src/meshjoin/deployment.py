@@ -23,6 +23,8 @@ FOR_EVER_MS = 10**12  # the duration of a deployment: 31 years, which the engine
 CROWD_US = 4_000_000  # of air for one frame from each node. With less, the usual times leave room enough
 CROWD_FULL_FRAMES = 24  # and so they do with less than this, as they count in full frames
 USUAL_FRAME_BYTES = 40  # few are longer, however much the radio allows
+LONGEST_FRAME_MS = 100  # with slower ones, a lost frame cannot be repaired within a deadline
+UNCUT_FRAME_BYTES = 255  # that even the slowest radio may use, if it allows them
 MAX_NODE_ID = 65_534
 MOST_GATEWAYS = 100  # besides node 0
 NARROW_BITS, WIDE_BITS = 16, 32
@@ -127,6 +129,11 @@ class Radio:
     wake_ms: float = 1
     tx_mw: float = 67
     rx_mw: float = 24
+
+    @property
+    def frame_bytes(self) -> int:
+        """The longest payload that is used. Every timer is a multiple of the time that it takes."""
+        return min(self.payload_bytes, max(LONGEST_FRAME_MS * self.bitrate // 8_000, UNCUT_FRAME_BYTES))
 
     @property
     def usual_airtime_us(self) -> int:
@@ -280,7 +287,7 @@ class Deployment:
 
     def __post_init__(self) -> None:
         radio, stations = self.settings.radio, self.fleet.first
-        least_us = max(CROWD_US, CROWD_FULL_FRAMES * radio.airtime_us(radio.payload_bytes))
+        least_us = max(CROWD_US, CROWD_FULL_FRAMES * radio.airtime_us(radio.frame_bytes))
         most_us = 1000 * self.settings.deadline_ms // 3  # longer tries would not fit into a round
         near = _in_earshot(stations, radio.range_m, over=least_us // max(radio.usual_airtime_us, 1))
         has_base = bool(near) and stations[0].node in near

@@ -17,7 +17,6 @@ def for_a_season(deployment, **settings):
     return replace(deployment, settings=replace(deployment.settings, must_last_season=True, **settings))
 
 
-@known_issue("large-frames-are-late")
 def test_wide_readings_that_are_admitted_on_a_slow_radio_with_large_frames_are_on_time(tmp_path):
     hardware, radio = Hardware(ram_bytes=1_500, battery_j=1e9), Radio(payload_bytes=2_047)
     road = deployment_of("base", *["relay"] * 5, "rain " * 6, seconds=300, hardware=hardware, radio=radio)
@@ -34,7 +33,9 @@ def test_wide_readings_that_are_admitted_on_a_slow_radio_with_large_frames_are_o
         )
         simulation = Simulation(scenario, tmp_path / str(seed), "auto", seed)
         simulation.run_until(road.settings.finish_ms)
-        late = [each.causes for each in Archive(simulation.store_path, road).reports() if each.missing]
+        reports = Archive(simulation.store_path, road).reports()
+        assert reports
+        late = [each.causes for each in reports if each.missing]
         promised(not late, late)
 
 

@@ -43,7 +43,7 @@ class Transport(Link):
             booted_ms,
             FRESH_TRIES * self.timing.try_ms,
         )
-        super().__init__(seal, mac, settings.radio.payload_bytes, memory, self.neighbours)
+        super().__init__(seal, mac, settings.radio.frame_bytes, memory, self.neighbours)
 
     def deliver(
         self, now_ms: int, dst: int, message: Message, tries: int = TRIES, expires_ms: int = NEVER

@@ -69,7 +69,7 @@ def digests_fit(workload: Workload, block: Block, window_ms: int) -> bool:
     budget, held_bytes = Budget.of(settings.hardware.ram_bytes), 0.0
     for side, others in enumerate((join.right, join.left) if join.has_bags else ()):
         bursting_ms = window_ms + min(window_ms, BURST_MS) * (settings.tables[block.tables[side]].burst - 1)
-        most_bits = 8 * answer_bytes(budget.queue_bytes, settings.radio.payload_bytes)
+        most_bits = 8 * answer_bytes(budget.queue_bytes, settings.radio.frame_bytes)
         if BAG_MARGIN * digest_bits(workload, block, side, bursting_ms, math.inf) > most_bits:
             return False
         each_bytes = digest_bits(workload, block, side, window_ms, math.inf) / BITS_PER_HELD_BYTE

@@ -61,7 +61,7 @@ def link_costs(radio: Radio) -> Callable[[float, float], LinkCost]:
 
 
 def frame_bits(radio: Radio) -> int:
-    return 8 * (radio.payload_bytes - 1)
+    return 8 * (radio.frame_bytes - 1)
 
 
 def days_left(deployment: Deployment, radio_mw: np.ndarray, used_j: np.ndarray | float = 0.0) -> np.ndarray:

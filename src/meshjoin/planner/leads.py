@@ -108,4 +108,4 @@ def time_to_fetch_ms(
         settings.tables[block.tables[side]],
     )
     values = sources * len(table.columns) * span_ms // table.period_ms
-    return float(values * TRIES_PER_FRAME * Timing.of(settings).try_ms / settings.radio.payload_bytes)
+    return float(values * TRIES_PER_FRAME * Timing.of(settings).try_ms / settings.radio.frame_bytes)

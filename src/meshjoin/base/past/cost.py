@@ -50,11 +50,11 @@ def estimate(
     for station, readings in fetched.items():
         size_bytes = VALUE_BYTES * readings * len(tables[station].columns)
         size_bytes += REQUEST_BYTES * np.ceil(size_bytes / ANSWER_BYTES)
-        frames[route(mesh.shortest, station)[:-1]] += size_bytes / radio.payload_bytes
+        frames[route(mesh.shortest, station)[:-1]] += size_bytes / radio.frame_bytes
     parent = np.array(mesh.shortest)
     child = np.flatnonzero(parent != NO_PARENT)
     tries = frames[child] / (mesh.quality[child, parent[child]] * mesh.quality[parent[child], child])
-    frame_s, ack_s = radio.awake_s(radio.payload_bytes), radio.awake_s(0)
+    frame_s, ack_s = radio.awake_s(radio.frame_bytes), radio.awake_s(0)
     joules = np.bincount(child, tries * (frame_s * radio.tx_mw + ack_s * radio.rx_mw) / 1000, mesh.size)
     joules += np.bincount(
         parent[child], tries * (frame_s * radio.rx_mw + ack_s * radio.tx_mw) / 1000, mesh.size

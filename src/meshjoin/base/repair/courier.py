@@ -79,7 +79,7 @@ class Courier:
         editions, zone, frame_bytes = (
             self.controller.editions,
             self.monitor.zone,
-            self.settings.radio.payload_bytes,
+            self.settings.radio.frame_bytes,
         )
         log, held = editions.logs[zone], editions.get(held_checksum)
         kept_bytes = len(held.plan.made_of[0]) if held and log.startswith(held.plan.made_of[0]) else 0

@@ -96,7 +96,7 @@ class Downlink:
         self._deployment, self._try_ms = deployment, Timing.of(settings).try_ms
         self._timing, self.is_harsh = Timing.of(settings), False
         self._parent_wait_ms = PARENT_WAIT_MS * (1 + self._timing.is_crowd)  # the answers take a turn too
-        self._frame_bytes = settings.radio.payload_bytes
+        self._frame_bytes = settings.radio.frame_bytes
         self._node_of = [station.node for station in deployment.stations]
         queue_bytes = Budget.of(settings.hardware.ram_bytes).queue_bytes
         self._dispatch_bytes = min(DISPATCH_FRAMES * self._frame_bytes, queue_bytes // 3)

@@ -57,7 +57,7 @@ class Pages:
     def __post_init__(self) -> None:
         self._station_of = self.workload.zones.by_number[self.monitor.zone].station_of
         self._number_of = {station: n for n, station in enumerate(self._station_of.tolist())}
-        self._frame_bytes = self.workload.deployment.settings.radio.payload_bytes
+        self._frame_bytes = self.workload.deployment.settings.radio.frame_bytes
 
     def asking(
         self,

@@ -62,7 +62,7 @@ class ZoneRadio(Gateways):
     def _hosts(self, now_ms: int, targets: np.ndarray) -> bytes:
         targets = self._ways.worth_approaching(now_ms, targets)
         hosts = sorted(self._ways.zones_toward(targets) - {self._number})
-        is_few = len(hosts) <= self._workload.deployment.settings.radio.payload_bytes // 5
+        is_few = len(hosts) <= self._workload.deployment.settings.radio.frame_bytes // 5
         return bytes(hosts) if is_few else m.ALL_HOSTS
 
     def _with_zones(self, before: int, node: int, branch: m.Branch) -> m.Branch:
