@@ -13,6 +13,7 @@ from meshjoin.planner.workload import Workload
 from meshjoin.query.pushdown.driver import plan_query
 from meshjoin.verify.verdict import verify
 from tests.planner.drawn import FIRST_TIGHT_SEED, drawn_workload
+from tests.planner.drawn_trials import draw, play
 
 
 def budgets_exceeded(seed, longest_s, names, folder, battery_j=Hardware.battery_j):
@@ -48,7 +49,7 @@ def test_probes_that_one_query_keeps_awake_are_priced_for_what_they_send_to_anot
 
 def test_queries_that_fit_the_mean_season_but_not_a_wet_one_are_refused(tmp_path):
     """In steady rain the first battery lasts 175 days."""
-    assert budgets_exceeded(954, 600, {"q0", "q1", "q2"}, tmp_path) == ["energy"]
+    assert budgets_exceeded(954, 600, {"q0", "q1", "q2"}, tmp_path) == ["energy", "air time"]
 
 
 @pytest.mark.parametrize(("radio_mw", "budgets"), [(0.16, ["energy"]), (0.4, [])])
@@ -75,4 +76,11 @@ def test_a_quiet_mesh_on_a_slow_radio_does_not_spend_its_season_on_orders(tmp_pa
     simulate(scenario, tmp_path / "run", "auto", 1253)
     verdict = verify(scenario, tmp_path / "run")
     assert verdict.delivery.windows
+    assert verdict.ok, verdict.violations
+
+
+@pytest.mark.parametrize("seed", [5059, 5103], ids=["of half a second", "of three seconds"])
+def test_a_quiet_mesh_is_priced_for_the_repairs_that_bursts_of_loss_take(seed, tmp_path):
+    """Without that price, the first battery lasts 128 and 172 days."""
+    _, verdict = play(draw(seed, tmp_path), tmp_path / "run")
     assert verdict.ok, verdict.violations

@@ -141,7 +141,7 @@ def test_a_long_burst_off_the_grid_is_refused_unless_the_air_can_carry_it(burst,
 
 def test_a_replacement_that_fits_only_alone_is_told_to_drop_the_old_text_first():
     mesh = mesh_of("base", *["relay"] * 4, "rain " + "soil " * 15, "rain " * 15, seconds=300)
-    mesh.sampling_every(220, "soil").sampling_every(220, "rain")
+    mesh.sampling_every(280, "soil").sampling_every(280, "rain")
     assert admitted_of(mesh, summary("q", "SELECT node, median(saturation) FROM soil GROUP BY 1"))
     desk, gauges = mesh.base.desk, summary("q", "SELECT node, median(mm) FROM rain GROUP BY 1")
     assert desk.replace(240_000, summary("q", "SELECT node, mad(saturation) FROM soil GROUP BY 1")).admitted
@@ -157,7 +157,7 @@ def test_a_new_table_is_judged_beside_the_old_texts_of_all_its_readers(teams):
         return Lookup(("probe", "team"), tuple((first + n, n % teams) for n in range(15)))
 
     mesh = mesh_of("base", *["relay"] * 4, "rain " + "soil " * 15, "soil " * 15, seconds=300)
-    admitted_of(mesh.sampling_every(220, "soil"))
+    admitted_of(mesh.sampling_every(260, "soil"))
     desk = mesh.base.desk
     select = "SELECT s.node, median(saturation) FROM soil s JOIN watch w ON w.probe = s.node WHERE w.team ="
     assert desk.load_table(200_000, "watch", watching(6)).version

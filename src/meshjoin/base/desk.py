@@ -55,7 +55,7 @@ class Knowledge(Protocol):
 
     def surveyed_mesh(self) -> Mesh | None: ...
 
-    def wear(self) -> Wear: ...
+    def wear(self, spells: Spells | None = None) -> Wear: ...
 
     def spells(self) -> Spells: ...
 
@@ -80,7 +80,7 @@ class Desk(CatalogApi):
         self._knowledge, self._explainer = knowledge, explainer
         self._has_survey, self._judged_on_the_map = has_survey, set[Query]()
         self._is_judging_each, self._spells = False, Spells.NONE
-        self._is_wearing = False
+        self._noted_spells = Spells.NONE
         self._finding: Future[Misfits] | None = None
         self._finding_for: Hashable = None
         self._misfits = Misfits()  # as last found
@@ -204,15 +204,15 @@ class Desk(CatalogApi):
 
     def _note_spells(self, now_ms: int) -> None:
         """If the air proves harsh toward the end of the warm-up, all that runs is in doubt. A quiet mesh
-        meets no spells, so a new query is in doubt too whenever the air proves wearing."""
+        meets no spells, so a new query is in doubt too whenever the air proves worse."""
         left_ms = self._workload.deployment.settings.warmup_ms - now_ms
-        spells, was_wearing = self._knowledge.spells(), self._is_wearing
+        spells, before = self._knowledge.spells(), self._noted_spells
         if left_ms > NEW_QUERY_MS:
             return  # a gale may yet pass before the first window
-        self._is_wearing = spells == Spells.WEARING
+        self._noted_spells = spells
         if left_ms > 0 and spells > self._spells:
             doubted = self.catalog.running
-        elif self._is_wearing and not was_wearing:
+        elif spells > before:
             doubted = [e for e in self.catalog.running if now_ms < e.record.submitted_ms + NEW_QUERY_MS]
         else:
             return
@@ -229,7 +229,8 @@ class Desk(CatalogApi):
         return mesh and with_newcomers(mesh, topology.is_known)
 
     def _objections(self, query: Query, others: Sequence[Query], mesh: Mesh | None = None) -> list[Objection]:
-        is_again = mesh is not None
+        """Given a mesh, it is judged again, and then by the spells that count for that."""
+        wear = self._knowledge.wear(self._noted_spells if mesh else None)
         if (mesh := mesh or self._judged_mesh()) is None:
             self._judged_on_the_map.add(query)
         ended = {id(each.query) for each in self.catalog.owing if each.record.dropped_ms is not None}
@@ -238,8 +239,6 @@ class Desk(CatalogApi):
         ended |= {id(each) for each in others if id(each) in known and each.name.lower() in renewed}
         lasting = [*(each for each in others if id(each) not in ended), query]
         ending = [each for each in others if id(each) in ended]
-        wear = self._knowledge.wear()
-        wear = wear._replace(is_harsh=self._is_wearing) if is_again else wear
         if self.prices is None:
             return objections(
                 self._workload, mesh or self._mapped_mesh, lasting, self._strategy, wear, ending

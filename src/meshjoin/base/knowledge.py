@@ -33,9 +33,10 @@ class MeshKnowledge:
     def surveyed_mesh(self) -> Mesh | None:
         return self.topology.mesh if self.controller.parent and self.topology.hellos else None
 
-    def wear(self) -> Wear:
+    def wear(self, spells: Spells | None = None) -> Wear:
         end_ms = max(self.round.end_ms, 0)
-        return Wear(end_ms, self.batteries.used_j(end_ms), self.spells() == Spells.WEARING)
+        spells = self.spells() if spells is None else spells
+        return Wear(end_ms, self.batteries.used_j(end_ms), spells == Spells.WEARING, bool(spells))
 
     def spells(self) -> Spells:
         end_ms, controller = self.round.end_ms, self.controller

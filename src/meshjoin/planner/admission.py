@@ -37,6 +37,7 @@ AIR_MARGIN = 2.5  # on the time that a round takes, for the same reasons
 WET_MARGIN = 1.2  # on the radio, if the busiest part of the past season went on throughout
 UPKEEP_FRAMES = 1.25  # that a relay may pass on in half a deadline, beyond its forecast
 UPKEEP_TIMES = 8  # its forecast, at most: a mesh that seldom speaks gets few orders
+SPELL_UPKEEPS, HARSH_UPKEEPS = 6, 12  # times that upkeep, however seldom it speaks: failures must be repaired
 BUSY_MARGIN = 1.5  # on a relay of many frames: long waves are repeated more, and noise adds to their bits
 BUSY_UPKEEPS = (4, 7)  # the margin rises to that as the forecast grows from so many times the upkeep
 SOUND_LINKS = 0.75  # the share that must be good, for that to be enough
@@ -60,6 +61,7 @@ class Wear(NamedTuple):
     at_ms: int
     used_j: np.ndarray | float
     is_harsh: bool = False  # links keep failing in spells, as they are then taken to all season
+    has_spells: bool = False  # they do at least now and then, or briefly
 
 
 UNWORN = Wear(0, 0.0)
@@ -187,7 +189,7 @@ def _energy(mesh: Mesh, season: Traffic, wear: Wear, has_no_history: bool) -> Ob
     is_lost = used_j >= battery_j
     if is_worn_out.any() and (way_round := mesh.without(is_worn_out)):
         mesh, is_lost = way_round, is_lost | is_worn_out
-    for radio_mw in _radio_mw(mesh, season, used_j, wear.is_harsh):
+    for radio_mw in _radio_mw(mesh, season, used_j, wear):
         lasts = days_left(deployment, radio_mw, used_j)
         days = max(days, np.where(is_lost, np.inf, lasts), key=np.min)
         if days.min() >= left_days:
@@ -214,20 +216,22 @@ def _energy(mesh: Mesh, season: Traffic, wear: Wear, has_no_history: bool) -> Ob
     )
 
 
-def _radio_mw(mesh: Mesh, season: Traffic, used_j: np.ndarray, is_harsh: bool) -> Iterator[np.ndarray]:
+def _radio_mw(mesh: Mesh, season: Traffic, used_j: np.ndarray, wear: Wear) -> Iterator[np.ndarray]:
     """By station, on each mixture of trees.
 
     Much of the usual margin is for weather that is wetter than history's mean. A season that is wet
     throughout needs none for that, and on sound links little for repairs. What is left are orders, and
     branches that cannot be shared as finely as a mixture shares them. Those weigh most on a quiet relay."""
-    is_sound = not is_harsh and (mesh.tries <= GOOD_ETX).sum() >= SOUND_LINKS * len(mesh.tries)
+    is_sound = not wear.is_harsh and (mesh.tries <= GOOD_ETX).sum() >= SOUND_LINKS * len(mesh.tries)
     margin, traffic = (WET_MARGIN, season.wet()) if is_sound else (ENERGY_MARGIN, season.usual())
     settings = mesh.deployment.settings
     link = link_cost(settings.radio, *[max(1 - settings.radio.loss, 0.01)] * 2)
     upkeep_mw = UPKEEP_FRAMES * (link.send_frame + link.hear_frame) / (settings.deadline_ms / 2) * 1000
-    for cost in mixtures(mesh, traffic, used_j, is_harsh):
+    repairs_mw = upkeep_mw * (HARSH_UPKEEPS if wear.is_harsh else SPELL_UPKEEPS * wear.has_spells)
+    for cost in mixtures(mesh, traffic, used_j, wear.is_harsh):
         forecast_mw = cost.energy_mj / season.round_ms * 1000
-        quiet_mw = np.hypot(margin * forecast_mw, np.minimum(upkeep_mw, UPKEEP_TIMES * forecast_mw))
+        orders_mw = np.minimum(upkeep_mw, UPKEEP_TIMES * forecast_mw)
+        quiet_mw = np.hypot(margin * forecast_mw, np.maximum(orders_mw, repairs_mw * (forecast_mw > 0)))
         busy_margin = np.interp(forecast_mw, np.multiply(BUSY_UPKEEPS, upkeep_mw), (WET_MARGIN, BUSY_MARGIN))
         yield np.maximum(quiet_mw, busy_margin * forecast_mw)
 
