@@ -257,6 +257,8 @@ def test_a_restored_base_has_the_later_changes_of_the_fleet_back_from_its_gatewa
         probe = 5 if report.window_end_ms >= from_ms else 4
         assert sorted(record.pairs[ms]) == [p for p in true_pairs(scenario, ms, ms + 30_000) if p[1] == probe]
     assert "Traceback" not in (tmp_path / "log").read_text()
+    verdict = meshjoin("verify", scenario.folder, again, "--emulator", folder / "emulator")
+    assert verdict.returncode == 0 and "excused as a restore" in verdict.stdout, verdict.stdout
 
 
 def test_an_emulated_deployment_takes_faults_and_is_verified_through_kills_of_either_side(tmp_path):

@@ -9,13 +9,26 @@ import pytest
 from meshjoin.base.catalog import Entry
 from meshjoin.base.results.examiner import Examiner
 from meshjoin.base.retention import Keeping
+from meshjoin.deployment import Hardware
 from meshjoin.node.log import horizon_ms
+from meshjoin.serve.logs import LOG_NAME, Audit
 from meshjoin.verify.outages import Outages
 from meshjoin.verify.verdict import verify
 from meshjoin.verify.violation import Promise
 from tests.support.fleet import change
 from tests.support.known_issues import known_issue, promised
-from tests.support.mesh import STORM, TOTAL, columns_of, line_of, summary
+from tests.support.mesh import (
+    FLAGS,
+    FLASH_FLOOD,
+    STORM,
+    TOTAL,
+    WETTER,
+    Mesh,
+    columns_of,
+    deployment_of,
+    line_of,
+    summary,
+)
 
 HOUR_MS = 3_600_000
 
@@ -25,9 +38,11 @@ HOUR_MS = 3_600_000
     [
         summary("q", "SELECT sum(mm) FROM rain"),
         summary("q", "SELECT node, ts FROM rain WHERE mm > 50"),
-        pytest.param(TOTAL, marks=known_issue("verify-misses-a-dead-sensor")),
+        TOTAL,
+        FLASH_FLOOD,
+        summary("q", "SELECT node, sum(mm) FROM rain WHERE x > 200 GROUP BY node"),
     ],
-    ids=["total", "listing", "join"],
+    ids=["total", "listing", "join", "pairs", "some stations"],
 )
 def test_reports_that_hide_a_dead_sensor_do_not_pass(monkeypatch, sql):
     def verdict():
@@ -97,3 +112,40 @@ def test_a_sensor_that_is_ruled_out_or_slow_is_not_taken_for_a_hidden_one(why):
     mesh.sampling_every(300_000, "rain") if why == "slow" else mesh.not_sampling(1, 0, 1_000)
     where = "WHERE x > 200" * (why == "ruled out")
     mesh.running(summary("q", f"SELECT node, sum(mm) FROM rain {where} GROUP BY node")).keeps_every_promise()
+
+
+@pytest.mark.parametrize("dead", [2, 4], ids=["gauge", "probe"])
+def test_nor_is_one_that_is_dormant_until_the_rain_comes(dead):
+    for sql in FLASH_FLOOD, WETTER, FLAGS, TOTAL:
+        mesh = line_of("base", "rain", "rain", "soil", "soil", "rain", seconds=360)
+        mesh.not_sampling(dead, 200, 1_000).running(sql).run_to(420).measure(**STORM)
+        mesh.keeps_every_promise()
+
+
+@pytest.mark.parametrize(
+    ("method", "path", "made"),
+    [
+        ("DELETE", "queries/Q", lambda mesh: mesh.base.desk.drop(300_000, "q")),
+        ("POST", "queries/q/pause", lambda mesh: mesh.base.desk.pause(300_000, "q")),
+        ("POST", "queries", lambda mesh: mesh.base.submit(300_000, summary("more", "SELECT ts FROM rain"))),
+        ("POST", "fleet/changes", lambda mesh: change(mesh, lambda fleet: fleet.retire(2))),
+    ],
+)
+def test_in_a_run_with_an_api_a_change_passes_only_if_the_audit_log_has_its_request(method, path, made):
+    def passes(path):
+        mesh = line_of("base", "rain", "rain", seconds=240).running(summary("q", "SELECT sum(mm) FROM rain"))
+        (mesh.folder / LOG_NAME).touch()
+        Audit(mesh.folder).record("asked", method=method, path=f"/api/v1/{path}")
+        made(mesh.run_to(300))
+        return mesh.verdict(operated=True).ok
+
+    assert passes(path) and not passes("users/someone")
+
+
+def test_a_change_of_the_fleet_is_paid_for_once_and_not_all_season():
+    road = deployment_of("base", "relay", *["rain " * 8] * 3, seconds=600, hardware=Hardware(battery_j=6_500))
+    mesh = Mesh(replace(road, settings=replace(road.settings, must_last_season=True)))
+    mesh.running(summary("q", "SELECT max(mm) FROM rain", "TUMBLING (SIZE 2 MINUTES)"))
+    change(mesh.run_to(300), lambda fleet: fleet.retire(25))
+    verdict = mesh.verdict(operated=True)
+    assert verdict.ok and verdict.delivery.windows and verdict.energy.days < 180 < verdict.settled_days

@@ -15,6 +15,7 @@ from meshjoin.store.tables import state_of
 VOUCHED_NAME = "users.vouched"  # by their owner
 DOUBTED_NAME = "users.doubted"  # it was one of several bases, so the others may have outlived its log
 _OWED_SINCE = "queries owed since"  # a key of the state
+BACKUPS_ENDED = "restored backups ended"  # another: when each did, that this store has come through
 
 
 def take_up_backup(store: Store, folder: Folder) -> None:
@@ -34,6 +35,7 @@ def take_up_backup(store: Store, folder: Folder) -> None:
         if mark:
             since_ms = max(store.written_ms, folder.deployment.settings.switched_on_ms)
             store.put_state(_OWED_SINCE, {query.name: since_ms for query in folder.queries})
+            store.put_state(BACKUPS_ENDED, [*(store.state(BACKUPS_ENDED) or ()), since_ms])
         store.write("DELETE FROM state WHERE key = ?", [RESTORED])
     for name in VOUCHED_NAME, DOUBTED_NAME:
         (folder.path / name).unlink(missing_ok=True)

@@ -3,7 +3,7 @@
 Without this, an engine could keep every other promise by naming everyone.
 """
 
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 
 from meshjoin.deployment import Deployment
 from meshjoin.verify.outages import Outages
@@ -159,16 +159,19 @@ def check_dead_sensors(
     word: Word,
     deployment: Deployment,
     outages: Outages,
+    is_needed: Callable[[int, Report], bool],
 ) -> Iterator[Violation]:
-    """For a query of one table, whose sources are never dormant. One that runs, is heard and takes no reading
-    may not stay out of `no_reading`."""
+    """A source that runs, is heard and takes no reading may not stay out of `no_reading`, while the query
+    needs it. Otherwise it may be dormant."""
     omitted: dict[int, tuple[int, int]] = {}  # from so many windows in a row, of which the first ended then
     for _, (*_, report) in sorted(by_window(reports).items()):
         idle = set(sources) - record.sampled(report.window_start, report.window_end)
         idle = set() if report.failure else idle.difference(report.no_reading, report.missing)
         heard = {n for n in idle if word[report.reported_at][deployment.index_of[n]] >= report.window_end}
         hidden = _unexcused(heard, report, report.window_start, report.reported_at, deployment, outages)
-        earlier = {node: omitted.get(node, (0, report.window_end)) for node in hidden}
+        earlier = {
+            node: omitted.get(node, (0, report.window_end)) for node in hidden if is_needed(node, report)
+        }
         omitted = {node: (windows + 1, first_ms) for node, (windows, first_ms) in earlier.items()}
         by_ms = report.window_end - deployment.settings.deadline_ms  # a source tells only of whole rounds
         dead = {node for node, (windows, ms) in omitted.items() if windows >= BLIND_WINDOWS and ms <= by_ms}

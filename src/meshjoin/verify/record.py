@@ -129,6 +129,7 @@ class Record:
     first_fleet: list[int] | None = None  # the nodes that the base knew at first, if not all
     base_alone_ms: Sequence[int] = ()  # the starts of the outages of node 0 in which its gateway went on
     unwired_ms: list[tuple[int, int]] | None = None  # of a deployment: when no gateway had a session
+    undone_ms: Sequence[tuple[int, int]] = ()  # of a deployment: from each backup until it was restored
 
     @cached_property
     def tables(self) -> list[dict[str, Any]]:
@@ -213,6 +214,7 @@ def read_record(folder: Path) -> Record:
         first_fleet=run.get("first_fleet"),
         base_alone_ms=run.get("base_alone_ms", ()),
         unwired_ms=run.get("unwired_ms"),
+        undone_ms=run.get("undone_ms", ()),
     )
 
 

@@ -3,6 +3,7 @@
 from bisect import bisect_right
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import replace
 from functools import partial
 
@@ -19,8 +20,8 @@ from meshjoin.verify.question import NotAQuestion, from_first
 from meshjoin.verify.record import Frames, Record, Report
 from meshjoin.verify.rows import RowCheck
 from meshjoin.verify.submissions import History, Version
-from meshjoin.verify.truth import Meaning, Truth
-from meshjoin.verify.values import shape_problem
+from meshjoin.verify.truth import HIGHEST, LOWEST, Meaning, Truth, Variant
+from meshjoin.verify.values import beyond, shape_problem
 from meshjoin.verify.violation import Promise, Violation
 from meshjoin.verify.word import check_listing_word, word_at_base
 
@@ -94,9 +95,20 @@ class ResultCheck:
             self._truth, self._tables_version = Truth(scenario, self._record.saved, self._threads), version
             self._rows = RowCheck(self._truth, self._outages, self._word)
 
-    def _needs_every_source(self, meaning: Meaning) -> bool:
-        measured = self._deployment.settings.tables[meaning.sides[0]].columns
-        return shape.filters_only_by(meaning.tree, {column.name.lower() for column in measured})
+    def _is_needed(self, meaning: Meaning, node: int, report: Report) -> bool:
+        """Every source of a query of one table is, unless ruled out. So is any whose reading would count."""
+        truth, measured = self._truth, self._deployment.settings.tables[meaning.sides[0]].columns
+        if len(meaning.sides) == 1 and shape.filters_only_by(
+            meaning.tree, {c.name.lower() for c in measured}
+        ):
+            return True
+        known = Variant(np.where(np.isin(truth.ids, report.missing), -1, FOR_EVER_MS))
+        rows_in = partial(truth.window_rows, meaning, report.window_start)
+        with suppress(NotAQuestion):
+            rows = rows_in(known)
+            others = (rows_in(known._replace(extra=each * (truth.ids == node))) for each in (HIGHEST, LOWEST))
+            return any(beyond(other, rows) or beyond(rows, other) for other in others)
+        return False
 
     def _check_answers(self, version: Version, left_ms: Mapping[int, int]) -> Iterator[Violation]:
         self._use_tables(version.tables_version, left_ms)
@@ -115,11 +127,10 @@ class ResultCheck:
         yield from naming.check_naming(others, sources, self._deployment, outages)
         yield from retirements.check_fetched(self._deployment, outages) if left_ms else ()
         yield from naming.check_no_reading(reports, sources, self._record, self._word, self._deployment)
-        if len(meaning.sides) == 1 and self._needs_every_source(meaning):
-            staying = sources - left_ms.keys()
-            yield from naming.check_dead_sensors(
-                reports, staying, self._record, self._word, self._deployment, outages
-            )
+        staying, is_needed = sources - left_ms.keys(), partial(self._is_needed, meaning)
+        yield from naming.check_dead_sensors(
+            reports, staying, self._record, self._word, self._deployment, outages, is_needed
+        )
         files = self._rows_of(version)
         problems = [shape_problem(file.schema, meaning) for file in files]
         if problem := next(filter(None, problems), None):

@@ -64,7 +64,7 @@ class History:
         """By an operator, who may have dropped it since: the history then shows only when it stopped."""
         name = query.name.lower()
         last = _last_admitted(query.name, query.submit_ms, submissions)
-        if last is None or last.dropped_ms is None or _same_text(last.sql, query.sql):
+        if last is None or last.dropped_ms is None or same_text(last.sql, query.sql):
             return False
         drops_ms = {each.drop_ms for each in self._scenario.queries if each.name.lower() == name}
         return last.dropped_ms <= query.submit_ms and last.dropped_ms not in drops_ms
@@ -73,7 +73,7 @@ class History:
         """The admitted submissions."""
         waiting, admitted = sorted(self._scenario.queries, key=lambda query: query.submit_ms), []
         for submission in submissions:
-            alike = [query for query in waiting if _same_text(query.sql, submission.sql)]
+            alike = [query for query in waiting if same_text(query.sql, submission.sql)]
             own = (
                 q for q in alike if not (submission.renews or self._is_operators(submission, q, submissions))
             )
@@ -107,7 +107,7 @@ class History:
         last = _last_admitted(query.name, query.submit_ms, history)
         if last is None or query.submit_ms >= self._scenario.deployment.settings.duration_ms:
             return False
-        return _same_text(last.sql, query.sql) and not _runs_at(last, query.submit_ms)
+        return same_text(last.sql, query.sql) and not _runs_at(last, query.submit_ms)
 
     def _with_times_of(self, query: ScheduledQuery, submission: Submission) -> Submission:
         ends_ms = [
@@ -177,7 +177,7 @@ class History:
             owed, allowed = self._after_the_wipe(question, owed, allowed, [whole, *later][-1], new)
         until_ms = self._scenario.deployment.settings.finish_ms
         tables_version = submission.tables_version if self._operated else 0
-        is_scheduled = any(_same_text(query.sql, submission.sql) for query in self._scenario.queries)
+        is_scheduled = any(same_text(query.sql, submission.sql) for query in self._scenario.queries)
         must_fit = is_scheduled and submission.name not in self._scenario.may_refuse
         question = replace(question, owed_starts_ms=owed)
         return Version(
@@ -291,7 +291,7 @@ def _answers(report: Report, submission: Submission) -> bool:
     return report.query == submission.name and (unnumbered or report.query_id == submission.id)
 
 
-def _same_text(one: str, other: str) -> bool:
+def same_text(one: str, other: str) -> bool:
     return one.strip(whitespace + ";") == other.strip(whitespace + ";")
 
 

@@ -12,7 +12,8 @@ from meshjoin.verify import budgets
 from meshjoin.verify.air import AirCheck
 from meshjoin.verify.energy import Energy, charges_for, days_once_recovered, energy_of, flat_batteries
 from meshjoin.verify.outages import SLACK_MS, Outages
-from meshjoin.verify.record import Record, Report, read_frames, read_record
+from meshjoin.verify.record import FLEET, Record, Report, read_frames, read_record
+from meshjoin.verify.requests import check_requests
 from meshjoin.verify.restores import as_restored, stops_among
 from meshjoin.verify.results import ResultCheck
 from meshjoin.verify.stopped import cut_short, prolonged
@@ -110,7 +111,7 @@ def verify(
     unwritable_ms = tuple(record.unwritable_ms if operated else ())
     # An emulator cannot tell a base that is down from a wire that is cut.
     of_the_base = (
-        (*unwritable_ms, *(record.unwired_ms or ())),
+        (*unwritable_ms, *(record.unwired_ms or ()), *record.undone_ms),
         record.base_alone_ms,
         record.unwired_ms is not None,
     )
@@ -122,7 +123,8 @@ def verify(
     energy = energy_of(charges, deployment)
     settled_days = None
     if deployment.settings.must_last_season and energy.days < deployment.settings.season_days:
-        settled_days = days_once_recovered(charges, deployment, outages.fresh_starts_ms)
+        changes_ms = [entry["loaded_ms"] for entry in record.tables if entry["name"] == FLEET]
+        settled_days = days_once_recovered(charges, deployment, [*outages.fresh_starts_ms, *changes_ms])
     if settled_days is not None and settled_days < deployment.settings.season_days:
         settled_days = None  # it falls short either way
     scenario = _without_the_forgotten(scenario, record, outages.base_remembers_from_ms)
@@ -135,6 +137,7 @@ def verify(
         *budgets.check_admission(scenario, record, outages, history.paused_when_due),
         *(budgets.check_season(scenario, record, energy) if must_last else ()),
         *AirCheck(frames, deployment, ratios, outages, scenario.air.burst_ms).check(),
+        *check_requests(scenario, record),
         *_check_programs(record),
         *(Violation(Promise.NOT_LOST, _loss_at(ms)) for ms in record.restored_ms if ms not in excused_ms),
     )
@@ -143,6 +146,7 @@ def verify(
     stopped_ms = record.ended_ms if deployment.settings.finish_ms < planned_ms else None
     warmup_ms = deployment.settings.warmup_ms
     unwired_ms = sum(max(until_ms - max(ms, warmup_ms), 0) for ms, until_ms in record.unwired_ms or ())
+    excused_ms += tuple(until_ms for _, until_ms in record.undone_ms)
     on_trust = history.live_changes, stopped_ms, excused_ms, unwritable_ms, settled_days, unwired_ms
     return Verdict(violations, energy, delivery, len(frames.src), peak_ram_bytes, *on_trust)
 

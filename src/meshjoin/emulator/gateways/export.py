@@ -1,6 +1,7 @@
 """Writes an emulated deployment as a run folder, for the verifier. Its base and its emulator may go on."""
 
 import json
+from collections.abc import Iterable, Iterator
 from contextlib import closing
 from dataclasses import replace
 from functools import reduce
@@ -13,7 +14,7 @@ import pyarrow.parquet as pq
 
 from meshjoin.base.catalog.fleet import with_changes
 from meshjoin.base.results.archive import Archive
-from meshjoin.deployment import Deployment
+from meshjoin.deployment import FOR_EVER_MS, Deployment
 from meshjoin.emulator.board import Usage
 from meshjoin.emulator.gateways.driver import NOTES_NAME, Notes
 from meshjoin.emulator.gateways.field import played_on
@@ -23,6 +24,7 @@ from meshjoin.emulator.run_folder import FRAMES, ROW_GROUP_ROWS, SAVED, STORE_NA
 from meshjoin.scenario.fingerprint import require_scenario
 from meshjoin.scenario.model import Fault, Scenario, Trace
 from meshjoin.service.folder import Folder
+from meshjoin.service.restored import BACKUPS_ENDED
 from meshjoin.store.snapshot import Snapshot
 
 
@@ -53,7 +55,8 @@ def export(scenario: Scenario, deployed: Folder, emulator: Path, run: Path, unti
         "program_failures": sum(leg.state.get("failures", 0) for leg in legs),
         "removed_before_ms": archive.floor().windows_ms,
         "first_fleet": made.registry.nodes,
-        "unwired_ms": unwired_ms(legs, gateways, ended_ms),
+        "unwired_ms": (apart_ms := unwired_ms(legs, gateways, ended_ms)),
+        "undone_ms": list(_undone_ms(archive.state(BACKUPS_ENDED) or (), apart_ms, run)),
     }
     (run / "run.json").write_text(json.dumps(facts))
     _write_memory(legs, deployment.registry.nodes, run)
@@ -71,6 +74,19 @@ def export(scenario: Scenario, deployed: Folder, emulator: Path, run: Path, unti
         faults=tuple(fault for fault in faults if fault.start_ms <= ended_ms),
         readings=_write_long_records(played, emulator / RECORDS_NAME, run, ended_ms),
     )
+
+
+def _undone_ms(
+    ends_ms: Iterable[int], apart_ms: list[tuple[int, int]], run: Path
+) -> Iterator[tuple[int, int]]:
+    """From the end of each backup, until a gateway had met the base that made the next report."""
+    reported_ms = pq.read_table(run / "reports.parquet", columns=["reported_at"])[0].to_numpy()
+    for end_ms in ends_ms:
+        next_ms = reported_ms[reported_ms > end_ms].min(initial=FOR_EVER_MS)
+        yield (
+            end_ms,
+            max([end_ms, *(int(min(until_ms, next_ms)) for ms, until_ms in apart_ms if ms <= next_ms)]),
+        )
 
 
 def _with_the_unbuilt(scenario: Scenario, known: Deployment) -> Scenario:
