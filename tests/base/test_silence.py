@@ -8,7 +8,7 @@ from meshjoin.base.health.air import Air, Spells
 from meshjoin.base.health.survey import shows_bursts
 from tests.base.test_judging import in_spells
 from tests.support.admission import PROBES, submit
-from tests.support.known_issues import promised
+from tests.support.known_issues import known_issue, promised
 
 ROUND_MS, HOUR_MS = 30_000, 3_600_000
 
@@ -90,3 +90,12 @@ def test_bursts_of_a_second_and_a_half_that_begin_after_the_survey_are_priced_to
     submit(mesh, PROBES)
     [record] = mesh.run_to(700).archive.queries()
     assert "failing in spells" in str(record.reason or record.warning)
+
+
+@known_issue("silence-passes-for-calm")
+def test_the_first_query_is_refused_for_bursts_that_began_while_the_mesh_was_silent():
+    for seed in range(1, 9):
+        mesh = in_spells(burst_from_ms=600_000).running(seed=seed).run_to(1_200)
+        submit(mesh, PROBES)
+        [record] = mesh.run_to(1_400).archive.queries()
+        promised(record.state == "refused", "it runs on, and does not last the season")

@@ -99,6 +99,13 @@ def test_a_listing_that_is_only_just_admitted_is_on_time_whichever_frames_are_lo
         promised(not (late := late_windows(mesh)), late)
 
 
+def test_so_is_one_that_leaves_a_fifth_of_each_round_and_that_is_admitted():
+    for seed in range(2, 5):
+        mesh = mesh_of("base", *["relay"] * 4, "rain " + "soil " * 15, seconds=120)
+        assert admitted_of(mesh.sampling_every(260, "soil").sampling_late(65), PROBES, seed=seed)
+        assert not late_windows(mesh)
+
+
 def test_summaries_that_the_air_could_not_carry_in_the_round_when_all_fall_due_are_refused():
     mesh = mesh_of("base", "rain " + "soil " * 19, radio=Radio(bitrate=2_400), seconds=1_000)
     assert "over_0" in admitted_of(mesh, *by_probe(24, minutes=10))

@@ -98,6 +98,12 @@ def test_a_choice_that_goes_further_is_followed_too(select):
     assert not is_true(4, 4) and not is_true(3, 4)
 
 
+def test_a_filter_leaves_the_choice_among_the_tied_that_pass_it():
+    is_true = judge_of(WETTEST.replace(" AS", " FILTER (WHERE r.node = 1 OR s.node > 3) AS"))
+    assert is_true(3, 5) and is_true(5, 5)
+    assert not is_true(3, 3) and not is_true(4, 5)
+
+
 def test_but_within_one_table_there_is_no_choice_though_the_query_joins_elsewhere():
     inner = "SELECT arg_max(node, saturation) AS wettest FROM soil"
     is_true = judge_of(f"SELECT DISTINCT node, wettest FROM rain, ({inner})")

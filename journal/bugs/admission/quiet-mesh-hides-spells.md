@@ -8,8 +8,8 @@
 
 **Fix.** When the air proves wearing, every query that was submitted in the last five minutes is judged again. And wearing air is taken to go on for an hour, unless half as many sources send without meeting it.
 
-**Test.** `tests/base/test_judging.py::test_a_query_whose_own_traffic_reveals_the_spells_is_judged_by_them` and the next. What is open: `test_a_query_is_refused_for_spells_though_its_first_window_comes_soon`, an expected failure.
+**Test.** `tests/base/test_judging.py::test_a_query_whose_own_traffic_reveals_the_spells_is_judged_by_them` and the next. For a short warm-up, `test_it_is_refused_so_soon_whichever_frames_the_spells_take`.
 
 **Cost.** After a gale that passes, a mesh that has fallen quiet prices spells for up to an hour. An operator can override that. A base that restarts forgets them.
 
-**Tried and failed.** It takes a minute or two of traffic to tell wearing air from a fault, and a query is not refused once its first window has ended. With windows of 30 s, five seeds each: submitted at 400 s, all were refused; at 1,200 s, three; after a warm-up of 120 s, two. The rest run on with a warning, and **still do not last the season**. To price the first few spells would refuse what fits in half-second ones. What is left to try is to probe the air of a quiet mesh, or to put off the first window.
+**Tried and failed.** It takes a minute or two of traffic to tell wearing air from a fault, and a query is not refused once its first window has ended. With windows of 30 s, five seeds each: submitted at 400 s, all were refused; at 1,200 s, three; after a warm-up of 120 s, two. The rest ran on with a warning, and did not last the season. To price the first few spells would refuse what fits in half-second ones. [The survey](../../decisions/bursts-in-the-survey.md) has since been made to show them.

@@ -26,3 +26,5 @@ And it still admitted a named `WINDOW`, a `QUALIFY` that ranks nothing, and `GRO
 Where the text does not show that a `QUALIFY` keeps many rows, it is taken to keep one of each partition.
 
 **Independent check.** Since a union's sides are added up, each is priced as the whole join. So twelve thresholds written as a union of constants, or ten bands of values, are refused at ten times their size (`test_a_union_of_constants_does_not_multiply_the_price_of_a_join`, expected to fail). The sum stays, since without it an admitted window was lost. A lookup table does the same job.
+
+**Since then,** the constants of such a union are written into its reader's conditions, so that test passes. Bands of values are still priced many times (`test_nor_does_one_whose_parts_share_the_readings_by_value`). [Rankings, groups and limits](subquery-rows-are-not-counted.md) are counted.

@@ -9,7 +9,9 @@
 **Fix.** It is stored with the rest of the channel's state. After a silence or a restart it ends only when enough sources have sent for four minutes, and few have met a burst.
 Enough is half as many as before. After an hour, it is as few as could show the bursts: four on a small mesh.
 
-**Still open:** a mesh that has never spoken has no finding. Its first query is judged again by its own traffic, and runs on with a warning if its first window ends first. The fix for that is to test the links of a quiet mesh, which was not tried.
+A mesh that had never spoken still had no finding, and nor had one whose warm-up was two minutes. Now [the survey shows the bursts](../../decisions/bursts-in-the-survey.md), before any query sends.
+
+**Still open:** bursts that the survey cannot see, as when they begin later while the mesh is silent. The first query is then judged by its own traffic, and runs on with a warning if its first window ends first.
 
 **Test.** `tests/base/test_silence.py`. Its last test shows what is open, and is expected to fail.
 

@@ -7,10 +7,12 @@
 **Cause.** A subquery with a `LIMIT` was not merged into its reader for pricing, so its rows counted as none.
 
 **Fix.** One that reads a single sensor table is merged into a reader that joins. Its limit is shared among the stations that have a partner.
-**Still open:** a subquery whose ranking the reader tests, one that groups several stations together, and a `LIMIT` over a join. To take the test of a ranking to pass would refuse "the latest reading of each gauge".
+A reader's test of a ranking becomes the subquery's `QUALIFY`. That keeps so many rows of each partition as its text shows, and all if it shows nothing, where it used to be one.
+A subquery that cannot be merged, such as one that groups several stations or has a `LIMIT` over a join, multiplies the join by its rows, less those that an equality rules out.
+**Still open:** rows are taken not to tie, though in dry weather every reading is its gauge's highest. To count ties would refuse every long "wettest reading" query, which other tests want admitted.
 
-**Test.** `tests/base/catalog/test_budget.py::test_a_join_that_reads_a_subquery_with_a_limit_is_priced_by_its_rows`, and `test_a_join_of_the_few_rows_that_a_limit_leaves_is_admitted` for the reverse. The test of a ranking is expected to fail.
+**Test.** `tests/base/catalog/test_budget.py::test_a_join_that_reads_a_subquery_with_a_limit_is_priced_by_its_rows`, and `test_a_join_of_the_few_rows_that_a_limit_leaves_is_admitted` for the reverse. For the rest, `test_rankings_limits_and_groups_leave_as_many_rows_as_their_text_allows`. `test_a_ranking_is_priced_for_its_ties` is expected to fail.
 
-**Cost.** A burst is priced on top of the limit, though it cannot pass that.
+**Cost.** A burst is priced on top of the limit, though it cannot pass that. A distance to a subquery that cannot be merged is not counted, so such a join may be refused needlessly. No price changed in the saved trials or the standard scenarios.
 
 **Tried and failed.** Nothing.

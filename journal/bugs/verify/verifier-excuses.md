@@ -7,7 +7,8 @@
 **Cause.** A retired node could be named with no other excuse, and any query could be answered as if it had never been. Every sample was taken to need two records, or a whole burst.
 
 **Fix.** A first report may name a retired node only as it may any other. Only a query that reads `nodes`, or a retirement by an earlier release, may do without it. A log's reach is counted from the node's own samples: 91 hours for a steady one, as the verifier grants the log three quarters of the flash.
-**Still open:** the store is believed about live changes. That needs a record of operators' requests which the base did not write, and a run folder has none.
+In a run that served its API, each new text, stop, table and change of the fleet needs a request in the audit log, which is written before the base's loop sees it. They are only counted, as that log has the wall's time.
+**Still open:** a deployment's store is believed. Its audit log can lack a true request, after retention or a restore with a surviving commit log.
 
 **Test.** `tests/verify/test_excuses.py`. Its last test is expected to fail.
 

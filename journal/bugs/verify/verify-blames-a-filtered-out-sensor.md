@@ -10,6 +10,6 @@
 
 **Test.** `tests/verify/test_excuses.py::test_a_sensor_that_is_ruled_out_or_slow_is_not_taken_for_a_hidden_one`. Only its first case fails without the fix: the slow sensor was reported, and not reproduced.
 
-**Cost.** A dead sensor can be hidden in a query with any other filter, as it could before.
+**Cost.** None, since the check has learnt to tell which other sources are needed.
 
 **Tried and failed.** Nothing.

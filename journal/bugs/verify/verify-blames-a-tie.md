@@ -12,7 +12,7 @@ tables, which differ because the engine lacks the readings that stayed at home.
 **Fix.** The verifier reads a window's tables in the engine's documented order, and with no join it allows just one answer. Under a
 join, where `arg_min` or `arg_max` is a whole column of the answer, it lists the rows that tie for the extreme, and allows the value of any of them.
 Where the choice is part of a column's expression, that is worked out for each of the tied, up to 32 from either end. Where it goes further, into an outer query, `HAVING` or `LIMIT`,
-the query is run with the first of the tied in every group, then the second, and so on. **Still open:** groups that choose differently there. Trying every combination takes too long.
+the query is run with the first of the tied in every group, then the second, and so on. **Still open:** groups that choose differently there. Trying every combination takes too long. A call with `FILTER` is followed like a plain one. `ASOF`, `OVER` and a third argument are not.
 
 **Test.** `tests/verify/test_ties.py`, of which `test_groups_may_choose_differently_though_the_choice_goes_further` is expected to fail
 

@@ -108,8 +108,13 @@ def _calls_in(tree: exp.Expr) -> list[exp.Expr]:
 
 def _is_choice(call: exp.Expr) -> bool:
     is_call = isinstance(call, exp.Anonymous) and call.name.lower() in _EXTREME_OF
-    is_plain = not (isinstance(call.parent, exp.Filter | exp.Window) and call.arg_key == "this")
+    whole = _with_its_filter(call)
+    is_plain = not (isinstance(whole.parent, exp.Window) and whole.arg_key == "this")
     return is_call and is_plain and len(call.expressions) == 2 and not call.find(exp.Order, exp.Distinct)
+
+
+def _with_its_filter(call: exp.Expr) -> exp.Expr:
+    return call.parent if isinstance(call.parent, exp.Filter) and call.arg_key == "this" else call
 
 
 def _ranks() -> Iterator[int]:
@@ -118,18 +123,20 @@ def _ranks() -> Iterator[int]:
 
 def _choosing(part: exp.Expr, rank: int) -> exp.Expr:
     """A copy whose calls take the tied value of this rank, or the last. Negative ones count down."""
-    open_to_choice, copy = {id(call) for call in _calls_in(part.root())}, part.copy()
-    for original, call in list(zip(part.walk(), copy.walk(), strict=True)):
+    open_to_choice, copy = {id(call) for call in _calls_in(part.root())}, exp.paren(part)
+    for original, call in list(zip(part.walk(), copy.this.walk(), strict=True)):
         if id(original) in open_to_choice:
             ordered = f"{'list_sort' if rank > 0 else 'list_reverse_sort'}(list_distinct({_tied(call)}))"
-            call.replace(exp.var(f"({ordered}[:{abs(rank)}][-1])"))
-    return copy
+            _with_its_filter(call).replace(exp.var(f"({ordered}[:{abs(rank)}][-1])"))
+    return copy.this
 
 
 def _tied(call: exp.Expr) -> str:
     """As SQL. Like the call, it passes over a row in which either argument is NULL."""
     value, key = (f"({shape.written(argument)})" for argument in call.expressions)
-    counted = f"FILTER ({value} IS NOT NULL AND {key} IS NOT NULL)"
+    where = _with_its_filter(call).expression
+    condition = f" AND ({shape.written(where.this)})" if where else ""
+    counted = f"FILTER ({value} IS NOT NULL AND {key} IS NOT NULL{condition})"
     extreme = f"{_EXTREME_OF[call.name.lower()]}({key}) {counted}"
     pair = shape.hidden("pair")
     return f"[{pair}['v'] FOR {pair} IN list({{v: {value}, k: {key}}}) {counted} IF {pair}['k'] = {extreme}]"

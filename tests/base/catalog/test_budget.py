@@ -365,6 +365,11 @@ MINUTES = "(SELECT x, ts // 60000 AS minute, avg(mm) AS mean FROM rain GROUP BY 
         ("FROM (FROM rain QUALIFY row_number() OVER (ORDER BY ts, node) <= 2000) r, soil s", False),
         (f"{PAIRS} SELECT p.*, s.ts FROM (FROM p ORDER BY ALL LIMIT 5000) p, soil s", False),
         (f"{PAIRS} SELECT p.*, s.ts FROM (FROM p ORDER BY ALL LIMIT 5) p, soil s", True),
+        (
+            "SELECT DISTINCT r.node, r.ts, s.node, s.ts FROM soil s, "
+            "(FROM rain QUALIFY rank() OVER (ORDER BY ts) < 2000) r",
+            False,
+        ),
         (f"SELECT a.ts, b.ts, mean FROM soil a JOIN soil b USING (node), {MINUTES}", False),
         (f"SELECT a.ts, b.ts, mean FROM soil a JOIN soil b USING (node) JOIN {MINUTES} ON m.x = a.x", False),
         (
@@ -383,6 +388,14 @@ def test_a_join_that_reads_a_subquery_with_a_limit_is_priced_by_its_rows(submit)
     promised(
         not submit(select, "TUMBLING (SIZE 30 MINUTES)", deployment=villages(1, 12)).admitted, "admitted"
     )
+
+
+@known_issue("subquery-rows-are-not-counted")
+def test_a_ranking_is_priced_for_its_ties(submit):
+    """In dry weather, every reading is its gauge's highest."""
+    highest = "FROM rain QUALIFY mm = max(mm) OVER (PARTITION BY node)"
+    select, window = f"SELECT {COLUMNS} FROM ({highest}) r JOIN soil s {NEAR}", "TUMBLING (SIZE 30 MINUTES)"
+    promised(not submit(select, window, deployment=villages(1, 12)).admitted, "admitted")
 
 
 @known_issue("three-clusters-burst-at-once")
@@ -414,6 +427,14 @@ def test_a_union_of_constants_does_not_multiply_the_price_of_a_join(submit):
     window, village = "TUMBLING (SIZE 5 MINUTES)", villages(1, 12)
     assert submit(f"SELECT {COLUMNS} FROM rain r JOIN soil s {NEAR}", window, "flat", village).admitted
     decision = submit(f"SELECT {COLUMNS} FROM {tables}", window, deployment=village)
+    promised(decision.admitted, decision.reason)
+
+
+@known_issue("union-is-priced-many-times")
+def test_nor_does_one_whose_parts_share_the_readings_by_value(submit):
+    bands = " UNION ALL ".join(f"FROM rain WHERE mm >= {n} AND mm < {n + 1}" for n in range(12))
+    select = f"SELECT {COLUMNS} FROM ({bands}) r JOIN soil s {NEAR}"
+    decision = submit(select, "TUMBLING (SIZE 5 MINUTES)", deployment=villages(1, 12))
     promised(decision.admitted, decision.reason)
 
 

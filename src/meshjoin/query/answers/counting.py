@@ -21,7 +21,7 @@ from scipy.spatial import KDTree
 from sqlglot import exp, parse_one
 
 from meshjoin.deployment import Deployment, Table
-from meshjoin.query.answers.keys import keys_left_open, keys_of, power_of, rows_per_key
+from meshjoin.query.answers.keys import keys_left_open, keys_of, power_of, rows_per_key, shown_columns
 from meshjoin.query.answers.station_joins import StationJoin, Use
 from meshjoin.query.answers.unnesting import (
     columns_of,
@@ -130,10 +130,9 @@ class Counter:
         elif scope := next((scope for scope in self._scopes if scope.select is query), None):
             keys = keys_of(scope, is_summary, is_set)
             counts = list(self._own_rows(scope, keys))
-            if keys is None:
-                counts = self._with_subqueries(scope, counts)
-            elif (per_key := rows_per_key(scope.select)) > 1:
-                uncut = _total([self._own_rows(scope, None)])
+            counts = self._with_subqueries(scope, counts, is_grouped=keys is not None)
+            if keys is not None and (per_key := rows_per_key(scope.select)) > 1:
+                uncut = _total([self._with_subqueries(scope, list(self._own_rows(scope, None)))])
                 counts = [min(count.times(per_key), uncut) for count in counts]
             if keys is None and not scope.conjuncts:
                 counts += [c for each in scope.sources for c in self.rows(query_behind(each.node), True)]
@@ -160,12 +159,13 @@ class Counter:
             for count in self._count(use.clauses, each_has, shown):
                 yield count.times(times)
 
-    def _with_subqueries(self, scope: Scope, counts: list[Count]) -> list[Count]:
+    def _with_subqueries(self, scope: Scope, counts: list[Count], is_grouped: bool = False) -> list[Count]:
         """A join may read subqueries that could not be merged. Each combination meets all of their rows that
         no equality rules out."""
         factor, has_rows = 1.0, any(source.sensor for source in scope.sources)
         for source in scope.sources if len(scope.sources) > 1 else ():
-            if not source.filters_only and (query := query_behind(source.node)):
+            is_shown = not is_grouped or any(columns_of(source.node, c) for c in shown_columns(scope.select))
+            if is_shown and not source.filters_only and (query := query_behind(source.node)):
                 rows = _total([self.rows(query, True)]).usual
                 inner = next((each for each in self._scopes if each.select is query), None)
                 if has_rows and inner and rows > 1 and (equated := _equated(scope, source)):

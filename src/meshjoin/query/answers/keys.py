@@ -22,7 +22,7 @@ def keys_of(scope: Scope, is_summary: bool, is_set: bool) -> list[Reference] | N
     select = scope.select
     distinct, group = map(select.args.get, ("distinct", "group"))
     has_star = any(item.is_star for item in select.expressions)
-    shown = [column for item in select.expressions for column in _outside_aggregates(item.unalias())]
+    shown = shown_columns(select)
     if group:
         return None if has_star else _references(scope, [*shown, *group.find_all(exp.Column)])
     if distinct and (on := distinct.args.get("on")):
@@ -31,6 +31,10 @@ def keys_of(scope: Scope, is_summary: bool, is_set: bool) -> list[Reference] | N
         return _references(scope, [column for part in cut.partition for column in part.find_all(exp.Column)])
     is_one_row = is_summary and not shown and not any(item.find(exp.Window) for item in select.expressions)
     return _references(scope, shown) if (distinct or is_set or is_one_row) and not has_star else None
+
+
+def shown_columns(select: exp.Select) -> list[exp.Column]:
+    return [column for item in select.expressions for column in _outside_aggregates(item.unalias())]
 
 
 def rows_per_key(select: exp.Select) -> float:
