@@ -31,7 +31,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [lateness](decisions/lateness.md) | why windows were late, and what fails without each mechanism |
 | [bands](decisions/bands.md) | what keeps readings at home, and what proves a window complete |
 | [gaps](decisions/gaps.md) | what a summary leaves out |
-| [admission](decisions/admission.md), [energy-prices](decisions/energy-prices.md) | refusing what would not fit, and only that |
+| [admission](decisions/admission.md), [energy-prices](decisions/energy-prices.md), [bursts-in-the-survey](decisions/bursts-in-the-survey.md) | refusing what would not fit, and only that |
 | [joined-in-mesh](decisions/joined-in-mesh.md) | counting the pairs that a battery node joined |
 | [retries](decisions/retries.md) | hop by hop against end to end |
 | [digests](decisions/digests.md) | joins in long and hopping windows, in the mesh, and their placement by cost |

@@ -32,3 +32,5 @@
 | [verify-blames-removed-windows](verify-blames-removed-windows.md) | `meshjoin verify` said that windows which retention had removed were never reported | The floor is taken on the store's word. |
 | [verify-misses-a-dead-sensor](verify-misses-a-dead-sensor.md) | `meshjoin verify` passed reports that hid a dead sensor | One or two such windows still pass, since a window that is repaired from a source's subtotals may not show its silence. |
 | [verify-blames-a-filtered-out-sensor](verify-blames-a-filtered-out-sensor.md) | `meshjoin verify` blamed a report for a sensor that its query rules out | A dead sensor can be hidden in a query with any other filter, as it could before. |
+| [verify-blames-a-restored-deployment](verify-blames-a-restored-deployment.md) | `meshjoin verify` called the windows late that a restored deployment reported again | The backup's end is taken on the store's word. |
+| [verify-repeats-a-change-of-the-fleet](verify-repeats-a-change-of-the-fleet.md) | `meshjoin verify` charged a retirement to every quarter of an hour of the season | None. |
