@@ -79,8 +79,8 @@ def test_a_quiet_mesh_on_a_slow_radio_does_not_spend_its_season_on_orders(tmp_pa
     assert verdict.ok, verdict.violations
 
 
-@pytest.mark.parametrize("seed", [5059, 5103], ids=["of half a second", "of three seconds"])
+@pytest.mark.parametrize("seed", [5059, 5103, 6048])
 def test_a_quiet_mesh_is_priced_for_the_repairs_that_bursts_of_loss_take(seed, tmp_path):
-    """Without that price, the first battery lasts 128 and 172 days."""
+    """Without that price, the first battery lasts 128, 172 and 175 days."""
     _, verdict = play(draw(seed, tmp_path), tmp_path / "run")
     assert verdict.ok, verdict.violations

@@ -6,7 +6,7 @@
 
 **Cause.** Brief bursts were not priced at all, and long ones only for each wave. But where bursts are known, waves are acknowledged, and failures bring polls, enrolments and orders. That hardly depends on how much is sent. Where brief bursts had shown by the end of the warm-up, the hottest radio drew 1.25 to 2.9 times its price.
 
-**Fix.** The allowance for orders is six times as large once bursts have shown, and twelve times in wearing air, for every node that sends at all. A new query is judged again when they first show. Both figures were fitted to these workloads, and then tried on fresh ones.
+**Fix.** The allowance for orders is six times as large once bursts have shown, and twelve times in wearing air, for every node that sends at all. A new query is judged again when they first show. Both figures were fitted to these workloads, and then tried on fresh ones. One of those, 6048, still lasted only 175 days, as its waves themselves cost more. So on sound links with bursts, a wave is priced three times.
 
 **Test.** `tests/planner/test_drawn_workloads.py::test_a_quiet_mesh_is_priced_for_the_repairs_that_bursts_of_loss_take`
 

@@ -38,6 +38,7 @@ WET_MARGIN = 1.2  # on the radio, if the busiest part of the past season went on
 UPKEEP_FRAMES = 1.25  # that a relay may pass on in half a deadline, beyond its forecast
 UPKEEP_TIMES = 8  # its forecast, at most: a mesh that seldom speaks gets few orders
 SPELL_UPKEEPS, HARSH_UPKEEPS = 6, 12  # times that upkeep, however seldom it speaks: failures must be repaired
+SPELL_WAVES = 3  # times dearer on sound links, where only spells make them wait for acknowledgements
 BUSY_MARGIN = 1.5  # on a relay of many frames: long waves are repeated more, and noise adds to their bits
 BUSY_UPKEEPS = (4, 7)  # the margin rises to that as the forecast grows from so many times the upkeep
 SOUND_LINKS = 0.75  # the share that must be good, for that to be enough
@@ -224,6 +225,7 @@ def _radio_mw(mesh: Mesh, season: Traffic, used_j: np.ndarray, wear: Wear) -> It
     branches that cannot be shared as finely as a mixture shares them. Those weigh most on a quiet relay."""
     is_sound = not wear.is_harsh and (mesh.tries <= GOOD_ETX).sum() >= SOUND_LINKS * len(mesh.tries)
     margin, traffic = (WET_MARGIN, season.wet()) if is_sound else (ENERGY_MARGIN, season.usual())
+    margin *= SPELL_WAVES if is_sound and wear.has_spells else 1
     settings = mesh.deployment.settings
     link = link_cost(settings.radio, *[max(1 - settings.radio.loss, 0.01)] * 2)
     upkeep_mw = UPKEEP_FRAMES * (link.send_frame + link.hear_frame) / (settings.deadline_ms / 2) * 1000
