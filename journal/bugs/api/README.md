@@ -92,3 +92,4 @@
 | [export-mixes-a-position-into-a-column](export-mixes-a-position-into-a-column.md) | An exported column held one text's rain and another's position | None. |
 | [fews-series-split-when-grouped-by-station](fews-series-split-when-grouped-by-station.md) | After a text grouped by station, a PI file split or misplaced its series | Two places of one window that come to the same `locationId` are now refused, where the file had two series that no reader could tell apart. |
 | [new-fleet-change-passes-for-a-repeat](new-fleet-change-passes-for-a-repeat.md) | A new change of the fleet was confirmed as a repeat, and not made | None. |
+| [refused-change-is-tried-for-ever](refused-change-is-tried-for-ever.md) | Among several bases, a change that got 503 was tried for ever | None. |

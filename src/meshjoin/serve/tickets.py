@@ -41,6 +41,11 @@ class Tickets:
             self._void = max(self._void, self._taken.popleft()[0])
         return True
 
+    def give_back(self, ticket: str, thing: Thing) -> None:
+        """Its change has not been made, and may come again."""
+        with suppress(ValueError):
+            self._taken.remove((ticket, thing))
+
     @property
     def _newest(self) -> str:
         return f"{self._life}-{self._issued:012}"

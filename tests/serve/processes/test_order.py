@@ -8,6 +8,7 @@ import pytest
 from starlette.responses import Response
 
 from meshjoin.serve.access import Role
+from meshjoin.serve.guard import not_active
 from meshjoin.serve.parts import in_a_thread
 from meshjoin.serve.processes.relay import Passed, Reception
 from tests.support.served import flood
@@ -63,3 +64,22 @@ def test_a_text_that_is_still_being_judged_goes_before_its_drop_and_holds_up_no_
         stop.set()
         running.result()
     assert made == [b"other", text, b"drop"]
+
+
+def test_a_change_that_is_turned_away_keeps_its_ticket():
+    """It is sent again as it was. With a new ticket each time, the tries would never end."""
+    stop, answers = threading.Event(), [not_active("no time"), not_active("no time"), Response()]
+    reception = Reception(lambda *call: answers.pop(0)(*call), lambda: None, is_open=True)
+    running = in_a_thread(lambda: reception.run(stop))
+
+    def change(ticket):
+        scope = {"type": "http", "method": "PUT", "path": "/api/v1/tables/limits"}
+        passed = Passed(scope | {"headers": [(b"meshjoin-ticket", ticket)]}, b"", Role.OPERATOR)
+        return reception.take(passed).result(60)
+
+    try:
+        ticket = dict(change(b"none").headers)[b"meshjoin-ticket"]
+        assert [change(ticket).status for _ in range(4)] == [503, 503, 200, 428]
+    finally:
+        stop.set()
+        running.result()

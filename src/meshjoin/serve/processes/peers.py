@@ -82,8 +82,10 @@ class Peers:
                     answer = turned_away("no base is active just now")
             except NotActive as error:
                 return turned_away(str(error))
-            is_undone = answer.status == 503 and b"retry-after" in dict(answer.headers)
-            if not (is_undone or (is_read and answer is NO_ANSWER)) or time.monotonic() > give_up_s:
+            if (
+                not (answer.is_turned_away or (is_read and answer is NO_ANSWER))
+                or time.monotonic() > give_up_s
+            ):
                 return answer
             await asyncio.sleep(RETRY_S)
 

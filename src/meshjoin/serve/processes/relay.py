@@ -10,6 +10,7 @@ import threading
 import time
 from collections.abc import Awaitable, Callable
 from concurrent.futures import Future
+from contextlib import nullcontext
 from dataclasses import dataclass
 from math import inf
 from typing import NamedTuple
@@ -45,6 +46,11 @@ class Answer(NamedTuple):
     status: int
     headers: list[tuple[bytes, bytes]]
     body: bytes
+
+    @property
+    def is_turned_away(self) -> bool:
+        """So nothing has been done."""
+        return self.status == 503 and b"retry-after" in dict(self.headers)
 
 
 NO_ANSWER = Answer(502, [], b"")  # as from a proxy, since a change may or may not have been made
@@ -183,10 +189,11 @@ class Reception:
         if ticket is not None and not self._tickets.take(ticket, thing):
             reason = "nothing has changed: send it again, with the Meshjoin-Ticket of this answer"
             return _as_answer(problem(NEEDS_TICKET, reason, {TICKET_HEADER: self._tickets.issue()}))
-        if len(thing) < 2:
-            return await self._answer(passed)
-        async with self._changing.setdefault(thing, asyncio.Lock()):
-            return await self._answer(passed)
+        async with self._changing.setdefault(thing, asyncio.Lock()) if len(thing) > 1 else nullcontext():
+            answer = await self._answer(passed)
+        if ticket is not None and answer.is_turned_away:
+            self._tickets.give_back(ticket, thing)
+        return answer
 
     async def _answer(self, passed: Passed) -> Answer:
         if not self.is_open:
