@@ -5,12 +5,16 @@ import shutil
 import signal
 import socket
 from contextlib import ExitStack
+from functools import partial
 
 import pytest
 
-from meshjoin.standby import process
-from meshjoin.standby.etcd import Etcd, delete, put
+from meshjoin.service.folder import Folder
+from meshjoin.service.founding import found
+from meshjoin.standby import lost, process
+from meshjoin.standby.etcd import Etcd, delete, get, put
 from meshjoin.standby.member import Member
+from meshjoin.standby.roster import Roster
 from tests.standby.members import answer, founded
 from tests.support.commands import meshjoin
 from tests.support.deployments import once
@@ -125,6 +129,32 @@ def test_two_that_restart_go_on_once_the_third_is_declared_lost(three):
     three.write("c", b"without a")
     three.start("a")
     assert three.read("a") == b"without a" and three.data("a").with_suffix(".replaced").exists()
+
+
+def test_a_machine_is_not_given_up_if_that_would_leave_one_voter(new, monkeypatch):
+    """c was down when the command began, and has come back for a moment."""
+    new.start("ac")
+    new.write("ca", b"by a and c")
+    monkeypatch.setattr(lost, "member_standing", lambda *_: lost.ABSENT)
+    monkeypatch.setattr(lost, "PATIENCE_S", 8)  # etcd removes nobody in its first 5 s
+    with pytest.raises(OSError, match="a and b have formed no quorum"):
+        lost.go_on_without(new.rosters["a"], "c")
+    assert len(once(lambda: answer(Etcd(new.rosters["a"]).members))) == 2
+
+
+def test_members_of_an_earlier_founding_do_not_outvote_a_new_one(three):
+    three.kill("abc")
+    first, machines = three.folders["a"], three.rosters["a"].machines
+    shutil.rmtree(first / "bases")
+    found(Folder.open(first), machines)
+    for name in "bc":
+        shutil.copytree(first / "bases" / name, three.folders[name], dirs_exist_ok=True)
+    three.start("bca")
+    for name in "bca":
+        etcd = Etcd(roster := Roster.of(three.folders[name]), [roster.own])
+        once(etcd.has_quorum)
+        assert not once(partial(answer, partial(etcd.transact, [], [get("written")]))).values
+    assert three.data("b").with_suffix(".replaced").exists()
 
 
 def test_a_learner_that_never_catches_up_does_not_keep_the_third_machine_out(new):

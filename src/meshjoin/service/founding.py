@@ -93,11 +93,12 @@ def found(folder: Folder, machines: Sequence[Machine]) -> None:
             certificate = make_certificate(draft / KEY_NAME, [_general_name(host) for host in hosts])
             disk.put(draft / CERTIFICATE_NAME, certificate.encode())
             roster = Roster(home=draft, name=machines[0].name, machines=tuple(machines))
-            disk.put(draft / ROSTER_NAME, roster.as_toml().encode())
             take_up_backup(store, folder)  # which needs files that the other machines lack
             share_records(folder, store)
             store.note_lost(f"this deployment now has {len(roster.bases)} bases")
-            Member(roster).found(Head(*store.position, migrations.SCHEMA_VERSION))
+            cluster = Member(roster).found(Head(*store.position, migrations.SCHEMA_VERSION))
+            roster = roster.model_copy(update={"cluster": cluster})
+            disk.put(draft / ROSTER_NAME, roster.as_toml().encode())
             for each in roster.others:
                 make_folder(folder, roster, each.name, draft / each.name)
         except BaseException:

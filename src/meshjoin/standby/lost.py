@@ -18,7 +18,9 @@ PATIENCE_S = 90.0
 
 
 def go_on_without(roster: Roster, name: str) -> None:
-    """Returns once the other two have a quorum. Raises OSError."""
+    """Returns once the other two both vote, since one alone would confirm what nobody else has.
+
+    Raises OSError."""
     lost = roster.machine(name)
     if member_standing(roster, lost) != ABSENT:
         raise OSError(f"machine {name} is not lost: its member of etcd is running")
@@ -31,9 +33,10 @@ def go_on_without(roster: Roster, name: str) -> None:
                 send_report(each, lambda: Report(name=name, position=NOTHING, may_vote=False))
         with suppress(NoAnswer):
             both.prove_quorum()
-            if not (member := both.member_at(lost)):
-                return
-            both.call("cluster/member/remove", {"ID": member["ID"]})
+            if all(each and not each.get("isLearner") for each in map(both.member_at, rest)):
+                if not (member := both.member_at(lost)):
+                    return
+                both.call("cluster/member/remove", {"ID": member["ID"]})
         time.sleep(RETRY_EVERY_S)
     names = " and ".join(each.name for each in rest)
     raise OSError(f"{names} have formed no quorum: is `meshjoin standby etcd` running on both?")

@@ -51,14 +51,15 @@ class Member:
     def stop(self) -> None:
         self._stopping.set()
 
-    def found(self, head: Head) -> None:
-        """Makes the data of a first member, whose log goes on from that head."""
+    def found(self, head: Head) -> str:
+        """Makes the data of a first member, whose log goes on from that head. Returns the cluster's id."""
         log = EtcdLog(Etcd(self._roster, [self._roster.own.model_copy(update={"host": "127.0.0.1"})]))
         etcd = process.start_first(self._roster, self._data)
         try:
             while etcd.poll() is None:
                 with suppress(NoAnswer):
-                    return log.found(head)
+                    log.found(head)
+                    return wal.cluster_of(self._data)
                 time.sleep(RETRY_EVERY_S / 2)
             raise OSError(f"etcd has ended with exit code {etcd.returncode}")
         finally:
@@ -67,6 +68,8 @@ class Member:
     def run(self) -> None:
         """Until `stop`."""
         process.require_ports(self._roster)  # before it speaks for this machine, as another may be doing
+        if self._roster.cluster and wal.cluster_of(self._data) not in ("", self._roster.cluster):
+            self._set_aside("etcd's data is from before the last `meshjoin standby init`")
         with ExitStack() as held:
             for other in self._roster.others:
                 held.enter_context(_repeating(partial(self._report_to, Etcd(self._roster, [other]))))
@@ -198,10 +201,13 @@ class Member:
         if not self._others.has_quorum():
             return self._say("cannot run on its data, and waits for the other two to form a quorum")
         if self._data.exists():
-            shutil.rmtree(aside := self._data.with_suffix(".replaced"), ignore_errors=True)
-            self._data.rename(aside)
-            logger.warning("etcd cannot run on its data, which is now %s.", aside)
+            self._set_aside("etcd cannot run on its data")
         self._is_damaged, self._failures = False, 0
+
+    def _set_aside(self, reason: str) -> None:
+        shutil.rmtree(aside := self._data.with_suffix(".replaced"), ignore_errors=True)
+        self._data.rename(aside)
+        logger.warning("%s, and that is now %s.", reason, aside)
 
     def _say(self, text: str, cause: Exception | None = None) -> None:
         if text != self._said and time.monotonic() > self._began_s + QUIET_S:

@@ -1,6 +1,7 @@
 """The program etcd, run by a machine's folder alone."""
 
 import os
+import secrets
 import shutil
 import socket
 import subprocess
@@ -47,7 +48,7 @@ def start(roster: Roster, data: Path, peers: str = "") -> subprocess.Popen[bytes
 def start_first(roster: Roster, data: Path) -> subprocess.Popen[bytes]:
     """The only member of a new cluster."""
     require_ports(roster)
-    return _spawn(roster, data, {})
+    return _spawn(roster, data, {"initial-cluster-token": secrets.token_hex(8)})
 
 
 def runs_on_new_data(roster: Roster) -> bool:

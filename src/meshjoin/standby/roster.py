@@ -38,6 +38,7 @@ class Roster(BaseModel):
     home: Path  # the folder that holds the file
     version: Literal[1] = 1
     name: str
+    cluster: str = ""  # etcd's id for it, which is another at each founding
     kept_commits: Annotated[int, Field(ge=1)] = KEPT_COMMITS
     machines: tuple[Machine, ...]
 

@@ -8,14 +8,16 @@ from collections import deque
 from collections.abc import Iterator
 from contextlib import suppress
 from functools import cache
+from itertools import islice, pairwise
 from pathlib import Path
 from typing import Any, NamedTuple
 
 _RECORD_CRC, _RECORD_DATA = 2, 3  # the numbers of the fields
 _ENTRY_KIND, _ENTRY_TERM, _ENTRY_INDEX, _ENTRY_DATA = 1, 2, 3, 4
 _SNAPSHOT_INDEX, _SNAPSHOT_TERM = 1, 2
-_STATE_COMMIT, _CHANGE_KIND = 3, 2
+_STATE_COMMIT, _CHANGE_KIND, _METADATA_CLUSTER = 3, 2, 2
 _ENTRY, _STATE, _SNAPSHOT = b"\x08\x02", b"\x08\x03", b"\x08\x05"  # how a record of that kind begins
+_METADATA = b"\x08\x01"
 _CHANGE_OF_MEMBERS, _ADD_VOTER = 1, 0
 _CASTAGNOLI, _ALL_ONES = 0x82F63B78, 0xFFFFFFFF
 TAIL_RECORDS = 1_000  # far more than one write holds, which is all that a power cut can tear
@@ -53,6 +55,16 @@ def last_position(data: Path) -> RaftPosition:
                     snapshot, RaftPosition(body.get(_SNAPSHOT_TERM, 0), body.get(_SNAPSHOT_INDEX, 0))
                 )
     return snapshot
+
+
+def cluster_of(data: Path) -> str:
+    """Its id, or nothing if that cannot be read. Raises OSError."""
+    for segment in segments_of(data)[-1:]:
+        for before, record in pairwise(islice(_records(segment), 2)):
+            with suppress(ValueError, TypeError, KeyError):
+                if record.startswith(_METADATA):
+                    return f"{_checked_body(before, record)[_METADATA_CLUSTER]:x}"
+    return ""
 
 
 def is_sole_voter(data: Path) -> bool:
