@@ -9,4 +9,5 @@
 
 In both, each base then had every report, row, table, user and rule, and a new window came complete from the upgraded nodes. Each order was run once, with no fault.
 
-**Cost.** The suite has no fixture of a deployment with standbys, so run this by hand before a release. A fixture would have to take the ports that etcd's data names, and would age with the wall clock.
+Both runs were lucky: with [a last commit that no store has](../bugs/store/upgraded-standbys-never-serve-again.md), no base served again. `--fixture` saved such a state for the suite.
+It takes the fixed ports that etcd's data names, and its queries are paused so that it does not age. An upgrade in turn needs the old code, so run that by hand before a release.

@@ -73,6 +73,12 @@ def free_port():
                 return port
 
 
+def await_ports(ports):
+    """For a fixture that names its own, below those that are drawn. Another run may have them."""
+    fcntl.lockf(_claims()[0], fcntl.LOCK_EX, len(ports), ports[0])
+    return lambda: fcntl.lockf(_claims()[0], fcntl.LOCK_UN, len(ports), ports[0])
+
+
 def free_ports(count):
     return [free_port() for _ in range(count)]
 

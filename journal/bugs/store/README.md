@@ -103,3 +103,6 @@
 | [second-restore-forgets-what-was-lost](second-restore-forgets-what-was-lost.md) | A second restore was not told what the first had lost | None. |
 | [second-upgrade-removes-all-users](second-upgrade-removes-all-users.md) | After going back to the earlier release, the next upgrade removed every user | None. |
 | [table-load-discards-slices](table-load-discards-slices.md) | Loading a table discarded the slices of gauges that it did not touch | As for [a new text](new-having-after-a-battery-change-cuts-long-totals.md). |
+| [upgraded-standbys-never-serve-again](upgraded-standbys-never-serve-again.md) | Three bases that were upgraded together never served again | None. |
+| [second-founding-loses-to-old-members](second-founding-loses-to-old-members.md) | After a second founding, the old members of etcd outvoted the new one | None. |
+| [standby-lost-leaves-one-voter](standby-lost-leaves-one-voter.md) | `standby lost` could leave one machine as the only voter | None. |

@@ -4,6 +4,7 @@
 |-------------------------------------------------------|------------------------------|
 | at the head                                           | may take over                |
 | behind, and the log has the rest                      | replays that                 |
+| of an older version, like the active base's           | only adds to its commit log  |
 | missing, damaged, or behind what the log can replay   | copies another base's        |
 | ahead of the log, or on another history               | refuses to serve             |
 
@@ -33,6 +34,7 @@ from meshjoin.store.entries import Position, SharedEntry
 from meshjoin.store.errors import DamagedStore, NotActive, StoreError, UnreadableStore
 from meshjoin.store.file import connect
 from meshjoin.store.lineage import Lineage
+from meshjoin.store.recovery import extend_older_log
 
 LOOK_EVERY_S, ANNOUNCE_EVERY_S = 0.1, 1.0
 WINDING_UP_S = 6.0
@@ -128,7 +130,7 @@ class Follower:
 
     def take_over(self, sight: Sight) -> Term | None:
         """If the active base has resigned, or has let its lease run out. Raises Deposed if it is stopped."""
-        overdue_s = uptime_s() - self._beat[1] - (LEASE_S if sight.active.name else 0)
+        overdue_s = self._overdue_s(sight)
         if (
             overdue_s < 0
             or (overdue_s < DEFER_S and self._is_outdone(sight))
@@ -139,6 +141,9 @@ class Follower:
         if self._is_stopping or not (self._has_room() and term.begin(sight)):
             self.term = None
         return self.term
+
+    def _overdue_s(self, sight: Sight) -> float:
+        return uptime_s() - self._beat[1] - (LEASE_S if sight.active.name else 0)
 
     def _has_room(self) -> bool:
         return disk.if_there_is_room(lambda: disk.require_room(self._path.parent))
@@ -167,9 +172,13 @@ class Follower:
     def _reach(self, sight: Sight) -> bool:
         if sight.head.version > migrations.SCHEMA_VERSION:
             raise UnreadableStore("another base runs a newer release of meshjoin: upgrade this one")
+        overdue_s = self._overdue_s(sight)
         try:
             copies = self._copies
             if not copies and self._has_a_copy():
+                is_older = extend_older_log(self._path, lambda after: self.log.read(after, sight.head.number))
+                if is_older and sight.head.version < migrations.SCHEMA_VERSION and overdue_s < 0:
+                    raise StoreError("its store is upgraded once the active base, of an older release, stops")
                 copies = self._copies = Copies(self._path, self._key, durable=True)
             if copies and self._replay(copies, sight.head):
                 return copies.position == sight.head.position

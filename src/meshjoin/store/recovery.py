@@ -8,13 +8,13 @@ nothing here can tell: that is the loss of every copy.
 
 import logging
 import sqlite3
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack, closing, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
 from meshjoin.store import migrations, paths
-from meshjoin.store.entries import Position, position_of, replay, version_of
+from meshjoin.store.entries import Position, SharedEntry, position_of, replay, version_of
 from meshjoin.store.errors import DamagedStore, StoreError, UnreadableStore
 from meshjoin.store.file import (
     begin_checksums,
@@ -107,6 +107,24 @@ def recover_stopped(path: Path, key: bytes, durable: bool, is_thorough: bool) ->
     read_up_to_bytes = ANY_SIZE if is_thorough else QUICKLY_READ_BYTES if durable else 0
     with disk_errors_explained("opened"), closing(paths.WritersLock(path)):
         recover(path, key, durable, read_up_to_bytes)
+
+
+def extend_older_log(path: Path, entries_after: Callable[[int], Iterable[SharedEntry]]) -> bool:
+    """Before `recover`, since an earlier version's entries fit no store that has been migrated.
+
+    Returns whether the log is of such a version. Raises StoreError."""
+    with disk_errors_explained("opened"), closing(paths.WritersLock(path)):
+        with ExitStack() as stack:
+            found = examine(stack, paths.log_of(path), 0, is_log=True)
+        if not found.position or found.version >= migrations.SCHEMA_VERSION:
+            return False
+        with closing(connect(found.path, isolation_level=None)) as db:
+            log = SqliteLog(db, found.path)
+            for shared in entries_after(log.head.number):
+                if shared.version != found.version or not shared.entry.follows(log.head):
+                    break
+                log.append(shared.entry)
+        return True
 
 
 def place_log(path: Path, log_path: Path, key: bytes) -> None:
