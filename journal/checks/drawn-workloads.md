@@ -88,6 +88,30 @@ The old rule was also unsafe. On 900 nodes it admitted three queries of seed 954
 
 The prices have since been [examined term by term](../decisions/energy-prices.md).
 
+**With rolling joins, bursty and lopsided links, and retirements.** `tests/planner/drawn_trials.py` adds those, and runs 16 minutes. Three workloads in four have small batteries.
+
+| | at `474dc8f5` | after the mends, fresh | the same, on 250 nodes |
+|---|---|---|---|
+| seeds | 5000-5083, 5090-5179 | 6000-6179 | 7000-7019 |
+| workloads (queries) | 174 (502) | 180 (548) | 20 (52) |
+| with a rolling join; bursty; lopsided; a retirement | 104; 45; 62; 62 | 119; 59; 49; 50 | 14; 6; 6; 4 |
+| with a refusal | 70 | 94 | 15 |
+| whose first refused query would have fitted | 19 | 33 | 6 |
+| windows | 6,553 | 5,217 | 336 |
+| late, inexact, or past a node's memory | 0 | 0 | 0 |
+| short of the season, with a query running | 16 | 4 | 0 |
+| short of it, with every query refused | 7 | 7 | 2 |
+
+The first batch led to [a price for repairs](../bugs/admission/repairs-are-not-priced.md). At least seven of its 16 were [the verifier's mistake](../bugs/verify/verify-repeats-a-change-of-the-fleet.md), which also hid some needless refusals, so the columns do not compare exactly.
+
+| fresh seed | days | why |
+|---|---|---|
+| 6048 | 175 | Waves in brief bursts were underpriced. That is mended, but seeds 6000-6119 and the large ones ran without the mend |
+| 6110 | 176 | On steady links, one fetch from the logs took 0.37 J of a relay. Drawn for an hour, it lasts 262 days. Not mended: such a fetch every quarter of an hour would end the season early |
+| 6003, 6141 | 121, 162 | The first battery carried no wave at all. [News of bursts](../bugs/admission/spells-feed-on-their-own-news.md) and orders drained it |
+
+The nine that fell short with no query all have bursts of 1.5 s or more, and at most 9,000 J. They last 57 to 169 days, and were not traced. No refusal can help them.
+
 **Test.** `tests/planner/test_drawn_workloads.py::test_what_is_admitted_is_complete_in_time_and_lasts_the_season`
 
 **Cost.** None.
