@@ -9,8 +9,48 @@ from meshjoin.emulator.board import MESHJOIN
 from tests.support.days import HOUR, TOTALS, TWO_DAYS, slow_mesh
 from tests.support.fleet import change
 from tests.support.mesh import STORM, columns_of, summary
+from tests.support.rolling_joins import FLOODED, NEAR
 
 TEN_MINUTES = "TUMBLING (SIZE 10 MINUTES)"
+WET = f"SELECT r.node, max(r.mm), count(*) {NEAR} WHERE r.mm > 8 AND s.saturation >= 95 @ GROUP BY 1"
+JOINS = {
+    "digests": WET.replace("@", ""),
+    "readings": WET.replace("@", "AND abs(r.ts - s.ts) < 30000"),
+    "flags": FLOODED,
+    "peaks": f"SELECT count(DISTINCT r.node) {NEAR} WHERE r.mm + s.saturation > 104",
+}
+
+
+@pytest.mark.parametrize("fault", ["reboot", "wipe", "death"])
+@pytest.mark.parametrize("wet", [[1], [1, 2]], ids=["alone", "both"])
+@pytest.mark.parametrize(
+    ("join", "strategy"),
+    [*((join, "path") for join in JOINS), ("digests", "filter-only"), ("peaks", "at-base")],
+)
+def test_a_leaver_is_not_blamed_for_what_its_partner_lacks(join, strategy, wet, fault):
+    mesh = columns_of("base", "rain rain soil soil", seconds=1_140)
+    mesh.running(summary("wet", JOINS[join], TEN_MINUTES), strategy=strategy)
+    mesh.measure([*wet, 3, 4], **STORM)
+    mesh.run_to(705).fault("wipe" if fault == "wipe" else "crash", 3, for_s=None if fault == "death" else 2)
+    change(mesh.run_to(950), lambda fleet: fleet.retire(1))
+    assert not mesh.verdict(operated=True).violations
+    assert {tuple(each.missing) for each in mesh.reports(600)} == {(3,)}
+    assert mesh.reports(600)[-1].total_rows
+
+
+@pytest.mark.parametrize("is_wiped", [True, False])
+@pytest.mark.parametrize(
+    "select", ["SELECT node, sum(mm) FROM rain GROUP BY 1", JOINS["digests"]], ids=["total", "join"]
+)
+def test_a_newcomer_that_is_wiped_has_a_gap_for_what_it_logged_before_it_was_added(select, is_wiped):
+    mesh = columns_of("base", "soil rain rain", seconds=1_140).switched_on_late(3, at_s=650)
+    mesh.with_software(replace(MESHJOIN, base="tests.support.fleet:WithoutTheLast"))
+    mesh.running(summary("wet", select, TEN_MINUTES), strategy="path").measure(**STORM)
+    change(mesh.run_to(850), lambda fleet: fleet.replace(2, 3))
+    if is_wiped:
+        mesh.run_to(880).fault("wipe", 3, for_s=2)
+    assert not mesh.verdict(operated=True).violations
+    assert [gap[:2] for gap in mesh.reports(600)[-1].gaps] == [(3, 600_000)] * is_wiped
 
 
 @pytest.mark.parametrize("is_honest", [True, False])

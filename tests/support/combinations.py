@@ -38,6 +38,13 @@ JOINS = (
     f"SELECT count(*), sum(r.mm * s.saturation) {NEAR} WHERE r.mm > @",
     f"SELECT count(DISTINCT s.node) {NEAR} {OWN_LIMIT} AND r.mm + s.saturation > 100 + @",
 )
+PARTNERS_JOINS = (
+    f"SELECT r.node, max(r.mm), count(*) {NEAR} WHERE r.mm > @ AND abs(r.ts - s.ts) < 30000 GROUP BY 1",
+    f"SELECT r.node, count(*) {NEAR} WHERE r.mm + 3 * r.node > 12 + @ AND s.saturation > 96 GROUP BY 1",
+    f"SELECT DISTINCT s.node {NEAR} WHERE r.mm > @ + 2 AND s.saturation > 96",
+    f"SELECT r.node, s.node AS probe, r.ts {NEAR} WHERE r.mm > @ + 2.3 AND s.saturation > 98.3",
+)
+FIRST_WITH_PARTNERS = 10_000  # earlier seeds keep their meaning
 
 
 class Draw(NamedTuple):
@@ -79,9 +86,27 @@ def draw(seed: int) -> Draw:
         (dice.randint(WARMUP_S, last_s), "rain", dice.choice((0, 6))) for _ in range(dice.randint(0, 2))
     ]
     events += (faults := [each for _ in range(dice.randint(1, 4)) for each in _faults(dice, pane_s)])
+    if seed >= FIRST_WITH_PARTNERS and dice.random() < 0.5:
+        sql, retirements, fault = _leavers_and_partner(dice, pane_s)
+        texts.append(sql)
+        faults.append(fault)
+        events = [*(each for each in events if each[1] != "retire"), *retirements, fault]
     end_s = max(last_s, *(at_s + for_s for at_s, *_, for_s in faults)) + CALM_S
     strategy = dice.choice(("auto", "path", "path"))
     return Draw(end_s, strategy, texts, stopped * (dice.random() < 0.4), sorted(events, key=lambda e: e[0]))
+
+
+def _leavers_and_partner(dice: Random, pane_s: int) -> tuple[str, list[tuple], tuple]:
+    """A join, of which one or two sources are retired within a window of a partner's fault."""
+    size, advance = dice.choice(((1, 1), (2, 2), (3, 3), (2, 1), (3, 1)))
+    window = f"HOPPING (SIZE {size * pane_s} SECONDS, ADVANCE BY {advance * pane_s} SECONDS)"
+    select = dice.choice((*JOINS, *PARTNERS_JOINS)).replace("@", "7")
+    leavers, at_s = dice.sample((GAUGES[-1], PROBES[-1]), dice.choice((1, 1, 2))), dice.randint(3, 4) * pane_s
+    retirements = [(at_s + dice.randint(0, pane_s), "retire", node) for node in leavers]
+    partner = dice.choice(PROBES if leavers[0] in GAUGES else GAUGES)
+    kind = dice.choice(("crash", "crash", "pause", "partition", "wipe", "rollback"))
+    fault = at_s + dice.randint(-pane_s, pane_s), "fault", kind, partner, dice.choice((2, 20, 90, pane_s))
+    return summary("partners", select, window), retirements, fault
 
 
 def _faults(dice: Random, pane_s: int) -> Iterator[tuple]:

@@ -14,7 +14,7 @@ from sqlglot import exp
 
 from meshjoin.deployment import Deployment, Lookup, Station
 from meshjoin.verify import shape
-from meshjoin.verify.naming import unexcused_at_first
+from meshjoin.verify.naming import check_left_out, check_naming
 from meshjoin.verify.outages import Outages
 from meshjoin.verify.record import FLEET, Record, Report
 from meshjoin.verify.submissions import Version
@@ -51,11 +51,11 @@ def changed_tables(deployment: Deployment, record: Record) -> dict[int, set[str]
 class Retirements:
     """A window that began before a node of its tables was retired has that leaver's readings until then.
 
-    It may name a leaver for good, if that was ever out of reach. Only a query that cannot count a leaver
-    may be answered as if there were none, and must then name it."""
+    It may name a leaver, and leave out its readings, only as it may any other source's. Only a query that
+    cannot count a leaver may be answered as if there were none, and must then name it."""
 
     def __init__(self, record: Record, version: Version, tables: Collection[str]) -> None:
-        self._version, self._at_ms = version, dict[int, int]()
+        self._record, self._version, self._at_ms = record, version, dict[int, int]()
         self._uncounted: set[int] = set()
         for entry, cells in _changes(record, version.tables_version):
             if cells["is retired"] and cells["kind"] in tables:
@@ -78,11 +78,10 @@ class Retirements:
             from_ms = until_ms
 
     def check_fetched(self, deployment: Deployment, outages: Outages) -> Iterator[Violation]:
-        for report in self._version.reports:
-            named = self._lacked_by(report).intersection(report.missing) if not report.revision else None
-            if named and (innocent := unexcused_at_first(named, report, deployment, outages)):
-                detail = f"names {listed(innocent)}, retired but reachable and whole"
-                yield Violation(Promise.ON_TIME, f"{report.title}: {detail}")
+        reports = [_naming_only(each, self._lacked_by(each)) for each in self._version.reports]
+        version = replace(self._version, reports=reports)
+        yield from check_naming(version, self._at_ms, deployment, outages)
+        yield from check_left_out(version, self._record, deployment, outages)
 
     def check_named(self, is_summary: bool) -> Iterator[Violation]:
         for report in self._version.reports:
@@ -103,13 +102,19 @@ class Retirements:
     def _without_them(self, report: Report) -> Report:
         if not (retired := self._lacked_by(report)):
             return report
-        return report._replace(
-            missing=[node for node in report.missing if node not in retired],
-            excluded=[node for node in report.excluded if node not in retired],
-        )
+        named = {*report.missing, *report.excluded, *(gap.node for gap in report.gaps)}
+        return _naming_only(report, named - retired)
 
     def _lacked_by(self, report: Report) -> set[int]:
         return {node for node, at_ms in self._at_ms.items() if report.window_start < at_ms}
+
+
+def _naming_only(report: Report, nodes: Collection[int]) -> Report:
+    return report._replace(
+        missing=[node for node in report.missing if node in nodes],
+        excluded=[node for node in report.excluded if node in nodes],
+        gaps=[gap for gap in report.gaps if gap.node in nodes],
+    )
 
 
 def _changes(record: Record, version: int) -> Iterator[tuple[dict[str, Any], dict[str, Any]]]:

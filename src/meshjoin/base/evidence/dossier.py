@@ -10,7 +10,7 @@ No window is judged in the time between, but for long totals, which have their `
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import chain
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 import numpy as np
 
@@ -58,6 +58,13 @@ class Saved(Protocol):
     def readings_since(self, since_ms: int, width: int, until_ms: int) -> Iterator[np.ndarray]: ...
 
     def evidence_since(self, since_ms: int, until_ms: int) -> Iterator[bytes]: ...
+
+
+class Loan(NamedTuple):
+    """What some sources have said of themselves for one block, which holds for their pairs in another."""
+
+    key: BlockKey
+    stations: frozenset[int]
 
 
 class Dossier:
@@ -139,7 +146,7 @@ class Dossier:
         stations = [*coverage.covered, *(stretch.station for stretch in coverage.stretches)]
         self._touch(stations, coverage.start_ms - longest_ms, coverage.end_ms)
 
-    def view(self, key: BlockKey, start_ms: int, end_ms: int) -> View:
+    def view(self, key: BlockKey, start_ms: int, end_ms: int, loan: Loan | None = None) -> View:
         rounds = [] if key == NO_BLOCK else self._rounds.vouching(key, start_ms, end_ms)
         # Blocks that ran in the same way share a view. A long total's has only its own sources' readings.
         own = key if any(total.key == key for total in self.long_totals) else None
@@ -148,7 +155,7 @@ class Dossier:
             for round_ in rounds
             for mode, _ in [round_.blocks[key]]
         )
-        if (start_ms, end_ms, kinds, own) not in self._views:
+        if (kind := (start_ms, end_ms, kinds, own, loan)) not in self._views:
             if len(self._views) >= CACHED_VIEWS:
                 self._forget_views()
             vouchers = [
@@ -162,14 +169,32 @@ class Dossier:
                     Voucher(*pane[:2], self._mask(s for b in pane.batches for s in b.covered), {})
                 )
             peaks: dict = {}
-            for round_ in rounds:
+            for round_ in (lent := self._lent(key, start_ms, end_ms, loan)):
+                bands = round_.bands if round_.blocks[key][0] == Mode.BAND else {}
+                vouchers.append(Voucher(*round_.span_of(key), round_.read, bands))
+            for round_ in rounds + lent:
                 for station, kept in round_.peaks.items():
                     peaks[station] = peaks.get(station, ()) + kept
             summed = _by_station(stretch for pane in panes for stretch in pane.stretches)
-            self._views[start_ms, end_ms, kinds, own] = View(
-                self._span_view(start_ms, end_ms, key), vouchers, peaks, summed
+            self._views[kind] = View(self._span_view(start_ms, end_ms, key), vouchers, peaks, summed)
+        return self._views[kind]
+
+    def _lent(self, key: BlockKey, start_ms: int, end_ms: int, loan: Loan | None) -> list[Round]:
+        """As if they were that block's. A round in which the mesh joined is no one source's word."""
+        if not loan:
+            return []
+        stations, mask = loan.stations, self._mask(loan.stations)
+        return [
+            Round(
+                *each.span_of(loan.key),
+                {key: ran},
+                each.read & mask,
+                bands={s: each.bands[s] for s in stations if s in each.bands},
+                peaks={s: each.peaks[s] for s in stations if s in each.peaks},
             )
-        return self._views[start_ms, end_ms, kinds, own]
+            for each in self._rounds.vouching(loan.key, start_ms, end_ms)
+            if not (ran := each.blocks[loan.key])[1]
+        ]
 
     def rolling_view(
         self, key: BlockKey, join: Join, span: tuple[int, int], is_likely: bool
@@ -213,8 +238,20 @@ class Dossier:
         whole = (pane for pane in panes if pane[:2] == (start_ms, end_ms))
         return self._mask(station for pane in whole for batch in pane.batches for station in batch.covered)
 
+    def peaked(self, key: BlockKey, start_ms: int, end_ms: int) -> np.ndarray:
+        """A mask of the sources that have sent peaks, of which the times are not known."""
+        return self._mask(
+            {s for round_ in self._rounds.vouching(key, start_ms, end_ms) for s in round_.peaks}
+        )
+
     def partials(
-        self, key: BlockKey, join: Join, start_ms: int, end_ms: int, omissions: Omissions
+        self,
+        key: BlockKey,
+        join: Join,
+        start_ms: int,
+        end_ms: int,
+        omissions: Omissions,
+        loan: Loan | None = None,
     ) -> Callable[[], Partials]:
         """What the mesh has worked out, and from the readings, the pairs that no batch has joined.
 
@@ -226,7 +263,7 @@ class Dossier:
             peaks, replaced = _untimed(panes)
             readings = outside(readings, replaced)
         else:
-            peaks = _peaks(rounds, key, omissions)
+            peaks = _peaks(rounds + self._lent(key, start_ms, end_ms, loan), key, omissions)
         stretches = [each for pane in panes for each in pane.stretches if each.station not in excluded]
         readings = omissions.kept(with_peaks(readings, peaks, start_ms, end_ms))
         readings = outside(readings, _by_station(stretches))

@@ -71,14 +71,10 @@ class Intake:
             # After a reboot, a crash looks just like a flash that was put back, which may have held readings.
             was_down = not fact.rebooted
             unseen = NOTHING if was_down else dossier.ledger.anything[station]
-            # What a node lacks from before it was added is no loss.
-            added_ms = self._deployment.fleet.added_ms[self._deployment.stations[station].node]
-            if start_ms < (owed_ms := min(added_ms, end_ms)):
-                dossier.add_readings(station, start_ms, owed_ms, ())
-            if owed_ms < end_ms:
-                dossier.narrow(
-                    station, Span(max(start_ms, owed_ms), end_ms, unseen, lost=True, was_down=was_down)
-                )
+            if end_ms <= self._added_ms(station):
+                dossier.add_readings(station, start_ms, end_ms, ())
+            else:
+                dossier.narrow(station, Span(start_ms, end_ms, unseen, lost=True, was_down=was_down))
         return readings
 
     def take_subtotal(self, station: int, fact: Subtotal, edition: Edition) -> None:
@@ -222,7 +218,7 @@ class Intake:
         is_slice: bool = False,
     ) -> Iterator[Rolled]:
         """For each block that the fragment stands for. They have no results."""
-        fragment, deployment, holes = edition.plan.rolling[number], self._deployment, dict[int, Digest]()
+        fragment, holes = edition.plan.rolling[number], dict[int, Digest]()
         end_ms, first = window_ms + fragment.window_ms, SLICES * is_slice
         start_ms = end_ms - fragment.slice_ms if is_slice else window_ms
         parts = (sections.get((number, window_ms, part), {}) for part in (first, first + 1, HOLES))
@@ -230,13 +226,19 @@ class Intake:
             {station_of[source]: rows for source, rows in part.items() if source in station_of}
             for part in parts
         )
-        for station, rows in stated.items():  # what a node lacks from before it was added is no loss
-            from_ms = max(deployment.fleet.added_ms[deployment.stations[station].node], start_ms)
-            owed = ((max(row[0], from_ms), min(row[1], end_ms), row[2]) for row in rows)
+        for station, rows in stated.items():
+            excused_ms = min(self._added_ms(station), end_ms - 1)  # one that the window cuts short may go on
+            owed = (
+                (max(row[0], start_ms), min(row[1], end_ms), row[2]) for row in rows if row[1] > excused_ms
+            )
             if kept := tuple(row for row in owed if row[0] < row[1]):
                 holes[station] = kept
         for key in (key for key, numbers in edition.serves.items() if number in numbers):
             yield Rolled(key, start_ms, end_ms, fragment.uses, (left, right, holes), None, is_slice)
+
+    def _added_ms(self, station: int) -> int:
+        """A hole that had ended by then is no loss. A later one may have taken what it had logged before."""
+        return self._deployment.fleet.added_ms[self._deployment.stations[station].node]
 
     def _price_bits(self, plan: Fragments, source: int, end_ms: int, readings: Readings) -> int:
         """What they take on a link that knows the source, by whichever way they have come this time."""

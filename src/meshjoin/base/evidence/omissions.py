@@ -38,6 +38,13 @@ class Omissions(NamedTuple):
         """They must be in the order of their stations."""
         return outside(readings, {**self.gaps, **{station: [(0, NEVER)] for station in self.excluded}})
 
+    def joined(self, other: "Omissions") -> "Omissions":
+        """All that either leaves out."""
+        excluded = {*self.excluded, *other.excluded}
+        stations = {*self.gaps, *other.gaps} - excluded
+        gaps = {s: merged_spans([*self.gaps.get(s, ()), *other.gaps.get(s, ())]) for s in stations}
+        return Omissions(sorted(excluded), gaps)
+
     def by_node(self, stations: Sequence[Station]) -> tuple[tuple[int, ...], tuple[Gap, ...]]:
         """As a report gives them."""
         gaps = (Gap(stations[station].node, *span) for station, spans in self.gaps.items() for span in spans)

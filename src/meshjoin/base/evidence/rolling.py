@@ -11,7 +11,8 @@ What is salvaged of a hole, or of a source that is not known, is joined with its
 holds those all the way for a source that it has not covered, or that has a long hole.
 """
 
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
+from copy import copy
 from functools import cached_property, reduce
 
 import numpy as np
@@ -20,7 +21,7 @@ from meshjoin.base.evidence.omissions import Omissions
 from meshjoin.base.evidence.proof import Unsettled
 from meshjoin.base.evidence.rounds import Said
 from meshjoin.base.evidence.salvage import Salvage, lost_spans, salvage
-from meshjoin.base.evidence.views import Spans, View, of_stations, outside
+from meshjoin.base.evidence.views import Spans, View, merged_spans, of_stations, outside
 from meshjoin.digest import Digest
 from meshjoin.planner import boxes as box
 from meshjoin.query.boxes import Boxes
@@ -42,6 +43,7 @@ class RollingView:
         self._is_joined = np.zeros(len(join.left), bool)  # by pair
         self._parts: tuple[dict[int, Digest], ...] = {}, {}, {}
         self._results: list[Partials] = []
+        self._barred: Mapping[int, Spans] = {}
         evidence = [each for each in evidence if each[1].uses == join.uses]  # not another release's
         (start_ms, end_ms), uses = raw.span, join.uses
         self._slices = [
@@ -94,6 +96,31 @@ class RollingView:
         excluded.update(left[self._passes[0, left] & is_awaited[right]].tolist())
         excluded.update(right[self._passes[1, right] & is_awaited[left]].tolist())
         return Omissions(sorted(excluded), {s: spans for s, spans in gaps.items() if s not in excluded})
+
+    @cached_property
+    def contributing(self) -> np.ndarray:
+        """Those whose readings may be in its results. To leave out any of another's changes nothing."""
+        left, right, found = self.join.left, self.join.right, np.zeros(len(self.known), bool)
+        may_match = self._passes[0, left] & self._passes[1, right] | self._is_joined & any(self._results)
+        found[left[may_match]] = found[right[may_match]] = True
+        return found
+
+    @property
+    def left_out(self) -> Mapping[int, Spans]:
+        """Of its results, whether or not a report need say so."""
+        return self._salvage.gaps
+
+    def without(self, gaps: Mapping[int, Spans]) -> "RollingView":
+        """Leaves these out too, with each slice that they touch. No part of a window's digest can be."""
+        if all(self.left_out.get(station) == spans for station, spans in gaps.items()):
+            return self
+        view, logged = copy(self), {s: spans for s, spans in gaps.items() if self._logged[s]}
+        del view._salvage
+        view._barred, view._readings = gaps, outside(self._readings, logged)
+        view._gaps = self._gaps | {
+            s: merged_spans(spans + self._gaps.get(s, [])) for s, spans in logged.items()
+        }
+        return view
 
     def partials(self, excluded: Collection[int]) -> Callable[[], Partials]:
         """What the mesh has worked out, and what it has not joined. Any thread may call the function."""
@@ -183,5 +210,5 @@ class RollingView:
     def _salvage(self) -> Salvage:
         doubts = {station: spans for station, spans in self._gaps.items() if not self._is_spent[station]}
         doubts |= {s: [self.raw.span] for s in np.union1d(*self._open_pairs).tolist() if not self.known[s]}
-        digests, gaps = salvage(self.join, self.raw, self._slices, doubts)
+        digests, gaps = salvage(self.join, self.raw, self._slices, doubts, self._barred)
         return Salvage(digests, self._gaps | gaps)

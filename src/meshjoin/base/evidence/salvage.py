@@ -24,8 +24,10 @@ class Salvage(NamedTuple):
     gaps: dict[int, Spans]  # that are left
 
 
-def salvage(join: Join, raw: View, slices: Sequence[Said], doubts: Mapping[int, Spans]) -> Salvage:
-    """`raw` is the ledger's view of the window, and `doubts` are those parts."""
+def salvage(
+    join: Join, raw: View, slices: Sequence[Said], doubts: Mapping[int, Spans], barred: Mapping[int, Spans]
+) -> Salvage:
+    """`raw` is the ledger's view of the window, and `doubts` are those parts. Nothing `barred` is used."""
     offered = defaultdict[int, list[Rolled]](list)
     for coverage, each in slices if doubts else ():
         for station in doubts.keys() & coverage.covered:
@@ -33,13 +35,15 @@ def salvage(join: Join, raw: View, slices: Sequence[Said], doubts: Mapping[int, 
     rows, gaps, unused = [defaultdict[int, list[Row]](list) for _ in join.forms], {}, {}
     for station, rest in doubts.items():
         holes: Spans = []
+        bars = barred.get(station, [])
         for each in sorted(offered[station], key=lambda each: _length_ms(lost_spans(each.parts, station))):
             span, lost = (each.start_ms, each.end_ms), lost_spans(each.parts, station)
-            if lost != [span] and not _without([span], rest):
+            held = _without([span], lost)
+            if held and not _without([span], rest) and _without(held, bars) == held:
                 rest, holes = _without(rest, [span]), holes + lost
                 for own, part in zip(rows, each.parts, strict=False):
                     own[station] += part.get(station, ())
-        logged = _without(rest, [span[:2] for span in raw.lacking(station)])
+        logged = _without(rest, [span[:2] for span in raw.lacking(station)] + bars)
         gaps[station] = merged_spans(holes + _without(rest, logged))
         unused[station] = _without([raw.span], logged)
     readings = outside(of_stations(raw.readings, np.array(sorted(doubts), int)), unused)

@@ -23,6 +23,7 @@ from meshjoin.base.results.answers import may_pass
 from meshjoin.base.results.case import Case
 from meshjoin.base.results.leavers import Leavers
 from meshjoin.base.results.lost_slices import LostSlices
+from meshjoin.base.results.naming import Naming
 from meshjoin.base.results.publisher import Statement
 from meshjoin.deployment import BASE
 from meshjoin.net.ports import NEVER
@@ -147,7 +148,13 @@ class Examiner:
         query, stations = window.entry.query, self._deployment.stations
         span, cases = (window.start_ms, window.end_ms), self._cases(window)
         digested = cases[0].digested if cases else None  # such a query has one block
-        named, was_down, is_lost, no_reading = np.zeros((4, len(stations)), bool)
+        named, was_down, no_reading = np.zeros((3, len(stations)), bool)
+        naming = Naming(
+            lambda wanted: self._whom_to_name(window, wanted, standing, is_last_word),
+            self._in_trouble(window, standing) if query.is_summary else None,
+            standing.severed,
+            standing.reachable,
+        )
         # A summary may have to leave out whoever it names, which it cannot do inside a partial sum.
         may_name: np.ndarray | bool = True
         if query.over_partials and query.is_summary:
@@ -157,14 +164,9 @@ class Examiner:
             was_down |= digested.holed if digested else missed_by_being_down(join, view)
             no_reading |= view.no_reading & join.sources
             if pairs:
-                wanted = np.bincount(pairs.wanted, minlength=len(stations)) > 0
-                is_lost |= wanted & view.has_lost
-                choices = [named, is_lost, *self._whom_to_name(window, wanted, standing, is_last_word)]
-                if (chosen := pairs.name(choice & may_name for choice in choices)) is None:
+                if (more := naming.extended(named, pairs, view, may_name)) is None:
                     return None
-                named |= chosen
-                if query.is_summary:  # a partner that was named in its place would lose all its readings
-                    named |= wanted & may_name & (view.has_lost | self._in_trouble(window, standing))
+                named = more
                 blocks.append((join, view, pairs))
         named = without_stand_ins([pairs for *_, pairs in blocks], named)
         omissions = Omissions()
@@ -178,11 +180,7 @@ class Examiner:
         elif query.over_partials:
             partials = self._dossier.partials(*cases[0][:2], *span, omissions)
         excluded, gaps = omissions.by_node(stations)
-        at = np.flatnonzero(named | was_down)
-        causes = np.where(
-            (is_lost | ~named)[at], "hole", np.where(standing.severed[at], "unreachable", "late")
-        )
-        missing = {stations[s].node: cause for s, cause in zip(at.tolist(), causes.tolist(), strict=True)}
+        missing = {stations[at].node: cause for at, cause in naming.causes(named, was_down).items()}
         statement = Statement(
             window.entry,
             window.start_ms,
@@ -195,7 +193,7 @@ class Examiner:
             partials=partials,
             gaps=gaps,
         )
-        return self.leavers.added_to(statement, cases)
+        return self.leavers.added_to(statement, cases, naming, named, omissions)
 
     def watched_from_ms(self, window: Window) -> int:
         """A first report may name a source that has been cut off at any moment since."""

@@ -5,7 +5,8 @@ are proved here, and joined at the base. No pair is in both parts, so nothing co
 the ledger, and what the leaver had said of itself under the earlier text. What it took after it left is no
 part of any window that ends two minutes later, so none of that is awaited.
 
-A pair that is not settled names the leaver, never its partner, so the rest of the answer stands as it is.
+A pair that is not settled names the source that it waits for, as any other does. What a summary then leaves
+out of a partner, it leaves out of all that partner's pairs.
 """
 
 from collections.abc import Callable, Mapping, Sequence
@@ -19,19 +20,20 @@ import numpy as np
 
 from meshjoin.base.catalog import Entry
 from meshjoin.base.catalog.fleet import RETIRED
-from meshjoin.base.evidence.dossier import Dossier
+from meshjoin.base.evidence.dossier import Dossier, Loan
 from meshjoin.base.evidence.heirs import leavers_key, only_adds_pairs
 from meshjoin.base.evidence.ledger import Span
 from meshjoin.base.evidence.meaning import Conversion, converted
 from meshjoin.base.evidence.omissions import Omissions, find_omissions
 from meshjoin.base.evidence.proof import find_unsettled, missed_by_being_down
-from meshjoin.base.evidence.views import Spans, View, _summarise
+from meshjoin.base.evidence.views import View, _summarise
 from meshjoin.base.repair.needs import Need, Needs, gathered
 from meshjoin.base.results.case import Case
+from meshjoin.base.results.naming import Naming
 from meshjoin.base.results.publisher import Statement
-from meshjoin.base.results.rolling_leavers import RollingLeavers
+from meshjoin.base.results.rolling_leavers import Added, RollingLeavers
 from meshjoin.net.ports import NEVER
-from meshjoin.planner.placement import BlockKey
+from meshjoin.planner.placement import BlockKey, keyed_blocks
 from meshjoin.query.folding import folded
 from meshjoin.query.join import Join
 from meshjoin.query.logical import Partials
@@ -43,6 +45,7 @@ class _Part(NamedTuple):
     station: int
     key: BlockKey
     join: Join
+    loan: Loan | None  # of its partners' word
 
 
 class _UntilTheyLeft(View):
@@ -105,54 +108,82 @@ class Leavers:
         parts = None if text is entry else self._parts_of(entry, text)
         return {part.key: part.join.sources for part in parts or ()}
 
-    def added_to(self, statement: Statement, cases: Sequence[Case]) -> Statement:
-        entry, span = statement.entry, (statement.start_ms, statement.end_ms)
-        text = entry.with_leavers(span[0])
-        if rolling := self._rolling(entry, cases):
-            statement = rolling.added_to(_converted(statement, self._conversions[text]))
-            return _lacking(statement, text.retired_since(span[0]))
-        if text is not entry and self._parts_of(entry, text) is not None:
-            statement = self._joined(_converted(statement, self._conversions[text]), text)
-            return _lacking(statement, text.retired_since(span[0]))
-        if text is not entry and (entry.answerer.pair_listing or text.answerer.pair_listing):
-            # The archive makes such rows again, from every reading that it has.
-            statement = replace(statement, with_leavers=text, readings=text.in_service(statement.readings))
-        return _lacking(statement, entry.retired_since(span[0]))
-
-    def _joined(self, statement: Statement, text: Entry) -> Statement:
-        span, stations = (statement.start_ms, statement.end_ms), text.deployment.stations
-        views, blocks = self._views(statement.entry, span), []
-        named, was_down = np.zeros((2, len(stations)), bool)
-        for part, view in views:
-            was_down |= missed_by_being_down(part.join, view)
-            if pairs := find_unsettled(part.join, view, np.ones(len(stations), int)):
-                named[part.station] = True
-                blocks.append((part.join, view, pairs))
-        excluded, gaps = (find_omissions(blocks, named) if text.query.is_summary else Omissions()).by_node(
-            stations
-        )
-        excluded, gaps = tuple(sorted((*statement.excluded, *excluded))), tuple(sorted(statement.gaps + gaps))
-        left_out, index_of = dict[int, Spans](), text.deployment.index_of
-        for node, start_ms, end_ms in gaps:
-            left_out.setdefault(index_of[node], []).append((start_ms, end_ms))
-        for station, at_ms in text.left_ms.items():
-            left_out.setdefault(station, []).append((at_ms, NEVER))
-        omissions, partials = Omissions([index_of[node] for node in excluded], left_out), statement.partials
-        if partials:
-            more = [self._dossier.partials(part.key, part.join, *span, omissions) for part, _ in views]
-            partials = partial(_folded, text.joins[0], [partials, *more])
-        causes = {
-            stations[at].node: RETIRED if named[at] else "hole" for at in np.flatnonzero(named | was_down)
-        }
-        return replace(
+    def added_to(
+        self,
+        statement: Statement,
+        cases: Sequence[Case],
+        naming: Naming,
+        named: np.ndarray,
+        stated: Omissions,
+    ) -> Statement | None:
+        """It has `named` and `stated` those for the other pairs. None if it is too early to name anybody."""
+        entry, start_ms = statement.entry, statement.start_ms
+        text = entry.with_leavers(start_ms)
+        if text is entry or self._parts_of(entry, text) is None:
+            if text is not entry and (entry.answerer.pair_listing or text.answerer.pair_listing):
+                # The archive makes such rows again, from every reading that it has.
+                statement = replace(
+                    statement, with_leavers=text, readings=text.in_service(statement.readings)
+                )
+            return _lacking(statement, entry.retired_since(start_ms))
+        if (rolling := self._rolling(entry, cases)) and (others := cases[0].digested):
+            added = rolling.added_to(others, naming, named, stated)
+        else:
+            added = self._joined(statement, cases, naming, named, stated)
+        if not added:
+            return None
+        excluded, gaps = added.omissions.by_node(text.deployment.stations)
+        statement = replace(
             statement,
             with_leavers=text,
-            missing={**causes, **statement.missing},
+            missing={**added.missing, **statement.missing},
             excluded=excluded,
             gaps=gaps,
-            readings=omissions.kept(statement.readings),
-            partials=partials,
+            readings=_since_they_left(text, added.omissions).kept(statement.readings),
+            partials=added.others
+            and partial(_folded, text.joins[0], added.others, self._conversions[text], added.own),
         )
+        return _lacking(statement, text.retired_since(start_ms))
+
+    def _joined(
+        self,
+        statement: Statement,
+        cases: Sequence[Case],
+        naming: Naming,
+        named: np.ndarray,
+        stated: Omissions,
+    ) -> Added | None:
+        span, dossier = (statement.start_ms, statement.end_ms), self._dossier
+        text, views, blocks = statement.entry.with_leavers(span[0]), self._views(statement.entry, span), []
+        is_leaver, is_fixed, was_down = np.zeros((3, len(named)), bool)
+        is_leaver[list(text.left_ms)] = True
+        for part, _ in views if text.query.is_summary else ():
+            if loan := part.loan:  # nothing can be taken out of a partial sum, or of a peak
+                is_lent = np.isin(np.arange(len(named)), list(loan.stations))
+                is_fixed |= dossier.peaked(loan.key, *span) & part.join.sources & ~is_lent
+                is_fixed |= dossier.merged(loan.key, *span)
+        is_fixed &= ~is_leaver
+        for part, view in views:
+            was_down |= missed_by_being_down(part.join, view)
+            if pairs := find_unsettled(part.join, view, naming.reluctance):
+                if (more := naming.with_leavers(named, pairs, view, is_leaver, is_fixed)) is None:
+                    return None
+                named = more
+                blocks.append((part.join, view, pairs))
+        omissions = (
+            stated.joined(find_omissions(blocks, named & ~is_fixed)) if text.query.is_summary else stated
+        )
+        stations, own = text.deployment.stations, []
+        if others := statement.partials:
+            left_out = _since_they_left(text, omissions)
+            own = [dossier.partials(part.key, part.join, *span, left_out, part.loan) for part, _ in views]
+            if omissions != stated and any(part.loan for part, _ in views):
+                others = dossier.partials(*cases[0][:2], *span, omissions)
+        missing = {
+            stations[at].node: RETIRED if named[at] and is_leaver[at] else cause
+            for at, cause in naming.causes(named, was_down).items()
+        }
+        return Added(missing, omissions, others, own)
 
     def _rolling(self, entry: Entry, cases: Sequence[Case]) -> RollingLeavers | None:
         """If the window is answered from digests."""
@@ -170,19 +201,23 @@ class Leavers:
         if (text := entry.with_leavers(span[0])) is entry:
             return []
         parts = self._parts_of(entry, text) or ()
-        return [(part, _UntilTheyLeft(self._dossier.view(part.key, *span), text.left_ms)) for part in parts]
+        return [
+            (part, _UntilTheyLeft(self._dossier.view(part.key, *span, part.loan), text.left_ms))
+            for part in parts
+        ]
 
     def _parts_of(self, entry: Entry, text: Entry) -> list[_Part] | None:
         """None if a leaver's mere presence changes what the others do, as when it is somebody's nearest."""
         if text not in self._parts:
             leavers, pairs = list(text.left_ms), zip(entry.joins, text.joins, strict=False)
             found = [each for joins in pairs if (each := only_adds_pairs(*joins, leavers)) is not None]
+            keys = keyed_blocks(entry.plan_id, entry.query)
             parts = [
-                _Part(station, key, _only(join, [station], leavers[:earlier]))
-                for at, join in enumerate(text.joins)
+                _Part(station, leavers_key(entry, at, join, station), own, _loan(key, others, own))
+                for at, (join, others, key) in enumerate(zip(text.joins, entry.joins, keys, strict=False))
                 for earlier, station in enumerate(leavers)
                 if join.sources[station]
-                for key in [leavers_key(entry, at, join, station)]
+                for own in [_only(join, [station], leavers[:earlier])]
             ]
             self._conversions[text] = next(iter(found), ())
             self._parts[text] = parts if len(entry.joins) == len(text.joins) == len(found) else None
@@ -198,16 +233,23 @@ def _only(join: Join, stations: Sequence[int], others: Sequence[int]) -> Join:
     return part
 
 
-def _folded(join: Join, parts: Sequence[Callable[[], Partials]]) -> Partials:
-    return folded(join.block, [part() for part in parts])
+def _loan(key: BlockKey, others: Join, own: Join) -> Loan | None:
+    """A source speaks only for the sides on which it has other partners."""
+    if len(own.block.tables) == 1:
+        return None
+    mute = np.union1d(own.left[~others.paired[0][own.left]], own.right[~others.paired[1][own.right]])
+    return Loan(key, frozenset(np.setdiff1d(np.flatnonzero(own.sources), mute).tolist()))
 
 
-def _converted(statement: Statement, conversion: Conversion) -> Statement:
-    if not (partials := statement.partials):
-        return statement
-    return replace(
-        statement, partials=lambda: {s: converted(row, conversion) for s, row in partials().items()}
-    )
+def _since_they_left(text: Entry, omissions: Omissions) -> Omissions:
+    return omissions.joined(Omissions((), {station: [(ms, NEVER)] for station, ms in text.left_ms.items()}))
+
+
+def _folded(
+    join: Join, others: Callable[[], Partials], conversion: Conversion, own: Sequence[Callable[[], Partials]]
+) -> Partials:
+    rescaled = {station: converted(row, conversion) for station, row in others().items()}
+    return folded(join.block, [rescaled, *(part() for part in own)])
 
 
 def _lacking(statement: Statement, nodes: Sequence[int]) -> Statement:

@@ -4,8 +4,8 @@ The mesh no longer holds anybody's digest for a leaver, so its partners are aske
 the leaver is its slices and the ledger, as for any source that is cut off.
 """
 
-from collections.abc import Sequence
-from dataclasses import replace
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
 
 import numpy as np
 
@@ -14,13 +14,24 @@ from meshjoin.base.catalog.fleet import RETIRED
 from meshjoin.base.evidence.omissions import Omissions
 from meshjoin.base.evidence.rolling import RollingView
 from meshjoin.base.evidence.rounds import Said
-from meshjoin.base.evidence.views import Spans, View, outside
+from meshjoin.base.evidence.views import View, outside
 from meshjoin.base.repair.needs import Needs
 from meshjoin.base.results.case import Case
-from meshjoin.base.results.publisher import Statement
+from meshjoin.base.results.naming import Naming
 from meshjoin.net.ports import NEVER
-from meshjoin.query.folding import folded
 from meshjoin.query.join import Join
+from meshjoin.query.logical import Partials
+
+WIDENINGS = 4  # of a partner's gaps. Each part may have to drop a slice for the other's
+
+
+class Added(NamedTuple):
+    """What the leavers make of a statement."""
+
+    missing: dict[int, str]  # that their pairs add
+    omissions: Omissions  # of all pairs
+    others: Callable[[], Partials] | None  # the results of the pairs without them
+    own: Sequence[Callable[[], Partials]]
 
 
 class RollingLeavers:
@@ -30,10 +41,12 @@ class RollingLeavers:
         """`case` is of the other pairs, and `join` has only these. `raw` ends where each leaver does."""
         raw.readings = outside(raw.readings, {station: [(ms, NEVER)] for station, ms in text.left_ms.items()})
         self._text, self._has_digest = text, np.ones(len(join.sources), bool)
-        self._in_other_pairs = case.join.sources
+        self._is_leaver = np.isin(np.arange(len(join.sources)), list(text.left_ms))
         for ends, paired in zip((join.left, join.right), case.join.paired, strict=True):
             self._has_digest[ends] &= paired[ends]  # it gives none on a side on which it has no other partner
         digests = [each for each in digests if self._has_digest[each[0].covered[0]]]
+        if mute := set(np.flatnonzero(~(self._has_digest | self._is_leaver)).tolist()):
+            slices = [(by._replace(covered=tuple({*by.covered} - mute)), each) for by, each in slices]
         self._view = RollingView(join, raw, digests, slices)
         self._case = case._replace(join=join, view=raw, rolling=self._view)
 
@@ -47,36 +60,50 @@ class RollingLeavers:
                 needs[station] = need
         return needs, np.flatnonzero(case.join.sources).tolist()
 
-    def added_to(self, statement: Statement) -> Statement:
-        view, join, deployment = self._view, self._view.join, self._text.deployment
-        is_leaver, stated = np.zeros(len(join.sources), bool), dict[int, Spans]()
-        is_leaver[list(self._text.left_ms)] = True
-        for node, start_ms, end_ms in statement.gaps:
-            stated.setdefault(deployment.index_of[node], []).append((start_ms, end_ms))
-        excluded = {deployment.index_of[node] for node in statement.excluded}
-        named = is_leaver.copy()
-        named[[*stated, *excluded]] = True
-        own = view.omissions(named)
-        # A report leaves out the same readings of a partner in all its pairs. Or else the leaver goes.
-        counted = set(np.flatnonzero(self._in_other_pairs & join.sources).tolist()) - excluded
-        at_odds = [s for s in counted if s in own.excluded or own.gaps.get(s) != stated.get(s)]
-        for ends, others in ((join.left, join.right), (join.right, join.left)):
-            excluded.update(ends[np.isin(others, at_odds)].tolist())
-        excluded.update(station for station in own.excluded if station not in counted)
-        gaps = {s: spans for s, spans in own.gaps.items() if s not in excluded | counted} | stated
-        causes = {
-            deployment.stations[station].node: RETIRED if is_leaver[station] else "hole"
-            for station in (*excluded, *gaps, *np.flatnonzero(view.holed))
-        }
+    def added_to(
+        self, others: RollingView, naming: Naming, named: np.ndarray, stated: Omissions
+    ) -> Added | None:
+        """The other pairs have `named` and `stated` those. None if it is too early to name anybody."""
+        view, is_leaver, stations = self._view, self._is_leaver, self._text.deployment.stations
+        if pairs := view.unsettled(naming.reluctance):
+            if (more := naming.with_leavers(named, pairs, view.raw, is_leaver, np.zeros_like(named))) is None:
+                return None
+            named = more
+        omissions = view.omissions(named)
+        if self._text.query.is_summary:
+            others, view, omissions = self._agreed(others, stated, omissions)
+        is_short = np.isin(np.arange(len(named)), [*omissions.excluded, *omissions.gaps])
+        causes = naming.causes(named & is_short, view.holed | is_short)
+        missing = {stations[at].node: RETIRED if is_leaver[at] else cause for at, cause in causes.items()}
         if not self._text.query.is_summary:  # whatever rows it finds are true
-            excluded, gaps = set(), {}
-        parts = [each for each in (statement.partials, view.partials(excluded)) if each]
-        nodes, spans = Omissions(sorted(excluded), gaps).by_node(deployment.stations)
-        return replace(
-            statement,
-            with_leavers=self._text,
-            missing={**causes, **statement.missing},
-            excluded=nodes,
-            gaps=spans,
-            partials=lambda: folded(join.block, [part() for part in parts]),
+            omissions = Omissions()
+        return Added(
+            missing, omissions, others.partials(omissions.excluded), [view.partials(omissions.excluded)]
         )
+
+    def _agreed(
+        self, others: RollingView, stated: Omissions, own: Omissions
+    ) -> tuple[RollingView, RollingView, Omissions]:
+        """A report leaves out the same readings of a partner in all its pairs. Where the mesh has summed what
+        the partner can no longer give for the leaver, that cannot be, and the leaver goes."""
+        join, gone, at_odds = self._view.join, set[int](), set[int]()
+        while True:
+            gaps = {s: spans for s, spans in own.gaps.items() if s not in at_odds}
+            both = stated.joined(Omissions([*gone, *({*own.excluded} - at_odds)], gaps))
+            for _ in range(WIDENINGS):
+                views = others.without(both.gaps), self._view.without(both.gaps)
+                differing = {
+                    s: each.left_out.get(s, [])
+                    for each in views
+                    for s in both.gaps.keys() - at_odds
+                    if join.sources[s] and each.contributing[s] and each.left_out.get(s) != both.gaps[s]
+                }
+                if not differing:
+                    break
+                both = both.joined(Omissions((), differing))
+            summed = (s for s in both.excluded if others.covered[s] and others.contributing[s])
+            if not (more := {*differing, *summed} - at_odds):
+                return *views, both
+            at_odds |= more
+            for ends, partners in ((join.left, join.right), (join.right, join.left)):
+                gone.update(ends[np.isin(partners, list(more))].tolist())
