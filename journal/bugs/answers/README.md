@@ -18,6 +18,7 @@
 | [impossible-cast-fails-every-window](impossible-cast-fails-every-window.md) | `ts = INTERVAL '1 minute 30 seconds'` was admitted, and failed in every window | A new text is bound once more. |
 | [interval-beside-a-window-function](interval-beside-a-window-function.md) | An `INTERVAL` beside a window function that is ordered by `ts` became milliseconds | A text is bound once more for each such interval, and may have at most 40 of them. |
 | [join-by-type](join-by-type.md) | A join of one of DuckDB's internal types was admitted, and returned corrupt values | None. |
+| [leaver-is-blamed-for-its-partner](leaver-is-blamed-for-its-partner.md) | A retired gauge was left out whole for its partner's gap | The partner is named, and its other rows are provisional. |
 | [long-summary-hides-a-dead-sensor](long-summary-hides-a-dead-sensor.md) | Flags and totals of several rounds never listed a dead sensor in `no_reading` | A bit or a few in a batch that has a blank source as such a window ends. |
 | [lost-write-at-the-oldest-record](lost-write-at-the-oldest-record.md) | A write that the flash confirmed and did not keep can make overwritten readings pass for a pause | The format of the flash changes, but not the size of a record. |
 | [name-with-two-meanings](name-with-two-meanings.md) | A name that DuckDB binds to something else was pushed down, and complete windows were wrong | Such conditions are left to the base. |
@@ -69,4 +70,5 @@
 | [stray-digest-empties-a-proved-window](stray-digest-empties-a-proved-window.md) | A stray digest emptied a window that had been proved from readings | None. |
 | [ties-in-asof](ties-in-asof.md) | The strategy decided ties in ASOF joins and unusual calls of arg_max | The base joins such a window once more, which admission does not price. |
 | [total-ending-in-mid-round-never-completes](total-ending-in-mid-round-never-completes.md) | A total whose window ended in mid-round was never completed | None. |
+| [wiped-newcomer-has-no-gap](wiped-newcomer-has-no-gap.md) | An added node that was wiped had no gap for its earlier readings | The gap of a node that is switched on late begins with the window. |
 | [zoned-window-keeps-24-hours](zoned-window-keeps-24-hours.md) | A zoned window kept 24 hours on a day of 23 or 25 | Such windows end an hour sooner or later than they did, on two days of the year. |
