@@ -15,6 +15,7 @@ from meshjoin.wire import codec
 from meshjoin.wire import messages as m
 from meshjoin.wire.bits import Malformed
 from meshjoin.wire.model import Shape
+from meshjoin.wire.seal import WIRE_VERSION
 from tests.support.gateway_messages import MESSAGES
 
 PAGE = (Path(__file__).parents[2] / "docs" / "gateway-protocol.md").read_text()
@@ -96,3 +97,8 @@ def test_a_frame_that_never_ends_takes_no_more_memory_than_the_longest():
 def test_the_page_gives_the_version_that_a_base_welcomes():
     assert re.findall(r"\| version (\d+)\.", PAGE) == [str(g.VERSION)]
     assert [message.version for _, message, _ in VECTORS if type(message) is g.Hello] == [g.VERSION]
+
+
+def test_the_version_rises_with_that_of_the_meshs_packets():
+    """A gateway of version 3 passed on those of version 2."""
+    assert g.VERSION - 3 >= WIRE_VERSION - 2
