@@ -6,6 +6,7 @@ from meshjoin.base import beliefs
 from meshjoin.base.catalog import Catalog
 from meshjoin.standby.term import LEASE_S
 from meshjoin.wire import messages as m
+from tests.support.failovers import fail_over
 from tests.support.mesh import FLASH_FLOOD, STORM, TOTAL, WETTER, columns_of
 from tests.support.wired import WITH_A_STANDBY
 
@@ -14,17 +15,6 @@ def storm(*queries):
     mesh = columns_of("base", "relay relay", "rain soil soil").noisy(3).with_software(WITH_A_STANDBY)
     mesh.running(*queries).measure(**STORM)
     return mesh.run_to(400)
-
-
-def fail_over(mesh, at_s, left=None, gap_s=6):
-    """Beliefs are left every three seconds, and whenever the plan changes."""
-    if left is None:
-        beliefs = mesh.run_to(at_s - 3).base.beliefs
-        left, plan = beliefs.dump(1000 * (at_s - 3)), beliefs.plan
-        left = left if mesh.run_to(at_s).base.beliefs.plan == plan else beliefs.dump(1000 * at_s)
-    mesh.run_to(at_s).base.kill_base()
-    mesh.run_to(at_s + gap_s).base.start_base(int(1000 * (at_s + gap_s)), left)
-    return mesh.base.is_warm
 
 
 @pytest.mark.parametrize("at_s", [410, 417, 420, 421, 424])

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.base.test_beliefs import fail_over
+from tests.support.failovers import fail_over
 from tests.support.mesh import FLASH_FLOOD, STORM, columns_of
 from tests.support.wired import WITH_A_STANDBY
 

@@ -7,6 +7,7 @@ import pytest
 from meshjoin.cli.run_display import RunDisplay
 from meshjoin.deployment import Hardware
 from tests.support.admission import DRY_SEASON, PROBES, RAIN, behind_six_gauges, mesh_with, submit
+from tests.support.bursts import in_spells
 from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import Mesh, deployment_of, query
 
@@ -250,12 +251,6 @@ def test_a_replaced_text_keeps_its_room_in_the_plan_until_its_last_window_ends()
     ).admitted  # it shares its plan
     assert decisions(mesh.run_to(480), refused) == (False, False)
     assert decisions(mesh.run_to(605), refused) == (True, True)
-
-
-def in_spells(warmup_s=240, **air):
-    deployment = behind_six_gauges(heard=6).deployment
-    settings = replace(deployment.settings, warmup_ms=1000 * warmup_s, duration_ms=1_500_000)
-    return Mesh(replace(deployment, settings=settings)).in_air(**{"loss": 0.15, "burst_ms": 3_000} | air)
 
 
 @pytest.mark.parametrize("seed", [1, 3])

@@ -6,7 +6,6 @@ from types import SimpleNamespace
 import pytest
 
 from meshjoin.alarms.model import Rule
-from meshjoin.alarms.records import open_alarms
 from meshjoin.base.past.questions import Asked
 from meshjoin.base.results.archive import Archive
 from meshjoin.deployment import Column, Table
@@ -15,17 +14,10 @@ from meshjoin.serve.fleet_edits import Edits
 from meshjoin.verify.fleet import Retirements
 from meshjoin.verify.record import Report
 from tests.support.fleet import FIRST, WHOLE, change
+from tests.support.growing import RAINFALL, TEN_MINUTES, alarms_at, growing
 from tests.support.mesh import DRY, STORM, Mesh, summary
 
-RAINFALL = "SELECT count(*) AS n, sum(mm) AS mm FROM rain"
-TEN_MINUTES = "TUMBLING (SIZE 10 MINUTES)"
 ROLLING = "HOPPING (SIZE 10 MINUTES, ADVANCE BY 1 MINUTE)"
-
-
-def growing(select=RAINFALL, window=TEN_MINUTES):
-    mesh = Mesh(WHOLE).with_software(replace(MESHJOIN, base="tests.support.fleet:Growing"))
-    mesh.switched_on_late(7, at_s=900).running(summary("rainfall", select, window)).measure(**STORM)
-    return mesh
 
 
 def swapped_at_900_s(select=RAINFALL, window=TEN_MINUTES, off_s=1_080):
@@ -103,10 +95,6 @@ def test_a_listing_names_a_dead_old_gauge_and_a_query_of_another_table_does_not(
     _mesh, archive = swapped_at_900_s(select, off_s=800)
     report, _ = spanning(archive)
     assert (report.window_start, list(report.missing), list(report.excluded)) == (600_000, missing, [])
-
-
-def alarms_at(mesh, time_s):
-    return [each for each in mesh.run_to(time_s).base.base.store.read(open_alarms) if each.rule == "rainfall"]
 
 
 @pytest.mark.parametrize(("place", "is_dead"), [((), True), (("x",), True), (("x",), False)])

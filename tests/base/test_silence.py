@@ -6,8 +6,8 @@ from random import Random
 
 from meshjoin.base.health.air import Air, Spells
 from meshjoin.base.health.survey import shows_bursts
-from tests.base.test_judging import in_spells
 from tests.support.admission import PROBES, submit
+from tests.support.bursts import in_spells
 from tests.support.known_issues import known_issue, promised
 
 ROUND_MS, HOUR_MS = 30_000, 3_600_000

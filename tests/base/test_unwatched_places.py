@@ -6,8 +6,8 @@ import pytest
 
 from meshjoin.alarms import records
 from meshjoin.alarms.model import Rule
-from tests.base.test_replaced_gauge import alarms_at, growing
 from tests.support.fleet import change
+from tests.support.growing import alarms_at, growing
 from tests.support.mesh import DRY, STORM, Mesh, deployment_of, summary
 
 HALF_MINUTE = "TUMBLING (SIZE 30 SECONDS)"

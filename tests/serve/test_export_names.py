@@ -6,7 +6,7 @@ import pytest
 
 from meshjoin.serve.exports.fews import pi_xml
 from meshjoin.serve.exports.model import CannotExport
-from tests.serve.test_export_changes import cells, exported, results_of, rewrite, series, valley
+from tests.support.exporting import cells, exported, results_of, rewrite, series, valley
 
 PLAIN = "SELECT node, ts FROM rain WHERE node = 1"
 CLASHING = "SELECT node, ts, mm AS node_x, 'own' AS Node_Name, 7 AS ts_utc FROM rain WHERE node = 1"

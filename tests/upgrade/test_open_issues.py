@@ -3,11 +3,11 @@
 import json
 
 from meshjoin.wire.messages import Hole
-from tests.base.evidence.test_replanning import SUM, as_it_is, upgraded
 from tests.support.commands import meshjoin
 from tests.support.known_issues import known_issue, promised
 from tests.support.offline import END_MS, START_MS
 from tests.support.releases import unpack
+from tests.support.replanning import SUM, as_it_is, upgraded
 
 
 @known_issue("upgraded-summary-stays-incomplete")

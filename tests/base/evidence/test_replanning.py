@@ -4,10 +4,7 @@ from dataclasses import replace
 
 import pytest
 
-from meshjoin.base.catalog import queries
-from meshjoin.base.evidence.rounds import Coverage
 from meshjoin.base.results.archive import Archive
-from meshjoin.base.results.publisher import LAST_UNPROVABLE
 from meshjoin.planner.compiler import compile_plan, served_by
 from meshjoin.planner.placement import place
 from meshjoin.planner.strategy import Strategy
@@ -20,14 +17,9 @@ from meshjoin.query.sandbox.process import CRASHED, QueryFailed
 from meshjoin.wire.messages import Hole
 from tests.support.mesh import FLASH_FLOOD, summary
 from tests.support.offline import END_MS, START_MS, Offline, as_tuples, workload_of
+from tests.support.replanning import GAUGES, SUM, as_it_is, restart_as, upgraded
 
-GAUGES = ("rain rain rain",)
-SUM = "SELECT sum(mm) FROM rain WHERE mm > 8"
 LISTING = "SELECT node, ts FROM rain WHERE mm > 8"
-
-
-def as_it_is(query, deployment):
-    return query
 
 
 def unsummarised(query, deployment):
@@ -36,14 +28,6 @@ def unsummarised(query, deployment):
 
 def too_narrow(query, deployment):
     return replace(query, blocks=plan_query(query.sql.replace("> 8", "> 80"), deployment).blocks)
-
-
-def restart_as(version, base, monkeypatch):
-    def plan(sql, deployment, is_admitted):
-        return version(plan_query(sql, deployment, is_admitted), deployment)
-
-    monkeypatch.setattr(queries, "plan_query", plan)
-    base.restart()
 
 
 def assert_fetched_and_right(base):
@@ -73,31 +57,6 @@ def test_evidence_vouches_only_for_the_block_that_it_was_gathered_for(
     restart_as(after, base, monkeypatch)
     assert_fetched_and_right(base)
     assert base.reports()[: len(confirmed)] == confirmed
-
-
-def upgraded(folder, monkeypatch, select, before, cut_off=()):
-    """A version with no digests has stored a batch of two of the three gauges, and its plan. It planned only
-    the first text as `before` does. The others have that text's right fragment, and its wrong one."""
-    texts = summary("q", select), summary("right", select), summary("wrong", select.replace("> 8", "> 80"))
-    base, as_json = Offline(folder, GAUGES, *texts), Coverage.as_json
-
-    def without_digests(batch):
-        blocks = {key[:2]: how for key, how in batch.blocks.items()}
-        results = {(key[:2], start_ms): rows for (key, start_ms), rows in batch.results.items()}
-        return as_json(batch._replace(blocks=blocks, results=results))
-
-    restart_as(lambda query, mesh: before(query, mesh) if query.name == "q" else query, base, monkeypatch)
-    base.take_batch([1, 2])
-    with monkeypatch.context() as old_version:
-        old_version.setattr(Coverage, "as_json", without_digests)
-        base.step(cut_off)
-        base.save()
-    queries_then = {entry.record.id: entry.query for entry in base.catalog.owing}
-    placed = place(base.workload, queries_then, Strategy.PATH, 60_000)
-    base.store.put_state("plan before digests", compile_plan(base.workload, placed, 60_000, (), b"").log)
-    base.store.put_state(LAST_UNPROVABLE, b"%d" % base.store.last_report)
-    restart_as(as_it_is, base, monkeypatch)
-    return base
 
 
 @pytest.mark.parametrize("before", [as_it_is, too_narrow])
