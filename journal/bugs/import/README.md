@@ -27,3 +27,9 @@
 | [layout-in-a-header-is-ignored](layout-in-a-header-is-ignored.md) | A layout in a date's header was passed over | None. |
 | [qualifier-columns-still-pass](qualifier-columns-still-pass.md) | Other names for an hour or an offset still passed for measurements | None. |
 | [remark-hides-the-headers-zone](remark-hides-the-headers-zone.md) | A remark hid the zone in a header | None. |
+| [part-of-a-zone-passes-for-the-whole](part-of-a-zone-passes-for-the-whole.md) | The first piece of a zone passed for the whole | An offset with an unknown remark needs `--zone`, and `+530` needs its colon. |
+| [daily-span-passes-for-a-zone](daily-span-passes-for-a-zone.md) | The rain day `09:00-09:00` was read as a time at UTC-9 | Daily lines such as `2026-07-01 00:00-05:00` need `--zone`. |
+| [plain-utc-title-is-refused](plain-utc-title-is-refused.md) | Titles that plainly said UTC were refused | None. |
+| [flag-drops-other-columns](flag-drops-other-columns.md) | One column's flag dropped the others' values | To drop whole lines by a column such as `logger_status`, it must be renamed. |
+| [numeric-flag-is-not-dropped](numeric-flag-is-not-dropped.md) | `--drop-flag 4` did nothing | Each other number then needs `--keep-flag`. |
+| [linked-folder-is-skipped](linked-folder-is-skipped.md) | A linked folder of readings was left out in silence | None. |

@@ -17,6 +17,7 @@ from pathlib import Path
 import numpy as np
 
 from meshjoin.deployment import Deployment, Radio, Settings
+from meshjoin.scenario.importer.lines import dropped_numbers
 from meshjoin.scenario.importer.model import Readings
 from meshjoin.scenario.importer.readings import as_table, usable_readings
 from meshjoin.scenario.importer.sources import Remarks, Sources
@@ -38,6 +39,9 @@ def import_scenario(sources: Sources, folder: Path) -> tuple[Scenario, Remarks]:
     listed = usable_stations(sources, remarks)
     kinds = [(row.cells["station"], row.cells["kind"]) for row in listed.rows]
     measured = [usable_readings(table, kinds, sources, remarks) for table in sources.readings]
+    if (numbers := dropped_numbers(sources)) and not remarks.has_met_flags:  # they passed for measurements
+        problem = f"--drop-flag {numbers[0]} finds no column of flags"
+        raise ScenarioError(f"{problem}. Call it `flag`, or after its column, as `mm_flag`")
     first_ms, last_ms = _span_ms(measured, sources)
     start_ms = (first_ms - 1000 * sources.warmup_s) // DAY_MS * DAY_MS  # so windows fall on the UTC clock
     if last_ms - start_ms >= 1000 * LARGEST_SETTING - DAY_MS or _utc(start_ms).year not in YEARS:

@@ -25,9 +25,8 @@ SPELLINGS = {  # of a header, in lower case with _ between its words. The first 
     "date": ("date",),
     "zone": ("tz_cd", "tz", "zone", "timezone", "time_zone", "utc_offset"),
 }
-FLAG_COLUMN = (
-    r"(?i)(?:(?P<of>.+)_)?(?:cd|flags?|qc|qa|quality|qualifiers?|completeness|status)(?:_(?:code|flag))?"
-)
+FLAG_COLUMN = r"(?i)(?:(?P<of>.+)_)?(?:cd|flags?|qc|qa|quality|qualifiers?|completeness|status)(?:_code)?"
+WHOLE_LINE = ("", "data", "record", "reading")  # what a flag is of, if not of a column
 GOOD_FLAGS = ("", "good", "ok", "valid", "approved", "provisional", "unchecked", "complete")
 
 

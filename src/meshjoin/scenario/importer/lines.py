@@ -12,7 +12,7 @@ from pathlib import Path
 
 import numpy as np
 
-from meshjoin.scenario.importer.formats import FLAG_COLUMN, GOOD_FLAGS, PLAIN
+from meshjoin.scenario.importer.formats import FLAG_COLUMN, GOOD_FLAGS, PLAIN, WHOLE_LINE
 from meshjoin.scenario.importer.model import NO_VALUE, Codes, Values
 from meshjoin.scenario.importer.numbers import Markers, decimal_mark, number_in
 from meshjoin.scenario.importer.sheets import (
@@ -176,10 +176,10 @@ class LineReader:
     def _values(self, sheet: Sheet, wanted: Mask) -> dict[str, Codes]:
         names = self._names(sheet)
         texts = {place: sheet.columns[place].used(wanted) for place in names}
-        flags = {place: found for place, name in names.items() if (found := _flag_column(name, texts[place]))}
+        flags = [place for place, name in names.items() if self._holds_flags(name, texts[place])]
         measured = {place: name for place, name in names.items() if place not in flags}
         unchosen = [
-            measured.pop(place) for place, name in list(measured.items()) if not self._is_chosen(name)
+            measured.pop(place).lower() for place, name in list(measured.items()) if not self._is_chosen(name)
         ]
 
         def row_of(text: str) -> int:
@@ -196,11 +196,21 @@ class LineReader:
         values = {n.lower(): self._numbers(sheet, p, n, texts[p], wanted, mark) for p, n in measured.items()}
         headers = (identifier(re.sub(sheet.format.noise, "", each)).lower() for each in sheet.headers)
         every = [*values, *unchosen, *(name for name in headers if is_among(name, self._sources.skipped))]
-        for place, found in flags.items():
-            flagged = _flagged((found["of"] or "").lower(), every) or values
-            if concerned := [values[name] for name in flagged if name in values]:
-                self._heed_flags(sheet, place, names[place], wanted, concerned)
+        for place in flags:
+            self._remarks.has_met_flags = True
+            flagged = _flagged(names[place].lower(), every)
+            is_a_guess = not flagged and len(values) + len(unchosen) > 1
+            if concerned := [values[name] for name in flagged or values if name in values]:
+                self._heed_flags(sheet, place, names[place], wanted, concerned, is_a_guess)
         return values
+
+    def _holds_flags(self, name: str, texts: Mapping[int, str]) -> bool:
+        """Flags that are all numbers make a column like any other, unless a number is to be dropped."""
+        if not re.fullmatch(FLAG_COLUMN, name):
+            return False
+        if dropped_numbers(self._sources) and not is_among(name, self._sources.measured):
+            return True
+        return not any(texts.values()) or any(text and number_in(text) is None for text in texts.values())
 
     def _numbers(
         self, sheet: Sheet, place: int, name: str, texts: Mapping[int, str], wanted: Mask, mark: DecimalMark
@@ -228,7 +238,9 @@ class LineReader:
         )
         return codes[cells.codes]
 
-    def _heed_flags(self, sheet: Sheet, place: int, name: str, wanted: Mask, concerned: list[Codes]) -> None:
+    def _heed_flags(
+        self, sheet: Sheet, place: int, name: str, wanted: Mask, concerned: list[Codes], is_a_guess: bool
+    ) -> None:
         """A flag matters only where there is a value."""
         cells, sources = sheet.columns[place], self._sources
         has_value = wanted & np.logical_or.reduce([codes != NO_VALUE for codes in concerned])
@@ -238,6 +250,9 @@ class LineReader:
         for code, flag in cells.used(has_value).items():
             rows = has_value & (cells.codes == code)
             if flag.lower() in dropped:
+                if is_a_guess:
+                    advice = f"Name it after its column, or `flag` for all, or give --skip-column {name}"
+                    raise sheet.error(rows.argmax(), f"{name} is {flag!r}, but of which column? {advice}")
                 for codes in concerned:
                     codes[rows] = NO_VALUE
             elif flag.lower() not in {*kept, *GOOD_FLAGS, *sheet.format.good_flags}:
@@ -253,12 +268,16 @@ def _composed(name: str) -> str:
     return unicodedata.normalize("NFC", name)
 
 
-def _flagged(own: str, names: Sequence[str]) -> list[str]:
-    """`Rain flag` is about the column `Rain`, or else `Rain (mm)`."""
-    return [own] if own in names else [name for name in names if own and name.startswith(f"{own}_")]
+def _flagged(flag: str, names: Sequence[str]) -> Sequence[str]:
+    """`Rain QC flag` is about the column `Rain QC`, or else `Rain`, or else `Rain (mm)`."""
+    own = flag
+    while found := re.fullmatch(FLAG_COLUMN, own):
+        if (own := found["of"] or "") in names:
+            return [own]
+        if longer := [name for name in names if own and name.startswith(f"{own}_")]:
+            return longer
+    return names if own in WHOLE_LINE else []
 
 
-def _flag_column(name: str, texts: Mapping[int, str]) -> re.Match[str] | None:
-    """Flags that are all numbers make a column like any other, which a query can test."""
-    has_words = any(text and number_in(text) is None for text in texts.values())
-    return re.fullmatch(FLAG_COLUMN, name) if has_words or not any(texts.values()) else None
+def dropped_numbers(sources: Sources) -> list[str]:
+    return [flag for flag in sources.drop_flags if number_in(flag) is not None]

@@ -6,13 +6,20 @@ error names the option that settles it.
 
 import re
 from collections.abc import Iterator, Sequence
-from datetime import UTC
 from math import cos, hypot, radians
 
 from meshjoin.scenario.importer.numbers import number_in
 from meshjoin.scenario.importer.sheets import BRACKETS, Mask, Sheet, identifier, without_the_understood
 from meshjoin.scenario.importer.sources import DateOrder, Sources, is_among
-from meshjoin.scenario.importer.zones import DAY_MS, HOUR_MS, Times, other_zone_in, zone_in, zone_named
+from meshjoin.scenario.importer.zones import (
+    DAY_MS,
+    HOUR_MS,
+    Times,
+    other_zone_in,
+    yearly_offsets,
+    zone_named,
+    zones_in,
+)
 from meshjoin.scenario.model import ScenarioError
 from meshjoin.scenario.rows import Row
 
@@ -26,6 +33,7 @@ _PARTS = {  # of a time that is a whole number of these, by the name of a column
     HOUR_MS: r"minutes?|minut[oa]|minuut|mi",
     60_000: r"seconds?|sec|ss|sekunde|seconde|segundo",
 }
+_NO_MATTER_FOR_A_ZONE = re.compile(r"(?i)\b(?:in|at|of|the|time|zone|start|end|interval|period)\b")
 _HEMISPHERES = {"latitude": ({"n", "north"}, {"s", "south"}), "longitude": ({"e", "east"}, {"w", "west"})}
 DEGREE_M, FAR_M, NEARER = 111_195, 50_000, 10
 
@@ -44,17 +52,39 @@ def _remark_in(header: str) -> str:
     return "".join(BRACKETS.findall(without_the_understood(header)))
 
 
+def _zone_header(sheet: Sheet) -> str:
+    return next((header for header in time_headers(sheet) if zones_in(header) or has_remark(header)), "")
+
+
+def _beside_its_zones(header: str) -> str:
+    for name in zones_in(header):
+        header = header.replace(name, "", 1)
+    return _NO_MATTER_FOR_A_ZONE.sub("", _remark_in(header))
+
+
 def stated_zone(sheet: Sheet) -> str:
-    """By the headers. Not if a remark beside it may be an offset, or the time has a remark of its own."""
-    for header in time_headers(sheet):
-        if zone_in(header) or has_remark(header):
-            remark = _remark_in(header)
-            return (
-                ""
-                if re.search(r"\d", remark) or (other_zone_in(header) and zone_named(zone_in(header)) == UTC)
-                else zone_in(header)
-            )
-    return ""
+    """By the headers, if that is all that they say. Any word beside a fixed offset may give it a summer."""
+    if not (names := zones_in(header := _zone_header(sheet))):
+        return ""
+    rest = _beside_its_zones(header)
+    if len(set(map(zone_named, names))) > 1 or re.search(r"\d", rest):
+        return ""
+    is_all_year = "/" in names[0] or (names[0].upper() == "UTC" and not other_zone_in(header))
+    return names[0] if is_all_year or not has_remark(rest) else ""
+
+
+def require_agreement(sheet: Sheet, given: str) -> None:
+    """Of --zone, which may be meant for other files, with a header that says more than one zone."""
+    names = zones_in(header := _zone_header(sheet))
+    if all(name.upper().startswith(("UTC", "GMT")) for name in names):
+        rest = _beside_its_zones(header)
+        if not names or re.search(r"\d", rest) or other_zone_in(f"UTC {rest}"):
+            return  # they are only what the clock is measured from
+    if yearly_offsets(names, zone_named(given)) != yearly_offsets([given]):
+        problem = f"the header {header!r} may not mean --zone {given}"
+        raise sheet.error(
+            None, f"{problem}. Give a --zone that agrees, or write only the zone in its brackets"
+        )
 
 
 def stated_order(sheet: Sheet) -> DateOrder | None:

@@ -4,6 +4,8 @@ A node takes one reading at a time, and keeps a value in 32 bits. Where the data
 gaps, the import stops and names the options, because each of them loses something or changes a query's cost.
 """
 
+from collections import deque
+from collections.abc import Iterator
 from dataclasses import replace
 from decimal import ROUND_HALF_UP, Decimal
 from functools import partial
@@ -54,11 +56,28 @@ def usable_readings(table: str, kinds: Kinds, sources: Sources, remarks: Remarks
     return readings
 
 
+def _files_under(top: Path) -> Iterator[Path]:
+    """Links are followed last, so that a folder is read once, and by its own name if it can be."""
+    waiting, seen = deque([top]), set()
+    while waiting:
+        if (real := (folder := waiting.popleft()).resolve()) in seen:
+            continue
+        seen.add(real)
+        try:
+            for each in sorted(each for each in folder.iterdir() if not each.name.startswith(".")):
+                if not each.is_dir():
+                    yield each
+                elif each.is_symlink():
+                    waiting.append(each)
+                else:
+                    waiting.appendleft(each)
+        except OSError as error:
+            raise ScenarioError.at(folder, None, f"cannot be read: {error.strerror}") from None
+
+
 def _files(path: Path, sources: Sources) -> list[Path]:
     if path.is_dir():
-        found = [
-            each for each in path.rglob("*") if not any(p[0] == "." for p in each.relative_to(path).parts)
-        ]
+        found = list(_files_under(path))
     elif path.exists() or not (found := [Path(each) for each in glob(str(path), recursive=True)]):
         return [path]
     others = {each.resolve() for each in (sources.stations, sources.queries) if each}

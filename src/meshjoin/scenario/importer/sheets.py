@@ -31,7 +31,7 @@ CHUNK_BATCHES = 2_000
 UNDECODED = "\ufffd"
 ENCODING_ADVICE = "name its encoding, as with --encoding cp1252 or --encoding utf-16"
 BRACKETS = re.compile(r"[(\[][^)\]]*[)\]]")
-_LAYOUT = re.compile(r"(?i)(?:[ymdhs]+[-/.: T]?){2,}(?<![(\[]ms)|ISO[ -]?8601|24 ?h(?:ours?|rs?)?")
+_LAYOUT = re.compile(r"(?i)(?:[ymdhs]+[-/.: T]?){2,}(?<![(\[]ms)(?<!T)|ISO[ -]?8601|24 ?h(?:ours?|rs?)?")
 _DATE = re.compile(r"\s*\d+[-/.]\w+[-/.]\d")
 _LAST_IS_A_NUMBER = re.compile(r'[,;\t|][ "]*-?[\d.,]+[ "]*$')
 

@@ -79,6 +79,7 @@ def is_among(name: str, patterns: Iterable[str]) -> bool:
 class Remarks:
     may_skip: bool
     unused: list[str] = field(default_factory=list)  # a line each, with its file and number
+    has_met_flags: bool = False
     _counts: Counter[tuple[str, str]] = field(default_factory=Counter)
 
     @property

@@ -17,7 +17,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from meshjoin.scenario.importer import qualifiers, zones
-from meshjoin.scenario.importer.sheets import Cells, Mask, Rows, Sheet
+from meshjoin.scenario.importer.sheets import Cells, Mask, Rows, Sheet, identifier
 from meshjoin.scenario.importer.sources import DateOrder, Remarks, Sources
 from meshjoin.scenario.importer.zones import Times, offsets_ms, passes, zone_named
 from meshjoin.scenario.model import YEARS, ScenarioError
@@ -40,6 +40,7 @@ _CLOCK = re.compile(
     r"(?P<zone> ?[Zz]| [A-Za-z].*|(?<=:99|999)(?<!T99) ?[+-]9+(?::99)?|(?<=[.,9Mm]) ?[+-]99:99)?)?"
 )
 _BARE_CLOCK = re.compile(r"(?:[-/.]99?|9999)[ Tt](9{1,6})$")
+_LIKE_A_SPAN = r" \d\d?:?\d\d ?-\d\d?:?\d\d$"
 _WORDS = {DateOrder.DMY: "day first", DateOrder.MDY: "month first", DateOrder.YMD: "year first"}
 
 
@@ -241,6 +242,7 @@ def read_times(sheet: Sheet, station: Rows, wanted: Mask, sources: Sources, rema
     if (wanted & has_time).any():  # else it has a line for each day
         reject(np.flatnonzero(wanted & ~has_time), "{} has no time of day, as the other lines have")
     _require_no_spans(sheet, stamps, written, station, wanted)
+    _require_no_daily_spans(sheet, stamps, written, local, station, wanted, sources)
     if (place := sheet.place_of("beginning")) is not None:
         begin, end = (cells.texts.take(cells.codes) for cells in (sheet.columns[place], stamps))
         advice = f"--skip-column {sheet.headers[place]} keeps each span as one reading, at its end"
@@ -251,14 +253,21 @@ def read_times(sheet: Sheet, station: Rows, wanted: Mask, sources: Sources, rema
     names, before, after = _zone_names(sheet, written, local, sources), utc.copy(), utc.copy()
     for code, name in names.used(wanted).items():
         rows = np.flatnonzero(wanted & (names.codes == code))
-        if not name and not sources.zone:
+        if not name and sources.zone:
+            qualifiers.require_agreement(sheet, sources.zone)
+        elif not name:
             qualifiers.require_no_sign_of_a_zone(sheet, sources)
         if zone := zone_named(name or sources.zone or "UTC", given_zone(sources)):
             before[rows], after[rows] = offsets_ms(local[rows], zone)
             remarks.note(_zone_remark(name, zone, sources), len(rows), "lines")
         else:
             shown = repr(name[:80]).replace("{", "{{").replace("}", "}}")
-            reject(rows, f"the zone of {{}} is {shown}, which is not a zone {zones.EXAMPLES}")
+            problem = f"the zone of {{}} is {shown}, which is not a zone {zones.EXAMPLES}"
+            if (place := sheet.place_of("zone")) is not None:
+                problem += (
+                    f". Write it so, or give --zone and --skip-column {identifier(sheet.headers[place])}"
+                )
+            reject(rows, problem)
     advice = "If the logger keeps one time all year, give its offset, as with --zone +01:00"
     reject(np.flatnonzero(wanted & (before < after)), f"the clocks of its zone skipped {{}}. {advice}")
     is_twice = wanted & (before > after)
@@ -291,6 +300,27 @@ def _require_no_spans(sheet: Sheet, stamps: Cells, written: Cells, station: Rows
         if (counts := np.bincount(stations)).max() > 2:
             row = rows[station[rows] == counts.argmax()][0]
             raise sheet.error(row, f"time must be a moment, but {stamps[row]!r} is a span")
+
+
+def _require_no_daily_spans(
+    sheet: Sheet, stamps: Cells, written: Cells, local: Times, station: Rows, wanted: Mask, sources: Sources
+) -> None:
+    """09:00-09:00 has an offset only if --zone agrees, or if as spans a station's lines would overlap."""
+    if not any(name.startswith("-") for name in written.used(wanted).values()):
+        return
+    alike = wanted & pc.match_substring_regex(stamps.texts, _LIKE_A_SPAN).to_numpy(False)[stamps.codes]
+    if not len(rows := np.flatnonzero(alike)):
+        return
+    rows, ends_ms = rows[np.lexsort([local[rows], station[rows]])], np.zeros(len(written.texts), np.int64)
+    for code, name in written.used(alike).items():
+        ends_ms[code] = int(name[1:-2].rstrip(":")) * zones.HOUR_MS + int(name[-2:]) * 60_000
+    starts, ends_ms = local[rows], ends_ms[written.codes[rows]]
+    steps, lengths_ms = np.diff(starts), (ends_ms - starts - 1) % zones.DAY_MS + 1
+    if ((np.diff(station[rows]) == 0) & (steps > 0) & (steps < lengths_ms[:-1])).any():
+        return
+    if not (zone := given_zone(sources)) or (np.array(offsets_ms(starts, zone)) != -ends_ms).all(0).any():
+        problem = f"{stamps[rows[0]]!r} may be a span, or a time and its offset"
+        raise sheet.error(rows[0], f"{problem}. Write only a span's end, or confirm the offset with --zone")
 
 
 def moment_ms(text: str, option: str, sources: Sources) -> int:

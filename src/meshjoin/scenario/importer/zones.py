@@ -5,8 +5,8 @@ where its times step back tells the two apart. Where nothing tells them apart, n
 """
 
 import re
-from collections.abc import Iterator
-from datetime import UTC, datetime, timedelta, timezone, tzinfo
+from collections.abc import Iterable, Iterator
+from datetime import datetime, timedelta, timezone, tzinfo
 from functools import cache
 from zoneinfo import ZoneInfo, available_timezones
 
@@ -23,10 +23,10 @@ _HOURS_EAST = {
     **{"MDT": -6, "PST": -8, "PDT": -7, "AKST": -9, "AKDT": -8, "HST": -10, "AEST": 10, "AEDT": 11},
     **{"AWST": 8, "NZST": 12, "NZDT": 13, "JST": 9},
 }
-_OFFSET = re.compile(r"(?:UTC|GMT)? ?([+-])(0?\d|1[0-4])(?::?(00|30|45))?")
+_OFFSET = re.compile(r"(?:UTC|GMT)? ?([+-])(?!\d{3}$)(0?\d|1[0-4])(?::?(00|30|45))?")  # -300 may be minutes
 _MENTION = re.compile(
     r"(?<![A-Za-z0-9])(?:(?i:UTC|GMT)(?: ?[+-]\d\d?(?::?\d\d)?)?"
-    r"|(?:Africa|America|Asia|Atlantic|Australia|Europe|Indian|Pacific|US)/[A-Za-z_/]+"
+    r"|(?:Africa|America|Asia|Atlantic|Australia|Etc|Europe|Indian|Pacific|US)/[A-Za-z_/]+(?:[+-]\w+)*"
     rf"|{'|'.join(name for name in _HOURS_EAST if name != 'Z')})(?![A-Za-z0-9])"
 )
 # How titles speak of a clock that is not UTC, and of a zone that they leave unnamed.
@@ -48,6 +48,10 @@ _DISTANCE = (
     r"|(?:UTC|GMT)\s*[+\u2212]|(?:UTC|GMT)[^\d,;]*[,;]?\s*\d\d?(?:[.,]\d+)?\s*(?:h\w*|st\w+)?\W*$"
     r"|\d\s*(?:h|hours?|hrs?|heures?|horas?|stunden?)\s+(?:\w+\s+){1,2}(?:UTC|GMT)"
 )
+_NO_DISTANCE = re.compile(  # an offset of nothing, and a number that is said to be a position
+    r"(?i)(?<=UTC|GMT) ?[+-]00?(?::?00)?(?![.,:]?\d)"
+    r"|\b(?:lat|latitude|lon|long|longitude|lng)\b[ .:=,;\t]*[+\u2212-]?\d+(?:[.,]\d+)?"
+)
 EXAMPLES = "such as Europe/London, +01:00 or UTC"
 
 
@@ -56,18 +60,32 @@ def zone_in(text: str) -> str:
     return found[0] if (found := _MENTION.search(text)) else ""
 
 
+def zones_in(text: str) -> list[str]:
+    return _MENTION.findall(text)
+
+
 def other_zone_in(text: str) -> str:
     """The first that is not UTC, or else words that speak of such a zone."""
-    mentions = _MENTION.findall(re.sub("(?i)offset", " ", text))  # as in UTCOffset
+    text = _NO_DISTANCE.sub("", text)
+    mentions = zones_in(re.sub("(?i)offset", " ", text))  # as in UTCOffset
     words = f"{_LOCAL_TIME}|{_DISTANCE if mentions else _SOME_ZONE}"
-    others = [each for each in mentions if zone_named(each) != UTC]
+    others = [each for each in mentions if yearly_offsets([each]) != {timedelta(0)}]
     return next(iter([*others, *re.findall(words, text, re.IGNORECASE)]), "")
+
+
+def yearly_offsets(names: Iterable[str], local: tzinfo | None = None) -> set[timedelta | None]:
+    """That these zones have in winter or in summer. None stands for a name that is no zone."""
+    return {moment.utcoffset() for name in names for moment in _seasons(zone_named(name, local))}
+
+
+def _seasons(zone: tzinfo | None) -> list[datetime]:
+    return [datetime(2025, month, 15, tzinfo=zone) for month in (1, 7)]
 
 
 @cache
 def zone_named(name: str, local: tzinfo | None = None) -> tzinfo | None:
     """An abbreviation that the `local` zone uses has that meaning: CST is Chinese as well as American."""
-    for moment in (datetime(2025, month, 15, tzinfo=local) for month in (1, 7) if local):
+    for moment in _seasons(local) if local else ():
         if moment.tzname() == name.upper():
             return timezone(moment.utcoffset() or timedelta(0))
     if name.upper() in _HOURS_EAST:

@@ -1,0 +1,110 @@
+"""The part of a zone, a flag or a folder that is understood never passes for the whole."""
+
+import pytest
+
+from meshjoin.scenario.importer.sources import Gaps
+from meshjoin.scenario.model import ScenarioError
+from tests.support.importing import TWO_GAUGES, at_the_mill, imported, measured, times
+
+
+def july(header="time,mm", cells="1", day=1):
+    return f"{header}\n" + "".join(f"2026-07-0{day} 12:{minute}0,{cells}\n" for minute in range(2))
+
+
+def first_clock(folder, text, **options):
+    return times(imported(folder, TWO_GAUGES, {"Mill.csv": text}, **options)[0], layout="%H:%M")[0]
+
+
+def kept(folder, text, **options):
+    return measured(imported(folder, TWO_GAUGES, text, gaps=Gaps.FLAG, **options)[0])
+
+
+@pytest.mark.parametrize(
+    ("remark", "zone", "clock"),
+    [
+        ("CET/CEST", "Europe/Berlin", "10:00"),
+        ("MST/MDT", "America/Denver", "18:00"),
+        ("BST or GMT", "Europe/London", "11:00"),
+        ("MEZ, Messende", "+01:00", "11:00"),
+    ],
+)
+def test_a_header_that_says_more_than_one_zone_needs_a_zone_that_agrees(tmp_path, remark, zone, clock):
+    text = july(f'"Time ({remark})",mm')
+    for other in None, "Europe/Athens":
+        with pytest.raises(ScenarioError, match=r"Mill\.csv:1: .*--zone"):
+            first_clock(tmp_path, text, zone=other)
+    assert first_clock(tmp_path, text, zone=zone) == clock
+
+
+@pytest.mark.parametrize("remark", ["CET+DST", "CET/CEDT", "GMT with daylight saving", "UTC+1/+2"])
+def test_what_is_not_understood_beside_an_offset_is_not_passed_over(tmp_path, remark):
+    with pytest.raises(ScenarioError, match=r"Mill\.csv:1: .*--zone"):
+        first_clock(tmp_path, july(f"Time ({remark}),mm"))
+
+
+@pytest.mark.parametrize(
+    ("head", "clock"),
+    [
+        ("Time (Etc/GMT+5)", "17:00"),
+        ("Time (America/Port-au-Prince)", "16:00"),
+        ("Time (CET; end of interval)", "11:00"),
+        ("Time (MEZ/CET)", "11:00"),
+        ("Time zone: UTC+00:00\ntime", "12:00"),
+        ("Time zone: Etc/UTC\ntime", "12:00"),
+        ("Times in UTC. Lat 52.3 Lon -2.5\ntime", "12:00"),
+    ],
+)
+def test_a_zone_that_is_plain_is_read_whole(tmp_path, head, clock):
+    assert first_clock(tmp_path, july(f"{head},mm")) == clock
+
+
+def test_an_offset_in_minutes_is_not_read_as_hours(tmp_path):
+    text = july("time,mm,utc_offset", "1,-300")
+    with pytest.raises(ScenarioError, match=r"Mill\.csv:2: .*'-300'.*--zone and --skip-column utc_offset"):
+        first_clock(tmp_path, text)
+    assert first_clock(tmp_path, text, zone="-05:00", skipped=["utc_offset"]) == "17:00"
+
+
+@pytest.mark.parametrize("spans", [["09:00-09:00"], ["09:00-10:00"], ["00:00-12:00", "12:00-00:00"]])
+def test_spans_that_recur_each_day_are_not_taken_for_zones(tmp_path, spans):
+    text = "time,mm\n" + "".join(f"2026-07-0{day} {span},1\n" for day in (1, 2) for span in spans)
+    for zone in None, "Europe/London":
+        with pytest.raises(ScenarioError, match=r"Mill\.csv:2: .* span.*--zone"):
+            first_clock(tmp_path, text, zone=zone)
+
+
+@pytest.mark.parametrize(("clock", "zone"), [(" 09:00", "-09:00"), ("T09:00", None), (" 09:00:00", None)])
+def test_a_daily_time_may_have_a_western_offset(tmp_path, clock, zone):
+    text = f"time,mm\n2026-07-01{clock}-09:00,1\n2026-07-02{clock}-09:00,1\n"
+    assert first_clock(tmp_path, text, zone=zone) == "18:00"
+
+
+@pytest.mark.parametrize("flag", ["Temp_qc_flag", "Temp Quality Flag", "Temp_QA_QC_code"])
+@pytest.mark.parametrize("columns", [{}, {"rain": ["mm"]}])
+def test_a_flag_of_several_words_spares_the_other_columns(tmp_path, flag, columns):
+    text = at_the_mill(f"mm,Temp,{flag}", "1,5,good", "9,6,bad", "1,5,good")
+    found = kept(tmp_path, text, drop_flags=["bad"], columns=columns, skip_bad_lines=True)
+    assert found == {"mm": ["1", "9", "1"]} | ({} if columns else {"Temp": ["5", None, "5"]})
+
+
+def test_a_flag_of_no_known_column_drops_nothing_on_a_guess(tmp_path):
+    text = at_the_mill("mm,temp,temperature_flag", "1,5,good", "9,6,bad", "1,5,good")
+    with pytest.raises(ScenarioError, match=r"rain\.csv:3: .*--skip-column temperature_flag"):
+        kept(tmp_path, text, drop_flags=["bad"])
+    assert kept(tmp_path, text.replace("temperature", "data_quality"), drop_flags=["bad"])["mm"] == ["1", "1"]
+
+
+def test_a_flag_that_is_a_number_is_dropped_on_request(tmp_path):
+    text = at_the_mill("mm,qc", "1,0", "9,4", "2,0")
+    with pytest.raises(ScenarioError, match=r"--drop-flag 4 .* no column of flags"):
+        kept(tmp_path, text.replace("qc", "grade"), drop_flags=["4"])
+    assert kept(tmp_path, text, drop_flags=["4"], keep_flags=["0"]) == {"mm": ["1", "2"]}
+
+
+def test_a_linked_folder_is_read_and_only_once(tmp_path):
+    for folder in "elsewhere", "rain":
+        (tmp_path / folder).mkdir()
+    (tmp_path / "elsewhere/Mill.csv").write_text(july())
+    for link, target in {"rain/old": "elsewhere", "elsewhere/back": "rain", "rain/A": "rain/Mill"}.items():
+        (tmp_path / link).symlink_to(tmp_path / target)
+    assert kept(tmp_path, {"Mill/new.csv": july(cells="2", day=2)}) == {"mm": ["1", "1", "2", "2"]}
