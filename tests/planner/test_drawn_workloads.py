@@ -14,6 +14,7 @@ from meshjoin.query.pushdown.driver import plan_query
 from meshjoin.verify.verdict import verify
 from tests.planner.drawn import FIRST_TIGHT_SEED, drawn_workload
 from tests.planner.drawn_trials import draw, play
+from tests.support.known_issues import known_issue, promised
 
 
 def budgets_exceeded(seed, longest_s, names, folder, battery_j=Hardware.battery_j):
@@ -84,3 +85,10 @@ def test_a_quiet_mesh_is_priced_for_the_repairs_that_bursts_of_loss_take(seed, t
     """Without that price, the first battery lasts 128, 172 and 175 days."""
     _, verdict = play(draw(seed, tmp_path), tmp_path / "run")
     assert verdict.ok, verdict.violations
+
+
+@known_issue("fetch-is-not-priced")
+def test_a_mesh_on_steady_links_is_priced_for_a_fetch_from_the_logs(tmp_path):
+    _, verdict = play(draw(6110, tmp_path), tmp_path / "run")
+    assert verdict.delivery.windows
+    promised(verdict.energy.days >= 180, verdict.energy.days)

@@ -106,3 +106,4 @@
 | [upgraded-standbys-never-serve-again](upgraded-standbys-never-serve-again.md) | Three bases that were upgraded together never served again | None. |
 | [second-founding-loses-to-old-members](second-founding-loses-to-old-members.md) | After a second founding, the old members of etcd outvoted the new one | None. |
 | [standby-lost-leaves-one-voter](standby-lost-leaves-one-voter.md) | `standby lost` could leave one machine as the only voter | None. |
+| [disk-from-before-founding-runs-alone](disk-from-before-founding-runs-alone.md) | A machine that goes back to before it had standbys runs alone (open) | None. |
