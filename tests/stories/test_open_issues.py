@@ -1,5 +1,8 @@
 """Small stories for entries of docs/known-issues.md."""
 
+from unittest.mock import patch
+
+from meshjoin.base.catalog import queries
 from meshjoin.wire.messages import Logged
 from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import FLASH_FLOOD, STORM, columns_of, line_of, summary
@@ -25,7 +28,7 @@ def test_a_gauge_that_returns_after_its_query_was_dropped_sends_only_its_subtota
     promised(not any(isinstance(fact, Logged) for fact in facts), "its readings were fetched")
 
 
-@known_issue("partition-between-gateways")
+@known_issue("scale-violations")
 def test_no_source_is_named_when_each_side_of_a_partition_has_a_gateway():
     """One bank of a river is left with the gateway at its head, and the rest with that at its mouth."""
     mesh = columns_of("base", *["rain soil rain"] * 8, "gateway", seconds=360).in_zones_of(4)
@@ -46,3 +49,13 @@ def test_a_gauge_that_has_rebooted_ten_times_in_a_window_sends_only_subtotals_of
     assert mesh.run_to(7_300).reports(3_600)[-1].final
     facts = (fact for _, message in said for fact in getattr(message, "facts", ()))
     promised(all(fact.end_ms > 6_000_000 for fact in facts if isinstance(fact, Logged)), "they were fetched")
+
+
+@known_issue("many-queries-start-slowly")
+def test_a_base_that_starts_takes_its_first_turn_before_it_has_planned_every_query_again():
+    texts = [summary(f"over_{mm}", f"SELECT node, ts FROM rain WHERE mm > {mm}") for mm in range(10)]
+    mesh = line_of("base", "rain").running(*texts)
+    mesh.run_to(295).fault("crash", 0, for_s=20)
+    with patch.object(queries, "plan_query", side_effect=queries.plan_query) as planned:
+        mesh.run_to(300).run_until(lambda: mesh.base)
+    promised(planned.call_count < len(texts), planned.call_count)

@@ -19,3 +19,6 @@ Each report takes a round trip. An independent tester found that 378 revisions h
 
 **Tried and failed.** Sending many at once on topics that the broker had already accepted. That took the 74 s to 2. But when the access list changed, five reports
 overtook a refused one, and a consumer that applied the rules on `id` and `follows` lost them for good. That is worse, so it was undone.
+
+Nor would QoS 2 help in general: MQTT 5 lets a broker pass a message on before it is released. A broker that will refuse a report looks like one that will take it, until its answer comes.
+So while reports keep their order, each takes a round trip. Nobody else has checked this argument.
