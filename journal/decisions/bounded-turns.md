@@ -32,13 +32,13 @@ One run each, on a machine with more than twice as much work as cores.
 | | [10,000 at `f3d32602`](ten-thousand-processes.md) | 6,000, bounded |
 |---|---|---|
 | first reports that never came | 8,736 of 14,674 | 0 of 12,050 |
-| late, by when the client got them | 198, by up to 344 s | 60, by up to 5 s |
+| late, by when the client got them | 198, by up to 344 s | 60, by up to 2.6 s |
 | that named a reachable node | 29 | 28 |
 
 All 88 were of windows that ended within 45 s of the base's restart, [which took 31 s](../bugs/lateness/many-queries-start-slowly.md). Every row was true.
 The verifier also found readings of 97 nodes unsaved, all in the warm-up, while those processes were starved of the processor. That was not looked into.
 
-**Wrong guess.** That long turns alone had stopped the reports. With only [the fix for stalls](../bugs/lateness/short-stalls-put-off-every-deadline.md), every report came in the charged simulation too.
+**Wrong guess.** That long turns alone had stopped the reports. With only [the fix for stalls](../bugs/lateness/short-stalls-put-off-every-deadline.md), every report came in the charged simulation too. It takes a lasting overload: with thrice the work that it could do, `474dc8f5` published nothing for five minutes on a small mesh.
 
 ## What is left
 

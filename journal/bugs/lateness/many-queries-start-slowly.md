@@ -1,6 +1,6 @@
 # A base with 400 queries took 31 s to start
 
-**How it showed.** After the restart in [a run of 6,000 processes](../../decisions/bounded-turns.md), on a busy machine, 60 reports reached the client up to 5 s late, and 28 named reachable nodes.
+**How it showed.** After the restart in [a run of 6,000 processes](../../decisions/bounded-turns.md), on a busy machine, 60 reports reached the client up to 2.6 s late, and 28 named reachable nodes.
 
 **Found by.** That run.
 
