@@ -1,13 +1,9 @@
 """On a live base, with real threads and a real sandbox, a query that overruns delays no other."""
 
 from meshjoin.base.catalog.queries import INSTALL_MS
+from tests.support.overruns import ENDLESS, MEDIAN
 from tests.support.served import eventually, live_mesh
 
-ENDLESS = """CREATE QUERY endless AS
-SELECT sum(hash(i + first)) FROM (SELECT min(ts) AS first FROM rain HAVING count(*) > 0),
-    LATERAL (SELECT unnest(range(first - first + 100000)) AS i), range(100000000)
-WINDOW TUMBLING (SIZE 30 SECONDS)"""
-MEDIAN = "CREATE QUERY middle AS SELECT median(mm) FROM rain WINDOW TUMBLING (SIZE 30 SECONDS)"
 WINDOW_MS, DEADLINE_MS = 30_000, 60_000
 
 

@@ -15,9 +15,9 @@ from meshjoin.base.results.workers import BRIEF_S, MOST_AT_ONCE, TURNS, OnThread
 from meshjoin.query.answers.answerer import Answerer
 from meshjoin.query.boxes import Readings
 from meshjoin.query.pushdown.driver import plan_query
-from tests.stories.test_live_overrun import ENDLESS, MEDIAN
 from tests.support.known_issues import promised
 from tests.support.mesh import deployment_of
+from tests.support.overruns import ENDLESS, MEDIAN
 
 PATIENCE_S = 30  # only a failing test waits this long
 READINGS = Readings(np.array([1]), np.array([0]), np.array([[90]]))
