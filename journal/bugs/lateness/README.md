@@ -61,6 +61,11 @@
 | [written-off-follower](written-off-follower.md) | A probe that returned in silence was named in first reports for up to 200 s | Such a source, if it is dead for good, costs one probe (about 17 mJ at three hops) in every round whose window needs it, and that window's report waits for the probe. |
 | [written-off-returns-late](written-off-returns-late.md) | A source that had been away for over 22 minutes was named by the first report after its return | While a source is GONE, reports that name it come 10 s after their window, not 1 s. |
 | [no-engine-holds-a-query-for-ever](no-engine-holds-a-query-for-ever.md) | While no SQL engine could start, a query had no reports at all | A shortage of a few seconds gives a failed report and a revision, where it gave one later report. |
+| [large-base-stalls](large-base-stalls.md) | One turn of the loop judged every window that waited | A base that is behind stops waiting for sources up to 15 s sooner. |
+| [many-queries-start-slowly](many-queries-start-slowly.md) | A base with 400 queries took 31 s to start, which is not mended |  |
+| [many-reboots-are-fetched-raw](many-reboots-are-fetched-raw.md) | After eight reboots in one long window, its earlier part is fetched as readings, which is not mended |  |
+| [scale-violations](scale-violations.md) | With gateways on both sides of a partition, living sources along it are named, which is not mended |  |
+| [stall-marks-queries-slow](stall-marks-queries-slow.md) | A stall of the base set healthy queries aside as slow | None. |
 | [short-stalls-put-off-every-deadline](short-stalls-put-off-every-deadline.md) | Short stalls put every deadline off for ever | After a long stall, a window has only the time that it had left, so it may name a source that another minute would have brought. |
 | [base-without-gateways-stays-active](base-without-gateways-stays-active.md) | No standby took over from a base that had lost only its gateways | One more read of etcd a second. |
 | [etcd-stalls](etcd-stalls.md) | The client made a slow etcd slower | For some calls after a slow answer, a member that freezes is left later. |
