@@ -99,12 +99,20 @@ def sync(*paths: Path) -> None:
             os.close(descriptor)
 
 
-def put(path: Path, data: bytes | Iterator[bytes], mode: int = 0o666, durably: bool = True) -> None:
-    """Create or replace a file. Pieces may take long, so each of their writers has a draft of its own."""
+def put(path: Path, data: bytes | Iterator[bytes], mode: int | None = None, durably: bool = True) -> None:
+    """Create or replace a file. Pieces may take long, so each of their writers has a draft of its own.
+
+    With no `mode`, a file that is replaced keeps its group and permissions, if this user may give them."""
+    old = path.stat() if mode is None and path.exists() else None
+    mode = old.st_mode & 0o777 if old else 0o666 if mode is None else mode
     draft = _own_draft(path) if isinstance(data, Iterator) else path.with_name(path.name + DRAFT_SUFFIX)
     try:
         draft.unlink(missing_ok=True)
         with open(os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode), "wb") as file:
+            if old:
+                with suppress(OSError):
+                    os.fchown(file.fileno(), -1, old.st_gid)
+                    os.fchmod(file.fileno(), mode)
             if isinstance(data, Iterator):
                 fcntl.flock(file, fcntl.LOCK_EX)
             file.writelines(data if isinstance(data, Iterator) else [data])

@@ -93,3 +93,8 @@
 | [fews-series-split-when-grouped-by-station](fews-series-split-when-grouped-by-station.md) | After a text grouped by station, a PI file split or misplaced its series | Two places of one window that come to the same `locationId` are now refused, where the file had two series that no reader could tell apart. |
 | [new-fleet-change-passes-for-a-repeat](new-fleet-change-passes-for-a-repeat.md) | A new change of the fleet was confirmed as a repeat, and not made | None. |
 | [refused-change-is-tried-for-ever](refused-change-is-tried-for-ever.md) | Among several bases, a change that got 503 was tried for ever | None. |
+| [eight-digit-seconds-pass-for-a-date](eight-digit-seconds-pass-for-a-date.md) | From day 116, a time in seconds passed for a date | `20260701` must be written `2026-07-01`. |
+| [export-rounds-a-long-integer](export-rounds-a-long-integer.md) | An export rounded an integer to a double | The windows of such a text are read twice, the first time before the download's turn. This was not timed. |
+| [export-resets-permissions](export-resets-permissions.md) | `export --out` reset its file's permissions | None. The owner and any access list are still not carried over. |
+| [slow-export-fails-among-standbys](slow-export-fails-among-standbys.md) | Among several bases, a slow export failed | A base that freezes during an export is given up after 120 s, not 20. |
+| [watch-calls-a-removed-report-lost](watch-calls-a-removed-report-lost.md) | `query watch` called a report lost that had been removed as old | None. |

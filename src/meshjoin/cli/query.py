@@ -19,7 +19,7 @@ from meshjoin.cli.remote import Json, Run, connect
 from meshjoin.cli.text import clock, gap_text, listed, print_json, print_rows, print_table
 from meshjoin.query.statements import Statement, split_statements, version_of
 from meshjoin.scenario.rows import read_text
-from meshjoin.serve.errors import ApiError, Failed, NotFound, Refused, Unreachable
+from meshjoin.serve.errors import ApiError, Failed, Gone, NotFound, Refused, Unreachable
 
 if TYPE_CHECKING:
     from meshjoin.serve.client import Client
@@ -246,7 +246,7 @@ def _watched(
     """Each report, with the rows that it adds if they are wanted. Says so if the base has lost any."""
     for report in mesh.watch(query, after):
         follows = report.follows_in_query if query else report.follows
-        if follows < after and not _is_kept(mesh, after):
+        if follows < after and not _was_stored(mesh, after):
             print(f"The base has lost its reports after #{follows}: see its status.", file=sys.stderr)
         after = report.report
         try:
@@ -263,12 +263,14 @@ def _is_outdated(mesh: Client, report: Report) -> bool:
     return False
 
 
-def _is_kept(mesh: Client, number: int) -> bool:
+def _was_stored(mesh: Client, number: int) -> bool:
     """The number that a watch starts after may be of another query, whose readers it must not speak for."""
     from meshjoin.serve.client import patiently
 
     try:
         patiently(lambda: mesh.report(number))
+    except Gone:  # removed as old, which is no loss
+        return True
     except NotFound:
         return False
     return True

@@ -5,6 +5,7 @@ base has just answered, it is first asked for its health, which is quick. A read
 another base. A change is, only if it has surely not been made.
 """
 
+import re
 import ssl
 import time
 from collections.abc import Iterable
@@ -19,6 +20,7 @@ BASES_HEADER = "meshjoin-bases"
 TRUSTED_S = 1.0  # after a base's last answer
 HEALTH_S = 4.0  # one that is cut off takes three seconds to say so
 STREAM_S, READ_S = 5.0, 20.0  # of silence. A stream speaks every second
+_SLOW_READ = re.compile(r"/plan$|/v1/(readings|results)/\w+$")  # these get the client's own patience
 
 
 class Failover(httpx.HTTPTransport):
@@ -44,7 +46,8 @@ class Failover(httpx.HTTPTransport):
         if len(self._urls) == 1:
             return self._noted(super().handle_request(request))
         is_read, name = request.method == "GET", request.url.path.rpartition("/")[2]
-        most_s = inf if not is_read or name == "plan" else STREAM_S if name == "stream" else READ_S
+        is_slow = _SLOW_READ.search(request.url.path)
+        most_s = inf if not is_read or is_slow else STREAM_S if name == "stream" else READ_S
         may_repeat = httpx.TransportError if is_read else httpx.ConnectError
         for _ in self._urls[1:]:
             with suppress(may_repeat):

@@ -4,6 +4,7 @@ import re
 from datetime import datetime, timedelta
 
 UNIT_MS = {"s": 1000, "m": 60_000, "h": 3_600_000, "d": 86_400_000}
+_LIKE_A_DATE = r"(19|2\d)\d\d(0[1-9]|1[0-2])(0[1-9]|[12]\d|3[01])"
 TIMES = "now, a time ago (-90s, -30m, -2h, -1d), the run's clock (1:30:00, or seconds), or an ISO time"
 
 
@@ -13,7 +14,9 @@ def moment_ms(text: str, now_ms: int, began: datetime | None, any_date: bool = F
         return now_ms
     if ago := re.fullmatch(r"-(\d{1,9})([smhd])", text):
         return max(0, now_ms - int(ago[1]) * UNIT_MS[ago[2]])
-    if re.fullmatch(r"\d{1,7}|\d{1,5}:[0-5]\d:[0-5]\d", text):
+    if re.fullmatch(r"\d{10,}", text) or (began and re.fullmatch(_LIKE_A_DATE, text)):
+        raise ValueError(f"{text} may be a date or seconds: write it as 2026-03-01, or as the clock, 1:30:00")
+    if re.fullmatch(r"\d+|\d{1,5}:[0-5]\d:[0-5]\d", text):
         return 1000 * sum(int(part) * 60**place for place, part in enumerate(reversed(text.split(":"))))
     try:
         moment = datetime.fromisoformat(text)

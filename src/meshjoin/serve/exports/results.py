@@ -22,7 +22,7 @@ from meshjoin.query.sql.lineage import STATIC, TOTAL, origins_of
 from meshjoin.query.sql.statement import read_windows
 from meshjoin.query.windowing import Windowing
 from meshjoin.serve.exports.model import TIME, CannotExport, Layout, Series, described, free_name, real_times
-from meshjoin.serve.exports.texts import as_type, common_type, is_number, terms_of
+from meshjoin.serve.exports.texts import as_type, common_type, fits_a_double, is_number, terms_of
 from meshjoin.serve.results import Results
 from meshjoin.store.tables import QueryRecord, Report
 
@@ -77,7 +77,8 @@ class ResultsExport:
                 axes = self._stations_of(id_).column_names[-2:]
                 east, north = (self._derived_names[f"{node}_{axis}".lower()] for axis in axes)
                 places[self._names[node.lower()]] = east, north
-        self.schema = pa.schema(fields)
+        doubles = {name for name, kind in fields.items() if kind == pa.float64()}
+        self.schema = pa.schema(fields | dict.fromkeys(self._too_long(doubles), pa.string()))
         self.node_columns: Sequence[str] = list(places)
         self.positions: Sequence[tuple[str, str]] = list(places.values())
 
@@ -110,6 +111,14 @@ class ResultsExport:
                 yield from self._as_tables(waiting)
                 waiting, count = [], 0
         yield from self._as_tables(waiting)
+
+    def _too_long(self, doubles: Collection[str]) -> Iterator[str]:
+        """Those in which some text has an exact number that a double would change. Its type cannot tell."""
+        for id_, schema in self._schemas.items():
+            names = {f.name: self._names[f.name.lower()] for f in schema if not pa.types.is_floating(f.type)}
+            if exact := [own for own, name in names.items() if name in doubles]:
+                for rows in (self._rows(report) for report in self._reports(id_) if report.total_rows):
+                    yield from (names[own] for own in exact if not fits_a_double(rows[own]))
 
     def _own_schema(self, query_id: int) -> pa.Schema:
         answerer = self._results.archive.answerer(query_id)

@@ -1,7 +1,9 @@
 """How the texts of a query make one export: whose windows are due when, and one type for a column."""
 
+import sys
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
+from decimal import Decimal
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -48,7 +50,7 @@ def is_number(kind: pa.DataType) -> bool:
 
 
 def common_type(one: pa.DataType, other: pa.DataType) -> pa.DataType:
-    """That holds the values of both. Arrow's own promotions lose digits."""
+    """That holds the values of both, but see `fits_a_double`. Arrow's own promotions lose digits."""
     both = one, other
     if one == other:
         return one
@@ -63,6 +65,13 @@ def common_type(one: pa.DataType, other: pa.DataType) -> pa.DataType:
     if min(whole, SUM_DIGITS) + scale > MOST_DIGITS:
         return pa.float64()
     return pa.decimal128(min(whole + scale, MOST_DIGITS), scale)
+
+
+def fits_a_double(exact: pa.ChunkedArray) -> bool:
+    """Whether each of these integers or decimals would print as the same number."""
+    texts = exact.unique().cast(pa.string())
+    long = texts.filter(pc.greater(pc.utf8_length(texts), sys.float_info.dig)).to_pylist()
+    return all(Decimal(repr(float(text))) == Decimal(text) for text in long)
 
 
 def as_type(column: pa.ChunkedArray, kind: pa.DataType) -> pa.ChunkedArray:
