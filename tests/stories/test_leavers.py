@@ -8,8 +8,9 @@ from meshjoin.base.results.archive import Archive
 from meshjoin.emulator.board import MESHJOIN
 from tests.support.days import HOUR, TOTALS, TWO_DAYS, slow_mesh
 from tests.support.fleet import change
+from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import STORM, columns_of, summary
-from tests.support.rolling_joins import FLOODED, NEAR
+from tests.support.rolling_joins import EXCESS, FLOODED, NEAR
 
 TEN_MINUTES = "TUMBLING (SIZE 10 MINUTES)"
 WET = f"SELECT r.node, max(r.mm), count(*) {NEAR} WHERE r.mm > 8 AND s.saturation >= 95 @ GROUP BY 1"
@@ -36,6 +37,22 @@ def test_a_leaver_is_not_blamed_for_what_its_partner_lacks(join, strategy, wet, 
     assert not mesh.verdict(operated=True).violations
     assert {tuple(each.missing) for each in mesh.reports(600)} == {(3,)}
     assert mesh.reports(600)[-1].total_rows
+
+
+@known_issue("lost-partner-takes-a-leaver")
+def test_nor_for_a_partner_that_is_wiped_as_soon_as_the_mesh_has_summed_its_other_pairs():
+    mesh = columns_of("base", "rain rain soil soil", seconds=1_140)
+    mesh.running(summary("wet", EXCESS, TEN_MINUTES), strategy="path").measure(**STORM)
+    change(mesh.run_to(950), lambda fleet: fleet.retire(1))
+
+    def is_summed():
+        said = (each for own in mesh.base.windows.dossier._rounds.rolled.values() for each in own)
+        return any(3 in batch.covered and rolled.end_ms == 1_200_000 for batch, rolled in said)
+
+    mesh.run_to(1_199).fault("wipe", 3, for_s=2, when=is_summed)
+    report = mesh.run_to(1_400).reports(600)[-1]
+    assert 3 in report.missing
+    promised(1 not in report.missing, report)
 
 
 @pytest.mark.parametrize("is_wiped", [True, False])
