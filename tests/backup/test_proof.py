@@ -7,6 +7,7 @@ import subprocess
 import sys
 from contextlib import closing
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
@@ -16,6 +17,7 @@ from meshjoin.folder_lock import FolderLock
 from meshjoin.service.folder import Folder
 from meshjoin.store import paths
 from meshjoin.store.errors import StoreError
+from meshjoin.store.rebuilding import Draft
 from meshjoin.store.recovery import place_log
 from tests.support.copies import COPIES, keep_a_copy
 from tests.support.sites import new_site
@@ -168,3 +170,36 @@ def test_a_restore_that_was_killed_can_be_done_again(site, monday, tmp_path, mon
     restore(monday, again)
     Folder.open(again).open_store().close()
     assert not (again / "restore.draft").exists()
+
+
+@pytest.mark.parametrize("then", ["it is mounted", "it has moved", "it is lost"])
+def test_a_base_that_is_restored_before_that_disk_is_mounted_waits_unasked(site, monday, mount, then):
+    back_up(site.path, monday)
+    with closing(site.open_store()) as store:
+        store.put_state("said", "last")
+    shutil.rmtree(site.path)
+    away = unmount(mount)
+    restore(monday, site.path)
+    with pytest.raises(StoreError, match="Mount its disk"):
+        site.open_store()
+    if then == "it is mounted":
+        away.replace(mount)
+    elif then == "it has moved":
+        place_log(site.store_path, away / "log", site.key)
+    else:
+        paths.link_of(site.store_path).unlink()
+    with closing(site.open_store()) as store:
+        assert store.state("said") == (None if then == "it is lost" else "last")
+
+
+def test_a_move_of_the_log_that_fails_leaves_the_old_one(site, monday, mount, tmp_path, monkeypatch):
+    back_up(site.path, monday)
+    with closing(site.open_store()) as store:
+        store.put_state("said", "last")
+    with monkeypatch.context() as patch, pytest.raises(StoreError, match="no room"):
+        patch.setattr(Draft, "of_log", Mock(side_effect=OSError("no room")))
+        place_log(site.store_path, tmp_path / "third", site.key)
+    shutil.rmtree(site.path)
+    restore(monday, site.path)
+    with closing(site.open_store()) as store:
+        assert store.state("said") == "last"

@@ -53,7 +53,7 @@ REBUILT_FROM_THE_LOG = "frames.parquet", "saved.parquet"
 class Restored(NamedTuple):
     is_run: bool
     commit_log: Path | None  # on a second disk
-    is_linked: bool  # as that log is still there, and free
+    is_linked: bool  # as that log is still there and free, or its disk is not mounted
     logs_owner: Path | None  # the store of another folder that still has it
 
 
@@ -124,6 +124,8 @@ def restore(path: Path, folder: Path, keeps_users: bool = False) -> Restored:
             if log and not owner and os.path.isfile(log):
                 paths.link_of(draft / STORE_NAME).symlink_to(log)
                 paths.note_logs_disk(draft / STORE_NAME)
+            elif log and paths.is_unmounted(draft / STORE_NAME, log):  # so that no base starts without it
+                paths.link_of(draft / STORE_NAME).symlink_to(log)
             if is_run := is_a_run(facts := facts_of(draft)):
                 disk.put(
                     draft / FACTS_NAME, json.dumps(facts | {"scenario": SCENARIO_NAME}, indent=2).encode()

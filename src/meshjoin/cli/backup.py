@@ -46,7 +46,13 @@ def restore(
             "It has no named users, as some may have been removed since. Add them with `meshjoin user add`, "
             "or if none has been, restore with --keep-users."
         )
-    if is_linked:
+    if is_linked and log and not log.is_file():
+        print(
+            f"Its commit log {log} holds all that has been confirmed since, but that disk is not mounted. No "
+            "base starts until you mount it, or name the log's new place with --commit-log. If it is lost "
+            f"for good, delete the link {folder}/base.commits."
+        )
+    elif is_linked:
         print(f"Its commit log is still at {log}, and will bring it up to date.")
     elif owner:
         print(

@@ -30,14 +30,18 @@ def log_of(store_path: Path) -> Path:
     return link_of(store_path).resolve()
 
 
-def link_log(store_path: Path, log_path: Path) -> None:
-    """From now on the log is that file, and the one before it is deleted. See `recovery.place_log`."""
+def require_usable(store_path: Path, log_path: Path) -> None:
+    """As that store's log. Raises UnreadableStore if it is another's, and OSError if its disk is away."""
     _require_unshared(store_path, log_path)
-    if _is_unmounted(store_path, log_path) and not log_path.exists():
+    if is_unmounted(store_path, log_path) and not log_path.exists():
         raise FileNotFoundError(
             f"the commit log {log_path} is not there. Mount its disk, or if that is lost for good, "
             f"delete {_mount_note_of(store_path)}"
         )
+
+
+def link_log(store_path: Path, log_path: Path) -> None:
+    """From now on the log is that file, and the one before it is deleted. See `recovery.place_log`."""
     remove_log(store_path)
     (link := link_of(store_path)).unlink(missing_ok=True)
     _mount_note_of(store_path).unlink(missing_ok=True)
@@ -77,12 +81,12 @@ def note_logs_disk(store_path: Path) -> None:
 def require_logs_disk(store_path: Path) -> None:
     """Raises OSError if it is away, since the log may hold commits that the store lacks."""
     log_path = log_of(store_path)
-    is_away = _is_unmounted(store_path, log_path) or not log_path.parent.parent.exists()
+    is_away = is_unmounted(store_path, log_path) or not log_path.parent.parent.exists()
     if is_away and link_of(store_path).is_symlink():
         raise _disk_is_away(store_path)
 
 
-def _is_unmounted(store_path: Path, log_path: Path) -> bool:
+def is_unmounted(store_path: Path, log_path: Path) -> bool:
     noted = _noted_mount(store_path)
     return noted is not None and log_path.is_relative_to(noted) and not os.path.ismount(noted)
 

@@ -143,6 +143,12 @@ def place_log(path: Path, log_path: Path, key: bytes) -> None:
         if before.exists() and not paths.other_owner(path, before):  # the store may need it
             recover(path, key, read_up_to_bytes=ANY_SIZE)
         _require_one_history(path, log_path)
+        paths.require_usable(path, log_path)
+        if before.exists() and not log_path.exists():  # so that there are two copies at every moment
+            with ExitStack() as stack:
+                store = examine(stack, path, 0, is_log=False)
+                if store.position and store.version == migrations.SCHEMA_VERSION:
+                    _mend_log(store, Copy(log_path), durable=True, news=[])
         paths.link_log(path, log_path)
         recover(path, key)
 
