@@ -6,14 +6,15 @@ from unittest.mock import Mock
 import pytest
 
 from meshjoin.backup.folder import back_up, restore
-from meshjoin.base.catalog.fleet import FLEET
+from meshjoin.base.catalog.fleet import FLEET, as_lookup
 from meshjoin.base.fleet_change import carry_out
-from meshjoin.deployment import Lookup
+from meshjoin.deployment import Lookup, Station
 from meshjoin.gateway.messages import DEPOSIT_BYTES
 from meshjoin.serve.fleet_edits import Edits
 from meshjoin.serve.fleet_schemas import FleetOrder
 from meshjoin.serve.routes import fleet as routes
 from meshjoin.service.deposit import Deposit
+from meshjoin.service.lost_fleet import changes_in
 from meshjoin.service.rollback import Receipt
 from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import TOTAL, summary
@@ -149,3 +150,18 @@ def test_a_query_that_is_still_being_planned_is_not_forgotten(restored, gateway,
         assert restored.base.submit(restored.now_ms, TOTAL) is None
     restored.meet(gateway)
     assert {each.record.name for each in restored.base.catalog.running} == {"flash_flood", "total"}
+
+
+def test_a_change_that_no_deposit_can_hold_does_not_take_the_others_with_it(tmp_path, gateway):
+    dice = Random(1)
+    many = [Station(node, "relay", node, 0, {"site": dice.randbytes(20).hex()}) for node in range(100, 2_100)]
+    with life_of(site := new_site(tmp_path), 10, gateway):
+        pass
+    back_up(site, tmp_path / "backup.zip")
+    with life_of(site, 100, gateway) as life:
+        change(life, lambda fleet: fleet.move(4, (300, -40)))
+        changes = [*changes_in(life.base.store), (200_000, as_lookup(many, []))]
+    gateway.deposit = Deposit(changes).sealed(life._deposit_key)
+    restore(tmp_path / "backup.zip", tmp_path / "again")
+    with life_of(tmp_path / "again", 400, gateway) as life:
+        assert node_4(life).x == 300

@@ -7,6 +7,7 @@ import hmac
 import json
 import zlib
 from collections.abc import Sequence
+from itertools import compress
 from typing import NamedTuple, Self
 
 from meshjoin.deployment import Lookup
@@ -40,7 +41,9 @@ class Deposit(NamedTuple):
         """With the latest changes that fit. The receipt follows them, with its digests if those fit too."""
         changes, left_out = [(at_ms, each.as_json()) for at_ms, each in self.changes], 0
         room_bytes = DEPOSIT_BYTES - SIGNATURE_BYTES
-        while len(data := _packed(changes[left_out:])) > room_bytes - BARE_RECEIPT_BYTES:
+        most_bytes = room_bytes - BARE_RECEIPT_BYTES
+        fit = [len(_packed([each])) <= most_bytes for each in changes]  # or it would push all others out
+        while len(data := _packed(list(compress(changes[left_out:], fit[left_out:])))) > most_bytes:
             left_out += 1 + (len(changes) - left_out) // 8
         if len(rest := _packed((self.receipt, left_out))) > room_bytes - len(data) and self.receipt:
             rest = _packed((self.receipt._replace(digests=None), left_out))
