@@ -163,6 +163,8 @@ class Settings:
     """When `ts` was 0, in milliseconds since 1970 UTC. None if the mesh has no calendar."""
     switched_on_ms: int = field(default=0, repr=False)
     """When the mesh is commissioned: its survey begins, its batteries are new, and a season starts."""
+    first_warmup_ms: int | None = field(default=None, repr=False)
+    """If the mesh has been commissioned again: the end of its first warm-up, from which windows are owed."""
     crowd: int = field(default=0, repr=False)
     """The nodes in earshot of each other, if they are a crowd. `Deployment` works it out from the map."""
     in_crowd: frozenset[int] = field(default=frozenset(), repr=False)

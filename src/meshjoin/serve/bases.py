@@ -40,14 +40,14 @@ def once_active(host: Host, part: Callable[[threading.Event], None], stop: threa
 
 
 class SharedCursor:
-    """The MQTT broker's, so that the base which takes over goes on from there."""
+    """The MQTT broker's, so that a base which takes over, or is restored, goes on from there."""
 
-    def __init__(self, host: Host, archive: Archive, bases: Bases) -> None:
+    def __init__(self, host: Host, archive: Archive, bases: Bases | None) -> None:
         self._host, self._archive, self._bases = host, archive, bases
 
     def is_active(self) -> bool:
         with suppress(NotActive):
-            return self._bases.catch_up() is None
+            return not self._bases or self._bases.catch_up() is None
         return False
 
     def load(self) -> int:

@@ -50,16 +50,18 @@ def serve(
     processes: int | None = None,
     keep_ms: int | None = None,
     bases: Bases | None = None,
+    is_deployment: bool = False,
 ) -> None:
     """Until `stop` is set. If any part fails, this raises. With 0 `processes`, a thread stands for one.
 
-    With no `keep_ms`, nothing is ever removed from the store."""
+    With no `keep_ms`, nothing is ever removed from the store. A deployment commits its audit log and the
+    broker's cursor, since its commit log may outlive its folder."""
     stop, path, run_folder = stop or threading.Event(), host.store_path, host.store_path.parent
     processes = processes_for(host.deployment) if processes is None else processes
     log_to(run_folder)
     backend = Backend(host, access, origin)
     backend.note_change()
-    shared = SharedCursor(host, backend.archive, bases) if bases else None
+    shared = SharedCursor(host, backend.archive, bases) if bases or is_deployment else None
     publisher = Publisher(broker, backend.results, run_folder, shared) if broker else None
 
     def share(line: str) -> None:
@@ -67,7 +69,7 @@ def serve(
 
     app = build_app(backend, Metrics(backend, publisher), bool(bases))
     app.add_middleware(
-        Auditor, access, audit := Audit(run_folder, share if bases else None), backend.has_ended
+        Auditor, access, audit := Audit(run_folder, share if shared else None), backend.has_ended
     )
     cursors, recent = ClientCursors(run_folder, host.now_ms), Recent(STATUS_KEPT_S)
     cursors.stop = stop

@@ -9,7 +9,7 @@ import hmac
 import secrets
 import shutil
 from collections.abc import Callable
-from contextlib import closing
+from contextlib import closing, suppress
 from dataclasses import replace
 from datetime import datetime
 from functools import partial
@@ -27,12 +27,13 @@ from meshjoin.service.config import Config
 from meshjoin.service.credentials import Credentials, make_certificate
 from meshjoin.service.systemd import unit_for
 from meshjoin.standby.roster import Roster
+from meshjoin.store.errors import StoreError
 from meshjoin.store.paths import are_both_lost
 from meshjoin.store.store import Store
 
 CONFIG_NAME, UNIT_NAME, STORE_NAME, KEY_NAME = "service.toml", "meshjoin.service", "base.sqlite", "mesh.key"
 KEY_BYTES = 16
-_MARKS = "deployment"
+_MARKS, _WARMED_UP = "deployment", "warmed up"  # keys of the state
 
 
 class Folder:
@@ -124,6 +125,17 @@ class Folder:
             store.close()
             raise
         return store
+
+    def keep_warm_up(self, store: Store) -> None:
+        """Windows are owed from its end. So once that has passed, a new season does not move it."""
+        settings, stored_ms = self.deployment.settings, store.state(_WARMED_UP)
+        if stored_ms == settings.warmup_ms:
+            return
+        if stored_ms is not None and stored_ms <= store.written_ms:
+            self.deployment = replace(self.deployment, settings=replace(settings, first_warmup_ms=stored_ms))
+        else:
+            with suppress(StoreError):
+                store.put_state(_WARMED_UP, settings.warmup_ms)
 
     def require_unedited(self, state_of: Callable[[str], Any]) -> None:
         """Since the store with that state was marked. Raises ScenarioError."""

@@ -21,6 +21,7 @@ from meshjoin.service.folder import Folder
 from meshjoin.service.lost_fleet import changes_in, lost_changes, make_again
 from meshjoin.service.restored import take_up_backup, unstored_queries
 from meshjoin.service.rollback import Receipt, Rollback
+from meshjoin.service.shared_records import complete_audit
 from meshjoin.store.abandoned import give_up_earlier_log
 from meshjoin.store.store import NUMBERS_PER_MS, StoreError
 from meshjoin.wire.frame import CLOCK_SKEW_MS
@@ -47,6 +48,9 @@ class Loop(BaseLoop):
         with closing(folder.open_store()) as store:
             give_up_earlier_log(self.store_path)
             take_up_backup(store, folder)
+            folder.keep_warm_up(store)
+            if not folder.roster:
+                complete_audit(folder, store)
             self._written_ms, anchor = store.written_ms, store.state(ANCHOR)
             self.deployment = with_changes(folder.deployment, store.table_versions())
             self._credentials = folder.equip_gateways(self.deployment)

@@ -121,6 +121,7 @@ class Service:
                     stop,
                     self._https,
                     bases=self._bases,
+                    is_deployment=True,
                     keep_ms=self._folder.config.keep_ms,
                 )
             except BaseException as error:

@@ -1,9 +1,12 @@
-"""What a base that runs alone keeps in files of its folder, and several bases keep in their store."""
+"""The audit log and the MQTT cursor are files of a base's folder, and are in its store too, to outlive it."""
 
 import json
 from contextlib import suppress
 from datetime import datetime, timedelta
+from functools import partial
+from itertools import takewhile
 
+from meshjoin import disk
 from meshjoin.serve.bases import BROKER_CURSOR
 from meshjoin.serve.cursors import Cursors
 from meshjoin.serve.logs import AUDIT_NAME
@@ -24,3 +27,13 @@ def share_records(folder: Folder, store: Store) -> None:
                 since = datetime.fromisoformat(json.loads(line)["time"]) - folder.config.start
                 if line.decode() not in stored:
                     store.add_audit(since // timedelta(milliseconds=1), line.decode())
+
+
+def complete_audit(folder: Folder, store: Store) -> None:
+    """Gives the file the store's lines since the last that it has, as when it is from a backup."""
+    path, sql = folder.path / AUDIT_NAME, "SELECT record FROM audit ORDER BY line DESC"
+    lines = path.read_bytes().splitlines(keepends=True) if path.exists() else []
+    held, stored = set(lines), store.read(lambda db: [record.encode() for (record,) in db.execute(sql)])
+    if lacking := list(takewhile(lambda line: line not in held, stored)):
+        is_torn = bool(lines) and not lines[-1].endswith(b"\n")
+        disk.if_there_is_room(partial(disk.append, path, b"\n" * is_torn + b"".join(reversed(lacking)), True))

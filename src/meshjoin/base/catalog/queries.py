@@ -419,7 +419,8 @@ class Catalog:
 
 def first_start_ms(settings: Settings, windows: Windowing, submitted_ms: int, at_once: bool = False) -> int:
     first = windows.first_ending_from if at_once else windows.first_from
-    return max(windows.first_from(settings.warmup_ms), first(submitted_ms + INSTALL_MS))
+    warmup_ms = settings.warmup_ms if settings.first_warmup_ms is None else settings.first_warmup_ms
+    return max(windows.first_from(warmup_ms), first(submitted_ms + INSTALL_MS))
 
 
 def ended_by(record: QueryRecord, end_ms: int) -> QueryRecord:

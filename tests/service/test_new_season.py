@@ -1,0 +1,30 @@
+"""An operator begins a new season, by a later `commissioned` in service.toml."""
+
+from datetime import timedelta
+
+from meshjoin.service.folder import CONFIG_NAME, Folder
+from tests.support.sites import life_of, new_site
+
+
+def commission(site, at_s):
+    config = Folder.open(site).config
+    later = config.model_copy(update={"commissioned": config.start + timedelta(seconds=at_s)})
+    (site / CONFIG_NAME).write_text(later.as_toml())
+
+
+def next_start_ms(site, at_s):
+    with life_of(site, at_s) as life, life.base.store.transaction(life.now_ms):
+        return life.base.catalog.owing[0].next_start_ms
+
+
+def test_running_queries_owe_the_same_windows(tmp_path):
+    next_start_ms(site := new_site(tmp_path), 1)
+    owed_ms = next_start_ms(site, 1_000)
+    commission(site, 2_000)
+    assert next_start_ms(site, 2_000) == next_start_ms(site, 3_000) == owed_ms
+
+
+def test_a_warm_up_that_has_not_ended_can_still_be_put_off(tmp_path):
+    next_start_ms(site := new_site(tmp_path), 1)
+    commission(site, 3_000)
+    assert next_start_ms(site, 2) >= Folder.open(site).deployment.settings.warmup_ms > 3_000_000
