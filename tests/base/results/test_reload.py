@@ -6,9 +6,11 @@ from contextlib import closing
 import pytest
 
 from meshjoin.base import program
+from meshjoin.base.evidence import panes
 from meshjoin.base.results import reload
 from meshjoin.base.retention import Keeping
 from meshjoin.store.tables import reports_back_from
+from tests.support.days import HOUR, TOTALS, TWO_DAYS, slow_mesh
 from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import FLASH_FLOOD, STORM, TOTAL, line_of, summary
 
@@ -76,6 +78,31 @@ def test_a_window_whose_evidence_is_still_being_read_holds_up_no_other_query(mon
     mesh, reported_ms = with_a_slow_store(monkeypatch, 8_001)
     assert reported_ms["flash_flood"] + 10_000 < reported_ms["hourly"] <= 7_260_000
     assert mesh.verdict().violations == ()
+
+
+def test_nor_does_a_total_of_days_whose_panes_are_still_being_read(monkeypatch):
+    monkeypatch.setattr(reload, "HURRYING_S", 0)
+    monkeypatch.setattr(reload, "EVIDENCE_AT_ONCE_MS", 600_000)
+    monkeypatch.setattr(program, "IDLE_STEP_MS", 20_000)
+    mesh, read_ms, unpacked = slow_mesh(54), [], panes.unpacked
+    mesh.running(summary("days", TOTALS, TWO_DAYS), summary("hourly", TOTALS, "TUMBLING (SIZE 1 HOUR)"))
+    end_ms = (days := mesh.base.catalog.entry(1)).query.windows.end_of(days.next_start_ms)
+    mesh.measure(**STORM)
+    mesh.run_to(end_ms / 1000 - 5).fault("crash", 0, for_s=2)
+    monkeypatch.setattr(
+        panes, "unpacked", lambda each: read_ms.append(mesh.simulation.now_ms) or unpacked(each)
+    )
+    mesh.keeps_every_promise()
+    reported_ms = {each.query: each.reported_at for each in mesh.reports() if each.window_end == end_ms}
+    assert read_ms[0] <= reported_ms["hourly"] < read_ms[-1] < reported_ms["days"]
+
+
+def test_a_dead_sensors_word_that_comes_before_the_panes_are_read_is_kept(monkeypatch):
+    monkeypatch.setattr(program, "IDLE_STEP_MS", 20_000)
+    mesh = slow_mesh(54).not_sampling(3, 0, 60 * HOUR)
+    mesh.running(summary("days", TOTALS, TWO_DAYS), strategy="filter-only").measure(**STORM)
+    mesh.run_to(11.9 * HOUR).fault("crash", 0, for_s=HOUR / 3)
+    assert [report.no_reading for report in mesh.run_to(52 * HOUR).reports()] == [(3,)]
 
 
 @known_issue("takeover-before-a-long-window")

@@ -121,15 +121,20 @@ class Dossier:
 
     def keep_panes(self, store: Store, totals: list[LongTotal]) -> None:
         """From now on for just these. What is not in memory is brought back. Raises StoreError."""
+        for _ in self.reading_panes(store, totals):
+            pass
+
+    def reading_panes(self, store: Store, totals: list[LongTotal]) -> Iterator[None]:
+        """The same, a piece at a time."""
         self.long_totals = totals
         if new := [total for total in totals if not any(old.holds(total) for old in self._in_memory)]:
             keys = {key for total in new for key in (total.key, *self._heirs.forebears(total.key))}
-            saved = SavedPanes(store, new, keys, self._floor_ms)
+            yield from (saved := SavedPanes(store, new)).read(keys, self._floor_ms)
             fetched = list(self._fetched(*saved.span, self._deployment.width))
             for batch in _beyond(self._rounds.batches, saved.batches):
                 self._rounds.add(batch)
             self._inherit([each for each in self._heirs.bequests if each.key in keys])
-            saved.load_ledger(self.ledger, self._rounds)
+            yield from saved.load_ledger(self.ledger, self._rounds)
             self._adopt(fetched)
             self._touch(list(range(self._size)), *saved.span)
         self._in_memory = totals

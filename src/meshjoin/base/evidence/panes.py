@@ -8,8 +8,8 @@ readings, so thinning can make the base ask again, but never make it wrong.
 The store keeps the same batches in its `Proof`s. See journal/decisions/week-totals.md.
 """
 
-from collections.abc import Collection, Sequence
-from itertools import chain
+from collections.abc import Collection, Iterator, Sequence
+from itertools import chain, pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -23,6 +23,8 @@ from meshjoin.query.boxes import Readings
 from meshjoin.query.windowing import HOUR_MS
 from meshjoin.store.store import Store
 from meshjoin.wire.plan import Mode
+
+READINGS_AT_ONCE_MS = 3 * HOUR_MS
 
 
 class Pane(NamedTuple):
@@ -91,11 +93,14 @@ def thin(ledger: Ledger, rounds: Rounds, totals: Sequence[LongTotal], hour_ms: i
 
 
 class SavedPanes:
-    def __init__(
-        self, store: Store, totals: Sequence[LongTotal], keys: Collection[BlockKey], floor_ms: int
-    ) -> None:
-        """Reads the batches of those blocks. The records from the floor on are in memory already."""
-        self._store, self._totals, sources = store, totals, _sources(totals).tolist()
+    """Days of them take long to read, so each method yields after every piece. The base may go on then."""
+
+    def __init__(self, store: Store, totals: Sequence[LongTotal]) -> None:
+        self._store, self._totals = store, totals
+
+    def read(self, keys: Collection[BlockKey], floor_ms: int) -> Iterator[None]:
+        """The batches of those blocks. The records from the floor on are in memory already."""
+        store, totals, sources = self._store, self._totals, _sources(self._totals).tolist()
         # The proof of readings that have been removed may have outlived them.
         start_ms = max(min(total.start_ms for total in totals), store.floor.readings_ms)
         end_ms = max(total.end_ms for total in totals)
@@ -104,9 +109,10 @@ class SavedPanes:
             store.recalled_evidence(start_ms, end_ms),
             store.evidence_since(start_ms, min(end_ms, floor_ms)),
         )
-        for spans, batches in map(unpacked, chain(*records)):
+        for spans, batches in map(unpacked, list(chain(*records))):
             self._spans += (each for each in spans if sources[each[0]])
             self.batches += filter(None, (each.only(keys) for each in batches if each.start_ms >= start_ms))
+            yield
         self.span = (
             start_ms,
             min(
@@ -115,7 +121,7 @@ class SavedPanes:
             ),
         )
 
-    def load_ledger(self, ledger: Ledger, rounds: Rounds) -> None:
+    def load_ledger(self, ledger: Ledger, rounds: Rounds) -> Iterator[None]:
         """What `thin` would have left in it, once the batches are back."""
         start_ms, end_ms = self.span
         if not (hours_ms := _hours_ms(start_ms, end_ms)):
@@ -123,12 +129,14 @@ class SavedPanes:
         ledger.floor_ms = min(ledger.floor_ms, start_ms)
         uncovered = np.array([_uncovered(rounds, self._totals, hour_ms) for hour_ms in hours_ms])
         kept = np.tile(_sources(self._totals), (len(hours_ms), 1))
-        for rows in self._store.readings_since(start_ms, ledger.width, end_ms):
-            rows = rows[(start_ms <= rows[:, 1]) & (rows[:, 1] < end_ms)]
-            places = (rows[:, 1] - hours_ms[0]) // HOUR_MS, rows[:, 0]
-            kept[places] = uncovered[places]
-            for station, ts, *values in rows[uncovered[places]].tolist():
-                ledger.add_readings(station, [(ts, tuple(values))])
+        for from_ms, until_ms in pairwise([*range(start_ms, end_ms, READINGS_AT_ONCE_MS), end_ms]):
+            for rows in self._store.readings_since(from_ms, ledger.width, until_ms):
+                rows = rows[(from_ms <= rows[:, 1]) & (rows[:, 1] < until_ms)]
+                places = (rows[:, 1] - hours_ms[0]) // HOUR_MS, rows[:, 0]
+                kept[places] = uncovered[places]
+                for station, ts, *values in rows[uncovered[places]].tolist():
+                    ledger.add_readings(station, [(ts, tuple(values))])
+            yield
         for station, span in self._spans:
             from_ms, until_ms = max(span.start_ms, start_ms), min(span.end_ms, end_ms)
             for hour_ms in _hours_ms(from_ms, until_ms):

@@ -6,6 +6,7 @@ at a time. A window comes only after all its evidence. Until the last has, the s
 """
 
 import time
+from collections.abc import Callable, Iterator
 
 from meshjoin.base.catalog import Catalog
 from meshjoin.base.evidence.dossier import Dossier
@@ -27,6 +28,7 @@ class Reload:
         self._next_report = store.newest_report()
         self._revised: set[tuple[int, int]] = set()  # by query and start
         self._found: list[Report] = []  # which wait for their evidence
+        self._panes: Iterator[None] | None = None  # while those are being read
 
     @property
     def has_the_present(self) -> bool:
@@ -45,6 +47,16 @@ class Reload:
             self._dossier.reach_back(max(needed_ms, self._dossier.whole_from_ms - EVIDENCE_AT_ONCE_MS))
             if time.thread_time() >= until_s:
                 return
+
+    def has_panes(self, begin: Callable[[], Iterator[None]], is_hurried: bool) -> bool:
+        """Reads a piece of the long totals', or reads for a while. After a StoreError it begins anew."""
+        pieces, self._panes = self._panes or begin(), None
+        until_s = time.thread_time() + HURRYING_S * is_hurried
+        for _ in pieces:
+            if time.thread_time() >= until_s:
+                self._panes = pieces
+                return False
+        return True
 
     def has_reached(self, start_ms: int) -> bool:
         return self._dossier.whole_from_ms <= start_ms - self._kept_ms

@@ -109,6 +109,9 @@ class Windows:
         held_ms = max(floor_ms, recent_ms - KEPT_MS) if reloads else floor_ms
         self.dossier = Dossier(self._deployment, store, held_ms, store.recalled_readings)
         self._reload = Reload(store, catalog, self.dossier, since_ms, floor_ms, KEPT_MS) if reloads else None
+        for _, start_ms in self._starts_ms(of_long=True) if reloads else ():  # or word of that time is lost
+            ledger = self.dossier.ledger
+            ledger.floor_ms = min(ledger.floor_ms, max(start_ms, store.floor.readings_ms))
         self.examiner = Examiner(workload, self.dossier)
         self._forerun = Forerun(catalog, self.examiner)
 
@@ -167,8 +170,8 @@ class Windows:
                 windows = dict.fromkeys(map(self._window_of, self._reload.next_piece()))
                 self._open |= windows
                 self._unrevised |= {window: None for window in windows if not window.entry.is_long}
-                if self._reload.is_done:
-                    self.keep_panes()  # last, as it reads only what is not in memory
+                # The panes come last, as only those are read that are not in memory.
+                if self._reload.is_done and self._reload.has_panes(self._reading_panes, is_hurried=False):
                     self._unrevised |= {window: None for window in self._open if window.entry.is_long}
                     self._reload = None
         return self.is_reloading
@@ -178,17 +181,14 @@ class Windows:
         self._catalog.retire(now_ms)
         self._live = {entry: self._live.get(entry, []) for entry in self._catalog.owing}
         put_off: set[str] = set()  # by name, since a query's texts report in turn
+        behind: set[bool] = set()  # by `is_long`: each kind of evidence is hurried once in a step
         for entry, windows in self._live.items():
             end_of, name = entry.query.windows.end_of, entry.query.name.lower()
             start_ms = entry.start_after(windows[-1].start_ms) if windows else entry.next_start_ms
             while end_of(start_ms) <= end_ms and self._catalog.owes(entry, start_ms):
-                if self._reload and entry.is_long:
-                    self.keep_panes()
-                elif self._reload:
-                    if not put_off:
-                        self._reload.hurry(start_ms)
-                    if not self._reload.has_reached(start_ms):
-                        put_off.add(name)
+                if not self._has_read(entry, start_ms, is_hurried=entry.is_long not in behind):
+                    put_off.add(name)
+                    behind.add(entry.is_long)
                 if name in put_off:
                     break
                 windows.append(Window(entry, start_ms, end_of(start_ms)))
@@ -200,8 +200,25 @@ class Windows:
             with suppress(StoreError):
                 self._submit(now_ms, [])
 
+    def _has_read(self, entry: Entry, start_ms: int, is_hurried: bool) -> bool:
+        """All the stored evidence of that window."""
+        if self._reload and entry.is_long:
+            return self._reload.has_panes(self._reading_panes, is_hurried)
+        if self._reload and is_hurried:
+            self._reload.hurry(start_ms)
+        return not self._reload or self._reload.has_reached(start_ms)
+
     def keep_panes(self, reopened: Iterable[Window] = ()) -> None:
         """Has the dossier hold the long totals', and hand evidence on to new texts. Raises StoreError."""
+        self.dossier.bequeath(self._catalog.with_forebears)
+        self.dossier.keep_panes(self._store, self._long_totals(reopened))
+
+    def _reading_panes(self) -> Iterator[None]:
+        self.dossier.bequeath(self._catalog.with_forebears)
+        yield from self.dossier.reading_panes(self._store, self._long_totals())
+        self.keep_panes()  # of any text that has come meanwhile
+
+    def _long_totals(self, reopened: Iterable[Window] = ()) -> list[LongTotal]:
         old, spans = self._reopened.union(reopened), dict[tuple[Entry, bool], tuple[int, int]]()
         each = [(entry, start_ms, TS_LIMIT_MS) for entry, start_ms in self._starts_ms(of_long=True)]
         each += [(w.entry, w.start_ms, w.end_ms) for w in old if w.entry.is_long]
@@ -213,8 +230,7 @@ class Windows:
             blocks = dict.fromkeys(keyed_blocks(entry.plan_id, entry.query), entry.joins[0].sources)
             blocks |= self.examiner.leavers.sources_by_key(entry, span[0])
             totals += [LongTotal(*each, *span) for each in blocks.items()]
-        self.dossier.bequeath(self._catalog.with_forebears)
-        self.dossier.keep_panes(self._store, totals)
+        return totals
 
     def _change_shelf(self, now_ms: int, standing: Standing) -> None:
         if self._reload:
