@@ -62,6 +62,7 @@
 | [written-off-returns-late](written-off-returns-late.md) | A source that had been away for over 22 minutes was named by the first report after its return | While a source is GONE, reports that name it come 10 s after their window, not 1 s. |
 | [no-engine-holds-a-query-for-ever](no-engine-holds-a-query-for-ever.md) | While no SQL engine could start, a query had no reports at all | A shortage of a few seconds gives a failed report and a revision, where it gave one later report. |
 | [large-base-stalls](large-base-stalls.md) | One turn of the loop judged every window that waited | A base that is behind stops waiting for sources up to 15 s sooner. |
+| [long-total-holds-up-a-takeover](long-total-holds-up-a-takeover.md) | After a start, a total of days held up every query while its panes were read | The compressed records are in memory meanwhile. |
 | [many-queries-start-slowly](many-queries-start-slowly.md) | A base with 400 queries took 31 s to start, which is not mended |  |
 | [many-reboots-are-fetched-raw](many-reboots-are-fetched-raw.md) | After eight reboots in one long window, its earlier part is fetched as readings, which is not mended |  |
 | [scale-violations](scale-violations.md) | With gateways on both sides of a partition, living sources along it are named, which is not mended |  |
