@@ -39,6 +39,18 @@ def test_a_leaver_is_not_blamed_for_what_its_partner_lacks(join, strategy, wet, 
     assert mesh.reports(600)[-1].total_rows
 
 
+@pytest.mark.parametrize("down_s", [2, None])
+def test_nor_for_one_that_sends_peaks_and_has_no_other_partner_on_that_side(down_s):
+    pairs = "FROM rain a JOIN rain b ON a.node < b.node WHERE a.mm + b.mm > 18"
+    mesh = columns_of("base", "rain rain rain", seconds=1_140).noisy(35)
+    mesh.running(summary("wet", f"SELECT count(DISTINCT a.node) {pairs}", TEN_MINUTES), strategy="at-base")
+    mesh.measure(rain=6)
+    mesh.run_to(805).fault("crash", 2, for_s=down_s)
+    change(mesh.run_to(950), lambda fleet: fleet.retire(1))
+    assert not mesh.verdict(operated=True).violations
+    assert mesh.reports(600)[-1].missing == [2]
+
+
 @known_issue("lost-partner-takes-a-leaver")
 def test_nor_for_a_partner_that_is_wiped_as_soon_as_the_mesh_has_summed_its_other_pairs():
     mesh = columns_of("base", "rain rain soil soil", seconds=1_140)

@@ -243,11 +243,13 @@ class Dossier:
         whole = (pane for pane in panes if pane[:2] == (start_ms, end_ms))
         return self._mask(station for pane in whole for batch in pane.batches for station in batch.covered)
 
-    def peaked(self, key: BlockKey, start_ms: int, end_ms: int) -> np.ndarray:
-        """A mask of the sources that have sent peaks, of which the times are not known."""
-        return self._mask(
-            {s for round_ in self._rounds.vouching(key, start_ms, end_ms) for s in round_.peaks}
-        )
+    def with_whole_peaks(self, key: BlockKey, omissions: Omissions) -> Omissions:
+        """A peak's time is not known, so a gap that touches its round takes all of that."""
+        touched = defaultdict[int, Spans](list)
+        for station, gaps in omissions.gaps.items():
+            rounds = (each for gap in gaps for each in self._rounds.vouching(key, *gap))
+            touched[station] += (each.span_of(key) for each in rounds if station in each.peaks)
+        return omissions.joined(Omissions((), touched))
 
     def partials(
         self,

@@ -111,6 +111,11 @@ def only_adds_pairs(without: Join, whole: Join, leavers: Sequence[int]) -> Conve
     return found[0] if found and found.count(found[0]) == len(found) else None
 
 
+def peaks_serve(was: Join, now: Join) -> bool:
+    """Whether readings that were thinned for the one are enough for the other."""
+    return all(was.direction(side) in (0, now.direction(side)) for side in (0, 1))
+
+
 def _succeeds(old: Entry, new: Entry) -> bool:
     return old.record.name == new.record.name and pane_ms(old.query) == pane_ms(new.query)
 
@@ -125,7 +130,7 @@ def _bequests(old: Entry, new: Entry) -> Iterator[Bequest]:
         if is_apart:
             each = zip(stations.tolist(), conversions(was, now, (stations, stations)), strict=True)
             summed = {station: conversion for station, conversion in each if conversion is not None}
-        has_readings = all(was.direction(side) in (0, now.direction(side)) for side in (0, 1))
+        has_readings = peaks_serve(was, now)
         return Bequest(old_key, key, frozenset(stations.tolist()), summed, has_readings, new.unbroken_from_ms)
 
     whole, keys = new.with_leavers(new.next_start_ms), (keyed_blocks(e.plan_id, e.query) for e in (old, new))

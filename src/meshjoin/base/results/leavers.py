@@ -21,7 +21,7 @@ import numpy as np
 from meshjoin.base.catalog import Entry
 from meshjoin.base.catalog.fleet import RETIRED
 from meshjoin.base.evidence.dossier import Dossier, Loan
-from meshjoin.base.evidence.heirs import leavers_key, only_adds_pairs
+from meshjoin.base.evidence.heirs import leavers_key, only_adds_pairs, peaks_serve
 from meshjoin.base.evidence.ledger import Span
 from meshjoin.base.evidence.meaning import Conversion, converted
 from meshjoin.base.evidence.omissions import Omissions, find_omissions
@@ -157,12 +157,9 @@ class Leavers:
         text, views, blocks = statement.entry.with_leavers(span[0]), self._views(statement.entry, span), []
         is_leaver, is_fixed, was_down = np.zeros((3, len(named)), bool)
         is_leaver[list(text.left_ms)] = True
-        for part, _ in views if text.query.is_summary else ():
-            if loan := part.loan:  # nothing can be taken out of a partial sum, or of a peak
-                is_lent = np.isin(np.arange(len(named)), list(loan.stations))
-                is_fixed |= dossier.peaked(loan.key, *span) & part.join.sources & ~is_lent
-                is_fixed |= dossier.merged(loan.key, *span)
-        is_fixed &= ~is_leaver
+        shared = {part.loan.key for part, _ in views if part.loan}  # the blocks in which they have partners
+        for key in shared if text.query.is_summary else ():
+            is_fixed |= dossier.merged(key, *span) & ~is_leaver  # nothing can be taken out of a partial sum
         for part, view in views:
             was_down |= missed_by_being_down(part.join, view)
             if pairs := find_unsettled(part.join, view, naming.reluctance):
@@ -173,11 +170,13 @@ class Leavers:
         omissions = (
             stated.joined(find_omissions(blocks, named & ~is_fixed)) if text.query.is_summary else stated
         )
+        for key in shared:
+            omissions = dossier.with_whole_peaks(key, omissions)
         stations, own = text.deployment.stations, []
         if others := statement.partials:
             left_out = _since_they_left(text, omissions)
             own = [dossier.partials(part.key, part.join, *span, left_out, part.loan) for part, _ in views]
-            if omissions != stated and any(part.loan for part, _ in views):
+            if omissions != stated and shared:
                 others = dossier.partials(*cases[0][:2], *span, omissions)
         missing = {
             stations[at].node: RETIRED if named[at] and is_leaver[at] else cause
@@ -237,6 +236,8 @@ def _loan(key: BlockKey, others: Join, own: Join) -> Loan | None:
     """A source speaks only for the sides on which it has other partners."""
     if len(own.block.tables) == 1:
         return None
+    if not peaks_serve(others, own):
+        return Loan(key, frozenset())
     mute = np.union1d(own.left[~others.paired[0][own.left]], own.right[~others.paired[1][own.right]])
     return Loan(key, frozenset(np.setdiff1d(np.flatnonzero(own.sources), mute).tolist()))
 
