@@ -27,6 +27,10 @@ One run each, on a machine with more than twice as much work as cores.
 | the first turn after the restart at 2,025 | 7.6 s | under 2 s, and 2.4 s in the first that repaired |
 | the longest turn after those | 2.5 s | under 2 s |
 
+Charged three times over, the bounded base still had no late report. It had 4 findings, all of one window's end, for reachable nodes that it named or left out. Its longest turn took 12 s, nearly all in repair.
+
+With every share cut to three items, the twelve seeds of the short swarm kept every promise.
+
 **On the wall clock, as 5,978 processes:** the western three fifths of province-damage, with its 400 queries and the faults that fall there, up to second 2,400. The nodes took 37 GB, and five to seven cores for most of the warm-up.
 
 | | [10,000 at `f3d32602`](ten-thousand-processes.md) | 6,000, bounded |
