@@ -5,7 +5,7 @@ The swarm's trials seldom have such a window, and never change a text or a table
 
 **Chosen.** Separate draws, on seven nodes (`tests/support/combinations.py`). So no seed of the swarm changes its meaning, and a trial of 50 minutes takes 10 to 20 s.
 Each has two to four totals or rolling joins whose windows are multiples of one awkward pane. Faults are aimed at the panes' edges, or come as up to twelve reboots in a row.
-Texts, a table and the fleet change at any time. The verifier judges every report against DuckDB. CI runs 13 seeds, and this runs more:
+Texts, a table and the fleet change at any time. The verifier judges every report against DuckDB. From seed 10,000, half also retire one or two sources near a partner's fault. CI runs 17 seeds, and this runs more:
 
     python -m tests.support.combinations FIRST COUNT
 
@@ -13,5 +13,11 @@ Texts, a table and the fleet change at any time. The verifier judges every repor
 |---|---|---|
 | `a52fd728` | 6, 7, 14 and 29, picked because a gauge boots or wakes at a window's end | 6 and 7 have false totals |
 | with the fixes to subtotals, inheritance and slices | 1 to 65 | 25 found [a request that repeats itself](../bugs/lateness/widened-request-repeats-itself.md) |
+| `dfaf71a3` | 259: 1000 to 1082, 2000 to 2086, 3000 to 3088 | 1069 and 3037 [blame a leaver for its partner](../bugs/answers/leaver-is-blamed-for-its-partner.md). Both hold with the fix |
+| that, with the changes of `892e2e20`, which also make the verifier stricter | 107: 11000 to 11037, 12000 to 12036, 13000 to 13031 | all hold |
+| `10c3b903`, compiled | 70: 21000 to 21016, 22000 to 22016, 23000 to 23016, 24000 to 24018 | all hold |
+| `de43d95e` | 185: 31000 to 31047, 32000 to 32046, 33000 to 33046, 34000 to 34042 | all hold |
 
-**Not drawn.** Totals of over a day, several gateways, added nodes, questions about the past, faults of the base's disk, and upgrades.
+That is 621 fresh seeds, 362 of them since the fix. **The 1,000 that were wanted have not been run:** they take about three hours of a core. Seeds from 40,000 are unused.
+
+**Not drawn.** Joins of a table with itself, nodes that never return, totals of over a day, several gateways, added nodes, questions about the past, faults of the base's disk, and upgrades.
