@@ -99,11 +99,13 @@ def test_a_listing_that_is_only_just_admitted_is_on_time_whichever_frames_are_lo
         promised(not (late := late_windows(mesh)), late)
 
 
-def test_so_is_one_that_leaves_a_fifth_of_each_round_and_that_is_admitted():
-    for seed in range(2, 5):
-        mesh = mesh_of("base", *["relay"] * 4, "rain " + "soil " * 15, seconds=120)
-        assert admitted_of(mesh.sampling_every(260, "soil").sampling_late(65), PROBES, seed=seed)
-        assert not late_windows(mesh)
+@pytest.mark.parametrize("seed", range(2, 12))
+def test_so_is_one_that_leaves_little_of_each_round_and_that_is_admitted(seed):
+    dry = summary("dry", "SELECT node, ts, mm FROM rain WHERE mm > 50")
+    mesh = mesh_of("base", *["relay"] * 4, "rain " + "soil " * 15, seconds=120)
+    mesh.sampling_every(240, "soil").sampling_late(60)
+    assert sorted(admitted_of(mesh, dry, PROBES, seed=seed)) == ["dry", "probes"]
+    assert not late_windows(mesh)
 
 
 def test_summaries_that_the_air_could_not_carry_in_the_round_when_all_fall_due_are_refused():
