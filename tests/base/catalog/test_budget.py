@@ -344,6 +344,8 @@ def test_a_join_that_tests_the_ranking_of_a_subquery_is_priced_by_its_rows(submi
 
 PLACE = "row_number() OVER (PARTITION BY node ORDER BY ts)"
 RANKED = f"WITH r AS (SELECT *, {PLACE} AS place FROM rain) SELECT {COLUMNS} FROM r JOIN soil s {NEAR}"
+NUMBERED = f"WITH r AS (SELECT *, {PLACE} AS place FROM soil) SELECT a.*, b.* FROM r a JOIN r b ON"
+FIRST = PLACE.replace("row_number()", "first_value(ts)")
 MINUTES = "(SELECT x, ts // 60000 AS minute, avg(mm) AS mean FROM rain GROUP BY ALL) m"
 
 
@@ -351,6 +353,17 @@ MINUTES = "(SELECT x, ts // 60000 AS minute, avg(mm) AS mean FROM rain GROUP BY 
     ("select", "admitted"),
     [
         (f"{RANKED} WHERE place > 1", False),
+        (f"{NUMBERED} b.place = a.place + 1", True),
+        (f"{NUMBERED} b.place - a.place = 1", True),
+        (f"{NUMBERED} b.place > a.place", False),
+        (f"{NUMBERED} b.place % 2 = a.place % 2", False),
+        (f"{RANKED} WHERE place = 1 OR place = 2", True),
+        (RANKED.replace("AS place", "= 1 AS earliest") + " WHERE earliest", True),
+        (f"SELECT {COLUMNS} FROM (FROM rain QUALIFY ts = {FIRST}) r JOIN soil s {NEAR}", True),
+        (
+            f"SELECT a.ts FROM soil a JOIN soil b USING (node) JOIN {MINUTES} ON minute + 1 = a.ts // 60000",
+            True,
+        ),
         (f"{RANKED} WHERE place % 2 = 0", False),
         (f"{RANKED} WHERE place = 1 OR mm > 0", False),
         (f"{RANKED} AND place BETWEEN 1 AND 3", True),

@@ -31,6 +31,7 @@ from meshjoin.query.answers.unnesting import (
     kept_rows,
     kept_times,
     limit_of,
+    pinned_by,
     query_behind,
 )
 from meshjoin.query.model import QueryError, fold_case
@@ -250,9 +251,10 @@ def _total(parts: Iterable[Iterable[Count]]) -> Count:
 
 def _equated(scope: Scope, source: Source) -> set[str]:
     """The columns of a subquery that must equal something."""
-    tests = (each for each in conditions_in(scope.select) if isinstance(each, exp.EQ | exp.NullSafeEQ))
+    tests = [each for each in conditions_in(scope.select) if isinstance(each, exp.EQ | exp.NullSafeEQ)]
     joins = scope.select.args.get("joins") or ()
     columns = [column for test in tests for column in columns_of(source.node, test) if column.parent is test]
+    columns += [pinned for test in tests if (pinned := pinned_by(test, source.node))]
     return {
         fold_case(each.name) for each in (*columns, *(n for j in joins for n in j.args.get("using") or ()))
     }

@@ -29,6 +29,13 @@ def narrowest_cut(select: exp.Select, tests: Iterable[exp.Expr]) -> Cut | None:
 
 def _cut(select: exp.Select, test: exp.Expr) -> Cut | None:
     named = {fold_case(item.alias): item.unalias() for item in select.expressions if item.alias}
+    if isinstance(test, exp.Or):
+        one, other = (_cut(select, each.unnest()) for each in (test.this, test.expression))
+        if one and other and one.partition == other.partition:
+            return Cut(one.rows + other.rows, one.partition)
+        return None
+    if isinstance(test, exp.Column):
+        test = named.get(fold_case(test.name), test).unnest()
     for side in test.iter_expressions():
         window = named.get(fold_case(side.name), side) if isinstance(side, exp.Column) else side
         if isinstance(window := window.unnest(), exp.Window) and (rows := _kept(window, side, test)) < inf:
@@ -49,6 +56,8 @@ def _kept(window: exp.Window, side: exp.Expr, test: exp.Expr) -> float:
     if call in _RANKS and (is_at_most or isinstance(test, exp.Between)):
         most = test.args.get("high", other)
         return 1 if isinstance(test, exp.EQ) else most.to_py() if most.is_int else inf
+    if call == "first_value" and isinstance(test, exp.EQ) and (order := window.args.get("order")):
+        return 1 if [other] == list(window.this.iter_expressions()) == [order.expressions[0].this] else inf
     is_at_an_end = call in ("lag", "lead") and isinstance(test, exp.Is) and not test.args.get("negate")
     is_least = call == "min" and isinstance(test, above if is_first else below)
     return 1 if is_at_an_end or is_least or (call == "max" and is_at_most) else inf

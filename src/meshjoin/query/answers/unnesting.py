@@ -149,11 +149,24 @@ def columns_of(item: exp.Expr, within: exp.Expr) -> list[exp.Column]:
     ]
 
 
+def pinned_by(test: exp.Expr, item: exp.Expr) -> exp.Column | None:
+    """The item's column that an equality leaves one value for each row of the others: `b.k = a.k + 1`."""
+    if not isinstance(test, exp.EQ | exp.NullSafeEQ) or len(columns := columns_of(item, test)) != 1:
+        return None
+    above = columns[0].parent
+    while isinstance(above, exp.Add | exp.Sub | exp.Paren):
+        above = above.parent
+    return columns[0] if above is test else None
+
+
 def _hand_down_cut(item: exp.Expr) -> None:
     """The reader's test of a subquery's ranking becomes the QUALIFY of a copy of that subquery."""
     inner, outer = query_behind(item), item.parent_select
     if not (outer and isinstance(inner, exp.Select) and inner.find(exp.Window)) or item.alias_column_names:
         return
+    for test in conditions_in(outer):  # any one place leaves as many rows as the first
+        if (place := pinned_by(test, item)) and narrowest_cut(inner, [first := place.isin(1)]):
+            test.replace(first)
     own = (each for each in conditions_in(outer) if columns_of(item, each) == list(each.find_all(exp.Column)))
     if cuts := [each for each in own if narrowest_cut(inner, [each])]:
         for cut in cuts:
