@@ -1,6 +1,7 @@
 """Only traffic can show that bursts of loss have ceased. Neither silence nor a restart does."""
 
 import json
+from dataclasses import replace
 from itertools import permutations
 from random import Random
 
@@ -9,6 +10,7 @@ from meshjoin.base.health.survey import shows_bursts
 from tests.support.admission import PROBES, submit
 from tests.support.bursts import in_spells
 from tests.support.known_issues import known_issue, promised
+from tests.support.mesh import Mesh
 
 ROUND_MS, HOUR_MS = 30_000, 3_600_000
 
@@ -99,3 +101,23 @@ def test_the_first_query_is_refused_for_bursts_that_began_while_the_mesh_was_sil
         submit(mesh, PROBES)
         [record] = mesh.run_to(1_400).archive.queries()
         promised(record.state == "refused", "it runs on, and does not last the season")
+
+
+def test_spells_that_are_too_few_to_be_more_than_chance_are_not_priced():
+    for nodes, troubled in ((60, 1), (900, 8)):
+        air = Air(nodes)
+        for station in range(troubled):
+            air.note_spell(180_000, station)
+        assert not air.tell(210_000)
+        assert air.spells(210_000, 40, ROUND_MS) == Spells.NONE
+
+
+def test_a_fault_that_passes_late_in_the_warm_up_costs_no_admitted_query():
+    deployment = in_spells().deployment
+    settings = replace(deployment.settings, hardware=replace(deployment.settings.hardware, battery_j=9_800))
+    mesh = Mesh(replace(deployment, settings=settings)).running(PROBES, until_s=180)
+    for station in (1, 2):
+        mesh.base.monitor.air.note_spell(180_000, station)
+    [record] = mesh.run_to(270).archive.queries()
+    assert mesh.base.monitor.air.is_harsh
+    assert record.state == "running", record.reason

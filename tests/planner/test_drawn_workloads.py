@@ -80,11 +80,18 @@ def test_a_quiet_mesh_on_a_slow_radio_does_not_spend_its_season_on_orders(tmp_pa
     assert verdict.ok, verdict.violations
 
 
-@pytest.mark.parametrize("seed", [5059, 5103, 6048])
+@pytest.mark.parametrize("seed", [5103, 6048])
 def test_a_quiet_mesh_is_priced_for_the_repairs_that_bursts_of_loss_take(seed, tmp_path):
-    """Without that price, the first battery lasts 128, 172 and 175 days."""
+    """Without that price, the first battery lasts 172 and 175 days."""
     _, verdict = play(draw(seed, tmp_path), tmp_path / "run")
     assert verdict.ok, verdict.violations
+
+
+@known_issue("repairs-are-not-priced")
+def test_so_is_one_whose_bursts_show_only_after_its_query_is_admitted(tmp_path):
+    _, verdict = play(draw(5059, tmp_path), tmp_path / "run")
+    assert all("days of a season" in each.detail for each in verdict.violations), verdict.violations
+    promised(verdict.ok, verdict.violations)
 
 
 @known_issue("fetch-is-not-priced")

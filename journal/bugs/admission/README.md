@@ -50,3 +50,5 @@
 | [half-is-too-many](half-is-too-many.md) | Bursts of a second and a half were priced as calm air | Between a third and a half, the finding comes a minute later than before `ffec6de6`. |
 | [repairs-are-not-priced](repairs-are-not-priced.md) | On bursty links, a quiet mesh spent up to five times its price | On small batteries or a slow radio, bursty links refuse even a light query. |
 | [admitted-at-the-edge-of-the-air](admitted-at-the-edge-of-the-air.md) | A listing that needed nine tenths of every round was admitted, and was late | A steady load of 24 to 30 s is refused, with no override, though it is mostly on time. |
+| [one-spell-refuses-an-admitted-query](one-spell-refuses-an-admitted-query.md) | A passing fault had admitted queries refused for good | `repairs-are-not-priced` is partly open again. |
+| [join-of-row-numbers-is-refused](join-of-row-numbers-is-refused.md) | A join of row numbers was priced at every pair, and refused | None. |

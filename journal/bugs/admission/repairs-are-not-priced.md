@@ -13,3 +13,5 @@
 **Cost.** On small batteries or a slow radio, bursty links refuse even a light query. One node's report of a burst is enough in a small mesh, for four minutes, and a passing fault can cause that. An operator can override it.
 
 **Tried and failed.** The survey cannot tell brief bursts from lopsided links. Where none has shown yet, they are still not priced: such meshes drew 0.55 to 1.85 times their price.
+
+**Partly undone, and open.** One node's report no longer counts, and brief bursts no longer have a query judged again, since [a passing fault cost admitted queries](one-spell-refuses-an-admitted-query.md). Workload 5059 is an expected failure.

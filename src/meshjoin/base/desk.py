@@ -204,7 +204,7 @@ class Desk(CatalogApi):
 
     def _note_spells(self, now_ms: int) -> None:
         """If the air proves harsh toward the end of the warm-up, all that runs is in doubt. A quiet mesh
-        meets no spells, so a new query is in doubt too whenever the air proves worse."""
+        meets no spells, so a new query is in doubt too whenever the air proves wearing."""
         left_ms = self._workload.deployment.settings.warmup_ms - now_ms
         spells, before = self._knowledge.spells(), self._noted_spells
         if left_ms > NEW_QUERY_MS:
@@ -212,7 +212,7 @@ class Desk(CatalogApi):
         self._noted_spells = spells
         if left_ms > 0 and spells > self._spells:
             doubted = self.catalog.running
-        elif spells > before:
+        elif spells == Spells.WEARING != before:
             doubted = [e for e in self.catalog.running if now_ms < e.record.submitted_ms + NEW_QUERY_MS]
         else:
             return
@@ -229,8 +229,9 @@ class Desk(CatalogApi):
         return mesh and with_newcomers(mesh, topology.is_known)
 
     def _objections(self, query: Query, others: Sequence[Query], mesh: Mesh | None = None) -> list[Objection]:
-        """Given a mesh, it is judged again, and then by the spells that count for that."""
-        wear = self._knowledge.wear(self._noted_spells if mesh else None)
+        """Given a mesh, it is judged again, and then by no spells that a passing fault could explain."""
+        lasting_spells = Spells.WEARING if self._noted_spells == Spells.WEARING else Spells.NONE
+        wear = self._knowledge.wear(lasting_spells if mesh else None)
         if (mesh := mesh or self._judged_mesh()) is None:
             self._judged_on_the_map.add(query)
         ended = {id(each.query) for each in self.catalog.owing if each.record.dropped_ms is not None}

@@ -85,7 +85,7 @@ class Air:
         if self._wearing_speakers and self._untested_ms >= max(self._wearing_ms, now_ms - CALM_MS):
             return Spells.WEARING
         self._wearing_speakers = 0
-        return Spells.SOME if self.has_spells(now_ms) else Spells.NONE
+        return Spells.SOME if self.is_harsh else Spells.NONE
 
     @property
     def state(self) -> State:
