@@ -26,8 +26,9 @@ def life(tmp_path):
 
 def changes(life, *steps):
     now_ms = life.at(life.now_ms // 1000 + 1).now_ms
-    if (lookup := fleet._change(life.base, now_ms, FleetOrder(steps=list(steps)).steps, None)).rows:
-        carry_out(life.base, now_ms, lookup)
+    lookup, state = fleet._change(life.base, now_ms, FleetOrder(steps=list(steps)).steps, None)
+    if lookup.rows:
+        carry_out(life.base, now_ms, lookup, state=state)
         life._rebuild()
     return bool(lookup.rows)
 
@@ -78,3 +79,8 @@ def test_a_node_that_has_been_retired_since_is_not_said_to_be_added(life):
     assert changes(life, ADD) and changes(life, RETIRE | {"node": 61})
     with pytest.raises(HTTPException, match="was retired"):
         changes(life, ADD)
+
+
+def test_other_steps_with_the_effect_of_an_earlier_change_are_no_repeat(life):
+    assert changes(life, ADD | {"y": 0}) and changes(life, move(61, 333))
+    assert changes(life, ADD | move(61, 333) | {"do": "add"}, move(61, 300))

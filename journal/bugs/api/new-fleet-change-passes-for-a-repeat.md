@@ -6,8 +6,9 @@
 
 **Cause.** [The rule for repeats](repeated-fleet-change-is-refused.md) compared effects on the fleet of that time, when the move back would have done nothing.
 
-**Fix.** Steps are no repeat if a node that they would have left alone then has moved since, or if a node that they add has been retired since.
+**Fix.** A change that adds or retires something is committed with a digest of its steps, and only those very steps are its repeat. If a node that they add has been retired since, they are refused.
+The first attempt still went by effects, and excepted nodes that the earlier change had left alone. An independent check got past that with a node that it had added.
 
-**Test.** `tests/serve/test_fleet_repeats.py`, the last two.
+**Test.** `tests/serve/test_fleet_repeats.py`, the last three.
 
-**Cost.** A true repeat with a move to where a node then was is done again, like a change of moves alone.
+**Cost.** Some 20 bytes of state for each such change. One that a restore has lost is judged step by step if it is repeated.

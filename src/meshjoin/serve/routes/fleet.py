@@ -1,10 +1,10 @@
 """Change a deployment's fleet, and read how it has changed. A change is durable before it is confirmed."""
 
+import json
 import time
 from collections.abc import Sequence
-from contextlib import suppress
-from dataclasses import replace
 from functools import partial
+from hashlib import blake2s
 
 from fastapi import APIRouter, HTTPException, Response
 
@@ -22,6 +22,7 @@ from meshjoin.serve.routes.mesh import described
 from meshjoin.serve.routes.needs import OPERATOR, Served, exact, problems
 
 LULL_AWAITED_S, LOOK_EVERY_S = 10.0, 0.1
+MADE_ONCE = "fleet changes made"  # a key of the state: by the digest of its steps, the nodes that each added
 
 router = APIRouter(prefix="/fleet", tags=["fleet"])
 
@@ -56,7 +57,7 @@ def change_fleet(backend: Served, order: f.FleetOrder) -> f.FleetChange:
         raise HTTPException(409, "a run keeps its scenario's fleet: make a deployment with `meshjoin init`")
 
     def commit(proposal: Proposal, base: Base, now_ms: int) -> f.FleetChange | None:
-        lookup = _change(base, now_ms, order.steps, origin)
+        lookup, state = _change(base, now_ms, order.steps, origin)
         moved = {str(s.node): now_ms for s in order.steps if isinstance(s, f.Move) and _place(s, origin)}
         last_moved = (base.store.state(LAST_MOVED) or {}) | moved
         if not lookup.rows:
@@ -71,14 +72,14 @@ def change_fleet(backend: Served, order: f.FleetOrder) -> f.FleetChange:
         if not proposal.covers(propose(base, now_ms, lookup)):
             return None
         version, first_windows_ms, _ = carry_out(
-            base, now_ms, lookup, proposal.queries, now_ms, {LAST_MOVED: last_moved}
+            base, now_ms, lookup, proposal.queries, now_ms, state | {LAST_MOVED: last_moved}
         )
         return f.FleetChange(
             version=version, applies_from_ms=now_ms + INSTALL_MS, first_windows_ms=first_windows_ms
         )
 
     def planned() -> Proposal:
-        proposal = host.call(lambda base, ms: propose(base, ms, _change(base, ms, order.steps, origin)))
+        proposal = host.call(lambda base, ms: propose(base, ms, _change(base, ms, order.steps, origin)[0]))
         if objection := proposal.objection():
             raise HTTPException(409, objection)
         return proposal
@@ -94,24 +95,18 @@ def change_fleet(backend: Served, order: f.FleetOrder) -> f.FleetChange:
     return change.model_copy(update={"unfit": misfits_on(host)})
 
 
-def _change(base: Base, now_ms: int, steps: Sequence[f.Step], origin: Origin | None) -> Lookup:
-    """Empty for a repeat: steps that give an earlier change, when they are done to the fleet before that."""
-    deployment = base.catalog.deployment_with(None)
-    named = {getattr(step, field, None) for step in steps for field in ("node", "by")}
-    for version, name, at_ms, lookup in base.store.table_versions():
-        if name == FLEET and {each.node for each in contents_of(lookup)[0]} <= named:
-            with suppress(HTTPException, ScenarioError):
-                edits = _edits(_before(deployment, version, lookup), at_ms, steps, origin)
-                is_same = edits.happens_once and contents_of(edits.lookup) == contents_of(lookup)
-                if is_same and not any(edits.asks_anew(s) for s in deployment.stations if s.node in named):
-                    return as_lookup([])
-    return _edits(deployment, now_ms, steps, origin).lookup
-
-
-def _before(deployment: Deployment, version: int, change: Lookup) -> Deployment:
-    then, added = deployment.as_of(version - 1), {table.name for table in contents_of(change)[1]}
-    tables = {name: table for name, table in then.settings.tables.items() if name not in added}
-    return replace(then, stations=then.fleet.enrolled, settings=replace(then.settings, tables=tables))
+def _change(
+    base: Base, now_ms: int, steps: Sequence[f.Step], origin: Origin | None
+) -> tuple[Lookup, dict[str, object]]:
+    """It is empty for a repeat. With it comes the state to commit, by which its own repeat will be known."""
+    deployment, made = base.catalog.deployment_with(None), base.store.state(MADE_ONCE) or {}
+    present = {each.node for each in deployment.stations if not each.is_absent}
+    text = json.dumps([step.model_dump(mode="json") for step in steps], sort_keys=True)
+    if (digest := blake2s(text.encode(), digest_size=8).hexdigest()) in made and present >= set(made[digest]):
+        return as_lookup([]), {}
+    edits = _edits(deployment, now_ms, steps, origin)
+    added = [node for node, each in edits.stations.items() if not each.is_absent and node not in present]
+    return edits.lookup, {MADE_ONCE: made | {digest: added}} if edits.happens_once else {}
 
 
 def _edits(deployment: Deployment, now_ms: int, steps: Sequence[f.Step], origin: Origin | None) -> Edits:
