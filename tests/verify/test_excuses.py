@@ -11,6 +11,7 @@ from meshjoin.base.results.examiner import Examiner
 from meshjoin.base.retention import Keeping
 from meshjoin.deployment import Hardware
 from meshjoin.node.log import horizon_ms
+from meshjoin.query.statements import version_of
 from meshjoin.serve.logs import LOG_NAME, Audit
 from meshjoin.verify.outages import Outages
 from meshjoin.verify.verdict import verify
@@ -128,6 +129,7 @@ def test_nor_is_one_that_is_dormant_until_the_rain_comes(dead):
         ("DELETE", "queries/Q", lambda mesh: mesh.base.desk.drop(300_000, "q")),
         ("POST", "queries/q/pause", lambda mesh: mesh.base.desk.pause(300_000, "q")),
         ("POST", "queries", lambda mesh: mesh.base.submit(300_000, summary("more", "SELECT ts FROM rain"))),
+        ("PUT", "alarm-rules/a", lambda mesh: mesh.base.submit(300_000, summary("a", "SELECT ts FROM rain"))),
         ("POST", "fleet/changes", lambda mesh: change(mesh, lambda fleet: fleet.retire(2))),
     ],
 )
@@ -149,3 +151,14 @@ def test_a_change_of_the_fleet_is_paid_for_once_and_not_all_season():
     change(mesh.run_to(300), lambda fleet: fleet.retire(25))
     verdict = mesh.verdict(operated=True)
     assert verdict.ok and verdict.delivery.windows and verdict.energy.days < 180 < verdict.settled_days
+
+
+def test_a_paused_query_that_is_edited_has_stopped_only_once():
+    mesh = line_of("base", "rain", "rain", seconds=240).running(summary("q", "SELECT sum(mm) FROM rain"))
+    (mesh.folder / LOG_NAME).touch()
+    for method, path in ("POST", "q/pause"), ("PUT", "q"):
+        Audit(mesh.folder).record("asked", method=method, path=f"/api/v1/queries/{path}")
+    mesh.run_to(300).base.desk.pause(300_000, "q")
+    versions = [version_of(mesh.run_to(320).base.desk.admitted("q").sql)]
+    mesh.base.desk.replace(320_000, summary("q", "SELECT max(mm) FROM rain"), versions=versions)
+    assert mesh.verdict(operated=True).ok

@@ -27,7 +27,7 @@ def check_requests(scenario: Scenario, record: Record) -> Iterator[Violation]:
     texts = {each.sql for each in admitted if not any(same_text(each.sql, q.sql) for q in scenario.queries)}
     fleets = sum(entry["name"] == FLEET for entry in record.tables)
     changes = [
-        ("new texts", len(texts), "(POST|PUT) /api/v1/queries.*"),
+        ("new texts", len(texts), "(POST|PUT) /api/v1/(queries|alarm-rules).*"),
         ("changes of the fleet", fleets, r"\w+ /api/v1/fleet.*"),
         ("new tables", len(record.tables) - fleets, r"\w+ /api/v1/tables.*"),
     ]
@@ -43,10 +43,11 @@ def check_requests(scenario: Scenario, record: Record) -> Iterator[Violation]:
 
 def _stops(scenario: Scenario, admitted: Sequence[Submission]) -> dict[str, set[int]]:
     """By name: when it ended with no text to take over, unless the scenario had dropped it."""
-    stops = defaultdict(set)
+    stops = defaultdict[str, set[int]](set)
     for number, each in enumerate(admitted):
-        if (at_ms := each.dropped_ms) is not None:
-            name = each.name.lower()
+        name = each.name.lower()
+        is_edit_in_pause = each.dropped_ms == each.submitted_ms and name in stops
+        if (at_ms := each.dropped_ms) is not None and not is_edit_in_pause:
             causes_ms = [new.submitted_ms for new in admitted[number + 1 :] if new.name.lower() == name]
             causes_ms += [q.drop_ms for q in scenario.queries if q.drop_ms and q.name.lower() == name]
             if all(ms > at_ms for ms in causes_ms):
