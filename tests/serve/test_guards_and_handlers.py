@@ -73,7 +73,7 @@ def test_an_operators_status_does_not_wait_for_a_viewer_who_asked_first():
             async with httpx.AsyncClient(transport=httpx.ASGITransport(guarded)) as client:
                 return (await client.get("http://127.0.0.1/api/v1/status")).text
 
-        relay = Relay(app, None, SimpleNamespace(changes=0), has_peers=False)
+        relay = Relay(app, None, SimpleNamespace(changes=0))
         viewers = asyncio.create_task(status(Role.VIEWER))
         await has_asked.wait()
         assert await asyncio.wait_for(status(Role.OPERATOR), 30) == "well"

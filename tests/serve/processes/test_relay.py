@@ -48,3 +48,14 @@ def test_the_rest_is_spaced_out(client, monkeypatch):
     with ThreadPoolExecutor(10) as pool:
         assert list(pool.map(lambda _: client.questions(), range(10))) == [[]] * 10
     assert time.monotonic() - began_s >= 1
+
+
+def test_a_base_that_runs_alone_makes_no_change_that_asks_for_a_ticket_first(flooded, client):
+    """A link may have held that request up."""
+
+    def load(ticket):
+        headers = {"Meshjoin-Ticket": ticket}
+        return flooded.http("PUT", "/api/v1/tables/limits", json={"text": "mm\n20\n"}, headers=headers)
+
+    assert (asked := load("none")).status_code == 428 and not client.tables()
+    assert load(asked.headers["Meshjoin-Ticket"]).is_success

@@ -68,10 +68,8 @@ class _Shared:
 class Relay:
     """In an API process, behind the guard."""
 
-    def __init__(
-        self, app: ASGIApp, ask: Callable[[Passed], Awaitable[Answer]], backend: Backend, has_peers: bool
-    ) -> None:
-        self._app, self._ask, self._backend, self._has_peers = app, ask, backend, has_peers
+    def __init__(self, app: ASGIApp, ask: Callable[[Passed], Awaitable[Answer]], backend: Backend) -> None:
+        self._app, self._ask, self._backend = app, ask, backend
         self._turns = {role: asyncio.Semaphore(VIEWERS_AT_ONCE) for role in (*Role, None)}
         self._shared: dict[tuple[Role | None, str], _Shared] = {}  # so no role waits for another's turn
 
@@ -101,7 +99,7 @@ class Relay:
     async def _change(self, passed: Passed, has_hung_up: Callable[[], bool]) -> Answer:
         """Fetches a ticket for a client that does not, and uses it only if that client is still there."""
         headers = MutableHeaders(scope=passed.scope)
-        if (self._has_peers and TICKET_HEADER in headers) or passed.scope["path"].startswith(PREVIEW_PATH):
+        if TICKET_HEADER in headers or passed.scope["path"].startswith(PREVIEW_PATH):
             return await self._ask(passed)
         headers[TICKET_HEADER] = NO_TICKET
         while (answer := await self._ask(passed)).status == NEEDS_TICKET:

@@ -140,7 +140,7 @@ def _serve(
     host.backend = backend = Backend(host, access, origin, store, lambda: host.is_unwritable, line.ask)
     app, ask = build_app(backend, Metrics(backend, None), bool(bases)), partial(ask_own_base, line)
     peers = Peers(bases, backend, ask, host.show_stored_changes) if bases else None
-    app.add_middleware(Relay, peers.ask_active if peers else ask, backend, bool(peers))
+    app.add_middleware(Relay, peers.ask_active if peers else ask, backend)
     app.add_middleware(Compression)
     app.add_middleware(Guard, access, bases.urls if bases else ())
     if peers:  # whose consoles may come here. No request has a cookie, so that lets no page act for its user
