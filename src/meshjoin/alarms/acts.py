@@ -28,9 +28,10 @@ def act(
     is_in_force = same and for_ms and same.alarm.shelved_until_ms == alarm.shelved_until_ms
     if same and is_in_force and cause.at_ms - same.at_ms < min(REPEAT_MS, for_ms // 2):
         return alarm
+    mildest = alarm.mildest_severity if seen and not seen.last_severity else None  # it may have seen that
     if seen := seen or (Seen(alarm=number, event=same.event) if same else None):
         _require_no_worse(alarm, history, seen)
-    answer = {"answered_severity": alarm.last_severity or alarm.severity}
+    answer = {"answered_severity": mildest or alarm.last_severity or alarm.severity}
     if change == Change.ACKNOWLEDGED:
         return register.change(cause, alarm, change, acknowledged_by=cause.user, **answer)
     if change == Change.SHELVED:

@@ -14,7 +14,7 @@ class Exercises:
 
     def note(self, since_ms: int, now_ms: int) -> None:
         """A gateway has been heard whose mesh has been emulated since then."""
-        self._until_ms[since_ms] = now_ms
+        self._until_ms[since_ms] = max(now_ms, self._until_ms.get(since_ms, 0))
 
     def touch(self, start_ms: int, end_ms: int) -> bool:
         spans = self._until_ms.items()

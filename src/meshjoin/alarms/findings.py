@@ -84,7 +84,7 @@ class Finding(NamedTuple):
             )
         facts, (column, default, *measure), alarms, spanned = told
         graded = {each: each for each in Severity if column == rule.severity_column}
-        if default != rule.severity:
+        if default != rule.severity and not column:  # which may have named that very severity
             graded.pop(default, None)
         is_measured = measure == [rule.value, rule.worst]
         matches = {

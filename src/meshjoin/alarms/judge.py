@@ -34,6 +34,7 @@ class Judge:
         self._timeline, self._site_of = timeline, site_of
         self._open, self._raised = register.of(name), set[Place]()
         self._newest: list[Finding] = []
+        self._untold = set[Place]()  # whose match in this window is new, or worse than it was
 
     def take(self, finding: Finding, is_running: bool, is_new_rule: bool) -> None:
         """While the query is not running, no window makes a place known."""
@@ -41,16 +42,22 @@ class Judge:
         finding.alarms.update(earlier.alarms if earlier else {})
         finding.spanned.update(earlier.spanned if earlier else ())
         timeline.revise(finding)
-        self._newest = timeline.newest()
+        self._newest, before_report = timeline.newest(), dict(self._open)
         for place, match in finding.matches.items():
             alarm, before = self._open.get(place), earlier and earlier.matches.get(place)
+            if not (place in finding.alarms and before and RANKS[before.severity] >= RANKS[match.severity]):
+                self._untold.add(place)
             if alarm and finding.end_ms >= alarm.since_ms:
                 self._tell(place, alarm, [0])
-            elif not (place in finding.alarms and before and RANKS[before.severity] >= RANKS[match.severity]):
+            elif place in self._untold:
                 self._take_match(place)
         for place in sorted({*finding.alarms, *finding.spanned}.difference(finding.matches), key=repr):
             if earlier and finding.is_quiet(place) and not earlier.is_quiet(place):
                 self._split(place)
+        for place, alarm in before_report.items():
+            was = earlier and (place in earlier.matches, earlier.is_quiet(place))
+            if was != (place in finding.matches, finding.is_quiet(place)) and not finding.doubt_of(place):
+                self._tell_of_a_further_flood(place, is_told=self._open[place].event != alarm.event)
         if is_new_rule and finding.doubts:
             self._weigh_unknown()
         self._follow_newest(is_running)
@@ -64,6 +71,18 @@ class Judge:
             elif is_running and (self._is_newest(0) or place in self._raised):
                 since_ms = max(newest.follows_ms, alarm.last_match_ms)
                 self._register.note_doubt(self._cause, alarm, newest.doubt_of(place), since_ms)
+
+    def _tell_of_a_further_flood(self, place: Place, is_told: bool) -> None:
+        """If this window shows a calm between two of the open alarm's matches, or is the match after one."""
+        timeline, alarm = self._timeline, self._open[place]
+        if timeline[0].end_ms > alarm.last_match_ms:
+            return
+        if timeline.calm_beside(place) > (alarm.again_ms or alarm.since_ms):
+            later = filter(None, map(timeline.get, range(SPELL_WINDOWS)))
+            if match := next((each.matches[place] for each in later if place in each.matches), None):
+                self._open[place] = self._register.note_further_flood(
+                    self._cause, alarm, match.severity, is_told
+                )
 
     def _take_match(self, place: Place) -> None:
         """A neighbour that has an alarm is of the same spell, and saves reading the rest of that."""
@@ -139,7 +158,10 @@ class Judge:
             register.change(cause._replace(note=note), alarm, Change.WITHDRAWN)
             alarm = None
         if alarm:
-            alarm = register.note_matches(cause, alarm, rule, worst, matches[-1])
+            untold = (at for at in windows if (not self._is_told(place, at) if at else place in self._untold))
+            news = [self._timeline[at].matches[place] for at in untold]
+            real = [each.severity for each in news if each.exercise == worst[1].exercise]
+            alarm = register.note_matches(cause, alarm, rule, worst, matches[-1], real)
         else:
             self._raised.add(place)
             alarm = register.begin(

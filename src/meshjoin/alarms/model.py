@@ -110,6 +110,12 @@ class Alarm(BaseModel):
         default=None, description="Its last when it was acknowledged or shelved. Anything worse asks again."
     )
     last_severity: Severity | None = Field(default=None, description="Of the last window that matched.")
+    mildest_severity: Severity | None = Field(
+        default=None, description="The least `last_severity` since `event`."
+    )
+    again_ms: int | None = Field(
+        default=None, description="Its last match when it last proved to have had a further flood."
+    )
     measure: str | None = Field(description="What `value` is.")
     worst: Literal["highest", "lowest"]
     value: float | None = Field(description="The worst of the last window that matched.")

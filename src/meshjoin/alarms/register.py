@@ -6,6 +6,7 @@ only while the table's checksum is the one that the last write here left.
 
 import zlib
 from collections import defaultdict
+from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 from meshjoin.alarms import records
@@ -20,6 +21,7 @@ from meshjoin.alarms.model import (
     Change,
     Event,
     Rule,
+    Severity,
     State,
 )
 from meshjoin.store.store import Store
@@ -88,10 +90,15 @@ class Register:
             fields |= {"unknown_since_ms": None, "unknown_because": None}
         return self._record(cause, change, alarm.model_copy(update=fields | {"state": state}))
 
-    def note_matches(self, cause: Cause, alarm: Alarm, rule: Rule, worst: Dated, last: Dated) -> Alarm:
-        """It escalates if it was worse than has been told, or is now worse than a person has answered."""
-        is_latest, now = last[0] >= alarm.last_match_ms, last[1].severity
+    def note_matches(
+        self, cause: Cause, alarm: Alarm, rule: Rule, worst: Dated, last: Dated, news: Sequence[Severity] = ()
+    ) -> Alarm:
+        """It escalates if it was worse than has been told, or if news is worse than a person has answered."""
+        is_latest = last[0] >= alarm.last_match_ms
+        now = max([Severity.ADVISORY, *news, *[last[1].severity] * is_latest], key=RANKS.__getitem__)
         fields = _as_last(rule, *last) if is_latest else {}
+        if is_latest and RANKS[last[1].severity] < RANKS[alarm.mildest_severity or alarm.severity]:
+            fields["mildest_severity"] = last[1].severity
         if is_latest and (alarm.measure, alarm.worst) != (rule.value, rule.worst):
             fields["severity_value"] = None
         if alarm.state in (State.ACKNOWLEDGED, State.SHELVED):  # early releases did not keep it
@@ -102,11 +109,20 @@ class Register:
                 fields["severity_value"] = None
             if alarm.state not in OPEN:
                 fields["since_ms"] = min(alarm.since_ms, worst[0])
-        elif is_latest and RANKS[now] > RANKS[fields.get("answered_severity", now)]:
+        elif RANKS[now] > RANKS[fields.get("answered_severity", now)]:
             fields["repeated_severities"] = [*alarm.repeated_severities, now]
         else:
             return self._put(alarm.model_copy(update=fields)) if fields and alarm.state in OPEN else alarm
         return self.change(cause, alarm, Change.ESCALATED, **fields)
+
+    def note_further_flood(self, cause: Cause, alarm: Alarm, severity: Severity, is_told: bool) -> Alarm:
+        """It would have cleared in between, had that been known in time."""
+        alarm = alarm.model_copy(update={"again_ms": alarm.last_match_ms})
+        if is_told:
+            return self._put(alarm)
+        return self.change(
+            cause, alarm, Change.ESCALATED, repeated_severities=[*alarm.repeated_severities, severity]
+        )
 
     def note_doubt(self, cause: Cause, alarm: Alarm, why: str | None, since_ms: int) -> None:
         """With None, the place is known."""
@@ -122,7 +138,7 @@ class Register:
         return max(self._store.read(records.last_event) + 1, self._store.first_number)
 
     def _record(self, cause: Cause, change: Change, alarm: Alarm) -> Alarm:
-        alarm = alarm.model_copy(update={"event": self._next_event})
+        alarm = alarm.model_copy(update={"event": self._next_event, "mildest_severity": alarm.last_severity})
         event = Event(event=alarm.event, change=change, alarm=alarm, **cause._asdict())
         row = (
             event.event,

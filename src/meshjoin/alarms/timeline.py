@@ -69,6 +69,19 @@ class Timeline:
             later.follows_ms <= before.end_ms for later, before in pairwise(quiet)
         )
 
+    def calm_beside(self, place: Place) -> int:
+        """The end of a stretch that would clear an alarm, or 0. It includes this window, or else lies between
+        that and the match before."""
+        count, quiet = self._rule.clear_after, list[Finding]()
+        for at in range(count - 1, -count, -1) if self[0].is_quiet(place) else range(-1, -SPELL_WINDOWS, -1):
+            finding = self.get(at)
+            if at < 0 and (not finding or place in finding.matches):
+                break
+            quiet = [*quiet, finding][-count:] if finding and finding.is_quiet(place) else []
+            if self.would_clear(quiet):
+                return quiet[0].end_ms
+        return 0
+
     def spell(self, place: Place, at: int) -> Spell:
         (first, after_ms), (last, before_ms) = self._edge(place, at, -1), self._edge(place, at, 1)
         return Spell(range(first, last + 1), after_ms, before_ms)
