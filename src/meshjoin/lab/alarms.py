@@ -93,12 +93,19 @@ def check(rule: Rule, reports: Iterable[tuple[Report, set[Place]]], events: Sequ
         in_alarm.update(raised)
         window.told |= places & in_alarm
         for place in {*raised, *(new - in_alarm)}:
-            is_parted = (
-                place not in places and report.revision > 0
-            )  # a quiet window has made two spells of one
+            is_parted = place not in places and report.revision > 0  # it may have made two spells of one
             at = sorted(by_end).index(since_ms[report.report, place] if is_parted else report.window_end)
             sides = windows[at::-1], windows[at + 1 :]
-            is_news = place in windows[at].places - windows[at].begun if is_parted else place in new
+            is_news = place in new
+            if is_parted:
+                beyond = (
+                    w
+                    for w in windows
+                    if (w.report.window_end > report.window_end) == (at < windows.index(window))
+                )
+                is_news = place in windows[at].places - windows[at].begun and any(
+                    place in w.told for w in beyond
+                )
             if place in in_alarm:
                 windows[at].told.add(place)
                 by_end[since_ms[report.report, place]].begun.add(place)
