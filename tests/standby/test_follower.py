@@ -26,6 +26,7 @@ from meshjoin.standby.follower import Follower
 from meshjoin.standby.term import Deposed
 from meshjoin.store import migrations, paths
 from meshjoin.store.copies import Copies
+from meshjoin.store.entries import Entry, SharedEntry
 from meshjoin.store.errors import NotActive, UncertainCommit, UnreadableStore
 from meshjoin.store.recovery import place_log
 from tests.support.deployments import commands, free_ports, once, showers
@@ -391,3 +392,16 @@ def test_a_base_whose_announcer_fails_does_not_go_on_without_it(bases, monkeypat
     once(lambda: a.follower.term.ending)
     with pytest.raises(ZeroDivisionError):
         a.follower.catch_up()
+
+
+def test_an_older_release_commits_nothing_once_a_standby_has_begun_to_migrate(bases, monkeypatch):
+    a, b, _ = bases
+    b.caught_up().stop()
+    head = a.log.look().head
+    monkeypatch.setattr(term, "BLOCKED_S", -1)  # it stalls
+    monkeypatch.setattr(migrations, "SCHEMA_VERSION", head.version + 1)
+    monkeypatch.setattr(Copies, "__init__", lambda *_, **__: 1 / 0)
+    with pytest.raises(ZeroDivisionError):  # where the migration begins
+        b.start().caught_up()
+    with pytest.raises(Deposed):
+        a.follower.append(SharedEntry(Entry.after(head.position, 0, b""), head.version, 0))

@@ -20,7 +20,7 @@ def test_each_base_has_all_that_was_confirmed_though_the_last_commit_was_in_no_s
         for machine in machines:
             held.callback(machine.stop)
             machine.start()
-        held.callback(end, start(tmp_path, "emulate", "scenario", "--base", "site"))
+        held.callback(end, start(tmp_path, "emulate", "scenario", "--base", "site", "--out", "new-nodes"))
         until("a change", lambda: machines[1].call("PUT", "/tables/next", text="word\nnew\n"))
         for machine in machines:
             now = until("an answer", machine.everything)

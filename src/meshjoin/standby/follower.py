@@ -172,12 +172,11 @@ class Follower:
     def _reach(self, sight: Sight) -> bool:
         if sight.head.version > migrations.SCHEMA_VERSION:
             raise UnreadableStore("another base runs a newer release of meshjoin: upgrade this one")
-        overdue_s = self._overdue_s(sight)
         try:
             copies = self._copies
             if not copies and self._has_a_copy():
                 is_older = extend_older_log(self._path, lambda after: self.log.read(after, sight.head.number))
-                if is_older and sight.head.version < migrations.SCHEMA_VERSION and overdue_s < 0:
+                if is_older and not self._has_shut_out_older_releases(sight):
                     raise StoreError("its store is upgraded once the active base, of an older release, stops")
                 copies = self._copies = Copies(self._path, self._key, durable=True)
             if copies and self._replay(copies, sight.head):
@@ -187,6 +186,13 @@ class Follower:
             self._put_away(paths.set_aside)
         self._copy_from_another(sight)
         return False
+
+    def _has_shut_out_older_releases(self, sight: Sight) -> bool:
+        """It does so once none is active. A migrated store could take no further commit of theirs."""
+        version = migrations.SCHEMA_VERSION
+        return sight.head.version == version or (
+            self._overdue_s(sight) >= 0 and self.log.raise_version(sight, version)
+        )
 
     def _has_a_copy(self) -> bool:
         """A link to no log is none: whatever that log has held, the other bases hold too."""

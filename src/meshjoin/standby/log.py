@@ -20,7 +20,17 @@ from typing import Any, NamedTuple
 
 import msgpack
 
-from meshjoin.standby.etcd import Etcd, NoAnswer, Value, get, is_unchanged, no_change, put, was_put_once
+from meshjoin.standby.etcd import (
+    Etcd,
+    NoAnswer,
+    Value,
+    get,
+    holds,
+    is_unchanged,
+    no_change,
+    put,
+    was_put_once,
+)
 from meshjoin.store.entries import Entry, Position, SharedEntry
 from meshjoin.store.errors import UnreadableStore
 
@@ -86,6 +96,13 @@ class EtcdLog:
             )
         head, active = self.unpacked(found[HEAD].data), self.unpacked(found[ACTIVE].data)
         return Sight(Head(*head), Active(*active), found[ACTIVE].revision)
+
+    def raise_version(self, sight: Sight, version: int) -> bool:
+        """Ends the term, unless anything has changed since that sight."""
+        steps = [put(HEAD, packed(sight.head._replace(version=version)))]
+        steps += [put(ACTIVE, packed(Active("", "")))] * bool(sight.active.name)
+        conditions = is_unchanged(ACTIVE, sight.beat), holds(HEAD, packed(sight.head))
+        return self.etcd.transact(conditions, steps).has_succeeded
 
     def has_had_a_term(self) -> bool:
         return not self.etcd.transact([was_put_once(ACTIVE)], []).has_succeeded
