@@ -35,3 +35,8 @@
 | [twin-gateways-go-unnoticed](twin-gateways-go-unnoticed.md) | Nothing warned of two devices that dial as one gateway | None. |
 | [wrong-cc-blocks-alarm-mail](wrong-cc-blocks-alarm-mail.md) | A mistyped cc repeated one mail for ever | Each copy needs a receiver of its own. |
 | [widened-receiver-is-not-greeted](widened-receiver-is-not-greeted.md) | A receiver that was widened heard nothing of the floods under way | Some events come again. |
+| [second-flood-hides-under-acknowledgement](second-flood-hides-under-acknowledgement.md) | A second flood hid under the first one's acknowledgement | None. |
+| [late-worsening-stays-acknowledged](late-worsening-stays-acknowledged.md) | A worsening that was learnt by revisions stayed acknowledged | None. |
+| [ack-with-event-covers-worse](ack-with-event-covers-worse.md) | An act that named only an event answered more than had been seen | None. |
+| [changed-default-regrades-windows](changed-default-regrades-windows.md) | A new fallback severity lowered windows that had named their own | None. |
+| [lost-gateway-makes-exercise-actual](lost-gateway-makes-exercise-actual.md) | An exercise passed for real once one of its gateways was lost | None. |

@@ -98,3 +98,4 @@
 | [export-resets-permissions](export-resets-permissions.md) | `export --out` reset its file's permissions | None. The owner and any access list are still not carried over. |
 | [slow-export-fails-among-standbys](slow-export-fails-among-standbys.md) | Among several bases, a slow export failed | A base that freezes during an export is given up after 120 s, not 20. |
 | [watch-calls-a-removed-report-lost](watch-calls-a-removed-report-lost.md) | `query watch` called a report lost that had been removed as old | None. |
+| [lone-base-ignores-tickets](lone-base-ignores-tickets.md) | A base that ran alone ignored tickets | Each change is sent twice. |

@@ -34,3 +34,4 @@
 | [verify-blames-a-filtered-out-sensor](verify-blames-a-filtered-out-sensor.md) | `meshjoin verify` blamed a report for a sensor that its query rules out | A dead sensor can be hidden in a query with any other filter, as it could before. |
 | [verify-blames-a-restored-deployment](verify-blames-a-restored-deployment.md) | `meshjoin verify` called the windows late that a restored deployment reported again | The backup's end is taken on the store's word. |
 | [verify-repeats-a-change-of-the-fleet](verify-repeats-a-change-of-the-fleet.md) | `meshjoin verify` charged a retirement to every quarter of an hour of the season | None. |
+| [verify-blames-an-edit-of-a-paused-query](verify-blames-an-edit-of-a-paused-query.md) | The verifier took two kinds of request for a base's own doing | None. |
