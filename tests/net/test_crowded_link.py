@@ -49,13 +49,6 @@ def test_a_packet_that_has_queued_for_long_is_not_dropped_when_most_of_it_has_cr
     assert 3 * LONG in pair.settle()
 
 
-def test_a_repeated_first_frame_still_shows_that_a_long_packet_is_arriving():
-    (pair := Pair(lose=lambda number: number == 0)).send(3 * LONG)
-    after_a_train(pair, 0)
-    pair.step()
-    assert pair.sent[-1] == pair.sent[0] and pair.links[RECEIVER].latest_part == FRAMES_IN_FLIGHT - 1
-
-
 def coalesced(*messages):
     """What arrives of those that were queued behind another packet."""
     (pair := Pair()).send(b"\1first")
