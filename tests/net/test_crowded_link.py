@@ -1,7 +1,7 @@
 """A link near a busy base, where each train of frames waits for seconds."""
 
 from meshjoin.net.coalescing import MOST_FRAMES, deliver_coalesced
-from meshjoin.net.link import FRAMES_IN_FLIGHT
+from meshjoin.net.link import TRIES
 from meshjoin.net.timing import PACKET_LIFE_MS
 from meshjoin.wire import messages as m
 from meshjoin.wire.seal import FRESH_MS
@@ -30,6 +30,13 @@ def test_a_dead_neighbour_is_given_up_before_the_frames_for_it_are_too_old():
     for _ in range(4):
         after_a_train(pair, 4_000)
     assert pair.given_up == [3 * LONG]
+
+
+def test_and_also_if_a_single_frame_grows_too_old_between_its_tries():
+    (pair := Pair(lose=lambda number: True)).send(b"\1poll")
+    for _ in range(TRIES):
+        after_a_train(pair, 9_000)
+    assert pair.given_up == [b"\1poll"]
 
 
 def test_a_packet_whose_frames_are_acknowledged_but_too_old_to_be_taken_is_handed_back():

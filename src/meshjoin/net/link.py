@@ -304,6 +304,8 @@ class Link:
         for packet in [packet for packet in flow.packets if packet.expires_ms <= now_ms]:
             self._release(flow, packet)
         for packet in [packet for packet in flow.packets if packet.stale_ms <= now_ms]:
+            if flow.failures and packet.unacknowledged and len(flow.packets) == 1:
+                break  # it still serves to find out whether the neighbour is there
             self._release(flow, packet)
             if self.on_stale:
                 self.on_stale(now_ms, packet.about)
