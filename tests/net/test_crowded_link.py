@@ -34,7 +34,7 @@ def test_a_dead_neighbour_is_given_up_before_the_frames_for_it_are_too_old():
 
 def test_and_also_if_a_single_frame_grows_too_old_between_its_tries():
     (pair := Pair(lose=lambda number: True)).send(b"\1poll")
-    for _ in range(TRIES):
+    for _ in range(TRIES - 2):
         after_a_train(pair, 9_000)
     assert pair.given_up == [b"\1poll"]
 
@@ -71,7 +71,11 @@ def test_of_the_enrolments_for_one_round_that_wait_only_the_latest_is_sent():
 
 
 def test_replies_to_one_dispatch_share_a_packet_and_those_to_another_do_not():
-    one, other, last = m.Reply(0, False, [m.Alive(3)]), m.Reply(1_000, True, []), m.Reply(0, True, [m.Alive(5)])
+    one, other, last = (
+        m.Reply(0, False, [m.Alive(3)]),
+        m.Reply(1_000, True, []),
+        m.Reply(0, True, [m.Alive(5)]),
+    )
     assert [(each.last, each.facts) for each in coalesced(one, other, last)] == [
         (True, []),
         (True, [m.Alive(3), m.Alive(5)]),

@@ -30,6 +30,7 @@ PROBE_TRIES = 11
 STALL_MS = 4_000
 """Of silence, after which another neighbour is tried. A change of way needs no verdict."""
 FRAMES_IN_FLIGHT, PACKETS_IN_FLIGHT = 8, 4
+SLOW_TRIES = 3  # of a single frame, that share one long wait for the channel
 FIRST_PAUSE_MS, LONGEST_PAUSE_MS = 12, 900  # between tries, doubling
 HARSH_PAUSE_MS = 250  # at most, where spells are known to end
 TOO_SOON_MS = 3_500  # a neighbour that is heard so soon after it was given up was only in a bad spell
@@ -68,6 +69,11 @@ class _Flow:
     failing_since_ms: int = 0
     retry_ms: int = NEVER
     has_stalled: bool = False
+
+    def fails_slowly(self, now_ms: int) -> bool:
+        """Each train waits so long for the channel that a few have outlasted any spell. Then every frame
+        counts as a try, or a verdict would take minutes."""
+        return 0 < self.failures < TRIES and now_ms - self.failing_since_ms > HARSH_SPELL_MS + PROBE_MS
 
 
 @dataclass(slots=True)
@@ -130,7 +136,9 @@ class Link:
         at = len(flow.packets)
         while at and flow.packets[at - 1].rank > rank and not flow.packets[at - 1].unacknowledged:
             at -= 1
-        flow.packets.insert(at, _Packet(data, about, tries, expires_ms, in_order, rank, now_ms + PACKET_LIFE_MS))
+        flow.packets.insert(
+            at, _Packet(data, about, tries, expires_ms, in_order, rank, now_ms + PACKET_LIFE_MS)
+        )
         if len(flow.packets) == 1 and not flow.with_radio:
             self._go_on(now_ms, dst, flow)
         return True
@@ -232,7 +240,7 @@ class Link:
             flow.failures, flow.misses, flow.has_stalled = 0, 0, False
             if not packet.unacknowledged:
                 self._release(flow, packet)
-        elif not any(other.wants_ack for other in flow.with_radio):
+        elif not acked and not any(other.wants_ack for other in flow.with_radio):
             flow.failing_since_ms = flow.failing_since_ms if flow.failures else now_ms
             flow.failures += 1
         if flow.with_radio or flow.retry_ms != NEVER:
@@ -272,9 +280,7 @@ class Link:
         self._mac.transmit(frame)
 
     def _retry_or_give_up(self, now_ms: int, dst: int, flow: _Flow) -> list[tuple[object, int]]:
-        # Where each try waits seconds for the channel, the frames of a few trains outlast any spell.
-        is_slow = flow.failures < TRIES and now_ms - flow.failing_since_ms > HARSH_SPELL_MS + PROBE_MS
-        tried = flow.misses if is_slow else flow.failures
+        tried = flow.misses if flow.fails_slowly(now_ms) else flow.failures
         effort = int(tried / max(1, min(self._neighbours.etx(dst) / GOOD_ETX, 3)))
         is_harsh = self.is_harsh(now_ms)
 
@@ -320,6 +326,8 @@ class Link:
             train = older + train
         elif not train:  # it may be only the acknowledgements that are lost, so the frames take turns
             train = [older[flow.failures % len(older)]]
+        if len(train) == 1 and flow.fails_slowly(now_ms):
+            train *= SLOW_TRIES
         for frame in train[:FRAMES_IN_FLIGHT]:
             self._transmit(frame)
         return []
