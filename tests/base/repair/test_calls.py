@@ -194,8 +194,9 @@ def test_floods_that_ask_nothing_do_not_keep_a_crowd_waiting_for_its_call(base):
     base.lack(GAUGES)
     while not base.radio.called:
         base.run_to(base.now_ms / 1000 + 1)
-    while base.now_ms < 1000 * (END_S + 45):
-        calls.replay(base.run_to(base.now_ms / 1000 + 3).now_ms)
+    until_ms = calls._until_ms
+    while base.now_ms < until_ms + 1_000:
+        calls.replay(base.run_to(base.now_ms / 1000 + 1).now_ms)
     assert len(base.requests()) > CROWD
 
 

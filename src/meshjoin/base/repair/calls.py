@@ -79,7 +79,7 @@ class Calls:
         self.sent_ms = self._until_ms = 0
         """When the latest flood went, and when it will have had its time."""
         self._named: dict[int, int] = {}  # by the latest call, until it has had its time; and for which round
-        self._awaited_until_ms = np.full(size, -1)  # at the latest, however many floods follow its own call
+        self._awaited_until_ms = np.full(size, -1)  # at the latest. A later flood ends any extension
         self._called_ms, self._routed_ms = np.full((2, size), -1)
         self._ignored = np.zeros(size, int)  # calls, since it was last heard or a way to it opened
         self._is_reopened = np.zeros(size, bool)  # and it has not been called since that way opened
@@ -100,6 +100,7 @@ class Calls:
     def next_flood(self, now_ms: int, is_harsh: bool, is_thorough: bool = True) -> Flood:
         """Any flood, which the caller must send. Its answers get their time before the next call."""
         self._serial = (self._serial + 1) % (1 << codec.SERIAL_BITS)
+        self._awaited_until_ms = np.minimum(self._awaited_until_ms, self._until_ms)
         self.sent_ms, self._until_ms = now_ms, now_ms + self._crossing_ms(1)
         return self.radio.next_flood(now_ms, is_harsh, is_thorough)._replace(serial=self._serial)
 
