@@ -58,6 +58,7 @@ The third version was run on all 128. 116 held, 940116 among them, and ten gave 
 
 ## What is left
 
+Changes 2 to 4 have since come in, with [mends of the links on which many waves were lost](../bugs/lateness/waves-lost-on-crowded-links.md). Recalls have not.
 Start from `69122454`. The base still cannot tell a queued wave from a lost one, though its own radio's wait for the channel shows it.
 No rule was ablated or deleted, and block acknowledgements were not tried.
 

@@ -13,18 +13,8 @@ from meshjoin.wire import messages as m
 from meshjoin.wire.batch import Batch, write_batch
 from meshjoin.wire.bits import BitWriter
 from tests.support.basin import ROUND_MS, SETTINGS, compiled
-from tests.support.channel import KEY, Air, first
-
-END_MS = 5 * ROUND_MS
-
-
-def in_step(parents=None):
-    """Just before the round that ends at END_MS, after some in clear air."""
-    parents = parents or {1: 0}
-    air = Air(*parents.items()).collecting(compiled("totals"), parents).run_to(END_MS - 1)
-    air.log.clear()
-    air.root.batches.clear()
-    return air
+from tests.support.channel import KEY, first
+from tests.support.in_step import END_MS, in_step
 
 
 def transcript(air):

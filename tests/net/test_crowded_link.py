@@ -5,7 +5,7 @@ from meshjoin.net.link import TRIES
 from meshjoin.net.timing import PACKET_LIFE_MS
 from meshjoin.wire import messages as m
 from meshjoin.wire.seal import FRESH_MS
-from tests.net.test_link import LONG, PAYLOAD_BYTES, RECEIVER, SENDER, Pair
+from tests.support.link_pair import LONG, PAYLOAD_BYTES, RECEIVER, SENDER, Pair
 
 
 def after_a_train(pair, wait_ms):

@@ -6,9 +6,9 @@ from meshjoin.net.neighbours import POOR_ETX
 from meshjoin.net.timing import PACKET_LIFE_MS
 from meshjoin.wire import messages as m
 from meshjoin.wire.seal import FRESH_MS
-from tests.net.test_children import END_MS, in_step
 from tests.support.basin import ROUND_MS
 from tests.support.channel import first
+from tests.support.in_step import END_MS, in_step
 
 
 def ends_ms(air):

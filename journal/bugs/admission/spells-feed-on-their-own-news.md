@@ -13,3 +13,6 @@
 **Cost.** None.
 
 **Tried and failed.** With no roll calls while the air is harsh and no query runs: 20 to 29 days. With the base wholly silent then: 30 to 50, as the nodes keep the storm up by themselves.
+
+Rationing only the reports of spells was rejected on a count of half an hour's messages in that air. Of the commonest kinds in each five minutes, those reports were at most 340.
+Answers to floods were up to 1,150, orders 310 to 440, reports of broken links 230 to 390, and corrections of the gradient 250 to 340. No one kind's removal would give the sevenfold gain that is needed.

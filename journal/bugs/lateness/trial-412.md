@@ -24,3 +24,10 @@ Together with the mend of [120](trial-120.md), the whole trial holds, and the re
 **Tried and failed.** To drop the bare flood, or let it ask, in the last chance alone changes nothing, as it goes out just before. To shorten the pause after it to 8 s leaves 2 of 8 late, as does the mend of 120 alone.
 
 **Since.** The trial has held since [one more bit in some batches](../answers/long-summary-hides-a-dead-sensor.md) changed its traffic, and is in `once_failed/`. That is luck: the cause above is not mended.
+
+**Mended since, in the calls that replaced those floods.** The same cause was traced in trial 940116 and in a story on bursty links, in two forms.
+
+- A replay that went before the last call had had its time asked for nobody, and no call could follow it for 15 s. It now asks for the few whose deadline is within three such times.
+- A crowd that a call had named got no source routes until the *latest* flood had had its time: 38 sources waited for 17 s in idle air. Another flood now ends that wait with their own call's time. Without one it lasts twice that at most.
+
+The tests are the last two of `tests/base/repair/test_calls.py`. Trial 412's own incident no longer arises, so it was not replayed. [The measurements](waves-lost-on-crowded-links.md) are of these and other changes together.

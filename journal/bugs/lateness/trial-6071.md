@@ -73,3 +73,7 @@ With both, the window to 1380 s holds in 3 of 3 seeds from 1395 s. In real overl
 With it, whole runs of 6071 and 12055 are on time. But in trial 940003 it [keeps a real jam going](three-mends-for-the-last-seconds.md), and the backlog starves.
 
 **Since.** The trial has held since [one more bit in some batches](../answers/long-summary-hides-a-dead-sensor.md) changed its traffic, and is in `once_failed/`. That is luck: the cause above is not mended.
+
+**Since the calls.** The verdict of a jam was [deleted](../../decisions/self-mending-mesh.md), and nothing now stops requests in a last chance. The other half remained: the backlog set out with the urgent requests.
+Trials 940012 and 940116 asked 43 to 97 sources for old readings 30 to 49 s into a window that was then late. Now only the overdue are asked while over 120 sources are lacking, or over 12 once half of the time has gone.
+The tests are the last two of `tests/base/repair/test_scheduler.py`. A revision can wait up to two minutes longer. **Not mended:** a lot of parents that has waited for 40 s still goes in a last chance.
