@@ -196,7 +196,7 @@ def test_floods_that_ask_nothing_do_not_keep_a_crowd_waiting_for_its_call(base):
         base.run_to(base.now_ms / 1000 + 1)
     until_ms = calls._until_ms
     while base.now_ms < until_ms + 1_000:
-        calls.replay(base.run_to(base.now_ms / 1000 + 1).now_ms)
+        calls.next_flood(base.run_to(base.now_ms / 1000 + 1).now_ms, is_harsh=False)
     assert len(base.requests()) > CROWD
 
 
