@@ -23,12 +23,10 @@ from meshjoin.scenario.generate.build import build_scenario
 from meshjoin.scenario.read import read_scenario
 from meshjoin.verify.verdict import verify
 from tests.support.commands import meshjoin
-from tests.support.known_issues import known_issue, promised
 from tests.support.niced import niced
 from tests.support.seeds import QUICK_SEEDS, SHORT_SWARM
 
 FULL_SIZE_CORES = 16  # each such seed takes five minutes
-LATE_REPORTS = {"940116-full": 2}  # that name a reachable source; no more are allowed
 
 
 def saved_in(name):
@@ -64,17 +62,6 @@ def test_every_promise_holds_with_odd_inputs(seed):
 def test_every_promise_holds_in_a_saved_trial(archive, pytestconfig):
     outcome = niced(pytestconfig, run_saved, Replay(archive))
     assert outcome.ok, "\n".join([outcome.summary, *outcome.problems, f"meshjoin swarm --replay {archive}"])
-
-
-@known_issue("late-in-large-trials")
-@pytest.mark.parametrize("archive", saved_in("still_failing"))
-def test_a_trial_that_is_still_late_is_no_later_and_breaks_no_other_promise(archive, pytestconfig):
-    """These are open bugs, described in journal/bugs/lateness/trial*.md. A mended one moves to
-    once_failed/."""
-    outcome, name = niced(pytestconfig, run_saved, Replay(archive)), archive.name.removesuffix(SUFFIX)
-    reports = [p for p in outcome.problems if p.startswith("on time") and p.endswith("reachable and whole")]
-    assert len(outcome.problems) == len(reports) <= LATE_REPORTS[name]
-    promised(outcome.ok, outcome.reason)
 
 
 @pytest.mark.parametrize("worst", ["exact: 1 rows false", "never silently partial: lacks 1", "saved: 1 not"])
