@@ -28,7 +28,20 @@ The base's part is under trials [412](trial-412.md) and [6071](trial-6071.md).
 
 **Test.** `tests/net/test_crowded_link.py`, `tests/node/test_delayed_waves.py`, and trial 940116, which now holds.
 
-**Cost.** COSTS
+**Cost.** A delayed wave holds its packed batch in the queue. At seed 1, `scatter` lasts 198 days (192 before), `villages` 134 (134), and `gusty` 312 (341). Whether `gusty`'s fall is luck was not found out.
+
+**On seeds that nobody had traced.** The first 19 hard seeds from 5300001, without a rehearsed fault; 905 window ends, each side once. There was no time for 30.
+Here and in the days, the second side also has two hours of other changes, among them to how bursts are recognised.
+
+| | `474dc8f5` | with all of these |
+|---|---|---|
+| late trials | 4 | 4, the same ones |
+| late window ends | 38 | 19 |
+| waits over 45 s, and over 30 s | 59, 114 | 32, 73 |
+| trials with a revision later than 600 s | at least 2 | 0 |
+| hottest radio, mean in mW | 3.49 | 3.38 |
+
+Two trials, 5300028 and 5300116, make all of the gain in late ends. 5300155 went from 6 to 8.
 
 **Every attempt.** The changes were measured only in these groups, each trial once. The figures are late first reports.
 
@@ -41,9 +54,9 @@ The base's part is under trials [412](trial-412.md) and [6071](trial-6071.md).
 | and an early replay asks | | | | 2 | | 23 small hold |
 | and no backlog late in a window | 4 | 0 | | 3 | | the cloudburst story fails |
 | without longer trains and overtaking, with fix 6 | 0 | 0 | 0 | 0 | | 91 hold. The story of a sleeping crowd in bursts is late |
-| and another flood ends the wait for a call | FINAL |
+| and another flood ends the wait for a call | 0 | 0 | 0 | 0 | | all 131 saved trials hold, and the stories |
 
-**So these trials still hold partly by luck.** 940116 was late in four versions of seven, and what the last of those lacked was aimed at other trials. The sleeping crowd's window is complete after 57 s.
+**So these trials still hold partly by luck.** 940116 was late in four versions of seven, and the changes after which it held were aimed at other cases. The sleeping crowd's window is complete after 57 s.
 The one report of 940025 named a suspect that had a route, in place of its partner, which had been down. That is not mended.
 
 **Tried and failed.**
