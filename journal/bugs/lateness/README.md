@@ -76,3 +76,5 @@
 | [successor-waits-for-a-dead-gateway](successor-waits-for-a-dead-gateway.md) | A base that took over waited ten seconds for a gateway that was down | A gateway that takes over 2 s to speak to a successor costs the mesh two changes of its roots. |
 | [wiped-base-gives-up-the-plan](wiped-base-gives-up-the-plan.md) | A wiped base gave up the plan that its gateway was still fetching | 17 bytes on the wire for each chunk that a gateway fetches, and nothing on the air. |
 | [widened-request-repeats-itself](widened-request-repeats-itself.md) | After many reboots, a source was asked for the same readings until the deadline | None. |
+| [waves-lost-on-crowded-links](waves-lost-on-crowded-links.md) | Waves were held up, and then silently lost, on the links around a busy base | `gusty` lasts 312 days in place of 341, at one seed. |
+| [withheld-batch-stays-parked](withheld-batch-stays-parked.md) | A district's wave stayed behind a dead relay, though a flood had found another way | Not measured by itself. |
