@@ -149,8 +149,12 @@ def test_a_change_of_the_fleet_is_paid_for_once_and_not_all_season():
     mesh = Mesh(replace(road, settings=replace(road.settings, must_last_season=True)))
     mesh.running(summary("q", "SELECT max(mm) FROM rain", "TUMBLING (SIZE 2 MINUTES)"))
     change(mesh.run_to(300), lambda fleet: fleet.retire(25))
+    season_days = int(mesh.verdict(operated=True).energy.days) + 2  # too long, if it were paid all season
+    settings = replace((deployment := mesh.scenario.deployment).settings, season_days=season_days)
+    mesh.scenario = replace(mesh.scenario, deployment=replace(deployment, settings=settings))
     verdict = mesh.verdict(operated=True)
-    assert verdict.ok and verdict.delivery.windows and verdict.energy.days < 180 < verdict.settled_days
+    assert verdict.ok and verdict.delivery.windows
+    assert verdict.energy.days < season_days < verdict.settled_days
 
 
 def test_a_paused_query_that_is_edited_has_stopped_only_once():

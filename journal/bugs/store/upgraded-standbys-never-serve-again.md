@@ -6,7 +6,7 @@
 
 **Cause.** The last commit was in etcd, and in no store. Each base migrated its store first, and an entry of the old version cannot be replayed on that.
 
-**Fix.** Entries of the store's own version are added to its commit log before it is migrated. A standby migrates only once no base of the older release is active. So the active base's machine may now be lost in the middle of an upgrade, too.
+**Fix.** Entries of the store's own version are added to its commit log before it is migrated. A standby migrates only once no base of the older release is active. An independent check showed that a base which had only stalled then went on, so the standby first raises the version in etcd, which ends that base's term (`tests/standby/test_follower.py`). So the active base's machine may now be lost in the middle of an upgrade, too.
 
 **Test.** `tests/upgrade/test_standbys.py`, on three folders that `a52fd728` wrote.
 

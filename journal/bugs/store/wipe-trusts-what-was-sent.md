@@ -43,3 +43,5 @@ Still open, each with a test that is expected to fail:
 - A query that nobody has followed by the wipe: `test_a_client_that_first_follows_the_reports_after_a_wipe_misses_no_window`, `tests/stories/test_base_disk.py::test_a_window_that_was_incomplete_at_a_wipe_is_still_revised`.
   The contract holds `run` and `simulate` alike to the sentence above. Its referee accepts earlier windows "unless they were due before the wipe", and no report of a query that was dropped before the wipe's end.
   A run departs from that only for a reader that lacks the last word on a window, and that referee then objects to the repeats. `meshjoin verify` demands them.
+
+**Without the bounds (in the history, at `e6dc48ed`).** That commit deletes both bounds and all tracking of what was sent, so a silent stream misses nothing. But new windows then wait behind all that it has not confirmed, which may be hours on a large mesh. It has had no independent check, and is not in the product.

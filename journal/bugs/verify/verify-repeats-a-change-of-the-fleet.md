@@ -13,3 +13,6 @@
 **Cost.** None.
 
 **Tried and failed.** Nothing.
+
+**The test was replaced.** It also needed its mesh to last 180 days, which was luck: it did so at 10 of 16 seeds, and at 8 after [the mends of crowded links](../lateness/waves-lost-on-crowded-links.md), with 158 to 190 days either way.
+Twelve seeds gave the same days, but its own fell from 186 to 160, which was not traced. It now judges the same run by a season that only a cost paid once can meet.

@@ -98,14 +98,10 @@ def check(rule: Rule, reports: Iterable[tuple[Report, set[Place]]], events: Sequ
             sides = windows[at::-1], windows[at + 1 :]
             is_news = place in new
             if is_parted:
-                beyond = (
-                    w
-                    for w in windows
-                    if (w.report.window_end > report.window_end) == (at < windows.index(window))
-                )
-                is_news = place in windows[at].places - windows[at].begun and any(
-                    place in w.told for w in beyond
-                )
+                here = windows.index(window)
+                beyond = windows[here:] if at < here else windows[: here + 1]
+                is_news = place in windows[at].places - windows[at].begun
+                is_news &= any(place in each.told for each in beyond)
             if place in in_alarm:
                 windows[at].told.add(place)
                 by_end[since_ms[report.report, place]].begun.add(place)
