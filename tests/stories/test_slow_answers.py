@@ -93,8 +93,8 @@ def test_a_backlog_after_an_outage_is_on_time_however_fast_the_clock_runs(monkey
     """A probe that never answers keeps the windows back until their deadline. Answers take real time."""
 
     class Slow(OnThreads):
-        def start(self, lane, work):
-            return super().start(lane, lambda: time.sleep(0.5) or work())
+        def start(self, lane, work, is_urgent=False):
+            return super().start(lane, lambda: time.sleep(0.5) or work(), is_urgent)
 
     mesh = storm(FLASH_FLOOD).run_to(290)
     mesh.fault("crash", 0, for_s=150)

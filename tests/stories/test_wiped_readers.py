@@ -195,8 +195,8 @@ def test_an_hour_of_unread_windows_does_not_all_wait_for_the_mesh_at_once(monkey
     mesh = in_a_storm(FLASH_FLOOD, seconds=4_200)
     read(mesh.run_to(290))
     mesh.run_to(3_900).fault("wipe", 0, for_s=10)
-    waiting, lacking = [], windows._lacking
-    monkeypatch.setattr(windows, "_lacking", lambda each: waiting.append(len(each)) or lacking(each))
+    waiting, lacking = [], windows.lacking_in
+    monkeypatch.setattr(windows, "lacking_in", lambda each: waiting.append(len(each)) or lacking(each))
     mesh.keeps_every_promise()
     assert firsts_s(mesh) == list(range(270, 4_440, 30))
     assert max(waiting) < 2 * windows.REPEATED_AT_ONCE

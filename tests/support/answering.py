@@ -64,7 +64,7 @@ class ByHand(AtOnce):
     def __init__(self):
         self.queued = []
 
-    def start(self, lane, work):
+    def start(self, lane, work, is_urgent=False):
         self.queued.append((lane, work, result := Future()))
         return result
 

@@ -13,6 +13,7 @@ from meshjoin.base.results.archive import Archive
 from meshjoin.base.results.examiner import Standing
 from meshjoin.base.results.publisher import Publisher
 from meshjoin.base.results.windows import Windows
+from meshjoin.base.turn import Turn
 from meshjoin.net.pools import Memory
 from meshjoin.net.timing import usual_shape
 from meshjoin.node import fragments
@@ -48,7 +49,7 @@ class Offline:
         self.sources = [s.node for s in self.deployment.stations if s.kind in WET]
         self.logs = {}
         self.measure(lambda kind, node, ts: WET[kind])
-        self.now_ms = END_MS + 1_000
+        self.now_ms, self.turn = END_MS + 1_000, Turn()
         self.store = Store(self._path, durable=False, now_ms=0)
         desk = CatalogApi(Catalog(self.deployment, self.store), lambda query, others: [], False)
         for sql in queries:
@@ -65,7 +66,7 @@ class Offline:
         """Only what is in the store survives."""
         self.catalog = catalog = Catalog(self.deployment, self.store)
         self.windows = Windows(
-            self.workload, self.store, catalog, Publisher(self.store, catalog), self.now_ms
+            self.workload, self.store, catalog, Publisher(self.store, catalog), self.now_ms, turn=self.turn
         )
         self.dossier = self.windows.dossier
         self.subscriptions = Subscriptions(self.dossier.ledger.anything, is_first_life)

@@ -62,6 +62,8 @@ class Cycle:
             windows.publish_answered(now_ms, repair.standing(now_ms))
         is_waiting, is_roll_call = windows.next_deadline_ms is not None, repair.is_calling_roll
         lacking = windows.settle(now_ms, repair.standing(now_ms)) if is_waiting else NOTHING_LACKING
+        if is_waiting and windows.has_the_loop:
+            return True
         if windows.is_in_reserve:
             windows.use_reserve(now_ms, repair.standing(now_ms))
         if not self.monitor.topology.knows_a_node:  # nobody can be asked, but a question must still end

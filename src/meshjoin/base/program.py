@@ -35,6 +35,7 @@ from meshjoin.base.results.windows import Windows
 from meshjoin.base.results.workers import AtOnce, OnThreads, Workers
 from meshjoin.base.retention import Retention
 from meshjoin.base.round import Phase, Round
+from meshjoin.base.turn import Turn
 from meshjoin.deployment import BASE, FOR_EVER_MS, Deployment
 from meshjoin.gateway.interface import Arrival, Connect
 from meshjoin.gateway.several import Gateways
@@ -48,7 +49,7 @@ from meshjoin.wire.messages import Broken
 IDLE_STEP_MS = 1_000
 RELOADS_FROM_MS = FOR_EVER_MS  # of duration, so only a deployment does. A run's clock waits for its base
 RELOADING_S = 0.1  # in each step
-FROZEN_MS = 1_000  # a timer this late means that the base itself was stopped
+FROZEN_MS = 1_000  # a timer this late means that the base itself was stopped, unless it was busy
 REDIALLING_MS = 2_000  # that a successor waits for its gateways' buffers. Their wires to it are open already
 
 
@@ -73,6 +74,7 @@ class Base:
         self._connect: Connect = connect
         self._key, self.frozen_ms, self._has_standby = key, FROZEN_MS, has_standby
         self._reopen_by_ms = now_ms + REDIALLING_MS
+        self.turn = Turn(time.thread_time) if durable else Turn()
         self.may_lag = False
         """The time that it is given may be long past, so it must date no change by that."""
         self.opened_ms = 0
@@ -108,7 +110,9 @@ class Base:
         self.alarms = Alarms(deployment, store, self.catalog, self._key, now_ms)
         self._publisher = publisher = Publisher(store, self.catalog, self._workers, self.alarms)
         reloads = settings.duration_ms >= RELOADS_FROM_MS
-        self.windows = Windows(workload, store, self.catalog, publisher, now_ms, self._has_standby, reloads)
+        self.windows = Windows(
+            workload, store, self.catalog, publisher, now_ms, self._has_standby, reloads, self.turn
+        )
         self.windows.dossier.bequeath(self.catalog.with_forebears)
         if not reloads:
             self.windows.keep_panes()
@@ -235,9 +239,10 @@ class Base:
     def step(self, now_ms: int) -> None:
         """Due at `step_at_ms`. An early call does nothing."""
         if self.step_at_ms <= now_ms:
+            self.turn.begin()
             if not (is_free := self.orders.retry(now_ms)):  # all such steps in a row are one stall
                 self.windows.stalls.note(self.step_at_ms - IDLE_STEP_MS - 1, now_ms)
-            elif now_ms - self.step_at_ms > self.frozen_ms:
+            elif (late_ms := now_ms - self.step_at_ms) > self.frozen_ms and not self.turn.explains(late_ms):
                 self.windows.stalls.note(self.step_at_ms, now_ms)
             self.roots.follow(now_ms)
             if is_free:

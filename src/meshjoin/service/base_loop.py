@@ -73,6 +73,7 @@ class BaseLoop:
         self.inbox.put(None)
 
     def run_until(self, is_done: Callable[[], bool]) -> None:
+        self._base.step_at_ms = self._clock.now_ms()  # a slow start is no stall, and puts no deadline off
         while not is_done():
             wait_s = min(self._clock.seconds_until(self._base.step_at_ms), LONGEST_WAIT_S)
             with suppress(Empty):

@@ -101,6 +101,18 @@ def test_a_slow_lane_is_set_aside_only_until_a_real_try_is_quick(workers, monkey
     assert found == [False, True, True, False]
 
 
+def test_first_reports_are_answered_before_the_revisions_that_wait(monkeypatch):
+    monkeypatch.setattr(module, "TURNS", 1)
+    monkeypatch.setattr(module, "TURN_S", 2 * PATIENCE_S)
+    with closing(OnThreads()) as workers:
+        done, freed = [], Event()
+        workers.start("first", freed.wait, is_urgent=True)
+        waiting = [workers.start(lane, partial(done.append, lane), lane >= 3) for lane in range(5)]
+        freed.set()
+        wait(waiting, PATIENCE_S)
+    assert done == [3, 4, 0, 1, 2]
+
+
 def test_a_lane_keeps_its_order_past_work_that_fails(workers):
     done = []
     failed = workers.start("lane", lambda: 1 / 0)

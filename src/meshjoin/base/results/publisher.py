@@ -237,7 +237,7 @@ class Publisher:
                 self._alarms.prepare(statement, statement.text, _rows(statement, answer))
             return answer
 
-        return self._workers.start(statement.lane, work)
+        return self._workers.start(statement.lane, work, not statement.previous)
 
     def _report(
         self, now_ms: int, statement: Statement, answer: Answer, follows_in_query: int

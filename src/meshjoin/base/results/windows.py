@@ -3,18 +3,18 @@
 A window is published as soon as it is complete, or as soon as everything that it lacks has been found to be
 out of reach, and in any case by its deadline. If it is incomplete it stays open, and is revised when its
 sources come back. While its answer is being worked out it is left alone: what is learnt meanwhile goes into
-the next revision.
+the next revision. One `Turn` does only so much of all this, and first reports go before the rest.
 
 No window is ever given up. An old one whose sources are out of reach leaves memory for the `Shelf`, and is
 reopened from the store when one of them is back. One that failed for a reason that may pass waits for the
 base itself in the same way, and is tried again, ever more rarely.
 """
 
-from collections import Counter
+from collections import Counter, defaultdict, deque
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from dataclasses import replace
-from itertools import chain, compress, islice
+from itertools import chain, islice
 
 import numpy as np
 
@@ -22,23 +22,16 @@ from meshjoin.base.catalog import Catalog, Entry
 from meshjoin.base.evidence.dossier import Dossier
 from meshjoin.base.evidence.panes import LongTotal
 from meshjoin.base.evidence.records import letting_go
-from meshjoin.base.repair.needs import (
-    CROWD,
-    LAST_CHANCE_SHARE,
-    MANY_SOURCES,
-    NOTHING_LACKING,
-    Lacking,
-    Need,
-    Needs,
-    gathered,
-    oldest_run,
-)
+from meshjoin.base.repair.needs import NOTHING_LACKING, Lacking, Need, Needs, oldest_run
 from meshjoin.base.results.examiner import Examiner, Standing, Window
 from meshjoin.base.results.forerun import Forerun
+from meshjoin.base.results.pace import Pace
 from meshjoin.base.results.publisher import Publisher, Statement
 from meshjoin.base.results.reload import Reload
 from meshjoin.base.results.shelf import Shelf
 from meshjoin.base.results.stalls import Stalls
+from meshjoin.base.results.waits import Wait, Waits, lacking_in
+from meshjoin.base.turn import Sweep, Turn
 from meshjoin.deployment import Deployment
 from meshjoin.net.ports import NEVER
 from meshjoin.node.log import horizon_ms, most_records_per_period
@@ -75,6 +68,7 @@ class Windows:
         now_ms: int,
         has_standby: bool = False,
         reloads: bool = False,
+        turn: Turn | None = None,
     ) -> None:
         """`has_standby` keeps reports on time through a failover. Turn it on only where there is a standby,
         as it leaves sources less time to answer. See journal/decisions/standby.md.
@@ -101,7 +95,13 @@ class Windows:
         self._retrying: set[Window] = set()  # those that are owed a try, which is not yet due
         self._waiting_for: dict[int, dict[Window, None]] = {}  # by station
         self._indexed: set[Window] = set()  # all of those
-        self._lacking: tuple[list[tuple], Lacking] = [], NOTHING_LACKING  # and what it was gathered from
+        self._lacking: tuple[list[Wait], Lacking] = [], NOTHING_LACKING  # and what it was gathered from
+        self._turn, self._pace = (turn := turn or Turn()), Pace()
+        self._first_reports, self._reserves = Sweep[Window](turn), Sweep[Window](turn)
+        self._waits: dict[Window, tuple[int, Wait]] = {}  # each with the version of the news that it knows
+        self._debtors, self._debts = Sweep[int](turn), dict[int, tuple[int, Need | None]]()  # likewise
+        self._spoken: dict[int, None] = {}  # stations whose news has yet to be held against the open windows
+        self._to_judge = deque[Window]()
         self._judged_to_ms = 0  # the start of the last open window that has had its turn
         self._answering: dict[Statement, Window] = {}
         self._seen_version, self._was_cut_off = 0, np.zeros(len(self._deployment.stations), bool)
@@ -141,7 +141,12 @@ class Windows:
     def is_worth_revising(self) -> bool:
         """The latest revisions are out, they were of most that had their turn, and more are waiting."""
         has_gained = 2 * (self._unrevised_before - len(self._unrevised)) > REVISED_AT_ONCE
-        return has_gained and bool(self._unrevised) and not self._answering
+        return bool(self._to_judge) or (has_gained and bool(self._unrevised) and not self._answering)
+
+    @property
+    def has_the_loop(self) -> bool:
+        """The latest turn did not get through the unreported windows, so all else should wait."""
+        return self._pace.has_the_loop
 
     @property
     def next_deadline_ms(self) -> int | None:
@@ -259,11 +264,13 @@ class Windows:
             for w in self._open
             if w.end_ms <= (now_ms - KEPT_MS if w in orphans else oldest_ms[w.entry]) and not w.is_answering
         ]
-        for window in old:
+        stuck = []
+        for window in self._turn.share_of(old):
             if window in self._unrevised or self.examiner.has_news(window, list(window.needs)):
                 self._unrevised[window] = None
                 self._judge(window, standing)
-        stuck = [window for window in old if self._is_stuck(window, standing)]
+            if self._is_stuck(window, standing):
+                stuck.append(window)
         unrevised = [w for w in stuck if w in self._unrevised and not w.is_owed_a_try]
         self._publish(now_ms, unrevised, standing, is_last_word=True)
         idle = (w for w in stuck if w in self._open and not w.is_answering)
@@ -295,72 +302,66 @@ class Windows:
 
     def settle(self, now_ms: int, standing: Standing) -> Lacking:
         """Publishes the first reports that are ready or due. Returns what the others lack."""
-        ready, waiting = [], []
-        is_given_up = ~(standing.reachable | standing.may_return)
-        is_hoped_for = standing.may_return & ~standing.cut_off
-        # Partners that are asked in case a silent source answers. After wide damage, most of those are dead.
-        most_in_vain = CROWD * ((~standing.reachable).sum() <= CROWD)
-        are_many_holed = len({s for window in self.unreported for s in window.holed}) > MANY_SOURCES
-        watching_ms = max(self.back_ms, self.stalls.ended_ms)
-        held_ms: dict[str, int] = {}  # by query: the end of the first window that one of its texts holds back
         for entry, windows in self._live.items():
             windows[:] = [window for window in windows if self._catalog.owes(entry, window.start_ms)]
-            is_in_turn, name = True, entry.query.name.lower()
-            for place, window in enumerate(window for window in windows if not window.is_answering):
-                if not is_in_turn and place >= REPEATED_AT_ONCE and entry.is_unsettled(window.start_ms):
-                    continue
-                self._judge(window, standing)
-                stations = np.fromiter(window.needs, int, len(window.needs))
-                may_name = standing.given_up_ms[stations] >= window.end_ms
-                is_settled = bool((may_name & is_given_up[stations]).all())
-                is_in_turn = is_in_turn and window.end_ms < held_ms.get(name, NEVER)
-                is_in_turn = is_in_turn and (is_settled or now_ms >= self._deadline_ms(window))
-                if is_in_turn:
-                    ready.append(window)
-                    if self._reserve_ms and not is_settled:
-                        self._cut_short[window] = self._deadline_ms(window) + self._reserve_ms
-                else:
-                    held_ms[name] = min(window.end_ms, held_ms.get(name, NEVER))
-                    from_ms = self.examiner.watched_from_ms(window)
-                    was_away = (standing.away_ms[stations] >= from_ms) & standing.reachable[stations]
-                    was_away |= (is_holed := np.isin(stations, window.holed) if window.holed else False)
-                    was_away |= may_name & standing.reachable[stations]
-                    may_name &= ~is_hoped_for[stations] | (may_name.sum() > MANY_SOURCES)
-                    may_name &= ~standing.reachable[stations]
-                    may_name |= was_away & (was_away.sum() > MANY_SOURCES)  # a few are not worth the risk
-                    may_name |= (is_holed & are_many_holed) | (from_ms < watching_ms)
-                    needs, excuses = window.needs, may_name.tolist()
-                    if 2 * (self._deadline_ms(window) - now_ms) < self._deployment.settings.deadline_ms:
-                        awaited = set(stations[~may_name].tolist())
-                        partners = self.examiner.partners_needs(window, awaited)
-                        if standing.reachable[list(awaited)].any() or len(partners) <= most_in_vain:
-                            needs = needs | partners
-                        excuses += [False] * (len(needs) - len(excuses))
-                    left_ms = self._deadline_ms(window) - now_ms
-                    is_last_chance = left_ms < LAST_CHANCE_SHARE * self._deployment.settings.deadline_ms
-                    waiting.append((self._deadline_ms(window), is_last_chance, needs, excuses))
-        self._publish(now_ms, sorted(ready, key=lambda window: window.end_ms), standing)
-        if waiting != self._lacking[0]:
-            self._lacking = waiting, _lacking(waiting)
+        self._publish(now_ms, self._ready(now_ms, standing), standing)
+        self._pace.note_turn(now_ms, self._first_reports.is_under_way)
+        self._waits = {w: self._waits[w] for w in self.unreported if w in self._waits}
+        if not self.has_the_loop:
+            news = self.dossier.news
+            waits = [
+                wait if version == news.version else wait.without(news.changed_at > version)
+                for version, wait in self._waits.values()
+            ]
+            if waits != self._lacking[0]:
+                self._lacking = waits, lacking_in(waits)
         return self._lacking[1]
+
+    def _ready(self, now_ms: int, standing: Standing) -> Iterator[Window]:
+        """Judges this turn's part of the unreported windows, oldest first, and notes what they wait for."""
+        waits = Waits(self.examiner, standing, self.unreported, max(self.back_ms, self.stalls.ended_ms))
+        ahead, texts = dict[Entry, deque[Window]](), defaultdict[str, list[Entry]](list)
+        for entry, windows in self._live.items():
+            ahead[entry] = deque(window for window in windows if not window.is_answering)
+            texts[entry.query.name.lower()].append(entry)
+        places = {window: place for windows in ahead.values() for place, window in enumerate(windows)}
+        oldest_first = sorted(places, key=lambda window: window.end_ms)
+        for window in self._first_reports.go_on(oldest_first, lambda w: now_ms >= self._deadline_ms(w)):
+            entry, own = window.entry, texts[window.entry.query.name.lower()]
+            earlier = (ahead[text][0] for text in own[: own.index(entry)] if ahead[text])
+            is_in_turn = ahead[entry][0] is window and all(window.end_ms < each.end_ms for each in earlier)
+            self._waits.pop(window, None)
+            if not is_in_turn and places[window] >= REPEATED_AT_ONCE and entry.is_unsettled(window.start_ms):
+                continue
+            self._judge(window, standing)
+            is_settled, deadline_ms = waits.is_settled(window), self._deadline_ms(window)
+            if is_in_turn and (is_settled or now_ms >= deadline_ms):
+                if self._reserve_ms and not is_settled:
+                    self._cut_short[window] = deadline_ms + self._reserve_ms
+                yield ahead[entry].popleft()
+            else:
+                self._waits[window] = self.dossier.news.version, waits.of(window, now_ms, deadline_ms)
 
     def use_reserve(self, now_ms: int, standing: Standing) -> None:
         """Revises a window that was reported early, when a base with no standby would have reported it."""
-        ready = []
-        for window, due_ms in self._cut_short.items():
+
+        def is_ready(window: Window) -> bool:
             if window in self._open and self.examiner.has_news(window, list(window.needs)):
                 self._unrevised[window] = None
+            if is_due := now_ms >= self._cut_short[window]:
+                del self._cut_short[window]
             if window in self._unrevised:
                 self._judge(window, standing)
-                if now_ms >= due_ms or not window.needs:
-                    ready.append(window)
-        self._cut_short = {window: due_ms for window, due_ms in self._cut_short.items() if now_ms < due_ms}
-        self._publish(now_ms, ready, standing)
+            return window in self._unrevised and (is_due or not window.needs)
+
+        self._publish(now_ms, filter(is_ready, self._reserves.go_on(self._cut_short)), standing)
 
     def catch_up(self, now_ms: int, standing: Standing) -> Needs:
         """Revises the incomplete windows that have all they can get for now. Returns what they still lack."""
         news = self.dossier.news
-        for station in np.flatnonzero(news.changed_at > self._seen_version).tolist():
+        self._spoken |= dict.fromkeys(np.flatnonzero(news.changed_at > self._seen_version).tolist())
+        for station in self._turn.share_of(list(self._spoken)):
+            del self._spoken[station]
             changed_at, waiting = news.of(station), self._waiting_for.get(station, ())
             self._unrevised |= {w: None for w in waiting if changed_at(w.start_ms, w.end_ms) > w.judged_at}
         for station in np.flatnonzero(standing.cut_off & ~self._was_cut_off).tolist():
@@ -382,31 +383,40 @@ class Windows:
 
     def revise(self, now_ms: int, standing: Standing) -> None:
         """Only so many at a time, because the loop also serves the radio and the deadlines."""
-        ready, self._unrevised_before = [], len(self._unrevised)
-        for window in self._next_to_judge():
+
+        def is_ready(window: Window) -> bool:
+            self._to_judge.popleft()
+            if window not in self._unrevised:
+                return False
             self._judge(window, standing)
             is_held = any(standing.reachable[station] for station in window.needs)
             window.held_since_ms = min(window.held_since_ms, now_ms) if is_held else NEVER
-            if not is_held or now_ms - window.held_since_ms >= LONGEST_UNREVISED_MS:
-                ready.append(window)
-        self._publish(now_ms, ready, standing)
+            return not is_held or now_ms - window.held_since_ms >= LONGEST_UNREVISED_MS
+
+        self._unrevised_before = len(self._unrevised)
+        self._to_judge = self._to_judge or deque(self._next_to_judge())
+        self._publish(now_ms, filter(is_ready, self._turn.share_of(list(self._to_judge))), standing)
 
     def _backlog(self, standing: Standing) -> Needs:
-        needs = {  # any answer will show that it is back
-            station: Need(first_ms, first_ms + 1, frozenset())
-            for station, (first_ms, _) in self._shelf.spans.items()
-            if not standing.reachable[station]
-        }
+        news, needs = (
+            self.dossier.news,
+            {  # any answer will show that it is back
+                station: Need(first_ms, first_ms + 1, frozenset())
+                for station, (first_ms, _) in self._shelf.spans.items()
+                if not standing.reachable[station]
+            },
+        )
+        for station in self._debtors.go_on(s for s in self._waiting_for if standing.reachable[s]):
+            # A window that was judged before the source's latest word on it may have what it seems to lack.
+            changed_at, windows = news.of(station), self._waiting_for[station]
+            fresh = {w.needs[station] for w in windows if w.judged_at >= changed_at(w.start_ms, w.end_ms)}
+            self._debts[station] = news.version, oldest_run(fresh) if fresh else None
         for station, windows in self._waiting_for.items():
+            version, need = self._debts.get(station, (0, None))
             if not standing.reachable[station]:
                 needs[station] = next(reversed(windows)).needs[station]
-                continue
-            # A window that was judged before the source's latest word on it may have what it seems to lack.
-            changed_at = self.dossier.news.of(station)
-            if fresh := {
-                w.needs[station] for w in windows if w.judged_at >= changed_at(w.start_ms, w.end_ms)
-            }:
-                needs[station] = oldest_run(fresh)
+            elif need and news.changed_at[station] <= version:
+                needs[station] = need
         return needs
 
     def _note_retries(self, now_ms: int) -> None:
@@ -476,7 +486,7 @@ class Windows:
                     del waiting_for[station]
 
     def _publish(
-        self, now_ms: int, windows: list[Window], standing: Standing, is_last_word: bool = False
+        self, now_ms: int, windows: Iterable[Window], standing: Standing, is_last_word: bool = False
     ) -> None:
         """Does nothing if the store cannot be written."""
         idle = self._with_few_failed(window for window in windows if not window.is_answering)
@@ -515,7 +525,7 @@ class Windows:
         if lead_ms and (window.end_ms <= running_ms or is_first_since_start):
             lead_ms = allowed_ms  # such windows fall due together, on cold sandboxes
         margin_ms = DEADLINE_MARGIN_MS + self._reserve_ms + min(lead_ms, allowed_ms // 6)
-        return self._promised_ms(window) - margin_ms
+        return self._promised_ms(window) - margin_ms - min(self._pace.lead_ms, allowed_ms // 4)
 
     def _promised_ms(self, window: Window) -> int:
         since_ms = max(window.end_ms, self._ready_ms)
@@ -541,17 +551,3 @@ class Windows:
         for window in self._open:
             if window.entry.is_long == of_long and window not in self._reopened:
                 yield window.entry, window.start_ms
-
-
-def _lacking(waiting: list[tuple[int, bool, Needs, list[bool]]]) -> Lacking:
-    """From each window's deadline, whether it has its last chance, its needs, and which it may name."""
-    deadlines_ms = (deadline_ms for deadline_ms, _, _, may_name in waiting if not all(may_name))
-    first_ms = min(deadlines_ms, default=NOTHING_LACKING.deadline_ms)
-    parts: list[list[Iterable[tuple[int, Need]]]] = [[], [], []]
-    for deadline_ms, is_last_chance, needs, may_name in waiting:
-        is_urgent = [not each for each in may_name]
-        is_earliest = is_urgent if is_last_chance or deadline_ms == first_ms else []
-        for part, is_in_it in zip(parts, (is_urgent, is_earliest, may_name), strict=True):
-            part.append(compress(needs.items(), is_in_it))
-    urgent, earliest, excused = (gathered(chain.from_iterable(part)) for part in parts)
-    return Lacking(urgent, earliest, first_ms, excused)

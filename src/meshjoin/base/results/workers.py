@@ -1,7 +1,7 @@
 """Works out answers while the base's loop goes on serving the radio: on threads, or in virtual time at once.
 
 Work is queued in lanes. A lane does one piece at a time, in order, and the lanes take turns. So a query
-with hundreds of windows to answer gets no more turns than a query with one.
+with hundreds of windows to answer gets no more turns than a query with one. Urgent work has its turns first.
 
 Only a few turns are taken at once, since each may need a sandbox process of its own. A piece of work that
 outlasts its turn goes on, and the turn passes to the next lane. So a slow query holds up only its own lane.
@@ -15,6 +15,8 @@ import time
 from collections.abc import Callable, Hashable
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import suppress
+from itertools import count
+from queue import PriorityQueue
 from typing import Any, Protocol, TypeVar
 
 from meshjoin.query.sandbox.process import CutShort, briefly
@@ -32,7 +34,7 @@ T = TypeVar("T")
 class Workers(Protocol):
     is_instant: bool
 
-    def start(self, lane: Hashable, work: Callable[[], T]) -> Future[T]:
+    def start(self, lane: Hashable, work: Callable[[], T], is_urgent: bool = False) -> Future[T]:
         """The work must touch neither the store nor anything else that the loop may change."""
 
     def note_try(self, lane: Hashable) -> None:
@@ -44,7 +46,7 @@ class Workers(Protocol):
 class AtOnce:
     is_instant = True
 
-    def start(self, lane: Hashable, work: Callable[[], T]) -> Future[T]:
+    def start(self, lane: Hashable, work: Callable[[], T], is_urgent: bool = False) -> Future[T]:
         _fulfil(result := Future[T](), work)
         return result
 
@@ -64,11 +66,12 @@ class OnThreads:
         self._slow_threads = ThreadPoolExecutor(MOST_SLOW_AT_ONCE, "slow-answer")
         self._spare_threads = ThreadPoolExecutor(TURNS, "brief-answer")
         self._on_threads: set[Future[Any]] = set()  # or waiting for one of the ordinary ones
+        self._queue, self._numbers = PriorityQueue[tuple[bool, int, Callable[[], None]]](), count()
         self._slow: set[Hashable] = set()
         self._last: dict[Hashable, Future[Any]] = {}  # by lane
         self._prune_at = 0
 
-    def start(self, lane: Hashable, work: Callable[[], T]) -> Future[T]:
+    def start(self, lane: Hashable, work: Callable[[], T], is_urgent: bool = False) -> Future[T]:
         result = Future[T]()
 
         def timed() -> T:
@@ -100,8 +103,9 @@ class OnThreads:
                 wait([self._spare_threads.submit(try_briefly)], TURN_S)
 
         def queue(_: object = None) -> None:
+            self._queue.put((not is_urgent, next(self._numbers), take_turn))
             with suppress(RuntimeError):  # the base has been closed
-                self._turns.submit(take_turn)
+                self._turns.submit(lambda: self._queue.get()[-1]())
 
         if len(self._last) > self._prune_at:
             self._last = {each: last for each, last in self._last.items() if not last.done()}

@@ -1,0 +1,93 @@
+"""Whom a window that has no report yet still waits for, and which of those its report may rightly name."""
+
+from collections.abc import Iterable
+from itertools import chain, compress
+from typing import NamedTuple
+
+import numpy as np
+
+from meshjoin.base.repair.needs import (
+    CROWD,
+    LAST_CHANCE_SHARE,
+    MANY_SOURCES,
+    NOTHING_LACKING,
+    Lacking,
+    Need,
+    Needs,
+    gathered,
+)
+from meshjoin.base.results.examiner import Examiner, Standing, Window
+
+
+class Wait(NamedTuple):
+    deadline_ms: int
+    is_last_chance: bool
+    needs: Needs
+    may_name: list[bool]  # in the order of `needs`
+
+    def without(self, has_spoken: np.ndarray) -> "Wait":
+        """A source that has spoken since the window was judged may have sent what it seems to lack."""
+        is_kept = (~has_spoken[np.fromiter(self.needs, int, len(self.needs))]).tolist()
+        if all(is_kept):
+            return self
+        needs, may_name = compress(self.needs.items(), is_kept), compress(self.may_name, is_kept)
+        return self._replace(needs=dict(needs), may_name=list(may_name))
+
+
+class Waits:
+    """As things stand in one turn. Each window must have been judged."""
+
+    def __init__(
+        self, examiner: Examiner, standing: Standing, windows: Iterable[Window], watching_ms: int
+    ) -> None:
+        """The base has run without a break since `watching_ms`."""
+        self._examiner, self._standing, self._watching_ms = examiner, standing, watching_ms
+        self._is_given_up = ~(standing.reachable | standing.may_return)
+        self._is_hoped_for = standing.may_return & ~standing.cut_off
+        # Partners that are asked in case a silent source answers. After wide damage, most of those are dead.
+        self._most_in_vain = CROWD * ((~standing.reachable).sum() <= CROWD)
+        self._are_many_holed = len({s for window in windows for s in window.holed}) > MANY_SOURCES
+
+    def is_settled(self, window: Window) -> bool:
+        """It lacks nothing, or only what has been found to be out of reach."""
+        stations = np.fromiter(window.needs, int, len(window.needs))
+        may_name = self._standing.given_up_ms[stations] >= window.end_ms
+        return bool((may_name & self._is_given_up[stations]).all())
+
+    def of(self, window: Window, now_ms: int, deadline_ms: int) -> Wait:
+        standing, allowed_ms = self._standing, window.entry.deployment.settings.deadline_ms
+        stations, left_ms = np.fromiter(window.needs, int, len(window.needs)), deadline_ms - now_ms
+        may_name = self._may_name(window, stations)
+        needs, excuses = window.needs, may_name.tolist()
+        if 2 * left_ms < allowed_ms:
+            awaited = set(stations[~may_name].tolist())
+            partners = self._examiner.partners_needs(window, awaited)
+            if standing.reachable[list(awaited)].any() or len(partners) <= self._most_in_vain:
+                needs = needs | partners
+            excuses += [False] * (len(needs) - len(excuses))
+        return Wait(deadline_ms, left_ms < LAST_CHANCE_SHARE * allowed_ms, needs, excuses)
+
+    def _may_name(self, window: Window, stations: np.ndarray) -> np.ndarray:
+        standing, from_ms = self._standing, self._examiner.watched_from_ms(window)
+        may_name: np.ndarray = standing.given_up_ms[stations] >= window.end_ms
+        was_away = (standing.away_ms[stations] >= from_ms) & standing.reachable[stations]
+        was_away |= (is_holed := np.isin(stations, window.holed) if window.holed else False)
+        was_away |= may_name & standing.reachable[stations]
+        may_name &= ~self._is_hoped_for[stations] | (may_name.sum() > MANY_SOURCES)
+        may_name &= ~standing.reachable[stations]
+        may_name |= was_away & (was_away.sum() > MANY_SOURCES)  # a few are not worth the risk
+        may_name |= (is_holed & self._are_many_holed) | (from_ms < self._watching_ms)
+        return may_name
+
+
+def lacking_in(waits: list[Wait]) -> Lacking:
+    deadlines_ms = (each.deadline_ms for each in waits if not all(each.may_name))
+    first_ms = min(deadlines_ms, default=NOTHING_LACKING.deadline_ms)
+    parts: list[list[Iterable[tuple[int, Need]]]] = [[], [], []]
+    for deadline_ms, is_last_chance, needs, may_name in waits:
+        is_urgent = [not each for each in may_name]
+        is_earliest = is_urgent if is_last_chance or deadline_ms == first_ms else []
+        for part, is_in_it in zip(parts, (is_urgent, is_earliest, may_name), strict=True):
+            part.append(compress(needs.items(), is_in_it))
+    urgent, earliest, excused = (gathered(chain.from_iterable(part)) for part in parts)
+    return Lacking(urgent, earliest, first_ms, excused)
