@@ -1,6 +1,7 @@
 """Work beside the loop, on real threads."""
 
 import math
+import time
 from concurrent.futures import wait
 from contextlib import closing
 from functools import partial
@@ -19,6 +20,17 @@ from tests.support.known_issues import promised
 from tests.support.mesh import deployment_of
 
 PATIENCE_S = 30  # only a failing test waits this long
+READINGS = Readings(np.array([1]), np.array([0]), np.array([[90]]))
+
+
+def answerer_of(sql):
+    deployment = deployment_of("base", "rain")
+    return Answerer(plan_query(sql, deployment), deployment)
+
+
+def overrunning():
+    endless = answerer_of(ENDLESS)
+    return partial(endless.sandbox.run, endless.prepared, READINGS, None, 2 * BRIEF_S)
 
 
 @pytest.fixture
@@ -74,15 +86,12 @@ def test_so_do_lanes_that_overrun_for_the_first_time(workers):
 
 
 def test_meanwhile_a_quick_query_is_answered_and_a_dear_one_gets_its_full_time_later(workers):
-    deployment, freed = deployment_of("base", "rain"), Event()
-    quick, endless = (Answerer(plan_query(sql, deployment), deployment) for sql in (MEDIAN, ENDLESS))
-    readings = Readings(np.array([1]), np.array([0]), np.array([[90]]))
-    dear = partial(endless.sandbox.run, endless.prepared, readings, None, 2 * BRIEF_S)
+    quick, dear, freed = answerer_of(MEDIAN), overrunning(), Event()
     try:
         for lane in range(MOST_AT_ONCE):
             workers.start(lane, freed.wait)
         waiting = [workers.start(("dear", lane), dear) for lane in range(TURNS + 1)]
-        assert len(workers.start("quick", partial(quick.answer, readings)).result(2 * PATIENCE_S)) == 1
+        assert len(workers.start("quick", partial(quick.answer, READINGS)).result(2 * PATIENCE_S)) == 1
         assert not any(each.done() for each in waiting)
     finally:
         freed.set()
@@ -99,6 +108,13 @@ def test_a_slow_lane_is_set_aside_only_until_a_real_try_is_quick(workers, monkey
         monkeypatch.setattr(module, "SLOW_S", slow_s)
         found.append(workers.start("lane", is_set_aside).result(PATIENCE_S))
     assert found == [False, True, True, False]
+
+
+def test_a_lane_is_set_aside_for_the_processor_time_that_it_took_and_not_for_a_stall(workers, monkeypatch):
+    monkeypatch.setattr(module, "SLOW_S", BRIEF_S)
+    wait([workers.start("stalled", partial(time.sleep, 2 * BRIEF_S)), workers.start("dear", overrunning())])
+    threads = [workers.start(lane, current_thread).result(PATIENCE_S) for lane in ("stalled", "dear")]
+    assert [thread.name.startswith("slow") for thread in threads] == [False, True]
 
 
 def test_first_reports_are_answered_before_the_revisions_that_wait(monkeypatch):

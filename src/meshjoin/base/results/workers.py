@@ -11,7 +11,6 @@ Those that overrun for the first time can. Each other piece then has a brief try
 for an ordinary one only if that is not enough.
 """
 
-import time
 from collections.abc import Callable, Hashable
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import suppress
@@ -19,12 +18,12 @@ from itertools import count
 from queue import PriorityQueue
 from typing import Any, Protocol, TypeVar
 
-from meshjoin.query.sandbox.process import CutShort, briefly
+from meshjoin.query.sandbox.process import CutShort, briefly, processor_time_s
 
 TURNS = 2
 TURN_S = 0.25  # ten times an ordinary answer
 MOST_AT_ONCE = 8  # which bounds the sandbox's processes, and so its memory
-SLOW_S = 5.0  # all that admission allows one window
+SLOW_S = 5.0  # of processor time: all that admission allows one window
 MOST_SLOW_AT_ONCE = 2
 BRIEF_S = 0.5  # of the sandbox's processor time
 
@@ -75,11 +74,11 @@ class OnThreads:
         result = Future[T]()
 
         def timed() -> T:
-            began_s = time.monotonic()
+            began_s = processor_time_s()
             try:
                 return work()
             finally:
-                if time.monotonic() - began_s > SLOW_S:
+                if processor_time_s() - began_s > SLOW_S:
                     self._slow.add(lane)
 
         def in_full() -> Future[None]:

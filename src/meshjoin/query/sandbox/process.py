@@ -12,6 +12,7 @@ import signal
 import subprocess
 import sys
 import threading
+import time
 from collections import deque
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -120,6 +121,7 @@ class _Worker:
 
 _idle: deque[_Worker] = deque()
 _allowance_s = ContextVar("allowance_s", default=inf)
+_used_s = ContextVar("used_s", default=0.0)
 _brief_s = ContextVar("brief_s", default=inf)
 
 
@@ -143,7 +145,13 @@ def briefly(each_s: float) -> Iterator[None]:
         _brief_s.reset(before)
 
 
+def processor_time_s() -> float:
+    """That this thread has used, and the workers on its behalf."""
+    return time.thread_time() + _used_s.get()
+
+
 def _charge(used_s: float) -> None:
+    _used_s.set(_used_s.get() + used_s)
     _allowance_s.set(_allowance_s.get() - used_s)
 
 
