@@ -141,11 +141,18 @@ class Monitor:
         self.detector.apply(now_ms, stations, Event.HEARD)
 
     def broken(self, now_ms: int, station: int, neighbour: int, probed: bool) -> None:
-        count, _ = self._failures.get((station, neighbour), (0, 0))
+        count, failed_ms = self._failures.get((station, neighbour), (0, 0))
         self._failures[station, neighbour] = count + 1, now_ms
         self._version += 1
         quality = self.topology.mesh.quality
         is_trusted = quality[station, neighbour] * quality[neighbour, station] * TRUSTED_ETX >= 1
+        if len(self.topology.roots) > 1:
+            if count and self.detector.heard_ms[neighbour] > failed_ms:
+                return  # the link is cut, and the node has another way
+            mesh = self.topology.mesh
+            others = mesh.src[(mesh.dst == neighbour) & (mesh.tries <= TRUSTED_ETX)]
+            alive = others[self.detector.state[others] == ALIVE].tolist()
+            probed &= all((other, neighbour) in self._failures for other in alive)
         if is_trusted or (neighbour not in self.topology.hellos and self.detector.heard_ms[neighbour] < 0):
             self._missed_ms[neighbour] = now_ms
             self.detector.apply(now_ms, [neighbour], Event.PROBE_FAILED if probed else Event.MISSED)
@@ -202,7 +209,7 @@ class Monitor:
         at, which = mesh.link_places(np.array(list(self._failures), int).reshape(-1, 2))
         counts = np.array([count for count, _ in self._failures.values()], int)[which]
         is_kept = (counts < 2) | (mesh.tries[at] < TRUSTED_ETX)
-        np.add.at(etx, at, np.where(is_kept, FAILED_LINK_ETX * counts, np.inf))
+        np.add.at(etx, at, np.where(is_kept, FAILED_LINK_ETX * counts * (20 if len(mesh.roots) > 1 else 1), np.inf))
         is_usable = np.isfinite(etx)
 
         def joined_to(seeds: np.ndarray, among: np.ndarray, links: np.ndarray) -> np.ndarray:
