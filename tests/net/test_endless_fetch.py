@@ -9,7 +9,6 @@ from meshjoin.wire.codec import CHUNK_HEADER_BYTES, CHUNK_STAMP_BITS
 from tests.support.basin import SETTINGS
 from tests.support.channel import Air
 from tests.support.dissemination import held_by_all
-from tests.support.known_issues import known_issue, promised
 
 LONG_PLAN = Random(5).randbytes(8_000)
 CHUNKS = -(-len(LONG_PLAN) // (SETTINGS.radio.payload_bytes - CHUNK_HEADER_BYTES))
@@ -42,13 +41,19 @@ def fetching_from_a_relay_that_it_hardly_hears(seed, *other_ways):
     return air
 
 
-@known_issue("lopsided-fetch-drains-a-relay")
 @pytest.mark.parametrize("seed", range(3))
 @pytest.mark.parametrize("other_way", [(0, 2, 3), (0, 4, 5, 2, 3)], ids=["as near", "farther"])
 def test_a_node_that_gets_few_of_its_servers_chunks_turns_to_a_better_holder(other_way, seed):
     air = fetching_from_a_relay_that_it_hardly_hears(seed, other_way)
     assert held_by_all(air.run_for(1_800_000)) == LONG_PLAN
-    promised(len(air.said(m.Chunk, src=1)) < 4 * CHUNKS, len(air.said(m.Chunk, src=1)))
+    assert len(air.said(m.Chunk, src=1)) < 4 * CHUNKS
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_it_goes_back_to_that_server_if_the_other_holder_has_only_what_it_passed_on_itself(seed):
+    air = fetching_from_a_relay_that_it_hardly_hears(seed, (3, 4))
+    assert held_by_all(air.run_for(1_800_000)) == LONG_PLAN
+    assert air.said(m.Fetch, src=3, dst=4)
 
 
 def behind_a_server_whose_later_version_it_never_hears_of(*other_ways):

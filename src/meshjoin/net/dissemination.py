@@ -4,8 +4,8 @@ Beacons advertise a version. A node with an older one fetches the chunks that it
 which broadcasts them, so that others can take them too. The plan is a log that usually only grows, so a node
 first fetches just the end. If the checksum then fails, it fetches everything.
 
-A request of one frame can cost its server hundreds. So a node that keeps being sent chunks of another version
-asks for few, and looks for another holder.
+A request of one frame can cost its server hundreds. So a node that sees most of those go to waste, because it
+misses them or they are of another version, looks for another holder.
 
 A node takes only the plan of its own zone. The base tells it which that is, and after a boot the flash does.
 """
@@ -29,6 +29,9 @@ LONGEST_PAUSE_MS = 16_000  # a node never gives up, because nobody would adverti
 DOUBTING_FETCHES = 4  # that bring nothing, after which the server is asked which version it has
 MOST_VAIN_FETCHES = 8  # that the server answers with chunks of another version
 SERVED_AT_ONCE = 3
+FAIR_MISSES = 3  # of a server's chunks, for each that comes
+MOST_MISSES = 256  # beyond those, before a node looks for another holder
+LONGEST_GAP = 32  # that counts in full. The server may have leapt ahead for another node
 
 YIELDING = 4  # times as long as its last chunks were held back, for which a node rests
 TAIL_FRAMES = 2.5  # a change that fits so many travels in the advertisements themselves
@@ -77,6 +80,8 @@ class Dissemination:
         self._tail_bytes = 0
         self._lacking = self._assumed = self._requested = 0  # a bit for each chunk
         self._server = self._idle_fetches = self._served = self._latest_fetch_ms = 0
+        self._misses = self._next_chunk = 0  # of the server's, which come in order
+        self._former_server: int | None = None  # that it has left for its misses
         self._vain_fetches, self._is_vain = 0, False  # since a chunk last came, and whether the latest is
         self._is_spoilt = False  # since the latest fetch, all chunks have come and failed the checksum
 
@@ -102,7 +107,7 @@ class Dissemination:
     def wants_another_holder(self) -> bool:
         """Before the next fetch, all neighbours should be asked which version they have."""
         is_due = self._is_at_odds and self._idle_fetches % DOUBTING_FETCHES == 0
-        return self.is_fetching and (is_due or self._is_spoilt)
+        return self.is_fetching and (is_due or self._is_spoilt or self._misses > MOST_MISSES)
 
     @property
     def is_fetching(self) -> bool:
@@ -166,7 +171,8 @@ class Dissemination:
             return False
         if version != self.newest:
             self.newest, self._requested, self._idle_fetches = version, 0, DOUBTING_FETCHES
-            self._vain_fetches, self._is_vain, self._is_spoilt = 0, False, False
+            self._former_server, self._vain_fetches = None, 0
+            self._is_vain = self._is_spoilt = False
             if self._is_intact(version):
                 self._commit()
                 return True
@@ -180,8 +186,7 @@ class Dissemination:
     def on_timer(self, now_ms: int) -> None:
         self.wake_at_ms = NEVER
         if self._lacking:
-            self._vain_fetches += self._is_vain
-            self._is_vain = self._is_spoilt = False
+            self._review_server()
             first = (self._lacking & -self._lacking).bit_length() - 1
             most = SERVED_AT_ONCE if self._is_at_odds else MOST_CHUNKS_FETCHED
             fetch = Fetch(first, (self._lacking >> first) % (1 << most), self.zone)
@@ -218,6 +223,8 @@ class Dissemination:
         self._flash.write(_HEADER.size + offset, chunk.data)
         self._flash.sync()
         self.progress_ms, self._vain_fetches, self._is_vain = now_ms, 0, False
+        if src == self._server:
+            self._count_misses(chunk.number)
         was_passing_on, self._lacking = self._is_passing_on, self._lacking ^ bit
         self._consider(now_ms, src)
         if self._transport.neighbours.entry(src).etx < 2 * GOOD_ETX or src == self._server:
@@ -263,12 +270,18 @@ class Dissemination:
             self._transport.broadcast(now_ms, Chunk(self.newest.stamp_s, number, data, self.zone))
 
     def _consider(self, now_ms: int, holder: int) -> None:
-        """A neighbour with the plan becomes the server if its link is better or the present one is silent."""
+        """A holder of the plan replaces a server that is silent, is wasteful, or has a worse link."""
         neighbours = self._transport.neighbours
         if not neighbours.entry(holder).may_be_addressed:
             return
         etx = neighbours.entry(self._server).etx
-        if self._idle_fetches > 2 or (etx > 1.5 * GOOD_ETX and neighbours.entry(holder).etx < etx - 0.5):
+        if self._idle_fetches > 2 or (
+            holder != self._former_server
+            and (
+                self._server == self._former_server
+                or (etx > 1.5 * GOOD_ETX and neighbours.entry(holder).etx < etx - 0.5)
+            )
+        ):
             self._server, self._idle_fetches = holder, 0
             self.wake_at_ms = now_ms + self._pause_ms()
 
@@ -277,6 +290,21 @@ class Dissemination:
         for itself, and if it crashes before any node has all of it, nobody is left with that stamp."""
         is_same_plan = version[1:] == self.newest[1:] and version.stamp_s >= self.held.stamp_s
         return is_same_plan and self.is_fetching and self._vain_fetches >= 2
+
+    def _count_misses(self, number: int) -> None:
+        """That chunk has come from the server. Broadcasts have no acknowledgements to correct its ETX by."""
+        passed = self._lacking % (1 << number) >> (self._next_chunk if self._next_chunk <= number else 0)
+        self._misses = max(self._misses + min(passed.bit_count(), LONGEST_GAP) - FAIR_MISSES, 0)
+        self._next_chunk = number + 1
+
+    def _review_server(self) -> None:
+        """A wasteful one serves only until any other holder is heard, and again if that brings nothing."""
+        self._vain_fetches, self._is_vain = self._vain_fetches + self._is_vain, False
+        self._is_spoilt = False
+        if self._misses > MOST_MISSES:
+            self._former_server, self._misses = self._server, 0
+        elif self._former_server is not None and self._idle_fetches > 2:
+            self._server, self._former_server = self._former_server, None
 
     def _pause_ms(self) -> int:
         """Much longer on a poor link, so that a better one has time to turn up."""
