@@ -127,7 +127,6 @@ def test_a_batch_that_has_found_no_way_comes_after_the_next_flood():
     assert set(covered(air.flood(is_thorough=True).run_for(5_000))) == {5}
 
 
-@known_issue("withheld-batch-stays-parked")
 def test_a_flood_frees_a_batch_that_was_withheld_behind_a_dead_neighbour():
     air = without_parents((0, 2, 5), (0, 4, 6, 8, 10, 5))
     air.crash(2)
@@ -137,7 +136,7 @@ def test_a_flood_frees_a_batch_that_was_withheld_behind_a_dead_neighbour():
     air.programs[5].wake_at_ms = air.now_ms
     assert way(air.run_for(2_000)) == []
     hops = way(air.flood(is_thorough=True).run_for(8_000))
-    promised(hops[-1:] == [(4, 0)], hops)
+    assert hops[-1:] == [(4, 0)]
 
 
 def test_batches_go_before_answers_once_each_and_by_their_deadlines_unless_those_have_passed():

@@ -168,7 +168,7 @@ class Detours:
         if self.parking.keep_copies(now_ms, facts, next_hop, setbacks >= TURN_BACK):
             setbacks = max(setbacks, TURN_BACK)  # so that it leaves no other copy
             if self.parking.is_cut_off(now_ms):
-                facts = [fact for fact in facts if not isinstance(fact, Packed)]
+                facts = self.parking.withhold_batches(facts)
         if facts:
             self._send(now_ms, next_hop, Detour(cost, setbacks, facts))
         self._stalled_ms = now_ms + STALLED_TRIES * transport.timing.try_ms

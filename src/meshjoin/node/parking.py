@@ -15,7 +15,7 @@ from meshjoin.net.timing import ANSWER_TRIES, LONGEST_SPELL_MS, PACKET_LIFE_MS
 from meshjoin.net.transport import Transport
 from meshjoin.node.waves import as_copies
 from meshjoin.wire.facts import held_bytes
-from meshjoin.wire.messages import COST_STEPS, NO_ROUTE, Evidence, Fact, Solicit
+from meshjoin.wire.messages import COST_STEPS, NO_ROUTE, Evidence, Fact, Packed, Solicit
 
 PARKED_SHARE = 0.25  # of the queue, at most
 RETRY_MS, SPELL_FAILURES = 1_000, 5  # after so many in a row, each doubles the pause, up to 8 s
@@ -26,6 +26,7 @@ REVEALED_MS = 30_000  # after a flood, by when the next wave has met the failed 
 class _Parked(NamedTuple):
     batch: Evidence
     behind: tuple[int, ...]  # the failed neighbours that it waits for, the likeliest first
+    is_only_one: bool  # no other copy has gone on
 
 
 class Parking:
@@ -45,7 +46,7 @@ class Parking:
         fits = held <= PARKED_SHARE * self._pool.capacity_bytes
         fits &= all((each.batch, each.behind[:1]) != (fact, behind[:1]) for each in self._parked)
         if fits and self._pool.take(held_bytes(fact)):
-            self._parked.append(_Parked(fact, behind))
+            self._parked.append(_Parked(fact, behind, not behind))
             self.wake_at_ms = min(self.wake_at_ms, now_ms + RETRY_MS)
 
     def keep_copies(self, now_ms: int, facts: list[Fact], next_hop: int, has_turned_back: bool) -> bool:
@@ -82,8 +83,16 @@ class Parking:
             since_ms -= REVEALED_MS
         return is_long and 1000 * self._transport.neighbours.flood_s < since_ms
 
+    def withhold_batches(self, facts: list[Fact]) -> list[Fact]:
+        """Those of which a copy is kept. Nothing else is left of them then, so a flood must free them too.
+        Returns the other facts."""
+        batches = as_copies(fact for fact in facts if isinstance(fact, Packed))
+        self._parked = [e._replace(is_only_one=True) if e.batch in batches else e for e in self._parked]
+        kept = [each.batch for each in self._parked if each.batch in batches]
+        return [fact for fact, copy in zip(facts, as_copies(facts), strict=True) if copy not in kept]
+
     def on_flood(self) -> list[Fact]:
-        return self._take([each for each in self._parked if not each.behind])
+        return self._take([each for each in self._parked if each.is_only_one])
 
     def on_timer(self, now_ms: int) -> list[Fact]:
         """Those whose neighbour is back."""
