@@ -159,6 +159,15 @@ class Link:
             self._release(flow, packet)
         return [packet.about for packet in taken]
 
+    def unsent(self, dst: int) -> list[object]:
+        """What the packets are about that are not in flight yet, in their order."""
+        return [packet.about for packet in self._flows[dst].packets if not packet.unacknowledged]
+
+    def cancel(self, dst: int, about: object) -> None:
+        """One of those."""
+        flow = self._flows[dst]
+        self._release(flow, next(packet for packet in flow.packets if packet.about is about))
+
     def is_harsh(self, now_ms: int) -> bool:
         return now_ms < self.harsh_until_ms
 

@@ -9,6 +9,7 @@ This module turns timers and messages into the events of `round`, whose table sa
 """
 
 from meshjoin.net.children import Children
+from meshjoin.net.coalescing import deliver_coalesced
 from meshjoin.net.neighbours import POOR_ETX
 from meshjoin.net.ports import NEVER
 from meshjoin.net.timing import PACKET_LIFE_MS, next_multiple
@@ -328,7 +329,7 @@ class Collection:
         elif facts and (
             parent is None
             or transport.neighbours.has_failed(now_ms, parent)
-            or not transport.deliver(now_ms, parent, Upward(hops, facts))
+            or not deliver_coalesced(transport, now_ms, parent, Upward(hops, facts))
         ):
             self._detours.post(now_ms, facts)
 

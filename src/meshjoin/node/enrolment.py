@@ -7,6 +7,7 @@ wave carries the promise of the next. An `Enrol` message is spent only when that
 from dataclasses import dataclass
 
 from meshjoin.net.children import Children
+from meshjoin.net.coalescing import deliver_coalesced
 from meshjoin.net.ports import NEVER
 from meshjoin.net.transport import Transport
 from meshjoin.wire.messages import DUE_STEP_MS, Enrol
@@ -95,7 +96,7 @@ class Enrolment:
         if parent is None or end_ms == NEVER or transport.neighbours.has_failed(now_ms, parent):
             return
         if not told or told.end_ms != end_ms or due_ms > told.due_ms + 2 * transport.timing.exchange_ms:
-            if not transport.deliver(now_ms, parent, Enrol(end_ms, due_ms)):
+            if not deliver_coalesced(transport, now_ms, parent, Enrol(end_ms, due_ms)):
                 return  # so a wave that the parent does not expect is acknowledged
             promised = told.promised if told and told.end_ms == end_ms else None
             self.told = Told(parent, end_ms, due_ms, promised)
@@ -104,7 +105,8 @@ class Enrolment:
     def repeat(self, now_ms: int, parent: int) -> None:
         told = self.told
         self.note_contact(now_ms)
-        self._transport.deliver(now_ms, parent, Enrol(told.end_ms, told.due_ms) if told else Enrol(None))
+        enrol = Enrol(told.end_ms, told.due_ms) if told else Enrol(None)
+        deliver_coalesced(self._transport, now_ms, parent, enrol)
 
     def start_sending(self, now_ms: int, frames: int = 1) -> None:
         self._handed_ms = now_ms

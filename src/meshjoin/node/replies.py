@@ -7,6 +7,7 @@ one packet, takes a detour.
 
 from dataclasses import dataclass, field
 
+from meshjoin.net.coalescing import deliver_coalesced
 from meshjoin.net.link import PROBE_TRIES, TRIES
 from meshjoin.net.ports import NEVER
 from meshjoin.net.transport import Transport
@@ -86,7 +87,7 @@ class Replies:
         echo.facts, echo.size_bytes, echo.flush_ms = [], 0, NEVER
 
     def _send(self, now_ms: int, upstream: int, reply: Reply) -> None:
-        if not self._transport.deliver(now_ms, upstream, reply):
+        if not deliver_coalesced(self._transport, now_ms, upstream, reply):
             self._detours.post(now_ms, reply.facts)
 
     def _rearm(self) -> None:
