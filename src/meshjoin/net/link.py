@@ -11,7 +11,6 @@ acknowledgements cause.
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from itertools import islice
 from types import UnionType
 from typing import Any
 
@@ -300,14 +299,17 @@ class Link:
 
     def _admit(self, now_ms: int, dst: int, flow: _Flow, older: list[Frame]) -> list[Frame]:
         """The frames of the packets that may now join those in flight. The oldest frame must stay within the
-        receiver's replay window, or it would be acknowledged and dropped."""
+        receiver's replay window, or it would be acknowledged and dropped. One that waits to keep its order
+        holds up no other."""
         admitted: list[Frame] = []
-        for packet in islice(flow.packets, PACKETS_IN_FLIGHT):
+        free = [packet for packet in flow.packets if not packet.in_order or packet is flow.packets[0]]
+        for packet in free[:PACKETS_IN_FLIGHT]:
             if packet.unacknowledged:
                 continue
             if ahead := older + admitted:
-                frames = self._seal.closed_since(ahead[0]) + len(packet.data) // (self.payload_bytes - 1)
-                if packet.in_order or len(admitted) >= FRAMES_IN_FLIGHT or frames > WINDOW_FRAMES * 3 // 4:
+                frames = max([self._seal.closed_since(frame) for frame in ahead])
+                frames += len(packet.data) // (self.payload_bytes - 1)
+                if len(admitted) >= FRAMES_IN_FLIGHT or frames > WINDOW_FRAMES * 3 // 4:
                     break
             packet.unacknowledged = self._frames(now_ms, dst, packet.data, wants_ack=True)
             admitted += packet.unacknowledged
