@@ -140,7 +140,10 @@ class Children:
             received = transport.received_from(node)[0]
             sent = 0 if child.nacks == NEVER else child.nacks
             child.nack_at_ms = now_ms + transport.timing.exchange_ms * max(sent + 1, 2) // 2
-            if transport.is_busy(node):
+            if transport.is_sending_once(node) or transport.holds(node, Poll):
+                continue
+            # Other traffic may last for the whole round, so it must not put off a wave's only remedy.
+            if transport.is_busy(node) and (child.is_given_up or transport.is_harsh(now_ms)):
                 continue
             if not transport.is_harsh(now_ms) and child.nacks < NACKS * max(
                 1, transport.neighbours.etx(node) / 2

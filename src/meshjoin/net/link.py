@@ -173,6 +173,10 @@ class Link:
     def is_busy(self, dst: int) -> bool:
         return dst in self._flows
 
+    def is_sending_once(self, dst: int) -> bool:
+        """Whether the radio still has a frame for it that wants no acknowledgement."""
+        return dst in self._flows and not all(frame.wants_ack for frame in self._flows[dst].with_radio)
+
     def holds(self, dst: int | None, kind: type) -> bool:
         """Whether a packet about such a thing is still on its way there."""
         return dst in self._flows and any(isinstance(each.about, kind) for each in self._flows[dst].packets)

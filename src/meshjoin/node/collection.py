@@ -160,7 +160,7 @@ class Collection:
 
     def on_nack(self, now_ms: int, src: int, received: int) -> None:
         sent = self.round.sent
-        if self._is_expected_by(now_ms, src) and sent and not self._transport.is_busy(src):
+        if self._is_expected_by(now_ms, src) and sent and not self._transport.is_sending_once(src):
             self._transport.repeat(
                 now_ms, [f for number, f in enumerate(sent.frames) if not received >> number & 1]
             )
