@@ -52,7 +52,9 @@ class _Packet:
     expires_ms: int
     in_order: bool
     rank: int
+    stale_ms: int  # when it has waited too long to be sealed, and then when its frames would be rejected
     unacknowledged: list[Frame] = field(default_factory=list)  # once it is in flight
+    about_bytes: int = 0  # that `about` holds beyond the data
 
 
 @dataclass(slots=True)
@@ -100,6 +102,8 @@ class Link:
         """A good link has come back after a silence for which it would be given up in calm air."""
         self.stalled: int | None = None
         """The neighbour that has just been silent for STALL_MS. Whoever reads this clears it."""
+        self.on_stale: Callable[[int, object], None] | None = None
+        """Is told the time, and what a packet was about that has grown too old on a link that works."""
         self.payload_bytes = payload_bytes
         self._seal, self._mac, self._memory, self._neighbours = seal, mac, memory, neighbours
         self._flows: dict[int, _Flow] = {}
@@ -123,10 +127,10 @@ class Link:
         if not fits or not self._memory.queue.take(len(data) + _PACKET_BYTES, may_borrow=True):
             return False
         flow = self._flows.get(dst) or self._flows.setdefault(dst, _Flow())
-        at, expires_ms = len(flow.packets), min(now_ms + PACKET_LIFE_MS, expires_ms)
+        at = len(flow.packets)
         while at and flow.packets[at - 1].rank > rank and not flow.packets[at - 1].unacknowledged:
             at -= 1
-        flow.packets.insert(at, _Packet(data, about, tries, expires_ms, in_order, rank))
+        flow.packets.insert(at, _Packet(data, about, tries, expires_ms, in_order, rank, now_ms + PACKET_LIFE_MS))
         if len(flow.packets) == 1 and not flow.with_radio:
             self._go_on(now_ms, dst, flow)
         return True
@@ -166,6 +170,15 @@ class Link:
         """One of those."""
         flow = self._flows[dst]
         self._release(flow, next(packet for packet in flow.packets if packet.about is about))
+
+    def carries(self, about: object) -> bool:
+        return any(each.about is about for flow in self._flows.values() for each in flow.packets)
+
+    def relabel(self, about: object, fuller: object, size_bytes: int) -> None:
+        """That packet is to be handed back as this, if there is room for so much more."""
+        for packet in (packet for flow in self._flows.values() for packet in flow.packets):
+            if packet.about is about and self._memory.queue.take(size_bytes):
+                packet.about, packet.about_bytes = fuller, size_bytes
 
     def is_harsh(self, now_ms: int) -> bool:
         return now_ms < self.harsh_until_ms
@@ -207,7 +220,8 @@ class Link:
         if not frame.wants_ack:
             self._memory.queue.give_back(len(frame.payload) + _FRAME_BYTES)
         elif acked and (packet := next((p for p in flow.packets if frame in p.unacknowledged), None)):
-            packet.unacknowledged.remove(frame)
+            if now_ms < packet.stale_ms:  # a radio also acknowledges what its node then rejects
+                packet.unacknowledged.remove(frame)
             is_harsh = self.is_harsh(now_ms)
             self.has_seen_spell |= is_harsh and self._neighbours.is_spell(dst, flow.failures)
             self._note_sign_of_life(now_ms, dst)
@@ -286,6 +300,10 @@ class Link:
     def _go_on(self, now_ms: int, dst: int, flow: _Flow) -> list:
         for packet in [packet for packet in flow.packets if packet.expires_ms <= now_ms]:
             self._release(flow, packet)
+        for packet in [packet for packet in flow.packets if packet.stale_ms <= now_ms]:
+            self._release(flow, packet)
+            if self.on_stale:
+                self.on_stale(now_ms, packet.about)
         if not flow.packets:
             del self._flows[dst]
             return []
@@ -316,12 +334,13 @@ class Link:
                 if len(admitted) >= FRAMES_IN_FLIGHT or frames > WINDOW_FRAMES * 3 // 4:
                     break
             packet.unacknowledged = self._frames(now_ms, dst, packet.data, wants_ack=True)
+            packet.stale_ms = now_ms + self._seal.fresh_ms
             admitted += packet.unacknowledged
         return admitted
 
     def _release(self, flow: _Flow, packet: _Packet) -> None:
         flow.packets.remove(packet)
-        self._memory.queue.give_back(len(packet.data) + _PACKET_BYTES)
+        self._memory.queue.give_back(len(packet.data) + _PACKET_BYTES + packet.about_bytes)
 
     def _frames(self, now_ms: int, dst: int, data: bytes, wants_ack: bool) -> list[Frame]:
         payloads, room = [data], self.payload_bytes - 1

@@ -25,7 +25,8 @@ from meshjoin.node.untimed import drop_times
 from meshjoin.node.waves import Context, SentWave, as_copies, may_join, named_until_ms, pack, unpack
 from meshjoin.wire import codec
 from meshjoin.wire.batch import Batch
-from meshjoin.wire.messages import Enrol, Fact, Packed, Status, Unplaced, Upward, Wave
+from meshjoin.wire.facts import held_bytes
+from meshjoin.wire.messages import Detour, Enrol, Fact, Packed, Status, Unplaced, Upward, Wave
 
 LATE_START_MS = 3_000  # a source that is woken this soon after a round's end still speaks in it
 NACKING_TRIES = 14  # that a parent spends on NACKs before it polls
@@ -98,6 +99,7 @@ class Collection:
             if round_.until_ms <= now_ms or self.children.due_ms(round_.end_ms) is None:
                 self._close(now_ms)
         elif round_.until_ms <= now_ms:
+            self._leave_wave_to_link()
             round_.apply(Event.WAVE_EXPIRES)
         if self._enrolment.review_at_ms <= now_ms:
             self._review_enrolment(now_ms)
@@ -211,9 +213,36 @@ class Collection:
         if sent := self.round.sent:
             self._send_round(now_ms, sent)
             self.round.apply(Event.PARENT_FAILS)
-            if self._transport.take_back(parent, Wave):
+            if waves := self._transport.take_back(parent, Wave):
                 self._context.forget()
                 self._enrolment.repeat(now_ms, parent)
+            for wave in waves:
+                self.rescue(now_ms, wave)
+
+    def rescue(self, now_ms: int, message: object) -> None:
+        """The link has let go of it. Its batches take a detour, while they can still be on time."""
+        sent, facts, setbacks = self.round.sent, list[Fact](), 0
+        if isinstance(message, Wave):
+            packed = message.packed
+            if sent and (packed.end_ms == sent.batch.end_ms if packed else message is sent.wave):
+                self._send_round(now_ms, sent)
+                self.round.apply(Event.PARENT_FAILS)
+            elif packed and packed.end_ms < max(self.round.end_ms, now_ms - PACKET_LIFE_MS):
+                facts = [packed]
+        elif isinstance(message, Detour):
+            facts, setbacks = message.facts, message.setbacks + 1
+        elif isinstance(message, Upward):
+            facts = message.facts
+        useless_ms = self._detours.parking.useless_ms
+        batches = [fact for fact in facts if isinstance(fact, Packed) and now_ms < useless_ms(fact)]
+        self._detours.post(now_ms, as_copies(batches), setbacks)
+
+    def _leave_wave_to_link(self) -> None:
+        """Before it is forgotten. Only the parent can read a relative one, so its batch must stay with it."""
+        sent = self.round.sent
+        if sent and not sent.wave.packed and self._transport.carries(sent.wave):
+            packed = sent.packed()
+            self._transport.relabel(sent.wave, sent.wave._replace(packed=packed), held_bytes(packed))
 
     def _send_round(self, now_ms: int, sent: SentWave) -> None:
         """Round the parent. After an alert it is no copy, as the parent's own wave has not come either."""
@@ -242,6 +271,7 @@ class Collection:
         patience_ms = NACKING_TRIES * self._transport.timing.try_ms + self._transport.timing.give_up_ms(
             is_harsh=False
         )
+        self._leave_wave_to_link()
         self.round.open(end_ms, until_ms=end_ms + self._enrolment.due_ms(now_ms, end_ms) + patience_ms)
         if self._source and self._source.next_end_ms(end_ms - 1) == end_ms:
             own, notes = self._source.end_round(now_ms, end_ms)

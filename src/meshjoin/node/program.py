@@ -73,6 +73,7 @@ class Node:
             log = Log(flash, table, settings.hardware.flash_bytes, now_ms)
             self._source = Source(log, transport, table.period_ms, list(settings.tables).index(station.kind))
         self.collection = Collection(transport, self._source, self._detours, now_ms)
+        transport.on_stale = self.collection.rescue
         self._version = NO_PLAN
         # Orders may overtake each other.
         self._ordered_ms = dict.fromkeys(("parent", "awake", "band"), now_ms)
@@ -261,6 +262,8 @@ class Node:
             if not self._transport.neighbours.is_alerted(dst, now_ms - ALERTED_MS):
                 self._detours.post(now_ms, [broken])
             self.collection.on_parent_failure(now_ms)
+        if isinstance(message, m.Wave):
+            self.collection.rescue(now_ms, message)
         self.collection.on_timer(now_ms)
 
     def _on_stall(self, now_ms: int, dst: int) -> None:

@@ -73,7 +73,7 @@ class Seal:
         booted_ms: int = 0,
         fresh_ms: int = FRESH_MS,
     ) -> None:
-        self._fresh_ms = min(max(fresh_ms, FRESH_MS), LONGEST_FRESH_MS)
+        self.fresh_ms = min(max(fresh_ms, FRESH_MS), LONGEST_FRESH_MS)
         self._node = node
         self._cipher = _cipher(key)
         self._count = first_count % _COUNTS
@@ -100,7 +100,7 @@ class Seal:
         if (
             frame.dst not in (self._node, BROADCAST)
             or not (0 <= frame.src <= MAX_NODE_ID and frame.payload)
-            or epoch < max(0, (now_ms - self._fresh_ms) // EPOCH_MS)
+            or epoch < max(0, (now_ms - self.fresh_ms) // EPOCH_MS)
             or now_ms < self._deaf_until_ms
         ):
             return None
