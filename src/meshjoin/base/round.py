@@ -23,6 +23,7 @@ TRICKLING_TRIES = 90  # the same, for a wave that is late with no failure
 USUAL_PERCENTILE = 90
 LONGEST_QUIET_DELAY_MS = 22_000  # that is allowed for a wave of which nothing is coming, whatever is usual
 LONGEST_DELAY_MS = 40_000  # that is remembered
+OVERTAKING_SOURCES = 30  # fewer may be beside the base, and have met no queue
 COVERED_ROUNDS = 4  # of which it is remembered whose batches have come
 
 
@@ -115,6 +116,11 @@ class Round:
         """The stations whose batches of that round have come."""
         return self._covered.get(end_ms, set())
 
+    def is_overtaken(self, end_ms: int) -> bool:
+        """Queues serve the earliest deadline. So once much of a later wave has come, what that round still
+        lacks is lost. Until then, any batch that is arriving may be of it."""
+        return sum(len(each) for ms, each in self._covered.items() if ms > end_ms) > OVERTAKING_SOURCES
+
     def note_part_of_batch(self, came_ms: int) -> None:
         """A large batch takes seconds to arrive."""
         self.batch_ms = max(self.batch_ms, came_ms)
@@ -148,7 +154,7 @@ class Round:
         is_early = now_ms < max(end_ms + usual_ms, self._held_up_ms * (end_ms == self.end_ms)) + SPARE_MS
         is_coming_in = now_ms - self.batch_ms < flowing_ms
         is_early |= failed_ms < end_ms == self._heavy_round[0] and now_ms < self._heavy_round[1]
-        return is_early or (is_coming_in and end_ms == self.end_ms)
+        return is_early or (is_coming_in and end_ms <= self.end_ms and not self.is_overtaken(end_ms))
 
     def is_wave_trickling(self, now_ms: int, end_ms: int) -> bool:
         """Where nothing has failed, relays have only stopped waiting, and the rest comes by itself. The later

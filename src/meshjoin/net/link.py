@@ -101,7 +101,7 @@ class Link:
         self.rejected_frames = self.repeated_frames = 0
         """Those that are forged or stale, and fresh copies: a retry and a prompt replay look just alike."""
         self.latest_part = 0
-        """The number, within its packet, of the latest frame that was part of a longer one."""
+        """The highest number of a frame that has come, of the longer packet that was last added to."""
         self.harsh_until_ms = 0
         self.has_seen_spell = False
         """A good link has come back after a silence for which it would be given up in calm air."""
@@ -362,7 +362,7 @@ class Link:
         ]
 
     def _assemble(self, now_ms: int, frame: Frame, payload: bytes) -> bytes:
-        self.latest_part = number = payload[0] & _NUMBER
+        number = payload[0] & _NUMBER
         first_count = (frame.counter - number) % (1 << COUNT_BITS)
         key = frame.src, _TO_ALL if frame.dst == BROADCAST else first_count if frame.wants_ack else _ONCE
         if key in self._assemblies and self._assemblies[key].first_count != first_count:
@@ -377,6 +377,7 @@ class Link:
         self.wake_at_ms = min(self.wake_at_ms, assembly.expires_ms)
         assembly.frames[number] = payload[1:]
         assembly.size_bytes += size_bytes
+        self.latest_part = max(assembly.frames)
         if payload[0] & _LAST:
             assembly.total = number + 1
         if sorted(assembly.frames) != list(range(assembly.total or 0)):

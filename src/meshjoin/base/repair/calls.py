@@ -198,8 +198,7 @@ class Calls:
         batch_ms = max(self.radio.batch_frame_ms, self.round.batch_ms * (not is_last_chance))
         is_wave = now_ms - batch_ms < flowing_ms // 4
         is_many = awaited.total() > (2 * CROWD if is_last_chance else FEW_SOURCES)
-        # Queues serve the earliest deadline. So what a later wave has overtaken is not queued, but lost.
-        is_overtaken = sum(count for ms, count in awaited.items() if ms < self.round.end_ms) > CROWD
+        is_overtaken = sum(count for ms, count in awaited.items() if self.round.is_overtaken(ms)) > CROWD
         self.is_flowing = is_many and (len(self._came) > FEW_SOURCES or (is_wave and not is_overtaken))
         came = Counter(end_ms for _, end_ms in self._came if end_ms)
         self._coming = {ms for ms in came if came[ms] > FEW_SOURCES} | {self.round.end_ms * is_wave}
