@@ -37,6 +37,7 @@ from meshjoin.wire import codec
 from meshjoin.wire.messages import Flood
 
 HOP_TRIES, PAGE_TRIES, LEAST_HOPS = 4, 30, 12  # for a call to cross the mesh and its answers to come back
+AWAITED_CROSSINGS = 2  # of that time, for which a source within reach is left to its call
 STALLED_TRIES = 40  # without an answer to a source route
 ROUTED_SHARE = 0.25  # of the time to the deadline, that source routes have to themselves at most
 PROBED_SHARE = 0.5  # the same for a suspect, which is most likely dead, and would ignore a call
@@ -78,6 +79,7 @@ class Calls:
         self.sent_ms = self._until_ms = 0
         """When the latest flood went, and when it will have had its time."""
         self._named: dict[int, int] = {}  # by the latest call, until it has had its time; and for which round
+        self._awaited_until_ms = np.full(size, -1)  # at the latest, however many floods follow its own call
         self._called_ms, self._routed_ms = np.full((2, size), -1)
         self._ignored = np.zeros(size, int)  # calls, since it was last heard or a way to it opened
         self._is_reopened = np.zeros(size, bool)  # and it has not been called since that way opened
@@ -253,8 +255,9 @@ class Calls:
         is_hopeful = (ignored < DEAF_CALLS) & (is_last_chance | ~was_down | (ignored == 0) & is_cut_off)
         is_hopeful |= self._is_reopened[stations]
         is_call_loud = (monitor.detector.state[list(self._named)] == ALIVE).sum() > CROWD
+        is_awaited = is_call_loud & (now_ms < self._awaited_until_ms[stations])
         table = {
-            State.CALLED: np.isin(stations, list(self._named)) & (is_lost | is_call_loud),
+            State.CALLED: np.isin(stations, list(self._named)) & (is_lost | is_awaited),
             State.DEAF: is_lost & (ignored >= DEAF_CALLS) & ~is_hopeful,
             State.HIDDEN: is_lost & ~is_crowd,
             State.COMING: is_crowd & has_time & np.isin(ends_ms, coming),
@@ -304,6 +307,7 @@ class Calls:
             self._replayed_ms, self._replay_settled_ms = now_ms, now_ms + self._crossing_ms(2)
         named = sorted(self._pages.named_by(pages, needs | lacking.earliest) & needs.keys())
         self._named |= {s: self._lacked[s].round_end_ms(self.controller.round_ms) for s in named}
+        self._awaited_until_ms[named] = now_ms + AWAITED_CROSSINGS * (self._until_ms - now_ms)
         self._routed_ms[named], self._is_reopened[named] = -1, False
         flood = flood._replace(is_replay=is_replay)
         self.radio.flood(now_ms, flood, [page._replace(flood=flood) for page in pages])
