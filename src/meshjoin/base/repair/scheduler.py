@@ -32,6 +32,7 @@ from meshjoin.base.repair.needs import (
     Urgency,
     orders_for,
 )
+from meshjoin.base.repair.pages import MOST_READ
 from meshjoin.base.repair.routing import routes_down
 from meshjoin.base.round import Phase, Round
 from meshjoin.gateway.interface import Gateway
@@ -209,6 +210,8 @@ class Scheduler:
         first = {
             station: orders.pop(station) for station in self._backlog.overdue(now_ms) if station in orders
         }
+        if self._within_reach(lacking.urgent) > MOST_READ:  # old readings would take a wave's air
+            orders = {station: order for station, order in orders.items() if not order.request}
         is_hurried = self._backlog.is_hurried(now_ms) and not is_pressed
         for each in (first, orders if is_for_all else {}):
             self._send(now_ms, each, self.downlink.spare_bytes(left_ms, is_starved, is_hurried))
