@@ -187,3 +187,29 @@ def test_a_crowd_is_not_called_while_the_head_of_its_branch_is_still_gathering(b
     base.lack(GAUGES)
     assert bool(base.run_to(END_S + 23).radio.called) != is_gathering
     assert base.run_to(END_S + 26).radio.called
+
+
+@pytest.mark.parametrize("is_overtaken", [False, True])
+def test_a_wave_that_is_still_arriving_in_the_next_round_is_asked_for_only_once_overtaken(base, is_overtaken):
+    base.due = GAUGES
+    base.controller.statistics.spoke_ms[:] = 1000 * (END_S - ROUND_S)
+    base.run_to(END_S + ROUND_S + 1).lack(GAUGES[CROWD + 1 :])
+    base.round.note_batch(base.now_ms, base.round.end_ms, GAUGES[: CROWD + is_overtaken])
+
+    def a_frame_comes():
+        base.radio.batch_frame_ms = base.now_ms
+        base.round.note_part_of_batch(base.now_ms)
+
+    base.run_to(END_S + 40, a_frame_comes)
+    assert bool(base.requests() or base.radio.called) == is_overtaken
+    assert base.run_to(END_S + 44, a_frame_comes).requests() or base.radio.called
+
+
+def test_floods_that_ask_nothing_do_not_keep_a_crowd_waiting_for_its_call(base):
+    base.due, calls = GAUGES, base.scheduler.calls
+    base.lack(GAUGES)
+    while not base.radio.called:
+        base.run_to(base.now_ms / 1000 + 1)
+    while base.now_ms < 1000 * (END_S + 45):
+        calls.replay(base.run_to(base.now_ms / 1000 + 3).now_ms)
+    assert len(base.requests()) > CROWD

@@ -235,3 +235,12 @@ def test_in_harsh_air_the_last_chance_does_not_pile_repeats_onto_a_request_that_
     base.run_to(END_S + 5).lack(FEW[:1], deadline_s=END_S + 22)
     times_s = [at_s for at_s, _ in base.run_to(END_S + 22).requests()]
     assert len(times_s) > 1 and min(np.diff(times_s)) > 7
+
+
+def test_no_old_readings_are_asked_for_while_more_of_a_wave_is_lacking_than_the_air_carries(base, monkeypatch):
+    monkeypatch.setattr("meshjoin.base.repair.scheduler.MOST_READ", len(OTHERS) - 1, raising=False)
+    base.backlog, base.due = needs(FEW, *OLD), OTHERS
+    base.lack(OTHERS)
+    assert not base.run_to(END_S + 25).requests(start_ms=OLD[0])
+    base.lacking = NOTHING_LACKING
+    assert base.run_to(END_S + 40).requests(start_ms=OLD[0])
