@@ -23,7 +23,7 @@ def test_a_lost_wave_is_recovered_although_its_link_is_never_idle(src, dst):
         while transport.count(m.Detour) < 12:
             transport.deliver(air.now_ms, dst, m.Detour(m.COST_STEPS * src, 0, []))
         air.run_for(50)
-    assert ends_ms(air) == {END_MS}
+    assert ends_ms(air) == {END_MS} and not air.said(m.Poll)
 
 
 @pytest.mark.parametrize("wait_ms", [FRESH_MS + 2_000, PACKET_LIFE_MS + 2_000])

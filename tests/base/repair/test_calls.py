@@ -213,3 +213,15 @@ def test_floods_that_ask_nothing_do_not_keep_a_crowd_waiting_for_its_call(base):
     while base.now_ms < 1000 * (END_S + 45):
         calls.replay(base.run_to(base.now_ms / 1000 + 3).now_ms)
     assert len(base.requests()) > CROWD
+
+
+def test_a_replay_that_cuts_a_call_short_asks_for_the_few_whose_deadline_is_near(base, monkeypatch):
+    calls, few = base.scheduler.calls, GAUGES[:3]
+    base.lack(few)
+    base.run_to(END_S + 42)
+    calls.next_flood(base.now_ms, is_harsh=False)
+    base.radio.called.clear()
+    monkeypatch.setattr(calls, "_is_wave_stranded", lambda now_ms: True)
+    while calls.sent_ms == 1000 * (END_S + 42):
+        base.run_to(base.now_ms / 1000 + 0.2)
+    assert [station for _, station in base.radio.called] == few

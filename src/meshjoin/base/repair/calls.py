@@ -291,8 +291,11 @@ class Calls:
         others = {s: needs[s] for s in needs.keys() - hopeful if not monitor.reach.reachable[s]}
         is_missing = (is_alive & round_.due)[causes].sum() > CROWD
         is_replay = is_stranded or bool(self._replayed_ms < round_.end_ms and is_missing)
+        is_pressed = lacking.deadline_ms - now_ms < 3 * self._crossing_ms(1)
         draft = self.radio.next_flood(now_ms, monitor.air.is_harsh)
-        few, others = few if self.is_ready(now_ms) else {}, others if causes else {}
+        if not self.is_ready(now_ms):  # no call can follow this one for long, so it must ask for the pressed
+            few = {s: need for s, need in few.items() if s in lacking.earliest and is_pressed}
+        others = others if causes else {}
         pages = self._pages.asking(
             draft, crowd, few, others, lacking.earliest, self._called_ms, is_last_chance
         )
