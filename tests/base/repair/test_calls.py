@@ -217,8 +217,7 @@ def test_floods_that_ask_nothing_do_not_keep_a_crowd_waiting_for_its_call(base):
 
 def test_a_replay_that_cuts_a_call_short_asks_for_the_few_whose_deadline_is_near(base, monkeypatch):
     calls, few = base.scheduler.calls, GAUGES[:3]
-    base.lack(few)
-    base.run_to(END_S + 42)
+    base.run_to(END_S + 42).lack(few)
     calls.next_flood(base.now_ms, is_harsh=False)
     base.radio.called.clear()
     monkeypatch.setattr(calls, "_is_wave_stranded", lambda now_ms: True)
