@@ -244,3 +244,9 @@ def test_no_old_readings_are_asked_for_while_more_of_a_wave_is_lacking_than_the_
     assert not base.run_to(END_S + 25).requests(start_ms=OLD[0])
     base.lacking = NOTHING_LACKING
     assert base.run_to(END_S + 40).requests(start_ms=OLD[0])
+
+
+def test_nor_while_a_window_that_has_had_half_of_its_time_lacks_more_than_a_few(base):
+    base.lack(OTHERS[: FEW_SOURCES + 1], END_S - ROUND_S, END_S + 29)
+    base.backlog = needs(FEW, *OLD)
+    assert not base.run_to(END_S + 12).requests(start_ms=OLD[0])

@@ -210,7 +210,8 @@ class Scheduler:
         first = {
             station: orders.pop(station) for station in self._backlog.overdue(now_ms) if station in orders
         }
-        if self._within_reach(lacking.urgent) > MOST_READ:  # old readings would take a wave's air
+        # Old readings would take a wave's air, or that of the last answers before a deadline.
+        if self._within_reach(lacking.urgent) > (FEW_SOURCES if is_pressed else MOST_READ):
             orders = {station: order for station, order in orders.items() if not order.request}
         is_hurried = self._backlog.is_hurried(now_ms) and not is_pressed
         for each in (first, orders if is_for_all else {}):
