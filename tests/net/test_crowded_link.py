@@ -24,12 +24,6 @@ def test_a_packet_that_keeps_its_order_holds_up_none_behind_it():
     assert pair.settle() == [b"\1first", LONG, b"\1second", b"\1third"]
 
 
-def test_a_train_is_longer_only_after_one_that_has_waited_long():
-    for wait_ms, frames in ((0, FRAMES_IN_FLIGHT), (3_000, 2 * FRAMES_IN_FLIGHT)):
-        (pair := Pair()).send(7 * LONG)
-        assert len(after_a_train(pair, wait_ms)) == frames
-
-
 def test_a_packet_whose_frames_are_acknowledged_but_too_old_to_be_taken_is_handed_back():
     pair, stale = Pair(), []
     pair.links[SENDER].on_stale = lambda now_ms, about: stale.append(about)

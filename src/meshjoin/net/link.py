@@ -30,9 +30,6 @@ PROBE_TRIES = 11
 STALL_MS = 4_000
 """Of silence, after which another neighbour is tried. A change of way needs no verdict."""
 FRAMES_IN_FLIGHT, PACKETS_IN_FLIGHT = 8, 4
-CROWDED_MS = 1_000
-"""A train that waits so long for the channel shares it with many others, each by its length. The next may then
-be twice as long, or a batch would go stale among answers that are worth a hundredth as much."""
 FIRST_PAUSE_MS, LONGEST_PAUSE_MS = 12, 900  # between tries, doubling
 HARSH_PAUSE_MS = 250  # at most, where spells are known to end
 TOO_SOON_MS = 3_500  # a neighbour that is heard so soon after it was given up was only in a bad spell
@@ -71,8 +68,6 @@ class _Flow:
     failing_since_ms: int = 0
     retry_ms: int = NEVER
     has_stalled: bool = False
-    handed_ms: int = NEVER  # when the radio was given the latest train, until its first frame has gone
-    is_crowded: bool = False
 
 
 @dataclass(slots=True)
@@ -221,8 +216,6 @@ class Link:
         if flow is None or not flow.with_radio:
             return []
         frame = flow.with_radio.popleft()
-        if flow.handed_ms != NEVER:
-            flow.is_crowded, flow.handed_ms = now_ms - flow.handed_ms > CROWDED_MS, NEVER
         flow.misses += frame.wants_ack and not acked
         if not frame.wants_ack:
             self._memory.queue.give_back(len(frame.payload) + _FRAME_BYTES)
@@ -322,8 +315,7 @@ class Link:
             train = older + train
         elif not train:  # it may be only the acknowledgements that are lost, so the frames take turns
             train = [older[flow.failures % len(older)]]
-        flow.handed_ms = now_ms
-        for frame in train[: FRAMES_IN_FLIGHT * (1 + flow.is_crowded)]:
+        for frame in train[:FRAMES_IN_FLIGHT]:
             self._transmit(frame)
         return []
 
