@@ -11,6 +11,7 @@ from tests.net.test_link import LONG, PAYLOAD_BYTES, RECEIVER, SENDER, Pair
 def after_a_train(pair, wait_ms):
     """The frames of the next."""
     pair.now_ms += wait_ms
+    pair.links[SENDER].on_timer(pair.now_ms)
     for _ in range(len(pair.outboxes[SENDER])):
         pair.step()
     return pair.outboxes[SENDER]
@@ -22,6 +23,13 @@ def test_a_packet_that_keeps_its_order_holds_up_none_behind_it():
         link.send(pair.now_ms, RECEIVER, data, None, in_order=True)
     pair.send(LONG)
     assert pair.settle() == [b"\1first", LONG, b"\1second", b"\1third"]
+
+
+def test_a_dead_neighbour_is_given_up_before_the_frames_for_it_are_too_old():
+    (pair := Pair(lose=lambda number: True)).send(3 * LONG)
+    for _ in range(4):
+        after_a_train(pair, 4_000)
+    assert pair.given_up == [3 * LONG]
 
 
 def test_a_packet_whose_frames_are_acknowledged_but_too_old_to_be_taken_is_handed_back():

@@ -272,7 +272,10 @@ class Link:
         self._mac.transmit(frame)
 
     def _retry_or_give_up(self, now_ms: int, dst: int, flow: _Flow) -> list[tuple[object, int]]:
-        effort = int(flow.failures / max(1, min(self._neighbours.etx(dst) / GOOD_ETX, 3)))
+        # Where each try waits seconds for the channel, the frames of a few trains outlast any spell.
+        is_slow = flow.failures < TRIES and now_ms - flow.failing_since_ms > HARSH_SPELL_MS + PROBE_MS
+        tried = flow.misses if is_slow else flow.failures
+        effort = int(tried / max(1, min(self._neighbours.etx(dst) / GOOD_ETX, 3)))
         is_harsh = self.is_harsh(now_ms)
 
         def is_worth_a_try(packet: _Packet) -> bool:
