@@ -30,6 +30,9 @@ PROBE_TRIES = 11
 STALL_MS = 4_000
 """Of silence, after which another neighbour is tried. A change of way needs no verdict."""
 FRAMES_IN_FLIGHT, PACKETS_IN_FLIGHT = 8, 4
+JAMMED_SHARE, JAMMED_FRAMES = 0.4, 2
+"""After a wait for the channel of this share of a frame's life, a train has only so many frames. If all went on
+booking whole trains, every frame would be too old by the time it was sent."""
 FIRST_PAUSE_MS, LONGEST_PAUSE_MS = 12, 900  # between tries, doubling
 HARSH_PAUSE_MS = 250  # at most, where spells are known to end
 TOO_SOON_MS = 3_500  # a neighbour that is heard so soon after it was given up was only in a bad spell
@@ -68,6 +71,7 @@ class _Flow:
     failing_since_ms: int = 0
     retry_ms: int = NEVER
     has_stalled: bool = False
+    handed_ms: int = NEVER  # when the radio was given the latest train, until its first frame has gone
 
 
 @dataclass(slots=True)
@@ -106,6 +110,7 @@ class Link:
         """Is told the time, and what a packet was about that has grown too old on a link that works."""
         self.payload_bytes = payload_bytes
         self._seal, self._mac, self._memory, self._neighbours = seal, mac, memory, neighbours
+        self._is_jammed = False
         self._flows: dict[int, _Flow] = {}
         self._assemblies: dict[_Key, _Assembly] = {}  # oldest first
 
@@ -216,6 +221,9 @@ class Link:
         if flow is None or not flow.with_radio:
             return []
         frame = flow.with_radio.popleft()
+        if flow.handed_ms != NEVER:
+            self._is_jammed = now_ms - flow.handed_ms > JAMMED_SHARE * self._seal.fresh_ms
+            flow.handed_ms = NEVER
         flow.misses += frame.wants_ack and not acked
         if not frame.wants_ack:
             self._memory.queue.give_back(len(frame.payload) + _FRAME_BYTES)
@@ -318,7 +326,8 @@ class Link:
             train = older + train
         elif not train:  # it may be only the acknowledgements that are lost, so the frames take turns
             train = [older[flow.failures % len(older)]]
-        for frame in train[:FRAMES_IN_FLIGHT]:
+        flow.handed_ms = now_ms
+        for frame in train[: JAMMED_FRAMES if self._is_jammed else FRAMES_IN_FLIGHT]:
             self._transmit(frame)
         return []
 
