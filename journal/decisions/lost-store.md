@@ -60,4 +60,21 @@ These were first listed above. An independent check pointed out that they are li
 | `lost-store-loses-changes`, for other changes | one file of a megabyte is loaded | another is | 32 KB cannot tell all such files apart. Small changes could come back: that is not built, for the reasons above |
 | `latent-damage` | a row holds one value, is garbled in the log, and the store is lost | it held another, with the same checksum | the row is gone. The undamaged rows could be salvaged, which is not built |
 | `restore-repeats-mqtt` | the backup has a backlog, and the broker stays away | the broker returns and takes it, and its subscribers do too | the backlog must be sent in the first. A retained message with the cursor would tell them apart, but needs a new topic and the right to read it, and is not built. This is one way to over 100 repeats. Whether it was the way of [those that were seen](../checks/2027-01-08-together.md) is not known |
-| `wipe-outruns-a-silent-stream` | a silent client has taken five days of reports | a proxy holds them | to repeat all would hold up new windows for hours. [That was estimated](../bugs/store/wipe-trusts-what-was-sent.md), so the bound is a choice |
+
+## Is there one rule for all readers?
+
+Not within the promises. This is an argument, a model's own, and nobody has checked it independently.
+
+A stream gives exactly the store's reports after a cursor (P27), and every report after a wipe has a higher number than any before (P28). So all readers of a query get the same reports after a wipe.
+First reports come in window order (P13), so the base must choose its first window before it reports any, and the deadline (P14) does not let it wait for a reader that is away.
+Take one reader that lacks a window, and another that has it. If the window comes again, the second gets it twice. If not, the first misses it. No knowledge of the readers changes that.
+
+So the choice is only which way to err. A repeat is the lesser harm, and [the bounds on a silent client are gone](../bugs/store/wipe-outruns-a-silent-stream.md) for that reason.
+
+| design | what it would give | what stands against it | built |
+|---|---|---|---|
+| every window in the logs comes again | no cursors, and no miss | the contract: "a query goes on from the first window that had no report" | `369c09a`, for recent windows. It was undone |
+| the same, but each stream leaves out what its reader had | no repeat either | the same sentence, and P27. The broker has one topic for all | no |
+| a reader's old cursor makes the base fetch what it lacks | no cursors before the wipe | P13, and every other reader gets those windows twice | no |
+
+One loss remains by choice: a named client's place lapses after an hour of silence. To hold it for good would make every later wipe repeat all windows since any client was last killed.

@@ -10,6 +10,7 @@ from meshjoin.serve import client as stock
 from meshjoin.serve import cursors
 from meshjoin.serve.cursors import BROKER_NAME, CLIENTS_NAME, Cursors
 from meshjoin.serve.errors import Unreachable
+from meshjoin.serve.routes import reports
 from tests.support.known_issues import known_issue, promised
 from tests.support.served import (
     PATIENCE_S,
@@ -135,7 +136,7 @@ def test_a_client_that_took_nothing_from_the_answer_misses_no_window_in_a_wipe(t
         mesh.rain()
         mesh.advance(WARMUP_S + 170)
         assert mesh.http("GET", f"/api/v1/{path}").is_success
-        eventually(lambda: Cursors.of_run(mesh.folder).at_best("flood"))
+        eventually(lambda: Cursors.of_run(mesh.folder).has_reader("flood"))
         mesh.strike_base("wipe", 10)
         mesh.advance(240)
         last_words = {report.window_start_ms: report for report in client.reports()}
@@ -164,6 +165,13 @@ def test_a_request_without_a_token_or_for_no_reports_is_no_sign_of_a_reader(tmp_
 
 
 def test_a_watch_that_lags_gets_all_that_it_was_sent_before_the_run_ended(tmp_path, monkeypatch):
+    async def spied(*arguments, events=reports._events):
+        async for each in events(*arguments):
+            yield each
+            sent.append(each)
+
+    sent = []
+    monkeypatch.setattr(reports, "_events", spied)
     monkeypatch.setattr(stock, "SAY_EVERY_S", 0)
     with closing(VirtualMesh(tmp_path / "run")) as mesh:
         mesh.advance(WARMUP_S + 50)
@@ -172,7 +180,7 @@ def test_a_watch_that_lags_gets_all_that_it_was_sent_before_the_run_ended(tmp_pa
         got.append(next(watched))
         mesh.advance(120)
         published = client.latest(limit=100)
-        eventually(lambda: Cursors.of_run(mesh.folder).at_best("flood") == published[-1].report)
+        eventually(lambda: f"id: {published[-1].report}\n" in "".join(sent))
     with client, pytest.raises(Unreachable):
         got.extend(watched)
     assert len(got) > 3 and got == published

@@ -13,7 +13,6 @@ from pathlib import Path
 
 import pytest
 
-from meshjoin.emulator import readers
 from meshjoin.serve import cursors
 from meshjoin.serve.backend import Backend
 from meshjoin.serve.client import Client
@@ -152,7 +151,7 @@ def test_a_passing_client_does_not_take_the_cursor_of_another_with_it(tmp_path):
     noted.note_said("flood", 3)
     noted.note_left("console")
     assert cursor_after(noted, tmp_path) == 7
-    assert Cursors.of_run(tmp_path).of("other") is Cursors.of_run(tmp_path).at_best("other") is None
+    assert Cursors.of_run(tmp_path).of("other") is None
 
 
 @contextmanager
@@ -218,8 +217,7 @@ def test_a_place_that_a_client_no_longer_asks_about_lapses_while_it_follows_anot
     assert Cursors.of_run(tmp_path).clients.places == {"one/other": 8, "two/flood": 9}
 
 
-def test_no_bound_takes_windows_from_a_named_client_that_was_never_sent_them(mesh, monkeypatch):
-    monkeypatch.setattr(readers, "MOST_DOUBTED_WINDOWS", 0)
+def test_no_bound_takes_windows_from_a_named_client_that_was_never_sent_them(mesh):
     with Client(mesh.access.url, mesh.access.viewer_token, reader="slow") as slow:
         had = list(slow.reports())
         newest = overtake_and_wipe(mesh)[-1]
@@ -228,10 +226,10 @@ def test_no_bound_takes_windows_from_a_named_client_that_was_never_sent_them(mes
 
 
 @pytest.mark.parametrize("path", ["stream?follow=false", "reports?limit=100"])
-def test_what_a_named_client_was_sent_is_only_in_doubt(mesh, path):
+def test_what_a_named_client_was_sent_counts_for_nothing(mesh, path):
     last = mesh.http("GET", "/api/v1/latest").json()[-1]["report"]
-    assert mesh.http("GET", f"/api/v1/{path}&reader=Quiet&query=Flood").is_success
-    eventually(lambda: Cursors.of_run(mesh.folder).at_best("flood") == last)
+    assert str(last) in mesh.http("GET", f"/api/v1/{path}&reader=Quiet&query=Flood").text
+    assert mesh.http("GET", f"/api/v1/stream?follow=false&after={last}").is_success  # which saves the cursors
     assert Cursors.of_run(mesh.folder).of("flood") == 0
 
 

@@ -1,13 +1,15 @@
 """After a wipe of the base, the windows on which a reader may lack the last word are reported afresh."""
 
 import json
+from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
 from meshjoin.base.results import windows
-from meshjoin.emulator import readers
+from meshjoin.emulator.readers import unsettled
 from meshjoin.scenario.model import ScheduledQuery
-from meshjoin.serve.cursors import EVERY_QUERY, ClientCursors
+from meshjoin.serve.cursors import CLIENTS_NAME, EVERY_QUERY, ClientCursors, Cursors
 from meshjoin.verify.verdict import verify
 from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import FLASH_FLOOD, STORM, TOTAL, complete, line_of
@@ -22,7 +24,6 @@ def in_a_storm(*queries, seconds=900):
 def read(mesh, query=EVERY_QUERY, is_silent=False):
     """A client takes all the reports so far, and says so unless it is silent."""
     cursors, last = ClientCursors(mesh.folder), max((report.report for report in mesh.reports()), default=0)
-    cursors.note_sent(query, last)
     cursors.note_said(query, 0 if is_silent else last)
     cursors.save()
 
@@ -96,16 +97,20 @@ def test_the_verifier_demands_the_windows_of_a_query_that_outlived_the_wipe():
     assert any("never reported" in violation.detail for violation in violations)
 
 
-@known_issue("wipe-outruns-a-silent-stream")
-@pytest.mark.parametrize(("bound", "most"), [("MOST_DOUBTED_WINDOWS", 4), ("MOST_DOUBTED_READINGS", 24)])
-def test_a_client_that_has_long_been_silent_misses_no_window(monkeypatch, bound, most):
-    monkeypatch.setattr(readers, bound, most)  # which else takes days to reach
-    mesh = in_a_storm(FLASH_FLOOD)
-    read(mesh.run_to(590), is_silent=True)
-    mesh.run_to(595).fault("wipe", 0, for_s=10)
-    mesh.keeps_every_promise()
-    assert {450, 480, 510, 540} <= set(firsts_s(mesh))
-    promised(firsts_s(mesh)[0] == 240, firsts_s(mesh))
+@pytest.mark.parametrize(("gauges", "count"), [(1, 6_000), (900, 200)], ids=["many windows", "many readings"])
+def test_a_client_that_has_long_been_silent_misses_no_window(tmp_path, gauges, count):
+    """The reports are made up, since a mesh would take minutes over so many."""
+    deployment = line_of("base", "rain").running().scenario.deployment
+    base, gauge = deployment.stations
+    deployment = Mock(settings=deployment.settings, stations=[base, *[gauge] * gauges])
+    newest_first = [
+        SimpleNamespace(report=n, query="q", final=True, window_end=30_000 * n, reported_at=30_000 * n)
+        for n in range(count, 0, -1)
+    ]
+    noted = {"said": {"": 0}, "streams": {"": 0}, "sent": {"": count}, "glanced": {}}  # as a52fd728 did
+    (tmp_path / CLIENTS_NAME).write_text(json.dumps(noted))
+    archive = Mock(last_words=lambda since_ms: (r for r in newest_first if r.window_end >= since_ms))
+    assert len(list(unsettled(archive, Cursors.of_run(tmp_path), deployment, 30_000 * count))) == count
 
 
 def test_an_old_window_that_a_client_holds_as_incomplete_is_still_revised():
@@ -191,7 +196,6 @@ def test_the_verifier_demands_just_the_windows_that_the_operator_asked_for(start
 
 
 def test_an_hour_of_unread_windows_does_not_all_wait_for_the_mesh_at_once(monkeypatch):
-    monkeypatch.setattr(readers, "MOST_DOUBTED_WINDOWS", 0)  # they were never sent, so no bound holds
     mesh = in_a_storm(FLASH_FLOOD, seconds=4_200)
     read(mesh.run_to(290))
     mesh.run_to(3_900).fault("wipe", 0, for_s=10)
@@ -203,8 +207,7 @@ def test_an_hour_of_unread_windows_does_not_all_wait_for_the_mesh_at_once(monkey
 
 
 @known_issue("departed-reader-is-owed-everything")
-def test_a_reader_that_left_long_ago_does_not_make_a_wipe_fetch_without_bound(monkeypatch):
-    monkeypatch.setattr(readers, "MOST_DOUBTED_WINDOWS", 4)  # which else takes days to reach
+def test_a_reader_that_left_long_ago_does_not_make_a_wipe_fetch_without_bound():
     mesh = in_a_storm(FLASH_FLOOD, seconds=4_500)
     read(mesh.run_to(290))
     mesh.run_to(4_200).fault("wipe", 0, for_s=10)

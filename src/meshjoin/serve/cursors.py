@@ -22,7 +22,7 @@ BROKER_NAME, CLIENTS_NAME = "mqtt.cursor", "clients.cursor"
 EVERY_QUERY = ""
 OF_A_VIEWER = "viewer:"  # before its name, so that no viewer can speak for a client with the operator's token
 MOST_NAMES_LENGTH = 20_000  # of all together. Beyond it, a name is noted only if a query has it
-HOLD_MS = 3_600_000  # of silence. About as far back as a large mesh is asked for windows that are in doubt
+HOLD_MS = 3_600_000  # of silence, since a client that was killed never leaves
 REOPENING_MS = 120_000  # for as long as `Client.watch` tries
 MOST_PLACES_LENGTH = (
     100_000  # of their keys together. Beyond it, the longest silent are pooled, viewers first
@@ -36,11 +36,9 @@ Numbers = dict[str, int]  # of reports, by the name of the query that was asked 
 class Clients(NamedTuple):
     said: Numbers  # the furthest that any has said it is past
     streams: Numbers  # where the earliest of the open streams began
-    sent: Numbers  # none has a report beyond this
     glanced: Numbers  # 0 for each whose latest reports were asked for, which says nothing of a place
     places: Numbers  # how far each client with a name has got, by "<client>/<query>"
     passing: Numbers  # 0 for each that none but passing clients have asked for
-    reach: Numbers  # for each of the places, the last report that its client was sent or has said it is past
 
 
 class Reader(NamedTuple):
@@ -60,11 +58,11 @@ class Cursors(NamedTuple):
         """A reader whose cursor cannot be read has had nothing."""
         broker, path = run_folder / BROKER_NAME, run_folder / CLIENTS_NAME
         acknowledged = 0 if broker.exists() else None
-        clients = Clients({EVERY_QUERY: 0} if path.exists() else {}, {}, {}, {}, {}, {}, {})
+        clients = Clients({EVERY_QUERY: 0} if path.exists() else {}, {}, {}, {}, {})
         with suppress(FileNotFoundError, ValueError):
             acknowledged = int(broker.read_text())
         with suppress(FileNotFoundError, ValueError, TypeError, KeyError, AttributeError):
-            kept = {"places": {}, "passing": {}, "reach": {}} | json.loads(path.read_text())  # once lacking
+            kept = {"places": {}, "passing": {}} | json.loads(path.read_text())  # once lacking
             clients = Clients(*({name: int(n) for name, n in kept[part].items()} for part in Clients._fields))
         return cls(acknowledged, clients)
 
@@ -73,13 +71,8 @@ class Cursors(NamedTuple):
 
     def of(self, query: str) -> int | None:
         """The number beyond which a reader may lack its reports. None if nobody follows them."""
-        return self._least(max(self._said(query), default=None), *self._holds(query))
-
-    def at_best(self, query: str) -> int | None:
-        """The number beyond which a reader surely lacks them."""
-        said = self._said(query)
-        shared = max(said + _of(self.clients.sent, query)) if said else None
-        return self._least(shared, *_of_each_client(self.clients.reach, query))
+        numbers = self.broker, max(self._said(query), default=None), *self._holds(query)
+        return min((each for each in numbers if each is not None), default=None)
 
     def _said(self, query: str) -> list[int]:
         """Nothing, if all who said it were passing and have gone."""
@@ -88,9 +81,6 @@ class Cursors(NamedTuple):
 
     def _holds(self, query: str) -> list[int]:
         return [*_of(self.clients.streams, query), *_of_each_client(self.clients.places, query)]
-
-    def _least(self, *numbers: int | None) -> int | None:
-        return min((each for each in (self.broker, *numbers) if each is not None), default=None)
 
 
 def _of(numbers: Numbers, query: str) -> list[int]:
@@ -118,9 +108,7 @@ class ClientCursors:
         self._path, self.stop = run_folder / CLIENTS_NAME, threading.Event()  # the service's, once it runs
         self._lock, self._saving = threading.RLock(), threading.Lock()
         self._saved = Cursors.of_run(run_folder).clients
-        self._said, _, self._sent, self._glanced, self._places, self._passing, self._reach = map(
-            dict, self._saved
-        )
+        self._said, _, self._glanced, self._places, self._passing = map(dict, self._saved)
         self._streams: dict[Hashable, tuple[str, int, str]] = {}
         self._broken_ms: dict[Hashable, int] = {}  # when each of those was lost with its API process
         self.next_save = Future[None]()
@@ -144,7 +132,6 @@ class ClientCursors:
             self._raise(self._said, query, after)
             if reader.name:
                 self._raise(self._places, key := _key(reader, query), after)
-                self._raise(self._reach, key, after)
                 self._hear(key)
                 while (
                     sum(map(len, own := [k for k in self._heard_ms if k[0] != POOLED])) > MOST_PLACES_LENGTH
@@ -169,12 +156,6 @@ class ClientCursors:
             for key in [key for key, heard_ms in self._heard_ms.items() if now_ms > heard_ms + HOLD_MS]:
                 self._release(key)
 
-    def note_sent(self, query: str, number: int, reader: Reader = NAMELESS) -> None:
-        with self._lock:
-            self._raise(self._sent, query, number)
-            if (key := _key(reader, query)) in self._places:
-                self._raise(self._reach, key, number)
-
     def note_glance(self, query: str) -> None:
         self._raise(self._glanced, query, 0)
 
@@ -198,8 +179,8 @@ class ClientCursors:
             with self._lock:
                 saved, self.next_save = self.next_save, Future()
                 earliest = {query: after for query, after, _ in sorted(self._streams.values(), reverse=True)}
-                parts = self._said, earliest, self._sent, self._glanced, self._places, self._passing
-                clients = Clients(*map(dict, (*parts, self._reach)))
+                parts = self._said, earliest, self._glanced, self._places, self._passing
+                clients = Clients(*map(dict, parts))
             if clients != self._saved:
                 with suppress(OSError):  # on a full disk it lags
                     disk.put(self._path, json.dumps(clients._asdict()).encode(), durably=not any(self._saved))
@@ -214,14 +195,12 @@ class ClientCursors:
         """Its name is forgotten, but a pool holds the earliest place of all that have gone into it."""
         heard_ms, query = self._heard_ms[key], key.partition("/")[2]
         pool = f"{POOLED}{heard_ms // POOL_MS} {query}/{query}"
-        for numbers in self._places, self._reach:
-            number = numbers.get(key, self._places[key])
-            numbers[pool] = min(number, numbers.get(pool, number))
+        self._places[pool] = min(number := self._places[key], self._places.get(pool, number))
         self._heard_ms[pool] = max(heard_ms, self._heard_ms.get(pool, 0))
         self._release(key)
 
     def _release(self, key: str) -> None:
-        for part in self._places, self._reach, self._heard_ms:
+        for part in self._places, self._heard_ms:
             part.pop(key, None)
 
     def _raise(self, numbers: Numbers, query: str, number: int) -> None:

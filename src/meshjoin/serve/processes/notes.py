@@ -38,7 +38,6 @@ def note_taking(backend: Backend, cursors: ClientCursors, streams: set[str]) -> 
     return {
         "time": lambda: backend.host.now_ms,
         "said": note_said,
-        "sent": cursors.note_sent,
         "glanced": note_glance,
         "left": cursors.note_left,
         "opened": note_opened,

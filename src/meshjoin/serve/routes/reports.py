@@ -22,7 +22,7 @@ from meshjoin.base.results.archive import PAGE_REPORTS
 from meshjoin.query.statements import NAME
 from meshjoin.serve.access import Role
 from meshjoin.serve.backend import FOLLOW_EVERY_S, Backend
-from meshjoin.serve.cursors import EVERY_QUERY, OF_A_VIEWER, Reader
+from meshjoin.serve.cursors import OF_A_VIEWER, Reader
 from meshjoin.serve.downloads import WRITERS, file_name, status_of
 from meshjoin.serve.routes.needs import ANY_TOKEN, Served, problems
 from meshjoin.serve.schemas import Format, Matches, Report, Rows, Scope
@@ -84,9 +84,7 @@ def list_reports(
 ) -> Response:
     """In order of publication. For the next page, pass the last `report` as `after`."""
     backend.note_reader(query, after, reader)
-    if page := backend.reports(after, query, limit):
-        backend.ask("sent", query, page[-1].report, reader)
-    return _listed(backend, page)
+    return _listed(backend, backend.reports(after, query, limit))
 
 
 @router.get("/leave", status_code=204)
@@ -207,7 +205,7 @@ class _Stream(StreamingResponse):
     """For as long as it is open, its client counts as being where it began."""
 
     def __init__(self, backend: Backend, reader: Reader, after: int, query: str, follow: bool) -> None:
-        events = _events(backend, reader, after, query.lower() or None, follow)
+        events = _events(backend, after, query.lower() or None, follow)
         unbuffered = {"X-Accel-Buffering": "no"}  # or nginx holds the events until it has 4 KB of them
         super().__init__(events, headers=unbuffered, media_type="text/event-stream")
         self._ask, self._place = backend.ask, (query, after, reader)
@@ -221,9 +219,7 @@ class _Stream(StreamingResponse):
             self._ask("closed", stream)
 
 
-async def _events(
-    backend: Backend, reader: Reader, after: int, query: str | None, follow: bool
-) -> AsyncIterator[str]:
+async def _events(backend: Backend, after: int, query: str | None, follow: bool) -> AsyncIterator[str]:
     yield "retry: 1000\n\n"
     spoke_s = time.monotonic()
     while (head := backend.tally.last_report) > after or follow:
@@ -242,8 +238,6 @@ async def _events(
         if events or time.monotonic() - spoke_s > KEEP_ALIVE_S:
             yield events or ": still here\n\n"
             spoke_s = time.monotonic()
-        if events:
-            backend.ask("sent", query or EVERY_QUERY, after, reader)
 
 
 def _next_events(backend: Backend, after: int, query: str | None) -> tuple[str, int | None]:
