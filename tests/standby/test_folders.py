@@ -1,11 +1,13 @@
 """What a machine's folder keeps when it becomes one of three, and when it runs alone again."""
 
+import errno
 import json
 import sys
 from contextlib import closing
 
 import pytest
 
+from meshjoin.serve.access import Access
 from meshjoin.serve.bases import BROKER_CURSOR
 from meshjoin.serve.cursors import BROKER_NAME
 from meshjoin.serve.logs import AUDIT_NAME, Audit
@@ -13,6 +15,7 @@ from meshjoin.service.config import Config, Gateways
 from meshjoin.service.folder import CONFIG_NAME, UNIT_NAME, Folder
 from meshjoin.service.founding import found, on_one_machine
 from meshjoin.service.listening import record_address
+from meshjoin.service.main import Service
 from meshjoin.service.standby import StandbyLoop
 from tests.standby.members import DAY, founded
 from tests.support.commands import meshjoin
@@ -84,3 +87,14 @@ def test_the_brokers_cursor_and_the_audit_log_go_to_all_the_bases(tmp_path):
         lines = store.read(lambda db: db.execute("SELECT record FROM audit ORDER BY line").fetchall())
         assert [json.loads(line)["user"] for (line,) in lines] == ["ann", "bob"]
         assert store.state(BROKER_CURSOR) == 9
+
+
+def test_one_of_several_bases_starts_again_on_a_full_disk(tmp_path, monkeypatch):
+    def no_room(*_):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    with founded(tmp_path) as members:
+        Service(folder := Folder.open(members.folders["a"])).close()
+        monkeypatch.setattr(Access, "save", no_room)
+        (service := Service(folder)).close()
+    assert vars(service.access) == vars(Access.load(folder.path))

@@ -112,3 +112,4 @@
 | [large-fleet-change-empties-the-deposit](large-fleet-change-empties-the-deposit.md) | One large change of the fleet took all others from the gateways | Each change is compressed once more for each receipt. |
 | [new-commissioning-date-drops-windows](new-commissioning-date-drops-windows.md) | A new season dropped the windows under way | One row of the store. |
 | [restore-with-the-log-loses-audit-and-mqtt-cursor](restore-with-the-log-loses-audit-and-mqtt-cursor.md) | A restore with a surviving log lost the audit log's last lines, and repeated reports to the broker | Two more commits for each change, and one for each batch of reports that the broker takes. |
+| [full-disk-ends-the-base](full-disk-ends-the-base.md) | An active base whose disk had filled exited, and did not stand by | None. |

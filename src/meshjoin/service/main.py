@@ -8,6 +8,7 @@ import threading
 import time
 from collections.abc import Callable
 from contextlib import ExitStack, closing
+from dataclasses import asdict
 from functools import partial
 from pathlib import Path
 
@@ -76,7 +77,8 @@ class Service:
             else:
                 self._loop = Loop(folder)
                 self._bases, self.access = None, access.resumed(LOOPBACK, config.api.port)
-            self.access.save(folder.path)
+            if asdict(self.access) != asdict(access):  # so a standby can begin again on a full disk
+                self.access.save(folder.path)
             self.close: Callable[[], None] = held.pop_all().close
 
     def stop(self) -> None:
