@@ -30,11 +30,19 @@ A third record of three machines ran at a load of over 1,500, on a saturated dis
 
 **Not tried.** Totals of over a day under faults, forced strategies, the loss of both copies, failovers together with revisions of alarms, real systemd units, and leaps of the clock.
 
+## After the next fixes, at `2618e81b` and `dfb998aa`
+
+A drill of three machines lost, repeated and altered nothing that was confirmed, in 453 faults of one machine at a time: 206 old disks or parts of one, 105 replaced machines, and 142 full disks. There were also nine restores of the whole.
+All 255 backups that exited with 0 were restored and started, and matched the record, of whose rows a sample was compared.
+In 48 failovers, aimed at every 1.5 s of the round and half with a gateway down, none of 1,255 windows was late. The latest took 44.1 s, at a load of 120.
+
+It found seven more bugs, and a check of admission and the verifier four, of which three were made by the fixes. The mends of those, and the later changes to links, to the base's loop, to leavers, to restores and to the importer, have had no independent check.
+
 ## Changed tests
 
 A review of the tests that the fixes had changed found two that were weaker than they need be: the limits of the lost gateway's story, and the swarm's checker of alarms, which passed a made-up duplicate.
 Four more had lost a demand: on when an alert ends, on CAP's status for an earlier release's alarm, on the sandbox's own breaking of ties, and on a repeated removal of a map layer.
-It accepted that the README's 700 words now leave out its known issues, and that a page keeps a typed token until it is reloaded.
+All are restored, but for the demands on an alert's end and on CAP. It accepted that the README's 700 words now leave out its known issues, and that a page keeps a typed token until it is reloaded.
 
 ## Leads that nobody followed
 

@@ -36,3 +36,5 @@ A clients' record over 21 faults of machines, among them kills of two members an
 An expected failure in `tests/standby/test_member.py` shows the loss with real members, which it runs without that rule. No real virtual machine was tried.
 
 **Not traced.** Once in a test, a member ended because its client port was in use as it started. 975 quick closings of the listener under load did not repeat it, and other tests were drawing ports on that machine. A member now waits 5 s for its ports.
+
+**Checked independently.** That two machines cannot tell is sound. The claim about memory is no proof that nothing can be done: a member that has lost touch with both others could wait as a restarted one does, if commits waited for its lease. That has not been tried.

@@ -9,9 +9,10 @@ from datetime import datetime, timedelta
 
 import pytest
 
-from meshjoin.serve.callouts import senders
+from meshjoin.serve.callouts import alertmanager, senders
 from meshjoin.serve.errors import Refused
 from tests.support.floods import Floods
+from tests.support.known_issues import known_issue, promised
 from tests.support.receivers import Alertmanager, Mailbox, Webhook
 from tests.support.served import eventually
 
@@ -288,3 +289,24 @@ def test_only_a_delivery_clears_a_failing_receiver(mesh, hook, change):
     mesh.deliver()
     mesh.api.test_receiver("duty")
     assert story() == ["raised", "cleared"]
+
+
+@known_issue("restarts-keep-an-alert-firing")
+def test_the_alert_of_an_alarm_that_is_over_ends_in_spite_of_restarts(mesh, manager):
+    mesh.live("w..")
+    mesh.deliver()
+    assert severities(manager)
+    for _ in range(4):
+        mesh.advance(200)
+        time.sleep(1)  # a hundred of the courier's turns
+        mesh.restart()
+    promised(not severities(manager), "it still fires")
+
+
+def test_an_alerts_end_is_not_left_to_a_receiver_that_passed_it_while_it_wanted_less(mesh, hook):
+    mesh.api.set_receiver("duty", "webhook", hook.url, least_severity="severe", digest_s=0)
+    mesh.live("w..")
+    mesh.deliver()
+    mesh.api.set_receiver("duty", "webhook", hook.url)
+    heir = mesh.call(lambda base, _: base.alarms.receivers.current["duty"])
+    assert not alertmanager._will_end(heir, mesh.events()[-1].alarm)

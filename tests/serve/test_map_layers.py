@@ -54,6 +54,7 @@ def test_a_layer_is_kept_in_metres_however_it_was_saved_and_outlives_a_crash(mes
     mesh.strike_base("crash", 5)
     assert client.map_layers() == [layer] and drawn(mesh, "rivers") == [feature]
     assert client.remove_map_layer("rivers") == layer and client.map_layers() == []
+    assert client.remove_map_layer("rivers") == layer
     with pytest.raises(NotFound):
         client.remove_map_layer("river")
 

@@ -20,12 +20,12 @@ def story(mesh, rule):
 def test_a_gateway_that_stays_away_is_an_alarm_until_it_works_though_the_base_restarts():
     mesh = columns_of("base", "relay", "rain soil", "gateway", seconds=1_200).running(FLASH_FLOOD)
     mesh.fault("crash", GATEWAY, for_s=500)
-    [alarm] = mesh.run_to(370).archive.read(records.open_alarms)
+    [alarm] = mesh.run_to(340).archive.read(records.open_alarms)
     assert (alarm.rule, alarm.name, alarm.severity) == ("mesh.lost_gateway", "gateway 4", "severe")
     for at_s in 400, 499, 530:
         mesh.run_to(at_s).fault("crash", 0, for_s=10)
     assert story(mesh.run_to(735), "mesh.lost_gateway") == ["raised"]
-    assert story(mesh.run_to(815), "mesh.lost_gateway") == ["raised", "cleared"]
+    assert story(mesh.run_to(770), "mesh.lost_gateway") == ["raised", "cleared"]
 
 
 def test_a_gateway_that_only_pings_is_not_connected():

@@ -166,3 +166,13 @@ def test_a_paused_query_that_is_edited_has_stopped_only_once():
     versions = [version_of(mesh.run_to(320).base.desk.admitted("q").sql)]
     mesh.base.desk.replace(320_000, summary("q", "SELECT max(mm) FROM rain"), versions=versions)
     assert mesh.verdict(operated=True).ok
+
+
+@known_issue("verifier-excuses")
+def test_a_refused_submission_excuses_no_other_query():
+    mesh = line_of("base", "rain", seconds=240).running(summary("q", "SELECT sum(mm) FROM rain"))
+    (mesh.folder / LOG_NAME).touch()
+    for event, more in ("asked", {}), ("answered", {"status": 422}):
+        Audit(mesh.folder).record(event, method="POST", path="/api/v1/queries", **more)
+    mesh.run_to(300).base.submit(300_000, summary("unasked", "SELECT ts FROM rain"))
+    promised(not mesh.verdict(operated=True).ok, "it passes for an operator's")

@@ -40,3 +40,6 @@
 | [ack-with-event-covers-worse](ack-with-event-covers-worse.md) | An act that named only an event answered more than had been seen | None. |
 | [changed-default-regrades-windows](changed-default-regrades-windows.md) | A new fallback severity lowered windows that had named their own | None. |
 | [lost-gateway-makes-exercise-actual](lost-gateway-makes-exercise-actual.md) | An exercise passed for real once one of its gateways was lost | None. |
+| [restarts-keep-an-alert-firing](restarts-keep-an-alert-firing.md) | Frequent takeovers keep ended alerts firing (open) | None. |
+| [stale-removal-withdraws-unseen-flood](stale-removal-withdraws-unseen-flood.md) | The removal of a rule covers what its maker has not seen (open) | None. |
+| [alertmanager-set-back-fires-for-a-day](alertmanager-set-back-fires-for-a-day.md) | A receiver that was narrowed and set back left an alert firing for a day | None. |

@@ -1,11 +1,14 @@
 """Readings that a query does not need, and that only some strategies send, must not decide a tie."""
 
+from functools import partial
+
 import numpy as np
 import pytest
 
 from meshjoin.query.answers.answerer import Answerer
 from meshjoin.query.boxes import Readings
 from meshjoin.query.pushdown.driver import plan_query
+from tests.query.sandbox.sample import SANDBOX
 from tests.support.catchments import BASIN
 from tests.support.mesh import summary
 
@@ -15,12 +18,12 @@ JOIN = "FROM rain r JOIN soil s ON r.ts = s.ts WHERE r.mm > 8 AND s.saturation >
 SPAN = "CASE r.node WHEN 1 THEN INTERVAL 1 DAY ELSE to_hours(10 * r.node) END"
 
 
-def answers(select):
+def answers(select, run=None):
     """With no dry readings, with many of a gauge, and with many of a probe."""
     found, answerer = set(), Answerer(plan_query(summary("q", select), BASIN), BASIN)
     for dry in (), (1,), (2,):
         rows = np.array(sorted(WET + [(node, ts, 0) for node in dry for ts in range(3_000, 5_000)]))
-        answer = answerer.answer(Readings(rows[:, 0], rows[:, 1], rows[:, 2:]))
+        answer = (run or answerer.answer)(Readings(rows[:, 0], rows[:, 1], rows[:, 2:]))
         found.add(tuple(value for row in answer.to_pylist() for value in row.values()))
     return found
 
@@ -42,7 +45,7 @@ def answers(select):
     ],
 )
 def test_under_a_join_the_least_of_the_tied_is_taken(select, answer):
-    assert answers(select) == {answer}
+    assert answers(select) == answers(select, partial(SANDBOX.run, SANDBOX.prepare(select))) == {answer}
 
 
 @pytest.mark.parametrize(
