@@ -36,7 +36,16 @@ A drill of three machines lost, repeated and altered nothing that was confirmed,
 All 255 backups that exited with 0 were restored and started, and matched the record, of whose rows a sample was compared.
 In 48 failovers, aimed at every 1.5 s of the round and half with a gateway down, none of 1,255 windows was late. The latest took 44.1 s, at a load of 120.
 
-It found seven more bugs, and a check of admission and the verifier four, of which three were made by the fixes. The mends of those, and the later changes to links, to the base's loop, to leavers, to restores and to the importer, have had no independent check.
+It found seven more bugs, and a check of admission and the verifier four, of which three were made by the fixes. A short check of the mends to alarms found two more. The mends of the others, and the later changes to links, to the base's loop, to leavers, to restores and to the importer, have had no independent check.
+
+## What the fixes cost in time
+
+`meshjoin simulate` ran at `a52fd728` and at `66b82187` in turn, three times each, on an idle machine. The fixes were timed only together.
+
+| scenario | before, median and range | after |
+|---|---|---|
+| `--preset small --seed 71` | 8.9 s (8.7 to 9.2) | 10.1 s (9.2 to 11.4) |
+| `--preset storm --nodes 250 --seed 72 --warmup-s 300 --duration-s 600` | 23.3 s (21.6 to 25.5) | 25.4 s (23.1 to 29.3) |
 
 ## Changed tests
 

@@ -19,4 +19,4 @@
 | [2027-01-09-last](2027-01-09-last.md) | The drill at 900 nodes, and records of a deployment, retention, thaws and upgrades. A submission that had been given up on undid a later drop | A drop waits for a submission of the same query. |
 | [2027-01-09-reading](2027-01-09-reading.md) | A faster proof made a rolling sum wrong after a short hole in a log, and the rule for ties misordered intervals. No changed test is laxer | None. |
 | [2027-01-09-upgrade-with-standbys](2027-01-09-upgrade-with-standbys.md) | Three bases of `a52fd728` were upgraded, in turn and all at once | None. |
-| [2027-01-09-bugs](2027-01-09-bugs.md) | 74 new bugs, before and after the listed ones were mended. No row of the last records was false or repeated | Each bug has its own entry. |
+| [2027-01-09-bugs](2027-01-09-bugs.md) | 76 new bugs, before and after the listed ones were mended. No row of the last records was false or repeated | Each bug has its own entry. |

@@ -155,6 +155,7 @@ def test_a_change_of_the_fleet_is_paid_for_once_and_not_all_season():
     verdict = mesh.verdict(operated=True)
     assert verdict.ok and verdict.delivery.windows
     assert verdict.energy.days < season_days < verdict.settled_days
+    assert verdict.settled_days > max(175, 1.1 * verdict.energy.days)
 
 
 def test_a_paused_query_that_is_edited_has_stopped_only_once():

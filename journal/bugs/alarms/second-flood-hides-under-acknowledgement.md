@@ -11,3 +11,6 @@
 **Test.** `tests/serve/test_alarm_acts.py`. The seeded model has not been taught this.
 
 **Cost.** If one silence hid several floods, the alarm asks again only once.
+
+**Still open.** An independent check found two more cases, both expected failures in `tests/serve/test_alarm_limits.py`. If the alarm clears before the calm is proved, the second flood is never told, since only open alarms are looked at.
+And the fix takes one match for a flood, whatever `raise_after` is. It stays, as a needless page is the lesser harm.

@@ -16,3 +16,5 @@
 
 **The test was replaced.** It also needed its mesh to last 180 days, which was luck: it did so at 10 of 16 seeds, and at 8 after [the mends of crowded links](../lateness/waves-lost-on-crowded-links.md), with 158 to 190 days either way.
 Twelve seeds gave the same days, but its own fell from 186 to 160, which was not traced. It now judges the same run by a season that only a cost paid once can meet.
+
+An independent check found that weaker: a verifier that charged nine tenths of the cost passed. So it also demands a tenth more days, and 175. The figures under 180 above are before the credit, with which its own seed has 179. It no longer demands 180.
