@@ -69,9 +69,10 @@ def test_the_editor_asks_again_after_the_network_was_lost(page):
 def test_a_double_click_on_pause_does_not_resume(page):
     page.locator("button.query").click()
     press(page, "Pause")
+    (resume := page.get_by_role("button", name="Resume")).wait_for()  # the pause is sent again with a ticket
     asked = []
     page.on("request", lambda request: request.method == "POST" and asked.append(request))
-    page.get_by_role("button", name="Resume").dispatch_event("click", {"detail": 2})
+    resume.dispatch_event("click", {"detail": 2})
     press(page, "SQL")
     expect(page.locator("pre")).to_be_visible()
     assert not asked
