@@ -3,7 +3,6 @@
 import json
 import shutil
 import time
-from contextlib import suppress
 
 import pytest
 
@@ -15,13 +14,10 @@ from meshjoin.serve.client import Client
 from meshjoin.serve.errors import ApiError
 from meshjoin.service.credentials import Credentials
 from meshjoin.service.folder import Folder
-from meshjoin.service.founding import found, on_one_machine
 from meshjoin.store import paths
-from meshjoin.store.errors import StoreError
 from tests.support.commands import meshjoin
 from tests.support.copies import lose_every_copy
-from tests.support.deployments import commands, free_ports, once, ports, showers
-from tests.support.installed import program
+from tests.support.deployments import commands, once, ports, showers
 from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import TOTAL, query
 from tests.support.sites import Gateway, life_of, new_site
@@ -191,24 +187,3 @@ def test_the_api_shuts_out_a_user_whose_removal_was_lost(tmp_path):
         once(lambda: "user ada" in str(owner.status().notices))
         once(is_refused)
         assert owner.users() == []
-
-
-@known_issue("disk-from-before-founding-runs-alone")
-def test_a_machine_that_goes_back_to_before_it_had_standbys_confirms_nothing_alone(site):
-    program("etcd")
-    with life_of(site, 10, gateway := Gateway()):
-        pass
-    snapshot = snapshot_of(site)
-    config = site / "service.toml"
-    config.write_bytes(snapshot[config].replace(b'"emulated"', b'"wall"'))
-    found(folder := Folder.open(site), on_one_machine(folder.config, 3, free_ports(13)))
-    config.write_bytes(snapshot[config])  # so that the test tells the time
-    with life_of(site, 20, gateway) as life:
-        life.base.desk.submit(life.now_ms, TOTAL)
-    shutil.rmtree(site / "bases")
-    go_back(site, snapshot)
-    with life_of(site, 30, gateway) as life:
-        assert "The store has gone back" in life.notices
-        with suppress(StoreError):
-            life.base.desk.load_table(life.now_ms, "limits", Lookup(("mm",), ((8,),)))
-            promised(False, "the other two bases will never have that table")

@@ -24,6 +24,7 @@ from meshjoin.emulator.standstill import standing_still
 from meshjoin.emulator.upgrade import scenario_of
 from meshjoin.folder_lock import FolderLock
 from meshjoin.serve.users import USERS_NAME
+from meshjoin.service.alone import note_parting
 from meshjoin.service.folder import CONFIG_NAME, UNIT_NAME
 from meshjoin.service.restored import DOUBTED_NAME, VOUCHED_NAME
 from meshjoin.service.systemd import unit_for
@@ -38,7 +39,7 @@ SCENARIO_NAME, DRAFT_NAME = "scenario", "restore.draft"
 SCENARIO_FILES = "*.toml", "*.csv", "*.sql", "readings/*", "history/*", "tables/*"
 LEFT_OUT = re.compile(
     r"base\.(sqlite|commits(?!\.mount$)|backups).*|"
-    r"bases|emulator|scenario|writer\.id|users\.vouched|restore\.draft|.*\.(pid|new)"
+    r"bases|alone\.since|emulator|scenario|writer\.id|users\.vouched|restore\.draft|.*\.(pid|new)"
 )
 """The store, which is read through SQLite, and its copies; the emulated nodes of a deployment, which are not
 the base's; what ties it to other bases; a run's scenario, which is taken from wherever it lies; and what is
@@ -134,6 +135,7 @@ def restore(path: Path, folder: Path, keeps_users: bool = False) -> Restored:
                 disk.put(draft / UNIT_NAME, unit_for(folder, folder.resolve().name, log).encode())
                 with disk_errors_explained("restored"):
                     mark_as_restored(draft / STORE_NAME, keeps_users)
+                note_parting(draft)
                 if keeps_users:
                     disk.put(draft / VOUCHED_NAME, b"")
             names = sorted(os.listdir(draft), key=lambda name: name in _MARKS_OF_A_WHOLE)

@@ -13,6 +13,7 @@ from meshjoin.gateway import messages as g
 from meshjoin.gateway.remote import DIALLING_MS
 from meshjoin.query.logical import Query
 from meshjoin.serve.host import NoEmulator
+from meshjoin.service.alone import alone_since, stop_for_good
 from meshjoin.service.base_loop import BaseLoop
 from meshjoin.service.clock import ANCHOR, EMULATED_TICK_MS, EmulatedClock, WallClock
 from meshjoin.service.deposit import Deposit
@@ -130,7 +131,9 @@ class Loop(BaseLoop):
         ):  # it was built to take no evidence from that far back
             self._base.orders.carry_out(now_ms)
             self._rebuild()
-        self._rollback = Rollback(self._base.store, self._stored_epoch, (query.name for query in texts))
+        names, epoch = (query.name for query in texts), self._stored_epoch
+        self._rollback = Rollback(self._base.store, epoch, names, bool(folder.roster))
+        self._lone_epochs = range(0) if folder.roster else range(alone_since(folder.path, epoch), epoch)
         self._date_notices()
         self._take(first)
         return True
@@ -176,6 +179,8 @@ class Loop(BaseLoop):
 
     def _catch_up(self, deposit: Deposit) -> None:
         """With what a gateway knows better than the store. Raises StoreError."""
+        if deposit.receipt and deposit.receipt.is_of_several and deposit.receipt.epoch in self._lone_epochs:
+            stop_for_good(self._folder.path)
         for lost in lost_changes(self._base, deposit.changes, deposit.left_out):
             self._base.orders.carry_out(self.now_ms)  # which a rebuild would forget
             make_again(self._base, self.now_ms, lost)

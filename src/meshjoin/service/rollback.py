@@ -28,6 +28,7 @@ class Receipt(NamedTuple):
     life: str  # in which that was made
     unix_s: int
     digests: Digests | None  # None if the gateway had no room for them
+    is_of_several: bool = False  # bases
 
 
 class _Found(NamedTuple):
@@ -39,9 +40,10 @@ class _Found(NamedTuple):
 
 
 class Rollback:
-    def __init__(self, store: Store, epoch: int, first_queries: Iterable[str]) -> None:
-        """Those are submitted by the base itself, so they are no operator's later word."""
+    def __init__(self, store: Store, epoch: int, first_queries: Iterable[str], is_of_several: bool) -> None:
+        """Those queries are submitted by the base itself, so they are no operator's later word."""
         self._first_queries = {f"query {name}" for name in first_queries}
+        self._is_of_several = is_of_several
         self._store, self.epoch, self._inventory = store, epoch, Inventory()
         self._at_first = self._digests = store.read(self._inventory.of)
         self._found = _Found(*store.state(_FOUND) or (0, 0, 0, {}))
@@ -52,8 +54,8 @@ class Rollback:
         """The same one, until there is cause for another. Raises StoreError."""
         store, digests = self._store, self._as_last_set(now_ms)
         if not self._receipt or self._receipt.digests != digests or now_ms >= self._renew_ms:
-            number = store.position.number
-            self._receipt = Receipt(self.epoch, number, self._life_of(number), int(time.time()), digests)
+            life = self._life_of(number := store.position.number)
+            self._receipt = Receipt(self.epoch, number, life, int(time.time()), digests, self._is_of_several)
             self._renew_ms = now_ms + RENEW_EVERY_MS
         return self._receipt
 

@@ -32,6 +32,14 @@ class Machine(BaseModel):
         return f"https://{self.host}:{port}"
 
 
+def lost_roster(folder: Path) -> OSError:
+    return OSError(
+        f"this deployment has several bases, but {folder} is from before `meshjoin standby init`, or has "
+        "lost its list of them. Replace it by one from `meshjoin standby folder` on another of the machines. "
+        f"Only if both of those are gone for good, move {folder / BASES_NAME} away"
+    )
+
+
 class Roster(BaseModel):
     model_config = ConfigDict(extra="forbid", frozen=True)
 
@@ -53,6 +61,8 @@ class Roster(BaseModel):
         """None for a base that runs alone."""
         if not (home := folder.absolute() / BASES_NAME).exists():
             return None
+        if not (home / ROSTER_NAME).exists():
+            raise lost_roster(folder)
         try:
             return cls.model_validate(
                 tomllib.loads((home / ROSTER_NAME).read_text("utf-8-sig")) | {"home": home}
