@@ -106,10 +106,10 @@
 | [upgraded-standbys-never-serve-again](upgraded-standbys-never-serve-again.md) | Three bases that were upgraded together never served again | None. |
 | [second-founding-loses-to-old-members](second-founding-loses-to-old-members.md) | After a second founding, the old members of etcd outvoted the new one | None. |
 | [standby-lost-leaves-one-voter](standby-lost-leaves-one-voter.md) | `standby lost` could leave one machine as the only voter | None. |
-| [disk-from-before-founding-runs-alone](disk-from-before-founding-runs-alone.md) | A machine that goes back to before it had standbys runs alone (open) | None. |
 | [restored-base-starts-without-its-logs-disk](restored-base-starts-without-its-logs-disk.md) | A base that was restored before its log's disk was mounted started on the old backup | On a machine that lacks that disk, the link must be deleted before the first start. |
 | [failed-move-deletes-the-log](failed-move-deletes-the-log.md) | A move of the commit log that failed left no log | A move within one disk needs room for both logs. |
 | [large-fleet-change-empties-the-deposit](large-fleet-change-empties-the-deposit.md) | One large change of the fleet took all others from the gateways | Each change is compressed once more for each receipt. |
 | [new-commissioning-date-drops-windows](new-commissioning-date-drops-windows.md) | A new season dropped the windows under way | One row of the store. |
 | [restore-with-the-log-loses-audit-and-mqtt-cursor](restore-with-the-log-loses-audit-and-mqtt-cursor.md) | A restore with a surviving log lost the audit log's last lines, and repeated reports to the broker | Two more commits for each change, and one for each batch of reports that the broker takes. |
 | [full-disk-ends-the-base](full-disk-ends-the-base.md) | An active base whose disk had filled exited, and did not stand by | None. |
+| [disk-from-before-founding-runs-alone](disk-from-before-founding-runs-alone.md) | A machine that went back to before it had standbys ran alone | The others lose their gateway once, for seconds. |
