@@ -8,7 +8,6 @@ from meshjoin.base.results.archive import Archive
 from meshjoin.emulator.board import MESHJOIN
 from tests.support.days import HOUR, TOTALS, TWO_DAYS, slow_mesh
 from tests.support.fleet import change
-from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import STORM, columns_of, summary
 from tests.support.rolling_joins import EXCESS, FLOODED, NEAR
 
@@ -51,20 +50,29 @@ def test_nor_for_one_that_sends_peaks_and_has_no_other_partner_on_that_side(down
     assert mesh.reports(600)[-1].missing == [2]
 
 
-@known_issue("lost-partner-takes-a-leaver")
-def test_nor_for_a_partner_that_is_wiped_as_soon_as_the_mesh_has_summed_its_other_pairs():
-    mesh = columns_of("base", "rain rain soil soil", seconds=1_140)
-    mesh.running(summary("wet", EXCESS, TEN_MINUTES), strategy="path").measure(**STORM)
+@pytest.mark.parametrize("fault", ["wipe", "death"])
+@pytest.mark.parametrize("way", ["bags", "itself", "tuples", "zones"])
+def test_nor_for_a_partner_that_is_lost_as_soon_as_the_mesh_has_summed_its_other_pairs(way, fault):
+    """In the join of a table with itself, the partner has only the leaver on one of its sides."""
+    itself = "SELECT count(*), sum(a.mm) FROM rain a JOIN rain b ON a.node < b.node WHERE a.mm > b.mm"
+    select, kinds = (itself, "rain rain rain rain") if way == "itself" else (EXCESS, "rain soil rain soil")
+    mesh = columns_of("base", kinds, *["rain soil", "gateway"] * (way == "zones"), seconds=1_740).noisy(9)
+    if way == "zones":
+        mesh.in_zones_of(4)
+    if way == "tuples":  # the window is two rounds long
+        settings = replace(mesh.deployment.settings, deadline_ms=600_000)
+        mesh.deployment = replace(mesh.deployment, settings=settings)
+    mesh.running(summary("wet", select, TEN_MINUTES), strategy="path").measure(**STORM)
     change(mesh.run_to(950), lambda fleet: fleet.retire(1))
 
     def is_summed():
-        said = (each for own in mesh.base.windows.dossier._rounds.rolled.values() for each in own)
-        return any(3 in batch.covered and rolled.end_ms == 1_200_000 for batch, rolled in said)
+        return mesh.base.controller.statistics.spoke_ms[2] >= 1_200_000
 
-    mesh.run_to(1_199).fault("wipe", 3, for_s=2, when=is_summed)
-    report = mesh.run_to(1_400).reports(600)[-1]
-    assert 3 in report.missing
-    promised(1 not in report.missing, report)
+    kind, for_s = ("wipe", 2) if fault == "wipe" else ("crash", None)
+    mesh.run_to(1_199).fault(kind, 2, for_s=for_s, when=is_summed)
+    assert [report.status for report in mesh.run_to(1_900).reports(600)] == ["complete"]
+    assert not mesh.base.controller.edition.plan.held
+    assert not mesh.verdict(operated=True).violations
 
 
 @pytest.mark.parametrize("is_wiped", [True, False])

@@ -31,7 +31,8 @@ fragments |= st.builds(
     slice_hops=small,
 )  # fmt: skip
 peaks = tuples_of(st.builds(wire.Peak, small, st.sampled_from([-1, 1]), spans_ms))
-selections = st.builds(wire.Selection, spans_ms, st.sets(small).map(sorted).map(tuple), peaks)
+sets = st.sets(small).map(sorted).map(tuple)
+selections = st.builds(wire.Selection, spans_ms, sets, peaks, sets, sets)
 
 
 @patiently

@@ -88,9 +88,20 @@ class _Pairs:
 _pairs = lru_cache(maxsize=4_096)(_Pairs)  # a base has those of every zone
 
 
+class _HeldPairs(NamedTuple):
+    """In a window in which some of the sources also have a partner that has been retired since."""
+
+    pairs: _Pairs
+    held: tuple[int, ...]  # by side
+    abroad: int  # which stands for that partner too
+
+    def partners(self, side: int, source: int) -> int:
+        return self.pairs.partners(side, source) | (self.abroad if self.held[side] >> source & 1 else 0)
+
+
 def _check(plan: records.QueryPlan, shapes: tuple[Shape, ...]) -> None:
     """A plan stays in the flash, so one that could crash a node would do so again at every boot."""
-    (round_ms, numbers, peaks), (nodes, more_tables, more_sources, _) = plan.selection, plan.directory
+    (round_ms, numbers, peaks, *_), (nodes, more_tables, more_sources, _) = plan.selection, plan.directory
     sound = [0 < round_ms <= LONGEST_ROUND_MS, len(nodes) + len(more_tables) == len(shapes)]
     sound += [min(table) > 0 for table in more_tables]
     sound += [0 <= node <= MAX_NODE_ID and 0 <= table < len(shapes) for node, table in more_sources]
@@ -182,6 +193,9 @@ class Fragments:
         self.peaks = {peak.table: peak for peak in plan.selection.peaks}
         self.running = {number: plan.fragments[number] for number in plan.selection.fragments}
         self.rolling = {number: fragment for number, fragment in self.running.items() if fragment.advance_ms}
+        held = sum(1 << range(self.size)[source] for source in plan.selection.held)
+        self.held = {number: held for number in plan.selection.holding if number in self.rolling}
+        """By fragment, the sources whose digests go all the way, on each side that reads their table."""
         self.forms = {
             number: _forms(fragment)
             for number, fragment in self.running.items()
@@ -220,15 +234,19 @@ class Fragments:
             [f for f in self.running.values() if table in f.tables and _joins_in_mesh(f)]
             for table in range(len(shapes))
         ]
-        self._pairs, self._own, self.joint, self.terms, self.groups, self._among = {}, {}, {}, {}, {}, {}
+        self._pairs: dict[int, _Pairs | _HeldPairs] = {}
+        self._own, self.joint, self.terms, self.groups, self._among = {}, {}, {}, {}, {}
         for number, fragment in self.running.items():
             static, present = plan.codes[fragment.static], first ^ fragment.toggled
             sides = tuple(self._sources_of[table] & present for table in fragment.tables)
-            abroad = 1 << self.size + fragment.static if self.zone and len(sides) == 2 else 0
+            abroad = 1 << self.size + fragment.static if len(sides) == 2 else 0
             values = tuple(plan.columns[column].values for column in static.columns)
             if any(len(column) != self.size for column in values):
                 raise ValueError("a column does not fit the directory")
-            self._pairs[number] = _pairs(static.program, values, sides, abroad)
+            self._pairs[number] = pairs = _pairs(static.program, values, sides, abroad if self.zone else 0)
+            if number in self.held:
+                self._pairs[number] = _HeldPairs(pairs, tuple(held & each for each in sides), abroad)
+                self.held[number] &= sides[0] | sides[-1]
             for side, table in enumerate(fragment.tables):
                 self._roles[table].append(Role(number, side, fragment))
                 self._own[number, side] = function(fragment.own[side])

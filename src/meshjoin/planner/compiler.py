@@ -81,10 +81,23 @@ def _compile(
             for key, each in placed
         }
         running = tuple(sorted({number for numbers in serves.values() for number in numbers}))
-        writer.select(Selection(round_ms, running, () if is_minimal else peaks))
+        more = () if is_minimal else (peaks, *_holding(workload, placed, serves, zone))
+        writer.select(Selection(round_ms, running, *more))
         if len(writer.log) <= room_bytes:
             return Compiled(bytes(writer.log), serves)
     return Compiled(b"", {})
+
+
+def _holding(
+    workload: Workload,
+    placed: Sequence[tuple[BlockKey, Placement]],
+    serves: Mapping[BlockKey, tuple[int, ...]],
+    zone: int,
+) -> tuple[tuple[int, ...], tuple[int, ...]]:
+    """As in `Selection`."""
+    stations = [station for _, each in placed for station in each.held]
+    held = np.flatnonzero(np.isin(workload.zones.by_number[zone].station_of, stations)).tolist()
+    return tuple(sorted({serves[key][0] for key, each in placed if each.held and held})), tuple(held)
 
 
 def served_by(
@@ -93,7 +106,7 @@ def served_by(
     """The blocks whose very fragments an earlier plan runs, on readings thinned no more than they allow.
     None if it is of other sources."""
     zone = wire.zone_of(log)
-    writer, (round_ms, running, thinned) = _Writer(workload, log, zone), wire.decode(log).selection
+    writer, (round_ms, running, thinned, *_) = _Writer(workload, log, zone), wire.decode(log).selection
     if not writer.log.startswith(log):
         return None
     tables, serves = list(workload.deployment.settings.tables), dict[BlockKey, tuple[int, ...]]()

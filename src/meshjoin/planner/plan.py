@@ -11,7 +11,7 @@ A plan can waste energy, but it can never change an answer: the base proves each
 """
 
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from enum import Enum
 from random import Random
 from typing import NamedTuple
@@ -102,6 +102,7 @@ class Snapshot:
     roots: tuple[int, ...] = ()  # the gateways that work, by default all
     changed_roots: frozenset[int] = frozenset()  # that have failed or returned since the paths were laid
     earlier_logs: Sequence[Sequence[bytes]] = ()  # of each zone, for a base's first plan
+    leavers_partners: Mapping[BlockKey, tuple[int, ...]] = field(default_factory=dict)
 
 
 class Search(NamedTuple):
@@ -133,6 +134,7 @@ def make_plan(workload: Workload, snapshot: Snapshot, mapper: Mapper = map) -> P
     round_ms = rounds.round_ms(deployment.settings, list(queries.values()))
     staying = snapshot.staying | rolling_in(workload, queries, snapshot.logs)
     placed = place(workload, queries, snapshot.strategy, round_ms, snapshot.is_harsh, staying)
+    placed |= {key: placed[key].holding(stations) for key, stations in snapshot.leavers_partners.items()}
     is_baseline = snapshot.strategy in (Strategy.SHIP_ALL, Strategy.FILTER_ONLY)
     compiled = {}
     for zone, own in by_zone(workload, placed).items():

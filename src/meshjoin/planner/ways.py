@@ -27,6 +27,13 @@ class Placement(NamedTuple):
     is_unfiltered: bool = False
     advance_ms: int = 0  # if not 0, it is rolling: it joins digests
     slice_ms: int = 0
+    held: tuple[int, ...] = ()  # the stations whose digests the base needs too
+
+    def holding(self, stations: tuple[int, ...]) -> "Placement":
+        """Nothing can be taken out of what the mesh has summed. So whatever the base must add of these
+        stations has to come in the same batch, or they could be lost in between."""
+        is_summed = stations and self.mode >= Mode.FLAGS
+        return self._replace(advance_ms=self.hop_ms, held=stations) if is_summed else self
 
     @property
     def hop_ms(self) -> int:

@@ -90,6 +90,8 @@ class Selection(NamedTuple):
     round_ms: int
     fragments: tuple[int, ...]
     peaks: tuple[Peak, ...] = ()
+    holding: tuple[int, ...] = ()  # the rolling fragments that have a window with a retired source in it
+    held: tuple[int, ...] = ()  # its partners, whose digests in those go all the way to the base
 
 
 class Directory(NamedTuple):
@@ -123,7 +125,7 @@ class Column(NamedTuple):
 Record = Directory | Column | Code | Fragment | Selection | Amendment
 _KINDS = (Directory, Column, Code, Fragment, Selection)
 _ROLLING = 5  # the kind of a record that says what makes the next, a fragment, rolling
-_ZONE = 6  # and of one that says whose the next, the directory, is
+_ZONE = 6  # and of one that says whose the next, the directory, is. With zone 0: the next is a long selection
 _AMENDMENT = 7
 
 
@@ -155,9 +157,10 @@ def encode(record: Record) -> bytes:
         for uses in record.uses:
             _write_list(out, uses)
         out.golomb(record.slice_hops, 0)
-    if isinstance(record, Directory) and record.zone:
+    zone = record.zone if isinstance(record, Directory) else 0
+    if (is_long := isinstance(record, Selection) and any(record[3:])) or zone:
         out.put(_ZONE, 3)
-        out.put(record.zone, ZONE_BITS)
+        out.put(zone, ZONE_BITS)
     out.put(_AMENDMENT if isinstance(record, Amendment) else _KINDS.index(type(record)), 3)
     match record:
         case Amendment():
@@ -189,8 +192,11 @@ def encode(record: Record) -> bytes:
                 _write_list(out, numbers)
         case Selection(round_ms, fragments, peaks):
             out.golomb(round_ms // 1000, 6)
-            _write_list(out, [later - earlier - 1 for earlier, later in pairwise((-1, *fragments))], 0)
+            _write_set(out, fragments, 0)
             _write_list(out, [n for p in peaks for n in (p.table, p.sign + 1, p.pane_ms // 1000)])
+            if is_long:
+                _write_set(out, record.holding, 0)
+                _write_set(out, record.held, 2)
     return out.to_bytes()
 
 
@@ -287,8 +293,8 @@ def _read_record(source: BitReader) -> Record:
             rolling = 1000 * (source.golomb(4) + 1), (_read_list(source), _read_list(source))
             rolling += (source.golomb(0),)
             number = source.take(3)
-        zone = 0
-        if number == _ZONE:
+        zone, is_long = 0, number == _ZONE
+        if is_long:
             zone, number = source.take(ZONE_BITS), source.take(3)
         kind = _KINDS[number]
         if kind is Directory:
@@ -309,12 +315,20 @@ def _read_record(source: BitReader) -> Record:
             return Fragment(
                 Mode(mode), tables, static, own, lead, joint, window_ms, side, keys, folds, *rolling
             )
-        round_ms, skips, peaks = 1000 * source.golomb(6), _read_list(source, 0), _read_list(source)
+        round_ms, fragments, peaks = 1000 * source.golomb(6), _read_set(source, 0), _read_list(source)
         triples = zip(peaks[::3], peaks[1::3], peaks[2::3], strict=True)
-        fragments = tuple(end - 1 for end in accumulate(skip + 1 for skip in skips))
-        return Selection(round_ms, fragments, tuple(Peak(t, s - 1, 1000 * w) for t, s, w in triples))
+        more = (_read_set(source, 0), _read_set(source, 2)) if is_long else ()
+        return Selection(round_ms, fragments, tuple(Peak(t, s - 1, 1000 * w) for t, s, w in triples), *more)
     except (ValueError, IndexError) as error:
         raise Malformed("not a record of a plan") from error
+
+
+def _write_set(out: BitWriter, numbers: Sequence[int], order: int) -> None:
+    _write_list(out, [later - earlier - 1 for earlier, later in pairwise((-1, *numbers))], order)
+
+
+def _read_set(source: BitReader, order: int) -> tuple[int, ...]:
+    return tuple(end - 1 for end in accumulate(skip + 1 for skip in _read_list(source, order)))
 
 
 def _write_list(out: BitWriter, numbers: Sequence[int], order: int = 2) -> None:

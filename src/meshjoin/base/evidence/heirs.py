@@ -91,6 +91,19 @@ def leavers_key(text: Entry, place: int, join: Join, station: int) -> BlockKey:
     return _key_of(place, (station, _work_of(text, join), code, terms))
 
 
+def leavers_partners(texts: Sequence[Entry]) -> dict[BlockKey, tuple[int, ...]]:
+    """By block, those of its sources that are paired with a leaver in a window that has no report yet."""
+    found: dict[BlockKey, tuple[int, ...]] = {}
+    for text in texts:
+        if (whole := text.with_leavers(text.next_start_ms)) is text:
+            continue
+        leavers, keys = list(whole.left_ms), keyed_blocks(text.plan_id, text.query)
+        for key, others, join in zip(keys, text.joins, whole.joins, strict=False):
+            paired = np.append(join.left[np.isin(join.right, leavers)], join.right[np.isin(join.left, leavers)])
+            found[key] = tuple(sorted({*paired[others.sources[paired]].tolist(), *found.get(key, ())}))
+    return found
+
+
 def only_adds_pairs(without: Join, whole: Join, leavers: Sequence[int]) -> Conversion | None:
     """How the others' results convert, if the leavers change none of their partners, matches or groups."""
     is_old, size = ~np.isin(whole.left, leavers) & ~np.isin(whole.right, leavers), len(whole.sources)

@@ -47,6 +47,12 @@ class Taken(NamedTuple):
     untimed: list[int]
 
 
+def held_key(key: BlockKey) -> BlockKey:
+    """Under which the digests are kept that the mesh has held for that block's leavers. Unlike the block's
+    own, they have each side that reads their source's table."""
+    return *key[:2], f"{key[2]} held"
+
+
 class Intake:
     def __init__(self, deployment: Deployment, dossier: Dossier, subscriptions: Subscriptions) -> None:
         self._deployment, self._dossier, self._subscriptions = deployment, dossier, subscriptions
@@ -121,6 +127,7 @@ class Intake:
             self._dossier.add_batch(coverage)
             for output in given:
                 self._take_slice(edition, *output, sections, {plan.number_of[fact.node]: station})
+                self._take_held(edition, *output, sections, {plan.number_of[fact.node]: station})
 
     def take_batch(self, now_ms: int, batch: Batch, edition: Edition) -> Taken:
         """Raises Malformed."""
@@ -187,6 +194,7 @@ class Intake:
                 rolled.append(each._replace(results=own, long_holed=long_holed))
             sliced = plan.sliced(number, batch.covered, batch.digests.get((number, window_ms, MATCHED), ()))
             self._take_slice(edition, number, window_ms, batch.digests, {s: station_of[s] for s in sliced})
+            self._take_held(edition, number, window_ms, batch.digests, station_of)
         covered = tuple(station_of.values())
         coverage = Coverage(
             start_ms, end_ms, blocks, covered, tuple(unread), bands, peaks, results, (), tuple(rolled)
@@ -207,6 +215,18 @@ class Intake:
             rolled = tuple(self._rolled(edition, number, start_ms, sections, known, is_slice=True))
             end_ms, stations = start_ms + plan.rolling[number].window_ms, tuple(known.values())
             self._dossier.add_batch(Coverage(end_ms - 1, end_ms, {}, stations, (), {}, {}, {}, (), rolled))
+
+    def _take_held(
+        self, edition: Edition, number: int, start_ms: int, sections: Sections, station_of: Mapping[int, int]
+    ) -> None:
+        """Of each of these sources whose digests are held: those of that window, and its slice."""
+        plan, end_ms = edition.plan, start_ms + edition.plan.rolling[number].window_ms
+        for source in sorted(station_of.keys() & members(plan.held.get(number, 0))):
+            held = Edition(plan, {held_key(key): each for key, each in edition.serves.items() if number in each})
+            own = {source: (station := station_of[source])}
+            rolled = tuple(self._rolled(held, number, start_ms, sections, own))
+            self._dossier.add_batch(Coverage(end_ms - 1, end_ms, {}, (station,), (), {}, {}, {}, (), rolled))
+            self._take_slice(held, number, start_ms, sections, own)
 
     def _rolled(
         self,

@@ -22,6 +22,7 @@ from meshjoin.base.catalog import Entry
 from meshjoin.base.catalog.fleet import RETIRED
 from meshjoin.base.evidence.dossier import Dossier, Loan
 from meshjoin.base.evidence.heirs import leavers_key, only_adds_pairs, peaks_serve
+from meshjoin.base.evidence.intake import held_key
 from meshjoin.base.evidence.ledger import Span
 from meshjoin.base.evidence.meaning import Conversion, converted
 from meshjoin.base.evidence.omissions import Omissions, find_omissions
@@ -31,7 +32,7 @@ from meshjoin.base.repair.needs import Need, Needs, gathered
 from meshjoin.base.results.case import Case
 from meshjoin.base.results.naming import Naming
 from meshjoin.base.results.publisher import Statement
-from meshjoin.base.results.rolling_leavers import Added, RollingLeavers
+from meshjoin.base.results.rolling_leavers import Added, RollingLeavers, Word
 from meshjoin.net.ports import NEVER
 from meshjoin.planner.placement import BlockKey, keyed_blocks
 from meshjoin.query.folding import folded
@@ -194,7 +195,9 @@ class Leavers:
         join, dossier = _only(text.joins[0], list(text.left_ms), ()), self._dossier
         slices = [each for key in (case.key, *(part.key for part in parts)) for each in dossier.slices(key)]
         digests = dossier.unjoined_digests(case.key, case.view.span)
-        return RollingLeavers(text, case, join, _UntilTheyLeft(case.view, text.left_ms), digests, slices)
+        held = dossier.unjoined_digests(key := held_key(case.key), case.view.span), dossier.slices(key)
+        raw = _UntilTheyLeft(case.view, text.left_ms)
+        return RollingLeavers(text, case, join, raw, Word(digests, slices), Word(*held))
 
     def _views(self, entry: Entry, span: tuple[int, int]) -> list[tuple[_Part, View]]:
         if (text := entry.with_leavers(span[0])) is entry:

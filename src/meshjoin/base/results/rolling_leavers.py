@@ -1,7 +1,7 @@
 """The pairs that have a leaver in them, in a window that is answered from digests.
 
-The mesh no longer holds anybody's digest for a leaver, so its partners are asked for theirs. What stands for
-the leaver is its slices and the ledger, as for any source that is cut off.
+The mesh holds the digests of a leaver's partners all the way, so they come in the batch that sums their other
+pairs. What stands for the leaver is its slices and the ledger, as for any source that is cut off.
 """
 
 from collections.abc import Callable, Sequence
@@ -34,20 +34,25 @@ class Added(NamedTuple):
     own: Sequence[Callable[[], Partials]]
 
 
+class Word(NamedTuple):
+    """Of single sources."""
+
+    digests: Sequence[Said]
+    slices: Sequence[Said]
+
+
 class RollingLeavers:
-    def __init__(
-        self, text: Entry, case: Case, join: Join, raw: View, digests: Sequence[Said], slices: Sequence[Said]
-    ) -> None:
+    def __init__(self, text: Entry, case: Case, join: Join, raw: View, said: Word, held: Word) -> None:
         """`case` is of the other pairs, and `join` has only these. `raw` ends where each leaver does."""
         raw.readings = outside(raw.readings, {station: [(ms, NEVER)] for station, ms in text.left_ms.items()})
         self._text, self._has_digest = text, np.ones(len(join.sources), bool)
         self._is_leaver = np.isin(np.arange(len(join.sources)), list(text.left_ms))
         for ends, paired in zip((join.left, join.right), case.join.paired, strict=True):
             self._has_digest[ends] &= paired[ends]  # it gives none on a side on which it has no other partner
-        digests = [each for each in digests if self._has_digest[each[0].covered[0]]]
+        digests, slices = [each for each in said.digests if self._has_digest[each[0].covered[0]]], said.slices
         if mute := set(np.flatnonzero(~(self._has_digest | self._is_leaver)).tolist()):
             slices = [(by._replace(covered=tuple({*by.covered} - mute)), each) for by, each in slices]
-        self._view = RollingView(join, raw, digests, slices)
+        self._view = RollingView(join, raw, [*held.digests, *digests], [*held.slices, *slices])
         self._case = case._replace(join=join, view=raw, rolling=self._view)
 
     def needs(self, reachable: np.ndarray) -> tuple[Needs, list[int]]:
@@ -84,8 +89,8 @@ class RollingLeavers:
     def _agreed(
         self, others: RollingView, stated: Omissions, own: Omissions
     ) -> tuple[RollingView, RollingView, Omissions]:
-        """A report leaves out the same readings of a partner in all its pairs. Where the mesh has summed what
-        the partner can no longer give for the leaver, that cannot be, and the leaver goes."""
+        """A report leaves out the same readings of a partner in all its pairs. If the mesh has summed a
+        partner that gave no digest for the leaver, that cannot be, and the leaver goes until it has."""
         join, gone, at_odds = self._view.join, set[int](), set[int]()
         while True:
             gaps = {s: spans for s, spans in own.gaps.items() if s not in at_odds}
