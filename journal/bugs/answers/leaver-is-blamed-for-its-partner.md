@@ -16,4 +16,4 @@
 
 **Not built.** To pass the partners' word to the leaver's key, as its own is. That key outlives a change of the partners' predicate, so their word would have been misread.
 
-**What is left** is `lost-partner-takes-a-leaver`. As the window ends, the mesh sums a partner's other pairs and drops its digest, and only then is it asked for one for the leaver. If it loses its log in between, and its slices do not cover the window, nobody has what its pairs with the leaver need. That took under a second on a mesh of one hop, and lasts as long as the base or the partner is away. A report leaves out readings by node, so one of the two must go, and the partner cannot be taken out of the sum. Neither remedy was built. To fetch every source's digest and sum again at the base would lose the partner in the leaver's place. To have the mesh hold digests for a leaver would lose nothing, but the plan must then say who has left.
+**What was left,** and is [mended now](lost-partner-takes-a-leaver.md). As the window ends, the mesh sums a partner's other pairs and drops its digest, and only then is it asked for one for the leaver. If it loses its log in between, and its slices do not cover the window, nobody has what its pairs with the leaver need. That took under a second on a mesh of one hop, and lasts as long as the base or the partner is away. A report leaves out readings by node, so one of the two must go, and the partner cannot be taken out of the sum. Neither remedy was built. To fetch every source's digest and sum again at the base would lose the partner in the leaver's place. To have the mesh hold digests for a leaver would lose nothing, but the plan must then say who has left.

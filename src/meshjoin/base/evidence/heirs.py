@@ -99,7 +99,9 @@ def leavers_partners(texts: Sequence[Entry]) -> dict[BlockKey, tuple[int, ...]]:
             continue
         leavers, keys = list(whole.left_ms), keyed_blocks(text.plan_id, text.query)
         for key, others, join in zip(keys, text.joins, whole.joins, strict=False):
-            paired = np.append(join.left[np.isin(join.right, leavers)], join.right[np.isin(join.left, leavers)])
+            paired = np.append(
+                join.left[np.isin(join.right, leavers)], join.right[np.isin(join.left, leavers)]
+            )
             found[key] = tuple(sorted({*paired[others.sources[paired]].tolist(), *found.get(key, ())}))
     return found
 

@@ -222,7 +222,9 @@ class Intake:
         """Of each of these sources whose digests are held: those of that window, and its slice."""
         plan, end_ms = edition.plan, start_ms + edition.plan.rolling[number].window_ms
         for source in sorted(station_of.keys() & members(plan.held.get(number, 0))):
-            held = Edition(plan, {held_key(key): each for key, each in edition.serves.items() if number in each})
+            held = Edition(
+                plan, {held_key(key): each for key, each in edition.serves.items() if number in each}
+            )
             own = {source: (station := station_of[source])}
             rolled = tuple(self._rolled(held, number, start_ms, sections, own))
             self._dossier.add_batch(Coverage(end_ms - 1, end_ms, {}, (station,), (), {}, {}, {}, (), rolled))

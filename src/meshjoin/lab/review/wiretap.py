@@ -98,8 +98,9 @@ class Listener:
         if line.original != self._place:
             return Heard(Role.RETRY, line.original)
         version, decode = WIRE_VERSION, codec.decode
-        # The packets of version 2, as it was released, are laid out as the present ones.
-        if (payload := overhear(self._key, now_ms, frame) or overhear(self._key, now_ms, frame, 2)) is None:
+        # Since version 2, as it was released, the format has only been added to.
+        payloads = (overhear(self._key, now_ms, frame, each) for each in range(WIRE_VERSION, 1, -1))
+        if (payload := next(filter(None, payloads), None)) is None:
             version, decode, payload = 1, first_wire.decode, overhear(self._key, now_ms, frame, 1)
         parts = self._packet(line, frame, payload)
         with suppress(Malformed):
