@@ -32,19 +32,25 @@ class Tickets:
         return self._newest
 
     def take(self, ticket: str, thing: Thing) -> bool:
-        later = (other for taken, other in self._taken if taken >= ticket)
-        is_valid = max(self._life, self._void) < ticket <= self._newest
-        if not is_valid or any(thing[: len(other)] == other[: len(thing)] for other in later):
+        if not self._is_valid(ticket) or self.rivals(ticket, thing):
             return False
         self._taken.append((ticket, thing))
         if len(self._taken) > REMEMBERED:
             self._void = max(self._void, self._taken.popleft()[0])
         return True
 
+    def rivals(self, ticket: str, thing: Thing) -> set[tuple[str, Thing]]:
+        """Those that have been taken, but for which it could be."""
+        later = (each for each in self._taken if each[0] >= ticket) if self._is_valid(ticket) else ()
+        return {(taken, other) for taken, other in later if thing[: len(other)] == other[: len(thing)]}
+
     def give_back(self, ticket: str, thing: Thing) -> None:
         """Its change has not been made, and may come again."""
         with suppress(ValueError):
             self._taken.remove((ticket, thing))
+
+    def _is_valid(self, ticket: str) -> bool:
+        return max(self._life, self._void) < ticket <= self._newest
 
     @property
     def _newest(self) -> str:

@@ -83,3 +83,31 @@ def test_a_change_that_is_turned_away_keeps_its_ticket():
     finally:
         stop.set()
         running.result()
+
+
+@pytest.mark.parametrize(
+    ("later_answer", "statuses"), [(not_active("no time"), [503, 200]), (Response(), [200, 428])]
+)
+def test_only_a_change_that_is_made_voids_an_earlier_ticket(later_answer, statuses):
+    """Or several that are all being turned away would keep giving each other new tickets."""
+    stop, may_end, answers = threading.Event(), threading.Event(), [later_answer, Response()]
+
+    async def app(*call):
+        await asyncio.to_thread(may_end.wait, 60)
+        await answers.pop(0)(*call)
+
+    def change(ticket):
+        scope = {"type": "http", "method": "PUT", "path": "/api/v1/tables/limits"}
+        return reception.take(Passed(scope | {"headers": [(b"meshjoin-ticket", ticket)]}, b"", Role.OPERATOR))
+
+    reception = Reception(app, lambda: None, is_open=True)
+    running = in_a_thread(lambda: reception.run(stop))
+    try:
+        earlier, later = (dict(change(b"none").result(60).headers)[b"meshjoin-ticket"] for _ in range(2))
+        sent = change(later), change(earlier)
+        change(b"none").result(60)  # so both have arrived
+        may_end.set()
+        assert [each.result(60).status for each in sent] == statuses
+    finally:
+        stop.set()
+        running.result()

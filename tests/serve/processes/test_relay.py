@@ -1,16 +1,12 @@
 """What reaches the base's process, and how often."""
 
-import asyncio
 import time
 from concurrent.futures import ThreadPoolExecutor
-from itertools import count
 
 import pytest
 
-from meshjoin.serve.access import Role
 from meshjoin.serve.processes import relay
 from meshjoin.serve.questions import Asking
-from tests.support.known_issues import known_issue, promised
 from tests.support.served import flood
 
 
@@ -63,18 +59,3 @@ def test_a_base_that_runs_alone_makes_no_change_that_asks_for_a_ticket_first(flo
 
     assert (asked := load("none")).status_code == 428 and not client.tables()
     assert load(asked.headers["Meshjoin-Ticket"]).is_success
-
-
-@known_issue("refused-changes-renew-each-other")
-def test_a_change_whose_tickets_are_always_overtaken_is_answered_in_the_end():
-    """So they are among several bases, by other changes to the same thing that are being turned away."""
-    tries = count()
-
-    async def overtaken(_):
-        return relay.Answer(428, [(b"meshjoin-ticket", b"another")], b"")
-
-    passed = relay.Passed({"path": "/api/v1/tables/limits", "headers": []}, b"", Role.OPERATOR)
-    change = relay.Relay(None, overtaken, None)._change(passed, lambda: next(tries) > 1_000)
-    with ThreadPoolExecutor(1) as thread:
-        answer = thread.submit(asyncio.run, change).result()
-    promised(answer.status == 503, "it was tried until its client left")

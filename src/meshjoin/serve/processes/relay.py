@@ -159,6 +159,7 @@ class Reception:
         self._app, self._announce_change, self.is_open = app, announce_change, is_open
         self._events = asyncio.new_event_loop()
         self._changing, self._tickets = WeakValueDictionary[Thing, asyncio.Lock](), Tickets()
+        self._unsettled: dict[tuple[str, Thing], asyncio.Event] = {}  # the changes under way, by ticket
         self._turns_s = dict.fromkeys((*Role, None), 0.0)
         self._has_stopped, self._taking = False, threading.Lock()
 
@@ -184,14 +185,24 @@ class Reception:
             return await self._answer(passed)
         thing = thing_at(passed.scope["path"], passed.body)
         ticket = Headers(raw=passed.scope.get("headers", [])).get(TICKET_HEADER)
-        if ticket is not None and not self._tickets.take(ticket, thing):
+        if ticket is None:
+            return await self._change(passed, thing)
+        while rivals := self._tickets.rivals(ticket, thing) & self._unsettled.keys():
+            await self._unsettled[min(rivals)].wait()  # it may yet be given back
+        if not self._tickets.take(ticket, thing):
             reason = "nothing has changed: send it again, with the Meshjoin-Ticket of this answer"
             return _as_answer(problem(NEEDS_TICKET, reason, {TICKET_HEADER: self._tickets.issue()}))
+        self._unsettled[ticket, thing] = asyncio.Event()
+        try:
+            if (answer := await self._change(passed, thing)).is_turned_away:
+                self._tickets.give_back(ticket, thing)
+            return answer
+        finally:
+            self._unsettled.pop((ticket, thing)).set()
+
+    async def _change(self, passed: Passed, thing: Thing) -> Answer:
         async with self._changing.setdefault(thing, asyncio.Lock()) if len(thing) > 1 else nullcontext():
-            answer = await self._answer(passed)
-        if ticket is not None and answer.is_turned_away:
-            self._tickets.give_back(ticket, thing)
-        return answer
+            return await self._answer(passed)
 
     async def _answer(self, passed: Passed) -> Answer:
         if not self.is_open:
