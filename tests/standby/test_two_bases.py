@@ -11,8 +11,12 @@ import pytest
 from meshjoin.gateway import messages as g
 from meshjoin.gateway.sessions import Wires, over_tls
 from meshjoin.serve.access import Access
+from meshjoin.serve.client import Client
 from meshjoin.service.folder import Folder
+from meshjoin.standby.etcd import Etcd
+from meshjoin.standby.log import EtcdLog
 from meshjoin.standby.survey import ACTIVE, STANDBY, survey
+from meshjoin.standby.tokens import SharedTokens
 from tests.standby.members import founded
 from tests.support.deployments import PATIENCE_S, once
 from tests.support.known_issues import known_issue, promised
@@ -28,11 +32,17 @@ class Pair:
         self._members, self.bases = members, {}
         self.restart()
 
-    def restart(self):
-        for base in self.bases.values():
-            base.terminate()
-            base.wait(PATIENCE_S)
-        self.bases = {name: self._members.command("serve", self.folders[name].path) for name in "ab"}
+    def stop(self, names):
+        for name in self.bases.keys() & names:
+            self.bases[name].terminate()
+            self.bases[name].wait(PATIENCE_S)
+
+    def start(self, names):
+        self.bases |= {name: self._members.command("serve", self.folders[name].path) for name in names}
+
+    def restart(self, names="ab"):
+        self.stop(names)
+        self.start(names)
         roles = once(lambda: {ACTIVE, STANDBY} <= (found := self.roles()).keys() and found)
         self.active, self.standby = roles[ACTIVE], roles[STANDBY]
 
@@ -96,10 +106,35 @@ def test_a_change_with_no_ticket_that_a_proxy_held_up_undoes_no_later_one(pair):
     promised(rows == [["newer"]], rows)
 
 
-@known_issue("standby-tokens-never-renew")
 def test_a_temporary_token_ends_once_all_the_bases_have_been_restarted(pair):
     leaked = pair.ask("a", "GET", "/identity").json()["temporary_token"]
     pair.restart()
     assert pair.ask("a", "GET", "/identity").is_success
-    status = pair.ask("a", "GET", "/identity", leaked).status_code
-    promised(status == 401, status)
+    assert [pair.ask(name, "GET", "/identity", leaked).status_code for name in "ab"] == [401, 401]
+
+
+def test_it_lasts_while_any_base_runs(pair):
+    token = pair.ask("a", "GET", "/identity").json()["temporary_token"]
+    for name in "ab":
+        pair.restart(name)
+        assert all(pair.ask(each, "GET", "/identity", token).is_success for each in "ab")
+
+
+def test_the_folder_of_a_base_that_is_down_opens_the_other_after_a_renewal(pair):
+    pair.stop("ab")
+    pair.start("b")
+    pair.ask("b", "GET", "/identity")
+    with Client.for_run(pair.folders["a"].path) as client:
+        assert client.status().nodes
+    pair.restart("a")
+
+
+def test_bases_that_were_taken_for_stopped_begin_again_and_agree_on_a_token(pair, monkeypatch):
+    def tokens():
+        return {pair.ask(name, "GET", "/identity").json()["temporary_token"] for name in "ab"}
+
+    old = tokens()
+    monkeypatch.setattr("meshjoin.standby.tokens._may_run", lambda _: False)
+    once(lambda: SharedTokens(pair.roster, EtcdLog(Etcd(pair.roster))).join(["1" * 32, "2" * 32]))
+    once(lambda: len(new := tokens()) == 1 and new != old)
+    pair.restart("")

@@ -19,7 +19,7 @@ from meshjoin.cli.run import INTERRUPTED, CommitLog, Mqtt, ScenarioFolder, broke
 from meshjoin.cli.text import clock
 from meshjoin.deployment import NARROW_BITS, WIDE_BITS, Column, Radio, Table
 from meshjoin.scenario.importer.sources import DecimalMark, Sources
-from meshjoin.serve.access import ACCESS_NAME, LOOPBACK
+from meshjoin.serve.access import ACCESS_NAME, LOOPBACK, Access
 
 if TYPE_CHECKING:
     from meshjoin.scenario.model import Scenario
@@ -138,6 +138,10 @@ def serve(
     from meshjoin.service.folder import Folder
     from meshjoin.service.main import Service
 
+    def announce(renewed: Access) -> None:
+        if sys.stdout.isatty():
+            print(f"Console  {renewed.console_url}, from now on", flush=True)
+
     broker, deployed = broker_at(mqtt), Folder.open(folder)
     log_to_terminal(deployed.roster.name if deployed.roster else "")
     service = Service(deployed, broker, commit_log, start_empty)
@@ -153,7 +157,7 @@ def serve(
             print(
                 "The clock is emulated, so the base starts once `meshjoin emulate` has dialled.", flush=True
             )
-        service.run()
+        service.run(announce)
     if service.is_deposed:  # none of its threads may live on
         os.execv(sys.executable, sys.orig_argv)
 

@@ -91,12 +91,9 @@ class Client(AlarmCalls, ExportCalls, MapCalls):
                     request.headers["Authorization"] = f"Bearer {now.temporary_operator_token}"
             return request
 
-        client = cls(
-            f"{access.url},{access.bases}".rstrip(","),
-            access.temporary_operator_token,
-            reader,
-            access.certificates,
-        )
+        if access.bases:  # the others may have renewed their tokens while this folder's base was down
+            return cls(f"{access.url},{access.bases}", access.operator_token, reader, access.certificates)
+        client = cls(access.url, access.temporary_operator_token, reader)
         client._http.headers["Authorization"] = f"Bearer {access.temporary_operator_token}"
         client._http.auth = signed
         return client

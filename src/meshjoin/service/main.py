@@ -12,6 +12,7 @@ from dataclasses import asdict
 from functools import partial
 from pathlib import Path
 
+from meshjoin import disk
 from meshjoin.base.garbage import keep_collections_short
 from meshjoin.folder_lock import FolderLock
 from meshjoin.gateway.sessions import Wires, over_serial
@@ -85,8 +86,10 @@ class Service:
         """Safe in a signal handler."""
         self._loop.stop()
 
-    def run(self) -> None:
-        """Until `stop`. If any part fails, this raises, so that no part is ever quietly missing."""
+    def run(self, announce: Callable[[Access], None]) -> None:
+        """Until `stop`. If any part fails, this raises, so that no part is ever quietly missing.
+
+        `announce` is called if the tokens change, as those of several bases may once they have a quorum."""
         sys.setswitchinterval(THREAD_SWITCH_S)
         keep_collections_short()
         loop = self._loop
@@ -97,6 +100,11 @@ class Service:
             if not loop.start():
                 return
             try:
+                if isinstance(loop, StandbyLoop):
+                    before, self.access = self.access, loop.with_others_tokens(self.access)
+                    if asdict(self.access) != asdict(before):
+                        disk.if_there_is_room(partial(self.access.save, self._folder.path))
+                        announce(self.access)
                 self._serve()
             except Deposed as error:
                 log.warning("This base is no longer the active one: %s.", error)

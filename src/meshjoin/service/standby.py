@@ -30,6 +30,7 @@ from meshjoin.service.folder import CONFIG_NAME, Folder
 from meshjoin.service.listening import record_address
 from meshjoin.service.loop import Loop
 from meshjoin.standby.barrier import Barrier
+from meshjoin.standby.etcd import NoAnswer
 from meshjoin.standby.follower import LOOK_EVERY_S, Follower
 from meshjoin.standby.log import Sight
 from meshjoin.standby.roster import Roster
@@ -64,11 +65,24 @@ class StandbyLoop(Loop):
         self._beliefs_due_s, self._plan = 0.0, object()
 
     def shared(self, access: Access) -> Access:
-        """Its temporary tokens are not renewed, since a client takes them from base to base."""
         shown = x509.load_pem_x509_certificates(self.bases.certificate.read_bytes())  # and no key beside them
         certificates = "".join(each.public_bytes(Encoding.PEM).decode() for each in shown)
         port, urls = self._folder.config.api.port, ",".join(self.bases.urls)
         return replace(access, port=port, bases=urls, certificates=certificates)
+
+    def with_others_tokens(self, access: Access) -> Access:
+        """Once it has started. They are new if no other base runs."""
+        new = access.resumed(access.host, access.port)
+        while not self.is_stopping:
+            with suppress(NoAnswer):
+                match self.follower.tokens.join([new.temporary_operator_token, new.temporary_viewer_token]):
+                    case [operator, viewer]:
+                        return replace(
+                            access, temporary_operator_token=operator, temporary_viewer_token=viewer
+                        )
+                break
+            self._rest()
+        return access
 
     def judge(self, hello: g.Hello) -> g.Welcome | g.Goodbye:
         """It is asked again and again about a gateway that stands by, or that is refused for its epoch."""

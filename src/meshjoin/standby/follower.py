@@ -26,7 +26,8 @@ from meshjoin.standby.etcd import Etcd, NoAnswer
 from meshjoin.standby.handover import Rivals
 from meshjoin.standby.log import EtcdLog, Head, Holding, Sight
 from meshjoin.standby.roster import Roster
-from meshjoin.standby.term import LEASE_S, Term, uptime_s
+from meshjoin.standby.term import LEASE_S, Deposed, Term, uptime_s
+from meshjoin.standby.tokens import SharedTokens
 from meshjoin.standby.transfer import Sender, fetch
 from meshjoin.store import migrations, paths
 from meshjoin.store.copies import Copies
@@ -49,6 +50,7 @@ class Follower:
 
     def __init__(self, roster: Roster, store_path: Path, key: bytes) -> None:
         self.log = EtcdLog(Etcd(roster))
+        self.tokens = SharedTokens(roster, self.log)
         self.term: Term | None = None
         self._roster, self._path, self._key = roster, store_path, key
         self._sender = Sender(roster, store_path)
@@ -110,6 +112,9 @@ class Follower:
         if self._announcers_failure:
             raise self._announcers_failure
         try:
+            if not self._sender.is_open:
+                self.tokens.leave()
+                self._sender.open()
             sight = self.log.look(is_sure=not self._has_caught_up)
             if sight.beat != self._beat[0]:
                 self._beat = sight.beat, uptime_s()
@@ -267,6 +272,8 @@ class Follower:
                     self._announce()
                     if self.term:
                         self._make_way()
+                    if self.tokens.have_been_renewed():
+                        raise Deposed("another base has renewed the temporary tokens")
                 time.sleep(ANNOUNCE_EVERY_S)
         except Exception as error:
             self._announcers_failure = error

@@ -9,6 +9,7 @@
 | holds/NAME       | how far that base's disk has come                                      |
 | offers/NAME      | which gateways reach that base, if it is fit to be the active one      |
 | patience         | see `handover.Patience`                                                |
+| tokens           | see `tokens.SharedTokens`                                              |
 | beliefs/...      | see `Term.leave_beliefs`                                               |
 
 etcd does not check what it reads from its disk, so every value here has a checksum.
@@ -35,7 +36,7 @@ from meshjoin.store.entries import Entry, Position, SharedEntry
 from meshjoin.store.errors import UnreadableStore
 
 HEAD, ACTIVE, HOLDS, BELIEFS, LAST = "head", "active", "holds/", "beliefs/", "~"
-OFFERS, PATIENCE = "offers/", "patience"
+OFFERS, PATIENCE, TOKENS = "offers/", "patience", "tokens"
 PART_BYTES = 256 << 10  # etcd takes 1.5 MiB, but a large request holds up the heartbeats behind it
 READ_AT_ONCE = 16  # entries
 RECENT_REVISIONS = 48  # about ten seconds. A base that has been silent for longer may have lost its disk

@@ -33,15 +33,24 @@ class Sender(socketserver.ThreadingTCPServer):
     def __init__(self, roster: Roster, store_path: Path) -> None:
         self._tls, self._store_path, self._lock = roster.tls(is_server=True), store_path, threading.Lock()
         self._copy = roster.home / "sent.sqlite"
+        address = roster.own.listen, roster.own.copy_port
+        super().__init__(address, socketserver.BaseRequestHandler, bind_and_activate=False)
         try:
-            super().__init__((roster.own.listen, roster.own.copy_port), socketserver.BaseRequestHandler)
+            self.server_bind()
         except OSError as error:
+            self.server_close()
             raise OSError(f"cannot listen on {roster.own.listen}:{roster.own.copy_port}: {error}") from None
         paths.remove(self._copy)
+        self.is_open = False
+
+    def open(self) -> None:
+        self.server_activate()
         threading.Thread(target=self.serve_forever, args=[0.1], name="sender", daemon=True).start()
+        self.is_open = True
 
     def close(self) -> None:
-        self.shutdown()
+        if self.is_open:
+            self.shutdown()
         self.server_close()
 
     def finish_request(self, request: socket.socket, _: object) -> None:  # type: ignore[override]
