@@ -86,7 +86,6 @@
 | [mistyped-path-audits-a-password](mistyped-path-audits-a-password.md) | A mistyped path put a receiver's password into the audit log | None. |
 | [old-change-undoes-a-later](old-change-undoes-a-later.md) | A change with no ticket can undo a later one (open) | None. |
 | [standby-shows-the-old-fleet](standby-shows-the-old-fleet.md) | A standby showed the old fleet after a change had been confirmed | One more read of the catalog in each API process after a change. |
-| [standby-tokens-never-renew](standby-tokens-never-renew.md) | Temporary tokens outlive a restart of several bases (open) | None. |
 | [thawed-machine-answers-from-the-past](thawed-machine-answers-from-the-past.md) | A machine that had been paused answered with a table that had been replaced | The barrier before an answer takes 1 to 2 ms longer, and a sync on each member. |
 | [watch-gives-up-after-a-minute](watch-gives-up-after-a-minute.md) | `query watch` gave up on a base that was away for a minute | A base that is gone for good ends the command a minute later. |
 | [export-mixes-a-position-into-a-column](export-mixes-a-position-into-a-column.md) | An exported column held one text's rain and another's position | None. |
@@ -99,3 +98,5 @@
 | [slow-export-fails-among-standbys](slow-export-fails-among-standbys.md) | Among several bases, a slow export failed | A base that freezes during an export is given up after 120 s, not 20. |
 | [watch-calls-a-removed-report-lost](watch-calls-a-removed-report-lost.md) | `query watch` called a report lost that had been removed as old | None. |
 | [lone-base-ignores-tickets](lone-base-ignores-tickets.md) | A base that ran alone ignored tickets | Each change is sent twice. |
+| [standby-tokens-never-renew](standby-tokens-never-renew.md) | Temporary tokens outlived a restart of several bases | A read of etcd each second. |
+| [refused-changes-renew-each-other](refused-changes-renew-each-other.md) | Several changes that were being turned away got no answer | A 428 can wait for a rival. |

@@ -11,5 +11,3 @@
 **Test.** `tests/serve/processes/test_order.py::test_a_change_that_is_turned_away_keeps_its_ticket`
 
 **Cost.** None.
-
-**Still open.** An independent check sent five such changes to one table at once. Each voided the others' tickets, and four had no answer after 90 s. One deadline for all of a request's tickets should end that, and was not tried.
