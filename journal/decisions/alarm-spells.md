@@ -17,6 +17,23 @@ An old flood at a place with an open alarm could have had its own, raised and cl
 
 Each finding keeps the alarm that each match was given to. A match beside such a one needs no search. Unknown windows between two matches are marked, and only when one of those turns quiet is a spell looked at for a split.
 
+## A page for each spell
+
+To *belong to an alarm* proved too weak. One alarm can span two floods while the calm between is unknown, and then both belong to it, though people were called once. A patch for open alarms missed cleared ones, and ignored `raise_after`.
+
+| option | |
+|---|---|
+| extend the patch to cleared alarms | not built. An alarm's first and last match cannot say which of three floods have been told |
+| a table of spells, with their bounds | not built. It needs a migration, and a spell that is parted must be read anyway, for its worst |
+| keep each raising or escalation, a *page*, with the one window that it was about | chosen. A window is in one spell, so a page is. Whenever a spell is made or parted, the same code asks whether it has a page as severe as its matches that count |
+
+A raising is about the alarm's first window, since that is the time which people are given. If a page's row is taken back, the page passes to the match beside it. Otherwise a provisional first row would tell its flood twice.
+An old flood that is no worse now escalates the open alarm too. It used to be taken in with no event.
+After 120 unknown windows a match pages again. To mark a whole outage of days in one commit was rejected, and to mark only its end could hide a calm behind a hole.
+
+The model now demands a page for each spell, and a second model, of floods behind an outage, forbids needless ones. 11 of their 16 seeds failed before. They found three mistakes in the first form of this:
+a live raising marked no unknown windows, a parted spell forgot its own page, and a window passed for told though its page was milder.
+
 ## Alertmanager
 
 To hold only late alarms would miss a short live one that joins a group between two looks. To hold for `group_wait` alone is right only if the group is new, which the base cannot know. So every alert gets 6 minutes of the mesh's time, and at least 35 s of real time.

@@ -6,6 +6,8 @@ import pytest
 
 from meshjoin.alarms.exercises import Exercises
 from meshjoin.alarms.model import Seen
+from meshjoin.alarms.timeline import SPELL_WINDOWS
+from meshjoin.serve.callouts.wording import sentence
 from tests.support.floods import Floods
 
 
@@ -28,6 +30,61 @@ def test_a_second_flood_is_told_once_though_the_calm_before_it_is_proved_late(me
         mesh.report(window, "x.....xx"[window])
     assert mesh.story() == ["raised extreme", "acknowledged extreme", "escalated extreme"]
     assert mesh.api.alarms()[0].state == "raised"
+
+
+@pytest.mark.parametrize("order", [(1, 2, 3, 4), (4, 3, 2, 1)])
+def test_a_second_flood_is_told_though_its_alarm_clears_before_the_calm_is_proved(mesh, order):
+    mesh.live("x")
+    acknowledge(mesh)
+    mesh.live("????xx..")
+    for window in order:
+        mesh.report(window, ".")
+    assert mesh.story()[2:] == ["cleared extreme", "raised extreme", "cleared extreme"]
+
+
+def test_a_first_flood_is_told_at_its_worst_though_the_page_for_a_second_had_covered_that(mesh):
+    mesh.live("a??s..")
+    for window, letter in enumerate("s.."):
+        mesh.report(window, letter)
+    assert mesh.story() == ["raised advisory", "escalated severe", "cleared severe", "escalated severe"]
+    assert "also severe at" in sentence(mesh.events()[-1].alarm)
+
+
+def test_too_few_matches_after_a_calm_that_is_proved_late_ask_nobody_until_they_are_enough(mesh):
+    mesh.rule(raise_after=3)
+    mesh.live("xxx???x")
+    for window in range(3, 6):
+        mesh.report(window, ".")
+    mesh.live("x")
+    assert mesh.story() == ["raised extreme"]
+    mesh.live("x")
+    assert mesh.story() == ["raised extreme", "escalated extreme"]
+
+
+def test_a_flood_is_told_once_though_the_rows_that_raised_it_are_taken_back(mesh):
+    mesh.live("x")
+    mesh.report(0, ".")
+    mesh.live("xxxx..")
+    for window in range(1, 4):
+        mesh.report(window, ".")
+    assert mesh.story() == ["raised extreme", "cleared extreme"]
+
+
+def test_floods_that_are_longer_than_a_spell_is_looked_for_are_each_told_once(mesh, monkeypatch):
+    monkeypatch.setattr("meshjoin.alarms.timeline.SPELL_WINDOWS", 4)
+    mesh.live("x" * 9 + "??" + "w" * 8 + "s..")
+    for window in 9, 10:
+        mesh.report(window, ".")
+    assert mesh.story() == ["raised extreme", "cleared extreme", "raised severe", "cleared severe"]
+
+
+@pytest.mark.parametrize("raise_after", [1, 2])
+def test_a_match_after_a_silence_that_is_too_long_to_look_through_asks_again(mesh, raise_after):
+    mesh.rule(raise_after=raise_after)
+    mesh.live("xx")
+    acknowledge(mesh)
+    mesh.live("?" * SPELL_WINDOWS + "x")
+    assert mesh.story()[2:] == ["escalated extreme"]
 
 
 def test_a_lull_that_is_too_short_to_clear_it_makes_no_second_flood(mesh):

@@ -29,6 +29,18 @@ def floods_in(letters, raise_after, clear_after):
         first += len(spell) + clear_after
 
 
+def pages_in(events):
+    """Each event that calls people, with the window and the rank that it tells them of."""
+    ranks = {}
+    for event in (each for each in events if each.change in ("raised", "escalated")):
+        alarm, rank = event.alarm, RANK[event.alarm.severity]
+        if rank == ranks.get(alarm.alarm):
+            yield event, window_of(alarm.again_ms or alarm.last_match_ms), RANK[alarm.repeated_severities[-1]]
+        else:
+            yield event, window_of(alarm.since_ms if event.change == "raised" else alarm.severity_ms), rank
+        ranks[alarm.alarm] = rank
+
+
 @dataclass
 class Listener:
     hook: Webhook
@@ -42,6 +54,7 @@ class Run:
         self.raise_after, self.clear_after, self.ruled_from = 1, 2, 0
         self.events, self.listeners, self.hooks = [], {}, []
         self.open_at = defaultdict(set)  # by window: the alarms that were open as it was reported
+        self.matched = set()  # each window and place that has ever had a row
         self.ada, self.read, self.last_act, self.answered = mesh.client(), [], None, {}
 
     def new_window(self):
@@ -58,6 +71,7 @@ class Run:
 
     def report(self, window, letters):
         self.open_at[window] |= {each.alarm for each in self.mesh.api.alarms()}
+        self.matched |= {(window, place) for place in PLACES if letters[place] in LEVELS}
         self.mesh.report(window, "".join(letters))
 
     def change_rule(self):
@@ -113,7 +127,45 @@ class Run:
         for place in PLACES:
             letters = "".join(each[place] for each in self.mesh.windows)
             events = [each for each in self.events if each.alarm.nodes == [self.mesh.gauges[place]]]
-            self.check_place(letters, events, [each for each in self.events[known:] if each in events])
+            new = [each for each in self.events[known:] if each in events]
+            self.check_place(letters, events, new)
+            self.check_each_flood_has_a_page(place, letters, events)
+
+    def check_each_flood_has_a_page(self, place, letters, events):
+        """One of its own, at its worst. That may be for a row which has since been taken back."""
+        ruled = UNKNOWN * self.ruled_from + letters[self.ruled_from :]
+        floods = [*floods_in(ruled, self.raise_after, self.clear_after)]
+        ever = "".join("a" if (at, place) in self.matched else it for at, it in enumerate(ruled))
+        for first, last, _ in floods_in(ever, 1, self.clear_after):
+            owed = sorted(worst for _, end, worst in floods if first <= end <= last)
+            told = sorted(rank for _, window, rank in pages_in(events) if first <= window <= last)
+            while owed:
+                assert told and told.pop() >= owed.pop(), (
+                    f"no page for a flood in {first} to {last} of {letters}"
+                )
+
+    def check_no_page_is_needless(self, known):
+        """While the rule stays, and no row is taken back."""
+        for place in PLACES:
+            letters = "".join(each[place] for each in self.mesh.windows)
+            events = [each for each in self.events if each.alarm.nodes == [self.mesh.gauges[place]]]
+            floods, pages = [*floods_in(letters, self.raise_after, self.clear_after)], [*pages_in(events)]
+            for at, (event, window, rank) in enumerate(pages):
+                if event not in self.events[known:]:
+                    continue
+                [spell] = [
+                    range(a, b + 1) for a, b, _ in floods_in(letters, 1, self.clear_after) if a <= window <= b
+                ]
+                told = [rank for _, window, rank in pages[:at] if window in spell]
+                assert told or spell[0] in [first for first, *_ in floods], (
+                    f"{window} of {letters} is a shower"
+                )
+                before = [
+                    e.alarm for e in events if e.alarm.alarm == event.alarm.alarm and e.event < event.event
+                ]
+                answered = before and before[-1].answered_severity
+                is_news = rank > max(told, default=-1) or (answered and rank > RANK[answered])
+                assert is_news, f"{window} of {letters} was told again"
 
     def check_place(self, letters, events, new):
         alarms = [*{each.alarm.alarm: each.alarm for each in events}.values()]
@@ -179,3 +231,34 @@ def test_alarms_and_receivers_keep_to_the_manual(tmp_path, monkeypatch, seed):
             step()
             run.check_alarms()
         run.check_receivers()
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_floods_behind_an_outage_are_each_told_once_in_any_order(tmp_path, monkeypatch, seed):
+    with closing(Floods(tmp_path, monkeypatch)) as mesh:
+        run = Run(mesh, None, seed)
+        dice, windows = run.dice, range(24)
+
+        def report(window, letters):
+            known = len(run.events)
+            run.report(window, letters)
+            run.check_alarms()
+            run.check_no_page_is_needless(known)
+            if dice.random() < 0.2:
+                run.look()
+                run.act()
+                run.check_alarms()
+
+        def weather():
+            while True:
+                yield from dice.choices(dice.choice(["x", "aw", "awsx"]), k=dice.randint(1, 4))
+                yield from QUIET * dice.randint(1, 4)
+
+        run.change_rule()
+        truth = [letters for _, *letters in zip(windows, *(weather() for _ in PLACES), strict=False)]
+        for window in windows:
+            report(window, [dice.choice(it + UNKNOWN * (9 if it == QUIET else 1)) for it in truth[window]])
+        for window in range(len(windows), len(windows) + 3):
+            report(window, [QUIET, QUIET, UNKNOWN])
+        for window in dice.choice([windows, windows[::-1], dice.sample(windows, len(windows))]):
+            report(window, truth[window])

@@ -31,6 +31,8 @@
 | [retiring-a-gauge-gives-the-all-clear](retiring-a-gauge-gives-the-all-clear.md) | Retiring a flooded gauge gave the all-clear | Where a place's columns are no node's, one lost source keeps all those alarms open until they are withdrawn. |
 | [retried-greeting-loses-raising](retried-greeting-loses-raising.md) | A greeting that was tried again lost the alarms that had ended meanwhile | None. |
 | [rule-overwrites-a-colleagues](rule-overwrites-a-colleagues.md) | Saving a rule or dropping a query silently undid a colleague's change | None. |
+| [second-flood-is-untold-if-it-clears-first](second-flood-is-untold-if-it-clears-first.md) | Nobody was called for a second flood if its alarm cleared before the calm was proved | An open alarm also escalates for an old flood that is no worse, and for a match after 120 unknown windows. |
+| [shower-after-a-late-calm-pages](shower-after-a-late-calm-pages.md) | One match after a calm that was proved late escalated the alarm | None. |
 | [slow-mail-server-gets-one-mail-for-ever](slow-mail-server-gets-one-mail-for-ever.md) | A slow receiver got one message for ever | A mail server that hangs holds its own mail for 2 minutes or more, where it was 15 s. |
 | [twin-gateways-go-unnoticed](twin-gateways-go-unnoticed.md) | Nothing warned of two devices that dial as one gateway | None. |
 | [wrong-cc-blocks-alarm-mail](wrong-cc-blocks-alarm-mail.md) | A mistyped cc repeated one mail for ever | Each copy needs a receiver of its own. |

@@ -12,5 +12,4 @@
 
 **Cost.** If one silence hid several floods, the alarm asks again only once.
 
-**Still open.** An independent check found two more cases, both expected failures in `tests/serve/test_alarm_limits.py`. If the alarm clears before the calm is proved, the second flood is never told, since only open alarms are looked at.
-And the fix takes one match for a flood, whatever `raise_after` is. It stays, as a needless page is the lesser harm.
+**Replaced.** This fix [missed a flood whose alarm had cleared](second-flood-is-untold-if-it-clears-first.md), and [paged for a shower](shower-after-a-late-calm-pages.md). It is deleted: [each spell now has a page of its own](../../decisions/alarm-spells.md#a-page-for-each-spell).

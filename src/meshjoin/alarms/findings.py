@@ -28,6 +28,21 @@ Dated = tuple[int, Match]
 """With the end of its window."""
 
 
+def worst_of(matches: Sequence[Dated]) -> Dated:
+    """The last of the most severe."""
+    return max(reversed(matches), key=lambda each: RANKS[each[1].severity])
+
+
+class Page(NamedTuple):
+    """A raising or an escalation: what people were called for."""
+
+    alarm: int
+    severity: Severity
+
+    def covers(self, other: "Match | Page") -> bool:
+        return RANKS[self.severity] >= RANKS[other.severity]
+
+
 class Site(NamedTuple):
     """A place as people know it."""
 
@@ -52,8 +67,9 @@ class Finding(NamedTuple):
     matches: Mapping[Place, Match]
     traced: Sequence[int]  # the positions in a place by which doubt can be told apart
     doubts: Mapping[Place, str]  # why, by the cells at those positions
-    alarms: dict[Place, int]  # that which each match has been given to
-    spanned: set[Place]  # in doubt here, between two matches that were taken for one spell
+    pages: dict[Place, Page]  # that which was about this very window
+    told: dict[Place, Page]  # a page of the same spell that covers the match, to save looking for one
+    spanned: set[Place]  # with no match here, between two matches that were taken for one spell
 
     def doubt_of(self, place: Place) -> str | None:
         return None if place in self.matches else self.doubts.get(tuple(place[at] for at in self.traced))
@@ -61,38 +77,48 @@ class Finding(NamedTuple):
     def is_quiet(self, place: Place) -> bool:
         return place not in self.matches and not self.doubt_of(place)
 
+    def is_covered(self, place: Place) -> bool:
+        return place in self.told and self.told[place].covers(self.matches[place])
+
     def as_json(self, rule: Rule) -> str:
         places, doubts = [*self.matches], [*self.doubts.items()]
-        told = (
-            [*self.matches.values()],
-            _grading(rule),
-            [*self.alarms.items()],
-            sorted(self.spanned, key=repr),
-        )
+        pages = {"pages": [*self.pages.items()], "told": [*self.told.items()]}
+        told = [*self.matches.values()], _grading(rule), pages, sorted(self.spanned, key=repr)
         return json.dumps([*self[:3], places, self.traced, doubts, *told])
 
     @classmethod
-    def of_json(cls, text: bytes, rule: Rule, alarms_at: Callable[[int], dict[Place, int]]) -> "Finding":
+    def of_json(cls, text: bytes, rule: Rule, alarms_at: Callable[[int], Iterable[Alarm]]) -> "Finding":
         """As far as it holds under this rule. Early releases kept only which places matched."""
         end_ms, query_id, follows_ms, places, traced, doubts, *told = json.loads(text)
         places, doubts = [*map(tuple, places)], {tuple(key): why for key, why in doubts}
         unknown = Match(Severity.ADVISORY if rule.severity_column else rule.severity)
-        if not told:
-            alarms = alarms_at(end_ms) if places else {}
-            return cls(
-                end_ms, query_id, follows_ms, dict.fromkeys(places, unknown), traced, doubts, alarms, set()
-            )
-        facts, (column, default, *measure), alarms, spanned = told
+        facts, grading, marks, spanned = told or ([unknown] * len(places), _grading(rule), None, ())
+        column, default, *measure = grading
         graded = {each: each for each in Severity if column == rule.severity_column}
         if default != rule.severity and not column:  # which may have named that very severity
-            graded.pop(default, None)
+            graded.pop(Severity(str(default)), None)
         is_measured = measure == [rule.value, rule.worst]
         matches = {
             place: Match(graded.get(severity, unknown.severity), value if is_measured else None, *flags)
             for place, (severity, value, *flags) in zip(places, facts, strict=True)
         }
-        numbers = {tuple(place): number for place, number in alarms}
-        return cls(end_ms, query_id, follows_ms, matches, traced, doubts, numbers, {*map(tuple, spanned)})
+        finding = cls(end_ms, query_id, follows_ms, matches, traced, doubts, {}, {}, {*map(tuple, spanned)})
+        if isinstance(marks, dict):
+            for pages, stored in (finding.pages, marks["pages"]), (finding.told, marks["told"]):
+                pages |= {tuple(place): Page(alarm, Severity(word)) for place, (alarm, word) in stored}
+        elif places or doubts:
+            for alarm in alarms_at(end_ms):
+                finding._infer_from(alarm)
+        return finding
+
+    def _infer_from(self, alarm: Alarm) -> None:
+        place, page = tuple(alarm.place.values()), Page(alarm.alarm, alarm.severity)
+        if self.end_ms == alarm.since_ms:
+            self.pages[place] = page
+        if place in self.matches or place in self.pages:
+            self.told[place] = page
+        else:
+            self.spanned.add(place)
 
 
 def _grading(rule: Rule) -> list[str | None]:

@@ -1,21 +1,22 @@
 """Raises, escalates and clears a query's alarms, from what its windows say of each place.
 
-A match *counts* once its spell has had a run of as many as the rule asks, with no quiet window between. After
-each report, every match that counts belongs to an alarm that is at least as severe: the one that its spell
-already has, even if that has cleared, or else the place's open one, or else a new one. So a flood is told at
-its worst, in whatever order its windows are learnt.
+A match *counts* once its spell has had a run of as many as the rule asks, with no quiet window between.
+A *page*, which is a raising or an escalation, is kept with the one window that it was about, and so is in
+only one spell, however revisions part those. After each report, every spell has a page at least as severe as
+each of its matches that count. So each flood is told at its worst, in whatever order its windows are learnt.
 
-Only the newest windows clear an alarm. See journal/decisions/alarms.md.
+A page goes to the alarm that its spell already has, even if that has cleared, or else to the place's open
+one, or else to a new one. Only the newest windows clear an alarm. See journal/decisions/alarm-spells.md.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from functools import partial
-from itertools import groupby
+from itertools import chain, groupby, islice
 
-from meshjoin.alarms.findings import Dated, Finding, Match, Place, Site
+from meshjoin.alarms.findings import Dated, Finding, Match, Page, Place, Site, worst_of
 from meshjoin.alarms.model import OPEN, RANKS, Alarm, Change, Rule, State
 from meshjoin.alarms.register import Cause, Register
-from meshjoin.alarms.timeline import SPELL_WINDOWS, Spell, Timeline
+from meshjoin.alarms.timeline import SPELL_WINDOWS, Timeline
 
 
 class Judge:
@@ -34,30 +35,24 @@ class Judge:
         self._timeline, self._site_of = timeline, site_of
         self._open, self._raised = register.of(name), set[Place]()
         self._newest: list[Finding] = []
-        self._untold = set[Place]()  # whose match in this window is new, or worse than it was
+        self._worse = set[Place]()  # whose match in this window is new, or worse than it was
 
     def take(self, finding: Finding, is_running: bool, is_new_rule: bool) -> None:
         """While the query is not running, no window makes a place known."""
         timeline, earlier = self._timeline, self._timeline.get(0)
-        finding.alarms.update(earlier.alarms if earlier else {})
-        finding.spanned.update(earlier.spanned if earlier else ())
+        if earlier:
+            finding = finding._replace(pages=earlier.pages, told=earlier.told, spanned=earlier.spanned)
         timeline.revise(finding)
-        self._newest, before_report = timeline.newest(), dict(self._open)
+        self._newest = timeline.newest()
         for place, match in finding.matches.items():
-            alarm, before = self._open.get(place), earlier and earlier.matches.get(place)
-            if not (place in finding.alarms and before and RANKS[before.severity] >= RANKS[match.severity]):
-                self._untold.add(place)
-            if alarm and finding.end_ms >= alarm.since_ms:
-                self._tell(place, alarm, [0])
-            elif place in self._untold:
+            before = earlier and earlier.matches.get(place)
+            if not before or RANKS[before.severity] < RANKS[match.severity]:
+                self._worse.add(place)
+            if place in self._worse or place in self._open or place not in finding.told:
                 self._take_match(place)
-        for place in sorted({*finding.alarms, *finding.spanned}.difference(finding.matches), key=repr):
+        for place in sorted({*finding.told, *finding.spanned}.difference(finding.matches), key=repr):
             if earlier and finding.is_quiet(place) and not earlier.is_quiet(place):
-                self._split(place)
-        for place, alarm in before_report.items():
-            was = earlier and (place in earlier.matches, earlier.is_quiet(place))
-            if was != (place in finding.matches, finding.is_quiet(place)) and not finding.doubt_of(place):
-                self._tell_of_a_further_flood(place, is_told=self._open[place].event != alarm.event)
+                self._take_quiet(place)
         if is_new_rule and finding.doubts:
             self._weigh_unknown()
         self._follow_newest(is_running)
@@ -72,25 +67,42 @@ class Judge:
                 since_ms = max(newest.follows_ms, alarm.last_match_ms)
                 self._register.note_doubt(self._cause, alarm, newest.doubt_of(place), since_ms)
 
-    def _tell_of_a_further_flood(self, place: Place, is_told: bool) -> None:
-        """If this window shows a calm between two of the open alarm's matches, or is the match after one."""
-        timeline, alarm = self._timeline, self._open[place]
-        if timeline[0].end_ms > alarm.last_match_ms:
-            return
-        if timeline.calm_beside(place) > (alarm.again_ms or alarm.since_ms):
-            later = filter(None, map(timeline.get, range(SPELL_WINDOWS)))
-            if match := next((each.matches[place] for each in later if place in each.matches), None):
-                self._open[place] = self._register.note_further_flood(
-                    self._cause, alarm, match.severity, is_told
-                )
-
     def _take_match(self, place: Place) -> None:
-        """A neighbour that has an alarm is of the same spell, and saves reading the rest of that."""
-        if place in self._open or place not in self._newest[0].matches:
-            for at in 0, -1, 1:
-                if self._is_told(place, at):
-                    return self._tell(place, self._alarm_of(place, at), [0])
-        self._weigh(place, self._timeline.spell(place, 0))
+        """The nearest match that is told mostly saves reading the rest of the spell."""
+        timeline, match = self._timeline, self._timeline[0].matches[place]
+        self._take_over_page(place)
+        earlier = (at for at in timeline.walk(place, 0, -1) if place in timeline[at].matches)
+        near = next(chain(filter(partial(self._is_told, place), (0, -1, 1)), earlier), 0)
+        if self._is_told(place, near) and (alarm := self._alarm_of(place, near)):
+            page = timeline[near].told[place]
+            is_plain = page.covers(match) or RANKS[match.severity] > RANKS[alarm.severity]
+            if is_plain and (alarm.state in OPEN or place not in self._newest[0].matches):
+                self._span(place, [near, 0])
+                return self._tell(place, alarm, [0], [page])
+        self._weigh(place, timeline.spell(place, 0))
+
+    def _take_quiet(self, place: Place) -> None:
+        """What passed for one spell may be two, or a row that people were called for may have gone."""
+        timeline, page = self._timeline, self._timeline[0].pages.get(place)
+        sides = [at for step in (1, -1) for at in islice(timeline.walk(place, 0, step), 1)]
+        for at in sides:
+            if page and (told := timeline[at].told.get(place)) and told.alarm == page.alarm:
+                self._move_page(place, 0, at)
+                page = None
+        if page or (len(sides) == 2 and sides[0] not in timeline.walk(place, sides[1], 1)):
+            for at in reversed(sides):
+                self._weigh(place, timeline.spell(place, at))
+
+    def _take_over_page(self, place: Place) -> None:
+        """The open alarm's, if the row that it was for has gone, and no calm has followed."""
+        alarm = self._open.get(place)
+        if not alarm or any(self._is_told(place, at) for at in (0, -1)):
+            return
+        for at in range(-1, -self._rule.clear_after, -1):
+            if not (finding := self._timeline.get(at)) or not finding.is_quiet(place):
+                return
+            if (page := finding.pages.get(place)) and page.alarm == alarm.alarm:
+                return self._move_page(place, at, 0)
 
     def _weigh_unknown(self) -> None:
         """A new rule may be content with the matches from before a place was cut off."""
@@ -99,69 +111,85 @@ class Judge:
             if place not in self._open and self._timeline[0].doubt_of(place):
                 self._weigh(place, self._timeline.spell(place, 0))
 
-    def _split(self, place: Place) -> None:
-        """What passed for one spell may be two, of which one has had no alarm."""
-        timeline = self._timeline
-        for step in -1, 1:
-            beside = range(step, step * (self._rule.clear_after + 1), step)
-            at = next((at for at in beside if (each := timeline.get(at)) and not each.is_quiet(place)), None)
-            if at is None:
-                continue
-            spell = timeline.spell(place, at)
-            told = [at for at in spell.windows if self._is_told(place, at)]
-            for number, windows in groupby(told, lambda at: timeline[at].alarms[place]):
-                alarm = self._register.numbered(number)
-                if alarm and alarm.state not in OPEN and not _overlap(alarm, spell):
-                    for window in list(windows):
-                        del timeline.editing(window).alarms[place]
-            self._weigh(place, spell)
-
-    def _weigh(self, place: Place, spell: Spell) -> None:
+    def _weigh(self, place: Place, spell: range) -> None:
+        """Tells those of its matches that count, and that none of its own pages is known to cover."""
         timeline, counted, run = self._timeline, list[int](), list[int]()
-        for _, windows in groupby(spell.windows, lambda at: timeline[at].is_quiet(place)):
+        pages = self._forget_other_spells(place, spell)
+        needed = 1 if self._follows_long_silence(place, spell) else self._rule.raise_after
+        for _, windows in groupby(spell, lambda at: timeline[at].is_quiet(place)):
             run = [at for at in windows if place in timeline[at].matches or self._is_told(place, at)]
-            if counted or len(run) >= self._rule.raise_after or any(map(partial(self._is_told, place), run)):
+            if counted or len(run) >= needed or any(map(partial(self._is_told, place), run)):
                 counted += run
         told = [at for at in counted if self._is_told(place, at)]
-        news = [at for at in counted if place in timeline[at].matches and (at == 0 or at not in told)]
+        news = [
+            at
+            for at in counted
+            if place in timeline[at].matches and (at == 0 or not timeline[at].is_covered(place))
+        ]
         if not news:
             return
+        self._span(place, counted)
         run = [at for at in run if place in timeline[at].matches]
         if len(run) >= self._rule.raise_after and self._is_newest(run[-1]) and news[-1] in run:
-            return self._tell(place, None, sorted({*news, run[-1]}))  # it goes on, whatever has ended
+            return self._tell(place, None, sorted({*news, run[-1]}), pages)  # it goes on, whatever has ended
         is_young = len(run) < self._rule.raise_after and not set(run) & set(told)
-        if is_young and place not in self._open and self._is_newest(spell.windows[-1]):
+        if is_young and place not in self._open and self._is_newest(spell[-1]):
             news = [
                 at for at in news if at not in run
             ]  # it may yet raise one, which an ended one must not hide
         if not news:
             return
         nearest = max((at for at in told if at <= news[0]), default=min(told, default=None))
-        self._tell(place, None if nearest is None else self._alarm_of(place, nearest), news)
-        ends = [*news, news[0] if nearest is None else nearest]
-        for at in range(min(ends), max(ends)):
-            if timeline[at].doubt_of(place) and place not in timeline[at].spanned:
+        self._tell(place, None if nearest is None else self._alarm_of(place, nearest), news, pages)
+
+    def _follows_long_silence(self, place: Place, spell: range) -> bool:
+        """It may be the open alarm's own, whose page is too far back to be found."""
+        alarm, before = self._open.get(place), self._timeline.get(spell[0] - 1)
+        return bool(alarm and before and alarm.since_ms <= before.end_ms and not before.is_quiet(place))
+
+    def _forget_other_spells(self, place: Place, spell: range) -> set[Page]:
+        """Returns this one's own pages."""
+        timeline, told = self._timeline, [at for at in spell if self._is_told(place, at)]
+        pages = {timeline[at].pages[place] for at in told if place in timeline[at].pages}
+        for at in told:
+            known = timeline[at].told[place]
+            if not any(page.alarm == known.alarm and page.covers(known) for page in pages):
+                del timeline.editing(at).told[place]
+                if own := timeline[at].pages.get(place):
+                    timeline[at].told[place] = own
+        return pages
+
+    def _span(self, place: Place, windows: Collection[int]) -> None:
+        timeline = self._timeline
+        for at in range(min(windows), max(windows)):
+            if place not in timeline[at].matches and place not in timeline[at].spanned:
                 timeline.editing(at).spanned.add(place)
 
-    def _tell(self, place: Place, alarm: Alarm | None, windows: Sequence[int]) -> None:
-        """Makes these matches that alarm's, if it can take them."""
+    def _tell(
+        self, place: Place, alarm: Alarm | None, windows: Sequence[int], pages: Collection[Page]
+    ) -> None:
+        """Makes these matches that alarm's, if it can take them. The pages are their spell's."""
         register, cause, rule = self._register, self._cause, self._rule
         matches = [(self._timeline[at].end_ms, self._timeline[at].matches[place]) for at in windows]
         matches = [each for each in matches if not each[1].exercise] or matches
-        worst = max(reversed(matches), key=lambda each: RANKS[each[1].severity])
-        site = self._site_of(place)
-        if not (alarm and _can_take(alarm, site, worst[1], matches[-1][0])):
+        worst, site = worst_of(matches), self._site_of(place)
+        covering = {page.alarm: page for page in sorted(pages, key=_rank) if page.covers(worst[1])}
+        if not (alarm and _can_take(alarm, site, worst[1], matches[-1][0], alarm.alarm in covering)):
             alarm = self._open.get(place)
         if alarm and alarm.exercise is False and worst[1].exercise:
             return
         if alarm and (note := _why_outdated(alarm, site, matches[-1])):
             register.change(cause._replace(note=note), alarm, Change.WITHDRAWN)
             alarm = None
-        if alarm:
-            untold = (at for at in windows if (not self._is_told(place, at) if at else place in self._untold))
-            news = [self._timeline[at].matches[place] for at in untold]
-            real = [each.severity for each in news if each.exercise == worst[1].exercise]
-            alarm = register.note_matches(cause, alarm, rule, worst, matches[-1], real)
+        if before := alarm:
+            untold = (
+                at for at in windows if not self._is_told(place, at) or (at == 0 and place in self._worse)
+            )
+            ends_ms = {self._timeline[at].end_ms for at in untold}
+            news = [each for each in matches if each[0] in ends_ms]
+            alarm = register.note_matches(
+                cause, before, rule, worst, matches[-1], news, before.alarm in covering
+            )
         else:
             self._raised.add(place)
             alarm = register.begin(
@@ -170,23 +198,45 @@ class Judge:
             )  # fmt: skip
         if alarm.state in OPEN:
             self._open[place] = alarm
+        if not before or before.event != alarm.event:
+            end_ms, page = _page_of(before, alarm)
+            self._keep_page(place, next(at for at in windows if self._timeline[at].end_ms == end_ms), page)
+            covering.setdefault(alarm.alarm, page)
         for at in windows:
-            self._timeline.editing(at).alarms[place] = alarm.alarm
+            self._timeline.editing(at).told[place] = covering[alarm.alarm]
+
+    def _move_page(self, place: Place, quiet: int, to: int) -> None:
+        self._keep_page(place, to, self._timeline.editing(quiet).pages.pop(place))
+
+    def _keep_page(self, place: Place, at: int, page: Page) -> None:
+        finding = self._timeline.editing(at)
+        if not ((kept := finding.pages.get(place)) and kept.alarm == page.alarm and kept.covers(page)):
+            finding.pages[place] = finding.told[place] = page
 
     def _is_told(self, place: Place, at: int) -> bool:
         finding = self._timeline.get(at)
-        return bool(finding and place in finding.alarms and not finding.is_quiet(place))
+        return bool(finding and place in finding.told and not finding.is_quiet(place))
 
     def _alarm_of(self, place: Place, at: int) -> Alarm | None:
-        return self._register.numbered(self._timeline[at].alarms[place])
+        return self._register.numbered(self._timeline[at].told[place].alarm)
 
     def _is_newest(self, at: int) -> bool:
         return self._timeline[at][:2] == self._newest[0][:2]
 
 
-def _can_take(alarm: Alarm, site: Site, match: Match, last_ms: int) -> bool:
-    is_more = RANKS[match.severity] > RANKS[alarm.severity] or last_ms > (alarm.ended_ms or 0)
-    if alarm.state == State.WITHDRAWN and is_more:
+def _rank(page: Page) -> int:
+    return RANKS[page.severity]
+
+
+def _page_of(before: Alarm | None, alarm: Alarm) -> tuple[int | None, Page]:
+    """What its latest event called people for, with the end of that window."""
+    if before and before.severity == alarm.severity:
+        return alarm.again_ms, Page(alarm.alarm, alarm.repeated_severities[-1])
+    return alarm.severity_ms if before else alarm.since_ms, Page(alarm.alarm, alarm.severity)
+
+
+def _can_take(alarm: Alarm, site: Site, match: Match, last_ms: int, is_told: bool) -> bool:
+    if alarm.state == State.WITHDRAWN and (not is_told or last_ms > (alarm.ended_ms or 0)):
         return False
     return alarm.exercise in (None, match.exercise) and not site.is_other_than(alarm)
 
@@ -198,7 +248,3 @@ def _why_outdated(alarm: Alarm, site: Site, last: Dated) -> str | None:
     if site.is_other_than(alarm) and last[0] > alarm.last_match_ms:
         return "its node has been moved, and has an alarm where it now stands"
     return None
-
-
-def _overlap(alarm: Alarm, spell: Spell) -> bool:
-    return alarm.since_ms < spell.before_ms and spell.after_ms < alarm.last_match_ms

@@ -114,7 +114,7 @@ class Alarm(BaseModel):
         default=None, description="The least `last_severity` since `event`."
     )
     again_ms: int | None = Field(
-        default=None, description="Its last match when it last proved to have had a further flood."
+        default=None, description="The end of the window that gave the last of `repeated_severities`."
     )
     measure: str | None = Field(description="What `value` is.")
     worst: Literal["highest", "lowest"]

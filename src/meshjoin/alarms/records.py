@@ -11,7 +11,7 @@ from contextlib import closing
 from functools import cache
 from itertools import islice, takewhile
 
-from meshjoin.alarms.findings import Finding, Place
+from meshjoin.alarms.findings import Finding
 from meshjoin.alarms.model import Alarm, Event, Rule
 from meshjoin.store.file import require_whole
 from meshjoin.store.tables import ALARM_RULES, state_of
@@ -120,8 +120,8 @@ def findings(
         ended = (event.alarm for event in endings(db, -1, min(end_ms for end_ms, _ in rows)))
         return [each for each in (*ended, *open_alarms(db)) if each.rule == name]
 
-    def alarms_at(end_ms: int) -> dict[Place, int]:
-        return {tuple(a.place.values()): a.alarm for a in alarms() if a.since_ms <= end_ms <= a.last_match_ms}
+    def alarms_at(end_ms: int) -> list[Alarm]:
+        return [each for each in alarms() if each.since_ms <= end_ms <= each.last_match_ms]
 
     return [Finding.of_json(zlib.decompress(data), rule, alarms_at) for _, data in rows]
 

@@ -10,7 +10,7 @@ from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 from meshjoin.alarms import records
-from meshjoin.alarms.findings import Dated, Match, Place, Site
+from meshjoin.alarms.findings import Dated, Match, Place, Site, worst_of
 from meshjoin.alarms.model import (
     LAST_NUMBER,
     OPEN,
@@ -21,7 +21,6 @@ from meshjoin.alarms.model import (
     Change,
     Event,
     Rule,
-    Severity,
     State,
 )
 from meshjoin.store.store import Store
@@ -91,11 +90,19 @@ class Register:
         return self._record(cause, change, alarm.model_copy(update=fields | {"state": state}))
 
     def note_matches(
-        self, cause: Cause, alarm: Alarm, rule: Rule, worst: Dated, last: Dated, news: Sequence[Severity] = ()
+        self,
+        cause: Cause,
+        alarm: Alarm,
+        rule: Rule,
+        worst: Dated,
+        last: Dated,
+        news: Sequence[Dated] = (),
+        is_told: bool = True,
     ) -> Alarm:
-        """It escalates if it was worse than has been told, or if news is worse than a person has answered."""
+        """It escalates if it was never so bad, if the worst of this flood is not told, or if news is worse
+        than a person has answered."""
         is_latest = last[0] >= alarm.last_match_ms
-        now = max([Severity.ADVISORY, *news, *[last[1].severity] * is_latest], key=RANKS.__getitem__)
+        again = worst_of([*news, *[last] * is_latest]) if news or is_latest else None
         fields = _as_last(rule, *last) if is_latest else {}
         if is_latest and RANKS[last[1].severity] < RANKS[alarm.mildest_severity or alarm.severity]:
             fields["mildest_severity"] = last[1].severity
@@ -103,26 +110,22 @@ class Register:
             fields["severity_value"] = None
         if alarm.state in (State.ACKNOWLEDGED, State.SHELVED):  # early releases did not keep it
             fields["answered_severity"] = alarm.answered_severity or alarm.last_severity or alarm.severity
+        answered = fields.get("answered_severity")
         if RANKS[worst[1].severity] > RANKS[alarm.severity]:
             fields |= _as_worst(*worst) | {"earlier_severities": [*alarm.earlier_severities, alarm.severity]}
             if not is_latest and alarm.measure != rule.value:
                 fields["severity_value"] = None
             if alarm.state not in OPEN:
                 fields["since_ms"] = min(alarm.since_ms, worst[0])
-        elif RANKS[now] > RANKS[fields.get("answered_severity", now)]:
-            fields["repeated_severities"] = [*alarm.repeated_severities, now]
+        elif not is_told or (again and answered and RANKS[again[1].severity] > RANKS[answered]):
+            again_ms, match = again if again and is_told else worst
+            fields |= {
+                "again_ms": again_ms,
+                "repeated_severities": [*alarm.repeated_severities, match.severity],
+            }
         else:
             return self._put(alarm.model_copy(update=fields)) if fields and alarm.state in OPEN else alarm
         return self.change(cause, alarm, Change.ESCALATED, **fields)
-
-    def note_further_flood(self, cause: Cause, alarm: Alarm, severity: Severity, is_told: bool) -> Alarm:
-        """It would have cleared in between, had that been known in time."""
-        alarm = alarm.model_copy(update={"again_ms": alarm.last_match_ms})
-        if is_told:
-            return self._put(alarm)
-        return self.change(
-            cause, alarm, Change.ESCALATED, repeated_severities=[*alarm.repeated_severities, severity]
-        )
 
     def note_doubt(self, cause: Cause, alarm: Alarm, why: str | None, since_ms: int) -> None:
         """With None, the place is known."""

@@ -5,9 +5,8 @@ It follows from the latest report of each window, and not from the order in whic
 """
 
 import zlib
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from itertools import pairwise
-from typing import NamedTuple
 
 from meshjoin.alarms import records
 from meshjoin.alarms.findings import Finding, Place
@@ -15,14 +14,8 @@ from meshjoin.alarms.model import MOST_WINDOWS, Rule
 from meshjoin.deployment import DAY_MS
 from meshjoin.store.store import LATEST_MS, Store
 
-SPELL_WINDOWS = 2 * MOST_WINDOWS  # on either side of a window, in which the rest of its spell is looked for
+SPELL_WINDOWS = 2 * MOST_WINDOWS  # with no told match, after which the rest of a spell is not looked for
 KEPT_MS = 30 * DAY_MS  # of findings, beyond those that a spell may need
-
-
-class Spell(NamedTuple):
-    windows: range
-    after_ms: int  # the ends of the quiet windows that bound it, as far as they have been seen
-    before_ms: int
 
 
 class Timeline:
@@ -69,22 +62,20 @@ class Timeline:
             later.follows_ms <= before.end_ms for later, before in pairwise(quiet)
         )
 
-    def calm_beside(self, place: Place) -> int:
-        """The end of a stretch that would clear an alarm, or 0. It includes this window, or else lies between
-        that and the match before."""
-        count, quiet = self._rule.clear_after, list[Finding]()
-        for at in range(count - 1, -count, -1) if self[0].is_quiet(place) else range(-1, -SPELL_WINDOWS, -1):
-            finding = self.get(at)
-            if at < 0 and (not finding or place in finding.matches):
-                break
-            quiet = [*quiet, finding][-count:] if finding and finding.is_quiet(place) else []
-            if self.would_clear(quiet):
-                return quiet[0].end_ms
-        return 0
+    def walk(self, place: Place, start: int, step: int) -> Iterator[int]:
+        """The windows on one side that are not quiet, the nearest first, as far as the spell goes."""
+        at, last_told, quiet = start, start, list[Finding]()
+        while abs((at := at + step) - last_told) <= SPELL_WINDOWS and (finding := self.get(at)):
+            if finding.is_quiet(place):
+                quiet.append(finding)
+                if self.would_clear(quiet[-self._rule.clear_after :][::-step]):
+                    return
+            else:
+                last_told, quiet = at if place in finding.told else last_told, []
+                yield at
 
-    def spell(self, place: Place, at: int) -> Spell:
-        (first, after_ms), (last, before_ms) = self._edge(place, at, -1), self._edge(place, at, 1)
-        return Spell(range(first, last + 1), after_ms, before_ms)
+    def spell(self, place: Place, at: int) -> range:
+        return range(min([at, *self.walk(place, at, -1)]), max([at, *self.walk(place, at, 1)]) + 1)
 
     def save(self) -> None:
         for finding in map(self._findings.__getitem__, sorted(self._changed)):
@@ -92,20 +83,6 @@ class Timeline:
             self._store.write("REPLACE INTO alarm_windows VALUES (?, ?, ?, ?)", row)
         floor_ms = self[0].end_ms - KEPT_MS - SPELL_WINDOWS * (self[0].end_ms - self[0].follows_ms)
         self._store.write("DELETE FROM alarm_windows WHERE rule = ? AND end_ms < ?", [self._name, floor_ms])
-
-    def _edge(self, place: Place, start: int, step: int) -> tuple[int, int]:
-        """The spell's last window in one direction, and the time that bounds it."""
-        edge, quiet = start, list[Finding]()
-        for at in range(start + step, start + step * (SPELL_WINDOWS + 1), step):
-            if not (finding := self.get(at)):
-                break
-            if not finding.is_quiet(place):
-                edge, quiet = at, []
-                continue
-            quiet.append(finding)
-            if self.would_clear(quiet[-self._rule.clear_after :][::-step]):
-                return edge, finding.end_ms
-        return edge, step * LATEST_MS
 
     def _read(self, side: str, window: tuple[int, int], limit: int) -> list[Finding]:
         return self._store.read(lambda db: records.findings(db, self._name, self._rule, side, window, limit))

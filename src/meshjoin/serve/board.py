@@ -41,6 +41,7 @@ class Board:
             east, north = results.position_at(alarm.x, alarm.y)
         more = {"id": f"{self.run_id}-{alarm.alarm}", "latitude": north, "longitude": east}
         times["severity_at"] = None if alarm.severity_ms is None else results.time_of(alarm.severity_ms)
+        times["again_at"] = None if alarm.again_ms is None else results.time_of(alarm.again_ms)
         return Alarm.model_validate(fields | times | more)
 
     def event(self, event: model.Event) -> Event:

@@ -249,7 +249,7 @@ class Alarms:
         is_running = any(each.record.name == name for each in self._catalog.running)
         known, _ = self._rules.get(name, (None, 0))
         judge = Judge(self._register, cause, name, rule, timeline, site)
-        judge.take(Finding(*window, before_ms, matches, *doubts, {}, set()), is_running, rule != known)
+        judge.take(Finding(*window, before_ms, matches, *doubts, {}, {}, set()), is_running, rule != known)
 
     def _save(self, rules: Mapping[str, tuple[Rule, int]], forgotten: str | None) -> None:
         stored = [(name, rule.model_dump_json(), from_ms) for name, (rule, from_ms) in rules.items()]

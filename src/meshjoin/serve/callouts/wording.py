@@ -32,6 +32,8 @@ def sentence(alarm: Alarm) -> str:
         parts.append(f"eased to {alarm.last_severity}")
         if alarm.severity_ms is not None and alarm.severity_value is not None:
             parts[-1] += f" from {alarm.severity_value:.10g} at {_when(alarm.severity_at, alarm.severity_ms)}"
+    if alarm.again_ms is not None and alarm.repeated_severities:
+        parts.append(f"also {alarm.repeated_severities[-1]} at {_when(alarm.again_at, alarm.again_ms)}")
     if alarm.provisional:
         parts.append("provisional")
     if alarm.late:
