@@ -144,6 +144,8 @@ def place_log(path: Path, log_path: Path, key: bytes) -> None:
             recover(path, key, read_up_to_bytes=ANY_SIZE)
         _require_one_history(path, log_path)
         paths.require_usable(path, log_path)
+        if not log_path.exists():  # that may be where the old log's disk has yet to be mounted
+            paths.require_logs_disk(path)
         if before.exists() and not log_path.exists():  # so that there are two copies at every moment
             with ExitStack() as stack:
                 store = examine(stack, path, 0, is_log=False)
