@@ -3,11 +3,12 @@
 import pytest
 from fastapi import HTTPException
 
+from meshjoin.backup.folder import back_up, restore
 from meshjoin.base.fleet_change import carry_out
 from meshjoin.cli import fleet as commands
 from meshjoin.serve.fleet_schemas import FleetOrder
 from meshjoin.serve.routes import fleet
-from tests.support.sites import life_of, new_site
+from tests.support.sites import Gateway, life_of, new_site
 
 ADD, RETIRE = {"do": "add", "node": 61, "kind": "soil", "x": 300, "y": 9}, {"do": "retire", "node": 4}
 REPLACE, BATTERY = {"do": "replace", "node": 4, "by": 61}, {"do": "battery", "node": 4}
@@ -84,3 +85,14 @@ def test_a_node_that_has_been_retired_since_is_not_said_to_be_added(life):
 def test_other_steps_with_the_effect_of_an_earlier_change_are_no_repeat(life):
     assert changes(life, ADD | {"y": 0}) and changes(life, move(61, 333))
     assert changes(life, ADD | move(61, 333) | {"do": "add"}, move(61, 300))
+
+
+def test_a_change_that_has_come_back_from_a_gateway_is_known_by_its_effect(tmp_path):
+    with life_of(site := new_site(tmp_path), 10, gateway := Gateway()):
+        pass
+    back_up(site, tmp_path / "backup.zip")
+    with life_of(site, 20, gateway) as life:
+        assert changes(life, RETIRE, move(5, 333)) and changes(life, move(5, 340))
+    restore(tmp_path / "backup.zip", tmp_path / "restored")
+    with life_of(tmp_path / "restored", 30, gateway) as life:
+        assert not changes(life, RETIRE, move(5, 333)) and changes(life, move(5, 333))

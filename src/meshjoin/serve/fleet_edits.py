@@ -42,6 +42,13 @@ class Edits:
             s.is_absent or n not in self._before for n, s in self.stations.items()
         )
 
+    def asks_anew(self, today: Station) -> bool:
+        """Whether they ask something of a node today that they did not when they were made."""
+        then = self._all[today.node]
+        if then == self._before.get(today.node):
+            return (then.x, then.y, then.static) != (today.x, today.y, today.static)
+        return today.is_absent and not then.is_absent and today.node not in self._before
+
     @property
     def lookup(self) -> Lookup:
         has_grown = len(self._all) > len(self._deployment.stations)

@@ -3,6 +3,8 @@
 import json
 import time
 from collections.abc import Sequence
+from contextlib import suppress
+from dataclasses import replace
 from functools import partial
 from hashlib import blake2s
 
@@ -20,9 +22,10 @@ from meshjoin.serve.fleet_edits import Edits
 from meshjoin.serve.misfits import misfits_on
 from meshjoin.serve.routes.mesh import described
 from meshjoin.serve.routes.needs import OPERATOR, Served, exact, problems
+from meshjoin.store.tables import TableVersion
 
 LULL_AWAITED_S, LOOK_EVERY_S = 10.0, 0.1
-MADE_ONCE = "fleet changes made"  # a key of the state: by the digest of its steps, the nodes that each added
+MADE_ONCE = "fleet changes by steps"  # a key of the state: by digest, when each was made and whom it added
 
 router = APIRouter(prefix="/fleet", tags=["fleet"])
 
@@ -102,11 +105,33 @@ def _change(
     deployment, made = base.catalog.deployment_with(None), base.store.state(MADE_ONCE) or {}
     present = {each.node for each in deployment.stations if not each.is_absent}
     text = json.dumps([step.model_dump(mode="json") for step in steps], sort_keys=True)
-    if (digest := blake2s(text.encode(), digest_size=8).hexdigest()) in made and present >= set(made[digest]):
+    digest, known_ms = blake2s(text.encode(), digest_size=8).hexdigest(), {ms for ms, _ in made.values()}
+    if (digest in made and present >= set(made[digest][1])) or any(
+        _would_give(each, deployment, steps, origin)
+        for each in base.store.table_versions()
+        if each.name == FLEET and each.loaded_ms not in known_ms
+    ):
         return as_lookup([]), {}
     edits = _edits(deployment, now_ms, steps, origin)
     added = [node for node, each in edits.stations.items() if not each.is_absent and node not in present]
-    return edits.lookup, {MADE_ONCE: made | {digest: added}} if edits.happens_once else {}
+    return edits.lookup, {MADE_ONCE: made | {digest: (now_ms, added)}} if edits.happens_once else {}
+
+
+def _would_give(
+    change: TableVersion, today: Deployment, steps: Sequence[f.Step], origin: Origin | None
+) -> bool:
+    """For a change whose steps are not known, such as one that has come back from a gateway."""
+    named = {getattr(step, field, None) for step in steps for field in ("node", "by")}
+    stations, added = contents_of(change.lookup)
+    if {each.node for each in stations} <= named:
+        then, new = today.as_of(change.version - 1), {table.name for table in added}
+        tables = {name: table for name, table in then.settings.tables.items() if name not in new}
+        then = replace(then, stations=then.fleet.enrolled, settings=replace(then.settings, tables=tables))
+        with suppress(HTTPException, ScenarioError):
+            edits = _edits(then, change.loaded_ms, steps, origin)
+            is_same = edits.happens_once and contents_of(edits.lookup) == (stations, added)
+            return is_same and not any(edits.asks_anew(each) for each in today.stations if each.node in named)
+    return False
 
 
 def _edits(deployment: Deployment, now_ms: int, steps: Sequence[f.Step], origin: Origin | None) -> Edits:
