@@ -178,6 +178,12 @@ class Settings:
     def finish_ms(self) -> int:
         return self.duration_ms + self.drain_ms
 
+    @property
+    def first_switched_on_ms(self) -> int:
+        """In its first season."""
+        later_ms = 0 if self.first_warmup_ms is None else self.warmup_ms - self.first_warmup_ms
+        return max(self.switched_on_ms - later_ms, 0)
+
     def time_of(self, time_ms: int) -> datetime | None:
         """In UTC, if the mesh has a calendar."""
         if self.start_unix_ms is None:

@@ -1,7 +1,9 @@
 """An operator begins a new season, by a later `commissioned` in service.toml."""
 
 from datetime import timedelta
+from types import SimpleNamespace
 
+from meshjoin.serve.routes import exports
 from meshjoin.service.folder import CONFIG_NAME, Folder
 from tests.support.sites import life_of, new_site
 
@@ -28,3 +30,14 @@ def test_a_warm_up_that_has_not_ended_can_still_be_put_off(tmp_path):
     next_start_ms(site := new_site(tmp_path), 1)
     commission(site, 3_000)
     assert next_start_ms(site, 2) >= Folder.open(site).deployment.settings.warmup_ms > 3_000_000
+
+
+def test_an_export_still_reaches_back_to_the_first_season(tmp_path, monkeypatch):
+    commission(site := new_site(tmp_path), 100)
+    for at_s in 101, 1_100:
+        next_start_ms(site, at_s)
+    commission(site, 2_000)
+    monkeypatch.setattr(exports, "_now_ms", lambda _: 3_000_000)
+    with life_of(site, 3_000) as life:
+        backend = SimpleNamespace(host=life, results=life.deployment.settings)
+        assert exports._span_ms(backend) == (100_000, 3_000_000)

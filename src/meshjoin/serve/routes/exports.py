@@ -58,7 +58,7 @@ def _span_ms(
         raise HTTPException(409, str(error)) from None
     if from_ms > to_ms or (start_ms > end_ms and start != "0" and end != "now"):
         raise HTTPException(409, "the span ends before it starts")
-    start_ms = min(max(start_ms, from_ms, backend.host.deployment.settings.switched_on_ms), now_ms)
+    start_ms = min(max(start_ms, from_ms, backend.host.deployment.settings.first_switched_on_ms), now_ms)
     return start_ms, max(start_ms, min(end_ms, to_ms, now_ms))
 
 
