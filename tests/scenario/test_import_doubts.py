@@ -1,7 +1,10 @@
 """The part of a zone, a flag or a folder that is understood never passes for the whole."""
 
+from unittest.mock import Mock
+
 import pytest
 
+from meshjoin.scenario.importer import readings
 from meshjoin.scenario.importer.sources import Gaps
 from meshjoin.scenario.model import ScenarioError
 from tests.support.importing import TWO_GAUGES, at_the_mill, imported, measured, times
@@ -108,3 +111,26 @@ def test_a_linked_folder_is_read_and_only_once(tmp_path):
     for link, target in {"rain/old": "elsewhere", "elsewhere/back": "rain", "rain/A": "rain/Mill"}.items():
         (tmp_path / link).symlink_to(tmp_path / target)
     assert kept(tmp_path, {"Mill/new.csv": july(cells="2", day=2)}) == {"mm": ["1", "1", "2", "2"]}
+
+
+def test_a_folder_that_a_pattern_matches_is_read_and_only_once(tmp_path):
+    (tmp_path / "in/later").mkdir(parents=True)
+    files = [tmp_path / "in/Mill.csv", tmp_path / "in/later/Mill.csv"]
+    for each in files:
+        each.touch()
+    for pattern in "in/*", "in/**":
+        assert readings._files(tmp_path / pattern, Mock(stations=None, queries=None)) == files
+
+
+@pytest.mark.parametrize("remark", ["no DST", "standard time"])
+def test_words_beside_a_region_are_not_passed_over(tmp_path, remark):
+    text = july(f'"Time (America/New_York, {remark})",mm')
+    with pytest.raises(ScenarioError, match=r"Mill\.csv:1: .*--zone"):
+        first_clock(tmp_path, text)
+    assert first_clock(tmp_path, text, zone="-05:00") == "17:00"
+
+
+@pytest.mark.parametrize("start", ["QC", "data", "mm_qc"])
+def test_a_skipped_comment_does_not_take_the_flags_with_it(tmp_path, start):
+    text = at_the_mill(f"mm,{start} flag,{start} comment", "1,good,", "55,bad,blocked", "2,good,")
+    assert kept(tmp_path, text, drop_flags=["bad"], skipped=[f"{start}_comment"]) == {"mm": ["1", "2"]}

@@ -274,7 +274,8 @@ def _flagged(flag: str, names: Sequence[str]) -> Sequence[str]:
     while found := re.fullmatch(FLAG_COLUMN, own):
         if (own := found["of"] or "") in names:
             return [own]
-        if longer := [name for name in names if own and name.startswith(f"{own}_")]:
+        is_a_name = own not in WHOLE_LINE and not re.fullmatch(FLAG_COLUMN, own)
+        if longer := [name for name in names if is_a_name and name.startswith(f"{own}_")]:
             return longer
     return names if own in WHOLE_LINE else []
 

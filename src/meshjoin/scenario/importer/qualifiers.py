@@ -63,13 +63,13 @@ def _beside_its_zones(header: str) -> str:
 
 
 def stated_zone(sheet: Sheet) -> str:
-    """By the headers, if that is all that they say. Any word beside a fixed offset may give it a summer."""
+    """By the headers, if that is all that they say. Any word beside a zone may give or take its summer."""
     if not (names := zones_in(header := _zone_header(sheet))):
         return ""
     rest = _beside_its_zones(header)
     if len(set(map(zone_named, names))) > 1 or re.search(r"\d", rest):
         return ""
-    is_all_year = "/" in names[0] or (names[0].upper() == "UTC" and not other_zone_in(header))
+    is_all_year = names[0].upper() == "UTC" and not other_zone_in(header)
     return names[0] if is_all_year or not has_remark(rest) else ""
 
 
@@ -80,7 +80,10 @@ def require_agreement(sheet: Sheet, given: str) -> None:
         rest = _beside_its_zones(header)
         if not names or re.search(r"\d", rest) or other_zone_in(f"UTC {rest}"):
             return  # they are only what the clock is measured from
-    if yearly_offsets(names, zone_named(given)) != yearly_offsets([given]):
+    said, meant = yearly_offsets(names, zone_named(given)), yearly_offsets([given])
+    if not (
+        meant <= said if len(names) == 1 else meant == said
+    ):  # a region's clock may keep one of its times
         problem = f"the header {header!r} may not mean --zone {given}"
         raise sheet.error(
             None, f"{problem}. Give a --zone that agrees, or write only the zone in its brackets"

@@ -56,9 +56,9 @@ def usable_readings(table: str, kinds: Kinds, sources: Sources, remarks: Remarks
     return readings
 
 
-def _files_under(top: Path) -> Iterator[Path]:
+def _files_under(tops: list[Path]) -> Iterator[Path]:
     """Links are followed last, so that a folder is read once, and by its own name if it can be."""
-    waiting, seen = deque([top]), set()
+    waiting, seen = deque(sorted(tops, key=Path.is_symlink)), set()
     while waiting:
         if (real := (folder := waiting.popleft()).resolve()) in seen:
             continue
@@ -77,11 +77,12 @@ def _files_under(top: Path) -> Iterator[Path]:
 
 def _files(path: Path, sources: Sources) -> list[Path]:
     if path.is_dir():
-        found = list(_files_under(path))
+        found = [path]
     elif path.exists() or not (found := [Path(each) for each in glob(str(path), recursive=True)]):
         return [path]
     others = {each.resolve() for each in (sources.stations, sources.queries) if each}
-    return sorted(each for each in found if not each.is_dir() and each.resolve() not in others)
+    files = {*found, *_files_under(sorted(filter(Path.is_dir, found)))}
+    return sorted(each for each in files if not each.is_dir() and each.resolve() not in others)
 
 
 def _gathered(table: str, kinds: Kinds, sources: Sources, remarks: Remarks) -> Readings:
