@@ -1,6 +1,8 @@
 """`meshjoin map`: the user's own layers of the console's map."""
 
 import re
+import unicodedata
+from functools import reduce
 from pathlib import Path
 from typing import Annotated
 
@@ -9,6 +11,8 @@ from typer import Argument, Option
 
 from meshjoin.cli.remote import Json, Run, connect
 from meshjoin.cli.text import print_json, print_table
+
+LONGEST_NAME, FNV_PRIME = 64, 16_777_619
 
 app = typer.Typer(no_args_is_help=True, help="Put rivers, catchments and towns on the console's map.")
 
@@ -26,10 +30,20 @@ def load(
     with file.open("rb") as opened:
         geojson = opened.read(LARGEST_LAYER_BYTES + 1)
     with connect(run) as mesh:
-        layer = mesh.load_map_layer(
-            name or "_".join(re.findall(r"[A-Za-z0-9][\w-]*", file.stem, re.ASCII)), geojson
-        )
+        layer = mesh.load_map_layer(name or name_of(file.stem), geojson)
     return print_json(layer) if as_json else print(f"Loaded {layer.name}. Features: {layer.features:,}.")
+
+
+def name_of(stem: str) -> str:
+    """As the console's `nameOf` does. A hash stands for what a layer's name cannot hold."""
+    from numpy import base_repr
+
+    stem = unicodedata.normalize("NFC", stem)
+    kept = "_".join(re.findall(r"[A-Za-z0-9][\w-]*", stem, re.ASCII)) or "layer"
+    if len(kept) <= LONGEST_NAME and not re.search("[^ -~]", stem):
+        return kept
+    digest = base_repr(reduce(lambda so_far, each: (so_far ^ ord(each)) * FNV_PRIME % 2**32, stem, 1), 36)
+    return f"{kept[: LONGEST_NAME - len(digest) - 1]}-{digest.lower()}"
 
 
 @app.command("list")

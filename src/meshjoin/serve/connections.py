@@ -32,6 +32,7 @@ FIRST_BYTES_S = 5  # the kernel keeps a connection to itself until it speaks, or
 MOST_HANDSHAKES = 64
 CLOSING_S = 86_400  # for a slow reader to get its last answer over TLS. Only the pool cuts one short
 IDLE_S = 620  # longer than clients and proxies keep one, or a request could cross its closing
+TCP_NOTSENT_LOWAT = 25  # Linux's number, for which some builds of Python have no name
 
 
 class Https(NamedTuple):
@@ -42,7 +43,7 @@ class Https(NamedTuple):
 def listen(listener: socket.socket) -> socket.socket:
     listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, FIRST_BYTES_S)
-    listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, UNSENT_BYTES)
+    listener.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, UNSENT_BYTES)
     listener.listen(socket.SOMAXCONN)
     return listener
 
@@ -72,7 +73,7 @@ class Server(uvicorn.Server):
         for listener in sockets or ():
             listen(listener)  # asyncio takes `backlog` for the kernel's queue as well
         if self._https:
-            self._https[0].setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, UNSENT_BYTES)
+            self._https[0].setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, UNSENT_BYTES)
             self._door.append(asyncio.create_task(keep_door(*self._https, MOST_HANDSHAKES, self._receive)))
 
     async def on_tick(self, counter: int) -> bool:
