@@ -17,7 +17,7 @@ from meshjoin.standby.etcd import Etcd
 from meshjoin.standby.log import EtcdLog
 from meshjoin.standby.survey import ACTIVE, STANDBY, survey
 from meshjoin.standby.tokens import SharedTokens
-from tests.standby.members import founded
+from tests.standby.members import answer, founded
 from tests.support.deployments import PATIENCE_S, once
 from tests.support.known_issues import known_issue, promised
 
@@ -135,6 +135,7 @@ def test_bases_that_were_taken_for_stopped_begin_again_and_agree_on_a_token(pair
 
     old = tokens()
     monkeypatch.setattr("meshjoin.standby.tokens._may_run", lambda _: False)
-    once(lambda: SharedTokens(pair.roster, EtcdLog(Etcd(pair.roster))).join(["1" * 32, "2" * 32]))
+    renew = partial(SharedTokens(pair.roster, EtcdLog(Etcd(pair.roster))).join, ["1" * 32, "2" * 32])
+    once(partial(answer, renew))
     once(lambda: len(new := tokens()) == 1 and new != old)
     pair.restart("")

@@ -80,6 +80,10 @@ class Config(_Section):
         if url.scheme == "https" and url.port:
             both = f"{BASES_NAME}/{KEY_NAME}"
             https = https or Https(certificate=both, key=both, host=own.listen, port=url.port)
+            if https.port != url.port:
+                raise OSError(
+                    f"the other bases look for this one at {own.api_url}: give [https] port = {url.port}"
+                )
         elif own != roster.machines[0]:  # on whose machine it runs
             https, gateways = None, Gateways(host=own.listen, port=own.gateway_port)
         return self.model_copy(update={"api": Api(port=own.api_port), "https": https, "gateways": gateways})

@@ -3,6 +3,7 @@
 import logging
 import multiprocessing
 import socket
+import ssl
 import sys
 import threading
 import time
@@ -21,6 +22,7 @@ from meshjoin.serve.bases import Bases
 from meshjoin.serve.broker import Broker
 from meshjoin.serve.connections import Https
 from meshjoin.serve.host import THREAD_SWITCH_S
+from meshjoin.serve.processes.peers import BASES_HOST
 from meshjoin.serve.service import serve
 from meshjoin.serve.users import AccessWithUsers
 from meshjoin.service.credentials import server_tls
@@ -28,6 +30,7 @@ from meshjoin.service.folder import UNIT_NAME, Folder
 from meshjoin.service.loop import Loop
 from meshjoin.service.standby import StandbyLoop
 from meshjoin.service.systemd import Watchdog, require_mounts
+from meshjoin.standby.roster import KEY_NAME, Roster
 from meshjoin.standby.term import Deposed
 from meshjoin.store.paths import share_a_disk
 from meshjoin.store.recovery import place_log
@@ -65,7 +68,9 @@ class Service:
             self._listener = held.enter_context(_listen(config.gateways.host, config.gateways.port))
             self._https = None
             if https := config.https:
-                tls = partial(server_tls, folder.path / https.certificate, folder.path / https.key)
+                tls = partial(
+                    _api_tls, folder.path / https.certificate, folder.path / https.key, folder.roster
+                )
                 tls()
                 self._https = Https(held.enter_context(_listen(https.host, https.port)), tls)
             self._tls, access = server_tls(folder.tls_path), Access.load(folder.path)
@@ -145,6 +150,20 @@ class Service:
             stop.set()
         give_up_s = time.monotonic() + WINDING_UP_S
         loop.run_until(lambda: not api.is_alive() or time.monotonic() > give_up_s)
+
+
+def _api_tls(certificate: Path, key: Path, roster: Roster | None) -> ssl.SSLContext:
+    """Other bases need not know who has signed that certificate: they are shown the one that they share."""
+    tls = server_tls(certificate, key)
+    if roster:
+        shared = server_tls(roster.home / KEY_NAME)
+
+        def choose(line: ssl.SSLObject, name: str | None, _: object) -> None:
+            if name == BASES_HOST:
+                line.context = shared
+
+        tls.sni_callback = choose
+    return tls
 
 
 def _move_log(folder: Folder, commit_log: Path) -> None:

@@ -33,7 +33,7 @@ from meshjoin.standby.barrier import Barrier
 from meshjoin.standby.etcd import NoAnswer
 from meshjoin.standby.follower import LOOK_EVERY_S, Follower
 from meshjoin.standby.log import Sight
-from meshjoin.standby.roster import Roster
+from meshjoin.standby.roster import CERTIFICATE_NAME, Roster
 from meshjoin.standby.term import LEASE_S, Term
 from meshjoin.store.errors import NotActive
 
@@ -57,15 +57,15 @@ class StandbyLoop(Loop):
         note_several(folder.path)
         program_mark()
         self.follower = Follower(roster, folder.store_path, folder.key)
-        https = folder.config.https
-        self.bases = Barrier(roster, folder.store_path, folder.path / https.certificate if https else None)
+        self.bases, https = Barrier(roster, folder.store_path), folder.config.https
+        self._certificate = folder.path / https.certificate if https else roster.home / CERTIFICATE_NAME
         self._noted: tuple[object, object] = None, None  # the store's position, and its catalog's version
         self._answerers: dict[int, Answerer] = {}  # by text. To make forty takes a second or two
         self._wall = WallClock(self.deployment.settings.start_unix_ms or 0)
         self._beliefs_due_s, self._plan = 0.0, object()
 
     def shared(self, access: Access) -> Access:
-        shown = x509.load_pem_x509_certificates(self.bases.certificate.read_bytes())  # and no key beside them
+        shown = x509.load_pem_x509_certificates(self._certificate.read_bytes())  # and no key beside them
         certificates = "".join(each.public_bytes(Encoding.PEM).decode() for each in shown)
         port, urls = self._folder.config.api.port, ",".join(self.bases.urls)
         return replace(access, port=port, bases=urls, certificates=certificates)

@@ -12,7 +12,7 @@ from pathlib import Path
 from meshjoin.standby.confirmed import stored_number
 from meshjoin.standby.etcd import Etcd, NoAnswer
 from meshjoin.standby.log import EtcdLog
-from meshjoin.standby.roster import CERTIFICATE_NAME, Roster
+from meshjoin.standby.roster import Roster
 from meshjoin.standby.term import uptime_s
 from meshjoin.store.copies import Copies
 from meshjoin.store.errors import NotActive
@@ -21,21 +21,19 @@ PATIENCE_S, RETRY_EVERY_S = 3.0, 0.01
 
 
 class Barrier:
-    def __init__(self, roster: Roster, store_path: Path, certificate: Path | None = None) -> None:
-        """The other bases' APIs may show that certificate, as this one's does."""
-        self.certificate = certificate or roster.home / CERTIFICATE_NAME
+    def __init__(self, roster: Roster, store_path: Path) -> None:
         self.urls = [each.api_url for each in roster.bases]
         self._roster, self._path, self._log = roster, store_path, EtcdLog(Etcd(roster))
         self._lock = threading.Lock()
         self._asked_s, self._active, self._reached = 0.0, "", -1
 
     def __reduce__(self) -> tuple[object, ...]:
-        return Barrier, (self._roster, self._path, self.certificate)
+        return Barrier, (self._roster, self._path)
 
     def tls(self) -> ssl.SSLContext:
         """For the other bases' APIs."""
-        tls = ssl.create_default_context()
-        tls.load_verify_locations(self.certificate)
+        tls = self._roster.tls()
+        tls.check_hostname = False  # it trusts one certificate, which all of them show
         return tls
 
     def catch_up(self) -> str | None:

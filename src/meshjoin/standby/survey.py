@@ -6,6 +6,7 @@ from collections.abc import Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from typing import NamedTuple
+from urllib.parse import urlsplit
 
 from meshjoin.standby.etcd import MOST_PATIENCE_S, Etcd, NoAnswer, get
 from meshjoin.standby.follower import ANNOUNCE_EVERY_S
@@ -32,6 +33,10 @@ def survey(roster: Roster) -> list[Standing]:
     with ThreadPoolExecutor() as threads:
         asked = {each.name: threads.submit(member_standing, roster, each) for each in roster.machines}
         bases = _bases(roster)
+        for each in roster.bases:
+            url = urlsplit(each.api_url)
+            if bases[each.name] in (ACTIVE, STANDBY) and not _is_listening(each.host, url.port or 0):
+                bases[each.name] = f"does not answer at {each.api_url}"
     members = {name: each.result() for name, each in asked.items()}
     members |= _by_their_links(roster, [each for each in roster.machines if members[each.name] == VOTES])
     return [Standing(each, members[each.name], bases.get(each.name, NO_BASE)) for each in roster.machines]
@@ -77,7 +82,7 @@ def member_standing(roster: Roster, machine: Machine) -> str:
     """It votes only if it commits a write. All else that a member says may be of the past."""
     etcd = Etcd(roster, [machine])
     for _ in range(TRIES):
-        if not _is_listening(machine):
+        if not _is_listening(machine.host, machine.etcd_port):
             return ABSENT
         with suppress(NoAnswer):
             status = etcd.call("maintenance/status", {})
@@ -94,10 +99,10 @@ def member_standing(roster: Roster, machine: Machine) -> str:
     return "has no quorum"
 
 
-def _is_listening(machine: Machine) -> bool:
+def _is_listening(host: str, port: int) -> bool:
     with (
         suppress(OSError),
-        socket.create_connection((machine.host, machine.etcd_port), MOST_PATIENCE_S),
+        socket.create_connection((host, port), MOST_PATIENCE_S),
     ):
         return True
     return False

@@ -22,6 +22,8 @@ from meshjoin.store.errors import NotActive
 CHECK_EVERY_S = 1.0  # while a stream is open, or the active base has yet to answer
 FAILOVER_S, RETRY_S = 15.0, 0.2  # for which a request waits until some base is active
 CONNECT_S = 2.0
+BASES_HOST = "bases.meshjoin.invalid"  # asked for that, an API shows the bases' certificate, and not its own
+AS_A_BASE = {"sni_hostname": BASES_HOST}
 FORWARDED = b"meshjoin-forwarded", b"true"
 OF_ONE_HOP = {
     *(b"host", b"connection", b"content-length", b"transfer-encoding", b"accept-encoding", b"expect"),
@@ -104,7 +106,9 @@ class Peers:
         )
         headers = [FORWARDED, *_end_to_end(scope["headers"])]
         asked = asyncio.create_task(
-            self._http.request(scope["method"], address, headers=headers, content=passed.body)
+            self._http.request(
+                scope["method"], address, headers=headers, content=passed.body, extensions=AS_A_BASE
+            )
         )
         try:
             with suppress(NotActive, httpx.TransportError):
