@@ -74,3 +74,7 @@
 | [zoned-window-keeps-24-hours](zoned-window-keeps-24-hours.md) | A zoned window kept 24 hours on a day of 23 or 25 | Such windows end an hour sooner or later than they did, on two days of the year. |
 | [old-gateway-is-let-in](old-gateway-is-let-in.md) | An upgraded base took in the old release's gateway, and its nodes | Gateways must be upgraded with the base. |
 | [lost-partner-takes-a-leaver](lost-partner-takes-a-leaver.md) | A partner that was lost as a window ended took a retired gauge out of it | Protocol: the plan names a leaver's partners. One more edition of it after a retirement. |
+| [new-season-empties-exports](new-season-empties-exports.md) | After a new `commissioned`, exports left out all that came before | None. |
+| [import-loses-flags-to-a-skipped-comment](import-loses-flags-to-a-skipped-comment.md) | An import ignored flags beside a skipped comment | None. |
+| [import-gives-standard-time-a-summer](import-gives-standard-time-a-summer.md) | An import passed over words beside a region's name | More headers need `--zone`. |
+| [import-skips-matched-folder](import-skips-matched-folder.md) | An import skipped the folders that a pattern matched | None. |

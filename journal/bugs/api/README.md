@@ -100,3 +100,7 @@
 | [lone-base-ignores-tickets](lone-base-ignores-tickets.md) | A base that ran alone ignored tickets | Each change is sent twice. |
 | [standby-tokens-never-renew](standby-tokens-never-renew.md) | Temporary tokens outlived a restart of several bases | A read of etcd each second. |
 | [refused-changes-renew-each-other](refused-changes-renew-each-other.md) | Several changes that were being turned away got no answer | A 428 can wait for a rival. |
+| [repeat-after-a-restore-undoes-a-move](repeat-after-a-restore-undoes-a-move.md) | A repeated change of the fleet undid a later one, after a restore or an upgrade | Other steps with the same effect can pass for a repeat. |
+| [map-load-overwrites-another-layer](map-load-overwrites-another-layer.md) | `map load` replaced another file's layer | None. |
+| [base-crashes-on-other-pythons](base-crashes-on-other-pythons.md) | No base could start on conda-forge's Python | None. |
+| [standbys-cannot-reach-each-other](standbys-cannot-reach-each-other.md) | With `[https]`, standbys answered every change with 503 | No TLS proxy between bases. |

@@ -113,3 +113,4 @@
 | [restore-with-the-log-loses-audit-and-mqtt-cursor](restore-with-the-log-loses-audit-and-mqtt-cursor.md) | A restore with a surviving log lost the audit log's last lines, and repeated reports to the broker | Two more commits for each change, and one for each batch of reports that the broker takes. |
 | [full-disk-ends-the-base](full-disk-ends-the-base.md) | An active base whose disk had filled exited, and did not stand by | None. |
 | [disk-from-before-founding-runs-alone](disk-from-before-founding-runs-alone.md) | A machine that went back to before it had standbys ran alone | The others lose their gateway once, for seconds. |
+| [new-log-displaces-a-moved-one](new-log-displaces-a-moved-one.md) | A restored base began a new log where its old one had yet to be mounted | One more step to replace a disk. |

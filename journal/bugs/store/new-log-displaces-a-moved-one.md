@@ -1,0 +1,13 @@
+# A restored base began a new log where its old one had yet to be mounted
+
+**How it showed.** The log's disk had moved, and was not yet mounted at the path given to `--commit-log`. The base started on the backup. Once the disk was mounted, its log was replaced, and a confirmed table was gone.
+
+**Found by.** An independent check of recent fixes.
+
+**Cause.** Only the new path was held against the noted mount point.
+
+**Fix.** No new log is made while the old one's disk is away, whatever the path. Its owner gives it up by deleting the link.
+
+**Test.** `tests/service/test_folder.py::test_no_new_log_takes_the_place_of_one_whose_disk_has_yet_to_be_mounted_there`
+
+**Cost.** One more step to replace a dead second disk.
