@@ -227,28 +227,6 @@ def test_no_second_copy_is_made_under_an_empty_mount_point(folder, tmp_path, mon
         assert store.state("said") == "first" and (mount / "log").exists()
 
 
-def test_no_new_log_takes_the_place_of_one_whose_disk_has_yet_to_be_mounted_there(
-    folder, tmp_path, monkeypatch
-):
-    site, old, new, is_mount = Folder.open(folder), tmp_path / "old", tmp_path / "new", os.path.ismount
-    (old / "lost+found").mkdir(parents=True)
-    monkeypatch.setattr(os.path, "ismount", lambda path: is_mount(path) or (path / "lost+found").exists())
-    Service(site, commit_log=old / "log").close()
-    older_store = site.store_path.read_bytes()
-    with closing(site.open_store()) as store:
-        store.put_state("said", "last")
-    paths.remove(site.store_path)
-    site.store_path.write_bytes(older_store)
-    away = old.rename(tmp_path / "away")
-    new.mkdir()
-    with pytest.raises(StoreError, match="Mount its disk"):
-        Service(site, commit_log=new / "log").close()
-    away.replace(new)
-    Service(site, commit_log=new / "log").close()
-    with closing(site.open_store()) as store:
-        assert store.state("said") == "last"
-
-
 def test_the_loop_feeds_the_watchdog_until_it_hangs(folder, monkeypatch):
     monkeypatch.chdir(folder.parent)  # the name of a socket must be short
     monkeypatch.setenv("NOTIFY_SOCKET", "notify")

@@ -8,6 +8,6 @@
 
 **Fix.** No new log is made while the old one's disk is away, whatever the path. Its owner gives it up by deleting the link.
 
-**Test.** `tests/service/test_folder.py::test_no_new_log_takes_the_place_of_one_whose_disk_has_yet_to_be_mounted_there`
+**Test.** `tests/service/test_moved_log.py`
 
 **Cost.** One more step to replace a dead second disk.
