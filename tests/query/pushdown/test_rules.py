@@ -24,7 +24,6 @@ from tests.query.pushdown.basin import (
     plan,
     sources,
 )
-from tests.support.known_issues import known_issue, promised
 
 NEAR = "ST_DWithin(r.pos, s.pos, 5)"
 PAIRS = f"FROM rain r JOIN soil s ON {NEAR}"
@@ -371,11 +370,52 @@ def test_so_does_a_condition_with_a_correlated_subquery():
     assert {node for pair in pairs_of(body) for node in pair} == {2, 12, 22, 8, 15}
 
 
-@known_issue("static-join-names-strangers")
-def test_also_within_another_query():
-    body = "rain r JOIN soil s ON (SELECT max(size) FROM crews c WHERE c.zone = r.zone) = s.zone"
-    found = set(sources(plan(f"FROM (SELECT r.node FROM {body})").blocks[0]))
-    promised(found == {2, 12, 22, 8, 15}, found)
+CREW = "(SELECT max(size) FROM crews c WHERE c.zone = r.zone) = s.zone"
+BY_CREW = f"FROM rain r JOIN soil s ON {CREW}"
+
+
+@pytest.mark.parametrize(
+    "select",
+    [
+        f"FROM (SELECT r.node {BY_CREW})",
+        f"WITH pairs AS (SELECT r.node {BY_CREW}) FROM pairs",
+        f"WITH one AS (SELECT 1) SELECT r.node, (FROM one) {BY_CREW}",
+        f"SELECT node FROM nodes WHERE node IN (SELECT r.node {BY_CREW})",
+        f"SELECT r.node {BY_CREW} UNION ALL SELECT 0",
+        f"SELECT r.node {BY_CREW} LEFT JOIN nodes n ON n.node = r.node + s.node",
+        f"SELECT r.node FROM nodes n, rain r JOIN soil s ON {CREW}",
+        f"SELECT r.node FROM rain r SEMI JOIN soil s ON {CREW}, nodes n",
+        f"SELECT r.node FROM rain r WHERE EXISTS (FROM soil s WHERE {CREW} AND s.temp > r.mm)",
+    ],
+)
+def test_also_within_another_query_or_beside_another_table(select):
+    [block] = (block for block in checked(select).blocks if len(block.tables) == 2)
+    assert set(sources(block)) == {2, 12, 22, 8, 15}
+
+
+def test_and_so_does_an_alias_in_a_subquery_that_sees_no_other_names():
+    near = "SELECT r.node, ST_Distance(r.pos, s.pos) AS m FROM rain r, soil s WHERE m <= 2"
+    assert checked(f"WITH near AS ({near}) FROM near").blocks == checked(near).blocks
+
+
+@pytest.mark.parametrize(
+    "select",
+    [
+        f"WITH crews AS (SELECT zone, zone AS size FROM nodes) SELECT r.node, s.node {BY_CREW}",
+        "SELECT r.node, s.node FROM rain r, soil s, (SELECT 1 AS size) v "
+        "WHERE (SELECT max(n.zone + size) FROM nodes n WHERE n.node = r.node) = s.zone",
+        "SELECT (SELECT count(*) FROM rain r JOIN soil s ON [z + warn for z in [r.zone]][1] > s.zone + 9 "
+        "SEMI JOIN limits l ON l.zone = r.zone) FROM (SELECT 99 AS warn)",
+        "SELECT (SELECT count(*) FROM rain r JOIN soil s ON [z + l.warn for z in [r.zone]][1] > s.zone + 9 "
+        "JOIN limits l ON l.zone = r.zone) FROM (SELECT 99 AS warn) l",
+        "SELECT r.node FROM rain r WHERE EXISTS (FROM soil s, (SELECT 99 AS zone) r "
+        "WHERE [z for z in [r.zone]][1] > s.zone + 9)",
+        "SELECT (SELECT count(*) FROM (SELECT r.x - s.x AS m FROM rain r, soil s WHERE m / 2 > 1)) "
+        "FROM (SELECT 99 AS m)",
+    ],
+)
+def test_but_no_reading_stays_at_home_if_a_name_in_it_is_another_tables(select):
+    checked(select)
 
 
 @pytest.mark.parametrize(

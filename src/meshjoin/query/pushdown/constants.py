@@ -82,7 +82,7 @@ class TableConstants:
     """What is fixed for the stations of one use of a sensor table, with the lookups that are joined to it."""
 
     def __init__(self, constants: Constants, scope: Scope, lookups: Lookups) -> None:
-        self.constants, self._scope = constants, scope
+        self.constants, self.scope = constants, scope
         self.source = source = lookups.source
         assert source.sensor
         self._table = source.sensor.name
@@ -105,7 +105,7 @@ class TableConstants:
         """Of the stations, in place of their readings."""
         assert self.source.sensor
         kind = printed(exp.Literal.string(self.source.sensor.name))
-        return self.lookups.from_clause(f"(SELECT * FROM {NODES} WHERE kind = {kind})", self._scope)
+        return self.lookups.from_clause(f"(SELECT * FROM {NODES} WHERE kind = {kind})", self.scope)
 
     def covers(self, reference: Reference) -> bool:
         if reference.source is self.source:
@@ -151,7 +151,7 @@ class TableConstants:
         return self.constants.flag(side, self._ask(f"({self._printed(node)}) IS {str(wanted).upper()}"))
 
     def _printed(self, node: exp.Expr) -> str:
-        return printed(qualified(node, self._scope))
+        return printed(qualified(node, self.scope))
 
     def _ask(self, expression: str, grouped: bool = False) -> dict[int, Any]:
         """By station index, for the stations that the lookups leave."""

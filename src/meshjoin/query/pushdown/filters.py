@@ -117,34 +117,43 @@ def cover(
 def _names_only_statics(conjunct: Conjunct, scope: Scope, sides: Sequence[TableConstants]) -> bool:
     """For one with a lambda or a correlated subquery, whose names only DuckDB can resolve.
 
-    It means the same over the two sides' stations alone if they are all that its SELECT reads, and no word
-    in it, whatever that is bound to, is spelt like a reading's column, an alias or a sensor table."""
-    node, select = conjunct.node, scope.select
-    if (
-        conjunct.is_fixed_for(sides)
-        or select.parent
-        or node.parent_select is not select
-        or select.find(exp.CTE)
-    ):
+    DuckDB takes the innermost meaning of a name. So the condition means the same over the two sides' stations
+    alone, if it binds there at all, provided that each word which could name one of their tables or columns
+    could name no other, and that no word is spelt like a reading's column, an alias or a sensor table."""
+    node, scopes = conjunct.node, {side.scope for side in sides}
+    if conjunct.is_fixed_for(sides) or node.parent_select is not scope.select:
         return False
-    if {*scope.sources} != {table for side in sides for table in side.tables}:
-        return False
-    joins = select.args.get("joins") or []
-    if (own := node.find_ancestor(exp.Join)) and not (
-        own is joins[-1] and all(j.args.get("on") for j in joins)
-    ):
-        return False  # an ON that does not see every table may resolve a name otherwise
     deployment = sides[0].constants.deployment
     measured = (column.name for table in deployment.settings.tables.values() for column in table.columns)
-    barred = {"ts", *map(fold_case, [*measured, *deployment.settings.tables]), *scope.aliases}
-    static_tables, rows = {NODES, *map(fold_case, deployment.lookups)}, {each.alias for each in scope.sources}
+    barred = {"ts", *map(fold_case, [*measured, *deployment.settings.tables])}
+    barred |= {alias for each in scopes for alias in each.aliases}
+    static_tables = {NODES, *map(fold_case, deployment.lookups)}
+    static_tables -= {fold_case(common.alias) for common in node.root().find_all(exp.CTE)}
+    rows = {source.alias for each in scopes for source in each.sources}
     words = list(node.find_all(exp.Identifier, exp.Var))
     return (
         barred.isdisjoint(fold_case(word.name) for word in words)
+        and not (scope.hides_aliases and len(scopes) > 1)
+        and all(_keeps_its_meaning(word, node, scope, sides) for word in words)
         and all(fold_case(table.name) in static_tables for table in node.find_all(exp.Table))
         and all(_qualifies_a_column(word) for word in words if fold_case(word.name) in rows)
         and all(star.parent and call_name(star.parent) == "count" for star in node.find_all(exp.Star))
         and not node.find(exp.Columns, exp.PositionalColumn)
+    )
+
+
+def _keeps_its_meaning(
+    word: exp.Expr, condition: exp.Expr, scope: Scope, sides: Sequence[TableConstants]
+) -> bool:
+    """When all tables but the sides' are taken away, and all of those are brought into view."""
+    if isinstance(column := word.parent, exp.Column) and word is not column.parts[0]:
+        return True
+    name = fold_case(word.name)
+    return all(
+        side.scope.may_mean_only(table, name, condition) and (side.scope is scope or not scope.may_bear(name))
+        for side in sides
+        for table in side.tables
+        if name == table.alias or name in (table.columns or ())
     )
 
 
@@ -154,10 +163,10 @@ def _qualifies_a_column(word: exp.Expr) -> bool:
 
 
 def _written_out(conjunct: Conjunct, scope: Scope) -> Conjunct:
-    """Without the outermost select list's aliases. A table or a column of that name goes first."""
+    """Without its select list's aliases. A table or a column of that name goes first."""
     select, copy = scope.select, exp.paren(conjunct.node)
     if (
-        select.parent
+        not scope.sees_no_other
         or scope.hides_aliases
         or conjunct.node.parent_select is not select
         or not all(s.columns for s in scope.sources)

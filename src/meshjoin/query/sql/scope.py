@@ -30,6 +30,7 @@ _ITEM_PARTS = ("this", "alias", "expressions", "ordinality", "offset")
 _OWN_LIST = "alias"  # to DuckDB, `alias.mm` may be an item of a select list, so that is no name for a table
 # Like a scalar step, these give no names to what stands within them.
 _NAMELESS = exp.Subquery, exp.SetOperation, exp.SubqueryPredicate, exp.Tuple, exp.Func
+_ENCLOSING = exp.Subquery, exp.SetOperation, exp.From, exp.CTE, exp.With
 
 
 class Role(Enum):
@@ -169,8 +170,28 @@ class Scope:
             is_certain = len(found) == 1 and self._is_unrivalled(found[0], column)
             return Reference(found[0], fold_case(column.name)) if is_certain else None
         head = _head(column)
-        may_be_here = self.hides_aliases or head in self.aliases or _may_bear(self.sources, head)
+        may_be_here = self.hides_aliases or head in self.aliases or self.may_bear(head)
         return outer.resolve(column) if outer and outer.is_plain and not may_be_here else None
+
+    def may_bear(self, name: str) -> bool:
+        return _may_bear(self.sources, name)
+
+    def may_mean_only(self, source: Source, name: str, condition: exp.Expr) -> bool:
+        """Whether, in that condition, no other of this SELECT's tables could be meant by a name which that
+        one bears. The condition may also stand in a subquery of the WHERE."""
+        is_hidden = source.filters_only and not any(on is condition for on in source.on)
+        is_in_view = source in self.sources[self._view_of(condition)] and not is_hidden
+        return is_in_view and (name == source.alias or not _may_bear(set(self.sources) - {source}, name))
+
+    @property
+    def sees_no_other(self) -> bool:
+        """No SELECT around it can give it a name."""
+        node: exp.Expr = self.select
+        while node.parent and node.arg_key in ("this", "expression", "expressions", "from_", "with_"):
+            if not (isinstance(node.parent, _ENCLOSING) or isinstance(node, exp.From | exp.With)):
+                break
+            node = node.parent
+        return not node.parent
 
     def _is_unrivalled(self, source: Source, column: exp.Column) -> bool:
         """A semi or anti join shows its table only to its own ON. A name that an earlier USING has taken
@@ -181,7 +202,7 @@ class Scope:
         is_near = source in self.sources[self._view_of(column)]
         return not (is_hidden or is_taken) and (is_near or not _may_bear(others, _head(column)))
 
-    def _view_of(self, column: exp.Column) -> slice:
+    def _view_of(self, column: exp.Expr) -> slice:
         """Of `sources`. An ON has in plain view only those from the last comma up to its own."""
         join, start = column.find_ancestor(exp.Join), 0
         for position, each in enumerate(self._joins, start=1):
