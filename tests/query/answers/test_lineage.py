@@ -39,6 +39,18 @@ CASES = {  # the SELECT: its nodes, and its times
     "SELECT node, ts FROM rain UNION ALL SELECT node, ts // 1000 FROM soil": ("node", ""),
     "SELECT node, ts FROM rain UNION ALL SELECT NULL, ts FROM soil": ("node", "ts"),
     "SELECT node, ts FROM rain UNION ALL BY NAME SELECT ts, node AS probe FROM soil": ("node probe", "ts"),
+    "SELECT node AS gauge, gauge AS again, ts AS t, t AS u FROM rain": ("gauge again", "t u"),
+    "SELECT node AS x, x AS east, ts AS r, r AS whole FROM rain r": ("x", "r"),
+    "SELECT node AS a, ts // 2 AS a, a AS b FROM rain": ("a", ""),
+    "SELECT u FROM rain, LATERAL (SELECT 7 AS ts, ts AS u)": ("", ""),
+    "SELECT node, ts, v FROM rain UNPIVOT (v FOR axis IN (x, y))": ("node", "ts"),
+    "SELECT u.node, u.ts FROM rain UNPIVOT (ts FOR what IN (ts, x AS node)) u": ("node", ""),
+    "FROM (SELECT x, node, ts FROM rain) UNPIVOT (v FOR what IN (node, x))": ("", "ts"),
+    "FROM (SELECT node, x, y, ts FROM rain) UNPIVOT (v FOR what IN ('node', x))": ("", ""),
+    "FROM (SELECT node, x, y, ts FROM rain) UNPIVOT ((v, w) FOR what IN (('node', x)))": ("", ""),
+    "FROM (SELECT node, x, y, ts FROM rain) UNPIVOT ((v, w) FOR what IN ((node, x)))": ("", "ts"),
+    "FROM (UNPIVOT (SELECT x, node, y, ts FROM rain) ON x, y + 1 INTO NAME axis VALUE v)": ("node", "ts"),
+    "SELECT node FROM rain CROSS JOIN (SELECT 50 AS cap) t UNPIVOT (v FOR what IN (mm, cap))": ("node", ""),
 }
 
 

@@ -1,4 +1,4 @@
-"""Which column of a table each column of an answer comes from, through stars, subqueries and unions.
+"""Which column of a table each column of an answer comes from, through stars, aliases, subqueries and unions.
 
 Times and places are added to rows on this evidence, so a column that cannot be followed has no origin.
 Names are kept in lower case.
@@ -47,12 +47,17 @@ class _From:
             dict[str, Columns](),
         )
         self._equal: Columns = []  # what an inner join's USING tells of columns that may lie in a gap
+        self.items: dict[str, str | None] = {}  # of the select list, so far. A table's column goes first
 
     def origin(self, alias: str, name: str) -> str | None:
         columns = self.by_alias.get(alias, []) if alias else [each[1:] for each in self.star] + self._equal
-        if name in dict(columns) or GAP in columns or not self.outer:
+        if name in dict(columns) or GAP in columns:
             return dict(reversed(columns)).get(name)
-        return self.outer.origin(alias, name)
+        if not alias and name in self.by_alias:  # a whole row
+            return None
+        if not alias and name in self.items:
+            return self.items[name]
+        return self.outer.origin(alias, name) if self.outer else None
 
     def add(self, item: exp.Expr, tables: Tables, join: exp.Join | None = None) -> None:
         added = _From(self)
@@ -61,10 +66,14 @@ class _From:
         else:
             alias, columns = fold_case(item.alias_or_name), _of_table(item, tables, self)
             added.star, added.by_alias = [(alias, *each) for each in columns], {alias: columns}
-        if item.args.get("pivots") or (join and join.args.get("pivots")):
-            self.star, self.by_alias = [("", *GAP)], {}
-        elif not join or join.kind not in ("SEMI", "ANTI"):
+        if not join or join.kind not in ("SEMI", "ANTI"):
             self._join(added, join)
+        for pivot in (*(item.args.get("pivots") or ()), *((join and join.args.get("pivots")) or ())):
+            # Between a table and its ON, or after a comma, it is of that table alone.
+            is_of_all = not join or pivot.parent is join or join.kind == "CROSS"
+            columns = _unpivoted([each[1:] for each in self.star], pivot) if is_of_all else [GAP]
+            alias = fold_case(pivot.alias)
+            self.star, self.by_alias, self._equal = [(alias, *each) for each in columns], {alias: columns}, []
         for following in item.args.get("joins") or []:
             self.add(following.this, tables, following)
 
@@ -91,6 +100,22 @@ def _of_table(item: exp.Expr, tables: Tables, beside: _From) -> Columns:
     return [GAP]
 
 
+def _unpivoted(columns: Columns, pivot: exp.Expr) -> Columns:
+    """The columns that it does not name come first, as they were. Nothing is known after a PIVOT."""
+    lists = [
+        part for field in pivot.args.get("fields") or () for part in field.expressions
+    ] or pivot.expressions
+    names = [name for name, _ in columns]
+    parts = [each for part in lists for each in part.unalias().walk()]
+    is_plain = not any(isinstance(each, exp.Columns | exp.Star) or each.is_string for each in parts)
+    if not (pivot.args.get("unpivot") and is_plain) or GAP in columns or len(set(names)) < len(names):
+        return [GAP]
+    taken = {fold_case(each.parts[0].name) for each in parts if isinstance(each, exp.Column)}
+    if not taken.issubset(names):
+        return [GAP]
+    return _renamed([*(each for each in columns if each[0] not in taken), GAP], pivot)
+
+
 def _renamed(columns: Columns, item: exp.Expr) -> Columns:
     """By a list of names after its alias, and as DuckDB does where a name comes twice."""
     given = [fold_case(name) for name in item.alias_column_names]
@@ -109,7 +134,7 @@ def _renamed(columns: Columns, item: exp.Expr) -> Columns:
 
 
 def _of_query(query: exp.Expr, tables: Tables, outer: _From, is_outermost: bool = False) -> Columns:
-    for common in query.ctes if isinstance(query, exp.Query) else ():
+    for common in query.args["with_"].expressions if query.args.get("with_") else ():
         name = fold_case(common.alias)
         itself: Columns = [GAP]
         visible = {**tables, name: itself} if query.args["with_"].recursive else tables
@@ -119,6 +144,9 @@ def _of_query(query: exp.Expr, tables: Tables, outer: _From, is_outermost: bool 
     if isinstance(query, exp.SetOperation):
         left, right = (_of_query(side, tables, outer, is_outermost) for side in (query.left, query.right))
         return _united(left, right, bool(query.args.get("by_name"))) if isinstance(query, exp.Union) else left
+    if isinstance(query, exp.Pivot):
+        (source := _From(outer)).add(query.this, tables)
+        return _unpivoted([each[1:] for each in source.star], query)
     if not isinstance(query, exp.Select):
         return [GAP]
     source = _From(outer)
@@ -152,7 +180,10 @@ def _of_item(item: exp.Expr, source: _From, is_outermost: bool) -> Columns:
     is_computed = is_outermost and not isinstance(value, exp.Column | exp.Null)
     name = fold_case(item.alias or (value.name if isinstance(value, exp.Column) else value.sql(DIALECT)))
     origin = _origin(value, source)
-    return [(name, None if is_computed and origin != TOTAL else origin)]
+    origin = None if is_computed and origin != TOTAL else origin
+    if item.alias:
+        source.items[name] = origin
+    return [(name, origin)]
 
 
 def _starred(star: exp.Star, columns: Sequence[tuple[str, str, str | None]], source: _From) -> Columns:
