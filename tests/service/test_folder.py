@@ -124,6 +124,23 @@ def test_no_base_starts_on_an_edit_that_would_change_what_stored_readings_mean(f
         Service(Folder.open(folder))
 
 
+@pytest.mark.parametrize(
+    ("what", "old", "new"),
+    [("precision of rain.mm", "DECIMAL(5,1)", "DECIMAL(3,1)"), ("origin", "latitude = 52", "latitude = 53")],
+)
+def test_nor_on_another_precision_or_origin_though_one_may_be_given_and_a_burst_changed(
+    folder, what, old, new
+):
+    Service(Folder.open(folder)).close()
+    edit(settings := folder / "deployment/scenario.toml", "burst = 1", "burst = 2")
+    origin = '[origin]\nlatitude = 52.0\nlongitude = 1.0\nstart = "2027-01-01T00:00:00+00:00"'
+    settings.write_text(f"{settings.read_text()}\n{origin}\n")
+    Service(Folder.open(folder)).close()
+    edit(settings, old, new)
+    with pytest.raises(ScenarioError, match=f"the {what} in deployment/scenario.toml has changed"):
+        Service(Folder.open(folder)).close()
+
+
 def test_the_seasons_length_and_date_may_be_edited(folder):
     edit(folder / "deployment/scenario.toml", "season_days = 180", "season_days = 120")
     edit(folder / "service.toml", "commissioned = 20", "commissioned = 21")

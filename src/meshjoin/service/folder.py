@@ -1,8 +1,8 @@
 """A deployment's folder: all that `meshjoin serve` needs, as `meshjoin init` makes it.
 
 `service.toml` is written last, so a folder that has one is whole. Stored readings mean nothing without the
-list of nodes, the tables and the calendar that they were taken with. So the store keeps a mark of those, and
-no base starts on a folder in which they have been edited.
+list of nodes, the tables, the map and the calendar that they were taken with. So the store keeps a mark of
+those, and no base starts on a folder in which they have been edited.
 """
 
 import hmac
@@ -33,7 +33,7 @@ from meshjoin.store.store import Store
 
 CONFIG_NAME, UNIT_NAME, STORE_NAME, KEY_NAME = "service.toml", "meshjoin.service", "base.sqlite", "mesh.key"
 KEY_BYTES = 16
-_MARKS, _WARMED_UP = "deployment", "warmed up"  # keys of the state
+_MARKS, _LATER_MARKS, _WARMED_UP = "deployment", "deployment, further", "warmed up"  # keys of the state
 
 
 class Folder:
@@ -137,10 +137,16 @@ class Folder:
             with suppress(StoreError):
                 store.put_state(_WARMED_UP, settings.warmup_ms)
 
+    def mark_the_rest(self, store: Store) -> None:
+        """As a base starts, since earlier releases did not, and an origin may be given at any time."""
+        if store.state(_LATER_MARKS) != (marks := self._later_marks()):
+            with suppress(StoreError):
+                store.put_state(_LATER_MARKS, marks)
+
     def require_unedited(self, state_of: Callable[[str], Any]) -> None:
         """Since the store with that state was marked. Raises ScenarioError."""
-        marks = self._marks()
-        stored = state_of(_MARKS) or marks
+        marks, later = self._marks(), self._later_marks()
+        stored, marks = (state_of(_MARKS) or marks) | later | (state_of(_LATER_MARKS) or {}), marks | later
         if edited := sorted(name for name in marks | stored if marks.get(name) != stored.get(name)):
             problem = f"{edited[0]} has changed, and what is stored would be misread. Put it back"
             raise ScenarioError.at(self.path, None, problem)
@@ -160,6 +166,16 @@ class Folder:
             "a table in deployment/scenario.toml": repr(tables),
             f"start in {CONFIG_NAME}": str(settings.start_unix_ms),
         }
+
+    def _later_marks(self) -> dict[str, str]:
+        marks = {
+            f"the precision of {name}.{column.name} in deployment/scenario.toml": str(column.precision)
+            for name, table in self.deployment.settings.tables.items()
+            for column in table.columns
+        }
+        if origin := self.origin:
+            marks["the origin in deployment/scenario.toml"] = f"{origin.latitude:.9f}, {origin.longitude:.9f}"
+        return marks
 
     def _furnish(self) -> None:
         disk.put(self.path / KEY_NAME, f"{secrets.token_hex(KEY_BYTES)}\n".encode(), mode=0o600)

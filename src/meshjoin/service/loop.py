@@ -50,6 +50,7 @@ class Loop(BaseLoop):
             give_up_earlier_log(self.store_path)
             take_up_backup(store, folder)
             folder.keep_warm_up(store)
+            folder.mark_the_rest(store)
             if not folder.roster:
                 complete_audit(folder, store)
             self._written_ms, anchor = store.written_ms, store.state(ANCHOR)
