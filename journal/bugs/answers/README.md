@@ -78,3 +78,5 @@
 | [import-loses-flags-to-a-skipped-comment](import-loses-flags-to-a-skipped-comment.md) | An import ignored flags beside a skipped comment | None. |
 | [import-gives-standard-time-a-summer](import-gives-standard-time-a-summer.md) | An import passed over words beside a region's name | More headers need `--zone`. |
 | [import-skips-matched-folder](import-skips-matched-folder.md) | An import skipped the folders that a pattern matched | None. |
+| [edited-settings-change-the-past](edited-settings-change-the-past.md) | An edited precision or origin changed rows that had been published | An origin cannot be corrected after the first start. |
+| [unpivot-loses-place-and-time](unpivot-loses-place-and-time.md) | `node` and `ts` gained no place or time through `UNPIVOT`, or an alias that was used again | Those rows have more columns. |

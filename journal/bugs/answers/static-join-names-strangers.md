@@ -18,4 +18,9 @@ A third check found **wrong answers** from these mends, before they were release
 
 **Lambdas and correlated subqueries, later.** DuckDB is given such a condition as it was written, over the two sides' stations. That is done only if they are all that the outermost SELECT reads,
 and no word of the condition is spelt like a measured column, `ts`, an alias, a sensor table or a whole row. The first attempt gave a wrong answer in `tests/query/pushdown/test_names.py`:
-an `ON` that does not see every table can resolve a name otherwise. So it must stand in `WHERE` or in the last `ON`. Inside `WITH` or a subquery every station is still a source, and that remains an expected failure.
+an `ON` that does not see every table can resolve a name otherwise. So it must stand in `WHERE` or in the last `ON`. Inside `WITH` or a subquery every station was still a source.
+
+**Wherever it stands.** Those limits on the query's shape have given way to one on the condition's words. DuckDB takes a name's innermost meaning, so an outer SELECT matters only for a name that the two sides lack, and then the question does not bind, and nothing is assumed.
+Each word that a side's table bears must be in plain view, and borne by no other table. So the condition may now stand in a subquery, under `WITH`, in any `ON`, beside a third table, or in an `EXISTS`. An alias is written out too, in any SELECT that sees no outer names.
+`test_also_within_another_query_or_beside_another_table` failed in all 9 cases. Of 874 random texts that were drawn for clashing names, 257 took this path, and none lost a row.
+Such a text gets a new block at an upgrade, so its open windows are proved again from the logs. A condition that reads a table made by `WITH` is still left to the base, as are the joins that no rule understands.
