@@ -1,13 +1,16 @@
 """An act covers no flood, and no worsening, that is learnt only afterwards."""
 
+import re
 from contextlib import closing
 
 import pytest
+from typer.testing import CliRunner
 
 from meshjoin.alarms.exercises import Exercises
-from meshjoin.alarms.model import Seen
 from meshjoin.alarms.timeline import SPELL_WINDOWS
+from meshjoin.cli.main import app
 from meshjoin.serve.callouts.wording import sentence
+from meshjoin.serve.errors import Refused
 from tests.support.floods import Floods
 
 
@@ -105,13 +108,48 @@ def test_a_worsening_that_is_learnt_late_asks_again_but_not_one_that_was_known(m
     assert mesh.story()[-1] == "escalated extreme"
 
 
-def test_an_act_that_names_only_an_event_answers_the_mildest_since_then(mesh):
-    mesh.live("xw")
+def command(mesh, line):
+    env = {"MESHJOIN_RUN": mesh.access.url, "MESHJOIN_TOKEN": mesh.access.operator_token}
+    assert CliRunner().invoke(app, ["alarm", *line.split()], env=env, catch_exceptions=False).exit_code == 0
+
+
+@pytest.mark.parametrize("verb", ["ack", "shelve", "withdraw"])
+@pytest.mark.parametrize("before, names_event", [("w", False), ("w", True), ("xw", True), ("xw", False)])
+def test_a_command_covers_nothing_worse_than_was_listed_and_says_how_to_answer_that(
+    mesh, verb, before, names_event
+):
+    mesh.live(before)
     [seen] = mesh.api.alarms()
+    mesh.live("x?")
+    events = mesh.events()
+    with pytest.raises(Refused, match="It is extreme now") as refusal:
+        command(mesh, f"{verb} {seen.alarm}" + f" --event {seen.event}" * names_event)
+    assert mesh.events() == events
+    command(mesh, f"{verb} {seen.alarm} " + re.search(r"--event \d+ --severity \w+", str(refusal.value))[0])
+    assert mesh.events()[len(events)].user
+
+
+def test_an_act_that_names_nothing_covers_what_its_maker_has_answered(mesh):
+    mesh.live("wx")
+    acknowledge(mesh)
+    [alarm] = mesh.api.alarms()
+    with pytest.raises(Refused, match="has got worse"):
+        mesh.client().shelve(alarm.alarm, for_s=60, user="bea")
+    assert mesh.client().shelve(alarm.alarm, for_s=60, user="ada")[0].state == "shelved"
+
+
+@pytest.mark.parametrize("before", [".", "w"])
+def test_the_removal_of_a_rule_withdraws_no_flood_that_came_since_the_list_was_read(mesh, before):
+    mesh.live(before)
+    mesh.api.alarms()
     mesh.live("x")
-    mesh.client().acknowledge(Seen(alarm=seen.alarm, event=seen.event), user="ada")
-    mesh.live("x")
-    assert mesh.api.alarms()[0].state == "raised"
+    for remove in lambda: mesh.api.remove_alarm("wet"), lambda: command(mesh, "remove wet"):
+        with pytest.raises(Refused, match="the worst is extreme"):
+            remove()
+    [alarm] = mesh.api.alarms()
+    for _ in range(2):
+        command(mesh, f"remove wet --event {alarm.event}")
+    assert mesh.story()[-1] == "withdrawn extreme" and not mesh.api.alarm_rules()
 
 
 def test_a_new_fallback_severity_lowers_no_window_that_named_its_own(mesh):

@@ -10,12 +10,15 @@ import pytest
 from typer.testing import CliRunner
 
 from meshjoin.alarms import records
+from meshjoin.alarms.register import Register
 from meshjoin.cli.main import app
 from meshjoin.serve.callouts import alertmanager, dispatcher, wording
 from meshjoin.serve.callouts.cap import ATOM, CAP
 from meshjoin.serve.client import Client
 from meshjoin.serve.errors import ApiError, NotFound, Refused
+from meshjoin.serve.host import NoEmulator
 from meshjoin.serve.users import AccessWithUsers
+from tests.support.alerts import let_couriers_look, seconds_until_quiet
 from tests.support.receivers import Alertmanager, Mailbox, Webhook
 from tests.support.served import WARMUP_S, VirtualMesh, eventually, flood, oddly_named
 
@@ -261,8 +264,27 @@ def test_an_alertmanager_that_has_forgotten_is_told_again(mesh, client, tmp_path
             manager.start()
             eventually(lambda: {alert["labels"]["alarm"] for alert in manager.firing("flood") or ()} == ids)
         client.test_receiver("pager")
+        let_couriers_look()
         mesh.advance(200)
-        eventually(lambda: manager.firing("flood") == [] or mesh.advance(10))  # once it has had time to page
+        assert seconds_until_quiet(mesh, manager, "flood") <= 170  # once it has had six minutes to page
+
+
+@pytest.mark.parametrize("status", ["Exercise", "Actual"])
+def test_an_alarm_of_an_earlier_release_is_actual_if_the_base_has_no_emulator(
+    mesh, client, monkeypatch, status
+):
+    def no_emulator(_):
+        raise NoEmulator("as in a real deployment")
+
+    def unmarked(register, cause, change, alarm, record=Register._record):
+        return record(register, cause, change, alarm.model_copy(update={"exercise": None}))
+
+    monkeypatch.setattr(Register, "_record", unmarked)
+    assert {alarm.exercise for alarm in storm(mesh, client)} == {None}
+    if status == "Actual":
+        monkeypatch.setattr(VirtualMesh, "emulator", property(no_emulator))
+    for path in "cap", f"cap/{client.alarms()[0].alarm}":
+        assert set(re.findall("<status>(.*?)<", mesh.http("GET", f"/api/v1/{path}").text)) == {status}
 
 
 def test_the_alerts_of_a_base_with_no_emulator_are_actual(mesh, client):

@@ -11,8 +11,8 @@ import pytest
 
 from meshjoin.serve.callouts import alertmanager, senders
 from meshjoin.serve.errors import Refused
+from tests.support.alerts import let_couriers_look, seconds_until_quiet
 from tests.support.floods import Floods
-from tests.support.known_issues import known_issue, promised
 from tests.support.receivers import Alertmanager, Mailbox, Webhook
 from tests.support.served import eventually
 
@@ -57,12 +57,6 @@ def severities(manager):
     return sorted(alert["labels"]["severity"] for alert in manager.firing("wet") or ())
 
 
-def seconds_until_quiet(mesh, manager):
-    began_ms = mesh.now_ms
-    eventually(lambda: manager.firing("wet") == [] or mesh.advance(10))
-    return (mesh.now_ms - began_ms) / 1000
-
-
 @pytest.mark.parametrize("restarts", [False, True])
 def test_a_late_alarm_fires_for_longer_than_alertmanager_may_wait(mesh, manager, restarts):
     mesh.live("??..")
@@ -72,7 +66,7 @@ def test_a_late_alarm_fires_for_longer_than_alertmanager_may_wait(mesh, manager,
     if restarts:
         mesh.restart()
     assert severities(manager) == ["advisory", "extreme"]
-    assert seconds_until_quiet(mesh, manager) > 330
+    assert 330 < seconds_until_quiet(mesh, manager, "wet") <= 370
 
 
 def test_so_does_one_that_came_and_went_while_alertmanager_was_away(mesh, manager):
@@ -83,7 +77,7 @@ def test_so_does_one_that_came_and_went_while_alertmanager_was_away(mesh, manage
     mesh.advance(600)
     manager.start()
     mesh.deliver()
-    assert "extreme" in severities(manager) and seconds_until_quiet(mesh, manager) > 330
+    assert "extreme" in severities(manager) and 330 < seconds_until_quiet(mesh, manager, "wet") <= 370
 
 
 def test_a_long_alarm_ends_at_once_even_if_the_bases_clock_is_ahead(mesh, manager, monkeypatch):
@@ -125,7 +119,7 @@ def test_an_alertmanager_that_is_given_up_has_its_alerts_ended_with_their_alarms
     mesh.advance(400)
     assert severities(manager) == ["warning"], "no all-clear while the flood lasts"
     mesh.live("..")
-    seconds_until_quiet(mesh, manager)
+    assert seconds_until_quiet(mesh, manager, "wet") == 0
     eventually(lambda: not mesh.call(lambda base, _: base.alarms.receivers.former))
 
 
@@ -291,16 +285,34 @@ def test_only_a_delivery_clears_a_failing_receiver(mesh, hook, change):
     assert story() == ["raised", "cleared"]
 
 
-@known_issue("restarts-keep-an-alert-firing")
-def test_the_alert_of_an_alarm_that_is_over_ends_in_spite_of_restarts(mesh, manager):
+@pytest.mark.parametrize("change", ["none", "set again", "removed"])
+def test_the_alert_of_an_alarm_that_is_over_ends_on_time_in_spite_of_restarts(mesh, manager, change):
     mesh.live("w..")
     mesh.deliver()
-    assert severities(manager)
-    for _ in range(4):
-        mesh.advance(200)
-        time.sleep(1)  # a hundred of the courier's turns
+    if change == "removed":
+        mesh.api.remove_receiver("pager")
+    for _ in range(3):
+        let_couriers_look()
+        mesh.advance(100)
+        let_couriers_look()
+        if change == "set again":
+            mesh.api.set_receiver("pager", "alertmanager", manager.url)
         mesh.restart()
-    promised(not severities(manager), "it still fires")
+    assert 30 < seconds_until_quiet(mesh, manager, "wet") <= 70
+
+
+def test_the_time_in_which_both_were_down_does_not_count(mesh, manager):
+    mesh.live("w..")
+    mesh.deliver()
+    let_couriers_look()
+    mesh.stop_service()
+    manager.close()
+    mesh.advance(600)
+    manager.start()
+    eventually(lambda: manager.firing("wet") == [])
+    mesh.start_service()
+    assert eventually(lambda: manager.firing("wet"))[0]["annotations"]["summary"].startswith("Now cleared")
+    assert 330 < seconds_until_quiet(mesh, manager, "wet") <= 370
 
 
 def test_an_alerts_end_is_not_left_to_a_receiver_that_passed_it_while_it_wanted_less(mesh, hook):

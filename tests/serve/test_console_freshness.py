@@ -217,6 +217,29 @@ def test_a_rule_that_was_changed_unseen_is_not_overwritten(page, alarmed):
     assert (rule["raise_after"], rule["clear_after"]) == (1, 9)
 
 
+@pytest.mark.parametrize("news", ["a flood", "another rule"])
+def test_a_rule_is_not_removed_if_news_has_come_while_that_was_confirmed(page, mesh, client, news):
+    def confirm(dialog):
+        if news == "a flood":
+            mesh.rain()
+            mesh.advance(WARMUP_S + 100)
+        else:
+            client.set_alarm("heavy", place=["node"], clear_after=9)
+        dialog.accept()
+
+    make_alarm(mesh)
+    page.on("dialog", confirm)
+    page.goto(mesh.access.console_url)
+    open_query(page, "heavy")
+    press(page, "Alarm")
+    with page.expect_response(
+        lambda answer: answer.request.method == "DELETE" and answer.status != 428
+    ) as it:
+        press(page, "Remove the alarm")
+    assert it.value.status == 409 and client.alarm_rules() and not client.ended_alarms()
+    expect(page.locator("#banner")).to_contain_text("nothing has changed")
+
+
 def test_a_text_that_was_replaced_unseen_is_not_dropped(page, mesh, client):
     page.on("dialog", lambda dialog: (client.replace("flood", flood(mm=9)), dialog.accept()))
     page.goto(mesh.access.console_url)

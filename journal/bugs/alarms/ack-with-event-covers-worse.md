@@ -11,3 +11,5 @@
 **Test.** `tests/serve/test_alarm_acts.py`
 
 **Cost.** The act is not refused, as the first case demands, so it stands until the next such window. That is part of `unnamed-act-covers-the-unseen`. One who did see the worse state is asked once more.
+
+**Replaced.** [Such an act is now refused](unnamed-act-covers-the-unseen.md).

@@ -12,4 +12,4 @@
 
 **Cost.** A user who names no event cannot make the very same act again after an escalation.
 
-**Tried and failed.** A first act that names no event still covers the alarm as it is: `unnamed-act-covers-the-unseen`. To refuse it would break `alarm ack N` for every alarm that has escalated.
+**Tried and failed.** A first act that names no event still covers the alarm as it is: `unnamed-act-covers-the-unseen`. To refuse it would break `alarm ack N` for every alarm that has escalated. [That was done later](unnamed-act-covers-the-unseen.md).

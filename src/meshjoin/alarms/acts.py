@@ -11,8 +11,7 @@ REPEAT_MS = 600_000  # within which the same shelving is a repeat, and not a wis
 def act(
     register: Register, cause: Cause, change: Change, number: int, for_ms: int, seen: Seen | None
 ) -> Alarm:
-    """Raises AlarmRefused. Whoever does not say what they saw has seen the alarm as it is, unless they have
-    made the very same act before: this may be that one again."""
+    """Raises AlarmRefused."""
     if not (alarm := register.numbered(number)):
         raise AlarmRefused(f"there is no alarm {number}")
     if alarm.state not in OPEN:
@@ -28,10 +27,8 @@ def act(
     is_in_force = same and for_ms and same.alarm.shelved_until_ms == alarm.shelved_until_ms
     if same and is_in_force and cause.at_ms - same.at_ms < min(REPEAT_MS, for_ms // 2):
         return alarm
-    mildest = alarm.mildest_severity if seen and not seen.last_severity else None  # it may have seen that
-    if seen := seen or (Seen(alarm=number, event=same.event) if same else None):
-        _require_no_worse(alarm, history, seen)
-    answer = {"answered_severity": mildest or alarm.last_severity or alarm.severity}
+    _require_no_worse(alarm, history, seen or _surely_seen(history, same, cause.user))
+    answer = {"answered_severity": alarm.last_severity or alarm.severity}
     if change == Change.ACKNOWLEDGED:
         return register.change(cause, alarm, change, acknowledged_by=cause.user, **answer)
     if change == Change.SHELVED:
@@ -49,11 +46,40 @@ def _is_same(event: Event, cause: Cause, change: Change, for_ms: int) -> bool:
     return (event.change, event.user, event.note, shelved_ms) == (change, cause.user, cause.note, for_ms)
 
 
+def _surely_seen(history: Sequence[Event], same: Event | None, user: str | None) -> Seen:
+    """By one who does not say: what they last answered, or else the raising. If they have made the very same
+    act before, this may be that one again."""
+    own = (
+        e for e in reversed(history) if e.user == user and e.change in (Change.ACKNOWLEDGED, Change.SHELVED)
+    )
+    event = same or next(own, history[0])
+    return Seen(alarm=event.alarm.alarm, event=event.event)
+
+
 def _require_no_worse(alarm: Alarm, history: Sequence[Event], seen: Seen) -> None:
+    """An alarm that nobody has answered eases and returns with no event."""
     now = alarm.last_severity or alarm.severity
-    has_escalated = any(each.change == Change.ESCALATED and each.event > seen.event for each in history)
-    if has_escalated or RANKS[now] > RANKS[seen.last_severity or now]:
+    has_risen = alarm.worsened_after is not None and alarm.worsened_after >= seen.event
+    is_worse = RANKS[now] > RANKS[seen.last_severity] if seen.last_severity else has_risen
+    if is_worse or _has_paged_since(history, max(seen.event, alarm.alarm)):
         raise AlarmRefused(
-            f"alarm {alarm.alarm} has got worse since event {seen.event}, and nothing has changed: "
-            f"look at it again, and answer its event {history[-1].event} (`seen`, or --event)"
+            f"alarm {alarm.alarm} has got worse since event {seen.event}, and nothing has changed. "
+            f"It is {now} now: look at it again, and say what you answer "
+            f"(`seen`, or --event {alarm.event} --severity {now})"
         )
+
+
+def require_all_seen(register: Register, rule: str, event: int) -> None:
+    """Raises AlarmRefused if one of its open alarms has been raised or has escalated since that event."""
+    later = (each for each in register.of(rule).values() if each.event > event)
+    if unseen := [each for each in later if _has_paged_since(register.history(each.alarm), event)]:
+        worst = min(unseen, key=lambda each: each.urgency)
+        raise AlarmRefused(
+            f"{rule} has open alarms that you may not have seen ({len(unseen):,}, of which the worst is "
+            f"{worst.severity} at {worst.name!r}), and nothing has changed. To withdraw them too, "
+            f"look again, and name event {max(each.event for each in unseen)} (`event`, or --event)"
+        )
+
+
+def _has_paged_since(history: Sequence[Event], event: int) -> bool:
+    return any(each.change in (Change.RAISED, Change.ESCALATED) and each.event > event for each in history)

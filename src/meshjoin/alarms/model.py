@@ -110,8 +110,8 @@ class Alarm(BaseModel):
         default=None, description="Its last when it was acknowledged or shelved. Anything worse asks again."
     )
     last_severity: Severity | None = Field(default=None, description="Of the last window that matched.")
-    mildest_severity: Severity | None = Field(
-        default=None, description="The least `last_severity` since `event`."
+    worsened_after: int | None = Field(
+        default=None, description="Its `event` when `last_severity` last rose."
     )
     again_ms: int | None = Field(
         default=None, description="The end of the window that gave the last of `repeated_severities`."

@@ -8,6 +8,7 @@ until it has been taken. So whichever base sends it again, it has the same id an
 """
 
 import sqlite3
+import time
 from base64 import urlsafe_b64encode
 from hashlib import blake2s
 from typing import Any
@@ -35,6 +36,8 @@ class StoredReceiver(Choice):
     failure: str | None = None  # only a delivery ends it
     has_taken: bool = False
     paged: int  # an Alertmanager has had the time to tell people of the events up to this one
+    fired: tuple[tuple[int, int, float], ...] = ()
+    """Later events, each with how long it has had them: in the mesh's ms, and in real seconds."""
 
     @property
     def is_well(self) -> bool | None:
@@ -46,6 +49,7 @@ class FormerReceiver(StoredReceiver):
 
     left: int  # the last event before that
     left_ms: int
+    left_unix_s: float = 0
 
 
 def stored_receivers(db: sqlite3.Connection) -> list[StoredReceiver]:
@@ -86,11 +90,15 @@ class Receivers:
         alarms = self._store.read(records.open_alarms)
         if old := self.current.get(name):
             fields = old.model_dump()
-            if any(fields[each] != getattr(choice, each) for each in ("kind", "least_severity", "rules")):
+            if is_changed := any(
+                fields[each] != getattr(choice, each) for each in ("kind", "least_severity", "rules")
+            ):
                 untold = (each for each in alarms if choice.wants(each) and not old.wants(each))
                 done = min([old.done, *(each.alarm - 1 for each in untold)])
                 fields |= {"added": max(old.added, old.paged), "done": done, "paged": min(old.paged, done)}
                 fields["sending"] = done  # with other events, it is another message
+            if is_changed or self.url_of(old) != url:
+                fields["fired"] = ()
         else:
             last = self._store.read(records.last_event)
             done = min((alarm.alarm - 1 for alarm in alarms), default=last)
@@ -117,7 +125,12 @@ class Receivers:
     def _former_with(self, now_ms: int, old: StoredReceiver | None) -> list[FormerReceiver]:
         if not old or old.kind != "alertmanager":
             return self.former
-        former = FormerReceiver(**old.model_dump(), left=self._store.read(records.last_event), left_ms=now_ms)
+        former = FormerReceiver(
+            **old.model_dump(),
+            left=self._store.read(records.last_event),
+            left_ms=now_ms,
+            left_unix_s=time.time(),
+        )
         return [*self.former, former][-MOST_RECEIVERS:]
 
     def _save(self, receivers: dict[str, StoredReceiver], former: list[FormerReceiver]) -> None:

@@ -104,8 +104,8 @@ class Register:
         is_latest = last[0] >= alarm.last_match_ms
         again = worst_of([*news, *[last] * is_latest]) if news or is_latest else None
         fields = _as_last(rule, *last) if is_latest else {}
-        if is_latest and RANKS[last[1].severity] < RANKS[alarm.mildest_severity or alarm.severity]:
-            fields["mildest_severity"] = last[1].severity
+        if is_latest and RANKS[last[1].severity] > RANKS[alarm.last_severity or alarm.severity]:
+            fields["worsened_after"] = alarm.event
         if is_latest and (alarm.measure, alarm.worst) != (rule.value, rule.worst):
             fields["severity_value"] = None
         if alarm.state in (State.ACKNOWLEDGED, State.SHELVED):  # early releases did not keep it
@@ -141,7 +141,7 @@ class Register:
         return max(self._store.read(records.last_event) + 1, self._store.first_number)
 
     def _record(self, cause: Cause, change: Change, alarm: Alarm) -> Alarm:
-        alarm = alarm.model_copy(update={"event": self._next_event, "mildest_severity": alarm.last_severity})
+        alarm = alarm.model_copy(update={"event": self._next_event})
         event = Event(event=alarm.event, change=change, alarm=alarm, **cause._asdict())
         row = (
             event.event,

@@ -36,6 +36,7 @@ LastEvent = Annotated[
         help="The last that you have seen, as `alarm list` shows them. Nothing worse is covered.",
     ),
 ]
+LastSeverity = Annotated[str | None, Option(metavar=SEVERITIES, help="What you saw it as, at that event.")]
 Note = Annotated[str | None, Option(help="For the alarm's history.")]
 
 
@@ -76,10 +77,10 @@ def set_(
 
 
 @app.command()
-def remove(query: str, run: Run = None, as_json: Json = False) -> None:
-    """Make an alarm a plain query again. Its open alarms are withdrawn."""
+def remove(query: str, event: LastEvent = None, run: Run = None, as_json: Json = False) -> None:
+    """Make an alarm a plain query again. To withdraw its open alarms, give --event."""
     with connect(run) as mesh:
-        rule = mesh.remove_alarm(query)
+        rule = mesh.remove_alarm(query, event or 0)
     return print_json(rule) if as_json else print(f"{rule.query} is no longer an alarm.")
 
 
@@ -158,6 +159,7 @@ def history(
 def ack(
     alarms: Numbers,
     event: LastEvent = None,
+    severity: LastSeverity = None,
     user: User = None,
     note: Note = None,
     run: Run = None,
@@ -165,7 +167,10 @@ def ack(
 ) -> None:
     """Acknowledge alarms: say that you are dealing with them."""
     with connect(run) as mesh:
-        _show(mesh.acknowledge(*_seen(alarms, event), user=user or getpass.getuser(), note=note), as_json)
+        _show(
+            mesh.acknowledge(*_seen(alarms, event, severity), user=user or getpass.getuser(), note=note),
+            as_json,
+        )
 
 
 @app.command()
@@ -173,6 +178,7 @@ def shelve(
     alarms: Numbers,
     minutes: Annotated[int, Option(min=0, max=30 * 24 * 60, help="With 0, they come off the shelf.")] = 60,
     event: LastEvent = None,
+    severity: LastSeverity = None,
     user: User = None,
     note: Note = None,
     run: Run = None,
@@ -182,15 +188,19 @@ def shelve(
     user = user or getpass.getuser()
     with connect(run) as mesh:
         if minutes:
-            _show(mesh.shelve(*_seen(alarms, event), for_s=60 * minutes, user=user, note=note), as_json)
+            _show(
+                mesh.shelve(*_seen(alarms, event, severity), for_s=60 * minutes, user=user, note=note),
+                as_json,
+            )
         else:
-            _show(mesh.unshelve(*_seen(alarms, event), user=user, note=note), as_json)
+            _show(mesh.unshelve(*_seen(alarms, event, severity), user=user, note=note), as_json)
 
 
 @app.command()
 def withdraw(
     alarms: Numbers,
     event: LastEvent = None,
+    severity: LastSeverity = None,
     user: User = None,
     note: Note = None,
     run: Run = None,
@@ -198,13 +208,22 @@ def withdraw(
 ) -> None:
     """End alarms whose places are unknown, and will stay so."""
     with connect(run) as mesh:
-        _show(mesh.withdraw(*_seen(alarms, event), user=user or getpass.getuser(), note=note), as_json)
+        _show(
+            mesh.withdraw(*_seen(alarms, event, severity), user=user or getpass.getuser(), note=note), as_json
+        )
 
 
-def _seen(alarms: list[int], event: int | None) -> list[int] | list[Seen]:
-    from meshjoin.alarms.model import Seen
+def _seen(alarms: list[int], event: int | None, severity: str | None) -> list[int] | list[Seen]:
+    from meshjoin.alarms.model import Seen, Severity
 
-    return alarms if event is None else [Seen.model_construct(alarm=each, event=event) for each in alarms]
+    if severity is not None and (event is None or severity not in list(Severity)):
+        raise typer.BadParameter(f"give one of {SEVERITIES}, and --event with it", param_hint="--severity")
+    last = Severity(severity) if severity else None
+    return (
+        alarms
+        if event is None
+        else [Seen.model_construct(alarm=n, event=event, last_severity=last) for n in alarms]
+    )
 
 
 def _show(alarms: list[Alarm], as_json: bool) -> None:

@@ -19,6 +19,8 @@ class AlarmCalls(ABC):
     """An act takes alarms as they were read, and covers nothing worse. A number stands for its alarm as this
     client last read it."""
 
+    _listed_event: int | None = None  # the latest in the last list of open alarms
+
     @cached_property
     def _alarms_read(self) -> dict[int, Alarm]:
         return {}
@@ -27,6 +29,7 @@ class AlarmCalls(ABC):
         """The open ones, the worst first."""
         alarms = self._get(list[Alarm], "/alarms")
         self._alarms_read = {each.alarm: each for each in alarms}
+        self._listed_event = max((each.event for each in alarms), default=0)
         return alarms
 
     def ended_alarms(self, limit: int = 100) -> list[Alarm]:
@@ -67,8 +70,12 @@ class AlarmCalls(ABC):
         """Takes the fields of `NewRule`."""
         return self._send(NamedRule, "PUT", _rule_path(query), **{"place": (), **rule})
 
-    def remove_alarm(self, query: str) -> NamedRule:
-        return self._send(NamedRule, "DELETE", _rule_path(query))
+    def remove_alarm(self, query: str, event: int | None = None) -> NamedRule:
+        """It is refused if an open alarm is news since that event, or else since this client listed them."""
+        event = self._listed_event if event is None else event
+        return self._send(
+            NamedRule, "DELETE", _rule_path(query) + ("" if event is None else f"?event={event:d}")
+        )
 
     def receivers(self) -> list[Receiver]:
         return self._get(list[Receiver], "/receivers")

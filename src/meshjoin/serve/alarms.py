@@ -62,7 +62,8 @@ class Action(BaseModel):
 
     alarms: list[Number] = Field(min_length=1, max_length=5_000)
     seen: list[Seen] = Field(
-        default=[], description="Each as it was seen. If it has got worse, it is refused."
+        default=[],
+        description="Each as it was seen, or else as it was raised. If it is worse, it is refused.",
     )
     user: str | None = Field(default=None, max_length=64, description="Who, if the token is no user's own.")
     note: str | None = Field(default=None, max_length=500)

@@ -13,7 +13,7 @@ from weakref import WeakKeyDictionary
 import pyarrow as pa
 
 from meshjoin.alarms import records
-from meshjoin.alarms.acts import act
+from meshjoin.alarms.acts import act, require_all_seen
 from meshjoin.alarms.exercises import Exercises
 from meshjoin.alarms.findings import Finding, Place, Site, fitted
 from meshjoin.alarms.judge import Judge
@@ -144,8 +144,10 @@ class Alarms:
                 return
             del self._unset[name]
 
-    def remove_rule(self, cause: Cause, name: str) -> None:
-        """Its open alarms are withdrawn, not cleared."""
+    def remove_rule(self, cause: Cause, name: str, seen_event: int | None = None) -> None:
+        """Its open alarms are withdrawn, not cleared. Raises AlarmRefused if one is news since that event."""
+        if seen_event is not None:
+            require_all_seen(self._register, name, seen_event)
         rules = {each: known for each, known in self._rules.items() if each != name}
         with self._store.transaction(cause.at_ms):
             self._save(rules, forgotten=name)

@@ -3,6 +3,9 @@
 It looks at a group of alerts 30 s after the first comes, and then every 5 minutes. One that has come and gone
 between two looks pages nobody. So a message only makes alerts fire, and a second cursor, `paged`, follows
 the first at that distance. An alarm's alerts end once it has ended and `paged` has passed what raised them.
+
+How long they have fired is kept in the store, so no restart begins that anew. The time in which no base ran
+does not count, as Alertmanager may have been down with it.
 """
 
 import math
@@ -18,6 +21,7 @@ from meshjoin.serve.callouts.courier import Courier, Outbox
 from meshjoin.serve.callouts.senders import ALERT_LIFE, FIRING, PAGING, send_alerts
 
 LEAST_PAGING_S = 35.0  # of real time, since an emulated mesh's clock may be fast
+NOTE_EVERY_MS = 10_000  # so a restart loses no more of that time
 
 
 class Delivery(NamedTuple):
@@ -42,18 +46,29 @@ class AlertCourier(_ToAlertmanager):
     def __init__(self, outbox: Outbox, receiver: StoredReceiver, repeat_s: float) -> None:
         super().__init__(outbox, receiver)
         self._repeat_s, self._repeated_s = repeat_s, -math.inf
-        self._deliveries = deque[Delivery]()
-        """After a restart or a failure the time begins anew, as Alertmanager may have forgotten all."""
+        self._deliveries, self._noted_ms = deque[Delivery](), 0
+        self._fired_before = receiver.fired
         self._shown = -1, -1  # the two cursors, as its alerts stand
 
     def _step(self, receiver: StoredReceiver) -> bool:
         has_moved = super()._step(receiver)
         if not has_moved and receiver.sending <= receiver.done:
             self._bring_up_to_date(receiver)
-        if self._failures:
+        if self._failures:  # the time begins anew, as Alertmanager may have forgotten all
             self._deliveries.clear()
-            self._shown = -1, -1
+            self._shown, self._fired_before = (-1, -1), ()
+        if not self._fired_before:
+            self._note_times(receiver)
         return has_moved
+
+    def _note_times(self, receiver: StoredReceiver) -> None:
+        now_ms, now_s = self._outbox.host.now_ms, time.monotonic()
+        fired = tuple(
+            (last, now_ms - at_ms, round(now_s - at_s, 1)) for last, at_ms, at_s in self._deliveries
+        )
+        if fired != receiver.fired and (not fired or now_ms - self._noted_ms >= NOTE_EVERY_MS):
+            self._noted_ms = now_ms
+            self._note(receiver, fired=fired)
 
     def _bring_up_to_date(self, receiver: StoredReceiver) -> None:
         now_ms, deliveries = self._outbox.host.now_ms, self._deliveries
@@ -78,8 +93,11 @@ class AlertCourier(_ToAlertmanager):
         paged = paged if unpaged else receiver.done
         if paged != receiver.paged:
             self._note(receiver, paged=paged)
+        now_ms, now_s = self._outbox.host.now_ms, time.monotonic()
+        deliveries += (Delivery(last, now_ms - ms, now_s - s) for last, ms, s in self._fired_before)
+        self._fired_before = ()
         if not deliveries or deliveries[-1].last < receiver.done:
-            deliveries.append(Delivery(receiver.done, self._outbox.host.now_ms, time.monotonic()))
+            deliveries.append(Delivery(receiver.done, now_ms, now_s))
         while deliveries and deliveries[0].last <= paged:
             deliveries.popleft()
         self._shown = paged, receiver.done
@@ -90,7 +108,8 @@ class FormerAlertCourier(_ToAlertmanager):
 
     def __init__(self, outbox: Outbox, former: FormerReceiver) -> None:
         super().__init__(outbox, former)
-        self._former, self._delivery = former, Delivery(former.left, outbox.host.now_ms, time.monotonic())
+        left_s = time.monotonic() - max(time.time() - former.left_unix_s, 0)
+        self._former, self._delivery = former, Delivery(former.left, former.left_ms, left_s)
         self._ended = set[int]()
         self._looked_at: object = None
 

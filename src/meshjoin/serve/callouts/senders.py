@@ -151,7 +151,10 @@ def _alerts(alarm: Alarm, start: datetime, end: datetime) -> list[dict[str, Any]
     own: list[dict[str, str]] = [{"severity": each} for each in (*alarm.earlier_severities, alarm.severity)]
     own += [{"severity": each, "again": str(n)} for n, each in enumerate(alarm.repeated_severities, 1)]
     rest = {
-        "annotations": {"summary": sentence(alarm), "state": alarm.state},
+        "annotations": {
+            "summary": f"Now {alarm.state}: " * (alarm.state not in OPEN) + sentence(alarm),
+            "state": alarm.state,
+        },
         "startsAt": start.isoformat(),  # Alertmanager keeps the earliest. An emulated mesh has another clock
         "endsAt": end.isoformat(),
     }

@@ -38,6 +38,13 @@ ALARMS = TypeAdapter(list[Alarm])
 Name = Annotated[str, Path(pattern=f"^{NAME.pattern}$")]
 Numbered = Annotated[int, Path(ge=0, le=LAST_NUMBER)]
 Limit = Annotated[int, Query(ge=1, le=records.PAGE_EVENTS)]
+SeenEvent = Annotated[
+    int | None,
+    Query(ge=0, le=LAST_NUMBER, description="It is refused if an open alarm was raised or escalated later."),
+]
+SeenRule = Annotated[
+    str | None, Query(description="A rule, in JSON. It is refused if the query has another.")
+]
 
 
 @router.get("/alarms", response_model=list[Alarm], responses={304: {"description": "They have not changed."}})
@@ -150,15 +157,23 @@ def set_alarm_rule(request: Request, backend: Served, name: Name, body: NewRule)
 
 
 @router.delete("/alarm-rules/{name}", dependencies=[OPERATOR], responses=UNKNOWN | REFUSED)
-def remove_alarm_rule(request: Request, backend: Served, name: Name) -> NamedRule:
+def remove_alarm_rule(
+    request: Request, backend: Served, name: Name, event: SeenEvent = None, replaces: SeenRule = None
+) -> NamedRule:
     """Its open alarms are withdrawn. The query goes on."""
     user, note = request.state.holder.user, "its rule was removed"
+    try:
+        seen = None if replaces is None else Rule.model_validate_json(replaces)
+    except ValueError:
+        raise HTTPException(409, "`replaces` is not a rule in JSON, and nothing has changed") from None
 
     def remove(base: Base, now_ms: int) -> NamedRule | None:
         rule = next((each for each in list_alarm_rules(backend) if each.query.lower() == name.lower()), None)
         answer = answer_to_removal(base.store, "alarm rule", name.lower(), rule)
         if rule:
-            base.alarms.remove_rule(Cause(now_ms, None, user, note), rule.query)
+            if seen:
+                base.alarms.require_rule(name, seen)
+            base.alarms.remove_rule(Cause(now_ms, None, user, note), rule.query, event)
         return NamedRule.model_validate(answer) if answer else None
 
     if answer := backend.change(remove):

@@ -38,9 +38,10 @@ export function ruleView(query, lackOfData) {
     event.preventDefault();
     attempt(() => save(query, edits.get(query.name)?.rule ?? rule));
   };
+  const seen = new URLSearchParams({ event: state.alarms.reduce((last, { event }) => Math.max(last, event), 0), replaces: textOf(saved) });
   const remove = () =>
     confirm(`Stop ${query.name} being an alarm? That withdraws ${count(open, "open alarm")}. The query goes on.`) &&
-    attempt(() => save(query, null));
+    attempt(() => settle(query.name, send("DELETE", `/alarm-rules/${query.name}?${seen}`)));
   return h(
     "form.stack",
     { "aria-label": "Alarm", onsubmit },
@@ -89,9 +90,13 @@ export const severityField = ({ severity, severity_column }, change) => [
   h("p.faint.wide", { hidden: Boolean(severity_column) }, "It has one severity. Once acknowledged it will not ask again, however bad it gets."),
 ];
 
-async function save({ name }, rule) {
+function save({ name }, rule) {
   const replaces = JSON.parse((edits.has(name) ? edits.get(name).original : textOf(ruleOf({ name }))) ?? null);
-  const { warning } = await send(rule ? "PUT" : "DELETE", `/alarm-rules/${name}`, rule ? { ...rule, replaces } : undefined);
+  return settle(name, send("PUT", `/alarm-rules/${name}`, { ...rule, replaces }));
+}
+
+async function settle(name, answer) {
+  const { warning } = await answer;
   warnings.set(name, warning);
   await refresh();
   edits.delete(name);
