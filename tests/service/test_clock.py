@@ -19,6 +19,7 @@ def machine(monkeypatch):
     machine = Machine()
     monkeypatch.setattr(time, "time_ns", lambda: machine.unix_ms * 1_000_000)
     monkeypatch.setattr(time, "clock_gettime_ns", lambda _: machine.uptime_ms * 1_000_000)
+    monkeypatch.setattr("meshjoin.service.clock._is_synchronised", lambda: False)
     return machine
 
 
@@ -90,3 +91,27 @@ def test_after_a_boot_it_may_lag_until_it_has_a_witness(machine, monkeypatch, wi
     else:
         clock.note_stamp(true_ms)
     assert (clock.now_ms(), clock.may_lag) == (true_ms, False)
+
+
+@pytest.mark.parametrize("true_ms", [300_000, 120_000])
+def test_a_restart_whose_clock_and_uptime_differ_dates_nothing_until_a_gateway_says_which(machine, true_ms):
+    (before := WallClock(400_000)).now_ms()
+    machine.wait(200_000, -180_000)
+    clock = WallClock(400_000, 100_000, before.anchor)
+    clock.note_stamp(0)
+    assert (clock.now_ms(), clock.may_lag, clock.anchor) == (120_000, True, None) and clock.warnings
+    clock.note_stamp(true_ms)
+    assert (clock.now_ms(), clock.may_lag) == (true_ms, False)
+
+
+@pytest.mark.parametrize("witness", ["gateway", "time server"])
+def test_nor_does_one_whose_only_gateway_says_that_it_is_later(machine, monkeypatch, witness):
+    clock = WallClock(400_000, 100_000, ("another boot", 500_000))
+    clock.note_stamp(280_000)
+    assert (clock.now_ms(), clock.may_lag) == (100_000, True)
+    if witness == "time server":
+        monkeypatch.setattr("meshjoin.service.clock._is_synchronised", lambda: True)
+    else:
+        clock.note_stamp(100_000)
+    clock.note_stamp(280_000)
+    assert (clock.now_ms(), clock.may_lag) == (100_000, False)

@@ -24,7 +24,7 @@ class Anchor(NamedTuple):
 class Clock(Protocol):
     @property
     def may_lag(self) -> bool:
-        """The machine's clock is ahead of it, and nothing tells which of them is right."""
+        """Another clock is ahead of it, and nothing tells which of them is right."""
 
     @property
     def anchor(self) -> Anchor | None:
@@ -53,18 +53,20 @@ class WallClock:
         self._refuted_ms = 0  # a leap that a gateway has spoken against
         self.anchor: Anchor | None = None
         if anchor and anchor[0] == _boot():
-            known_ms = max(known_ms, min(anchor[1] + _uptime_ms() - start_unix_ms, self.machine_ms()))
+            known_ms = max(known_ms, anchor[1] + _uptime_ms() - start_unix_ms)
+        # Until two clocks have agreed: the lead by what was known before, and by the last gateway.
+        self._rivals_ms: tuple[int, int] | None = (known_ms - _uptime_ms(),) * 2
         is_leap = known_ms and self.machine_ms() - known_ms > LEAP_MS
         self._lead_ms = (known_ms if is_leap else self.machine_ms()) - _uptime_ms()  # as last believed
 
     @property
     def may_lag(self) -> bool:
-        return self._doubted_ms > self._refuted_ms + LEAP_MS
+        return self._doubted_ms > self._refuted_ms + LEAP_MS or self._is_outrun
 
     @property
     def warnings(self) -> list[str]:
         if not self._doubted_ms:
-            return []
+            return ["this machine's clock may have leapt back, and no gateway bears it out"] * self._is_outrun
         leap = f"{abs(self._doubted_ms) / 1000:,.0f} s {'forward' if self._doubted_ms > 0 else 'back'}"
         return [f"this machine's clock has leapt {leap} from the last sure time, and no gateway bears it out"]
 
@@ -84,17 +86,26 @@ class WallClock:
         return time.time_ns() // 1_000_000 - self._start_unix_ms
 
     def note_stamp(self, at_ms: int) -> None:
-        """It is at least the earlier of the two times."""
+        """It is at least as late as any two clocks say."""
         machine_ms, uptime_ms = self.machine_ms(), _uptime_ms()
         if abs(at_ms - machine_ms) <= CLOCK_SKEW_MS:
-            self._lead_ms = machine_ms - uptime_ms
-        else:
+            self._lead_ms, self._rivals_ms = machine_ms - uptime_ms, None
+        elif at_ms:
             self._lead_ms = max(self._lead_ms, min(at_ms, machine_ms) - uptime_ms)
-            if at_ms and abs(at_ms - uptime_ms - self._lead_ms) <= CLOCK_SKEW_MS:
-                self._refuted_ms = max(machine_ms - uptime_ms - self._lead_ms, 0)
+            if self._rivals_ms:
+                self._rivals_ms = self._rivals_ms[0], at_ms - uptime_ms
+                self._lead_ms = max(self._lead_ms, min(self._rivals_ms))
+            if abs(at_ms - uptime_ms - self._lead_ms) <= CLOCK_SKEW_MS:
+                self._refuted_ms, self._rivals_ms = max(machine_ms - uptime_ms - self._lead_ms, 0), None
 
     def seconds_until(self, time_ms: int) -> float:
         return max(time_ms - self.now_ms(), 0) / 1000
+
+    @property
+    def _is_outrun(self) -> bool:
+        return (
+            any(each > self._lead_ms + LEAP_MS for each in self._rivals_ms or ()) and not _is_synchronised()
+        )
 
 
 class EmulatedClock:
