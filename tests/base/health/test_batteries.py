@@ -52,3 +52,9 @@ def test_a_battery_is_new_on_the_day_that_the_mesh_is_switched_on():
     settings = replace(DEPLOYMENT.settings, switched_on_ms=years_ms, warmup_ms=years_ms + WARM_MS)
     later = Batteries(replace(DEPLOYMENT, settings=settings))
     assert later.days_left(years_ms + LATER_MS)[1] == Batteries(DEPLOYMENT).days_left(LATER_MS)[1] > 700
+
+
+def test_a_new_season_does_not_inherit_the_last_ones_accounts():
+    settings = replace(DEPLOYMENT.settings, switched_on_ms=DAY_MS, warmup_ms=DAY_MS + WARM_MS)
+    batteries = Batteries(replace(DEPLOYMENT, settings=settings), accounts().state)
+    assert batteries.radio_mw(DAY_MS + LATER_MS).tolist() == [0, 0, 0]

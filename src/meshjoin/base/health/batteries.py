@@ -33,10 +33,11 @@ class Batteries:
         self._new_ms = np.maximum(self._fitted_ms, settings.switched_on_ms)
         self._since_ms = np.maximum(self._fitted_ms, settings.warmup_ms)
         saved: list[list] = [[0.0] * size, [0.0] * size, [None] * size]
+        (season_ms,) = state[4] if state and state[4:] else [settings.switched_on_ms]
         for index, (*accounts, fitted_ms) in enumerate(
             zip(*[*state, repeat(0)][:4], strict=False) if state else ()
         ):
-            if self._fitted_ms[index : index + 1] == [fitted_ms]:  # or they are an earlier battery's
+            if index < size and self._new_ms[index] == max(fitted_ms, season_ms):  # the same battery
                 saved[0][index], saved[1][index], saved[2][index] = accounts
         self._model_mj = np.array(saved[0])  # since the first plan
         self._warmup_mj = np.array(saved[1])  # the part of that which went on start-up
@@ -51,6 +52,7 @@ class Batteries:
             self._warmup_mj.round(1).tolist(),
             unmodelled_mj,
             self._fitted_ms,
+            [self._deployment.settings.switched_on_ms],
         ]
 
     @property
