@@ -149,3 +149,45 @@ def test_a_tie_is_found_behind_layers_outer_joins_and_a_column_that_is_only_call
 )
 def test_and_none_is_imagined_there(select):
     assert not tie_in(select)
+
+
+WET = "WITH wet AS (SELECT * FROM rain WHERE mm > 2) "
+BOTH = "(SELECT node, ts, mm AS v FROM rain UNION ALL SELECT node, ts, saturation FROM soil)"
+TOTALS = "(SELECT node, sum(mm) AS total FROM rain GROUP BY node)"
+
+
+@pytest.mark.parametrize(
+    "select",
+    [
+        f"{WET} SELECT DISTINCT ON (node) node, mm FROM wet",
+        f"{WET} SELECT node, mm FROM wet ORDER BY node LIMIT 1",
+        f"{WET} SELECT node, last(mm) FROM wet GROUP BY node",
+        "SELECT node, ts, mm - lag(mm) OVER (PARTITION BY node) FROM (FROM rain)",
+    ],
+)
+def test_nor_does_a_subquery_hide_a_tie_where_there_is_no_join(select):
+    assert tie_in(select)
+
+
+@pytest.mark.parametrize(
+    "select",
+    [
+        f"{WET} SELECT DISTINCT ON (node) node, mm FROM wet ORDER BY node, ts DESC",
+        f"{WET} SELECT node, last(mm ORDER BY ts), any_value(x) FROM wet GROUP BY node",
+        f"{WET} SELECT node, sum(mm) AS total FROM wet GROUP BY node ORDER BY total, node LIMIT 2",
+        f"{WET} SELECT DISTINCT node, x FROM wet ORDER BY node LIMIT 2",
+        f"{WET}, steps AS (SELECT node, ts, mm - lag(mm) OVER (PARTITION BY node ORDER BY ts) AS step FROM wet) "
+        "FROM steps ORDER BY step DESC, node, ts LIMIT 3",
+        "FROM (SELECT *, row_number() OVER (PARTITION BY node ORDER BY ts DESC) AS n FROM rain) WHERE n = 1 "
+        "ORDER BY mm DESC, node LIMIT 3",
+        "FROM (SELECT DISTINCT ON (node) * FROM rain ORDER BY node, ts) ORDER BY mm, node LIMIT 3",
+        f"FROM {TOTALS} ORDER BY total DESC, node LIMIT 2",
+        f"SELECT *, row_number() OVER (ORDER BY total, node) FROM {TOTALS}",
+        f"SELECT list(total ORDER BY node) FROM {TOTALS}",
+        f"FROM {BOTH} ORDER BY v, node, ts LIMIT 2",
+        f"FROM ({TOTALS} UNION ALL SELECT node, max(saturation) FROM soil GROUP BY 1) ORDER BY node LIMIT 2",
+        "WITH t(node, total) AS (SELECT node, sum(mm) FROM rain GROUP BY 1) FROM t ORDER BY node LIMIT 2",
+    ],
+)
+def test_and_an_order_that_settles_it_is_admitted_there(select):
+    assert not tie_in(select)

@@ -9,7 +9,7 @@ other reading may change DuckDB's plan, and so break them another way: see `stea
 """
 
 from collections.abc import Collection, Iterator, Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import cache
 
 import pyarrow as pa
@@ -41,6 +41,7 @@ class Columns:
     )  # by table, if joins are looked into
     tables: Mapping[str, pa.Table] = field(default_factory=dict)  # then also `nodes` and the lookup tables
     owners: Mapping[tuple[str, str], str] = field(default_factory=dict)  # by name and alias: see `Joined`
+    has_join: bool = True  # anywhere in the query. With none, rows are always met in one order
 
 
 def check_ordering(query: Node, columns: Columns) -> None:
@@ -48,6 +49,9 @@ def check_ordering(query: Node, columns: Columns) -> None:
     only_counted = [node["subquery"]["node"] for node in walk(query) if node.get("subquery_type") == "EXISTS"]
     commons = (common for node in walk(query) for common in node.get("cte_map", {}).get("map", []))
     defined = {fold_case(common["key"]): common["value"] for common in commons}
+    columns = replace(
+        columns, has_join=any("ref_type" in part or "subquery_type" in part for part in walk(query))
+    )
     for node in walk(query):
         if "cte_map" in node:
             block = Block(node, columns, defined)
@@ -62,7 +66,7 @@ class Block:
     def __init__(self, query: Node, columns: Columns, defined: Mapping[str, Node] = {}) -> None:
         """`defined` is what WITH has named."""
         self._query, self._columns, self._defined = query, columns, defined
-        self._pairing = Pairing.of(query, columns.measured, columns.identifying, self._joined)
+        self._pairing = Pairing.of(query, columns.measured, columns.identifying, self._looked_into)
         self.owner, self.fixes = "", cache(self._fixes)  # it may itself be `Joined`
         first = next(node for node in _branches(query) if node["type"] == "SELECT_NODE")
         self.outputs: list[Node] = first.get("select_list", [])
@@ -149,6 +153,17 @@ class Block:
     def _are_of_fixed_rows(self, keys: list[Node], values: list[Node]) -> bool:
         is_plain = all(value["class"] in ("COLUMN_REF", "STAR") for value in values)
         return is_plain and all(self._pairing.fixes(keys, value) for value in values)
+
+    def _looked_into(self, table: Node) -> Joined | None:
+        """With no join, the doubt goes to the query wherever its rows cannot be followed to their table."""
+        joined = self._joined(table)
+        return joined if self._columns.has_join or (isinstance(joined, Block) and joined._is_plain) else None
+
+    @property
+    def _is_plain(self) -> bool:
+        """It numbers no rows, by which an outer query could keep one of each node."""
+        has_table = bool(self._pairing.measured or self._pairing.others)
+        return has_table and not any(part.get("class") == "WINDOW" for part in own_parts(self._query))
 
     def _joined(self, table: Node) -> Joined | None:
         """None for a sensor table."""

@@ -28,7 +28,7 @@ from meshjoin.query.sandbox.spellings import check_collations, check_types
 from meshjoin.query.sandbox.steadiness import is_steady
 from meshjoin.query.sandbox.tables import NODES_TABLE, lookup_table, measuring, nodes_table, sensor_table
 from meshjoin.query.sandbox.ties import with_ties_broken
-from meshjoin.query.sandbox.tree import Node, Refusal, walk, with_receiver
+from meshjoin.query.sandbox.tree import Node, Refusal, with_receiver
 from meshjoin.query.sandbox.trials import casts_text, is_failed_cast, trial_windows
 
 RESERVED_COLUMNS = ("report", "provisional", "window_status")  # files carry these around the select list
@@ -149,11 +149,9 @@ class Sandbox:
     def tie_in(
         self, prepared: Prepared, statement: str, owners: Mapping[tuple[str, str], str] = {}
     ) -> QueryError | None:
-        """One that a join leaves open. Earlier versions admitted those, so `prepare` lets them through.
+        """One that a join or a subquery leaves open. Earlier versions admitted those, so `prepare` does.
 
         `owners` has the lookup tables that give each station of a sensor table one row: see `Columns`."""
-        if not any("ref_type" in part or "subquery_type" in part for part in walk(prepared.tree)):
-            return None  # with no join, rows are always met in one order
         try:
             check_ordering(
                 prepared.tree,
