@@ -1,8 +1,10 @@
-"""A long total takes up what a question has fetched. Other windows then rest on those readings too."""
+"""A window that reaches back rests on all the readings that the store has, whoever fetched them."""
+
+import pytest
 
 from meshjoin.base.past.questions import Asked
 from tests.support.days import HOUR, TOTALS, slow_mesh
-from tests.support.mesh import STORM, summary
+from tests.support.mesh import STORM, columns_of, summary
 from tests.support.rolling_joins import NEAR
 
 SIX_HOURS = "HOPPING (SIZE 6 HOURS, ADVANCE BY 1 HOUR)"
@@ -30,3 +32,22 @@ def test_they_are_in_a_listings_rows_and_outlast_a_restart(monkeypatch):
     assert {report.status for report in reports} == {"complete"}
     assert [mesh.archive.rows(r)[0][0].as_py() for r in reports if r.query == "hours"] == [3 * 72] * 2
     assert [len(mesh.archive.rows(r)) for r in reports if r.query == "pairs"] == [3 * 3 * 3] * 2
+
+
+@pytest.mark.parametrize("fault", ["wipe", "crash"])
+@pytest.mark.parametrize("by", ["a listing", "a question"])
+def test_a_total_that_begins_at_once_counts_the_stored_readings_of_a_gauge_that_has_lost_them(by, fault):
+    select = "SELECT node, count(*) FROM rain GROUP BY node"
+    mesh = columns_of("base", "rain rain", seconds=7_000).noisy(9)
+    mesh.running(
+        summary("all", f"SELECT node, ts, mm FROM rain WHERE mm > {-1 if by == 'a listing' else 99}")
+    )
+    mesh.run_to(5_700)
+    if by == "a question":
+        mesh.base.past.ask(5_700_000, Asked(select, 3_600_000, 5_700_000))
+    mesh.run_to(5_800).fault(fault, 1, for_s=5 if fault == "wipe" else None)
+    hourly = summary("hourly", select, "TUMBLING (SIZE 1 HOUR)")
+    assert mesh.run_to(5_900).base.desk.submit(5_900_000, hourly, at_once=True).admitted
+    assert not mesh.verdict(operated=True).violations
+    [(node, from_ms, _)] = [each for each in mesh.reports(3_600) if each.query == "hourly"][-1].gaps
+    assert node == 1 and from_ms >= 5_700_000

@@ -41,6 +41,7 @@ from meshjoin.query.join import Join
 from meshjoin.query.logical import Partials, Totals
 from meshjoin.query.windowing import HOUR_MS
 from meshjoin.store.store import Store
+from meshjoin.store.tables import Floor
 from meshjoin.wire.band import NOTHING
 from meshjoin.wire.model import Reading
 from meshjoin.wire.plan import Mode
@@ -58,6 +59,11 @@ class Saved(Protocol):
     def readings_since(self, since_ms: int, width: int, until_ms: int) -> Iterator[np.ndarray]: ...
 
     def evidence_since(self, since_ms: int, until_ms: int) -> Iterator[bytes]: ...
+
+    def recalled_evidence(self, start_ms: int, end_ms: int) -> Iterator[bytes]: ...
+
+    @property
+    def floor(self) -> Floor: ...
 
 
 class Loan(NamedTuple):
@@ -392,17 +398,25 @@ class Dossier:
         for station, ts, *values in chain.from_iterable(chain(chunks, [self._new_readings])):
             if start_ms <= ts < end_ms:
                 self.ledger.add_readings(station, [(ts, tuple(values))])
-        saved = map(unpacked, self._store.evidence_since(start_ms, end_ms))
-        for spans, batches in chain(saved, [(self._new_spans, self._new_batches)]):
-            for station, span in spans:
-                if span.start_ms < end_ms and start_ms < span.end_ms:
-                    from_ms, until_ms = max(span.start_ms, start_ms), min(span.end_ms, end_ms)
-                    self.ledger.narrow(station, Span(from_ms, until_ms, *span[2:]))
-            for coverage in batches:
-                if start_ms < coverage.end_ms <= end_ms:
-                    self._rounds.add(coverage)
+        # The proof of readings that have been removed may have outlived them.
+        kept_ms = max(start_ms, self._store.floor.readings_ms)
+        for record in self._store.recalled_evidence(kept_ms, end_ms):
+            self._take_saved(*unpacked(record), kept_ms, end_ms)
+        for record in self._store.evidence_since(start_ms, end_ms):
+            self._take_saved(*unpacked(record), start_ms, end_ms)
+        self._take_saved(self._new_spans, self._new_batches, start_ms, end_ms)
         self._adopt(fetched)
         self._forget_views()
+
+    def _take_saved(
+        self, spans: list[tuple[int, Span]], batches: list[Coverage], start_ms: int, end_ms: int
+    ) -> None:
+        for station, span in spans:
+            if (from_ms := max(span.start_ms, start_ms)) < (until_ms := min(span.end_ms, end_ms)):
+                self.ledger.narrow(station, Span(from_ms, until_ms, *span[2:]))
+        for coverage in batches:
+            if start_ms < coverage.end_ms <= end_ms:
+                self._rounds.add(coverage)
 
     def _adopt(self, fetched: Iterable[np.ndarray]) -> None:
         """Those of a question's readings that the ledger claims to have. They are saved as live ones, since

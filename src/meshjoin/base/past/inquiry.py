@@ -50,6 +50,7 @@ class _Saved:
 
     def __init__(self, store: Store, end_ms: int, sources: np.ndarray) -> None:
         self._store, self._end_ms, self._sources = store, end_ms, sources
+        self.floor = store.floor
 
     def readings_since(self, since_ms: int, width: int, until_ms: int) -> Iterator[np.ndarray]:
         if self._sources.any():
@@ -57,8 +58,10 @@ class _Saved:
                 yield rows[self._sources[rows[:, 0]] & (since_ms <= rows[:, 1]) & (rows[:, 1] < self._end_ms)]
 
     def evidence_since(self, since_ms: int, until_ms: int) -> Iterator[bytes]:
-        yield from self._store.evidence_since(since_ms, self._end_ms)
-        yield from self._store.recalled_evidence(since_ms, self._end_ms)
+        return self._store.evidence_since(since_ms, self._end_ms)
+
+    def recalled_evidence(self, start_ms: int, end_ms: int) -> Iterator[bytes]:
+        return self._store.recalled_evidence(start_ms, self._end_ms)
 
 
 def sources_of(entry: Entry) -> np.ndarray:
