@@ -80,3 +80,5 @@
 | [import-skips-matched-folder](import-skips-matched-folder.md) | An import skipped the folders that a pattern matched | None. |
 | [edited-settings-change-the-past](edited-settings-change-the-past.md) | An edited precision or origin changed rows that had been published | An origin cannot be corrected after the first start. |
 | [unpivot-loses-place-and-time](unpivot-loses-place-and-time.md) | `node` and `ts` gained no place or time through `UNPIVOT`, or an alias that was used again | Those rows have more columns. |
+| [at-once-forgets-stored-readings](at-once-forgets-stored-readings.md) | A query that began at once left out readings that the base had stored | One more read of the store for each load. |
+| [with-hides-an-open-order](with-hides-an-open-order.md) | `WITH` hid an order that left ties | Those texts are refused. |

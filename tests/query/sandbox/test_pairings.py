@@ -176,8 +176,8 @@ def test_nor_does_a_subquery_hide_a_tie_where_there_is_no_join(select):
         f"{WET} SELECT node, last(mm ORDER BY ts), any_value(x) FROM wet GROUP BY node",
         f"{WET} SELECT node, sum(mm) AS total FROM wet GROUP BY node ORDER BY total, node LIMIT 2",
         f"{WET} SELECT DISTINCT node, x FROM wet ORDER BY node LIMIT 2",
-        f"{WET}, steps AS (SELECT node, ts, mm - lag(mm) OVER (PARTITION BY node ORDER BY ts) AS step FROM wet) "
-        "FROM steps ORDER BY step DESC, node, ts LIMIT 3",
+        f"{WET}, steps AS (SELECT node, ts, mm - lag(mm) OVER (PARTITION BY node ORDER BY ts) AS d FROM wet) "
+        "FROM steps ORDER BY d DESC, node, ts LIMIT 3",
         "FROM (SELECT *, row_number() OVER (PARTITION BY node ORDER BY ts DESC) AS n FROM rain) WHERE n = 1 "
         "ORDER BY mm DESC, node LIMIT 3",
         "FROM (SELECT DISTINCT ON (node) * FROM rain ORDER BY node, ts) ORDER BY mm, node LIMIT 3",
