@@ -63,6 +63,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [standby](decisions/standby.md) | the commit log in etcd, and a warm takeover |
 | [member-recovery](decisions/member-recovery.md) | a member of etcd votes only once it has heard both other machines |
 | [inheritance](decisions/inheritance.md) | which evidence passes to a query's next text, table or fleet |
+| [stand-ins](decisions/stand-ins.md) | after a wipe, a reader's cursor alone says what it is owed |
 | [lost-store](decisions/lost-store.md) | what a base can find out when its store is lost whole |
 | [windows-across-releases](decisions/windows-across-releases.md) | a window keeps the meaning that it has published |
 | [alarm-spells](decisions/alarm-spells.md) | every match that counts belongs to an alarm that is as severe |

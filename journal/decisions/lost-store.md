@@ -37,18 +37,13 @@ Each row gives two histories that leave every survivor the same, and that need d
 | `store-grows` | a node is destroyed | it is switched off, and returns next year with its log | its windows must be kept for the second. Only the operator knows, and says so by retiring it |
 | `lost-store-takes-back-complete-windows` | | | [shown before](../bugs/store/lost-store-takes-back-complete-windows.md) |
 
-The rest are about a run whose base the emulator wipes. After that, a window comes again for all readers or for none, and the base must choose before they ask.
+The rest is about a run whose base the emulator wipes. Six more "proofs" stood here, which assumed that the base must choose before its readers ask. [Stand-ins](stand-ins.md) mend those.
 
 | entry | one history | the other | so |
 |---|---|---|---|
-| `nameless-clients-share-a-cursor` | one client asks for what follows 5, and then 9 | two clients ask, one for each | the requests are the same. Windows 6 to 9 are repeats in one, and owed in the other |
-| `wipe-repeats-a-window` | a client has taken what its stream sent | it is frozen, with that in its socket | likewise. The base repeats |
-| `subscriber-loses-rows-in-a-wipe` | a subscriber has had a report, and wants no rows | it is away, and will want them | the broker's acknowledgement is the same |
-| `leave-overtakes-a-request` | a client is killed, or its request is overtaken by its `/leave` | it is frozen, or asks again after leaving | the base hears the same, and holds the place |
-| `departed-reader-is-owed-everything` | the last client never returns | it returns tomorrow | to be late is better than to lose its windows |
-| `wipe-before-the-first-reader`, `wipe-ends-a-dropped-query` | nobody ever reads | a first reader comes after the wipe | the contract forbids those windows in the first. [The attempt `369c09a`](../bugs/store/wipe-trusts-what-was-sent.md) brought them back, and broke it |
+| `wipe-repeats-a-window`, for a source that is away | reader A has a window complete. B gets its stand-in, which lacks a source. Both read on to N, A leaves, and the source returns | the same, but B leaves | one request comes, for what follows N. B is owed the window, and to A it is a repeat. To hold B below N until the source returns would keep it from every new report, perhaps for ever |
+| the same, for lost rows | the broker's only subscriber asks for a lost report's rows | somebody else asks, and the subscriber had them | the base sees one request, and has one topic for all subscribers |
 
-In none of these is a reader with a cursor left unaware: the next report's `follows` is below the last number that it has seen.
 `viewer-releases-a-place` had no such pair, and [is fixed](../bugs/api/viewer-releases-a-place.md). The [unreadable first page](../bugs/store/failed-read-fails-the-watch.md) had gone with an earlier change.
 
 ## What is left by choice

@@ -147,9 +147,10 @@ def test_after_the_store_is_lost_a_stream_resumes_and_the_operator_is_told(mesh,
     before = list(client.reports())
     mesh.strike_base(kind, for_s=20)
     mesh.advance(400)
-    kept = [report for report in client.reports() if report in before]
+    stored = client.latest(limit=1_000)
+    kept = [report for report in stored if report in before]
     new = list(client.reports(after=before[-1].report))
-    assert len(kept) < len(before) and new and kept + new == list(client.reports())
+    assert len(kept) < len(before) and new and kept + new == stored
     assert next(client.watch(after=before[-1].report)) == new[0]
     assert new[0].follows == (kept[-1].report if kept else 0)
     assert new[0].query_id == before[0].query_id

@@ -66,6 +66,7 @@ def test_a_watch_tells_of_a_report_that_was_lost_before_its_rows_and_goes_on(
 ):
     def wipe(_):
         flooded.strike_base("wipe", 10)
+        flooded.http("GET", f"/api/v1/reports?after={had - 1}")  # as the mesh will stand still for the watch
         flooded.advance(400)
 
     had = client.latest()[0].report

@@ -11,7 +11,6 @@ from fastapi import HTTPException
 
 from meshjoin.serve.app import CONSOLE
 from meshjoin.serve.backend import VIEWERS_AT_ONCE, Backend
-from meshjoin.serve.cursors import Cursors
 from meshjoin.serve.logs import LOG_NAME
 from tests.support.served import PATIENCE_S, eventually
 from tests.support.sockets import connect, is_closed, request
@@ -93,24 +92,3 @@ def test_viewers_who_wait_for_a_plan_leave_threads_for_an_operator(mesh, client,
         released.set()
         assert connect(stack, mesh, asking).recv(12) == b"HTTP/1.1 409"
         assert len(explained) == VIEWERS_AT_ONCE + 1
-
-
-def test_a_viewer_gives_up_its_place_though_it_cannot_wait_for_a_busy_base(mesh, monkeypatch):
-    released, explained, token = threading.Event(), [], mesh.access.viewer_token
-
-    def explain(*_):
-        explained.append(True)
-        released.wait()
-        raise HTTPException(409)
-
-    monkeypatch.setattr(Backend, "explain", explain)
-    assert mesh.http("GET", "/api/v1/reports?reader=hasty", token).is_success
-    eventually(lambda: Cursors.of_run(mesh.folder).clients.places)
-    with ExitStack() as stack:
-        stack.callback(released.set)
-        for _ in range(VIEWERS_AT_ONCE):
-            connect(stack, mesh, request("/queries/flood/plan", token))
-        eventually(lambda: len(explained) == VIEWERS_AT_ONCE)
-        (hasty := connect(stack, mesh, request("/leave?reader=hasty", token))).shutdown(socket.SHUT_WR)
-        eventually(lambda: is_closed(hasty))
-    eventually(lambda: not Cursors.of_run(mesh.folder).clients.places)

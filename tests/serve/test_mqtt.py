@@ -22,16 +22,15 @@ from paho.mqtt.publish import multiple
 
 from meshjoin.serve.access import LOOPBACK
 from meshjoin.serve.backend import Backend
-from meshjoin.serve.bases import BROKER_CURSOR
+from meshjoin.serve.bases import BROKER_CURSOR, BROKER_NAME, acknowledged_in
 from meshjoin.serve.broker import Broker
-from meshjoin.serve.cursors import BROKER_NAME, Cursors
 from meshjoin.serve.logs import LOG_NAME
 from meshjoin.serve.mqtt import Publisher
 from tests.support.commands import meshjoin
 from tests.support.known_issues import known_issue, promised
 from tests.support.mosquitto import Consumer, Mosquitto
 from tests.support.processes import pid_of
-from tests.support.served import WARMUP_S, VirtualMesh, eventually, flood, live_mesh, scrape
+from tests.support.served import WARMUP_S, VirtualMesh, eventually, flood, live_mesh, scrape, wipe
 
 
 def test_no_report_is_lost_when_the_broker_is_away_and_the_base_is_killed_meanwhile(tmp_path):
@@ -47,7 +46,7 @@ def test_no_report_is_lost_when_the_broker_is_away_and_the_base_is_killed_meanwh
             so_far = list(client.reports())
             return len([*so_far, *islice(client.watch(after=so_far[-1].report), 3)])
 
-        eventually(lambda: consumer.messages and Cursors.of_run(mesh.run).broker)
+        eventually(lambda: consumer.messages and acknowledged_in(mesh.run))
         for kill_base in (False, True):
             broker.stop()
             wait_for_more_reports()
@@ -120,34 +119,33 @@ def test_windows_that_waited_for_the_broker_reach_it_after_a_wipe(tmp_path):
         assert not lost
 
 
-@pytest.mark.parametrize(
-    "says_so",
-    [True, pytest.param(False, marks=known_issue("subscriber-loses-rows-in-a-wipe"))],
-)
-def test_a_subscriber_gets_the_rows_of_reports_that_the_broker_held_for_it_through_a_wipe(tmp_path, says_so):
-    """To the base, one that is away is one that fetches no more rows."""
+def test_a_subscriber_gets_the_rows_of_reports_that_the_broker_held_for_it_through_a_wipe(tmp_path):
+    """It does nothing but ask for the rows of each report that the broker gives it."""
     with (
         closing(Mosquitto(tmp_path)) as broker,
+        closing(Consumer(broker.port)) as consumer,
         closing(
             VirtualMesh(tmp_path / "run", Broker.parse(f"mqtt://{LOOPBACK}:{broker.port}/basin"))
         ) as mesh,
-        mesh.client() as client,
     ):
+
+        def take_all():
+            last = mesh.call(lambda base, _: base.store.last_report)
+            eventually(lambda: acknowledged_in(mesh.folder) == last)
+            eventually(lambda: last in {report["report"] for report in consumer.reports()})
+            return consumer.reports()
+
+        def with_rows(reports):
+            answers = ((r, mesh.http("GET", f"/api/v1/reports/{r['report']}/rows")) for r in reports)
+            return {r["window_start_ms"] for r, answer in answers if answer.json().get("rows")}
+
         mesh.rain()
-        mesh.advance(WARMUP_S + 80)
-        last = mesh.call(lambda base, _: base.store.last_report)
-        had = client.report(last)
-        assert list(client.rows(last))
-        if says_so:
-            assert mesh.http("GET", f"/api/v1/reports?after={last}&limit=1&reader=subscriber").is_success
-        mesh.advance(90)
-        held = mesh.call(lambda base, _: base.store.last_report)
-        eventually(lambda: Cursors.of_run(mesh.folder).broker == held)
-        mesh.strike_base("wipe", 10)
-        mesh.advance(240)
-        first = next(client.reports())
-        promised(first.window_start_ms == had.window_start_ms + 30_000, first)
-        assert list(client.rows(first.report))
+        mesh.advance(WARMUP_S + 170)
+        held = take_all()
+        wipe(mesh)
+        assert len(held) > 3 and not with_rows(held)
+        mesh.advance(120)
+        assert with_rows(take_all()) >= {report["window_start_ms"] for report in held}
 
 
 def test_a_report_that_the_broker_refuses_waits_and_is_not_overtaken(tmp_path):
@@ -165,10 +163,8 @@ def test_a_report_that_the_broker_refuses_waits_and_is_not_overtaken(tmp_path):
         mesh.advance(WARMUP_S + 170)
         mesh.start_service()
         numbers, log = [report.report for report in client.reports()], mesh.folder / LOG_NAME
-        eventually(
-            lambda: "mqtt refused" in log.read_text() or Cursors.of_run(mesh.folder).broker == numbers[-1]
-        )
-        assert Cursors.of_run(mesh.folder).broker < next(client.reports("other")).report
+        eventually(lambda: "mqtt refused" in log.read_text() or acknowledged_in(mesh.folder) == numbers[-1])
+        assert acknowledged_in(mesh.folder) < next(client.reports("other")).report
         broker.let_write("#")
         eventually(lambda: len(consumer.messages) >= len(numbers))
         assert [json.loads(message.payload)["report"] for message in consumer.messages] == numbers
@@ -216,7 +212,7 @@ def test_a_consumer_can_see_and_fill_the_gap_that_a_brokers_full_queue_leaves(tm
         Consumer(broker.port).close()
         mesh.advance(WARMUP_S + 350)
         missed = client.latest()[0].report
-        eventually(lambda: Cursors.of_run(mesh.folder).broker == missed)
+        eventually(lambda: acknowledged_in(mesh.folder) == missed)
         with closing(Consumer(broker.port)) as consumer:
             eventually(lambda: len(consumer.messages) >= 2)
             mesh.advance(30)
@@ -250,7 +246,7 @@ def test_a_backlog_does_not_take_a_round_trip_for_each_report(tmp_path, monkeypa
         mesh.advance(WARMUP_S + 350)
         mesh.start_service()
         last = list(client.reports())[-1].report
-        eventually(lambda: Cursors.of_run(mesh.folder).broker == last)
+        eventually(lambda: acknowledged_in(mesh.folder) == last)
     assert len(acknowledged) >= 10
     promised(len(set(acknowledged)) <= 2, acknowledged)
 

@@ -8,8 +8,7 @@ from contextlib import closing
 import pytest
 
 from meshjoin.serve.access import Access
-from meshjoin.serve.bases import BROKER_CURSOR
-from meshjoin.serve.cursors import BROKER_NAME
+from meshjoin.serve.bases import BROKER_CURSOR, BROKER_NAME
 from meshjoin.serve.logs import AUDIT_NAME, Audit
 from meshjoin.service.config import Config, Gateways
 from meshjoin.service.folder import CONFIG_NAME, UNIT_NAME, Folder

@@ -19,10 +19,13 @@ from meshjoin.base.results.answers import packed
 from meshjoin.base.results.archive import Archive
 from meshjoin.deployment import Lookup
 from meshjoin.emulator.backups import Backups
+from meshjoin.emulator.wipes import with_all_lost
 from meshjoin.store import paths
 from meshjoin.store.errors import UnreadableStore
 from meshjoin.store.store import QueryRecord, Report, Store, TableVersion
+from meshjoin.store.tables import CatalogCopy
 from meshjoin.store.watch import Watch
+from meshjoin.store.wiped import unpacked
 from tests.support.mesh import FLASH_FLOOD, STORM, deployment_of, line_of
 from tests.support.stores import PAGE_BYTES, damage
 
@@ -394,9 +397,9 @@ def test_no_flipped_bit_of_an_index_changes_what_a_wiped_base_is_asked_to_report
     archive = Archive(path := with_revised_windows(tmp_path / "base.sqlite"), deployment_of("base", "rain"))
 
     def read(_):
-        return archive.last_windows(80), list(archive.last_words(20))
+        return archive.at_one_moment(lambda db: with_all_lost(CatalogCopy().wipe, 100, db))
 
-    assert read(path)[0] == [(2, 30)] and [report.report for report in read(path)[1]] == [6, 5, 4]
+    assert read(path).reported_ms == {2: 40} and unpacked(read(path).lost)[-3:, 0].tolist() == [4, 5, 6]
     assert_no_flipped_bit_changes(read, path, "sqlite_autoindex_reports_1", [*range(20), *range(-50, 0)])
 
 

@@ -12,8 +12,8 @@ from meshjoin.base.results import windows
 from meshjoin.base.retention import Keeping
 from meshjoin.deployment import Hardware
 from meshjoin.serve.backend import Backend
+from meshjoin.serve.bases import BROKER_NAME
 from meshjoin.serve.broker import Broker
-from meshjoin.serve.cursors import BROKER_NAME
 from meshjoin.serve.mqtt import Publisher
 from meshjoin.store import paths
 from meshjoin.store.errors import DamagedStore

@@ -1,16 +1,20 @@
-"""After a wipe of the base, the windows on which a reader may lack the last word are reported afresh."""
+"""After a wipe of the base, each reader gets just the windows whose last word it lacks, whenever it comes."""
 
 import json
+from random import Random
 
 import pytest
 
-from meshjoin.base.results import windows
-from meshjoin.emulator import readers
+from meshjoin.base.results import retelling
+from meshjoin.base.results.archive import Archive
+from meshjoin.emulator.run_folder import STORE_NAME
 from meshjoin.scenario.model import ScheduledQuery
-from meshjoin.serve.cursors import EVERY_QUERY, ClientCursors
+from meshjoin.serve.arrears import Arrears
 from meshjoin.verify.verdict import verify
 from tests.support.known_issues import known_issue, promised
-from tests.support.mesh import FLASH_FLOOD, STORM, TOTAL, complete, line_of
+from tests.support.mesh import FLASH_FLOOD, STORM, TOTAL, complete, line_of, query, summary
+
+SLIDING = "HOPPING (SIZE 10 MINUTES, ADVANCE BY 1 MINUTE)"
 
 
 def in_a_storm(*queries, seconds=900):
@@ -19,194 +23,259 @@ def in_a_storm(*queries, seconds=900):
     return mesh
 
 
-def read(mesh, query=EVERY_QUERY, is_silent=False):
-    """A client takes all the reports so far, and says so unless it is silent."""
-    cursors, last = ClientCursors(mesh.folder), max((report.report for report in mesh.reports()), default=0)
-    cursors.note_sent(query, last)
-    cursors.note_said(query, 0 if is_silent else last)
-    cursors.save()
+class Reader:
+    """It keeps nothing but its last number, and takes the rows of each report."""
+
+    def __init__(self, mesh, query=""):
+        self._mesh, self._query, self.got, self.rows = mesh, query, [], {}
+
+    def read(self, limit=1_000):
+        mesh, after = self._mesh, self.got[-1].report if self.got else 0
+        archive = Archive(mesh.folder / STORE_NAME, mesh.deployment)
+        arrears = Arrears(archive, lambda lack: lack(mesh.base, int(1000 * mesh.now_s)), lambda: False)
+        with archive.visit():
+            page, is_awaited = arrears.owed(after, self._query, limit)
+            if len(page) < limit and not is_awaited:
+                page += archive.reports(after, self._query or None, limit - len(page))
+            self.rows |= {report.report: archive.rows(report).to_pylist() for report in page}
+        self.got += page
+        return page
+
+    def catch_up(self, limit=1_000):
+        self.read(limit)
+        self._mesh.run_to(self._mesh.now_s + 180)
+        while self.read(limit):
+            pass
+        return self
+
+    def firsts_s(self, query="flash_flood"):
+        return firsts_s(self.got, query)
+
+    def has_each_window_once(self, query="flash_flood"):
+        firsts = self.firsts_s(query)
+        return firsts[-1] >= self._mesh.now_s - 90 and firsts == list(range(240, firsts[-1] + 1, 30))
 
 
-def firsts_s(mesh, query="flash_flood"):
-    return [r.window_start // 1000 for r in mesh.reports() if r.revision == 0 and r.query == query]
+def reader_at(mesh, at_s, query=""):
+    (reader := Reader(mesh.run_to(at_s), query)).read()
+    return reader
 
 
-def test_a_run_whose_readers_are_caught_up_goes_on_from_its_first_window_without_a_report():
-    mesh = in_a_storm(FLASH_FLOOD, ScheduledQuery("total", TOTAL, drop_ms=600_000))
-    read(mesh.run_to(590))
-    mesh.fault("wipe", 0, for_s=40)
+def firsts_s(reports, query="flash_flood"):
+    return [r.window_start // 1000 for r in reports if r.revision == 0 and r.query == query]
+
+
+def wiped(mesh, at_s, for_s=10):
+    mesh.run_to(at_s).fault("wipe", 0, for_s=for_s)
+    return mesh.run_to(at_s + for_s + 1)
+
+
+@pytest.mark.parametrize("limit", [1, 1_000])
+def test_readers_at_any_places_each_get_every_window_once_and_in_order(limit):
+    mesh = in_a_storm(FLASH_FLOOD, TOTAL, seconds=1_500)
+    readers = [Reader(mesh), reader_at(mesh, 290), reader_at(mesh, 560), reader_at(mesh, 590)]
+    had = {(r.query, r.window_start): readers[-1].rows[r.report] for r in readers[-1].got}
+    wiped(mesh, 590)
+    for reader in readers[2], readers[0], readers[3], readers[1]:
+        assert reader.catch_up(limit).has_each_window_once() and reader.has_each_window_once("total")
+        assert all(report.status == "complete" for report in reader.got)
+        assert had.items() <= {(r.query, r.window_start): reader.rows[r.report] for r in reader.got}.items()
     mesh.keeps_every_promise()
-    assert (firsts_s(mesh), firsts_s(mesh, "total")) == (list(range(570, 1_140, 30)), [])
+    assert firsts_s(mesh.reports())[0] == 570
 
 
-@pytest.mark.parametrize(
-    ("later", "later_s"), [(None, 0), ("wipe", 615), ("wipe", 900), ("crash", 615), ("rollback", 900)]
-)
-def test_every_window_comes_again_for_a_client_that_has_said_nothing(later, later_s):
-    mesh = in_a_storm(FLASH_FLOOD, TOTAL)
-    read(mesh.run_to(600), is_silent=True)
-    mesh.fault("wipe", 0, for_s=10)
-    if later:
-        mesh.run_to(later_s).fault(later, 0, for_s=10)
-    mesh.keeps_every_promise()
-    assert firsts_s(mesh) == firsts_s(mesh, "total") == list(range(240, 1_140, 30))
-    assert {r.window_start: r.total_rows for r in mesh.reports() if r.query != "total"} == dict.fromkeys(
-        range(240_000, 1_140_000, 30_000), 9
-    )
-
-
-@pytest.mark.parametrize("wipes_s", [[600], [570], [570, 640], [600, 900]], ids=str)
-def test_a_query_that_is_dropped_by_a_wipes_end_goes_on_for_a_reader_that_is_behind(wipes_s):
-    mesh = in_a_storm(ScheduledQuery("flash_flood", FLASH_FLOOD, drop_ms=600_000))
-    read(mesh.run_to(560), is_silent=True)
-    for at_s in wipes_s:
-        mesh.run_to(at_s).fault("wipe", 0, for_s=40)
-    mesh.keeps_every_promise()
-    assert firsts_s(mesh) == list(range(240, 600, 30))
-    assert mesh.story_of(570)[-1] == complete(rows=9)
-
-
-@known_issue("wipe-ends-a-dropped-query")
-def test_a_reader_that_is_caught_up_gets_the_last_window_of_a_query_that_is_dropped_by_a_wipes_end():
-    mesh = in_a_storm(ScheduledQuery("flash_flood", FLASH_FLOOD, drop_ms=600_000))
-    read(mesh.run_to(590))
-    assert firsts_s(mesh)[-1] == 540
-    mesh.run_to(600).fault("wipe", 0, for_s=40)
-    mesh.keeps_every_promise()
-    promised(firsts_s(mesh) == [570], firsts_s(mesh))
-
-
-def test_a_later_wipe_brings_back_no_query_that_ended_before_there_were_readers():
-    mesh = in_a_storm(ScheduledQuery("flash_flood", FLASH_FLOOD, drop_ms=450_000))
-    mesh.run_to(400).fault("wipe", 0, for_s=60)
-    read(mesh.run_to(800))
-    mesh.fault("wipe", 0, for_s=10)
-    mesh.keeps_every_promise()
-    assert not mesh.reports()
-
-
-def test_the_verifier_demands_the_windows_of_a_query_that_outlived_the_wipe():
-    mesh = in_a_storm(ScheduledQuery("flash_flood", FLASH_FLOOD, drop_ms=450_000))
-    [entry] = mesh.base.catalog.owing
-    mesh.run_to(400).fault("wipe", 0, for_s=60)
-    mesh.keeps_every_promise()
-    facts = json.loads((path := mesh.folder / "run.json").read_text())
-    path.write_text(json.dumps(facts | {"outlived_wipe": [entry.record.id]}))
-    violations = verify(mesh.scenario, mesh.folder, mesh.simulation.world.outages).violations
-    assert any("never reported" in violation.detail for violation in violations)
-
-
-@known_issue("wipe-outruns-a-silent-stream")
-@pytest.mark.parametrize(("bound", "most"), [("MOST_DOUBTED_WINDOWS", 4), ("MOST_DOUBTED_READINGS", 24)])
-def test_a_client_that_has_long_been_silent_misses_no_window(monkeypatch, bound, most):
-    monkeypatch.setattr(readers, bound, most)  # which else takes days to reach
+def test_a_report_of_the_last_moment_comes_again_only_for_those_that_lack_it():
     mesh = in_a_storm(FLASH_FLOOD)
-    read(mesh.run_to(590), is_silent=True)
-    mesh.run_to(595).fault("wipe", 0, for_s=10)
+    slow = reader_at(mesh, 329)
+    mesh.run_until(lambda: mesh.reports(300), within_s=60)
+    quick = reader_at(mesh, mesh.now_s)
+    wiped(mesh, mesh.now_s)
+    assert slow.catch_up().has_each_window_once() and quick.catch_up().has_each_window_once()
     mesh.keeps_every_promise()
-    assert {450, 480, 510, 540} <= set(firsts_s(mesh))
-    promised(firsts_s(mesh)[0] == 240, firsts_s(mesh))
 
 
-def test_an_old_window_that_a_client_holds_as_incomplete_is_still_revised():
-    mesh = in_a_storm(FLASH_FLOOD)
-    mesh.run_to(290).fault("sleep", 3, for_s=300)
-    assert mesh.run_to(500).story_of(300) == [(0, {3: "unreachable"})]
-    read(mesh)
-    mesh.fault("wipe", 0, for_s=10)
+def test_nothing_is_fetched_for_a_reader_that_does_not_return_and_all_for_one_that_does(monkeypatch):
+    monkeypatch.setattr(retelling, "AT_ONCE", 20)
+    mesh = in_a_storm(FLASH_FLOOD, seconds=5_400)
+    gone = reader_at(mesh, 290)
+    steady = reader_at(mesh, 4_190)
+    wiped(mesh, 4_190)
+    assert steady.catch_up().has_each_window_once()
+    assert not list(mesh.base.store.readings_since(0, 1, 3_500_000))
+    assert not gone.read()
+    for _ in range(100):
+        assert len(mesh.run_to(mesh.now_s + 1).base.windows.retelling.untold) <= 20
+    assert gone.catch_up().has_each_window_once() and steady.catch_up().has_each_window_once()
     mesh.keeps_every_promise()
-    assert mesh.story_of(300)[-1:] == [complete(rows=9)]
-    assert not mesh.reports(240)
+
+
+def test_a_reader_that_lacks_little_does_not_wait_for_one_that_lacks_much(monkeypatch):
+    monkeypatch.setattr(retelling, "AT_ONCE", 20)
+    mesh = in_a_storm(FLASH_FLOOD, seconds=5_400)
+    far, near = Reader(mesh), reader_at(mesh, 4_130)
+    wiped(mesh, 4_190).run_to(4_400)
+    assert not far.read()
+    mesh.run_until(lambda: mesh.base.windows.retelling.untold, within_s=60)
+    mesh.run_until(near.read, within_s=60)
+    far.read()
+    assert len(far.got) <= 40
 
 
 @pytest.mark.parametrize(
     "harm",
     [
-        [("wipe", 900)],
-        [("wipe", 900), ("wipe", 915)],
-        [("wipe", 900), ("crash", 915)],
-        [("wipe", 900), ("wipe", 1_200)],
-        [("wipe", 900), ("rollback", 1_200)],
-        [("rollback", 900), ("wipe", 1_200)],
+        [("wipe", 915)],
+        [("crash", 915)],
+        [("wipe", 1_200)],
+        [("rollback", 1_200)],
+        [("rollback", 1_200), ("wipe", 1_300)],
     ],
     ids=str,
 )
-def test_a_client_that_was_away_misses_no_window_and_gets_none_again(harm):
-    mesh = in_a_storm(FLASH_FLOOD, TOTAL, seconds=1_500)
-    read(mesh.run_to(290))
+def test_a_reader_that_is_halfway_through_them_loses_none_to_further_harm(harm):
+    mesh = in_a_storm(FLASH_FLOOD, TOTAL, seconds=1_800)
+    reader, other = reader_at(mesh, 290), Reader(mesh)
+    wiped(mesh, 900)
+    other.read()
     for kind, at_s in harm:
-        mesh.run_to(at_s).fault(kind, 0, for_s=10)
+        mesh.run_to(at_s)
+        reader.read(5), other.read()
+        mesh.fault(kind, 0, for_s=10)
+    mesh.run_to(mesh.now_s + 11)
+    assert reader.catch_up().has_each_window_once() and reader.has_each_window_once("total")
+    seen = {report.report: report for report in other.got}
+    assert all(seen.get(report.report, report) == report for report in reader.got)
     mesh.keeps_every_promise()
-    assert firsts_s(mesh) == firsts_s(mesh, "total") == list(range(270, 1_740, 30))
-    assert {r.window_start: r.total_rows for r in mesh.reports() if r.query != "total"} == dict.fromkeys(
-        range(270_000, 1_740_000, 30_000), 9
-    )
 
 
-def test_a_revision_that_nobody_has_read_brings_back_its_own_window_and_no_other():
-    mesh = in_a_storm(FLASH_FLOOD)
-    mesh.run_to(290).fault("sleep", 3, for_s=200)
-    read(mesh.run_to(470))
-    mesh.run_until(lambda: mesh.story_of(300)[-1] == complete(rows=9), within_s=600)
-    unread_s = {
-        r.window_start // 1000 for r in mesh.run_to(mesh.now_s + 5).reports() if r.window_start > 240_000
-    }
-    mesh.fault("wipe", 0, for_s=10)
+@pytest.mark.parametrize("wipes_s", [[600], [570], [570, 640], [600, 900]], ids=str)
+def test_a_query_that_is_dropped_by_a_wipes_end_goes_on_to_its_last_window_for_a_reader(wipes_s):
+    mesh = in_a_storm(ScheduledQuery("flash_flood", FLASH_FLOOD, drop_ms=600_000), seconds=1_200)
+    readers = Reader(mesh), reader_at(mesh, wipes_s[0] - 10)
+    for at_s in wipes_s:
+        wiped(mesh, at_s, for_s=40)
+    for reader in readers:
+        assert reader.catch_up().firsts_s() == list(range(240, 600, 30))
     mesh.keeps_every_promise()
-    assert firsts_s(mesh)[: len(unread_s)] == sorted(unread_s)
-    assert mesh.story_of(300)[-1] == complete(rows=9)
+    assert mesh.story_of(570) == [complete(rows=9)]
 
 
-def test_a_client_of_one_query_speaks_for_no_other():
+def test_each_window_comes_again_by_the_text_that_it_had():
+    mesh = in_a_storm(FLASH_FLOOD, seconds=1_500)
+    assert mesh.run_to(320).base.desk.replace(320_000, query(size_s=60)).admitted
+    first = reader_at(mesh, 800)
+    late = Reader(wiped(mesh, 800)).catch_up()
+    told = [[(r.query_id, r.window_end, each.rows[r.report]) for r in each.got] for each in (first, late)]
+    assert len({query_id for query_id, *_ in told[0]}) == 2 and told[0] == told[1][: len(told[0])]
+
+
+def test_so_does_one_that_overlaps_the_new_ones():
+    text = summary("sums", "SELECT node, sum(mm) FROM rain GROUP BY node", SLIDING)
+    mesh = in_a_storm(text, seconds=2_400)
+    first = reader_at(mesh, 1_700)
+    late = Reader(wiped(mesh, 1_700).run_to(2_000)).catch_up()
+    assert len(first.got) > 5 and list(late.rows.values())[: len(first.got)] == list(first.rows.values())
+    mesh.keeps_every_promise()
+
+
+def cut_off_at_a_wipe(seconds=900):
+    mesh = in_a_storm(FLASH_FLOOD, seconds=seconds)
+    mesh.run_to(290).fault("sleep", 3, for_s=300)
+    reader = reader_at(mesh, 500)
+    assert mesh.story_of(300) == [(0, {3: "unreachable"})]
+    return wiped(mesh, 500), reader
+
+
+@pytest.mark.parametrize("back_s", [511, 900])
+def test_a_window_that_was_incomplete_at_a_wipe_is_still_revised(back_s):
+    mesh, reader = cut_off_at_a_wipe()
+    mesh.run_to(back_s)
+    reader.catch_up()
+    mesh.keeps_every_promise()
+    assert mesh.story_of(300)[-1:] == [complete(rows=9)]
+    assert not mesh.reports(240) and reader.firsts_s().count(240) == 1
+
+
+def test_the_verifier_demands_that_and_allows_it_only_if_a_reader_has_asked():
+    def complaints(mesh, **facts):
+        path = mesh.folder / "run.json"
+        path.write_text(json.dumps(json.loads(path.read_text()) | facts))
+        return str(verify(mesh.scenario, mesh.folder, mesh.simulation.world.outages).violations)
+
+    (asked, reader), (unasked, _) = cut_off_at_a_wipe(1_200), cut_off_at_a_wipe(1_200)
+    reader.catch_up()
+    asked.keeps_every_promise(), unasked.keeps_every_promise()
+    facts = json.loads((asked.folder / "run.json").read_text())
+    assert "never reported" in complaints(unasked, **{k: facts[k] for k in ("asked_again", "owed_again")})
+    assert "not owed" in complaints(asked, asked_again=[], owed_again=[])
+
+
+def made_again_while(kind):
+    mesh = in_a_storm(FLASH_FLOOD, seconds=1_500)
+    behind, ahead = reader_at(mesh, 290), reader_at(mesh, 500)
+    wiped(mesh, 500).run_to(700).fault(kind, 3, for_s=300 if kind == "sleep" else 5)
+    mesh.run_to(760)
+    return mesh, behind.catch_up(), ahead
+
+
+def test_a_reader_is_told_of_a_window_that_no_log_holds_and_no_other_reader_has_it_taken_back():
+    mesh, behind, ahead = made_again_while("wipe")
+    assert behind.has_each_window_once() and ahead.catch_up().has_each_window_once()
+    assert [(r.missing, r.causes, r.final) for r in behind.got[1:3]] == [([3], ["hole"], True)] * 2
+    mesh.keeps_every_promise()
+
+
+@pytest.mark.parametrize("harm", [None, "crash", "rollback", "wipe"])
+def test_a_window_that_is_made_again_while_a_source_is_away_is_completed_on_its_return(harm):
+    mesh, behind, _ = made_again_while("sleep")
+    assert behind.has_each_window_once() and behind.got[1].causes == ["unreachable"]
+    if harm:
+        mesh.fault(harm, 0, for_s=10)
+    mesh.run_to(1_200)
+    last_words = {report.window_start: report for report in behind.catch_up().got}
+    assert {(report.status, report.total_rows) for report in last_words.values()} == {("complete", 9)}
+    mesh.keeps_every_promise()
+
+
+@known_issue("wipe-repeats-a-window")
+def test_a_reader_that_had_that_window_does_not_get_it_again():
+    mesh, _, ahead = made_again_while("sleep")
+    mesh.run_to(1_200)
+    assert all(report.status == "complete" for report in ahead.catch_up().got if report.window_end < 500_000)
+    promised(ahead.has_each_window_once(), ahead.firsts_s())
+
+
+def test_a_reader_of_one_query_has_no_other_made_again():
     mesh = in_a_storm(FLASH_FLOOD, TOTAL)
-    read(mesh.run_to(290))
-    read(mesh.run_to(590), "Total")
-    mesh.fault("wipe", 0, for_s=10)
+    assert Reader(wiped(mesh, 590), "Total").catch_up().has_each_window_once("total")
+    assert not Reader(mesh, "flash_flood").read()
+
+
+def test_a_reader_is_not_kept_waiting_by_a_base_that_hears_nobody():
+    mesh = in_a_storm(FLASH_FLOOD)
+    reader = reader_at(mesh, 500)
+    mesh.run_to(590).fault("sleep", 1, for_s=400)
+    wiped(mesh, 590)
+    assert reader.catch_up().firsts_s()[:12] == list(range(240, 600, 30))
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_whatever_befalls_the_base_and_its_sources_every_reader_ends_with_every_window_whole(seed):
+    dice, mesh = Random(seed), in_a_storm(FLASH_FLOOD, TOTAL, seconds=3_300)
+    readers = [Reader(mesh, name) for name in ("", "", "", "total")]
+    while mesh.run_to(mesh.now_s + dice.choice([1, 5, 40, 150])).now_s < 2_200:
+        for reader in dice.sample(readers, dice.randrange(3)):
+            reader.read(dice.choice([1, 7, 1_000]))
+        if (kind := dice.choice(["wipe", "wipe", "rollback", "crash", "sleep", *[None] * 12])) == "sleep":
+            mesh.fault(kind, dice.choice([1, 2, 3]), for_s=dice.choice([50, 300]))
+        elif kind:
+            mesh.fault(kind, 0, for_s=10)
+            mesh.run_to(mesh.now_s + 10)
+    mesh.run_to(2_700)
+    known = {}
+    for reader in readers:
+        last_words = {(r.query, r.window_start // 1000): r for r in reader.catch_up().got}
+        for name in {name for name, _ in last_words}:
+            assert all(last_words[name, start_s].status == "complete" for start_s in range(240, 2_700, 30))
+        assert all(known.setdefault(report.report, report) == report for report in reader.got)
     mesh.keeps_every_promise()
-    assert (firsts_s(mesh)[0], firsts_s(mesh, "total")[0]) == (270, 570)
-
-
-def test_a_query_that_was_dropped_still_owes_the_reports_that_nobody_had_read():
-    mesh = in_a_storm(ScheduledQuery("flash_flood", FLASH_FLOOD, drop_ms=390_000))
-    read(mesh.run_to(290))
-    mesh.run_to(600).fault("wipe", 0, for_s=10)
-    mesh.keeps_every_promise()
-    assert firsts_s(mesh) == [270, 300, 330, 360]
-    assert mesh.story_of(360)[-1] == complete(rows=9)
-
-
-@pytest.mark.parametrize(
-    ("starts_s", "complaint"), [([240, 270, 300], "never reported"), ([300], "not owed")]
-)
-def test_the_verifier_demands_just_the_windows_that_the_operator_asked_for(starts_s, complaint):
-    mesh = in_a_storm(ScheduledQuery("flash_flood", FLASH_FLOOD, drop_ms=330_000), seconds=600)
-    read(mesh.run_to(290))
-    mesh.run_to(500).fault("wipe", 0, for_s=10)
-    mesh.keeps_every_promise()
-    facts = json.loads((path := mesh.folder / "run.json").read_text())
-    [[query_id, _]] = facts["owed_again"]
-    path.write_text(json.dumps(facts | {"owed_again": [[query_id, [1000 * s for s in starts_s]]]}))
-    violations = verify(mesh.scenario, mesh.folder, mesh.simulation.world.outages).violations
-    assert any(complaint in violation.detail for violation in violations)
-
-
-def test_an_hour_of_unread_windows_does_not_all_wait_for_the_mesh_at_once(monkeypatch):
-    monkeypatch.setattr(readers, "MOST_DOUBTED_WINDOWS", 0)  # they were never sent, so no bound holds
-    mesh = in_a_storm(FLASH_FLOOD, seconds=4_200)
-    read(mesh.run_to(290))
-    mesh.run_to(3_900).fault("wipe", 0, for_s=10)
-    waiting, lacking = [], windows.lacking_in
-    monkeypatch.setattr(windows, "lacking_in", lambda each: waiting.append(len(each)) or lacking(each))
-    mesh.keeps_every_promise()
-    assert firsts_s(mesh) == list(range(270, 4_440, 30))
-    assert max(waiting) < 2 * windows.REPEATED_AT_ONCE
-
-
-@known_issue("departed-reader-is-owed-everything")
-def test_a_reader_that_left_long_ago_does_not_make_a_wipe_fetch_without_bound(monkeypatch):
-    monkeypatch.setattr(readers, "MOST_DOUBTED_WINDOWS", 4)  # which else takes days to reach
-    mesh = in_a_storm(FLASH_FLOOD, seconds=4_500)
-    read(mesh.run_to(290))
-    mesh.run_to(4_200).fault("wipe", 0, for_s=10)
-    mesh.keeps_every_promise()
-    promised(firsts_s(mesh)[0] >= 4_200 - 30 * 6, firsts_s(mesh)[0])

@@ -4,6 +4,7 @@ import signal
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from dataclasses import replace
 from datetime import UTC, datetime
@@ -140,6 +141,14 @@ def live_mesh(folder, *options):
             process.send_signal(signal.SIGINT)
     assert not (run / FAILURES_NAME).exists(), (run / FAILURES_NAME).read_text()
     assert process.returncode == INTERRUPTED
+
+
+def meanwhile(mesh, function, *arguments):
+    """What that returns, while the mesh runs."""
+    with ThreadPoolExecutor(1) as thread:
+        result = thread.submit(function, *arguments)
+        eventually(lambda: result.done() or mesh.advance(2))
+        return result.result()
 
 
 def wipe(mesh):

@@ -2,6 +2,7 @@
 
 | entry | what went wrong | what the fix cost |
 |---|---|---|
+| [wipe-guesses-for-all-readers](wipe-guesses-for-all-readers.md) | A wiped base guessed what its readers had seen, so some missed windows and others got them twice | A reader waits while the windows that it lacks are fetched. |
 | [backup-brings-back-discarded-reports](backup-brings-back-discarded-reports.md) | A backup brought back reports that clients had been told to discard, and they never got them again | Those reports are sent again, even if no client had yet heard of the loss. |
 | [backup-of-another-run-is-accepted](backup-of-another-run-is-accepted.md) | The backup of another run was accepted, and confirmed changes were lost in silence | One row of the store. |
 | [backups-grow-while-syncs-fail](backups-grow-while-syncs-fail.md) | While the store's syncs failed, its backups grew by a whole copy each second | One page is summed for each commit. |

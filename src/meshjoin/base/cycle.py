@@ -69,6 +69,8 @@ class Cycle:
         if not self.monitor.topology.knows_a_node:  # nobody can be asked, but a question must still end
             if repair.roll_call.is_isolated or self.past.is_starved(now_ms):
                 self.past.step(now_ms, repair.standing(now_ms))
+            if windows.retelling.has_work:  # and a reader must not wait for ever
+                windows.catch_up(now_ms, repair.standing(now_ms))
             return True
         repair.step(now_ms, lacking, partial(self._backlog, now_ms, lacking))
         is_busy = round_.is_collecting or is_roll_call or is_waiting or controller.is_planning

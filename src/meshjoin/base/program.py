@@ -211,6 +211,7 @@ class Base:
         def load() -> None:
             self.past.load()
             self.alarms.load()
+            self.windows.retelling.load()
 
         self.orders.restore(now_ms, CatalogCopy(*copy), load)
 

@@ -146,14 +146,12 @@ def watch(
     rows: Annotated[
         bool, Option("--rows", help="Print the rows that each report adds, or all a summary's.")
     ] = False,
-    reader: Annotated[
-        str, Option(metavar="NAME", help="Hold its place for an hour after it stops, to go on with --after.")
-    ] = "",
+    reader: Annotated[str, Option(hidden=True)] = "",  # it does nothing: `after` is enough
     run: Run = None,
     as_json: Json = False,
 ) -> None:
     """Print reports as they are published. A restart of the base loses and repeats none."""
-    with connect(run, reader) as mesh:
+    with connect(run) as mesh:
         query = mesh.query(name).name if name else ""
         if after is None:
             if mesh.has_ended():
@@ -264,7 +262,7 @@ def _is_outdated(mesh: Client, report: Report) -> bool:
 
 
 def _was_stored(mesh: Client, number: int) -> bool:
-    """The number that a watch starts after may be of another query, whose readers it must not speak for."""
+    """The number that a watch starts after may be of another query, or a stand-in's."""
     from meshjoin.serve.client import patiently
 
     try:

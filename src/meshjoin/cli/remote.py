@@ -25,13 +25,13 @@ Run = Annotated[
 Json = Annotated[bool, Option("--json", help="Print JSON, as the API gives it.")]
 
 
-def connect(run: str | None, reader: str = "") -> Client:
+def connect(run: str | None) -> Client:
     from meshjoin.serve.client import Client
 
     if run is None:
         raise typer.BadParameter("say which mesh: the --out folder of `meshjoin run`", param_hint="--run")
     if not run.startswith(("http://", "https://")):
-        return Client.for_run(Path(run), reader)
+        return Client.for_run(Path(run))
     if not (token := os.environ.get(TOKEN_VARIABLE)):
         raise typer.BadParameter(f"a URL needs a token in ${TOKEN_VARIABLE}", param_hint="--run")
-    return Client(run, token, reader)
+    return Client(run, token)

@@ -20,16 +20,11 @@ from meshjoin.emulator.losses import Losses, Progress, ends_of, key_of
 from meshjoin.emulator.medium import Medium, Transceiver
 from meshjoin.emulator.mote import Device, Mote
 from meshjoin.emulator.orders import Confirmed, Order
-from meshjoin.emulator.readers import unsettled
 from meshjoin.emulator.run_folder import RunFolder
+from meshjoin.emulator.wipes import Remade, facts_of, with_all_lost, with_some_lost
 from meshjoin.scenario.model import Fault, Scenario
-from meshjoin.serve.cursors import Cursors
 from meshjoin.store.errors import UnreadableStore
 from meshjoin.store.store import NUMBERS_PER_MS, CatalogCopy, Store
-
-IN_TRANSIT_MS = (
-    1_000  # a report as new as this may have been sent, and not have arrived. Inside those 2 s too
-)
 
 
 class BaseMote(Mote):
@@ -57,7 +52,6 @@ class BaseMote(Mote):
         self._ungiven: list[Order] = []  # to the base in its present life
         self._folder = folder
         self._backups = Backups(folder.store_path, scenario.longest_back_ms, durably=folder.can_be_resumed)
-        self._deployment = scenario.deployment
         self._last_report = 0  # that the store has been seen to hold
 
     def start(self, device: Device) -> None:
@@ -100,7 +94,11 @@ class BaseMote(Mote):
             return
         self._publish_again()
         self._folder.insist(self._backups.begin_anew)
+        wipe = self.confirmed.wipe
         self.confirmed.undo_wipes_after(self._folder.insist(archive.catalog, self.confirmed.tables_version))
+        if wipe.numberings and wipe.lost == self.confirmed.wipe.lost:  # it may lack stand-ins
+            wipe = self.confirmed.wipe._replace(numberings=wipe.numberings)
+            self.confirmed.note_loss(with_some_lost(wipe, remade := self._remade(), remade))
         restore = Fault(at_ms, at_ms + 1, "rollback", (self.node,), max(at_ms - found[0], 1))
         losses.note_struck(restore, found)
         losses.restored_ms.append(at_ms)
@@ -111,6 +109,12 @@ class BaseMote(Mote):
         """As the run ends, and the operator's copy with it. The base may not have run since a loss."""
         if self.losses.spoilt and (lacking := self.confirmed.lacking_in(self.note_changes())):
             self._folder.insist(self._write_store, lambda store: store.restore(None, lacking))
+
+    def facts_of_wipes(self) -> dict[str, Any]:
+        """For run.json."""
+        wipe = self.confirmed.wipe
+        facts = self._folder.insist(self._folder.archive().at_one_moment, facts_of) if wipe.ended_ms else {}
+        return facts | ({"outlived_wipe": sorted(wipe.outliving)} if wipe.outliving else {})
 
     def release(self, kind: str) -> None:
         if kind == "wipe" and not self.losses.is_restored_since_wipe:
@@ -126,7 +130,7 @@ class BaseMote(Mote):
             self.note_changes()
             if fault.kind == "wipe":
                 with suppress(sqlite3.OperationalError):
-                    self._ask_the_readers(fault.start_ms - IN_TRANSIT_MS)
+                    self._note_wipe()
             self.losses.note_struck(fault, (0, 0))
             self._folder.write_ahead()
         elif any(self._folder.insist(self._folder.archive().progress)):
@@ -135,7 +139,10 @@ class BaseMote(Mote):
         if fault.kind == "wipe":
             self._folder.insist(self._backups.wipe, fault.start_ms)
         else:
+            before = self._remade()
             back_ms = self._folder.insist(self._backups.roll_back, fault.start_ms, fault.back_ms)
+            if before[:2] != (after := self._remade())[:2]:
+                self.confirmed.note_loss(with_some_lost(self.confirmed.wipe, before, after))
             if back_ms < fault.back_ms:
                 self.losses.shortened_ms.append((fault.start_ms, back_ms))
         self.losses.disowned.append(self._folder.insist(self._numbers_lost))
@@ -172,11 +179,14 @@ class BaseMote(Mote):
         """On a full disk it may not open even for reading. And a running base may be about to rebuild it."""
         return suppress(sqlite3.OperationalError, *[UnreadableStore] * self.powered)
 
-    def _ask_the_readers(self, by_ms: int) -> None:
-        """As the store is wiped."""
-        archive, cursors = self._folder.archive(), Cursors.of_run(self._folder.path)
-        lacked = unsettled(archive, cursors, self._deployment, by_ms)
-        self.confirmed.note_wipe(dict(archive.last_windows(by_ms)), lacked)
+    def _note_wipe(self) -> None:
+        read = partial(with_all_lost, self.confirmed.wipe, self._given_out)
+        self.confirmed.note_loss(self._folder.archive().at_one_moment(read))
+
+    def _remade(self) -> Remade:
+        if not self.confirmed.wipe.numberings:
+            return Remade()
+        return self._folder.insist(self._folder.archive().at_one_moment, Remade.of)
 
     def _own_archive(self) -> Any:
         """Nothing may be taken from the store of another run, or of a copy. Raises UnreadableStore."""

@@ -5,11 +5,10 @@ Nothing is judged again, so no refusal can turn into an admission, nor the other
 The copy holds nothing that the mesh has told: the base must fetch that again.
 """
 
-from collections import defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Sequence
 from typing import Any, Literal, NamedTuple
 
-from meshjoin.store.tables import CatalogCopy, QueryRecord, Report, Row
+from meshjoin.store.tables import CatalogCopy, QueryRecord, Row, Wipe
 
 NEVER_WIPED = CatalogCopy(wiped_ms=-1)  # as news, it takes back all that was noted of wipes
 
@@ -48,14 +47,11 @@ class Confirmed:
     def __init__(self) -> None:
         self.news: list[tuple[Any, ...]] = []
         """All that has been added, in plain values. A resumed run adds it again."""
-        self.version = self._wiped_ms = 0
+        self.version, self.wipe = 0, CatalogCopy().wipe
         self._queries: dict[int, Row] = {}  # by id
         self._tables: dict[int, Row] = {}  # by version
         self._questions: dict[int, Row] = {}  # by id
-        self._reported_ms: dict[int, int] = {}
         self._alarm_rules: Sequence[Row] = ()
-        self.outliving: Sequence[int] = ()
-        self.unsettled_ms: dict[int, Sequence[int]] = {}
 
     @property
     def records(self) -> list[QueryRecord]:
@@ -70,43 +66,26 @@ class Confirmed:
         if news.version > self.version:
             self.version, self._alarm_rules = news.version, news.alarm_rules
         if news.wiped_ms == NEVER_WIPED.wiped_ms:
-            self._wiped_ms, self.outliving, self._reported_ms, self.unsettled_ms = 0, (), {}, {}
-        if news.wiped_ms > self._wiped_ms:
-            self._wiped_ms, self.outliving = news.wiped_ms, news.outliving
+            self.wipe = CatalogCopy().wipe
+        if news.wiped_ms > self.wipe.ended_ms:
+            self.wipe = self.wipe._replace(ended_ms=news.wiped_ms, outliving=set(news.outliving))
+        if news.numberings:
+            self.wipe = self.wipe._replace(lost=news.lost, numberings=news.numberings)
+        self.wipe.reported_ms.update(news.reported_ms)
+        self.wipe.unsettled_ms.update(news.unsettled_ms)
         self._queries |= {row[0]: row for row in news.queries}
         self._tables |= {row[0]: row for row in news.tables}
-        self._reported_ms |= news.reported_ms
-        self.unsettled_ms |= news.unsettled_ms
         self._questions |= {row[0]: row for row in news.questions}
 
-    def note_wipe(self, last_ms: Mapping[int, int], unsettled: Iterable[Report]) -> None:
-        """`last_ms` is the start of each query's last window in the store. That may be one which an earlier
-        wipe had left unsettled, and the later of those are then still owed."""
-        starts_ms = defaultdict(set)
-        for query_id, earlier_ms in self.unsettled_ms.items():
-            starts_ms[query_id] = {ms for ms in earlier_ms if ms > last_ms.get(query_id, -1)}
-        for report in unsettled:
-            starts_ms[report.query_id].add(report.window_start)
-        reported_ms = [
-            (query_id, max(ms, self._reported_ms.get(query_id, 0))) for query_id, ms in last_ms.items()
-        ]
-        unsettled_ms = [(query_id, sorted(each)) for query_id, each in starts_ms.items()]
-        self.add(CatalogCopy(reported_ms=reported_ms, unsettled_ms=unsettled_ms))
+    def note_loss(self, wipe: Wipe) -> None:
+        """See `wipes`."""
+        self.add(CatalogCopy().with_wipe(wipe))
 
     def note_wipes_end(self, now_ms: int) -> None:
-        """A query that has been dropped owes nothing more, unless a reader is behind with its reports.
-        No later wipe brings it back."""
-        behind = {record.name.lower() for record in self.records if self.unsettled_ms.get(record.id)}
-        outliving = [
-            record.id
-            for record in self.records
-            if record.paused
-            or (
-                record.name.lower() in behind
-                and (record.id in self.outliving or not _has_ended(record, self._wiped_ms))
-            )
-        ]
-        self.add(CatalogCopy(wiped_ms=now_ms, outliving=outliving))
+        """A query that has been dropped owes nothing more, unless a reader asks."""
+        self.add(
+            CatalogCopy(wiped_ms=now_ms, outliving=[record.id for record in self.records if record.paused])
+        )
 
     def undo_wipes_after(self, restored: CatalogCopy) -> None:
         """A backup goes on from where it ends, and knows of the wipes before that."""
@@ -118,10 +97,11 @@ class Confirmed:
         if stored.version > self.version:
             changed = [row for row in stored.queries if row != self._queries.get(row[0])]
             questions = [row for row in stored.questions if row != self._questions.get(row[0])]
-            self.add(stored._replace(queries=changed, reported_ms=(), questions=questions, unsettled_ms=()))
+            news = stored._replace(queries=changed, questions=questions)
+            self.add(news._replace(reported_ms=(), unsettled_ms=(), lost="", numberings=()))
 
     def lacking_in(self, stored: CatalogCopy) -> CatalogCopy | None:
-        if stored.version >= self.version and stored.wiped_ms >= self._wiped_ms:
+        if stored.version >= self.version and not self.wipe.is_later_than(stored.wipe):
             return None
         held = {*stored.queries, *stored.questions}
         return CatalogCopy(
@@ -129,13 +109,9 @@ class Confirmed:
             self.tables_version,
             [row for row in self._queries.values() if row not in held],
             [row for version, row in self._tables.items() if version > stored.tables_version],
-            self._wiped_ms,
-            tuple(self._reported_ms.items()),
-            self.outliving,
-            [row for row in self._questions.values() if row not in held],
-            tuple(self.unsettled_ms.items()),
-            self._alarm_rules,
-        )
+            questions=[row for row in self._questions.values() if row not in held],
+            alarm_rules=self._alarm_rules,
+        ).with_wipe(self.wipe)
 
 
 def _has_ended(record: QueryRecord, by_ms: int) -> bool:

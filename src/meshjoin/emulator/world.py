@@ -104,10 +104,7 @@ class World(Field):
         if self.storms:
             self.folder.write_readings(traces)
         facts["scenario"] = relpath(self.scenario.folder.resolve(), self.folder.path.resolve())
-        if unsettled_ms := self.base.confirmed.unsettled_ms:
-            facts["owed_again"] = list(unsettled_ms.items())
-        if outliving := self.base.confirmed.outliving:
-            facts["outlived_wipe"] = list(outliving)
+        facts |= self.base.facts_of_wipes()
         if restored_ms := self.base.losses.restored_ms:
             facts["restored_ms"] = restored_ms
         if shortened_ms := self.base.losses.shortened_ms:

@@ -25,8 +25,8 @@ from meshjoin.query.windowing import Windowing
 from meshjoin.scenario.model import Origin
 from meshjoin.serve import schemas
 from meshjoin.serve.access import Access, Role
+from meshjoin.serve.arrears import Arrears
 from meshjoin.serve.audit import HAS_ENDED, NOT_AUDITED, asked
-from meshjoin.serve.cursors import Reader
 from meshjoin.serve.host import Host
 from meshjoin.serve.kept import Newest
 from meshjoin.serve.results import Results
@@ -112,13 +112,14 @@ class Backend:
         self.results = Results(self.archive, host.deployment, origin, access.run_id)
         self.results.present = lambda: host.deployment
         self.tally = Tally(self.archive)
+        self.arrears = Arrears(self.archive, lambda lack: ask("lack", lack).result(), self.has_ended)
         self._statuses, self._plans = Recent(STATUS_KEPT_S), Recent(PLAN_KEPT_S, PLAN_REST)
         self._queries, self._matches = Recent(STATUS_KEPT_S), Recent(STATUS_KEPT_S)
         self.open_alarms = Newest()
         self.downloads = {role: Turns() for role in Role}  # so that no viewer holds up an operator
         self.pages = {role: asyncio.Semaphore(PAGES_AT_ONCE) for role in Role}
         self._previewing, self.judging, self._reloading = (threading.Lock() for _ in range(3))
-        self._rested_s, self._glanced = 0.0, set[str]()
+        self._rested_s = 0.0
         self.viewers = asyncio.Semaphore(VIEWERS_AT_ONCE)
         self.changes = 0  # that it has been told of
         self._clock = host.now_ms, time.monotonic()
@@ -163,18 +164,6 @@ class Backend:
         last, held = self.tally.last_report, self.tally.following(after, limit)
         is_held = len(held) == limit or (held[-1].report if held else after) == last
         return held if is_held and not query else self.archive.reports(after, query or None, limit)
-
-    def note_reader(self, query: str, after: int, reader: Reader) -> None:
-        """A client has asked for the reports that follow, and so has said that it is past the rest."""
-        last = self.tally.last_report  # which may lag
-        self.ask(
-            "said", query, after if after <= last or self.archive.report(after) else last, reader
-        ).result()
-
-    def note_glance(self, query: str) -> None:
-        """A client has asked for the latest reports, and may wait for their revisions."""
-        if query.lower() not in self._glanced and self.ask("glanced", query).result():
-            self._glanced.add(query.lower())
 
     def has_ended(self) -> bool:
         """The run is over and its folder is written, so nothing may change any more."""

@@ -4,6 +4,7 @@ import ssl
 import threading
 from collections.abc import Callable
 from contextlib import suppress
+from pathlib import Path
 from typing import Protocol
 
 from meshjoin.base.results.archive import Archive
@@ -11,6 +12,7 @@ from meshjoin.serve.host import Host
 from meshjoin.store.errors import NotActive, StoreError
 
 BROKER_CURSOR = "mqtt cursor"  # a key of the store's state
+BROKER_NAME = "mqtt.cursor"  # a file of the base's folder
 LOOK_EVERY_S = 0.1
 
 
@@ -37,6 +39,13 @@ def once_active(host: Host, part: Callable[[threading.Event], None], stop: threa
         else:
             return part(stop)
     return None
+
+
+def acknowledged_in(folder: Path) -> int:
+    """The last report that the broker has taken. One whose cursor cannot be read has had nothing."""
+    with suppress(FileNotFoundError, ValueError):
+        return int((folder / BROKER_NAME).read_text())
+    return 0
 
 
 class SharedCursor:

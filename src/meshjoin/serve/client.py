@@ -7,14 +7,11 @@ with Client.for_run("runs/tonight") as mesh:
 """
 
 import json
-import os
 import re
-import secrets
 import ssl
 import time
-import weakref
 from collections.abc import Callable, Generator, Iterator, Mapping, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import closing, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 from typing import Any, Self, TypeVar
@@ -40,8 +37,6 @@ T = TypeVar("T")
 ANSWER_S = 120.0  # the base may be planning
 SILENT_STREAM_S = 20.0  # several keep-alives
 RECONNECT_S = 0.25
-LEAVE_S = 1.0
-SAY_EVERY_S = 1.0
 PATIENCE_S = 120.0
 ERRORS: dict[int, type[ApiError]] = {
     404: NotFound,
@@ -58,12 +53,10 @@ class Client(AlarmCalls, ExportCalls, MapCalls):
     """Raises `Refused` if the base says no, `Unreachable` if it says nothing, or else `ApiError`."""
 
     def __init__(self, url: str, token: str, reader: str = "", certificates: str = "") -> None:
-        """The base holds its place among the reports until it is closed or dropped. With `reader`, beyond.
-
-        `url` may name several bases, with commas between. `certificates` are trusted too, and are in PEM."""
+        """`url` may name several bases, with commas between. `certificates` are trusted too, and are in PEM.
+        `reader` does nothing: the base needs only a client's last number."""
         self._url = url.split(",")[0].strip(" ").rstrip("/")
-        self._reader, self._is_named = reader or secrets.token_hex(8), bool(reader)
-        self._leave: Callable[[], object] | None = None
+        self._in_hand: dict[int, bool] = {}  # the report that each watch gave last: whether its rows are lost
         self._versions: dict[str, str] = {}  # by name: of the oldest text that its caller may be editing
         self._outdated: set[str] = set()  # the names of those that it has been told are no longer the query's
         headers = {"Content-Type": "application/json"}
@@ -102,8 +95,6 @@ class Client(AlarmCalls, ExportCalls, MapCalls):
         return self
 
     def __exit__(self, *_: object) -> None:
-        if self._leave:
-            self._leave()
         self._http.close()
 
     def deployment(self) -> schemas.Deployment:
@@ -194,10 +185,18 @@ class Client(AlarmCalls, ExportCalls, MapCalls):
         return self._get(list[FleetVersion], "/fleet/changes")
 
     def reports(self, query: str = "", after: int = 0) -> Iterator[schemas.Report]:
-        """Those that have been published so far."""
-        while page := self._get(list[schemas.Report], "/reports", **self._place(query, after), limit=1_000):
-            yield from page
-            after = page[-1].report
+        """Those that have been published so far. It waits while any that a wipe took are made again."""
+        while True:
+            with self._reaching():
+                place: dict[str, Any] = {"query": query, "after": after, "limit": 1_000}
+                answer = self._checked(self._http.get("/reports", params=place))
+            if page := self._parsed(list[schemas.Report], answer.content):
+                yield from page
+                after = page[-1].report
+            elif schemas.FETCHING in answer.headers:
+                time.sleep(RECONNECT_S)
+            else:
+                return
 
     def report(self, number: int) -> schemas.Report:
         return self._get(schemas.Report, f"/reports/{number}")
@@ -217,9 +216,8 @@ class Client(AlarmCalls, ExportCalls, MapCalls):
     ) -> Iterator[schemas.Report]:
         """Each report once, in order, as it comes. Rides out a base that is away for up to `patience_s`.
 
-        A report counts as taken once the next is asked for. The stream is then soon reopened after it, which
-        tells the base that a wipe need not bring its window back. The old stream is kept until the new one
-        has spoken: if the run has ended, what it has already been sent is all that there will be.
+        A report counts as taken once the next is asked for. If its rows have proved lost before that, the
+        watch goes on from the report before it, and so gets that window again.
 
         Time for which this process was suspended says nothing of the base. So a try counts for no longer than
         it can take, and only one that began with all patience spent is the last.
@@ -227,30 +225,43 @@ class Client(AlarmCalls, ExportCalls, MapCalls):
         away_s = 0.0
         while True:
             heard_s = time.monotonic()
-            said, said_s, stream = after, time.monotonic(), self._stream(query, after)
             try:
-                lines = next(stream, None)
-                while lines is not None:
+                with closing(self._stream(query, after)) as lines:
                     for line in lines:
+                        is_lost = False
                         if line.startswith("data: "):
                             report = schemas.Report.model_validate_json(line.removeprefix("data: "))
-                            yield report
-                            after = report.report
+                            is_lost = yield from self._hand_over(report)
+                            after = after if is_lost else report.report
                         heard_s, away_s = time.monotonic(), 0.0
-                    if after != said and heard_s - said_s >= SAY_EVERY_S:
-                        lines, said_s = _first_word(fresh := self._stream(query, after)), time.monotonic()
-                        if lines:
-                            stream.close()
-                            said, stream = after, fresh
-                            continue
-                    lines = next(stream, None)
+                        if is_lost:
+                            break
             except (httpx.TransportError, Unreachable):
                 time.sleep(RECONNECT_S)
-            finally:
-                stream.close()
             if away_s > patience_s:
                 raise Unreachable(self._url)
             away_s += min(time.monotonic() - heard_s, SILENT_STREAM_S)
+
+    def _hand_over(self, report: schemas.Report) -> Generator[schemas.Report, None, bool]:
+        self._in_hand[report.report] = False
+        try:
+            yield report
+        finally:
+            is_lost = self._in_hand.pop(report.report, False)
+        return is_lost
+
+    def _of_rows(self, report: int, part: str, **parameters: Any) -> bytes:
+        """Where a watch can go back for a lost report, its window need not come afresh for everyone."""
+        is_watched = report in self._in_hand
+        parameters |= {"lost": False} if is_watched else {}
+        try:
+            return self._request("GET", f"/reports/{report}/{part}", params=parameters)
+        except NotFound:
+            if report in self._in_hand:
+                self._in_hand[report] = True
+            elif is_watched:  # another thread has taken the next
+                return self._of_rows(report, part, **parameters | {"lost": True})
+            raise
 
     def matches(self) -> list[schemas.Matches]:
         return self._get(list[schemas.Matches], "/matches")
@@ -259,13 +270,13 @@ class Client(AlarmCalls, ExportCalls, MapCalls):
         """Rides out a restart of the base. Raises `NotFound` if the report was lost with its store."""
         offset: int | None = 0
         while offset is not None:
-            path = f"/reports/{report}/rows"
-            page = patiently(partial(self._get, schemas.Rows, path, scope=scope, offset=offset))
+            answer = patiently(partial(self._of_rows, report, "rows", scope=scope, offset=offset))
+            page = self._parsed(schemas.Rows, answer)
             yield from (dict(zip(page.columns, row, strict=True)) for row in page.rows)
             offset = page.next_offset
 
     def download(self, report: int, format: schemas.Format, scope: schemas.Scope = "window") -> bytes:
-        return self._request("GET", f"/reports/{report}/download", params={"format": format, "scope": scope})
+        return self._of_rows(report, "download", format=format, scope=scope)
 
     def preview_question(self, asking: Asking) -> QuestionPreview:
         return self._send(
@@ -374,18 +385,13 @@ class Client(AlarmCalls, ExportCalls, MapCalls):
                 ) from error
             raise Unreachable(self._url) from error
 
-    def _place(self, query: str, after: int) -> dict[str, Any]:
-        if not (self._is_named or self._leave):
-            self._leave = weakref.finalize(self, _leave, self._http, self._reader, os.getpid())
-        return {"query": query, "after": after, "reader": self._reader}
-
-    def _stream(self, query: str, after: int) -> Generator[list[str], None, None]:
-        parameters = self._place(query, after)
+    def _stream(self, query: str, after: int) -> Generator[str, None, None]:
+        parameters: dict[str, Any] = {"query": query, "after": after}
         with self._http.stream("GET", "/stream", params=parameters, timeout=SILENT_STREAM_S) as response:
             unended = ""  # behind a proxy, a stream may end in the middle of a line with no error
             for text in self._checked(response).iter_text():
                 *lines, unended = (unended + text).split("\n")
-                yield lines
+                yield from lines
 
     def _checked(self, response: httpx.Response) -> httpx.Response:
         if response.is_success:
@@ -420,22 +426,6 @@ def _trusting(url: str, certificates: str) -> ssl.SSLContext | bool:
     if certificates:
         tls.load_verify_locations(cadata=certificates)
     return tls
-
-
-def _leave(http: httpx.Client, reader: str, owner_pid: int) -> None:
-    """Or a wipe would bring back, for every client, windows that this one no longer wants."""
-    if os.getpid() == owner_pid:  # a forked copy does not speak for it
-        with suppress(httpx.HTTPError, OverflowError, UnicodeError):
-            http.get("/leave", params={"reader": reader}, timeout=LEAVE_S)
-
-
-def _first_word(stream: Iterator[list[str]]) -> list[str]:
-    """The first lines that hold a report or a keep-alive. There are none if the stream ends before that."""
-    with suppress(httpx.TransportError, ApiError):
-        for lines in stream:
-            if any(line.startswith(("data: ", ":")) for line in lines):
-                return lines
-    return []
 
 
 def _override(is_asked: bool, at_once: bool) -> dict[str, bool]:

@@ -3,7 +3,7 @@
 The queue is the base's store itself. All that is kept here is the number of the last report that the
 broker acknowledged, and it is written only after the acknowledgement. So an outage of the broker or
 a crash of the base can repeat a few reports, which their ids give away, but cannot lose one. If the store is
-wiped, the windows of the reports that were still waiting are reported afresh: see `cursors`.
+wiped, the broker is a reader like any other: see `arrears`.
 
 Only MQTT 5 tells a refusal from an acknowledgement, so no older version is spoken. Reports go one at a time,
 since any that were already on their way would overtake one that is refused.
@@ -25,11 +25,12 @@ from paho.mqtt.client import Client, ReasonCode
 from paho.mqtt.enums import CallbackAPIVersion, MQTTProtocolVersion
 
 from meshjoin import disk
-from meshjoin.serve.bases import BROKER_CURSOR, SharedCursor
+from meshjoin.serve.arrears import Arrears
+from meshjoin.serve.bases import BROKER_CURSOR, BROKER_NAME, SharedCursor, acknowledged_in
 from meshjoin.serve.broker import Broker
-from meshjoin.serve.cursors import BROKER_NAME, Cursors
 from meshjoin.serve.logs import log
 from meshjoin.serve.results import Results
+from meshjoin.store.errors import Removed
 from meshjoin.store.store import Report
 
 AT_LEAST_ONCE = 1
@@ -65,11 +66,18 @@ def client_for(broker: Broker, client_id: str) -> Client:
 
 class Publisher:
     def __init__(
-        self, broker: Broker, results: Results, run_folder: Path, shared: SharedCursor | None = None
+        self,
+        broker: Broker,
+        results: Results,
+        run_folder: Path,
+        shared: SharedCursor | None = None,
+        arrears: Arrears | None = None,
     ) -> None:
+        """With no `arrears`, there is no base to ask for what a wipe took."""
+        self._arrears = arrears or Arrears(results.archive, lambda _: None, lambda: True)
         self._broker, self._results, self._shared = broker, results, shared
         self._cursor = run_folder / BROKER_NAME
-        self.acknowledged = Cursors.of_run(run_folder).broker or 0
+        self.acknowledged = acknowledged_in(run_folder)
         self._answers = SimpleQueue[ReasonCode]()
         self._hang_ups, self._was_accepted = SimpleQueue[ReasonCode](), False
         self._client = client = client_for(broker, f"meshjoin-{results.run_id}")
@@ -84,7 +92,7 @@ class Publisher:
 
     @property
     def backlog(self) -> int:
-        return self._results.archive.count_after(self.acknowledged)
+        return self._results.archive.count_after(self.acknowledged) + self._arrears.count(self.acknowledged)
 
     def unsent_ms(self) -> int | None:
         """When the first report that the broker lacks was published."""
@@ -104,11 +112,11 @@ class Publisher:
     def run(self, stop: threading.Event) -> None:
         stored = self._results.archive.state(BROKER_CURSOR) or 0  # if it is, or ever was, one of several
         self.acknowledged = max(self.acknowledged, stored)
-        self._save()  # so that a broker which has had nothing yet is known to wait
+        self._save()
         self._client.connect_async(self._broker.host, self._broker.port, KEEP_ALIVE_S)
         self._client.loop_start()
         while not stop.is_set():
-            batch = self._results.archive.kept_reports(self.acknowledged, BATCH_REPORTS)
+            batch = self._next_batch()
             if not (batch and self.connected):
                 stop.wait(POLL_S)
             else:
@@ -117,6 +125,17 @@ class Publisher:
                 stop.wait(0 if is_taken else AFTER_REFUSAL_S)
         self._client.disconnect()
         self._client.loop_stop()
+
+    def _next_batch(self) -> list[Report]:
+        try:
+            owed = self._arrears.owed(self.acknowledged, "", BATCH_REPORTS)
+        except Removed as error:
+            log("mqtt missed", logging.ERROR, after=self.acknowledged, reason=str(error))
+            self.acknowledged = self._arrears.last_unmade(self.acknowledged)
+            return []
+        if owed.stand_ins or owed.is_awaited:
+            return owed.stand_ins
+        return self._results.archive.kept_reports(self.acknowledged, BATCH_REPORTS)
 
     def _deliver(self, report: Report, stop: threading.Event) -> bool:
         """The client sends it again after each reconnection, until the broker has answered."""

@@ -13,6 +13,7 @@ from meshjoin.deployment import MAX_NODE_ID, ColumnType
 from meshjoin.serve.access import Role
 
 LONGEST_SQL = 16_384
+FETCHING = "Meshjoin-Fetching"  # a header of a page of reports: the next is being made again, after a wipe
 FOR_EVER_DAYS = 99_999  # JSON has no infinity
 
 Days = Annotated[float, BeforeValidator(lambda days: min(days, FOR_EVER_DAYS))]

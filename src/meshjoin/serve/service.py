@@ -15,6 +15,7 @@ from meshjoin.deployment import Deployment
 from meshjoin.scenario.model import Origin
 from meshjoin.serve.access import Access, take_port
 from meshjoin.serve.app import build_app
+from meshjoin.serve.arrears import Arrears
 from meshjoin.serve.audit import Auditor
 from meshjoin.serve.backend import FOLLOW_EVERY_S, STATUS_KEPT_S, Backend, Recent
 from meshjoin.serve.bases import Bases, SharedCursor, once_active
@@ -22,7 +23,6 @@ from meshjoin.serve.board import Board
 from meshjoin.serve.broker import Broker
 from meshjoin.serve.callouts.dispatcher import dispatch
 from meshjoin.serve.connections import Https, listen
-from meshjoin.serve.cursors import ClientCursors
 from meshjoin.serve.host import Host
 from meshjoin.serve.logs import Audit, log, log_to, rotate_log
 from meshjoin.serve.metrics import Metrics
@@ -62,7 +62,8 @@ def serve(
     backend = Backend(host, access, origin)
     backend.note_change()
     shared = SharedCursor(host, backend.archive, bases) if bases or is_deployment else None
-    publisher = Publisher(broker, backend.results, run_folder, shared) if broker else None
+    arrears = Arrears(backend.archive, host.call, backend.has_ended)
+    publisher = Publisher(broker, backend.results, run_folder, shared, arrears) if broker else None
 
     def share(line: str) -> None:
         host.call(lambda base, now_ms: base.store.add_audit(now_ms, line))
@@ -71,8 +72,7 @@ def serve(
     app.add_middleware(
         Auditor, access, audit := Audit(run_folder, share if shared else None), backend.has_ended
     )
-    cursors, recent = ClientCursors(run_folder, host.now_ms), Recent(STATUS_KEPT_S)
-    cursors.stop = stop
+    recent = Recent(STATUS_KEPT_S)
 
     def first_number() -> int:
         with suppress(NotActive):
@@ -81,19 +81,21 @@ def serve(
 
     with listen(take_port(access.host, access.port)) as listener:
         listeners = [listener, https.listener] if https else [listener]
-        supervisor = Supervisor(backend, cursors, listeners, in_a_process if processes else in_this_process)
+        supervisor = Supervisor(backend, listeners, in_a_process if processes else in_this_process)
         reception = Reception(app, supervisor.announce_change, is_open=not bases)
         handlers: Handlers = {
             "setup": lambda: Setup(path, access, origin, https and https.make_tls, bases),
             "request": reception.take,
             "vouch": lambda *seen: in_a_thread(partial(vouch, path, *seen)),
             "first number": lambda: in_a_thread(first_number),
+            "time": lambda: host.now_ms,
+            "lack": lambda lack: in_a_thread(partial(host.call, lack)),
         }
         parts: list[Callable[[threading.Event], None]] = [
             *[partial(supervisor.keep_one, handlers)] * max(processes, 1),
             reception.run,
             backend.follow,
-            partial(_keep_records, backend, cursors, supervisor.announce_change),
+            partial(_keep_records, backend, supervisor.announce_change),
         ]
         call_out = partial(
             dispatch, host, Board(backend.results), shared.is_active if shared else lambda: True
@@ -111,10 +113,7 @@ def serve(
 
         parts += [partial(once_active, host, take_over)] if bases else active
         log("serving", url=access.url, now_ms=host.now_ms, last_report=backend.tally.last_report)
-        try:
-            run_together(stop, *(partial(part, stop) for part in parts))
-        finally:
-            cursors.save()
+        run_together(stop, *(partial(part, stop) for part in parts))
 
 
 def processes_for(deployment: Deployment) -> int:
@@ -123,14 +122,10 @@ def processes_for(deployment: Deployment) -> int:
     return max(min(len(deployment.stations) // NODES_FOR_A_PROCESS, most), 1)
 
 
-def _keep_records(
-    backend: Backend, cursors: ClientCursors, announce_change: Callable[[], None], stop: threading.Event
-) -> None:
-    """Saves the cursors, logs the store's notices, and rotates the log."""
+def _keep_records(backend: Backend, announce_change: Callable[[], None], stop: threading.Event) -> None:
+    """Logs the store's notices, and rotates the log."""
     logged: list[Notice] = []
     while not stop.wait(FOLLOW_EVERY_S):
-        cursors.note_time(backend.host.now_ms)
-        cursors.save()
         for notice in (notices := backend.archive.notices()):
             if notice not in logged:
                 log("notice", logging.WARNING, **notice._asdict())

@@ -7,8 +7,7 @@ from functools import partial
 from itertools import takewhile
 
 from meshjoin import disk
-from meshjoin.serve.bases import BROKER_CURSOR
-from meshjoin.serve.cursors import Cursors
+from meshjoin.serve.bases import BROKER_CURSOR, acknowledged_in
 from meshjoin.serve.logs import AUDIT_NAME
 from meshjoin.service.folder import Folder
 from meshjoin.store.store import Store
@@ -20,7 +19,7 @@ def share_records(folder: Folder, store: Store) -> None:
     lines = path.read_bytes().splitlines(keepends=True) if path.exists() else []
     stored = store.read(lambda db: {record for (record,) in db.execute("SELECT record FROM audit")})
     with store.transaction():
-        if (acknowledged := Cursors.of_run(folder.path).broker or 0) > (store.state(BROKER_CURSOR) or 0):
+        if (acknowledged := acknowledged_in(folder.path)) > (store.state(BROKER_CURSOR) or 0):
             store.put_state(BROKER_CURSOR, acknowledged)
         for line in lines:
             with suppress(ValueError):  # torn by a power cut

@@ -37,7 +37,6 @@ from meshjoin.store.tables import (
     CATALOG_VERSION,
     FIRST_WIDTH,
     LEG,
-    NO_WIPE,
     RECENT_NOTICES,
     WIPE,
     CatalogCopy,
@@ -56,7 +55,9 @@ from meshjoin.store.tables import (
     state_of,
     table_versions,
     unpack_readings,
+    wipe_of,
 )
+from meshjoin.store.wiped import stand_ins
 
 ZLIB_LEVEL = 1  # the quickest already leaves only a quarter
 NUMBERS_PER_MS = 1_000  # more than a base can give out, and with times below 2**40 they stay below 2**53
@@ -99,7 +100,7 @@ class Store:
         self._copies = followed if followed and followed.shared else Copies(path, key, durable)
         self.refusal: str | None = None
         """While it is set, every write fails for that reason."""
-        self.first_number = max(now_ms * NUMBERS_PER_MS, given_out) + 1
+        self.first_number = max(now_ms * NUMBERS_PER_MS, given_out, self.wipe.next_number - 1) + 1
         """Every number below this may have been given out before this start, and then lost."""
         self._path, self._now_ms = path, now_ms
         self._unsaved_notices: list[Notice] = []
@@ -198,8 +199,7 @@ class Store:
 
     @property
     def wipe(self) -> Wipe:
-        ended_ms, reported_ms, outliving, unsettled_ms = self.state(WIPE) or NO_WIPE
-        return Wipe(ended_ms, dict(reported_ms), set(outliving), dict(unsettled_ms))
+        return self.read(wipe_of)
 
     def restore(self, now_ms: int | None, copy: CatalogCopy) -> None:
         """Takes only what is newer than its own."""
@@ -217,8 +217,9 @@ class Store:
                         "SET unfinished = excluded.unfinished, record = excluded.record WHERE unfinished",
                         row,
                     )
-            if copy.wiped_ms > self.wipe.ended_ms:
-                self.put_state(WIPE, (copy.wiped_ms, copy.reported_ms, copy.outliving, copy.unsettled_ms))
+            if copy.wipe.is_later_than(self.wipe):
+                self.put_state(WIPE, copy.wipe.as_state())
+        self.first_number = max(self.first_number, copy.wipe.next_number)
 
     def add_report(self, report: Report, answer: bytes | None = None) -> None:
         with self.transaction():
@@ -235,6 +236,16 @@ class Store:
                 "SET report = excluded.report, window_start = max(window_start, excluded.window_start)",
                 [report.query_id, report.query, report.report, report.window_start],
             )
+
+    def add_stand_in(self, report: Report, answer: bytes | None) -> None:
+        with self.transaction():
+            self._put("INSERT INTO stand_ins", (report.report, report.final, json.dumps(report.as_row())))
+            if answer:
+                self._put("INSERT INTO answers", (report.report, answer))
+
+    @_reads
+    def stand_in(self, number: int) -> Report | None:
+        return next(iter(stand_ins(self._db, "report = ?", number)), None)
 
     def publish_again(self, after: int) -> None:
         with self.transaction():

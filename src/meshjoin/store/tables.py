@@ -33,6 +33,7 @@ CREATE TABLE reports (
     provisional_rows INT, failure TEXT, follows_in_query INT, gaps TEXT, checksum INT,
     UNIQUE (query_id, window_start, revision));
 CREATE INDEX reports_by_query ON reports (query, report);
+CREATE TABLE stand_ins (report INTEGER PRIMARY KEY, final INT, record TEXT);
 CREATE TABLE answers (report INTEGER PRIMARY KEY, data BLOB);
 CREATE TABLE totals (
     query TEXT, status TEXT, revised INT, reports INT, rows INT, PRIMARY KEY (query, status, revised));
@@ -65,9 +66,9 @@ RECENT_NOTICES = 10
 CATALOG_VERSION, WIPE, MESH, LEG = "catalog version", "wipe", "mesh", "leg"  # keys of the state
 FIRST_WIDTH = "first width"  # of readings, once a wider table has been added
 ALARM_RULES = "alarm rules"
-NO_WIPE = 0, (), (), ()
 FLOOR = "floor"  # a key of the state
 AS_ASKED = "id", "asked", "asked_ms", "tables_version", "cost", "warning", "overridden"  # of a question
+_OF_A_WIPE = "wiped_ms", "reported_ms", "outliving", "unsettled_ms", "lost", "numberings"
 
 Row = tuple[Any, ...]
 
@@ -186,6 +187,16 @@ class CatalogCopy(NamedTuple):
     questions: Sequence[Row] = ()  # as they were asked or cancelled, with nothing that the mesh has told
     unsettled_ms: Sequence[tuple[int, Sequence[int]]] = ()  # by query id: see `Wipe`
     alarm_rules: Sequence[Row] = ()
+    lost: str = ""  # these too are as in `Wipe`
+    numberings: Sequence[Sequence[int]] = ()
+
+    @property
+    def wipe(self) -> "Wipe":
+        parts = dict(self.reported_ms), set(self.outliving), dict(self.unsettled_ms)
+        return Wipe(self.wiped_ms, *parts, self.lost, self.numberings)
+
+    def with_wipe(self, wipe: "Wipe") -> "CatalogCopy":
+        return self._replace(**dict(zip(_OF_A_WIPE, wipe.as_state(), strict=True)))
 
 
 class Wipe(NamedTuple):
@@ -194,7 +205,21 @@ class Wipe(NamedTuple):
     ended_ms: int
     reported_ms: dict[int, int]  # the last window before it
     outliving: set[int]
-    unsettled_ms: dict[int, Sequence[int]]  # in order: the windows whose last word has not reached a reader
+    unsettled_ms: dict[int, Sequence[int]]  # in order: the windows of which a revision was still to come
+    lost: str  # every report that wipes have taken: see `wiped.packed`
+    numberings: Sequence[Sequence[int]]  # of their stand-ins, after each loss: the first number, and how many
+
+    @property
+    def next_number(self) -> int:
+        """Above every stand-in's."""
+        return sum(self.numberings[-1]) if self.numberings else 0
+
+    def is_later_than(self, other: "Wipe") -> bool:
+        return (self.ended_ms, len(self.numberings)) > (other.ended_ms, len(other.numberings))
+
+    def as_state(self) -> Row:
+        parts = list(self.reported_ms.items()), sorted(self.outliving), list(self.unsettled_ms.items())
+        return self.ended_ms, *parts, self.lost, self.numberings
 
 
 class Floor(NamedTuple):
@@ -302,19 +327,20 @@ def catalog_copy(db: sqlite3.Connection, after_table: int) -> CatalogCopy:
     [(tables_version,)] = db.execute("SELECT coalesce(max(version), 0) FROM lookups")
     if tables_version > after_table:
         require_whole(db, "lookups")
-    wiped_ms, reported_ms, outliving, unsettled_ms = state_of(db, WIPE) or NO_WIPE
+    questions = db.execute("SELECT record FROM questions").fetchall()
     return CatalogCopy(
         state_of(db, CATALOG_VERSION) or 0,
         tables_version,
         [tuple(record) for record in query_records(db)],
         db.execute("SELECT * FROM lookups WHERE version > ?", [after_table]).fetchall(),
-        wiped_ms,
-        reported_ms,
-        outliving,
-        [_as_asked(json.loads(record)) for (record,) in db.execute("SELECT record FROM questions")],
-        unsettled_ms,
-        tuple(map(tuple, state_of(db, ALARM_RULES) or ())),
-    )
+        questions=[_as_asked(json.loads(record)) for (record,) in questions],
+        alarm_rules=tuple(map(tuple, state_of(db, ALARM_RULES) or ())),
+    ).with_wipe(wipe_of(db))
+
+
+def wipe_of(db: sqlite3.Connection) -> Wipe:
+    """Earlier releases kept fewer of its parts."""
+    return CatalogCopy(**dict(zip(_OF_A_WIPE, state_of(db, WIPE) or (), strict=False))).wipe
 
 
 def _as_asked(question: dict[str, Any]) -> Row:

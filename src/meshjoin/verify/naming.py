@@ -10,10 +10,9 @@ from meshjoin.verify.outages import Outages
 from meshjoin.verify.record import Record, Report
 from meshjoin.verify.submissions import Version
 from meshjoin.verify.violation import Promise, Violation, listed, seconds
-from meshjoin.verify.windows import by_window, with_expiry
+from meshjoin.verify.windows import CATCH_UP_MS, by_window, with_expiry
 from meshjoin.verify.word import Word
 
-CATCH_UP_MS = 600_000
 BLIND_WINDOWS = 3  # in a row. One that was repaired from a source's own results may not show its silence
 
 
@@ -28,7 +27,8 @@ def check_naming(
         if strangers := set(report.missing) - missing:
             yield Violation(promise, f"{report.title}: names {listed(strangers)}, not among its sources")
         if newly := missing - named.get(report.window_start, set()):
-            from_ms, to_ms = _excusable_span(report, first, deployment.settings.deadline_ms, outages)
+            is_timed = first and report.window_start not in version.on_request_ms
+            from_ms, to_ms = _excusable_span(report, is_timed, deployment.settings.deadline_ms, outages)
             if innocent := _unexcused(newly, report, from_ms, to_ms, deployment, outages):
                 yield Violation(promise, f"{report.title}: names {listed(innocent)}, reachable and whole")
         if missing:

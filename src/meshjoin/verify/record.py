@@ -5,7 +5,7 @@ Frames refer to nodes by their position in `Deployment.stations`; everything els
 
 import operator
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -122,10 +122,10 @@ class Record:
     has_gaps: bool  # otherwise it is of a release that could only leave out whole nodes
     saved: pa.Table
     peaks_bytes: Mapping[int, tuple[int, int]]  # RAM, then flash
-    owed_again_ms: Mapping[
-        int | None, list[int]
-    ]  # by query id: the windows that its readers lacked at a wipe
+    owed_again_ms: Mapping[int | None, list[int]]  # by query id: the windows that a wipe left open
     outlived_wipe: frozenset[int | None]  # the ids of the queries that owe their windows, even if dropped
+    asked_again: Mapping[int | None, tuple[int, int]] = field(default_factory=dict)
+    """By query id: when a reader first came after the wipe, and the start of the last window before that."""
     first_fleet: list[int] | None = None  # the nodes that the base knew at first, if not all
     base_alone_ms: Sequence[int] = ()  # the starts of the outages of node 0 in which its gateway went on
     unwired_ms: list[tuple[int, int]] | None = None  # of a deployment: when no gateway had a session
@@ -184,6 +184,7 @@ def read_record(folder: Path) -> Record:
         ]
         history = _read_history(folder / "queries.json")
         owed_again_ms = dict(run.get("owed_again", ()))
+        asked_again = {id_: (at_ms, last_ms) for id_, at_ms, last_ms in run.get("asked_again", ())}
         outlived_wipe = frozenset(run.get("outlived_wipe", ()))
     except (KeyError, TypeError) as error:
         raise ScenarioError.at(folder, None, f"one of its JSON files is malformed: {error}") from None
@@ -211,6 +212,7 @@ def read_record(folder: Path) -> Record:
         },
         owed_again_ms=owed_again_ms,
         outlived_wipe=outlived_wipe,
+        asked_again=asked_again,
         first_fleet=run.get("first_fleet"),
         base_alone_ms=run.get("base_alone_ms", ()),
         unwired_ms=run.get("unwired_ms"),

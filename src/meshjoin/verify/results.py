@@ -204,6 +204,7 @@ def _kept(version: Version, from_ms: int) -> Version:
 
 def _with_all_windows(version: Version) -> Version:
     """With those that are owed again."""
-    if not version.again_starts_ms:
+    on_request_ms = version.on_request_ms.intersection(report.window_start for report in version.reports)
+    if not (again_ms := version.again_starts_ms | on_request_ms):
         return version
-    return replace(version, allowed_starts_ms=sorted({*version.again_starts_ms, *version.allowed_starts_ms}))
+    return replace(version, allowed_starts_ms=sorted({*again_ms, *version.allowed_starts_ms}))

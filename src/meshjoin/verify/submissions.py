@@ -40,6 +40,8 @@ class Version:
     )  # also owed: a wipe took them before a reader had them whole
     submission: Submission | None = None  # if an operator could have loaded tables
     submitted_ms: int = 0
+    asked_ms: int = 0  # when a reader first came after the wipe
+    on_request_ms: frozenset[int] = frozenset()  # the starts of the windows that come only for a reader
 
 
 class History:
@@ -49,6 +51,7 @@ class History:
         self.live_changes = 0  # submissions and stops that only the base's history vouches for
         self._scenario, self._operated, self._outages = scenario, operated, outages
         self._owed_again_ms, self._outlived_wipe = record.owed_again_ms, record.outlived_wipe
+        self._asked_again = record.asked_again
         submissions = _as_scheduled(scenario, record) if record.history is None else record.history
         self.budget_overridden = operated and any(submission.overridden for submission in submissions)
         self.paused_when_due = {
@@ -170,11 +173,18 @@ class History:
             owed, allowed = (_taken_by(submission, question, each) for each in (owed, allowed))
         for renewal in parts[part + 1 : part + 2]:
             owed, allowed = (e[: len(e) - len(_taken_by(renewal, question, e))] for e in (owed, allowed))
-        again_ms = frozenset[int]()
+        again_ms = on_request_ms = frozenset[int]()
+        asked_ms, lost_to_ms = self._asked_again.get(submission.id, (0, -1))
         if self._outages.base_remembers_from_ms:
+            last = [whole, *later][-1]
             again_ms = frozenset(ms for ms in self._owed_again_ms.get(submission.id, ()) if ms in allowed)
-            new = [report for report in reports if report.window_start not in again_ms]
-            owed, allowed = self._after_the_wipe(question, owed, allowed, [whole, *later][-1], new)
+            if asked_ms:
+                is_over = self._went_with_the_wipe(last)
+                again_ms |= {ms for ms in owed if is_over and ms > lost_to_ms}
+                on_request_ms = frozenset(ms for ms in allowed if is_over or ms <= lost_to_ms)
+            old_ms = again_ms | on_request_ms
+            new = [report for report in reports if report.window_start not in old_ms]
+            owed, allowed = self._after_the_wipe(question, owed, allowed, last, new)
         until_ms = self._scenario.deployment.settings.finish_ms
         tables_version = submission.tables_version if self._operated else 0
         is_scheduled = any(same_text(query.sql, submission.sql) for query in self._scenario.queries)
@@ -190,7 +200,13 @@ class History:
             again_ms,
             submission if self._operated else None,
             submission.submitted_ms,
+            asked_ms,
+            on_request_ms,
         )
+
+    def _went_with_the_wipe(self, last: Submission) -> bool:
+        is_dropped = last.dropped_ms is not None and last.dropped_ms <= self._outages.base_remembers_from_ms
+        return is_dropped and not last.paused and last.id not in self._outlived_wipe
 
     def _after_the_wipe(
         self,
@@ -206,12 +222,7 @@ class History:
         outages, end_of = self._outages, question.end_of
         deadline_ms = self._scenario.deployment.settings.deadline_ms
         allowed = from_first(allowed, lambda ms: outages.maybe_unreported_at_wipe(end_of(ms), deadline_ms))
-        if (
-            last.dropped_ms is not None
-            and last.dropped_ms <= outages.base_remembers_from_ms
-            and not last.paused
-            and last.id not in self._outlived_wipe
-        ):
+        if self._went_with_the_wipe(last):
             return owed[:0], allowed if self._operated else allowed[
                 :0
             ]  # an operator may have paused it first

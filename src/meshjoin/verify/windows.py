@@ -14,6 +14,8 @@ from meshjoin.verify.record import Record, Report
 from meshjoin.verify.submissions import Version
 from meshjoin.verify.violation import Promise, Violation, seconds
 
+CATCH_UP_MS = 600_000
+
 
 def by_window(reports: Sequence[Report]) -> dict[int, list[Report]]:
     """Each window's reports in order of publication, keyed by its start."""
@@ -54,13 +56,15 @@ def check_order(version: Version) -> Iterator[Violation]:
     reports = version.reports
     for report in reports:
         is_allowed = report.window_start in version.allowed_starts_ms
+        is_allowed |= report.window_start in version.on_request_ms and report.reported_at >= version.asked_ms
         if not (
             is_allowed or report.window_start in version.again_starts_ms
         ) or report.window_end != version.question.end_of(report.window_start):
             yield Violation(Promise.IN_ORDER, f"{report.title}: this window is not owed")
         if report.reported_at < report.window_end:
             yield Violation(Promise.IN_ORDER, f"{report.title}: came before the window ended")
-    for earlier, later in pairwise(report for report in reports if report.revision == 0):
+    in_turn = (r for r in reports if r.revision == 0 and r.window_start not in version.on_request_ms)
+    for earlier, later in pairwise(in_turn):
         if later.window_start <= earlier.window_start:
             yield Violation(Promise.IN_ORDER, f"{later.title}: came after {earlier.title}")
 
@@ -83,11 +87,25 @@ def check_revisions(reports: Sequence[Report]) -> Iterator[Violation]:
 def check_deadlines(version: Version, settings: Settings, outages: Outages) -> Iterator[Violation]:
     question, windows = version.question, by_window(version.reports)
     last_reported_ms = max(windows, default=-1)
+    # What comes on request has no deadline, but must keep coming.
+    retold_ms = [windows[ms][0].reported_at for ms in version.on_request_ms.intersection(windows)]
+    is_overdue = (
+        outages.base_has_had_ms(max([version.asked_ms, *retold_ms]), CATCH_UP_MS) <= settings.finish_ms
+    )
     for start_ms in sorted({*version.again_starts_ms, *question.owed_starts_ms}):
         end_ms = question.end_of(start_ms)
         due_ms = outages.base_has_had_ms(outages.deadline_from_ms(end_ms), settings.deadline_ms)
-        if start_ms in windows:
+        if start_ms in version.on_request_ms:
+            if start_ms not in windows and is_overdue:
+                yield _never_reported(version, end_ms)
+        elif start_ms in windows:
             if (first := windows[start_ms][0]).reported_at > due_ms:
                 yield Violation(Promise.ON_TIME, f"{first.title}: {seconds(first.reported_at - due_ms)} late")
         elif due_ms <= settings.finish_ms or start_ms < last_reported_ms:
-            yield Violation(Promise.IN_ORDER, f"{question.name}, window to {seconds(end_ms)}: never reported")
+            yield _never_reported(version, end_ms)
+
+
+def _never_reported(version: Version, end_ms: int) -> Violation:
+    return Violation(
+        Promise.IN_ORDER, f"{version.question.name}, window to {seconds(end_ms)}: never reported"
+    )

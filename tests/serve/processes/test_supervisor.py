@@ -9,7 +9,6 @@ from itertools import islice
 import pytest
 
 from meshjoin.serve import logs
-from meshjoin.serve.cursors import REOPENING_MS, Cursors
 from meshjoin.serve.processes import supervisor
 from tests.support.copies import LOSSES, keep_a_copy
 from tests.support.served import WARMUP_S, VirtualMesh, eventually, flood
@@ -38,12 +37,10 @@ def test_to_kill_the_api_processes_costs_a_client_only_time(flooded, client):
         for pid in pids(flooded):
             os.kill(pid, signal.SIGKILL)
         eventually(lambda: len(pids(flooded)) == 4)
-    assert Cursors.of_run(flooded.folder).clients.streams["held"] == 0
-    flooded.advance(REOPENING_MS // 1000 + 1)
+    flooded.advance(121)
     reports += islice(stream, 5)
     assert [each.window_start_ms // 1000 for each in reports] == [WARMUP_S + 30 * n for n in range(8)]
     assert len(list(client.rows(reports[-1].report))) == reports[-1].total_rows > 0
-    eventually(lambda: "held" not in Cursors.of_run(flooded.folder).clients.streams)
 
 
 def test_every_process_shows_a_change_once_it_is_confirmed_and_a_frozen_one_is_replaced(mesh, monkeypatch):

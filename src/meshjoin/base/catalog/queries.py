@@ -4,8 +4,7 @@ This is the store's table of queries, held in memory. It changes only after the 
 so a write that fails leaves both as they were.
 """
 
-from bisect import bisect_left, bisect_right
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from functools import cached_property
@@ -60,25 +59,18 @@ class Entry:
     next_start_ms: int  # of the first window that has no report yet
     deployment: Deployment = field(repr=False)  # with the lookup tables that the query is bound to
     unbroken_from_ms: int = 0  # it reports every window from this one on
-    unsettled_ms: Sequence[int] = ()  # and before it these, which a wipe took before a reader had them whole
     retired: Sequence[Retirement] = ()  # the sources that have left its fleet
     left_ms: Mapping[int, int] = field(default_factory=dict)  # by station: see `with_leavers`
     _with_leavers: dict[tuple[int, ...], "Entry"] = field(default_factory=dict, repr=False)
 
     def start_after(self, start_ms: int) -> int:
         """Of the next window to report."""
-        at = bisect_right(self.unsettled_ms, start_ms)
-        return min(
-            [max(self.query.windows.after(start_ms), self.unbroken_from_ms), *self.unsettled_ms[at : at + 1]]
-        )
+        return max(self.query.windows.after(start_ms), self.unbroken_from_ms)
 
     @property
     def plan_id(self) -> int:
         """Under which the mesh runs its blocks, and their evidence is kept."""
         return self.record.plan_id or self.record.id
-
-    def is_unsettled(self, start_ms: int) -> bool:
-        return bisect_left(self.unsettled_ms, start_ms) < bisect_right(self.unsettled_ms, start_ms)
 
     def retired_since(self, start_ms: int) -> list[int]:
         """The ids of those whose readings a window lacks, though they were in its tables after it began."""
@@ -202,7 +194,7 @@ class Catalog:
     def _load(self) -> None:
         self._records = {record.id: record for record in self._store.queries()}
         self._tables = self._store.table_versions()
-        self._wipe = self._store.wipe
+        self.wipe = self._store.wipe
         for query_id, entry in self._entries.items():
             entry.record = self._records[query_id]
         admitted = (record for record in self.records if record.admitted and not self._is_over(record))
@@ -217,7 +209,7 @@ class Catalog:
     @property
     def installed_ms(self) -> int:
         """No deadline counts from before this: after a wipe, every query has to be installed anew."""
-        return self._wipe.ended_ms and self._wipe.ended_ms + INSTALL_MS
+        return self.wipe.ended_ms and self.wipe.ended_ms + INSTALL_MS
 
     @property
     def records(self) -> list[QueryRecord]:
@@ -325,12 +317,21 @@ class Catalog:
         return max(self.named(name), key=lambda record: (record.admitted, record.id), default=None)
 
     def owes(self, entry: Entry, start_ms: int) -> bool:
-        record, end_ms = entry.record, entry.query.windows.end_of(start_ms)
-        is_dropped = record.dropped_ms is not None and (
-            record.dropped_ms < end_ms
-            or (self._went_with_the_wipe(record) and not entry.is_unsettled(start_ms))
+        return self._has_window(entry, start_ms) and not self._went_with_the_wipe(entry.record)
+
+    def cut_short(self, query_id: int) -> Iterator[int]:
+        """The starts of the windows that a text would still owe, had it not gone with a wipe."""
+        if self._went_with_the_wipe(self._records[query_id]):
+            start_ms = (entry := self.entry(query_id)).unbroken_from_ms
+            while self._has_window(entry, start_ms):
+                yield start_ms
+                start_ms = entry.start_after(start_ms)
+
+    def _has_window(self, entry: Entry, start_ms: int) -> bool:
+        dropped_ms, end_ms = entry.record.dropped_ms, entry.query.windows.end_of(start_ms)
+        return end_ms <= self._deployment.settings.duration_ms and (
+            dropped_ms is None or end_ms <= dropped_ms
         )
-        return end_ms <= self._deployment.settings.duration_ms and not is_dropped
 
     def retire(self, now_ms: int) -> None:
         """Forgets queries that have been dropped and owe nothing more."""
@@ -384,29 +385,29 @@ class Catalog:
         return deployment.as_of(min([deployment.fleet.version + 1, *later]) - 1)
 
     def _entry_of(self, record: QueryRecord, query: Query, deployment: Deployment) -> Entry:
-        wipe, from_ms = self._wipe, self.first_start_ms(record, query.windows)
+        wipe, from_ms = self.wipe, self.first_start_ms(record, query.windows)
         if record.id in wipe.reported_ms:
             from_ms = query.windows.after(wipe.reported_ms[record.id])
-        entry = Entry(record, query, from_ms, deployment, from_ms, wipe.unsettled_ms.get(record.id, ()))
+        entry = Entry(record, query, from_ms, deployment, from_ms)
         entry.retired = retirements(deployment, self._tables)
         reported_ms = self._store.last_window_start(record.id)
         entry.next_start_ms = entry.start_after(-1 if reported_ms is None else reported_ms)
         return entry
 
     def _went_with_the_wipe(self, record: QueryRecord) -> bool:
-        """A query that was dropped before a wipe's end owes no new window, unless a reader was behind.
+        """A query that was dropped before a wipe's end owes no new window, until a reader asks.
         One that was only replaced or paused goes on, whatever becomes of it afterwards."""
-        if record.dropped_ms is None or record.dropped_ms > self._wipe.ended_ms:
+        if record.dropped_ms is None or record.dropped_ms > self.wipe.ended_ms:
             return False
         for later in self.named(record.name):
             if later.admitted and later.id > record.id and later.submitted_ms < (record.dropped_ms or 0):
                 record = later
-        has_ended = record.dropped_ms is not None and record.dropped_ms <= self._wipe.ended_ms
-        return has_ended and record.id not in self._wipe.outliving
+        has_ended = record.dropped_ms is not None and record.dropped_ms <= self.wipe.ended_ms
+        return has_ended and record.id not in self.wipe.outliving
 
     def _is_over(self, record: QueryRecord) -> bool:
         """It surely owes nothing, so a start need not plan it. A season may leave thousands of those."""
-        if record.dropped_ms is None or self._wipe.ended_ms:
+        if record.dropped_ms is None or self.wipe.ended_ms:
             return False
         windows = read_windows(record.sql, self._deployment.settings.start_unix_ms)
         reported_ms = self._store.last_window_start(record.id)

@@ -47,16 +47,18 @@ from meshjoin.store.tables import (
     Report,
     TableVersion,
     Total,
+    Wipe,
     catalog_copy,
     floor_of,
-    last_words,
     mark_of,
     query_records,
     recent_notices,
     state_of,
     table_versions,
     unpack_readings,
+    wipe_of,
 )
+from meshjoin.store.wiped import stand_ins
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -183,19 +185,13 @@ class Archive:
         with self._snapshot() as db:
             return catalog_copy(db, after_table) if db else CatalogCopy()
 
-    def last_windows(self, by_ms: int) -> list[tuple[int, int]]:
-        """For each query that had a report by then: its id, and the start of its last window that had one."""
-        last = "SELECT report, max(window_start) FROM reports NOT INDEXED WHERE reported_at <= ?"
-        sql = f"SELECT * FROM reports WHERE report IN (SELECT report FROM ({last} GROUP BY query_id))"
+    def at_one_moment(self, read: Callable[[sqlite3.Connection | None], T]) -> T:
+        """It is given None if there is no store. Nothing is left open."""
         with self._snapshot() as db:
-            reports = map(Report.of_row, db.execute(sql, [by_ms]) if db else ())
-            return sorted((report.query_id, report.window_start) for report in reports)
+            return read(db)
 
-    def last_words(self, since_ms: int) -> Iterator[Report]:
-        """The latest report on each window that ended since then, newest first."""
-        with self._snapshot() as db:
-            recent = last_words(db, since_ms) if db else ()
-            yield from (report.parsed() for report in recent if report.window_end >= since_ms)
+    def wipe(self) -> Wipe:
+        return next(iter(self._read(lambda db: [wipe_of(db)])), CatalogCopy().wipe)
 
     def floor(self) -> Floor:
         return next(iter(self._read(lambda db: [floor_of(db)])), Floor())
@@ -247,7 +243,10 @@ class Archive:
         return sum(n for (n,) in self._select("SELECT count(*) FROM reports WHERE report > ?", [number]))
 
     def report(self, number: int) -> Report | None:
-        return next(iter(self._reports("report = ?", [number])), None)
+        return next(iter(self._reports("report = ?", [number]) or self._stand_ins(number)), None)
+
+    def _stand_ins(self, number: int) -> list[Report]:
+        return self._read(lambda db: stand_ins(db, "report = ?", number))
 
     @_mending
     def newest(self, query_id: int) -> Report | None:
@@ -309,6 +308,8 @@ class Archive:
     @_unless_removed
     def revisions(self, report: Report) -> list[Report]:
         """Every report on the same window. What one index does not prove whole is looked for by the other."""
+        if not report.follows and self._stand_ins(report.report):
+            return [report]
         window = report.query_id, report.window_start
         found = self._reports("query_id = ? AND window_start = ? ORDER BY revision", window)
         first = found[0].revision if found and report.window_start < self.floor().windows_ms else 0

@@ -70,6 +70,8 @@ class Window:
     is_answering: bool = False  # its statement is with the publisher
     is_ageing: bool = False  # the partners of its missing sources may soon overwrite it
     retry_ms: int = 0  # if it is owed a try, when that is due
+    is_lost: bool = False  # in a wipe, and not yet reported afresh. Its `latest` is then a stand-in
+    stand_in: int = 0  # the number of the one that it was opened for
 
     @property
     def is_owed_a_try(self) -> bool:

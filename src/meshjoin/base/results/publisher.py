@@ -38,12 +38,20 @@ from meshjoin.query.logical import Partials
 from meshjoin.query.sandbox.process import QueryFailed
 from meshjoin.store.store import Report, Store
 from meshjoin.store.tables import Gap
+from meshjoin.store.wiped import is_reported
 
 LEAST_LEAD_MS = 1_000  # for a window that is dearer than the one before, or a sandbox that has to start
 RETRYING_MS = (
     500  # while no SQL engine starts. The window is then reported as failed, and is tried again later
 )
 LAST_UNPROVABLE = "last report before digests"  # a key of the state. The evidence up to that one is void
+
+
+class Retold(NamedTuple):
+    """Of a window that a wipe took: see `retelling`."""
+
+    number: int = 0  # of the stand-in that it is to get. With none, it is reported afresh
+    replaces: Report | None = None  # its stand-in, if there is something new to say
 
 
 @dataclass(frozen=True, eq=False)
@@ -61,6 +69,12 @@ class Statement:
     partials: Callable[[], Partials] | None = None  # if given, the answer's source, less the same
     gaps: tuple[Gap, ...] = ()  # what a summary leaves out of the other missing nodes
     with_leavers: Entry | None = None  # by which it is answered, if their readings count
+    retold: Retold | None = None
+
+    @property
+    def is_next(self) -> bool:
+        """It is for the first report on the text's next window."""
+        return self.previous is None and self.retold is None
 
     @property
     def text(self) -> Entry:
@@ -79,12 +93,12 @@ class Statement:
     @property
     def lane(self) -> tuple[int, bool]:
         """A text's first answers are worked out in order, and do not wait for its revisions."""
-        return self.entry.record.id, self.previous is None
+        return self.entry.record.id, self.is_next
 
     @property
     def queue(self) -> Hashable:
         """Within one, reports are published in order. So are a query's first ones, across its texts."""
-        return self.lane if self.previous else self.entry.query.name.lower()
+        return self.entry.query.name.lower() if self.is_next else self.lane
 
 
 class Proof(NamedTuple):
@@ -174,14 +188,16 @@ class Publisher:
                 reports[statement] = report = (
                     self._report(now_ms, statement, answer, newest.get(name, 0)) if answer else None
                 )
-                if answer and report:
+                if answer and report and statement.retold and statement.retold.number:
+                    self._store.add_stand_in(report, answer.stored)
+                elif answer and report:
                     self._store.add_report(report, answer.stored)
                     newest[name] = report.report
                     if self._alarms:
                         self._alarms.note_report(statement, statement.text, _rows(statement, answer), report)
         for statement, report in reports.items():
             job, entry = self._jobs.pop(statement), statement.entry
-            if report and not statement.previous:
+            if report and statement.is_next:
                 entry.next_start_ms = entry.start_after(statement.start_ms)
                 self._took_ms[entry.record.id] = now_ms - job.submitted_ms
         return reports
@@ -195,7 +211,8 @@ class Publisher:
         answers, waiting = dict[Statement, Answer | None](), set()
         for statement, job in self._jobs.items():
             if (
-                not (statement.previous or job.answer.done())
+                statement.is_next
+                and not job.answer.done()
                 and self._overruns[statement.entry.record.id].makes_way
             ):
                 job.answer = Future()  # its turn among the slow ones may be minutes away
@@ -226,7 +243,7 @@ class Publisher:
         if before and before.total_rows and not (stored or text.answerer.pair_listing):
             held = self._store.read(partial(readings_behind, before, text.deployment))
         overruns = Overruns(statement.entry.query.windows.advance_ms)  # a revision is always tried
-        if not statement.previous:
+        if statement.is_next:
             overruns = self._overruns.setdefault(statement.entry.record.id, overruns)
             overruns.newest_ms = max(overruns.newest_ms, statement.start_ms)
 
@@ -237,7 +254,7 @@ class Publisher:
                 self._alarms.prepare(statement, statement.text, _rows(statement, answer))
             return answer
 
-        return self._workers.start(statement.lane, work, not statement.previous)
+        return self._workers.start(statement.lane, work, statement.is_next)
 
     def _report(
         self, now_ms: int, statement: Statement, answer: Answer, follows_in_query: int
@@ -270,7 +287,17 @@ class Publisher:
             failure=answer.failure,
             gaps=statement.gaps,
         )
+        if statement.retold:
+            return self._retold(report, statement.retold)
         return None if before and _news(before) == _news(report) and not answer.is_changed else report
+
+    def _retold(self, report: Report, retold: Retold) -> Report | None:
+        """Readers may have asked for one window in two ways."""
+        if self._store.read(partial(is_reported, key=(report.query_id, report.window_start))):
+            return None
+        if retold.number:
+            return report._replace(report=retold.number, follows=0, follows_in_query=0)
+        return None if retold.replaces and _news(retold.replaces) == _news(report) else report
 
 
 def _answer(

@@ -26,8 +26,9 @@ from meshjoin.base.repair.needs import NOTHING_LACKING, Lacking, Need, Needs, ol
 from meshjoin.base.results.examiner import Examiner, Standing, Window
 from meshjoin.base.results.forerun import Forerun
 from meshjoin.base.results.pace import Pace
-from meshjoin.base.results.publisher import Publisher, Statement
+from meshjoin.base.results.publisher import Publisher, Retold, Statement
 from meshjoin.base.results.reload import Reload
+from meshjoin.base.results.retelling import Retelling
 from meshjoin.base.results.shelf import Shelf
 from meshjoin.base.results.stalls import Stalls
 from meshjoin.base.results.waits import Wait, Waits, lacking_in
@@ -39,6 +40,7 @@ from meshjoin.planner.placement import keyed_blocks
 from meshjoin.planner.workload import Workload
 from meshjoin.query.model import TS_LIMIT_MS
 from meshjoin.store.store import Report, Store, StoreError
+from meshjoin.store.wiped import open_stand_ins
 
 HORIZON_MS = 24 * 3_600_000
 """An incomplete window stays in memory for as long as a running source's log can hold it, and for at least
@@ -51,9 +53,6 @@ LONGEST_UNREVISED_MS = 60_000  # one source whose fate stays open must not keep 
 KEPT_MS = 600_000  # of the evidence, beyond what windows need: a tuple may leave out what is in it
 REVISED_AT_ONCE = 400  # windows
 LONG_AT_ONCE = 6  # among them, of over a day: a week of 300 sources takes the loop 75 ms
-REPEATED_AT_ONCE = (
-    20  # of a query's windows that a wipe took, which may be days of them. The rest wait unjudged
-)
 FAILED_AT_ONCE = 40  # of a query's windows that wait to be tried again: each holds its readings meanwhile
 LEAST_RETRY_MS = 10_000
 
@@ -87,7 +86,8 @@ class Windows:
         longest_ms = self._horizon_ms(self._deployment.settings.tables)
         recent_ms = min(now_ms, store.last_reported_ms()) - KEPT_MS
         since_ms = min(recent_ms - longest_ms, self._shelf.held_from_ms)
-        reports = [] if reloads else store.open_reports(since_ms)
+        reports = [] if reloads else store.open_reports(since_ms) + store.read(open_stand_ins)
+        self.retelling = Retelling(store, catalog, self._deployment.settings.deadline_ms)
         self._open = dict.fromkeys(map(self._window_of, reports))
         self._unrevised = dict(self._open)  # those whose evidence has changed since their latest report
         self._unrevised_before = 0  # how many, before the latest turn
@@ -117,7 +117,7 @@ class Windows:
 
     @property
     def incomplete_windows(self) -> int:
-        return len(self._open)
+        return sum(not window.is_lost for window in self._open)
 
     @property
     def unreported(self) -> Iterator[Window]:
@@ -126,7 +126,7 @@ class Windows:
 
     @property
     def has_backlog(self) -> bool:
-        return bool(self._open or self._shelf.spans or self._forerun.has_work)
+        return bool(self._open or self._shelf.spans or self._forerun.has_work or self.retelling.has_work)
 
     @property
     def is_reloading(self) -> bool:
@@ -279,6 +279,7 @@ class Windows:
             w
             for w in self._open
             if w.end_ms <= (now_ms - KEPT_MS if w in orphans else oldest_ms[w.entry]) and not w.is_answering
+            if w.latest or not w.is_lost
         ]
         stuck = []
         for window in self._turn.share_of(old):
@@ -305,6 +306,7 @@ class Windows:
     def _reopen(self, from_ms: int, until_ms: int) -> None:
         held = {window.latest.report for window in self._open if window.latest}
         reports = self._store.open_reports_starting(from_ms, until_ms)
+        reports += (r for r in self._store.read(open_stand_ins) if from_ms <= r.window_start < until_ms)
         windows = dict.fromkeys(self._window_of(report) for report in reports if report.report not in held)
         if ends_ms := [window.end_ms for window in windows if not window.entry.is_long]:
             self.dossier.recall(from_ms - KEPT_MS, max(ends_ms) + KEPT_MS)
@@ -314,7 +316,18 @@ class Windows:
         self._reopened = set(windows)
 
     def _window_of(self, report: Report) -> Window:
-        return Window(self._catalog.entry(report.query_id), report.window_start, report.window_end, report)
+        entry, is_lost = self._catalog.entry(report.query_id), self._is_stand_in(report)
+        return Window(entry, report.window_start, report.window_end, report, is_lost=is_lost)
+
+    def _is_stand_in(self, report: Report | None) -> bool:
+        return report is not None and report.report < self._catalog.wipe.next_number
+
+    def _open_lost(self, now_ms: int) -> None:
+        if self.retelling.has_work and (windows := dict.fromkeys(self.retelling.open_more(now_ms))):
+            self._open |= windows
+            self._unrevised |= windows
+            self.dossier.forget_before(self._floor_ms(now_ms))
+            self.keep_panes()
 
     def settle(self, now_ms: int, standing: Standing) -> Lacking:
         """Publishes the first reports that are ready or due. Returns what the others lack."""
@@ -340,15 +353,12 @@ class Windows:
         for entry, windows in self._live.items():
             ahead[entry] = deque(window for window in windows if not window.is_answering)
             texts[entry.query.name.lower()].append(entry)
-        places = {window: place for windows in ahead.values() for place, window in enumerate(windows)}
-        oldest_first = sorted(places, key=lambda window: window.end_ms)
+        oldest_first = sorted(chain.from_iterable(ahead.values()), key=lambda window: window.end_ms)
         for window in self._first_reports.go_on(oldest_first, lambda w: now_ms >= self._deadline_ms(w)):
             entry, own = window.entry, texts[window.entry.query.name.lower()]
             earlier = (ahead[text][0] for text in own[: own.index(entry)] if ahead[text])
             is_in_turn = ahead[entry][0] is window and all(window.end_ms < each.end_ms for each in earlier)
             self._waits.pop(window, None)
-            if not is_in_turn and places[window] >= REPEATED_AT_ONCE and entry.is_unsettled(window.start_ms):
-                continue
             self._judge(window, standing)
             is_settled, deadline_ms = waits.is_settled(window), self._deadline_ms(window)
             if is_in_turn and (is_settled or now_ms >= deadline_ms):
@@ -374,6 +384,7 @@ class Windows:
 
     def catch_up(self, now_ms: int, standing: Standing) -> Needs:
         """Revises the incomplete windows that have all they can get for now. Returns what they still lack."""
+        self._open_lost(now_ms)
         news = self.dossier.news
         self._spoken |= dict.fromkeys(np.flatnonzero(news.changed_at > self._seen_version).tolist())
         for station in self._turn.share_of(list(self._spoken)):
@@ -405,13 +416,16 @@ class Windows:
             if window not in self._unrevised:
                 return False
             self._judge(window, standing)
+            if window.is_lost and not window.latest:
+                return self.retelling.is_ready(window, now_ms, self._ready_ms, standing)
             is_held = any(standing.reachable[station] for station in window.needs)
             window.held_since_ms = min(window.held_since_ms, now_ms) if is_held else NEVER
             return not is_held or now_ms - window.held_since_ms >= LONGEST_UNREVISED_MS
 
         self._unrevised_before = len(self._unrevised)
         self._to_judge = self._to_judge or deque(self._next_to_judge())
-        self._publish(now_ms, filter(is_ready, self._turn.share_of(list(self._to_judge))), standing)
+        ready = filter(is_ready, self._turn.share_of(list(self._to_judge)))
+        self._publish(now_ms, self.retelling.in_order(ready), standing)
 
     def _backlog(self, standing: Standing) -> Needs:
         news, needs = (
@@ -424,8 +438,8 @@ class Windows:
         )
         for station in self._debtors.go_on(s for s in self._waiting_for if standing.reachable[s]):
             # A window that was judged before the source's latest word on it may have what it seems to lack.
-            changed_at, windows = news.of(station), self._waiting_for[station]
-            fresh = {w.needs[station] for w in windows if w.judged_at >= changed_at(w.start_ms, w.end_ms)}
+            changed_at, first = news.of(station), self.retelling.first_of(self._waiting_for[station])
+            fresh = {w.needs[station] for w in first if w.judged_at >= changed_at(w.start_ms, w.end_ms)}
             self._debts[station] = news.version, oldest_run(fresh) if fresh else None
         for station, windows in self._waiting_for.items():
             version, need = self._debts.get(station, (0, None))
@@ -460,6 +474,7 @@ class Windows:
             if window in self._live.get(window.entry, ()):
                 self._live[window.entry].remove(window)
             window.latest, window.held_since_ms, window.is_answering = report or window.latest, NEVER, False
+            window.is_lost = self._is_stand_in(window.latest)
             is_open = window.is_owed_a_try or (bool(window.latest) and not statement.final)
             if window.is_owed_a_try:
                 window.retry_ms = now_ms + max(LEAST_RETRY_MS, now_ms - window.end_ms)
@@ -507,7 +522,7 @@ class Windows:
         """Does nothing if the store cannot be written."""
         idle = self._with_few_failed(window for window in windows if not window.is_answering)
         if statements := {
-            each: w for w in idle if (each := self.examiner.statement(w, standing, is_last_word))
+            _as_told(each, w): w for w in idle if (each := self.examiner.statement(w, standing, is_last_word))
         }:
             with suppress(StoreError):
                 self._submit(now_ms, list(statements))
@@ -567,3 +582,11 @@ class Windows:
         for window in self._open:
             if window.entry.is_long == of_long and window not in self._reopened:
                 yield window.entry, window.start_ms
+
+
+def _as_told(statement: Statement, window: Window) -> Statement:
+    """A stand-in has no revisions, since only some readers have it. Its window begins again, for all."""
+    if not window.is_lost:
+        return statement
+    retold = Retold(replaces=window.latest) if window.latest else Retold(window.stand_in)
+    return replace(statement, previous=None, retold=retold)

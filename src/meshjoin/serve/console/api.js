@@ -5,8 +5,6 @@ const SILENT_STREAM_MS = 20_000;
 const HEALTH_MS = 4_000;
 const ANSWER_MS = 120_000; // the base may be planning
 const TICKET = "Meshjoin-Ticket"; // so that a change which a frozen base has held up cannot undo a later one
-// Under this name the base holds the console's place, also between one stream and the next.
-const READER = `console-${crypto.getRandomValues(new BigUint64Array(1))[0]}`;
 
 export class ApiError extends Error {
   constructor(status, reason) {
@@ -132,18 +130,15 @@ export async function download(path) {
   URL.revokeObjectURL(link.href);
 }
 
-export const leave = () => request("GET", `/leave?reader=${READER}`, { keepalive: true }).catch(() => {});
-
 // EventSource cannot send a token, so the stream is read by hand. It throws if the base falls silent.
 // It ends once it has caught up, since a browser has only six connections to the base for all its tabs.
-// To open the next is to tell the base how far the console has got.
 export async function* reportsAfter(number) {
   const silence = new AbortController();
   const unlessSilent = (promise) => {
     const alarm = setTimeout(() => silence.abort(), SILENT_STREAM_MS);
     return promise.finally(() => clearTimeout(alarm));
   };
-  const path = `/stream?after=${number}&reader=${READER}&passing=true&follow=false`;
+  const path = `/stream?after=${number}&lost=false&follow=false`;
   const response = await unlessSilent(request("GET", path, { signal: silence.signal }));
   const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
   for (let unread = ""; ; ) {

@@ -2,7 +2,7 @@
 // Each carries on by itself after the base has been away. The poll is what notices that, so it waits for
 // nothing but its own requests.
 
-import { get, getIfChanged, getText, leave, reportsAfter, token } from "./api.js";
+import { get, getIfChanged, getText, reportsAfter, token } from "./api.js";
 import { followHistory } from "./panels/places.js";
 import { followStation } from "./panels/station.js";
 import { followSummary } from "./panels/summary-chart.js";
@@ -34,7 +34,6 @@ export async function connect() {
   const followLayers = () => Date.now() >= layersDueMs && refreshLayers();
   [followWindow, followPlan, followSummary, followStation, followHistory, followLayers].forEach(keepFollowing);
   keepStreaming(last?.report ?? 0);
-  addEventListener("pagehide", leave);
 }
 
 export async function refresh() {

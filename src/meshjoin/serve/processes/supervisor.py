@@ -18,11 +18,9 @@ from multiprocessing.connection import Connection, Pipe
 
 from meshjoin.deployment import Deployment
 from meshjoin.serve.backend import Backend
-from meshjoin.serve.cursors import ClientCursors
 from meshjoin.serve.logs import log
 from meshjoin.serve.parts import in_a_thread
 from meshjoin.serve.processes.line import Handlers, Line
-from meshjoin.serve.processes.notes import note_taking
 from meshjoin.serve.processes.worker import News, work
 from meshjoin.store.errors import UnreadableStore
 
@@ -71,10 +69,8 @@ class _Worker:
 
 
 class Supervisor:
-    def __init__(
-        self, backend: Backend, cursors: ClientCursors, listeners: Sequence[socket.socket], start: Start
-    ) -> None:
-        self._backend, self._cursors, self._listeners, self._start = backend, cursors, listeners, start
+    def __init__(self, backend: Backend, listeners: Sequence[socket.socket], start: Start) -> None:
+        self._backend, self._listeners, self._start = backend, listeners, start
         self._workers: set[_Worker] = set()
         self._telling = threading.Lock()  # so that no news overtakes later news
         self._has_served = False
@@ -100,14 +96,9 @@ class Supervisor:
         def note_failure(error: Exception) -> None:
             worker.failure = error
 
-        (ours, theirs), streams = Pipe(), set[str]()
+        ours, theirs = Pipe()
         with self._start(theirs, self._listeners) as pid:
-            own = {
-                **handlers,
-                **note_taking(self._backend, self._cursors, streams),
-                "ready": note_ready,
-                "failed": note_failure,
-            }
+            own = {**handlers, "ready": note_ready, "failed": note_failure}
             self._workers.add(worker := _Worker(Line(ours, own, LINE_REST_S)))
             heard, unanswered = self._tell(worker), 0.0
             worker.line.open()
@@ -120,7 +111,6 @@ class Supervisor:
             worker.line.ended.wait(WINDING_UP_S if worker.is_ready and stop.is_set() else 0)
         worker.line.ended.wait()
         self._workers.remove(worker)
-        self._cursors.note_broken(streams)
         return worker.failure
 
     def _tell(self, worker: _Worker, has_changed: bool = False) -> Future[None]:

@@ -12,8 +12,6 @@ from meshjoin.serve.backend import Backend
 from meshjoin.serve.schemas import Problem
 from meshjoin.serve.values import to_json
 
-LEAVE_PATH = "/api/v1/leave"  # it takes no thread, and its client does not wait for long
-
 _bearer = HTTPBearer(auto_error=False, description="A token from api.json in the run folder.")
 
 
@@ -43,7 +41,7 @@ async def _any_role(request: Request, _: Annotated[object, Depends(_bearer)]) ->
 
 async def _in_its_turn(request: Request, role: Annotated[Role, Depends(_any_role)]) -> AsyncIterator[Role]:
     """Viewers leave threads for operators, and one who has gone while waiting leaves no work behind."""
-    if role == Role.OPERATOR or request.scope["path"] == LEAVE_PATH:
+    if role == Role.OPERATOR:
         yield role
         return
     async with request.app.state.backend.viewers:

@@ -2,11 +2,11 @@
 
 A stream is only a cursor into the base's store. The server keeps no queue for a client, so a slow one
 costs nothing, and one that comes back with its last id gets exactly what followed, whatever has
-restarted in between. If that id was lost with the store, it gets all that has been published since.
+restarted in between. If that id was lost with the store, it gets all that has been published since,
+and after a wipe it first gets what it lacks of the lost reports: see `arrears`.
 """
 
 import asyncio
-import secrets
 import time
 from collections.abc import AsyncIterator
 from typing import Annotated
@@ -15,17 +15,14 @@ import pyarrow as pa
 from fastapi import APIRouter, Depends, Header, HTTPException, Path, Query, Response
 from fastapi.concurrency import run_in_threadpool
 from fastapi.responses import StreamingResponse
-from starlette.types import Receive, Send
-from starlette.types import Scope as Connection
 
 from meshjoin.base.results.archive import PAGE_REPORTS
 from meshjoin.query.statements import NAME
 from meshjoin.serve.access import Role
 from meshjoin.serve.backend import FOLLOW_EVERY_S, Backend
-from meshjoin.serve.cursors import EVERY_QUERY, OF_A_VIEWER, Reader
 from meshjoin.serve.downloads import WRITERS, file_name, status_of
 from meshjoin.serve.routes.needs import ANY_TOKEN, Served, problems
-from meshjoin.serve.schemas import Format, Matches, Report, Rows, Scope
+from meshjoin.serve.schemas import FETCHING, Format, Matches, Report, Rows, Scope
 from meshjoin.serve.turns import Download, Page
 from meshjoin.store import store
 from meshjoin.store.errors import Removed
@@ -35,70 +32,64 @@ router = APIRouter(tags=["reports"])
 LARGEST_NUMBER = 2**53  # what SQLite and JavaScript can both count to
 LARGEST_PAGE_ROWS = 10_000
 STREAMED_AT_ONCE = 200
-KEEP_ALIVE_S = 1.0  # it also wakes a client that has yet to say how far it has got
+KEEP_ALIVE_S = 1.0
 REMOVED = problems(http_410="That is older than the base keeps, and has been removed.")
 UNKNOWN = problems(http_404="No report has this number.") | REMOVED
 
 After = Annotated[int, Query(ge=0, le=LARGEST_NUMBER, description="Only reports that follow this number.")]
+Number = Annotated[int, Path(ge=1, le=LARGEST_NUMBER)]
 Limit = Annotated[int, Query(ge=1, le=PAGE_REPORTS)]
 OfQuery = Annotated[str, Query(pattern=f"^({NAME.pattern})?$", description="Only this query's.")]
-ReaderName = Annotated[
-    str,
-    Query(
-        pattern="^[A-Za-z0-9_-]{0,64}$",
-        description="A name that no other client has. A wipe then brings back what this one is not past.",
-    ),
-]
-Passing = Annotated[bool, Query(description="True: once this client has left, it wants nothing more.")]
+Lost = Annotated[bool, Query(description="False: nothing that a wipe took is made again for this request.")]
 ScopeOfRows = Annotated[
     Scope,
     Query(description="`window`: all its rows as of this report. `report`: those that it adds to a listing."),
 ]
 
 
-def _numbered(backend: Served, number: Annotated[int, Path(ge=1, le=LARGEST_NUMBER)]) -> store.Report:
+def _numbered(backend: Served, number: Number) -> store.Report:
     if report := backend.archive.report(number):
         return report
     backend.archive.require_kept(number)
     raise HTTPException(404, f"there is no report {number}")
 
 
-async def _name(role: Annotated[Role, ANY_TOKEN], reader: ReaderName = "") -> str:
-    return OF_A_VIEWER + reader if reader and role == Role.VIEWER else reader
-
-
-Named = Annotated[str, Depends(_name, scope="function")]
-
-
-async def _reader(name: Named, passing: Passing = False) -> Reader:
-    return Reader(name, passing)
+def _with_rows(backend: Served, number: Number, lost: Lost = True) -> store.Report:
+    if lost and not backend.archive.report(number) and backend.arrears.note_missed(number):
+        raise HTTPException(404, f"report {number} was lost with the store: its window is reported afresh")
+    return _numbered(backend, number)
 
 
 Numbered = Annotated[store.Report, Depends(_numbered)]
-Asker = Annotated[Reader, Depends(_reader, scope="function")]
+WithRows = Annotated[store.Report, Depends(_with_rows)]
 
 
 @router.get("/reports", response_model=list[Report], responses=REMOVED)
 def list_reports(
-    backend: Served, reader: Asker, after: After = 0, query: OfQuery = "", limit: Limit = 100
+    backend: Served, after: After = 0, query: OfQuery = "", limit: Limit = 100, lost: Lost = True
 ) -> Response:
-    """In order of publication. For the next page, pass the last `report` as `after`."""
-    backend.note_reader(query, after, reader)
-    if page := backend.reports(after, query, limit):
-        backend.ask("sent", query, page[-1].report, reader)
-    return _listed(backend, page)
+    """In order of their numbers. For the next page, pass the last `report` as `after`.
+
+    With the header `Meshjoin-Fetching`, the next was lost in a wipe, and is being made again."""
+    lost = lost and backend.arrears.are_owed(after, query)
+    page, is_awaited = backend.arrears.owed(after, query, limit) if lost else ([], False)
+    if len(page) < limit and not is_awaited:
+        page += backend.reports(after, query, limit - len(page))
+    response = _listed(backend, page)
+    if is_awaited:
+        response.headers[FETCHING] = "true"
+    return response
 
 
-@router.get("/leave", status_code=204)
-async def leave(backend: Served, name: Named) -> None:
-    """This client no longer holds its place. A GET, like the requests that made it, so that a viewer may."""
-    await asyncio.wrap_future(backend.ask("left", name))
+@router.get("/leave", status_code=204, deprecated=True)
+async def leave() -> None:
+    """It does nothing, since the base keeps nothing about its readers."""
 
 
 @router.get("/latest", response_model=list[Report])
 def latest_reports(backend: Served, query: OfQuery = "", limit: Limit = 100) -> Response:
     """The most recent reports, oldest first."""
-    backend.note_glance(query)
+    backend.arrears.note_reader(query)
     return _listed(backend, backend.archive.latest_reports(query or None, limit))
 
 
@@ -117,10 +108,10 @@ def live_matches(backend: Served) -> list[Matches]:
 )
 def stream_reports(
     backend: Served,
-    reader: Asker,
     after: After = 0,
     query: OfQuery = "",
     follow: Annotated[bool, Query(description="False: end once caught up.")] = True,
+    lost: Lost = True,
     last_event_id: Annotated[int, Header(ge=0, le=LARGEST_NUMBER, description="Overrides `after`.")] = 0,
 ) -> StreamingResponse:
     """Server-sent events named `report`. An event's id is the report's number, and its data a Report."""
@@ -131,8 +122,10 @@ def stream_reports(
         backend.archive.reports(after, query or None, 1)  # which says if it has missed some that have gone
         if after > backend.archive.floor().report and not backend.may_have_lost(after):
             raise HTTPException(409, f"report {after} has not been published: is it from another run?")
-    backend.note_reader(query, after, reader)
-    return _Stream(backend, reader, after, query, follow)
+    is_behind = lost and backend.arrears.are_owed(after, query) and any(backend.arrears.owed(after, query, 1))
+    events = _events(backend, after, query.lower() or None, follow, is_behind)
+    unbuffered = {"X-Accel-Buffering": "no"}  # or nginx holds the events until it has 4 KB of them
+    return StreamingResponse(events, headers=unbuffered, media_type="text/event-stream")
 
 
 @router.get("/reports/{number}", responses=UNKNOWN)
@@ -155,7 +148,7 @@ def get_matches(backend: Served, report: Numbered) -> Matches:
 def get_rows(
     backend: Served,
     role: Annotated[Role, ANY_TOKEN],
-    report: Numbered,
+    report: WithRows,
     scope: ScopeOfRows = "window",
     offset: Annotated[int, Query(ge=0, le=LARGEST_NUMBER)] = 0,
     limit: Annotated[int, Query(ge=1, le=LARGEST_PAGE_ROWS)] = 1_000,
@@ -184,7 +177,7 @@ def get_rows(
 def download_rows(
     backend: Served,
     role: Annotated[Role, ANY_TOKEN],
-    report: Numbered,
+    report: WithRows,
     format: Format = "csv",
     scope: ScopeOfRows = "window",
 ) -> Response:
@@ -203,31 +196,20 @@ def _listed(backend: Backend, reports: list[store.Report]) -> Response:
     return Response(f"[{','.join(map(backend.results.as_json, reports))}]", media_type="application/json")
 
 
-class _Stream(StreamingResponse):
-    """For as long as it is open, its client counts as being where it began."""
-
-    def __init__(self, backend: Backend, reader: Reader, after: int, query: str, follow: bool) -> None:
-        events = _events(backend, reader, after, query.lower() or None, follow)
-        unbuffered = {"X-Accel-Buffering": "no"}  # or nginx holds the events until it has 4 KB of them
-        super().__init__(events, headers=unbuffered, media_type="text/event-stream")
-        self._ask, self._place = backend.ask, (query, after, reader)
-
-    async def __call__(self, scope: Connection, receive: Receive, send: Send) -> None:
-        stream = secrets.token_hex(8)
-        try:
-            await asyncio.wrap_future(self._ask("opened", stream, *self._place))
-            await super().__call__(scope, receive, send)
-        finally:
-            self._ask("closed", stream)
-
-
 async def _events(
-    backend: Backend, reader: Reader, after: int, query: str | None, follow: bool
+    backend: Backend, after: int, query: str | None, follow: bool, is_behind: bool
 ) -> AsyncIterator[str]:
+    """A client that `is_behind` lacks reports that a wipe took."""
     yield "retry: 1000\n\n"
     spoke_s = time.monotonic()
-    while (head := backend.tally.last_report) > after or follow:
-        if fresh := backend.tally.following(after, STREAMED_AT_ONCE):
+    while (head := backend.tally.last_report) > after or follow or is_behind:
+        if is_behind:
+            try:
+                events, after, is_behind = await run_in_threadpool(_next_stand_ins, backend, after, query)
+            except Removed:
+                return
+            await asyncio.sleep(0 if events else FOLLOW_EVERY_S)
+        elif fresh := backend.tally.following(after, STREAMED_AT_ONCE):
             events = "".join(_event(backend, r) for r in fresh if query in (None, r.query.lower()))
             after = fresh[-1].report
         elif head > after:
@@ -242,8 +224,12 @@ async def _events(
         if events or time.monotonic() - spoke_s > KEEP_ALIVE_S:
             yield events or ": still here\n\n"
             spoke_s = time.monotonic()
-        if events:
-            backend.ask("sent", query or EVERY_QUERY, after, reader)
+
+
+def _next_stand_ins(backend: Backend, after: int, query: str | None) -> tuple[str, int, bool]:
+    page, is_awaited = backend.arrears.owed(after, query or "", STREAMED_AT_ONCE)
+    events = "".join(_event(backend, report) for report in page)
+    return events, page[-1].report if page else after, bool(page) or is_awaited
 
 
 def _next_events(backend: Backend, after: int, query: str | None) -> tuple[str, int | None]:

@@ -40,7 +40,7 @@ CLIENTS_IN_A_PROCESS = 60
 PAGE_ROWS = 1_000
 PHASE_S = 60  # of mesh time, without the crowd and then with it
 FULL_SIZE = 900  # nodes, which run at real speed. Fewer run as many times faster
-ORDINARY = "/latest?limit=1", "/reports?after={after}&reader=r{seed}", "/queries", "/status", "/matches"
+ORDINARY = "/latest?limit=1", "/reports?after={after}", "/queries", "/status", "/matches"
 
 
 class Reply(NamedTuple):
@@ -123,7 +123,7 @@ def _poll(access: Access, after: int, seeds: Sequence[int], from_s: float, until
         with closing(_connect(access)) as http:
             for due_s in count(from_s + dice.random()):
                 time.sleep(max(due_s - time.monotonic(), 0))
-                yield _get(http, access, dice.choice(ORDINARY).format(after=after, seed=seed))
+                yield _get(http, access, dice.choice(ORDINARY).format(after=after))
                 if max(due_s + 1, time.monotonic()) > until_s:
                     return
 

@@ -34,7 +34,7 @@ export async function followSummary() {
   const [windows, keys] = [windowsToChart(query) ?? [], placed(query, "node", "key")];
   pages = new Map(windows.filter(({ report }) => pages.has(report)).map(({ report }) => [report, pages.get(report)]));
   const load = async ({ report, total_rows }) => {
-    const { rows } = total_rows ? await get(`/reports/${report}/rows?limit=${PAGE_ROWS}`) : { rows: [] };
+    const { rows } = total_rows ? await get(`/reports/${report}/rows?limit=${PAGE_ROWS}&lost=false`) : { rows: [] };
     pages.set(report, Map.groupBy(rows, (row) => JSON.stringify(keys.map(({ at }) => row[at]))));
   };
   const lacking = windows.filter(({ report }) => !pages.has(report));

@@ -1,0 +1,55 @@
+# After a wipe, a reader's cursor alone says what it is owed
+
+**Problem.** Eight known issues had one cause. As the store was wiped, the base had to guess, once and for all readers, which windows to report again.
+It guessed from names, open streams, what it had sent and who had left. Too few lost windows in silence. Too many gave other readers a second first report, perhaps a poorer one, and held up new windows.
+
+## Options
+
+| option | |
+|---|---|
+| guess better | three rounds did: [cursors](../bugs/store/wipe-takes-unread-reports.md), [only what is said](../bugs/store/wipe-trusts-what-was-sent.md), [names](../bugs/store/slow-client-loses-windows.md). Each left a reader that looks like another |
+| repeat everything (`369c09a`, `e6dc48ed`) | thousands of repeats, and new windows wait behind them |
+| repeat on request, at the end of the one sequence, and filter by reader | worked through. Once two readers have taken a new report they present the same number, so the filter needs names again |
+| the same, with a field by which clients drop repeats | worked through. Every existing program would get more repeats than before |
+| **repeat on request, under numbers below the first new report** | chosen |
+
+Report numbers jump at each start, by a million for each second away. The windows that are made again, *stand-ins*, take numbers in that gap, in the order of the lost reports.
+A lost number then maps to a place among them, a stand-in's number is such a place, and any later number is past them all. So the base keeps nothing about readers, and no reader sees what another asked for.
+The run's folder holds no stand-ins, so it still goes on "from the first window that had no report".
+
+The emulator, as the operator, gives back each lost report's number and window, and says which windows were open. It gave back their starts before. No row, name or status survives.
+
+## What goes to every reader
+
+A stand-in cannot be revised, since its reader's cursor moves on. So four kinds of window are reported afresh, in the store's own sequence:
+
+- one that was still open at the wipe, and the last ones of a query that was dropped by then. Everyone lacks those. They come once their query has any reader;
+- one whose stand-in lacked a source that then returns;
+- one whose lost rows somebody asks for. That is how a subscriber of MQTT, which has no cursor, gets them.
+
+The last two are what is left of `wipe-repeats-a-window`. [No design avoids them](lost-store.md#what-no-design-can-do) for readers that present only a number.
+
+## Wrong turns
+
+- **A `follows` for each reader,** so that stand-ins would join the chain. One number would then have two texts. A stand-in follows 0 and is followed by none, so by the old rule it counts among the lost reports whose place it takes.
+- **An incomplete window always to everyone.** One dead gauge and one new reader would have taken back every complete window from all the others.
+- **A bound on how far ahead of a reader to fetch.** A script that comes once an hour would never catch up.
+- **503 while a reader waits.** An empty page with a header breaks no poller.
+- **Stand-ins in the order of their windows.** A window that was revised late would then come twice, or not at all. They come in the order of their last reports.
+
+## Measured
+
+In virtual time, with three pollers at once: one from 0, one that was 60 s behind, and one that was caught up. The wipe lasts 10 s, and times count from its end.
+
+| scenario, wiped at | from 0 | 60 s behind | caught up |
+|---|---|---|---|
+| `hydrology`, 4,000 s | 1,001 stand-ins by 150 s | 16 by 55 s | none |
+
+Every stand-in was complete, with as many rows as before. Every new window was complete and on time.
+
+## Cost
+
+- A reader that lacks lost windows waits for them before it gets a new report. So does the first to start from 0 after a wipe, for the whole past. `lost=false` avoids that, and the console sends it.
+- Nothing is fetched before a reader comes. One that comes only after the run's end gets 410, where a named one used to find its windows waiting.
+- Store version 13. The list of lost reports is in the store and in `resume.log`.
+- `meshjoin verify` does not see stand-ins, and holds what is reported afresh to no deadline or order. The contract's referee objects to those, as it did.

@@ -1,0 +1,149 @@
+"""Which of the windows that a wipe took are made again, and when. None is, until a reader turns up.
+
+One whose final word a reader lacks gets a stand-in: see `store.wiped`. Any other is reported *afresh*, to
+all: if a revision was still to come, if its query was dropped before it had a report, or if its lost rows are
+asked for. Both kinds are fetched like incomplete windows, but behind those. The reader that lacks least goes
+first.
+"""
+
+from collections import defaultdict
+from collections.abc import Collection, Iterator
+from contextlib import suppress
+from functools import partial
+from itertools import islice
+
+import numpy as np
+
+from meshjoin.base.catalog import Catalog
+from meshjoin.base.results.examiner import Standing, Window
+from meshjoin.base.results.shelf import TURN_MS
+from meshjoin.store.store import Store, StoreError
+from meshjoin.store.wiped import ASKED, Asked, Key, LostReports, is_reported
+
+AT_ONCE = 400  # windows of each kind
+
+
+class Retelling:
+    def __init__(self, store: Store, catalog: Catalog, deadline_ms: int) -> None:
+        self._store, self._catalog, self._deadline_ms = store, catalog, deadline_ms
+        self.untold: dict[Window, int] = {}
+        """Those that have been opened, and when."""
+        self._turns: dict[Window, int] = {}
+        self._lacked, self._moved_ms = 0, 0  # how much those lack, and when that last changed
+        self.load()
+
+    def load(self) -> None:
+        """Again, once the store has been told of a wipe."""
+        self._lost = lost = LostReports(self._catalog.wipe)
+        self._asked_from = np.full(len(lost), -1)  # by place: that of the nearest reader which lacks it
+        self._is_left = lost.has_stand_in.copy()
+        self._asked_ms: dict[int, int] = {}  # by the id of a text
+        self._afresh: set[Key] = set()  # that have yet to be opened
+        asked = self._store.read(Asked.of)
+        for query_id, at_ms in asked.texts:
+            self._note_reader(at_ms, query_id)
+        self._missed = {(query_id, start_ms) for query_id, start_ms in asked.afresh}
+        self._afresh |= self._missed
+        self._is_saved, self._may_be_lacked = True, False
+
+    @property
+    def has_work(self) -> bool:
+        return bool(self.untold or self._afresh) or self._may_be_lacked or not self._is_saved
+
+    def ask(self, now_ms: int, query_ids: Collection[int], place: int, missed: Key | None = None) -> None:
+        """For a reader of these texts. It asks again for as long as it waits, so its place is not saved.
+        `missed` is a window whose lost rows it has asked for."""
+        is_lacked = np.isin(self._lost.query_ids, list(query_ids)) & (self._asked_from < place)
+        self._asked_from[place:][is_lacked[place:]], self._may_be_lacked = place, True
+        for query_id in set(query_ids) - self._asked_ms.keys():
+            self._note_reader(now_ms, query_id)
+        if missed and missed not in self._missed:
+            self._missed.add(missed)
+            self._afresh.add(missed)
+            self._is_saved = False
+        self._save()
+
+    def open_more(self, now_ms: int) -> list[Window]:
+        """Call it in each step in which there is work."""
+        self._save()
+        self.untold = {window: at_ms for window, at_ms in self.untold.items() if _is_untold(window)}
+        windows = [*islice(self._next_stand_ins(), AT_ONCE), *islice(self._next_afresh(), AT_ONCE)]
+        self.untold |= dict.fromkeys(windows, now_ms)
+        self._turns = {window: self._turn_of(window) for window in self.untold}
+        if (lacked := sum(len(window.needs) for window in self.untold)) != self._lacked or windows:
+            self._lacked, self._moved_ms = lacked, now_ms
+        return windows
+
+    def first_of(self, windows: Collection[Window]) -> Collection[Window]:
+        """Of the open windows that wait for one source, those that it is asked for now."""
+        if not self.untold:
+            return windows
+        first = min((self._turns.get(window, 0) for window in windows), default=0)
+        return [window for window in windows if self._turns.get(window, 0) == first]
+
+    def _turn_of(self, window: Window) -> int:
+        nearest = self._asked_from[window.stand_in - self._lost.number_at(0)] if window.stand_in else -1
+        return len(self._lost) - int(nearest) + 1
+
+    def is_ready(self, window: Window, now_ms: int, ready_ms: int, standing: Standing) -> bool:
+        """A revision would go to every reader, so a window waits for as long as the fetching gets on.
+        A reader waits behind a stand-in, so that gives up sooner. No source is judged before `ready_ms`."""
+        if not window.needs:
+            return True
+        if not any(standing.reachable[station] for station in window.needs):
+            return now_ms >= max(ready_ms, self.untold[window] + self._deadline_ms // 4)
+        patience_ms = self._deadline_ms // 2 if window.stand_in else TURN_MS
+        return now_ms >= max(ready_ms, self._moved_ms) + patience_ms
+
+    def in_order(self, ready: Iterator[Window]) -> Iterator[Window]:
+        """Without those that would be reported afresh before an earlier window of their text."""
+        ahead = defaultdict[int, list[Window]](list)
+        for window in reversed(self.untold):
+            if _is_untold(window) and not (window.stand_in or window.is_answering):
+                ahead[window.entry.record.id].append(window)
+        for window in ready:
+            if window not in (own := ahead[window.entry.record.id]):
+                yield window
+            elif window is own[-1]:
+                yield own.pop()
+
+    def _note_reader(self, now_ms: int, query_id: int) -> None:
+        self._asked_ms[query_id], self._is_saved = now_ms, False
+        starts_ms = *self._catalog.wipe.unsettled_ms.get(query_id, ()), *self._catalog.cut_short(query_id)
+        self._afresh.update((query_id, start_ms) for start_ms in starts_ms)
+
+    def _next_stand_ins(self) -> Iterator[Window]:
+        places = np.flatnonzero(self._is_left & (self._asked_from >= 0))
+        self._may_be_lacked = bool(len(places))
+        nearest = int(self._asked_from[places].max(initial=-1))
+        under_way = (window.stand_in - self._lost.number_at(0) for window in self.untold if window.stand_in)
+        if all(self._asked_from[place] < nearest for place in under_way):
+            for place in places[self._asked_from[places] == nearest]:
+                key, number = self._lost.key_at(place), self._lost.number_at(place)
+                self._is_left[place] = False
+                if not (self._store.stand_in(number) or self._is_reported(key)):
+                    yield self._window(key, number)
+
+    def _next_afresh(self) -> Iterator[Window]:
+        if all(window.stand_in for window in self.untold):
+            for key in sorted(self._afresh, key=lambda key: key[::-1]):
+                self._afresh.remove(key)
+                if not self._is_reported(key):
+                    yield self._window(key)
+
+    def _is_reported(self, key: Key) -> bool:
+        return self._store.read(partial(is_reported, key=key))
+
+    def _window(self, key: Key, stand_in: int = 0) -> Window:
+        entry, start_ms = self._catalog.entry(key[0]), key[1]
+        return Window(entry, start_ms, entry.query.windows.end_of(start_ms), is_lost=True, stand_in=stand_in)
+
+    def _save(self) -> None:
+        if not self._is_saved:
+            with suppress(StoreError):
+                self._store.put_state(ASKED, Asked(list(self._asked_ms.items()), sorted(self._missed)))
+                self._is_saved = True
+
+
+def _is_untold(window: Window) -> bool:
+    return window.is_lost and not window.latest

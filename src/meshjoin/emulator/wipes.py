@@ -1,0 +1,85 @@
+"""What the operator notes of a store that is about to be lost: the numbers of its reports, their windows, and
+which of those were still open. That is what its readers know between them, and nothing that the mesh has
+told.
+"""
+
+import sqlite3
+import sys
+from collections import defaultdict
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from meshjoin.store.file import require_whole
+from meshjoin.store.tables import Report, Wipe, reports_back_from, wipe_of
+from meshjoin.store.wiped import Asked, Key, awaited, is_reported, keys_of, packed, unpacked
+
+
+class Remade(NamedTuple):
+    """By a store, since its wipe."""
+
+    stand_ins: int = 0
+    awaited: frozenset[Key] = frozenset()
+    first_report: int = 0
+
+    @classmethod
+    def of(cls, db: sqlite3.Connection | None) -> "Remade":
+        if not db:
+            return cls()
+        [(count, first)] = db.execute("SELECT count(*), (SELECT min(report) FROM reports) FROM stand_ins")
+        return cls(count, frozenset(awaited(db)), first or 0)
+
+
+def with_all_lost(wipe: Wipe, given_out: int, db: sqlite3.Connection | None) -> Wipe:
+    """What earlier wipes took stays lost, in the same places."""
+    unsettled = keys_of(wipe.unsettled_ms) | Remade.of(db).awaited
+    reported_ms, rows = dict(wipe.reported_ms), []
+    for report in _all_reports(db) if db else ():
+        rows.append((report.report, *(key := (report.query_id, report.window_start))))
+        unsettled.discard(key) if report.final else unsettled.add(key)
+        reported_ms[report.query_id] = max(report.window_start, reported_ms.get(report.query_id, 0))
+    lost = np.concatenate([unpacked(wipe.lost), np.array(rows, np.int64).reshape(-1, 3)])
+    return wipe._replace(
+        reported_ms=reported_ms,
+        unsettled_ms=_by_query(unsettled, wipe),
+        lost=packed(lost),
+        numberings=[*wipe.numberings, (max(given_out + 1, wipe.next_number), len(lost))] if len(lost) else (),
+    )
+
+
+def with_some_lost(wipe: Wipe, before: Remade, after: Remade) -> Wipe:
+    """After a rollback that has taken stand-ins. They get new numbers, as none may be used twice."""
+    count = wipe.numberings[-1][1]
+    has_room = (
+        not 0 < before.first_report < wipe.next_number + count
+    )  # each second of a wipe leaves a million
+    return wipe._replace(
+        unsettled_ms=_by_query(keys_of(wipe.unsettled_ms) | (before.awaited - after.awaited), wipe),
+        numberings=[*wipe.numberings, (wipe.next_number, count) if has_room else wipe.numberings[-1]],
+    )
+
+
+def facts_of(db: sqlite3.Connection | None) -> dict[str, Any]:
+    """For run.json: what readers have asked of the base since its last wipe."""
+    if not db:
+        return {}
+    wipe, asked_ms = wipe_of(db), {query_id: at_ms for query_id, at_ms in Asked.of(db).texts}
+    owed = {key for key in keys_of(wipe.unsettled_ms) if key[0] in asked_ms or is_reported(db, key)}
+    facts = {
+        "asked_again": [(id_, at_ms, wipe.reported_ms.get(id_, -1)) for id_, at_ms in asked_ms.items()],
+        "owed_again": [each for each in _by_query(owed, wipe).items() if each[1]],
+    }
+    return {name: value for name, value in facts.items() if value}
+
+
+def _all_reports(db: sqlite3.Connection) -> list[Report]:
+    require_whole(db, "newest")
+    [(last,)] = db.execute("SELECT coalesce(max(report), 0) FROM newest")
+    return reports_back_from(db, last, sys.maxsize)[::-1]
+
+
+def _by_query(keys: set[Key], earlier: Wipe) -> dict[int, Any]:
+    starts_ms = defaultdict[int, list[int]](list, {query_id: [] for query_id in earlier.unsettled_ms})
+    for query_id, start_ms in sorted(keys):
+        starts_ms[query_id].append(start_ms)
+    return dict(starts_ms)

@@ -1,0 +1,125 @@
+"""What a reader lacks of the reports that a wipe took. Its cursor alone says that: see `store.wiped`."""
+
+import time
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from functools import cached_property
+from typing import NamedTuple
+
+import numpy as np
+
+from meshjoin.base.program import Base
+from meshjoin.base.results.archive import Archive
+from meshjoin.store.errors import Removed
+from meshjoin.store.tables import Report
+from meshjoin.store.wiped import Key, LostReports, is_reported
+
+ASK_EVERY_S = 1.0
+
+
+@dataclass(frozen=True)
+class Lack:
+    """What the base is asked to make again. It can be pickled, and is called on the base's loop."""
+
+    query_ids: tuple[int, ...]
+    place: int
+    missed: Key | None = None
+
+    def __call__(self, base: Base, now_ms: int) -> None:
+        base.windows.retelling.ask(now_ms, self.query_ids, self.place, self.missed)
+
+
+class Owed(NamedTuple):
+    stand_ins: list[Report]
+    is_awaited: bool = False  # the next has yet to be made, and no later report may overtake it
+
+
+class Arrears:
+    """For any thread, in one life of a base that has been told of its wipe."""
+
+    def __init__(
+        self, archive: Archive, ask: Callable[[Lack], object], has_ended: Callable[[], bool]
+    ) -> None:
+        self._archive, self._ask, self._has_ended = archive, ask, has_ended
+        self._known: set[Lack] = set()  # that the base keeps in its store
+        self._recent, self._recent_until_s = set[Lack](), 0.0
+
+    @cached_property
+    def _lost(self) -> LostReports:
+        return LostReports(self._archive.wipe())
+
+    @cached_property
+    def _texts(self) -> list[tuple[int, str]]:
+        """Those from before the wipe."""
+        wiped_ms = self._archive.wipe().ended_ms
+        records = self._archive.queries() if wiped_ms else ()
+        return [(r.id, r.name.lower()) for r in records if r.admitted and r.submitted_ms < wiped_ms]
+
+    def owed(self, after: int, query: str, limit: int) -> Owed:
+        """The next, which go before all the store's reports. Raises Removed if it is too late to make one."""
+        if not (ids := self.note_reader(query)):
+            return Owed([])
+        page: list[Report] = []
+        for number in self._numbers(after, ids):
+            if not (report := self._archive.report(number)):
+                if not self._has_ended():
+                    self._keep_asking(Lack(ids, self._lost.place_after(after)))
+                elif not page:
+                    raise Removed(
+                        "a wipe took reports that followed, and the run ended before they were asked for: "
+                        f"go on after {self.last_unmade(after, query)}"
+                    )
+                return Owed(page, is_awaited=True)
+            page.append(report)
+            if len(page) == limit:
+                break
+        return Owed(page)
+
+    def are_owed(self, after: int, query: str) -> bool:
+        """A reader that begins after the run's end, too late for some, gets just what its folder holds."""
+        return bool(after) or not (self._has_ended() and self.last_unmade(after, query))
+
+    def count(self, after: int) -> int:
+        """At most, for a reader of every query."""
+        return int(self._lost.has_stand_in[self._lost.place_after(after) :].sum())
+
+    def last_unmade(self, after: int, query: str = "") -> int:
+        numbers = self._numbers(after, self._ids_of(query))
+        return max((number for number in numbers if not self._archive.report(number)), default=after)
+
+    def note_reader(self, query: str) -> tuple[int, ...]:
+        """Wherever it is, it lacks the last word on some windows. Returns the ids of its texts."""
+        if ids := self._ids_of(query):
+            self._ask_once(Lack(ids, len(self._lost)))
+        return ids
+
+    def note_missed(self, number: int) -> bool:
+        """A reader has asked in vain for that report's rows. Returns whether its window comes afresh."""
+        if key := None if self._has_ended() else self._lost.window_of(number):
+            self._ask_once(Lack(key[:1], len(self._lost), key))
+        return bool(key)
+
+    def _ids_of(self, query: str) -> tuple[int, ...]:
+        return tuple(query_id for query_id, name in self._texts if query.lower() in ("", name))
+
+    def _numbers(self, after: int, ids: tuple[int, ...]) -> Iterator[int]:
+        """Of the stand-ins that follow. None is needed for a window that has been reported afresh."""
+        lost, first = self._lost, self._lost.place_after(after)
+        for place in first + np.flatnonzero(lost.has_stand_in[first:] & np.isin(lost.query_ids[first:], ids)):
+            if not self._is_reported(lost.key_at(int(place))):
+                yield lost.number_at(int(place))
+
+    def _is_reported(self, key: Key) -> bool:
+        return any(self._archive.read(lambda db: [is_reported(db, key)]))
+
+    def _ask_once(self, lack: Lack) -> None:
+        if lack not in self._known and not self._has_ended():
+            self._ask(lack)
+            self._known.add(lack)
+
+    def _keep_asking(self, lack: Lack) -> None:
+        if time.monotonic() > self._recent_until_s:
+            self._recent, self._recent_until_s = set(), time.monotonic() + ASK_EVERY_S
+        if lack not in self._recent:
+            self._recent.add(lack)
+            self._ask(lack)
