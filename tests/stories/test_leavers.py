@@ -1,10 +1,12 @@
 """A source is retired while something else changes. The verifier judges each run."""
 
 from dataclasses import replace
+from functools import partial
 
 import pytest
 
 from meshjoin.base.results.archive import Archive
+from meshjoin.deployment import Lookup
 from meshjoin.emulator.board import MESHJOIN
 from tests.support.days import HOUR, TOTALS, TWO_DAYS, slow_mesh
 from tests.support.fleet import change
@@ -50,6 +52,10 @@ def test_nor_for_one_that_sends_peaks_and_has_no_other_partner_on_that_side(down
     assert mesh.reports(600)[-1].missing == [2]
 
 
+def has_reported(mesh, node):
+    return mesh.base.controller.statistics.spoke_ms[node] >= 1_200_000
+
+
 @pytest.mark.parametrize("fault", ["wipe", "death"])
 @pytest.mark.parametrize("way", ["bags", "itself", "tuples", "zones"])
 def test_nor_for_a_partner_that_is_lost_as_soon_as_the_mesh_has_summed_its_other_pairs(way, fault):
@@ -64,15 +70,47 @@ def test_nor_for_a_partner_that_is_lost_as_soon_as_the_mesh_has_summed_its_other
         mesh.deployment = replace(mesh.deployment, settings=settings)
     mesh.running(summary("wet", select, TEN_MINUTES), strategy="path").measure(**STORM)
     change(mesh.run_to(950), lambda fleet: fleet.retire(1))
-
-    def is_summed():
-        return mesh.base.controller.statistics.spoke_ms[2] >= 1_200_000
-
     kind, for_s = ("wipe", 2) if fault == "wipe" else ("crash", None)
-    mesh.run_to(1_199).fault(kind, 2, for_s=for_s, when=is_summed)
+    mesh.run_to(1_199).fault(kind, 2, for_s=for_s, when=partial(has_reported, mesh, 2))
     assert [report.status for report in mesh.run_to(1_900).reports(600)] == ["complete"]
     assert not mesh.base.controller.edition.plan.held
     assert not mesh.verdict(operated=True).violations
+
+
+BY_GAUGE = f"{NEAR} JOIN limits l ON l.gauge = r.node WHERE r.mm > 8 AND s.saturation > l.wet"
+
+
+@pytest.mark.parametrize("wet", [90, 94])
+@pytest.mark.parametrize(
+    ("select", "strategy", "is_wiped"),
+    [
+        (select, strategy, is_wiped)
+        for select in (f"SELECT DISTINCT r.node {BY_GAUGE}", f"SELECT r.node, count(*) {BY_GAUGE} GROUP BY 1")
+        for strategy, is_wiped in (("filter-only", False), ("path", False), ("path", True))
+    ],
+    ids=lambda each: str(each)[:15],
+)
+def test_a_leaver_keeps_its_rows_though_those_that_stay_share_one_threshold(select, strategy, is_wiped, wet):
+    """It is then the probes' own predicate, so what they say for the others does not serve the leaver."""
+    mesh = columns_of("base", "rain rain rain soil soil", seconds=1_140).noisy(60)
+    limits = Lookup(("gauge", "wet"), ((1, wet), (2, 92), (3, 92)))
+    mesh.deployment = replace(mesh.deployment, lookups={"limits": limits})
+    mesh.running(summary("wet", select, TEN_MINUTES), strategy=strategy).measure(rain=9, soil=89)
+    mesh.measure([5], soil=85.9)
+    change(mesh.run_to(950), lambda fleet: fleet.retire(1))
+    if is_wiped:
+        mesh.run_to(1_199).fault("wipe", 4, for_s=2, when=partial(has_reported, mesh, 4))
+    assert not mesh.verdict(operated=True).violations
+    assert [(report.status, report.total_rows) for report in mesh.reports(600)] == [("complete", 3)]
+
+
+def test_or_though_it_was_the_farthest_that_passed_a_condition_which_no_node_can_test():
+    on = "(r.node || '-' || s.node) IN ('1-2', '3-4', '5-2', '5-4')"
+    mesh = columns_of("base", "rain soil rain soil rain", seconds=1_140)
+    mesh.running(summary("wet", f"SELECT DISTINCT r.node FROM rain r JOIN soil s ON {on}", TEN_MINUTES))
+    change(mesh.run_to(950), lambda fleet: fleet.retire(5))
+    assert not mesh.verdict(operated=True).violations
+    assert [(report.status, report.total_rows) for report in mesh.reports(600)] == [("complete", 3)]
 
 
 @pytest.mark.parametrize("is_wiped", [True, False])

@@ -44,7 +44,16 @@ PARTNERS_JOINS = (
     f"SELECT DISTINCT s.node {NEAR} WHERE r.mm > @ + 2 AND s.saturation > 96",
     f"SELECT r.node, s.node AS probe, r.ts {NEAR} WHERE r.mm > @ + 2.3 AND s.saturation > 98.3",
 )
-FIRST_WITH_PARTNERS = 10_000  # earlier seeds keep their meaning
+BY_GAUGE = f"{NEAR} JOIN limits l ON l.node = r.node WHERE"
+RESHAPED_JOINS = (  # which are compiled otherwise, or pair others, once a source has left
+    f"SELECT r.node, count(*) {BY_GAUGE} r.mm > @ AND s.saturation > 90 + l.most GROUP BY 1",
+    f"SELECT DISTINCT r.node {BY_GAUGE} r.mm > @ + 2 AND s.saturation > 91.4 + l.most",
+    f"SELECT s.node, sum(s.saturation * (l.most - 7)), max(r.mm) {BY_GAUGE} r.mm > @ GROUP BY 1",
+    "SELECT a.node, count(*) FROM rain a JOIN rain b ON a.node < b.node AND a.mm > @ AND b.mm > 9 GROUP BY 1",
+    "SELECT r.node, count(*) FROM rain r JOIN soil s ON r.node * s.node % 7 IN (3, 4) AND r.mm > @ + 2 "
+    "GROUP BY 1",
+)
+FIRST_WITH_PARTNERS, FIRST_RESHAPED = 10_000, 50_000  # earlier seeds keep their meaning
 
 
 class Draw(NamedTuple):
@@ -87,7 +96,9 @@ def draw(seed: int) -> Draw:
     ]
     events += (faults := [each for _ in range(dice.randint(1, 4)) for each in _faults(dice, pane_s)])
     if seed >= FIRST_WITH_PARTNERS and dice.random() < 0.5:
-        sql, retirements, fault = _leavers_and_partner(dice, pane_s)
+        sql, retirements, fault = _leavers_and_partner(
+            dice, pane_s, RESHAPED_JOINS * 2 * (seed >= FIRST_RESHAPED)
+        )
         texts.append(sql)
         faults.append(fault)
         events = [*(each for each in events if each[1] != "retire"), *retirements, fault]
@@ -96,11 +107,11 @@ def draw(seed: int) -> Draw:
     return Draw(end_s, strategy, texts, stopped * (dice.random() < 0.4), sorted(events, key=lambda e: e[0]))
 
 
-def _leavers_and_partner(dice: Random, pane_s: int) -> tuple[str, list[tuple], tuple]:
+def _leavers_and_partner(dice: Random, pane_s: int, more: tuple[str, ...]) -> tuple[str, list[tuple], tuple]:
     """A join, of which one or two sources are retired within a window of a partner's fault."""
     size, advance = dice.choice(((1, 1), (2, 2), (3, 3), (2, 1), (3, 1)))
     window = f"HOPPING (SIZE {size * pane_s} SECONDS, ADVANCE BY {advance * pane_s} SECONDS)"
-    select = dice.choice((*JOINS, *PARTNERS_JOINS)).replace("@", "7")
+    select = dice.choice((*JOINS, *PARTNERS_JOINS, *more)).replace("@", "7")
     leavers, at_s = dice.sample((GAUGES[-1], PROBES[-1]), dice.choice((1, 1, 2))), dice.randint(3, 4) * pane_s
     retirements = [(at_s + dice.randint(0, pane_s), "retire", node) for node in leavers]
     partner = dice.choice(PROBES if leavers[0] in GAUGES else GAUGES)

@@ -1,6 +1,7 @@
 """Writes the placed blocks as the query plan that nodes hold, by appending to the one that they have."""
 
 from collections.abc import Callable, Mapping, Sequence
+from dataclasses import replace
 from functools import cache, lru_cache
 from typing import NamedTuple, TypeVar
 
@@ -10,12 +11,13 @@ from meshjoin.net.dissemination import plan_room_bytes
 from meshjoin.planner.amendments import copying, directory_of, extending
 from meshjoin.planner.placement import BlockKey, Placement, as_rolling
 from meshjoin.planner.placement import peaks as peaks_for
+from meshjoin.planner.ways import apart_key
 from meshjoin.planner.workload import REMEMBERED_BLOCKS, Workload
 from meshjoin.query.algebra import on_left, timeless
 from meshjoin.query.compile import compile_predicate, static_columns_of
 from meshjoin.query.join import Join
 from meshjoin.query.logical import Block, Flags, Query, Totals
-from meshjoin.query.model import TRUE, Expr
+from meshjoin.query.model import FALSE, TRUE, Expr
 from meshjoin.wire import plan as wire
 from meshjoin.wire.amendments import Amendment
 from meshjoin.wire.plan import Code, Column, Directory, Fragment, Mode, Peak, Record, Selection
@@ -80,24 +82,15 @@ def _compile(
             key: writer.ship_tables(each.block) if is_minimal else (writer.fragment(each),)
             for key, each in placed
         }
-        running = tuple(sorted({number for numbers in serves.values() for number in numbers}))
-        more = () if is_minimal else (peaks, *_holding(workload, placed, serves, zone))
-        writer.select(Selection(round_ms, running, *more))
+        holding, held = writer.hold(() if is_minimal else placed)
+        serves |= holding
+        running, holders = (
+            tuple(sorted({n for own in each.values() for n in own})) for each in (serves, holding)
+        )
+        writer.select(Selection(round_ms, running, () if is_minimal else peaks, holders, held))
         if len(writer.log) <= room_bytes:
             return Compiled(bytes(writer.log), serves)
     return Compiled(b"", {})
-
-
-def _holding(
-    workload: Workload,
-    placed: Sequence[tuple[BlockKey, Placement]],
-    serves: Mapping[BlockKey, tuple[int, ...]],
-    zone: int,
-) -> tuple[tuple[int, ...], tuple[int, ...]]:
-    """As in `Selection`."""
-    stations = [station for _, each in placed for station in each.held]
-    held = np.flatnonzero(np.isin(workload.zones.by_number[zone].station_of, stations)).tolist()
-    return tuple(sorted({serves[key][0] for key, each in placed if each.held and held})), tuple(held)
 
 
 def served_by(
@@ -252,6 +245,22 @@ class _Writer:
                 terms=tuple((t.fold, self._code(join, t.expr)) for t in result.terms)
             )
         return self._over(block, fragment)
+
+    def hold(
+        self, placed: Sequence[tuple[BlockKey, Placement]]
+    ) -> tuple[dict[BlockKey, tuple[int, ...]], tuple[int, ...]]:
+        """The fragments that hold digests, and the sources whose. One that is apart pairs nobody."""
+        holding, held = dict[BlockKey, tuple[int, ...]](), set[int]()
+        for key, each in placed:
+            if (hold := each.hold) and (is_held := np.isin(self._station_of, hold.stations)).any():
+                held.update(np.flatnonzero(is_held).tolist())
+                if hold.block:
+                    key, each = (
+                        apart_key(key, hold.block),
+                        each._replace(block=replace(hold.block, static=FALSE)),
+                    )
+                holding[key] = (self.fragment(each),)
+        return holding, tuple(sorted(held))
 
     def write_by_copying(self, placements: Sequence[Placement]) -> None:
         """Their fragments, fleet by fleet, each as a copy of an earlier one if there is any like it."""

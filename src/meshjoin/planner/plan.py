@@ -33,6 +33,7 @@ from meshjoin.planner.quality import Quality
 from meshjoin.planner.regions import regions_of
 from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.tree import USABLE_ETX, Tree
+from meshjoin.planner.ways import Hold, holding
 from meshjoin.planner.workload import Workload
 from meshjoin.query.logical import Query
 from meshjoin.wire.band import NOTHING
@@ -102,7 +103,7 @@ class Snapshot:
     roots: tuple[int, ...] = ()  # the gateways that work, by default all
     changed_roots: frozenset[int] = frozenset()  # that have failed or returned since the paths were laid
     earlier_logs: Sequence[Sequence[bytes]] = ()  # of each zone, for a base's first plan
-    leavers_partners: Mapping[BlockKey, tuple[int, ...]] = field(default_factory=dict)
+    holds: Mapping[BlockKey, Hold] = field(default_factory=dict)
 
 
 class Search(NamedTuple):
@@ -134,7 +135,7 @@ def make_plan(workload: Workload, snapshot: Snapshot, mapper: Mapper = map) -> P
     round_ms = rounds.round_ms(deployment.settings, list(queries.values()))
     staying = snapshot.staying | rolling_in(workload, queries, snapshot.logs)
     placed = place(workload, queries, snapshot.strategy, round_ms, snapshot.is_harsh, staying)
-    placed |= {key: placed[key].holding(stations) for key, stations in snapshot.leavers_partners.items()}
+    placed |= {key: holding(workload, placed[key], hold) for key, hold in snapshot.holds.items()}
     is_baseline = snapshot.strategy in (Strategy.SHIP_ALL, Strategy.FILTER_ONLY)
     compiled = {}
     for zone, own in by_zone(workload, placed).items():

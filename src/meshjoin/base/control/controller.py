@@ -13,7 +13,7 @@ from meshjoin.base.control.editions import Editions
 from meshjoin.base.control.reconciler import Reconciler
 from meshjoin.base.control.runner import Runner
 from meshjoin.base.control.statistics import Statistics
-from meshjoin.base.evidence.heirs import leavers_partners
+from meshjoin.base.evidence.heirs import holds_for
 from meshjoin.base.evidence.intake import Edition
 from meshjoin.base.evidence.subscriptions import Subscriptions
 from meshjoin.deployment import BASE
@@ -214,7 +214,7 @@ class Controller:
             changed_roots=self._districts.laying,
             earlier_logs=self.editions.earlier_logs,
             staying=in_mid_pane(self.plan.placed if self.plan else {}, end_ms),
-            leavers_partners=leavers_partners(self._catalog.owing),
+            holds=holds_for(self._catalog.owing),
         )
 
     def take_up_plan(self, now_ms: int, end_ms: int, is_collecting: bool) -> list[int]:

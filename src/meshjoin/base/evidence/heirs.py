@@ -20,12 +20,14 @@ import numpy as np
 from meshjoin.base.catalog import Entry
 from meshjoin.base.evidence.meaning import Conversion, agree, conversions, converted, spelt_out, terms_of
 from meshjoin.base.evidence.rounds import Coverage, Rolled
+from meshjoin.memo import kept_with_first
 from meshjoin.net.ports import NEVER
 from meshjoin.planner.placement import BlockKey, keyed_blocks, pane_ms
-from meshjoin.query.algebra import on_left, timeless
+from meshjoin.planner.ways import Hold
+from meshjoin.query.algebra import conjunction, on_left, timeless
 from meshjoin.query.compile import compile_predicate, static_columns_of
 from meshjoin.query.join import Join
-from meshjoin.query.logical import Totals
+from meshjoin.query.logical import Matches, Totals
 
 SHORTEST_MS = 60_000  # a window no longer than this begins after the new plan has spread
 
@@ -91,39 +93,60 @@ def leavers_key(text: Entry, place: int, join: Join, station: int) -> BlockKey:
     return _key_of(place, (station, _work_of(text, join), code, terms))
 
 
-def leavers_partners(texts: Sequence[Entry]) -> dict[BlockKey, tuple[int, ...]]:
-    """By block, those of its sources that are paired with a leaver in a window that has no report yet."""
-    found: dict[BlockKey, tuple[int, ...]] = {}
-    for text in texts:
-        if (whole := text.with_leavers(text.next_start_ms)) is text:
-            continue
-        leavers, keys = list(whole.left_ms), keyed_blocks(text.plan_id, text.query)
-        for key, others, join in zip(keys, text.joins, whole.joins, strict=False):
-            paired = np.append(
-                join.left[np.isin(join.right, leavers)], join.right[np.isin(join.left, leavers)]
-            )
-            found[key] = tuple(sorted({*paired[others.sources[paired]].tolist(), *found.get(key, ())}))
-    return found
+def holds_for(texts: Sequence[Entry]) -> dict[BlockKey, Hold]:
+    """Of the blocks that have a source which is paired with a leaver, in the next window to be reported."""
+    holds = {}
+    for text in reversed(texts):
+        if (whole := text.with_leavers(text.next_start_ms)) is not text:
+            keys = keyed_blocks(text.plan_id, text.query)
+            for key, without, join in zip(keys, text.joins, whole.joins, strict=False):
+                if hold := _hold(join, without, tuple(whole.left_ms)):
+                    holds[key] = hold
+    return holds
+
+
+@kept_with_first()
+def _hold(whole: Join, without: Join, leavers: tuple[int, ...]) -> Hold | None:
+    paired = np.union1d(whole.left[np.isin(whole.right, leavers)], whole.right[np.isin(whole.left, leavers)])
+    if not len(paired := paired[without.sources[paired]]) or only_adds_pairs(without, whole, leavers) is None:
+        return None
+    are_alike = without.uses == whole.uses and pass_alike(without, whole)[paired].all()
+    return Hold(tuple(paired.tolist()), None if are_alike else whole.block)
 
 
 def only_adds_pairs(without: Join, whole: Join, leavers: Sequence[int]) -> Conversion | None:
-    """How the others' results convert, if the leavers change none of their partners, matches or groups."""
-    is_old, size = ~np.isin(whole.left, leavers) & ~np.isin(whole.right, leavers), len(whole.sources)
-    pairs = without.left * size + without.right, (whole.left * size + whole.right)[is_old]
-    if not np.array_equal(np.sort(pairs[0]), np.sort(pairs[1])):
+    """How the others' results convert, if the leavers change none of their partners, matches or groups.
+
+    A block of matches may pair stations needlessly, so it may also gain pairs that have no leaver in them."""
+    is_old, is_leavers = is_among(whole, without), np.isin([whole.left, whole.right], leavers).any(axis=0)
+    if is_old.sum() < len(without.left) or type(without.block.result) is not type(whole.block.result):
         return None
-    if type(without.block.result) is not type(whole.block.result):
+    if not ((is_old | is_leavers).all() or isinstance(whole.block.result, Matches)):
         return None
     if not is_old.any():
         return ()
+    # Whole, since a condition is one table's own while all of the other share its threshold, and else joint.
+    was, now = ((join, conjunction(*join.block.own, join.block.joint)) for join in (without, whole))
     ends = without.left, without.right
-    is_alike = (
-        _groups(without, without.sources) == _groups(whole, without.sources)
-        and _unchanged(whole, without)[without.sources].all()
-        and agree((without, without.block.joint), (whole, whole.block.joint), ends).all()
-    )
-    found = conversions(without, whole, ends) if is_alike else []
+    is_alike = _groups(without, without.sources) == _groups(whole, without.sources)
+    found = conversions(without, whole, ends) if is_alike and agree(was, now, ends).all() else []
     return found[0] if found and found.count(found[0]) == len(found) else None
+
+
+def is_among(join: Join, other: Join) -> np.ndarray:
+    """A mask of its pairs that the other has too."""
+    size = len(join.sources)
+    return np.isin(join.left * size + join.right, other.left * size + other.right)
+
+
+def pass_alike(was: Join, now: Join) -> np.ndarray:
+    """A mask of the sources whose own predicates mean the same in both, on the sides that they now take."""
+    is_same = now.sources & (was.block.tables == now.block.tables)
+    for side in range(len(now.block.tables)):
+        stations = np.flatnonzero(is_same & now.paired[side])
+        before, after = ((join, timeless(join.block.own[side])) for join in (was, now))
+        is_same[stations] = agree(before, after, (stations, stations))
+    return is_same
 
 
 def peaks_serve(was: Join, now: Join) -> bool:
@@ -206,12 +229,9 @@ def _slices(coverage: Coverage, bequest: Bequest) -> Iterator[Coverage]:
 def _unchanged(was: Join, now: Join) -> np.ndarray:
     """A mask of the sources that pass the same readings as before, on each side on which they have partners.
     On any other side a source says nothing."""
-    is_same = now.sources & (was.block.tables == now.block.tables)
+    is_same = pass_alike(was, now)
     for side in range(len(now.block.tables)):
         is_same &= was.paired[side] | ~now.paired[side]
-        stations = np.flatnonzero(is_same & now.paired[side])
-        before, after = ((join, timeless(join.block.own[side])) for join in (was, now))
-        is_same[stations] = agree(before, after, (stations, stations))
     return is_same
 
 

@@ -9,7 +9,7 @@ A pair that is not settled names the source that it waits for, as any other does
 out of a partner, it leaves out of all that partner's pairs.
 """
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from copy import copy, deepcopy
 from dataclasses import replace
 from functools import partial
@@ -21,7 +21,7 @@ import numpy as np
 from meshjoin.base.catalog import Entry
 from meshjoin.base.catalog.fleet import RETIRED
 from meshjoin.base.evidence.dossier import Dossier, Loan
-from meshjoin.base.evidence.heirs import leavers_key, only_adds_pairs, peaks_serve
+from meshjoin.base.evidence.heirs import is_among, leavers_key, only_adds_pairs, pass_alike, peaks_serve
 from meshjoin.base.evidence.intake import held_key
 from meshjoin.base.evidence.ledger import Span
 from meshjoin.base.evidence.meaning import Conversion, converted
@@ -35,6 +35,7 @@ from meshjoin.base.results.publisher import Statement
 from meshjoin.base.results.rolling_leavers import Added, RollingLeavers, Word
 from meshjoin.net.ports import NEVER
 from meshjoin.planner.placement import BlockKey, keyed_blocks
+from meshjoin.planner.ways import apart_key
 from meshjoin.query.folding import folded
 from meshjoin.query.join import Join
 from meshjoin.query.logical import Partials
@@ -192,12 +193,15 @@ class Leavers:
         text = entry.with_leavers(case.view.span[0])
         if text is entry or not (parts := self._parts_of(entry, text)):
             return None
-        join, dossier = _only(text.joins[0], list(text.left_ms), ()), self._dossier
+        whole, dossier, span = text.joins[0], self._dossier, case.view.span
         slices = [each for key in (case.key, *(part.key for part in parts)) for each in dossier.slices(key)]
-        digests = dossier.unjoined_digests(case.key, case.view.span)
-        held = dossier.unjoined_digests(key := held_key(case.key), case.view.span), dossier.slices(key)
-        raw = _UntilTheyLeft(case.view, text.left_ms)
-        return RollingLeavers(text, case, join, raw, Word(digests, slices), Word(*held))
+        held, apart = (
+            Word(dossier.unjoined_digests(key, span), dossier.slices(key))
+            for key in map(held_key, (case.key, apart_key(case.key, whole.block)))
+        )
+        said = Word(dossier.unjoined_digests(case.key, span), slices)
+        join, raw = _only(whole, _has(whole, list(text.left_ms))), _UntilTheyLeft(case.view, text.left_ms)
+        return RollingLeavers(text, case, join, raw, (said, held, apart))
 
     def _views(self, entry: Entry, span: tuple[int, int]) -> list[tuple[_Part, View]]:
         if (text := entry.with_leavers(span[0])) is entry:
@@ -217,18 +221,27 @@ class Leavers:
             parts = [
                 _Part(station, leavers_key(entry, at, join, station), own, _loan(key, others, own))
                 for at, (join, others, key) in enumerate(zip(text.joins, entry.joins, keys, strict=False))
-                for earlier, station in enumerate(leavers)
-                if join.sources[station]
-                for own in [_only(join, [station], leavers[:earlier])]
+                for station, own in _shared_out(join, others, leavers)
             ]
             self._conversions[text] = next(iter(found), ())
             self._parts[text] = parts if len(entry.joins) == len(text.joins) == len(found) else None
         return self._parts[text]
 
 
-def _only(join: Join, stations: Sequence[int], others: Sequence[int]) -> Join:
-    is_kept = np.isin(join.left, stations) | np.isin(join.right, stations)
-    is_kept &= ~np.isin(join.left, others) & ~np.isin(join.right, others)
+def _shared_out(join: Join, others: Join, leavers: Sequence[int]) -> Iterator[tuple[int, Join]]:
+    """The pairs that the others lack, by leaver. Any that has none in it goes with the first."""
+    is_left_over, has_none = ~is_among(join, others), ~_has(join, leavers)
+    for station in leavers:
+        if (is_its := is_left_over & (_has(join, [station]) | has_none)).any():
+            yield station, _only(join, is_its)
+        is_left_over &= ~is_its
+
+
+def _has(join: Join, stations: Sequence[int]) -> np.ndarray:
+    return np.isin(join.left, stations) | np.isin(join.right, stations)
+
+
+def _only(join: Join, is_kept: np.ndarray) -> Join:
     part = copy(join)
     part.left, part.right = join.left[is_kept], join.right[is_kept]
     part.sources = np.isin(np.arange(len(join.sources)), [part.left, part.right])
@@ -236,13 +249,13 @@ def _only(join: Join, stations: Sequence[int], others: Sequence[int]) -> Join:
 
 
 def _loan(key: BlockKey, others: Join, own: Join) -> Loan | None:
-    """A source speaks only for the sides on which it has other partners."""
+    """A source speaks only for the sides on which it has other partners, and of what passes for those."""
     if len(own.block.tables) == 1:
         return None
     if not peaks_serve(others, own):
         return Loan(key, frozenset())
     mute = np.union1d(own.left[~others.paired[0][own.left]], own.right[~others.paired[1][own.right]])
-    return Loan(key, frozenset(np.setdiff1d(np.flatnonzero(own.sources), mute).tolist()))
+    return Loan(key, frozenset(np.setdiff1d(np.flatnonzero(pass_alike(others, own)), mute).tolist()))
 
 
 def _since_they_left(text: Entry, omissions: Omissions) -> Omissions:

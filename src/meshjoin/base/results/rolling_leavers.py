@@ -5,12 +5,14 @@ pairs. What stands for the leaver is its slices and the ledger, as for any sourc
 """
 
 from collections.abc import Callable, Sequence
+from itertools import chain
 from typing import NamedTuple
 
 import numpy as np
 
 from meshjoin.base.catalog import Entry
 from meshjoin.base.catalog.fleet import RETIRED
+from meshjoin.base.evidence.heirs import pass_alike
 from meshjoin.base.evidence.omissions import Omissions
 from meshjoin.base.evidence.rolling import RollingView
 from meshjoin.base.evidence.rounds import Said
@@ -40,19 +42,30 @@ class Word(NamedTuple):
     digests: Sequence[Said]
     slices: Sequence[Said]
 
+    def of(self, is_kept: np.ndarray) -> "Word":
+        """Those stations' alone."""
+        kept = set(np.flatnonzero(is_kept).tolist())
+        return Word(
+            [each for each in self.digests if each[0].covered[0] in kept],
+            [(by._replace(covered=tuple(kept.intersection(by.covered))), each) for by, each in self.slices],
+        )
+
 
 class RollingLeavers:
-    def __init__(self, text: Entry, case: Case, join: Join, raw: View, said: Word, held: Word) -> None:
-        """`case` is of the other pairs, and `join` has only these. `raw` ends where each leaver does."""
+    def __init__(self, text: Entry, case: Case, join: Join, raw: View, words: Sequence[Word]) -> None:
+        """`case` is of the other pairs, and `join` has only these. `raw` ends where each leaver does.
+
+        `words` are what has been said for the other pairs, what the mesh has held of that, and what apart."""
         raw.readings = outside(raw.readings, {station: [(ms, NEVER)] for station, ms in text.left_ms.items()})
-        self._text, self._has_digest = text, np.ones(len(join.sources), bool)
+        is_alike = pass_alike(case.join, join) & (case.join.uses == join.uses)
+        self._text, self._has_digest = text, is_alike.copy()
         self._is_leaver = np.isin(np.arange(len(join.sources)), list(text.left_ms))
         for ends, paired in zip((join.left, join.right), case.join.paired, strict=True):
             self._has_digest[ends] &= paired[ends]  # it gives none on a side on which it has no other partner
-        digests, slices = [each for each in said.digests if self._has_digest[each[0].covered[0]]], said.slices
-        if mute := set(np.flatnonzero(~(self._has_digest | self._is_leaver)).tolist()):
-            slices = [(by._replace(covered=tuple({*by.covered} - mute)), each) for by, each in slices]
-        self._view = RollingView(join, raw, [*held.digests, *digests], [*held.slices, *slices])
+        said, held, apart = words
+        serving = apart, held.of(is_alike), said.of(self._has_digest | self._is_leaver)
+        digests, slices = (list(chain(*each)) for each in zip(*serving, strict=True))
+        self._view = RollingView(join, raw, digests, slices)
         self._case = case._replace(join=join, view=raw, rolling=self._view)
 
     def needs(self, reachable: np.ndarray) -> tuple[Needs, list[int]]:
