@@ -33,7 +33,7 @@ from meshjoin.store.store import Store
 
 CONFIG_NAME, UNIT_NAME, STORE_NAME, KEY_NAME = "service.toml", "meshjoin.service", "base.sqlite", "mesh.key"
 KEY_BYTES = 16
-_MARKS, _LATER_MARKS, _WARMED_UP = "deployment", "deployment, further", "warmed up"  # keys of the state
+_MARKS, _LATER_MARKS, WARMED_UP = "deployment", "deployment, further", "warmed up"  # keys of the state
 
 
 class Folder:
@@ -128,14 +128,14 @@ class Folder:
 
     def keep_warm_up(self, store: Store) -> None:
         """Windows are owed from its end. So once that has passed, a new season does not move it."""
-        settings, stored_ms = self.deployment.settings, store.state(_WARMED_UP)
+        settings, stored_ms = self.deployment.settings, store.state(WARMED_UP)
         if stored_ms == settings.warmup_ms:
             return
         if stored_ms is not None and stored_ms <= store.written_ms:
             self.deployment = replace(self.deployment, settings=replace(settings, first_warmup_ms=stored_ms))
         else:
             with suppress(StoreError):
-                store.put_state(_WARMED_UP, settings.warmup_ms)
+                store.put_state(WARMED_UP, settings.warmup_ms)
 
     def mark_the_rest(self, store: Store) -> None:
         """As a base starts, since earlier releases did not, and an origin may be given at any time."""

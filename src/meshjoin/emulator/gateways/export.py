@@ -23,7 +23,7 @@ from meshjoin.emulator.log_entries import entries
 from meshjoin.emulator.run_folder import FRAMES, ROW_GROUP_ROWS, SAVED, STORE_NAME, ParquetStream
 from meshjoin.scenario.fingerprint import require_scenario
 from meshjoin.scenario.model import Fault, Scenario, Trace
-from meshjoin.service.folder import Folder
+from meshjoin.service.folder import WARMED_UP, Folder
 from meshjoin.service.restored import BACKUPS_ENDED
 from meshjoin.store.snapshot import Snapshot
 
@@ -62,7 +62,7 @@ def export(scenario: Scenario, deployed: Folder, emulator: Path, run: Path, unti
     _write_memory(legs, deployment.registry.nodes, run)
     settings = replace(
         deployment.settings,
-        warmup_ms=made.settings.warmup_ms,
+        warmup_ms=archive.state(WARMED_UP) or made.settings.warmup_ms,
         duration_ms=ended_ms,
         drain_ms=0,
         must_last_season=made.settings.must_last_season and ended_ms >= deployment.settings.duration_ms,
