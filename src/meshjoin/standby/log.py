@@ -10,6 +10,7 @@
 | offers/NAME      | which gateways reach that base, if it is fit to be the active one      |
 | patience         | see `handover.Patience`                                                |
 | tokens           | see `tokens.SharedTokens`                                              |
+| uptimes/NAME     | see `vigil`                                                            |
 | beliefs/...      | see `Term.leave_beliefs`                                               |
 
 etcd does not check what it reads from its disk, so every value here has a checksum.
@@ -36,7 +37,7 @@ from meshjoin.store.entries import Entry, Position, SharedEntry
 from meshjoin.store.errors import UnreadableStore
 
 HEAD, ACTIVE, HOLDS, BELIEFS, LAST = "head", "active", "holds/", "beliefs/", "~"
-OFFERS, PATIENCE, TOKENS = "offers/", "patience", "tokens"
+OFFERS, PATIENCE, TOKENS, UPTIMES = "offers/", "patience", "tokens", "uptimes/"
 PART_BYTES = 256 << 10  # etcd takes 1.5 MiB, but a large request holds up the heartbeats behind it
 READ_AT_ONCE = 16  # entries
 RECENT_REVISIONS = 48  # about ten seconds. A base that has been silent for longer may have lost its disk

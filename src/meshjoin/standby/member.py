@@ -3,7 +3,7 @@
 A member that has forgotten its votes must never vote again under its old identity. So one with no data is
 removed by the other two, and added as a learner, which has no vote until it has caught up. That takes a
 quorum, so no loss of disks can ever start a second, empty log: only `found` starts one.
-One that has data may have old data, so it starts only as `recovery` allows.
+One that has data may have old data, so it starts only as `recovery` allows. See also `vigil`.
 """
 
 import logging
@@ -19,12 +19,14 @@ from functools import partial
 from meshjoin.standby import process, wal
 from meshjoin.standby.etcd import Etcd, Json, NoAnswer
 from meshjoin.standby.log import EtcdLog, Head
-from meshjoin.standby.recovery import Listener, Report, send_report, wait_for
+from meshjoin.standby.recovery import Listener, Report, Wait, send_report, wait_for
 from meshjoin.standby.roster import Roster
+from meshjoin.standby.vigil import Vigil
 
 RETRY_EVERY_S = 0.25
 QUIET_S = 3.0  # a shorter wait is not worth a line in the log
 TURN_S = 10.0  # that a member has to catch up, if another waits for it. It doubles, as both may need longer
+ALONE_S = 5.0  # without a quorum, until it stops. It doubles, as a quorum may need longer to form
 FAILURES, SOUND_RUN_S = (
     2,
     60.0,
@@ -46,6 +48,7 @@ class Member:
         self._stopping, self._is_in_the_way = threading.Event(), threading.Event()
         self._may_vote = self._is_damaged = False
         self._failures, self._turn_s, self._said, self._began_s = 0, TURN_S, "", 0.0
+        self._vigil, self._alone_s, self._has_paused = Vigil(roster), ALONE_S, False
         self._learners_seen_s: dict[str, float] = {}
 
     def stop(self) -> None:
@@ -73,6 +76,7 @@ class Member:
         with ExitStack() as held:
             for other in self._roster.others:
                 held.enter_context(_repeating(partial(self._report_to, Etcd(self._roster, [other]))))
+            held.enter_context(_repeating(self._vigil.look))
             self._began_s = time.monotonic()
             while not self._stopping.is_set():
                 if self._is_damaged:
@@ -87,7 +91,8 @@ class Member:
     def _report_to(self, other: Etcd) -> None:
         def report() -> Report:
             position = wal.NOTHING if self._is_damaged else wal.last_position(self._data)
-            return Report(name=self._roster.name, position=position, may_vote=self._may_vote)
+            name, uptime = self._roster.name, self._vigil.uptime
+            return Report(name=name, position=position, may_vote=self._may_vote, uptime=uptime)
 
         if send_report(other, report).rival == self._roster.name:
             self._is_in_the_way.set()
@@ -108,8 +113,16 @@ class Member:
                     self._is_damaged, self._may_vote = is_sole_voter, not is_sole_voter
                     return self._may_vote
                 reports = listener.reports
-                if wait := wait_for(own, is_sole_voter, reports):
+                wait, heard = wait_for(own, is_sole_voter, reports), list(filter(None, reports.values()))
+                if wait and self._has_paused and self._may_vote and len(heard) == 1:
+                    if self._vigil.has_lost_no_time(heard[0].name, heard[0].uptime):
+                        return True
+                    wait = Wait(
+                        f"it has heard only from {heard[0].name}, and {heard[0].name} may have gone back"
+                    )
+                if wait:
                     self._may_vote &= not all(reports.values())
+                    self._has_paused &= self._may_vote
                     listener.wait = wait
                     self._say(f"waits: {wait.reason}. See docs/standby.md, After a restart")
                 elif self._may_vote:
@@ -123,12 +136,12 @@ class Member:
         self._may_vote, began_s = True, time.monotonic()
         etcd = process.start(self._roster, self._data, peers)
         try:
-            self._watch(etcd)
+            self._has_paused = self._watch(etcd)
             code = etcd.poll()
         finally:
-            process.end(etcd)
-        self._may_vote = False
-        if code is None:  # so that a member which it has made way for goes first
+            process.end(etcd, 0 if self._has_paused else process.WINDING_UP_S)
+        self._may_vote = self._has_paused  # to the others, it then counts as running
+        if code is None and not self._has_paused:  # so that a member which it has made way for goes first
             self._stopping.wait(self._turn_s / 5)
         has_failed = code is not None and code >= 0 and time.monotonic() < began_s + SOUND_RUN_S
         self._failures = self._failures + 1 if has_failed else 0
@@ -139,8 +152,9 @@ class Member:
                 self._stopping.wait(QUIET_S)
         self._said, self._began_s = "", time.monotonic()
 
-    def _watch(self, etcd: subprocess.Popen[bytes]) -> None:
-        """Until it ends, or should."""
+    def _watch(self, etcd: subprocess.Popen[bytes]) -> bool:
+        """Until it ends, or should. Returns whether that is because it is out of touch."""
+        began_s = time.monotonic()
         has_vote, turn_began_s, tidy_at_s = False, time.monotonic(), 0.0
         self._is_in_the_way.clear()
         while not self._stopping.wait(RETRY_EVERY_S) and etcd.poll() is None:
@@ -151,7 +165,10 @@ class Member:
             elif time.monotonic() > turn_began_s + self._turn_s:
                 logger.warning("This member of etcd has found no quorum, and lets another try.")
                 self._turn_s *= 2
-                return
+                return False
+            if (has_vote or self._has_paused) and self._is_out_of_touch(began_s):
+                self._alone_s *= 2
+                return True
             with suppress(NoAnswer):  # which is also the answer until it has caught up
                 if not has_vote and (own := self._others.member_at(self._roster.own)):
                     if own.get("isLearner"):
@@ -162,6 +179,18 @@ class Member:
                 if has_vote and time.monotonic() >= tidy_at_s:
                     tidy_at_s = time.monotonic() + TIDY_EVERY_S
                     self._tidy()
+        return False
+
+    def _is_out_of_touch(self, began_s: float) -> bool:
+        def is_alone() -> bool:
+            return time.monotonic() > max(self._vigil.quorum_s, began_s) + self._alone_s
+
+        if self._vigil.quorum_s > began_s:
+            self._alone_s = ALONE_S
+        if not (is_alone() and self._vigil.knows_another):
+            return False
+        is_any_away = not all(each.listens_on(each.etcd_port) for each in self._roster.others)
+        return is_any_away and is_alone()  # which may have changed meanwhile
 
     def _tidy(self) -> None:
         """It answers nothing while it copies what is in use, so it waits until that is the lesser part."""

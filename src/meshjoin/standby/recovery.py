@@ -26,6 +26,7 @@ from pydantic import BaseModel
 
 from meshjoin.standby.etcd import Etcd, Json
 from meshjoin.standby.roster import Roster
+from meshjoin.standby.vigil import Uptime
 from meshjoin.standby.wal import NOTHING, RaftPosition
 
 WAITING, REPORT = "meshjoin/waiting", "meshjoin/report"  # methods that etcd itself does not have
@@ -36,6 +37,7 @@ class Report(BaseModel):
     name: str
     position: RaftPosition  # NOTHING if it has lost its data
     may_vote: bool  # its etcd runs, or is about to
+    uptime: Uptime | None = None
 
 
 class Wait(NamedTuple):

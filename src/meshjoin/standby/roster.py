@@ -1,8 +1,10 @@
 """bases/bases.toml: the machines that serve a deployment together, and which of them this folder is."""
 
 import json
+import socket
 import ssl
 import tomllib
+from contextlib import suppress
 from pathlib import Path
 from typing import Annotated, Literal, Self
 
@@ -10,6 +12,7 @@ from pydantic import BaseModel, ConfigDict, Field, model_validator
 
 BASES_NAME, ROSTER_NAME, KEY_NAME, CERTIFICATE_NAME = "bases", "bases.toml", "tls.pem", "certificate.pem"
 KEPT_COMMITS = 2_000  # some hours. A base that has been away for longer copies another's store
+CONNECT_S = 4.0
 
 Port = Annotated[int, Field(ge=1, le=65_535)]
 
@@ -30,6 +33,12 @@ class Machine(BaseModel):
 
     def url(self, port: int) -> str:
         return f"https://{self.host}:{port}"
+
+    def listens_on(self, port: int) -> bool:
+        """Its kernel answers, so a busy or frozen process does too."""
+        with suppress(OSError), socket.create_connection((self.host, port), CONNECT_S):
+            return True
+        return False
 
 
 def lost_roster(folder: Path) -> OSError:

@@ -1,6 +1,5 @@
 """How each machine stands, for the operator."""
 
-import socket
 import time
 from collections.abc import Mapping
 from concurrent.futures import ThreadPoolExecutor
@@ -8,7 +7,7 @@ from contextlib import suppress
 from typing import NamedTuple
 from urllib.parse import urlsplit
 
-from meshjoin.standby.etcd import MOST_PATIENCE_S, Etcd, NoAnswer, get
+from meshjoin.standby.etcd import Etcd, NoAnswer, get
 from meshjoin.standby.follower import ANNOUNCE_EVERY_S
 from meshjoin.standby.log import HOLDS, LAST, EtcdLog, Holding, Offer
 from meshjoin.standby.recovery import WAITING, Wait
@@ -35,7 +34,7 @@ def survey(roster: Roster) -> list[Standing]:
         bases = _bases(roster)
         for each in roster.bases:
             url = urlsplit(each.api_url)
-            if bases[each.name] in (ACTIVE, STANDBY) and not _is_listening(each.host, url.port or 0):
+            if bases[each.name] in (ACTIVE, STANDBY) and not each.listens_on(url.port or 0):
                 bases[each.name] = f"does not answer at {each.api_url}"
     members = {name: each.result() for name, each in asked.items()}
     members |= _by_their_links(roster, [each for each in roster.machines if members[each.name] == VOTES])
@@ -82,7 +81,7 @@ def member_standing(roster: Roster, machine: Machine) -> str:
     """It votes only if it commits a write. All else that a member says may be of the past."""
     etcd = Etcd(roster, [machine])
     for _ in range(TRIES):
-        if not _is_listening(machine.host, machine.etcd_port):
+        if not machine.listens_on(machine.etcd_port):
             return ABSENT
         with suppress(NoAnswer):
             status = etcd.call("maintenance/status", {})
@@ -97,15 +96,6 @@ def member_standing(roster: Roster, machine: Machine) -> str:
         with suppress(NoAnswer):
             return f"waits: {Wait(*etcd.call(WAITING, {})['wait']).reason}"
     return "has no quorum"
-
-
-def _is_listening(host: str, port: int) -> bool:
-    with (
-        suppress(OSError),
-        socket.create_connection((host, port), MOST_PATIENCE_S),
-    ):
-        return True
-    return False
 
 
 def _by_their_links(roster: Roster, voters: list[Machine]) -> dict[str, str]:
