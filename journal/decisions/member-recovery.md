@@ -37,4 +37,4 @@ An expected failure in `tests/standby/test_member.py` shows the loss with real m
 
 **Not traced.** Once in a test, a member ended because its client port was in use as it started. 975 quick closings of the listener under load did not repeat it, and other tests were drawing ports on that machine. A member now waits 5 s for its ports.
 
-**Checked independently.** That two machines cannot tell is sound. The claim about memory is no proof that nothing can be done: a member that has lost touch with both others could wait as a restarted one does, if commits waited for its lease. That has not been tried.
+**Checked independently.** That two machines cannot tell is sound. The claim about memory is no proof that nothing can be done: a member that has lost touch with both others could wait as a restarted one does, if commits waited for its lease. [A form of that is now built](../bugs/store/memory-snapshot-keeps-its-vote.md).

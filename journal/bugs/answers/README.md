@@ -83,3 +83,5 @@
 | [at-once-forgets-stored-readings](at-once-forgets-stored-readings.md) | A query that began at once left out readings that the base had stored | One more read of the store for each load. |
 | [with-hides-an-open-order](with-hides-an-open-order.md) | `WITH` hid an order that left ties | Those texts are refused. |
 | [last-gauge-of-a-threshold-loses-its-rows](last-gauge-of-a-threshold-loses-its-rows.md) | A retired gauge lost its rows if those that stayed shared one threshold | One more fragment in the plan, for that leaver's windows. |
+| [restart-believes-a-slow-clock](restart-believes-a-slow-clock.md) | A base that restarted believed a clock that had leapt back | 503 while the only gateway disagrees. |
+| [new-season-inflates-every-drain](new-season-inflates-every-drain.md) | A new season overstated every node's drain | None. |

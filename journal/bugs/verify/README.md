@@ -35,3 +35,4 @@
 | [verify-blames-a-restored-deployment](verify-blames-a-restored-deployment.md) | `meshjoin verify` called the windows late that a restored deployment reported again | The backup's end is taken on the store's word. |
 | [verify-repeats-a-change-of-the-fleet](verify-repeats-a-change-of-the-fleet.md) | `meshjoin verify` charged a retirement to every quarter of an hour of the season | None. |
 | [verify-blames-an-edit-of-a-paused-query](verify-blames-an-edit-of-a-paused-query.md) | The verifier took two kinds of request for a base's own doing | None. |
+| [verify-blames-the-last-season](verify-blames-the-last-season.md) | After a new `commissioned`, `verify` called all earlier windows false | None. |

@@ -1,0 +1,23 @@
+# A machine that was taken back with its memory kept its vote (open in part)
+
+**How it showed.** Member b was cut off, and a and c committed. Then a was lost, and c went back to a snapshot. b and c formed a quorum without that commit.
+
+**Found by.** Reading, and then a test with real members. No real virtual machine was tried.
+
+**Cause.** [The rule at a start](../../decisions/member-recovery.md) does not reach a machine that never starts.
+
+**Fix.** Such a machine has lost time. Each member notes the others' uptimes through etcd. One that has had no quorum for 5 s, while a machine takes no connection, stops its etcd. It goes on once it has heard both others, or one whose uptime has kept pace with its own.
+
+| option | verdict |
+|---|---|
+| after any loss of touch, wait for both others | not built. With one machine under repair, five seconds without a network would stop all alarms until somebody came |
+| compare how long each has been without a quorum | not built. A loaded member's probes can fail alone, and the loss of one machine would then stop the service |
+| **compare uptimes** | chosen. A cut, an overload or a frozen process costs no uptime |
+
+**Still open.** Take two histories. In one, a is lost, and nothing else happens. In the other, b's whole machine is paused and c's is copied at that moment, a and c commit, a is lost, and b and c's copy are resumed together.
+b and c have the same memory, disks and uptimes in both, and a failover is promised in the first. Only an outside clock or a gateway can tell, and neither can be required for a failover. The gateway's receipt then shows the loss, and a's base keeps its store.
+The rule also misses a machine that is back within those 5 s, and a frozen member whose etcd votes as it thaws, before it can be stopped.
+
+**Test.** `tests/standby/test_vigil.py`. What is open is the expected failure in `tests/standby/test_member.py`.
+
+**Cost.** Each member writes to etcd once a second. While one machine is down, pausing another whole stops the service until `standby lost`.
