@@ -96,6 +96,19 @@ def test_a_long_alarm_ends_at_once_even_if_the_bases_clock_is_ahead(mesh, manage
     eventually(lambda: manager.firing("wet") == [])
 
 
+@pytest.mark.parametrize("days", [-2, 2])
+def test_alerts_fire_and_end_however_wrong_the_machines_clock_is(mesh, manager, monkeypatch, days):
+    class Wrong(datetime):
+        @classmethod
+        def now(cls, zone):
+            return datetime.now(zone) + timedelta(days)
+
+    monkeypatch.setattr(senders, "datetime", Wrong)
+    mesh.live("x..")
+    mesh.deliver()
+    assert severities(manager) == ["extreme"] and 330 < seconds_until_quiet(mesh, manager, "wet") <= 370
+
+
 def test_an_alarm_that_asks_again_is_another_alert(mesh, manager):
     mesh.live("sw")
     mesh.api.acknowledge(mesh.api.alarms()[0].alarm, user="ada")

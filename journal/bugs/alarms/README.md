@@ -7,6 +7,7 @@
 | [alertmanager-is-never-sent-the-raising](alertmanager-is-never-sent-the-raising.md) | Alertmanager got an alarm only as an alert that had ended | None. |
 | [cap-exercise-turns-actual](cap-exercise-turns-actual.md) | An exercise's CAP message became Actual when the emulator stopped | A window that overlaps an exercise at all is one. |
 | [changed-rule-is-not-judged](changed-rule-is-not-judged.md) | A changed rule did not judge the newest window | None. |
+| [clock-set-back-makes-alertmanager-page-nobody](clock-set-back-makes-alertmanager-page-nobody.md) | With the machine's clock set back, Alertmanager paged nobody | One more request for each delivery. |
 | [dormant-node-is-silent-at-once](dormant-node-is-silent-at-once.md) | A dormant node's first failed ping could raise its alarm | A dormant node that has died is an alarm five minutes later than before. |
 | [dropped-draft-raises-alarms](dropped-draft-raises-alarms.md) | A dropped draft raised alarms for a later query of its name | None. |
 | [eased-alarm-turns-severe-untold](eased-alarm-turns-severe-untold.md) | An alarm that was answered after it had eased turned severe again untold | A value that wavers about a threshold asks once more, if it was answered below it. |
@@ -22,7 +23,9 @@
 | [moved-gauge-takes-its-alarm-along](moved-gauge-takes-its-alarm-along.md) | A gauge that was moved took its alarm along | None. |
 | [narrowed-alertmanager-keeps-firing](narrowed-alertmanager-keeps-firing.md) | An Alertmanager that was narrowed, moved or removed went on firing for a day | A removed address is kept, encrypted, and may be called for up to a day. |
 | [new-mail-receiver-told-of-shelved-alarm](new-mail-receiver-told-of-shelved-alarm.md) | People were mailed the raising of an alarm that was on the shelf | None. |
+| [new-place-forgets-a-late-flood](new-place-forgets-a-late-flood.md) | A change of a rule's place hid the floods that were still to be learnt | A flood that was told under the old place is told under the new one too, if its windows are revised. |
 | [new-receiver-is-not-told-of-open-alarms](new-receiver-is-not-told-of-open-alarms.md) | A receiver that was made anew was greeted under an old id, or not at all | Ids are 13 characters longer. |
+| [new-rule-column-blinds-the-old-text](new-rule-column-blinds-the-old-text.md) | A rule that named a new text's column ignored the earlier text's floods | An alarm whose place is partly null may stay unknown until it is withdrawn. |
 | [old-text-clears-the-new-texts-alarm](old-text-clears-the-new-texts-alarm.md) | A replaced text cleared its successor's alarm | None. |
 | [place-name-is-decoded-in-mail-subject](place-name-is-decoded-in-mail-subject.md) | Mail programs decoded a place's name in the subject | None. |
 | [refused-rule-starts-its-query](refused-rule-starts-its-query.md) | A request to set a rule could fail after its first commit | If a report comes during the request, its rows are read on the base's loop. |
@@ -31,6 +34,7 @@
 | [restarts-keep-an-alert-firing](restarts-keep-an-alert-firing.md) | Frequent takeovers kept ended alerts firing | A commit every 10 s while an alert is younger than six minutes. |
 | [retiring-a-gauge-gives-the-all-clear](retiring-a-gauge-gives-the-all-clear.md) | Retiring a flooded gauge gave the all-clear | Where a place's columns are no node's, one lost source keeps all those alarms open until they are withdrawn. |
 | [retried-greeting-loses-raising](retried-greeting-loses-raising.md) | A greeting that was tried again lost the alarms that had ended meanwhile | None. |
+| [retyped-place-clears-a-live-flood](retyped-place-clears-a-live-flood.md) | A change of a column's type gave the all-clear in a flood | A look-up for each cell of a place that is read from the store. |
 | [rule-overwrites-a-colleagues](rule-overwrites-a-colleagues.md) | Saving a rule or dropping a query silently undid a colleague's change | None. |
 | [second-flood-is-untold-if-it-clears-first](second-flood-is-untold-if-it-clears-first.md) | Nobody was called for a second flood if its alarm cleared before the calm was proved | An open alarm also escalates for an old flood that is no worse, and for a match after 120 unknown windows. |
 | [shower-after-a-late-calm-pages](shower-after-a-late-calm-pages.md) | One match after a calm that was proved late escalated the alarm | None. |

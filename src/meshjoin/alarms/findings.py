@@ -2,8 +2,11 @@
 
 import json
 import math
+import re
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from contextlib import suppress
 from decimal import Decimal
+from functools import lru_cache
 from typing import Any, NamedTuple
 
 import pyarrow as pa
@@ -12,9 +15,13 @@ import pyarrow.compute as pc
 from meshjoin.alarms.model import RANKS, Alarm, AlarmRefused, Cell, Rule, Severity
 
 NUMBERS = pa.types.is_integer, pa.types.is_floating, pa.types.is_decimal
+TEXTS = pa.types.is_string, pa.types.is_large_string
+KINDS = {"place": (*NUMBERS, *TEXTS, pa.types.is_boolean), "value": NUMBERS, "severity": TEXTS}
+SPELLING = re.compile(r"true|false|[-+]?([0-9]{1,40}\.?|[0-9]{0,40}\.[0-9]{1,40})")
 MOST_PLACES = 20_000  # that match in one window. Beyond the worst so many, a place is unknown
 
 Place = tuple[Cell, ...]
+"""To serve as a key, it must come from `place_of`."""
 
 
 class Match(NamedTuple):
@@ -90,7 +97,7 @@ class Finding(NamedTuple):
     def of_json(cls, text: bytes, rule: Rule, alarms_at: Callable[[int], Iterable[Alarm]]) -> "Finding":
         """As far as it holds under this rule. Early releases kept only which places matched."""
         end_ms, query_id, follows_ms, places, traced, doubts, *told = json.loads(text)
-        places, doubts = [*map(tuple, places)], {tuple(key): why for key, why in doubts}
+        places, doubts = [*map(place_of, places)], {place_of(key): why for key, why in doubts}
         unknown = Match(Severity.ADVISORY if rule.severity_column else rule.severity)
         facts, grading, marks, spanned = told or ([unknown] * len(places), _grading(rule), None, ())
         column, default, *measure = grading
@@ -102,17 +109,19 @@ class Finding(NamedTuple):
             place: Match(graded.get(severity, unknown.severity), value if is_measured else None, *flags)
             for place, (severity, value, *flags) in zip(places, facts, strict=True)
         }
-        finding = cls(end_ms, query_id, follows_ms, matches, traced, doubts, {}, {}, {*map(tuple, spanned)})
+        finding = cls(
+            end_ms, query_id, follows_ms, matches, traced, doubts, {}, {}, {*map(place_of, spanned)}
+        )
         if isinstance(marks, dict):
             for pages, stored in (finding.pages, marks["pages"]), (finding.told, marks["told"]):
-                pages |= {tuple(place): Page(alarm, Severity(word)) for place, (alarm, word) in stored}
+                pages |= {place_of(place): Page(alarm, Severity(word)) for place, (alarm, word) in stored}
         elif places or doubts:
             for alarm in alarms_at(end_ms):
                 finding._infer_from(alarm)
         return finding
 
     def _infer_from(self, alarm: Alarm) -> None:
-        place, page = tuple(alarm.place.values()), Page(alarm.alarm, alarm.severity)
+        place, page = place_of(alarm.place.values()), Page(alarm.alarm, alarm.severity)
         if self.end_ms == alarm.since_ms:
             self.pages[place] = page
         if place in self.matches or place in self.pages:
@@ -125,46 +134,96 @@ def _grading(rule: Rule) -> list[str | None]:
     return [rule.severity_column, rule.severity, rule.value, rule.worst]
 
 
+class _Spelt(str):
+    """A text that equals the number or truth that it spells, but no other spelling of that."""
+
+    value: Cell
+
+    def __hash__(self) -> int:
+        return hash(self.value)
+
+    def __eq__(self, other: object) -> bool:
+        return super().__eq__(other) if isinstance(other, str) else self.value == other
+
+    def __ne__(self, other: object) -> bool:
+        return not self == other
+
+
 def place_of(values: Iterable[Any]) -> Place:
-    """The same after a trip through JSON, and whatever the type of a number."""
-    return tuple(_number(value) if isinstance(value, Decimal | float) else value for value in values)
+    """The same after a trip through JSON, and whatever type its columns are given."""
+    return tuple(map(_cell, values))
+
+
+@lru_cache(2 * MOST_PLACES, typed=True)
+def _cell(value: Any) -> Cell:
+    if not (isinstance(value, str) and (word := SPELLING.fullmatch(value.strip().lower()))):
+        return _number(value) if isinstance(value, Decimal | float) else value
+    text = _Spelt(value)
+    text.value = word[0] == "true" if word[0].isalpha() else _number(Decimal(word[0]))
+    return text
 
 
 def fitted(rule: Rule, schema: pa.Schema) -> Rule:
     """With its columns spelt as the answer spells them. Raises AlarmRefused."""
-
-    def column(name: str, purpose: str, *kinds: Any) -> str:
-        field = next((field for field in schema if field.name.lower() == name.lower()), None)
-        if field is None:
-            raise AlarmRefused(
-                f"the alarm takes {purpose} from {name}, and the query has only {', '.join(schema.names)}"
-            )
-        if not any(is_kind(field.type) for is_kind in kinds):
-            raise AlarmRefused(f"the alarm cannot take {purpose} from {name}, whose type is {field.type}")
-        return field.name
-
-    texts = pa.types.is_string, pa.types.is_large_string
-    place = (column(name, "its place", *NUMBERS, *texts, pa.types.is_boolean) for name in rule.place)
     columns = {
-        "place": tuple(dict.fromkeys(place)),
-        "value": rule.value and column(rule.value, "its value", *NUMBERS),
-        "severity_column": rule.severity_column and column(rule.severity_column, "its severity", *texts),
+        "place": tuple(dict.fromkeys(_column(schema, "place", name) for name in rule.place)),
+        "value": rule.value and _column(schema, "value", rule.value),
+        "severity_column": rule.severity_column and _column(schema, "severity", rule.severity_column),
     }
     return rule.model_copy(update=columns)
 
 
-def matches_in(rule: Rule, rows: pa.Table, provisional: pa.ChunkedArray | None) -> dict[Place, Match]:
-    """The worst of each place's rows, the worst place first. The rule must be `fitted`."""
+class Columns(NamedTuple):
+    """Those of one text that give what a rule asks for. An earlier text may lack some."""
+
+    place: tuple[str | None, ...]
+    value: str | None
+    severity: str | None
+
+    @classmethod
+    def of(cls, schema: pa.Schema, rule: Rule, former: Sequence[Rule]) -> "Columns":
+        """A former rule may know another name for a place or a severity. A value would be another measure."""
+
+        def first(purpose: str, *names: str | None) -> str | None:
+            for name in filter(None, names):
+                with suppress(AlarmRefused):
+                    return _column(schema, purpose, name)
+            return None
+
+        places = [each.place for each in (rule, *former) if len(each.place) == len(rule.place)]
+        return cls(
+            tuple(first("place", *names) for names in zip(*places, strict=True)),
+            first("value", rule.value),
+            rule.severity_column and first("severity", *(each.severity_column for each in (rule, *former))),
+        )
+
+
+def _column(schema: pa.Schema, purpose: str, name: str) -> str:
+    field = next((field for field in schema if field.name.lower() == name.lower()), None)
+    if field is None:
+        raise AlarmRefused(
+            f"the alarm takes its {purpose} from {name}, and the query has only {', '.join(schema.names)}"
+        )
+    if not any(is_kind(field.type) for is_kind in KINDS[purpose]):
+        raise AlarmRefused(f"the alarm cannot take its {purpose} from {name}, whose type is {field.type}")
+    return field.name
+
+
+def matches_in(
+    rule: Rule, columns: Columns, rows: pa.Table, provisional: pa.ChunkedArray | None
+) -> dict[Place, Match]:
+    """The worst of each place's rows, the worst place first."""
     if not len(rows):
         return {}
     rank = pa.repeat(RANKS[rule.severity], len(rows))
-    if rule.severity_column:
-        words = pc.utf8_lower(pc.utf8_trim_whitespace(rows[rule.severity_column]))
+    if columns.severity:
+        words = pc.utf8_lower(pc.utf8_trim_whitespace(rows[columns.severity]))
         rank = pc.index_in(words, pa.array([*map(str, Severity)])).fill_null(RANKS[rule.severity])
-    keys = {f"place {at}": rows[name] for at, name in enumerate(rule.place)}
+    nulls = pa.nulls(len(rows), pa.float64())
+    keys = {f"place {at}": rows[name] if name else nulls for at, name in enumerate(columns.place)}
     facts = {
         "rank": rank,
-        "value": rows[rule.value] if rule.value else pa.nulls(len(rows), pa.float64()),
+        "value": rows[columns.value] if columns.value else nulls,
         "provisional": pa.repeat(False, len(rows)) if provisional is None else provisional,
     }
     fold, order = ("max", "descending") if rule.worst == "highest" else ("min", "ascending")

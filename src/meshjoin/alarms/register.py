@@ -10,7 +10,7 @@ from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 from meshjoin.alarms import records
-from meshjoin.alarms.findings import Dated, Match, Place, Site, worst_of
+from meshjoin.alarms.findings import Dated, Match, Place, Site, place_of, worst_of
 from meshjoin.alarms.model import (
     LAST_NUMBER,
     OPEN,
@@ -153,7 +153,7 @@ class Register:
         return self._put(alarm)
 
     def _put(self, alarm: Alarm) -> Alarm:
-        place, self._checksum = tuple(alarm.place.values()), None
+        place, self._checksum = place_of(alarm.place.values()), None
         if alarm.state in OPEN:
             self._store.write("REPLACE INTO alarms VALUES (?, ?)", [alarm.alarm, alarm.model_dump_json()])
             self._open[alarm.rule][place] = self._by_number[alarm.alarm] = alarm
@@ -169,7 +169,7 @@ class Register:
             self._by_number.clear()
             self._checksum = None
             for alarm in self._store.read(records.open_alarms):
-                self._open[alarm.rule][tuple(alarm.place.values())] = self._by_number[alarm.alarm] = alarm
+                self._open[alarm.rule][place_of(alarm.place.values())] = self._by_number[alarm.alarm] = alarm
             self._checksum = checksum
 
     def _stored_checksum(self) -> int:

@@ -11,7 +11,7 @@ from collections.abc import Mapping
 import numpy as np
 
 from meshjoin.alarms.exercises import Exercises
-from meshjoin.alarms.findings import Match, Site
+from meshjoin.alarms.findings import Match, Site, place_of
 from meshjoin.alarms.model import Cell, Change, Rule, Severity
 from meshjoin.alarms.register import Cause, Register
 from meshjoin.base.alarms.places import site_of
@@ -117,7 +117,7 @@ class Equipment:
             if verdict is False or (verdict is None and peer in earlier)
         }
         for peer, verdict in is_well.items():
-            alarm = alarms.pop((peer,), None)
+            alarm = alarms.pop(place_of([peer]), None)
             if alarm and verdict:
                 self._register.change(cause, alarm, Change.CLEARED)
             elif not alarm and verdict is False and now_ms - unwell_ms[peer] >= PEER_AWAY_MS:

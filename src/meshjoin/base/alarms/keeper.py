@@ -22,7 +22,7 @@ from meshjoin.alarms.receivers import Receivers
 from meshjoin.alarms.register import Cause, Register
 from meshjoin.alarms.timeline import Timeline
 from meshjoin.base.alarms.equipment import Equipment
-from meshjoin.base.alarms.places import UNWATCHED, Narrowing, Reach, Sighting, may_be_blind, site_of
+from meshjoin.base.alarms.places import UNWATCHED, Names, Narrowing, Reach, Sighting, may_be_blind, site_of
 from meshjoin.base.catalog import Catalog, Entry, NoSuchQuery
 from meshjoin.base.overview import Overview
 from meshjoin.base.results.answers import Rows
@@ -33,7 +33,8 @@ from meshjoin.query.sql.statement import read_windows
 from meshjoin.store.store import QueryRecord, Report, Store, StoreError
 from meshjoin.store.tables import ALARM_RULES
 
-EVER_ALARMS = "ever alarms"  # a key of the state
+EVER_ALARMS, FORMER_RULES = "ever alarms", "former alarm rules"  # keys of the state
+MOST_FORMER_RULES = 20  # of one query, which named other columns
 
 Newest = tuple[Report, pa.Table]
 """The last word on a query's newest window, with all its rows."""
@@ -47,7 +48,7 @@ class Alarms:
         self.exercises = Exercises(store)
         self._equipment = Equipment(deployment, store, self._register, self.exercises, now_ms)
         self._sightings = WeakKeyDictionary[Hashable, Sighting]()
-        self._reaches = WeakKeyDictionary[Entry, dict[Rule, Reach]]()
+        self._reaches = WeakKeyDictionary[Entry, dict[Names, Reach]]()
         self.receivers = Receivers(store, key)
         self._unset = dict(deployment.alarm_rules)
         self._expected: Rule | None = None
@@ -55,6 +56,8 @@ class Alarms:
 
     def load(self) -> None:
         self._rules = {name: (rule, from_ms) for name, rule, from_ms in self._store.read(records.rules)}
+        former = self._store.state(FORMER_RULES) or {}
+        self._former = {name: [*map(Rule.model_validate_json, rules)] for name, rules in former.items()}
 
     # Rules
 
@@ -115,15 +118,25 @@ class Alarms:
         is_moved = [*map(str.lower, old.place)] != [*map(str.lower, rule.place)]
         if is_moved and self._register.of(name):
             raise AlarmRefused(f"{name} has open alarms by other places: remove its rule first")
-        from_ms = first_ms if is_moved else from_ms
         with self._store.transaction(now_ms):
             self._save(self._rules | {name: (rule, from_ms)}, forgotten=name if is_moved else None)
+            if (old.place, old.severity_column) != (rule.place, rule.severity_column):
+                self._keep_former(name, old)
             is_running = entry.record.state == "running"
             if is_running and newest and (report := newest[0]).window_end >= max(from_ms, unbroken_ms):
                 text = self._catalog.entry(report.query_id).with_leavers(report.window_start)
                 self._judge(
                     Cause(now_ms, report.report), text, report, self._sight(rule, text, lambda: newest[1])
                 )
+
+    def _keep_former(self, name: str, rule: Rule) -> None:
+        """The latest first. They say which columns an earlier text's windows have."""
+        rules = [*dict.fromkeys([rule, *self._former.get(name, ())])][:MOST_FORMER_RULES]
+        self._former = {each: kept for each, kept in self._former.items() if each in self._rules} | {
+            name: rules
+        }
+        stored = {each: [*map(Rule.model_dump_json, kept)] for each, kept in self._former.items()}
+        self._store.put_state(FORMER_RULES, stored)
 
     def _unbroken_from_ms(self, latest: QueryRecord) -> int:
         """Just after the query was last dropped or paused, before this text."""
@@ -219,7 +232,8 @@ class Alarms:
             ]
 
     def _sight(self, rule: Rule, entry: Entry, rows: Rows) -> Sighting:
-        return Sighting.of(rule, entry, rows, self._reaches.setdefault(entry, {}))
+        former = self._former.get(entry.record.name, ())
+        return Sighting.of(rule, former, entry, rows, self._reaches.setdefault(entry, {}))
 
     def _judge(self, cause: Cause, entry: Entry, report: Report, sighting: Sighting) -> None:
         name, rule, query = entry.record.name, sighting.rule, entry.query

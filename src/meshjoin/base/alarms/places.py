@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 import pyarrow as pa
 
-from meshjoin.alarms.findings import MOST_PLACES, Match, Place, Site, fitted, matches_in, place_of
+from meshjoin.alarms.findings import MOST_PLACES, Columns, Match, Place, Site, matches_in, place_of
 from meshjoin.alarms.model import Alarm, Cell, Rule
 from meshjoin.base.catalog import Entry
 from meshjoin.base.catalog.fleet import RETIRED
@@ -19,6 +19,8 @@ from meshjoin.store.store import Report
 MOST_NAMED = 5
 UNWATCHED = "the query no longer reads any source for this place"
 
+Names = tuple[str | None, ...]
+
 
 class Reach(NamedTuple):
     """Which places each source's readings could make match. By default, any."""
@@ -28,9 +30,8 @@ class Reach(NamedTuple):
     everywhere: Collection[int] = ()  # the sources of which that is not known
 
     @classmethod
-    def of(cls, answerer: Answerer, rule: Rule) -> "Reach":
-        columns = [answerer.schema.names.index(name) for name in rule.place]
-        if not (found := answerer.reach(columns)):
+    def of(cls, answerer: Answerer, place: Names) -> "Reach":
+        if None in place or not (found := answerer.reach([*map(answerer.schema.names.index, place)])):
             return cls()
         traced, by_node, everywhere = found
         return cls(traced, {node: set(map(place_of, keys)) for node, keys in by_node.items()}, everywhere)
@@ -49,18 +50,29 @@ class Sighting:
 
     @classmethod
     def of(
-        cls, rule: Rule, entry: Entry, read: Callable[[], pa.Table], reaches: dict[Rule, Reach]
+        cls,
+        rule: Rule,
+        former: Sequence[Rule],
+        entry: Entry,
+        read: Callable[[], pa.Table],
+        reaches: dict[Names, Reach],
     ) -> "Sighting":
         """On any thread. It never raises, as no alarm may hold up a report."""
         matches = {}
         try:
-            spelt, rows = fitted(rule, entry.answerer.schema), read()
+            columns, rows = Columns.of(entry.answerer.schema, rule, former), read()
             flags = rows[PROVISIONAL] if PROVISIONAL in rows.column_names else None
-            matches = matches_in(spelt, rows, flags)
-            nodes = [name.lower() for name in entry.answerer.columns_showing("node")]
-            reaches[rule] = reaches.get(rule) or Reach.of(entry.answerer, spelt)
+            matches = matches_in(rule, columns, rows, flags)
+            shown = entry.answerer.columns_showing("node")
+            nodes = [
+                name.lower() for name, its in zip(rule.place, columns.place, strict=True) if its in shown
+            ]
+            reach = reaches[columns.place] = reaches.get(columns.place) or Reach.of(
+                entry.answerer, columns.place
+            )
+            failure = "its text has no column for the place" if matches and None in columns.place else None
             return cls(
-                rule, matches, reaches[rule], nodes, None, entry.deployment.registry.nodes_at(entry.left_ms)
+                rule, matches, reach, nodes, failure, entry.deployment.registry.nodes_at(entry.left_ms)
             )
         except Exception as error:
             return cls(rule, matches, failure=reason_for(error))
@@ -125,7 +137,7 @@ def may_be_blind(alarm: Alarm, narrowing: Narrowing) -> bool:
 
     def stands_there(station: Station, if_unsaid: bool) -> bool:
         static = {name.lower(): place_of([value])[0] for name, value in station.static.items()}
-        cells = ((column.lower(), cell) for column, cell in alarm.place.items())
+        cells = zip(map(str.lower, alarm.place), place_of(alarm.place.values()), strict=True)
         return all(static[name] == cell if name in static else if_unsaid for name, cell in cells)
 
     kinds = {each.kind for each in lost if stands_there(each, True)}

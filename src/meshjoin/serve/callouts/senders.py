@@ -7,6 +7,7 @@ import logging
 import secrets
 from collections.abc import Callable, Sequence
 from datetime import UTC, datetime, timedelta
+from email.utils import parsedate_to_datetime
 from functools import partial
 from queue import Empty, SimpleQueue
 from typing import Any
@@ -127,12 +128,14 @@ def to_alertmanager(url: str, message: Message, wait_s: float) -> None:
 
 
 def send_alerts(url: str, firing: Sequence[Alarm], ended: Sequence[Alarm], wait_s: float) -> None:
-    now, base = datetime.now(UTC), httpx.URL(url)
+    """Their times are by Alertmanager's own clock, since it is by that that they end."""
+    base = httpx.URL(url)
+    endpoint = base.copy_with(path=base.path.rstrip("/").removesuffix("/api/v2/alerts") + "/api/v2/alerts")
+    now = _time_in(_post(endpoint, [], {}, wait_s))
     spans = [(each, now, now + (ALERT_LIFE if each.state in OPEN else PAGING)) for each in firing]
     spans += [(each, now - CLOCK_SLACK, now - CLOCK_SLACK) for each in ended]
     alerts = [alert for span in spans for alert in _alerts(*span)]
-    endpoint = base.copy_with(path=base.path.rstrip("/").removesuffix("/api/v2/alerts") + "/api/v2/alerts")
-    for first in range(0, len(alerts) or 1, ALERTS_AT_ONCE):
+    for first in range(0, len(alerts), ALERTS_AT_ONCE):
         _post(endpoint, alerts[first : first + ALERTS_AT_ONCE], {}, wait_s)
 
 
@@ -161,8 +164,8 @@ def _alerts(alarm: Alarm, start: datetime, end: datetime) -> list[dict[str, Any]
     return [{"labels": labels | each, **rest} for each in own]
 
 
-def _post(url: httpx.URL, body: object, headers: dict[str, str], wait_s: float) -> None:
-    """It follows no redirection, and reads no more of the answer than its status."""
+def _post(url: httpx.URL, body: object, headers: dict[str, str], wait_s: float) -> httpx.Headers:
+    """It follows no redirection, and reads no more of the answer than its headers."""
     verify = url.scheme == "https" and httpx.create_ssl_context()  # heeds SSL_CERT_FILE
     timeout = httpx.Timeout(wait_s, connect=CONNECT_S)
     with httpx.stream(
@@ -170,6 +173,14 @@ def _post(url: httpx.URL, body: object, headers: dict[str, str], wait_s: float) 
     ) as answer:
         if not answer.is_success:
             raise NotTaken(f"it answered {answer.status_code}")
+        return answer.headers
+
+
+def _time_in(headers: httpx.Headers) -> datetime:
+    try:
+        return parsedate_to_datetime(headers.get("Date", "")).replace(tzinfo=UTC)  # HTTP has no other zone
+    except ValueError:
+        return datetime.now(UTC)
 
 
 def _copies(service: Any) -> list[str]:

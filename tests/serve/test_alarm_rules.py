@@ -1,0 +1,91 @@
+"""No change of a rule, a text or a table's types hides a flood, or ends one."""
+
+import pytest
+
+from meshjoin.alarms.findings import place_of
+from tests.support.served import WARMUP_S
+
+COLUMNS = {"node": "node", "kind": "kind", "mm": "max(rain.mm)", "level": "'extreme'"}
+
+
+def heavy(**more):
+    columns = ", ".join(f"{value} AS {name}" for name, value in (COLUMNS | more).items())
+    select = f"SELECT {columns} FROM rain WHERE mm > 8 GROUP BY node, kind"
+    return f"CREATE QUERY heavy AS {select} WINDOW TUMBLING (SIZE 30 SECONDS)"
+
+
+def story(client):
+    return [e for e in client.alarm_events() if e.alarm.rule == "heavy" and "known" not in e.change]
+
+
+@pytest.fixture
+def gauge(mesh, client):
+    """It has measured a flood, and will be cut off for another five minutes."""
+    sql = heavy()
+    client.set_alarm(
+        "heavy", sql=sql, place=["node"], value="mm", severity_column="level", override_energy=True
+    )
+    mesh.advance(WARMUP_S + 60)
+    station = next(each for each in mesh.deployment.stations if each.kind == "rain")
+    mesh.cut_off(station.node, for_s=480)
+    mesh.advance(30)
+    mesh._simulation.world.storm(station.x, station.y, 1, mesh.now_ms + 90_000, {"rain": {0: 250}})
+    mesh.advance(150)
+    return station.node
+
+
+@pytest.mark.parametrize("renamed", ["node", "mm", "level"])
+def test_an_earlier_texts_flood_is_told_though_the_rule_names_a_column_that_it_lacks(
+    mesh, client, gauge, renamed
+):
+    node, mm, level = ("other" if each == renamed else each for each in ("node", "mm", "level"))
+    sql = heavy(other=COLUMNS[renamed])
+    client.replace("heavy", sql, override_energy=True)
+    client.set_alarm("heavy", place=[node], value=mm, severity_column=level, override_energy=True)
+    mesh.strike_base("crash", 5)
+    mesh.advance(700)
+    told = [(e.change, e.alarm.nodes, e.alarm.severity, e.alarm.value) for e in story(client)]
+    assert told == [
+        (each, [gauge], "extreme", None if renamed == "mm" else 25) for each in ("raised", "cleared")
+    ]
+
+
+def test_a_part_of_the_place_that_an_earlier_text_cannot_give_is_null(mesh, client, gauge):
+    sql = heavy(side="'north'")
+    client.replace("heavy", sql, override_energy=True)
+    client.set_alarm("heavy", place=["node", "side"], override_energy=True)
+    mesh.advance(700)
+    assert [e.alarm.place for e in story(client)][:1] == [{"node": gauge, "side": None}]
+
+
+def test_a_flood_from_before_the_place_was_changed_is_told(mesh, client, gauge):
+    client.set_alarm("heavy", place=["node", "kind"])
+    mesh.advance(700)
+    place = {"node": gauge, "kind": "rain"}
+    assert [(e.change, e.alarm.place) for e in story(client)] == [("raised", place), ("cleared", place)]
+
+
+@pytest.mark.parametrize("rest", ["", "ORDER BY mm DESC, district LIMIT 5"])
+def test_a_place_stays_the_same_when_its_column_becomes_text(mesh, client, rest):
+    node = next(each.node for each in mesh.deployment.stations if each.kind == "rain")
+    client.load_table("districts", table := f"gauge,district\n{node},10\n")
+    sql = f"""CREATE QUERY heavy AS SELECT district, max(mm) AS mm FROM rain JOIN districts ON node = gauge
+        WHERE mm > 8 GROUP BY district {rest} WINDOW TUMBLING (SIZE 30 SECONDS)"""
+    client.set_alarm("heavy", sql=sql, place=["district"], override_energy=True)
+    mesh.rain(900)
+    mesh.advance(WARMUP_S + 120)
+    client.load_table("districts", f"{table}999,20b\n", types={"district": "text"})
+    mesh.advance(240)
+    mesh.strike_base("crash", 5)
+    mesh.advance(240)
+    assert [e.change for e in story(client)] == ["raised"] and not client.alarms()[0].unknown_because
+    mesh.advance(300)
+    assert [e.change for e in story(client)] == ["raised", "cleared"]
+    mesh.rain()
+    mesh.advance(120)
+    assert client.alarms()[0].place == {"district": "10"}
+
+
+def test_two_spellings_of_one_number_are_two_places_as_texts():
+    assert place_of(["010", "1.50", "TRUE"]) in {place_of([10, 1.5, True])}
+    assert len({place_of(["010"]), place_of(["10"]), place_of(["10"])}) == 2
