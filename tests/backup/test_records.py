@@ -7,9 +7,12 @@ from contextlib import closing
 from meshjoin.serve.access import Role
 from meshjoin.serve.client import Client
 from meshjoin.serve.logs import AUDIT_NAME, LOG_NAME
+from meshjoin.service.folder import Folder
+from meshjoin.service.shared_records import complete_audit
 from tests.support.commands import meshjoin
 from tests.support.deployments import commands, once, ports, showers
 from tests.support.mosquitto import Consumer, Mosquitto
+from tests.support.sites import new_site
 
 
 def test_a_restore_with_the_log_loses_no_line_of_the_audit_and_repeats_no_report(tmp_path):
@@ -40,3 +43,14 @@ def test_a_restore_with_the_log_loses_no_line_of_the_audit_and_repeats_no_report
         once(owner.status)
         after = once(lambda: re.search(r'mqtt connected.*"after": (\d+)', (site / LOG_NAME).read_text()))[1]
         assert (int(after) >= taken, (site / AUDIT_NAME).read_text()) == (True, audit)
+
+
+def test_the_audit_log_gets_the_lines_of_another_bases_term_in_their_place(tmp_path):
+    folder = Folder.open(new_site(tmp_path))
+    lines = [f'{{"time": "2026-01-0{day}T00:00:00+00:00"}}\n' for day in (1, 2, 3)]
+    (path := folder.path / AUDIT_NAME).write_text(lines[0] + lines[2])
+    with closing(folder.open_store()) as store:
+        for line in lines:
+            store.add_audit(0, line)
+        complete_audit(folder, store)
+    assert path.read_text() == "".join(lines)

@@ -4,7 +4,6 @@ import json
 from contextlib import suppress
 from datetime import datetime, timedelta
 from functools import partial
-from itertools import takewhile
 
 from meshjoin import disk
 from meshjoin.serve.bases import BROKER_CURSOR, acknowledged_in
@@ -29,10 +28,14 @@ def share_records(folder: Folder, store: Store) -> None:
 
 
 def complete_audit(folder: Folder, store: Store) -> None:
-    """Gives the file the store's lines since the last that it has, as when it is from a backup."""
-    path, sql = folder.path / AUDIT_NAME, "SELECT record FROM audit ORDER BY line DESC"
-    lines = path.read_bytes().splitlines(keepends=True) if path.exists() else []
-    held, stored = set(lines), store.read(lambda db: [record.encode() for (record,) in db.execute(sql)])
-    if lacking := list(takewhile(lambda line: line not in held, stored)):
-        is_torn = bool(lines) and not lines[-1].endswith(b"\n")
-        disk.if_there_is_room(partial(disk.append, path, b"\n" * is_torn + b"".join(reversed(lacking)), True))
+    """Gives the file the store's lines that it lacks, as when it is from a backup, or from a standby."""
+    path, sql = folder.path / AUDIT_NAME, "SELECT record FROM audit ORDER BY line"
+    lines = path.read_bytes().splitlines() if path.exists() else []
+    held, stored = (
+        set(lines),
+        store.read(lambda db: [each.rstrip("\n").encode() for (each,) in db.execute(sql)]),
+    )
+    if lacking := [line for line in stored if line not in held]:
+        by_time = sorted([*lines, *lacking], key=lambda line: line.partition(b",")[0])
+        mode = path.stat().st_mode & 0o777 if path.exists() else 0o600
+        disk.if_there_is_room(partial(disk.put, path, b"\n".join([*by_time, b""]), mode=mode))
