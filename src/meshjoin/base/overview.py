@@ -55,6 +55,7 @@ def describe_mesh(deployment: Deployment, overview: Overview) -> dict[str, Any]:
         "commissioned": overview.parent is not None,
         "round_ms": overview.round_ms,
         "days_left": round(float(days[weakest]), 4),
+        "season_left_days": round(settings.season_left_days(now_ms), 4),
         "weakest_node": deployment.stations[weakest].node,
         "fleet_version": deployment.fleet.version,
         "warnings": warnings,

@@ -79,6 +79,13 @@ class Station(BaseModel):
     retired: bool = False
 
 
+class Renaming(BaseModel):
+    node: int
+    former_name: str
+    changed_ms: int = Field(description="Its readings have the former name until then.")
+    applies_from_ms: int = Field(description="So have the windows that end before then.")
+
+
 class Deployment(BaseModel):
     name: str
     run_id: str
@@ -93,6 +100,9 @@ class Deployment(BaseModel):
     tables: dict[str, list[str]] = Field(description="The measured columns of each table.")
     stations: list[Station]
     fleet_version: int = Field(0, description="Of the last change to a station.")
+    renamings: list[Renaming] = Field(
+        [], description="As when a gauge is taken to another station. Oldest first."
+    )
 
 
 class Node(BaseModel):
@@ -139,6 +149,7 @@ class Status(BaseModel):
     commissioned: bool = Field(description="False while the mesh is still surveying its links.")
     round_ms: int
     days_left: Days
+    season_left_days: float = Field(0, description="Of the season that is running.")
     weakest_node: int
     warnings: list[str]
     notices: list[Notice] = Field(description="What the store has lost, or may have. The newest is last.")

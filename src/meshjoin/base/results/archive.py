@@ -239,6 +239,16 @@ class Archive:
         self._require_chain(page, query, page[0].report - 1 if len(page) == limit else 0, last)
         return page
 
+    def latest_words(self, query: str | None, limit: int) -> list[Report]:
+        """The last report on each of the newest windows, oldest first."""
+        last = "SELECT max(report) FROM reports WHERE query_id = ? GROUP BY window_start"
+        newest = f"report IN ({last} ORDER BY window_start DESC LIMIT ?)"
+        found: list[Report] = []
+        for (text,) in self._select(f"SELECT query_id FROM newest WHERE true {_of(query)}", _given(query)):
+            found += self._reports(newest, [text, limit])
+            found = sorted(found, key=lambda report: (report.window_end, report.query_id))[-limit:]
+        return found
+
     def count_after(self, number: int) -> int:
         return sum(n for (n,) in self._select("SELECT count(*) FROM reports WHERE report > ?", [number]))
 

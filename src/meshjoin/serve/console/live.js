@@ -28,8 +28,8 @@ export async function connect() {
   const [deployment, [last]] = await Promise.all(["/deployment", "/latest?limit=1"].map((path) => get(path)));
   update({ role, user, deployment, stations: new Map(deployment.stations.map((s) => [s.node, s])) });
   await refresh();
-  const histories = state.queries.map(({ name }) => get(`/latest?query=${name}&limit=${KEPT_WINDOWS}`));
-  for (const report of (await Promise.all(histories)).flat()) remember(report);
+  const histories = state.queries.map(({ name }) => get(`/latest?query=${name}&limit=${KEPT_WINDOWS}&windows=true`));
+  for (const report of (await Promise.all(histories)).flat()) remember(report, true);
   keepPolling();
   const followLayers = () => Date.now() >= layersDueMs && refreshLayers();
   [followWindow, followPlan, followSummary, followStation, followHistory, followLayers].forEach(keepFollowing);

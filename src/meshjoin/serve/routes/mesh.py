@@ -1,11 +1,14 @@
 """The deployment, and the state of its mesh as the base knows it."""
 
+from collections.abc import Iterator
+
 from fastapi import APIRouter, Request, Response
 
 from meshjoin import registry
+from meshjoin.base.catalog.queries import INSTALL_MS
 from meshjoin.serve.backend import Backend
 from meshjoin.serve.routes.needs import Served, exact
-from meshjoin.serve.schemas import Deployment, Identity, Station, Status
+from meshjoin.serve.schemas import Deployment, Identity, Renaming, Station, Status
 from meshjoin.serve.values import plain
 
 router = APIRouter(tags=["mesh"])
@@ -35,6 +38,7 @@ def get_deployment(backend: Served) -> Response:
         tables={name: [column.name for column in table.columns] for name, table in settings.tables.items()},
         fleet_version=backend.host.deployment.fleet.version,
         stations=[described(backend, each) for each in backend.host.deployment.stations],
+        renamings=list(_renamings(backend)),
     )
     return exact(deployment)
 
@@ -43,6 +47,19 @@ def get_deployment(backend: Served) -> Response:
 def get_status(backend: Served) -> Status:
     """At most a second old."""
     return backend.status()
+
+
+def _renamings(backend: Backend) -> Iterator[Renaming]:
+    fleet = backend.host.deployment.fleet
+    names, renamed = {each.node: each.names[:1] for each in fleet.first}, []
+    for version, station in fleet.changes:
+        if (before := names.get(station.node)) and before != station.names[:1]:
+            renamed.append((version, station.node, before[0]))
+        names[station.node] = station.names[:1]
+    loaded_ms = {each.version: each.loaded_ms for each in backend.archive.table_versions()} if renamed else {}
+    for version, node, name in renamed:
+        at_ms = loaded_ms[version]
+        yield Renaming(node=node, former_name=name, changed_ms=at_ms, applies_from_ms=at_ms + INSTALL_MS)
 
 
 def described(backend: Backend, station: registry.Station) -> Station:

@@ -87,10 +87,18 @@ async def leave() -> None:
 
 
 @router.get("/latest", response_model=list[Report])
-def latest_reports(backend: Served, query: OfQuery = "", limit: Limit = 100) -> Response:
+def latest_reports(
+    backend: Served,
+    query: OfQuery = "",
+    limit: Limit = 100,
+    windows: Annotated[
+        bool, Query(description="True: the last report on each of the newest windows.")
+    ] = False,
+) -> Response:
     """The most recent reports, oldest first."""
     backend.arrears.note_reader(query)
-    return _listed(backend, backend.archive.latest_reports(query or None, limit))
+    latest = backend.archive.latest_words if windows else backend.archive.latest_reports
+    return _listed(backend, latest(query or None, limit))
 
 
 @router.get("/matches")

@@ -131,7 +131,7 @@ function batteryTile() {
   const { status, deployment } = state;
   if (status.now_ms < deployment.warmup_ms)
     return tile("Batteries", "nodata", "Measuring", "no forecast until the mesh has formed");
-  const isShort = status.days_left + status.now_ms / 86_400_000 < deployment.season_days;
+  const isShort = status.days_left < status.season_left_days;
   const detail = `${stationName(status.weakest_node)} goes first · season is ${number(deployment.season_days)}`;
   return tile(
     "Batteries",

@@ -69,8 +69,14 @@ export const page = (key, title, ...children) =>
     h(".body", children),
   );
 
-export const nodeChip = (node, kind = "") =>
-  h(`button.chip.${kind}`, { title: "Open its page", onclick: () => openStation(node) }, nodeName(node));
+// What a node was called in that report's window, if it has been renamed since.
+export const formerName = (node, report) =>
+  state.deployment.renamings.find((each) => each.node === node && report?.window_end_ms < each.applies_from_ms)?.former_name;
+
+export function nodeChip(node, kind = "", report = null) {
+  const former = formerName(node, report);
+  return h(`button.chip.${kind}`, { title: "Open its page", onclick: () => openStation(node) }, former ? `${node} (${former})` : nodeName(node));
+}
 
 export function stationsFound(search) {
   if (!search.trim()) return null;

@@ -27,6 +27,8 @@ let loading = null;
 
 const keyOf = () => `${state.station} ${chosen.spanMs} ${chosen.endMs}`;
 const columnsOf = (station) => state.deployment.tables[station.kind];
+// What the node measured before that was another station's.
+const renamingOf = ({ node }) => state.deployment.renamings.findLast((each) => each.node === node);
 const pathOf = ({ kind, node }, { fromMs, toMs }, format) =>
   `/readings/${encodeURIComponent(kind)}?node=${node}&from_ms=${fromMs}&to_ms=${toMs}&format=${format}`;
 
@@ -40,7 +42,7 @@ export async function followStation() {
     const hasNews = await followFetch(station.node);
     if (held?.key === key && beganMs < held.dueMs && !hasNews) return;
     const toMs = chosen.endMs ?? state.status.now_ms;
-    const span = { fromMs: Math.max(0, toMs - chosen.spanMs), toMs };
+    const span = { fromMs: Math.min(Math.max(renamingOf(station)?.changed_ms ?? 0, toMs - chosen.spanMs), toMs), toMs };
     const rows = await get(pathOf(station, span, "json"));
     // The mesh may have been switched on in the span.
     if (rows.length) span.fromMs = rows[0].ts;
@@ -100,7 +102,7 @@ function readings(station) {
   const endMs = chosen.endMs ?? state.status.now_ms;
   const move = (label, name, toMs, disabled) =>
     h("button", { "aria-label": name, disabled, onclick: () => choose({ endMs: toMs + chosen.spanMs / 2 < state.status.now_ms ? toMs : null }) }, label);
-  const shown = held?.key === keyOf() ? held : {};
+  const [shown, renaming] = [held?.key === keyOf() ? held : {}, renamingOf(station)];
   return h(
     ".stack",
     { role: "region", "aria-label": "Readings" },
@@ -113,7 +115,9 @@ function readings(station) {
         move("›", "Later", endMs + chosen.spanMs, chosen.endMs === null),
       ),
     ),
-    shown.rows && [columnsOf(station).map((column) => columnChart(column, shown)), coverage(station, shown)],
+    renaming?.changed_ms > endMs - chosen.spanMs &&
+      h("p.faint", `Until ${moment(renaming.changed_ms)} this node was ${renaming.former_name}, whose readings are left out.`),
+    shown.rows && shown.fromMs < shown.toMs && [columnsOf(station).map((column) => columnChart(column, shown)), coverage(station, shown)],
     shown.problem ? notice("problem", shown.problem) : !shown.rows && h("p.faint", "Reading the store…"),
   );
 }

@@ -9,7 +9,7 @@ import { SERIES } from "../map/palette.js";
 import { openStation } from "../pages.js";
 import { columnsOf, ruleOf, selectedQuery, state, update } from "../state.js";
 import { isOutdated, isSummary, windowsOf } from "../windows.js";
-import { menu } from "./parts.js";
+import { formerName, menu } from "./parts.js";
 
 const MOST_WINDOWS = 60;
 const PAGE_ROWS = 10_000;
@@ -33,9 +33,11 @@ export async function followSummary() {
   if (!query || state.tab !== "windows" || !placed(query, "number").length) return;
   const [windows, keys] = [windowsToChart(query) ?? [], placed(query, "node", "key")];
   pages = new Map(windows.filter(({ report }) => pages.has(report)).map(({ report }) => [report, pages.get(report)]));
-  const load = async ({ report, total_rows }) => {
+  const load = async (window) => {
+    const { report, total_rows } = window;
+    const placeOf = (row) => keys.map(({ at, kind }) => [row[at], kind === "node" && formerName(row[at], window)]);
     const { rows } = total_rows ? await get(`/reports/${report}/rows?limit=${PAGE_ROWS}&lost=false`) : { rows: [] };
-    pages.set(report, Map.groupBy(rows, (row) => JSON.stringify(keys.map(({ at }) => row[at]))));
+    pages.set(report, Map.groupBy(rows, (row) => JSON.stringify(placeOf(row))));
   };
   const lacking = windows.filter(({ report }) => !pages.has(report));
   while (lacking.length && state.selected === query.name) {
@@ -118,10 +120,11 @@ function ranked(windows, keys, pointOf) {
   return [...places.values()].filter(({ name }) => fits(name)).sort((a, b) => a.age - b.age || a.rank - b.rank);
 }
 
-function named(keys, cells) {
+function named(keys, place) {
+  const cells = place.map(([value]) => value);
   const isNode = (value, at) => keys[at].kind === "node" && state.stations.has(value);
   const word = (value, at) =>
-    isNode(value, at) ? stationName(value) : typeof value === "string" ? value : `${keys[at].name} ${cell(value)}`;
+    isNode(value, at) ? place[at][1] || stationName(value) : typeof value === "string" ? value : `${keys[at].name} ${cell(value)}`;
   return { name: cells.map(word).join(", ") || "The whole mesh", node: cells.find(isNode) };
 }
 

@@ -60,19 +60,20 @@ function missing(report) {
     h("p.faint", CAUSES[cause] ?? cause),
     h(
       ".chips",
-      sources.map(({ node }) => nodeChip(node, "incomplete")),
+      sources.map(({ node }) => nodeChip(node, "incomplete", report)),
     ),
   ]);
 }
 
-function leftOut({ excluded, gaps }) {
-  const gapRow = ({ node, start_ms, end_ms }) => [nodeChip(node, "incomplete"), clock(start_ms), clock(end_ms)];
+function leftOut(report) {
+  const { excluded, gaps } = report;
+  const gapRow = ({ node, start_ms, end_ms }) => [nodeChip(node, "incomplete", report), clock(start_ms), clock(end_ms)];
   return [
     excluded.length > 0 && [
       h("p.faint", "None of their readings count here. Each revision replaces the whole answer."),
       h(
         ".chips",
-        excluded.map((node) => nodeChip(node, "incomplete")),
+        excluded.map((node) => nodeChip(node, "incomplete", report)),
       ),
     ],
     gaps.length > 0 && [
@@ -87,7 +88,7 @@ function blind(report) {
     h("p.faint", "Their radios work, but their sensors gave nothing in this window."),
     h(
       ".chips",
-      report.no_reading.map((node) => nodeChip(node, "incomplete")),
+      report.no_reading.map((node) => nodeChip(node, "incomplete", report)),
     ),
   ];
 }
