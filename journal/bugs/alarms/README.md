@@ -50,3 +50,6 @@
 | [changed-default-regrades-windows](changed-default-regrades-windows.md) | A new fallback severity lowered windows that had named their own | None. |
 | [lost-gateway-makes-exercise-actual](lost-gateway-makes-exercise-actual.md) | An exercise passed for real once one of its gateways was lost | None. |
 | [alertmanager-set-back-fires-for-a-day](alertmanager-set-back-fires-for-a-day.md) | A receiver that was narrowed and set back left an alert firing for a day | None. |
+| [timeline-is-empty-after-revisions](timeline-is-empty-after-revisions.md) | A console that was opened after many revisions hid a late flood | One more parameter. |
+| [battery-tile-is-green-in-a-later-season](battery-tile-is-green-in-a-later-season.md) | From the second season on, the tile of the batteries was always green | None. |
+| [console-shows-another-stations-rain](console-shows-another-stations-rain.md) | The console showed a moved gauge's rain at its new station | A new spelling cuts the page's past. |

@@ -116,3 +116,4 @@
 | [disk-from-before-founding-runs-alone](disk-from-before-founding-runs-alone.md) | A machine that went back to before it had standbys ran alone | The others lose their gateway once, for seconds. |
 | [new-log-displaces-a-moved-one](new-log-displaces-a-moved-one.md) | A restored base began a new log where its old one had yet to be mounted | One more step to replace a disk. |
 | [memory-snapshot-keeps-its-vote](memory-snapshot-keeps-its-vote.md) | A machine that was taken back with its memory kept its vote (open in part) | A write a second for each member. |
+| [restored-audit-lacks-a-middle-term](restored-audit-lacks-a-middle-term.md) | A restored audit log lacked another base's term | The file is written anew. |
