@@ -274,6 +274,19 @@ def test_a_webhook_that_is_always_slow_is_given_longer(mesh, hook, monkeypatch):
     assert mesh.api.receivers()[0].failure is None
 
 
+def test_a_receiver_that_hangs_is_failing_though_no_base_lives_to_wait_for_it(mesh, hook, monkeypatch):
+    monkeypatch.setattr(f"{CALLOUTS}.courier.ANSWER_S", 600)
+    hook.may_answer.clear()
+    mesh.api.set_receiver("hook", "webhook", hook.url)
+    mesh.live("x")
+    eventually(lambda: hook.tries)
+    mesh.restart()
+    eventually(lambda: mesh.api.receivers()[0].failure)
+    hook.may_answer.set()
+    mesh.deliver()
+    assert mesh.api.receivers()[0].failure is None
+
+
 @pytest.mark.parametrize("change", ["moved", "narrowed", "made anew"])
 def test_only_a_delivery_clears_a_failing_receiver(mesh, hook, change):
     def story():

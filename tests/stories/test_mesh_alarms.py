@@ -4,6 +4,7 @@ import pytest
 
 from meshjoin.alarms import records
 from meshjoin.alarms.exercises import Exercises
+from meshjoin.alarms.model import Choice
 from meshjoin.gateway import messages as g
 from meshjoin.gateway.remote import RemoteGateway
 from meshjoin.service.base_loop import BaseLoop
@@ -56,6 +57,18 @@ def test_a_dead_node_is_an_alarm_in_time_however_often_the_base_begins_anew(how,
         else:
             mesh.fault("crash", 0, for_s=5)
     assert story(mesh.run_to(240 + due_s), "mesh.silent_node") == ["raised"]
+
+
+def test_so_is_a_failing_receiver_though_no_base_lives_for_a_whole_round():
+    mesh = columns_of("base", "relay", "rain soil", seconds=1_000).running(FLASH_FLOOD).run_to(600)
+    receivers = mesh.base.alarms.receivers
+    receivers.note(
+        receivers.put(600_000, "duty", "http://127.0.0.1/", Choice(kind="webhook")), failure="away"
+    )
+    for at_s in range(607, 720, 20):
+        mesh.run_to(at_s).fault("crash", 0, for_s=6)
+        assert at_s > 660 or not story(mesh, "mesh.failing_receiver")
+    assert story(mesh.run_to(725), "mesh.failing_receiver") == ["raised"]
 
 
 def test_a_dormant_node_that_is_cut_off_for_a_moment_is_no_alarm():

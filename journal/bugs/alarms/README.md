@@ -14,6 +14,7 @@
 | [ended-alarm-hides-a-new-flood](ended-alarm-hides-a-new-flood.md) | An alarm that had ended took in a flood that came after it | None. |
 | [exercise-passes-for-real](exercise-passes-for-real.md) | An emulator on another machine gave Actual alerts | The gateway's protocol has one more message, which real gateways never send. |
 | [failing-receiver-is-cleared-untold](failing-receiver-is-cleared-untold.md) | Setting a failing receiver again cleared its alarm | None. |
+| [failovers-put-off-failing-receiver](failovers-put-off-failing-receiver.md) | Frequent restarts put off the alarm for a failing receiver | After a restart, one of the mesh's own alarms can come up to a round early. |
 | [fleet-changes-put-off-silent-node-alarm](fleet-changes-put-off-silent-node-alarm.md) | Each change of the fleet or restart put off a silent node's alarm | Each round's commit has a number more for each node. |
 | [greeting-exceeds-500-events](greeting-exceeds-500-events.md) | A greeting had no bound | None. |
 | [hung-gateway-counts-as-working](hung-gateway-counts-as-working.md) | A gateway that only pinged counted as working | None. |

@@ -6,10 +6,13 @@
 | [history-contradicts-its-card](history-contradicts-its-card.md) | An open History did not follow its alarm | One request for each such event. |
 | [hung-plan-freezes-the-window](hung-plan-freezes-the-window.md) | A plan that hung left an old window on show as the newest | None. |
 | [layers-share-a-name](layers-share-a-name.md) | Two files with no ASCII letter in their names became one layer | Adding such a file again after the upgrade makes a second layer, once. |
+| [local-standbys-have-no-emulator](local-standbys-have-no-emulator.md) | Under `standby local`, two of three bases refused the emulator's controls | None. |
+| [new-alarm-overwrites-a-colleagues](new-alarm-overwrites-a-colleagues.md) | The form for a new alarm overwrote a colleague's rule | None. |
 | [one-severity-never-asks-again](one-severity-never-asks-again.md) | The form did not say that its alarm has one severity | None. |
 | [page-stays-signed-out](page-stays-signed-out.md) | A page stayed out of date after a restart of the base | None. |
 | [paused-alarm-passes-for-calm](paused-alarm-passes-for-calm.md) | The console was green while an alarm's query was paused | The rule of a dropped query must be removed for the tiles to be green. |
 | [phone-hides-an-incomplete-picture](phone-hides-an-incomplete-picture.md) | A phone's first screen did not say that nodes were cut off | One line of the screen. |
 | [pinned-window-misses-its-revision](pinned-window-misses-its-revision.md) | A pinned window missed its revision | None. |
 | [search-acknowledges-other-places](search-acknowledges-other-places.md) | Acknowledge all took places that were not searched for | `Mill` no longer finds `Upper Mill`, if a station is called Mill. |
+| [search-with-more-words-finds-other-places](search-with-more-words-finds-other-places.md) | A search for `catchment A warning` found every catchment | None. |
 | [stale-page-acts-unseen](stale-page-acts-unseen.md) | A page's act covered what it had never shown | An operator's act on alarms may now hold 1 MiB, so that 5,000 still fit. |

@@ -17,6 +17,7 @@ from typing import Any
 from meshjoin.deployment import Deployment, Table, value_range
 from meshjoin.scenario.model import DEFAULT_BACK_MS, Fault
 from meshjoin.serve.host import NoEmulator
+from meshjoin.standby.roster import BASES_NAME, ROSTER_NAME
 
 SOCKET_NAME = "emulator.socket"
 PATIENCE_S = 20.0
@@ -73,6 +74,17 @@ def socket_in(folder: Path) -> Iterator[str]:
 
 
 def has_emulator(folder: Path) -> bool:
+    return _is_listening(_home_of_emulator(folder))
+
+
+def _home_of_emulator(folder: Path) -> Path:
+    """The bases of `standby local` have their folders inside the deployment's."""
+    bases = folder.absolute().parent
+    is_local = bases.name == BASES_NAME and (bases / ROSTER_NAME).exists()
+    return bases.parent if is_local and not _is_listening(folder) else folder
+
+
+def _is_listening(folder: Path) -> bool:
     """One that was killed leaves its socket behind, with nobody listening."""
     with socket_in(folder) as address, socket.socket(socket.AF_UNIX) as line:
         line.setblocking(False)
@@ -81,7 +93,7 @@ def has_emulator(folder: Path) -> bool:
 
 def ask_emulator_of(folder: Path, *request: object) -> Any:
     try:
-        with socket_in(folder) as address, socket.socket(socket.AF_UNIX) as line:
+        with socket_in(_home_of_emulator(folder)) as address, socket.socket(socket.AF_UNIX) as line:
             line.settimeout(PATIENCE_S)
             line.connect(address)
             line.sendall(f"{json.dumps(request)}\n".encode())

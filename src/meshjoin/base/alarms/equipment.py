@@ -2,7 +2,8 @@
 
 Only proof of health clears one. A base that has restarted knows nothing yet, and clears none. How long each
 thing has been unwell is kept in the store, so no restart, takeover or change of the fleet begins that anew.
-The time in which no base was listening does not count.
+The time in which no base was listening does not count, but for the rest of the round in which one ended:
+nothing says how long it lived after its last commit.
 """
 
 from collections import defaultdict
@@ -23,6 +24,7 @@ SILENT_MS = 300_000  # for a node that has failed a ping: longer than a reboot, 
 UNHEARD_MS = 2 * READING_FRESH_MS  # for a source that nobody has needed: two hourly reports
 PEER_AWAY_MS = 60_000
 TIMERS, UNHEARD = "alarm timers", "unheard"  # a key of the state, and of the timers that are no rule's
+TIMERS_ROUND = "alarm timers round"  # a key of the state: when they were written, and were next to be
 LEAST_DAYS = 14  # to change a battery in, however near the season's end
 RECOVERED_SHARE = 1.2  # of the days needed, so that a forecast at the limit does not come and go
 
@@ -50,8 +52,10 @@ class Equipment:
         )
         self._listening_ms = max(now_ms, deployment.settings.switched_on_ms)
         self._since_ms: dict[str, dict[str, int]] = defaultdict(dict)  # by timer, and by node or peer
+        written_ms, due_ms = store.state(TIMERS_ROUND) or (now_ms, now_ms)
+        as_of_ms = min(written_ms + max(now_ms - due_ms, 0), now_ms)
         for timer, ages_s in (store.state(TIMERS) or {}).items():
-            self._since_ms[timer] = {name: now_ms - 1000 * age_s for name, age_s in ages_s.items()}
+            self._since_ms[timer] = {name: as_of_ms - 1000 * age_s for name, age_s in ages_s.items()}
 
     def check(self, overview: Overview, receivers: Mapping[str, bool | None]) -> None:
         """Inside a transaction, once a round."""
@@ -64,6 +68,7 @@ class Equipment:
             for timer, since_ms in self._since_ms.items()
         }
         self._store.put_state(TIMERS, ages_s)
+        self._store.put_state(TIMERS_ROUND, [now_ms, (now_ms // overview.round_ms + 1) * overview.round_ms])
 
     def _check_nodes(self, overview: Overview) -> None:
         now_ms, settings, stations = overview.now_ms, self._deployment.settings, self._deployment.stations

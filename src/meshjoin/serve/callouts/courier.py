@@ -29,6 +29,7 @@ from meshjoin.store.errors import StoreError
 EVENTS_AT_ONCE = 500  # under half a megabyte, which proxies let through
 EVENTS_IN_A_DIGEST = 20_000
 ANSWER_S = 20.0  # after which a receiver counts as failing, and a program's try is given up
+RESUMED_ANSWER_S = 2.0  # the former, if an earlier base had no answer either
 PEOPLE_ANSWER_S = 120.0  # people cannot drop a repeat by its id
 LONGEST_ANSWER_S = 600.0  # RFC 5321 lets a mail server take so long over a mail
 PATIENCE_FACTOR = 4  # after a try that ran out of time
@@ -55,6 +56,7 @@ class Courier:
         self._sent_rank = -1  # of the worst alarm that the last message raised
         self._looked_to = 0  # up to this event, none is a reason to cut the wait short
         self._retry_s, self._failures, self._took_s = 0.0, 0, 0.0
+        self._failing_s = RESUMED_ANSWER_S if receiver.sending > receiver.done else ANSWER_S
 
     def run(self) -> None:
         while receiver := self._receiver():
@@ -137,9 +139,9 @@ class Courier:
                 break
             if not (now := self._receiver()):
                 return False
-            if time.monotonic() - began_s > ANSWER_S and not now.failure:
-                self._note_failure(f"it has not answered for {ANSWER_S:g} s")
-        self._took_s = time.monotonic() - began_s
+            if time.monotonic() - began_s > self._failing_s and not now.failure:
+                self._note_failure(f"it has not answered for {self._failing_s:g} s")
+        self._took_s, self._failing_s = time.monotonic() - began_s, ANSWER_S
         if error := outcome.exception() if outcome.done() else TimeoutError():
             self._retry_s = time.monotonic() + min(2**self._failures, self._outbox.longest_retry_s)
             self._note_failure(why_not(error))

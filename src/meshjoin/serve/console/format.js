@@ -63,21 +63,24 @@ export function catchmentOf(place) {
 const folded = (text) => text.normalize("NFD").replace(/\p{M}/gu, "").toLowerCase();
 
 const wordsOf = (text) => folded(`${text ?? ""}`).match(/\d+|[^\d\s\p{P}]+/gu) ?? [];
-const isNumber = (word = "") => /^\d/.test(word);
+const isNumber = (word) => /^\d/.test(word);
+const isLetter = (word) => /^[a-z]$/.test(word);
 
 export const plainly = (name) => wordsOf(name).join(" ");
 
 // Tells whether a text has all the words of a search, whatever their case and accents. A number must be whole,
 // and stays with its word: `catchment 1` is neither in `catchment 12` nor in `gauge 1, catchment 2`.
+// So it is with a catchment's letter.
 export function finderOf(search) {
   const sought = wordsOf(search);
   return (text) => {
     const words = wordsOf(text);
     if (!sought.length) return text.includes(search.trim());
     return sought.every((word, at) => {
-      if (!isNumber(word)) return words.some((each) => each.includes(word));
-      const its = words.filter((each, place) => at && isNumber(each) && words[place - 1]?.includes(sought[at - 1]));
-      return (its.length ? its : words).includes(word);
+      const its = words.filter((each, place) => at && words[place - 1]?.includes(sought[at - 1]));
+      if (isNumber(word)) return (its.some(isNumber) ? its : words).includes(word);
+      if (isLetter(word) && sought[at - 1]?.length > 2 && "catchment".startsWith(sought[at - 1])) return its.includes(word);
+      return words.some((each) => (at && isLetter(word) ? each.startsWith(word) : each.includes(word)));
     });
   };
 }

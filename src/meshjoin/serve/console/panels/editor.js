@@ -11,6 +11,7 @@ import { attempt, state, update } from "../state.js";
 import { examplesFor } from "./examples.js";
 import { notice } from "./parts.js";
 import { planView } from "./plan.js";
+import { ruleAsRead } from "./rule.js";
 import { firstThreshold, ruleFor, textFor, thresholdForm } from "./threshold.js";
 
 const TYPING_PAUSE_MS = 700; // a preview takes the base's time, so not one for each key
@@ -74,11 +75,12 @@ export const confirmOverride = (reason) =>
 
 async function submit(editor, override_energy = false) {
   const { sql, replacing, version, alarm } = editor;
+  const name = editor.explanation?.query;
   editor.busy = true;
   const answer = replacing
     ? send("PUT", `/queries/${replacing}`, { sql, override_energy }, { "If-Match": `"${version}"` })
     : alarm
-      ? send("PUT", `/alarm-rules/${editor.explanation.query}`, { ...ruleFor(alarm), sql, override_energy })
+      ? send("PUT", `/alarm-rules/${name}`, { ...ruleFor(alarm), sql, override_energy, replaces: ruleAsRead(name) })
       : send("POST", "/queries", { sql, override_energy });
   try {
     const { query } = await answer;

@@ -51,14 +51,26 @@ export function placeList() {
 }
 
 // A whole name finds only what has that name, even if that is in no alarm: `Mill` is not `Upper Mill`.
+// So it does among other words, of which the longest run that is a name counts.
 function searched(alarms) {
   if (!state.search.trim()) return alarms;
-  const [fits, sought] = [finderOf(state.search), plainly(state.search)];
-  const isNamed = (...names) => sought && names.some((name) => plainly(name) === sought);
-  const namesOf = (alarm) => [alarm.name, catchmentOf(alarm) || "", alarm.rule, severityOf(alarm)];
-  const named = alarms.filter((alarm) => isNamed(...namesOf(alarm), ...alarm.nodes.map((node) => stationName(node))));
-  const isAName = named.length || state.deployment.stations.some((each) => isNamed(stationName(each.node), catchmentOf(each)));
-  return isAName ? named : alarms.filter((alarm) => fits(namesOf(alarm).join(" ")));
+  const shownOf = (alarm) => [alarm.name, catchmentOf(alarm) || "", alarm.rule, severityOf(alarm)];
+  const namesOf = new Map(alarms.map((alarm) => [alarm, [...shownOf(alarm), ...alarm.nodes.map((node) => stationName(node))].map(plainly)]));
+  const ofStations = state.deployment.stations.flatMap((each) => [stationName(each.node), catchmentOf(each)]).map(plainly);
+  const [names, rest] = namesIn(plainly(state.search), new Set([...[...namesOf.values()].flat(), ...ofStations]));
+  const fits = finderOf(names.length ? rest : state.search);
+  return alarms.filter((alarm) => names.every((name) => namesOf.get(alarm).includes(name)) && fits(shownOf(alarm).join(" ")));
+}
+
+// And the other words. A number or a letter stays with the word before it.
+function namesIn(search, known) {
+  const [words, names, rest] = [search.split(" ").filter(Boolean), [], []];
+  while (words.length) {
+    const length = words.findLastIndex((_, at) => known.has(words.slice(0, at + 1).join(" "))) + 1;
+    if (!length || (rest.length && /^(\d+|.)$/.test(words[0]))) rest.push(words.shift());
+    else names.push(words.splice(0, length).join(" "));
+  }
+  return [names, rest.join(" ")];
 }
 
 const severityOf = (alarm) => (alarm.ended_ms === null ? (alarm.last_severity ?? alarm.severity) : alarm.severity);

@@ -17,6 +17,8 @@ const warnings = new Map();
 
 const textOf = (rule) => JSON.stringify(rule, FIELDS);
 
+export const ruleAsRead = (name) => JSON.parse(textOf(ruleOf({ name })) ?? null);
+
 export function ruleView(query, lackOfData) {
   const [columns, saved, edit] = [columnsOf(query), ruleOf(query), edits.get(query.name)];
   if (!columns) return h("p.faint", "Reading its columns…");
@@ -91,7 +93,7 @@ export const severityField = ({ severity, severity_column }, change) => [
 ];
 
 function save({ name }, rule) {
-  const replaces = JSON.parse((edits.has(name) ? edits.get(name).original : textOf(ruleOf({ name }))) ?? null);
+  const replaces = edits.has(name) ? JSON.parse(edits.get(name).original ?? null) : ruleAsRead(name);
   return settle(name, send("PUT", `/alarm-rules/${name}`, { ...rule, replaces }));
 }
 
