@@ -8,7 +8,6 @@ import pytest
 
 from meshjoin.deployment import Lookup
 from meshjoin.verify.verdict import verify
-from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import Mesh, deployment_of, summary
 
 OVER = "FROM rain JOIN limits USING (kind) WHERE mm > most"
@@ -117,9 +116,8 @@ def test_what_stayed_at_home_is_fetched_before_the_window_ends(select):
     assert mesh.verdict(operated=True).violations == () and set(alarms(mesh)[1_200]) == {2}
 
 
-@known_issue("lowered-threshold-is-fetched-late")
 def test_the_first_window_is_on_time_however_much_now_passes():
-    """A source with one reading that passes sends all that it took, and the air cannot carry that in time."""
+    """The air could not carry in time all that those sources took."""
     deployment = deployment_of("base", "relay", "relay", "rain " * 8, seconds=3_960)
     mesh = (
         Mesh(replace(deployment, lookups={"limits": limits(900)})).sampling_every(1_000, "rain").noisy(8_000)
@@ -128,4 +126,4 @@ def test_the_first_window_is_on_time_however_much_now_passes():
     assert load(mesh, 3_780, 790) == 300_000
     mesh.run_to(4_320)
     assert (mesh.reports(300)[-1].status, mesh.reports(300)[-1].total_rows) == ("complete", 8)
-    promised(not mesh.reports(300)[0].missing, mesh.story_of(300))
+    assert not mesh.reports(300)[0].missing, mesh.story_of(300)

@@ -86,7 +86,10 @@ notes = st.one_of(
 )
 facts = st.lists(notes | packed, max_size=6)
 
-requests = st.builds(lambda span, band: m.Request(*span, band), spans, bands)
+fragment_names = st.none() | st.builds(m.FragmentName, st.integers(0, 4_000), st.integers(0, 0xFFFF))
+requests = st.builds(
+    lambda span, band, name: m.Request(*span, band, fragment=name), spans, bands, fragment_names
+)
 maybe = st.none()
 orders = st.builds(
     m.Order,

@@ -54,6 +54,7 @@ class Cycle:
             self.replanning.note_roll_call()
         self.replanning.step(now_ms)
         windows.examiner.running = controller.editions.running
+        windows.examiner.names_for = controller.editions.names_for
         self.desk.confirm_on_real_links(now_ms)
         self._follow_round(now_ms)
         repair.expire(now_ms)

@@ -6,6 +6,7 @@ spares the time of working it out again, as an index on flash would.
 
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping
+from contextlib import suppress
 from functools import cache, lru_cache, partial
 from itertools import compress, product, repeat
 from math import gcd
@@ -22,6 +23,7 @@ from meshjoin.wire import plan as records
 from meshjoin.wire.batch import Output, Readings
 from meshjoin.wire.bits import Malformed
 from meshjoin.wire.digest_code import Due
+from meshjoin.wire.messages import FragmentName
 from meshjoin.wire.model import Shape
 from meshjoin.wire.plan import BOTH_SIDES, NO_LEAD, Fragment, Mode, Peak
 from meshjoin.wire.sections import HOLES, MATCHED, OF_HOLES, OF_PAIRS, PAIRS, RESULTS, SLICES, Section
@@ -525,6 +527,15 @@ def _loader(zone: int) -> Callable[[bytes, tuple[Shape, ...], int], Fragments]:
 
 def _load(log: bytes, shapes: tuple[Shape, ...], model_bytes: int) -> Fragments:
     return _loader(records.zone_of(log))(log, shapes, model_bytes)
+
+
+def load_alone(plan: Fragments, name: FragmentName) -> Fragments | None:
+    """None if that is no fragment of this plan."""
+    log, shapes, model_bytes = plan.made_of
+    if records.name_of(name.number, log := records.alone(log, name.number)) == name:
+        with suppress(Malformed):
+            return _load(log, shapes, model_bytes)
+    return None
 
 
 def load(log: bytes, settings: Settings) -> Fragments:

@@ -15,7 +15,7 @@ from meshjoin.net.ports import NEVER
 from meshjoin.net.timing import next_multiple
 from meshjoin.net.transport import Transport
 from meshjoin.node.digests import Digests, own_digests_bytes
-from meshjoin.node.fragments import Fragments
+from meshjoin.node.fragments import Fragments, load_alone
 from meshjoin.node.join import add_digests, start_batch
 from meshjoin.node.log import Log, Stretch
 from meshjoin.node.subtotals import (
@@ -24,6 +24,7 @@ from meshjoin.node.subtotals import (
     runs_of_subtotals,
     subtotals,
     subtotals_asked_for,
+    subtotals_of_span,
 )
 from meshjoin.node.waves import pack
 from meshjoin.wire import band, series
@@ -249,8 +250,27 @@ class Source:
 
     def answer(self, now_ms: int, request: Request) -> list[Fact]:
         """Newest first, and only as much as fits: the base asks again for the rest."""
+        if request.fragment and (facts := self._of_named_fragment(now_ms, request)):
+            return facts
         summed, rest = self._summed(now_ms, request)
         return summed + (self._readings(now_ms, rest) if rest else [])
+
+    def _of_named_fragment(self, now_ms: int, request: Request) -> list[Fact]:
+        """Nothing if it lacks that, or if bounds and holes say all."""
+        plan, span = self._plan and request.fragment and load_alone(self._plan, request.fragment), request[:2]
+        if not plan or (source := plan.number_of.get(self._node)) is None:
+            return []
+        roles = [role for role in plan.roles(source) if plan.partners(role, source)]
+        if not (roles and any(isinstance(fact, Logged) for fact in self._evidence(now_ms, request))):
+            return []
+        if plan.rolling:
+            digests = Digests(self.log, self._transport.memory.contexts)
+            digested = digests.answer(plan, source, span, now_ms, self._answer_bytes)
+            digests.forget()
+            return [*digests.silences(plan, source, digested, now_ms), digested] if digested else []
+        if len((fragment := roles[0].fragment).tables) > 1 or fragment.mode < Mode.FLAGS:
+            return []
+        return subtotals_of_span(plan, source, self.log, span, now_ms, self._answer_bytes // 2)
 
     def _summed(self, now_ms: int, request: Request) -> tuple[list[Fact], Request | None]:
         """The digests and subtotals that it asks for, and what is left to answer with readings."""

@@ -9,15 +9,18 @@ A week's total lacks hundreds of such windows, its panes, when it begins or when
 that the log covers whole are sent in runs. See journal/decisions/week-totals.md.
 """
 
+from bisect import bisect_left
 from collections.abc import Iterator
 
 from meshjoin.net.timing import next_multiple
 from meshjoin.node.fragments import Fragments
 from meshjoin.node.join import start_batch
 from meshjoin.node.log import Log
-from meshjoin.wire.band import NOTHING
+from meshjoin.wire.band import NOTHING, around
+from meshjoin.wire.batch import Batch, Output
 from meshjoin.wire.facts import held_bytes
 from meshjoin.wire.messages import Bounded, Fact, Hole, Subtotal, Subtotals
+from meshjoin.wire.model import Reading
 from meshjoin.wire.panes import RowWriter
 from meshjoin.wire.plan import Fragment, Mode
 
@@ -63,6 +66,59 @@ def runs_of_subtotals(
         if not (facts and all(runs.extend(fact, plan) for fact in facts)) or runs.size_bytes >= room_bytes:
             break
     return runs.facts
+
+
+def subtotals_of_span(
+    plan: Fragments, source: int, log: Log, span: tuple[int, int], now_ms: int, room_bytes: int
+) -> list[Fact]:
+    """For a plan of one fragment, however short its windows: of each stretch that touches the span, and the
+    holes between them. Newest first, until there is no room. Word of its last moment ends the answer."""
+    runs = _Runs()
+    for fact in _facts_of_span(plan, source, log, span, now_ms):
+        if not runs.extend(fact, plan):
+            runs.facts.append(fact)
+        if runs.size_bytes >= room_bytes and fact.end_ms < span[1]:  # the first alone may settle nothing
+            break
+    last = log.read(span[1] - 1, span[1], now_ms) if runs.facts else []
+    return [
+        *runs.facts,
+        *(Bounded(plan.nodes[source], *s[:2], around(v for _, v in s.readings)) for s in last),
+    ]
+
+
+def _facts_of_span(
+    plan: Fragments, source: int, log: Log, span: tuple[int, int], now_ms: int
+) -> Iterator[Subtotal | Bounded | Hole]:
+    """A stretch is cut only where a window is, so that no two subtotals overlap."""
+    [(number, fragment)], node, until_ms = plan.running.items(), plan.nodes[source], span[1]
+    size_ms = fragment.window_ms
+    last_ms = next_multiple(until_ms - 1, size_ms)
+    first_ms = max(span[0] - span[0] % size_ms, last_ms - MOST_PANES * size_ms)
+    stretches = log.vouch(first_ms, last_ms, now_ms) if last_ms <= now_ms else []
+    for start_ms, end_ms, readings in (s for s in reversed(stretches) if s.start_ms < span[1]):
+        if end_ms < until_ms:
+            yield Hole(node, *log.hole_at(end_ms, now_ms))
+        until_ms = end_ms
+        while until_ms > max(start_ms, span[0]):
+            window_ms = next_multiple(until_ms - 1, size_ms) - size_ms
+            at, part = bisect_left(readings, (window_ms,)), (max(window_ms, start_ms), until_ms)
+            if readings[at:]:
+                row = _row(plan, source, (number, window_ms), readings[at:])
+                yield Subtotal(node, *part, plan.checksum, number, row)
+            else:
+                yield Bounded(node, *part, NOTHING)
+            readings, until_ms = readings[:at], part[0]
+        if until_ms <= span[0]:
+            return
+
+
+def _row(plan: Fragments, source: int, output: Output, readings: list[Reading]) -> tuple[int, ...]:
+    end_ms = next_multiple(output[1] + plan.running[output[0]].window_ms - 1, plan.round_ms)
+    return _row_in(start_batch(plan, source, end_ms, tuple(readings), None), output)
+
+
+def _row_in(batch: Batch, output: Output) -> tuple[int, ...]:
+    return next(iter(batch.totals.get(output, {}).values()), (1,) * (output in batch.flags))
 
 
 class _Runs:
@@ -133,5 +189,4 @@ def subtotals(plan: Fragments, source: int, log: Log, end_ms: int, now_ms: int) 
                 yield Hole(node, *log.hole_at(after_ms, now_ms))
             batch = start_batch(plan, source, end_ms, tuple(readings), None)
             for output in ((number, window[0]) for number in numbers):
-                row = next(iter(batch.totals.get(output, {}).values()), (1,) * (output in batch.flags))
-                yield Subtotal(node, start_ms, until_ms, plan.checksum, output[0], row)
+                yield Subtotal(node, start_ms, until_ms, plan.checksum, output[0], _row_in(batch, output))

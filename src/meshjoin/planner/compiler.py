@@ -158,6 +158,16 @@ def _rolling_in(
     )
 
 
+def number_in(workload: Workload, placements: Sequence[Placement], log: bytes) -> int | None:
+    """Of a fragment that the plan has for any of them, whether or not it still runs."""
+    if not (log and placements) or not (writer := _Writer(workload, log, wire.zone_of(log))).log.startswith(
+        log
+    ):
+        return None
+    count = len(wire.decode(log).fragments)
+    return next((number for number in map(writer.fragment, placements) if number < count), None)
+
+
 def plan_bytes(workload: Workload, placed: Mapping[BlockKey, Placement], round_ms: int) -> dict[int, int]:
     """Of each zone's query plan for these blocks, written afresh."""
     return {

@@ -226,6 +226,15 @@ def as_rolling(workload: Workload, queries: Mapping[int, Query]) -> dict[BlockKe
     }
 
 
+def as_summed(workload: Workload, query: Query, block: Block) -> list[Placement]:
+    """The ways in which the block may have run, if its sources could sum up a window's past by themselves."""
+    if len(block.tables) == 2:
+        rolling = in_that_way(workload, query, block, Way.DIGESTS)
+        return [rolling._replace(lead=lead) for lead in (0, 1, NO_LEAD) if rolling.advance_ms]
+    summary = _place_summary(workload, query, block, MODES[type(block.result)], pane_ms(query))
+    return [summary] if summary.window_ms else []
+
+
 def peaks(
     workload: Workload, queries: Mapping[int, Query], placed: Mapping[BlockKey, Placement], round_ms: int
 ) -> tuple[Peak, ...]:

@@ -309,14 +309,34 @@ def _read_branch(
     return m.Branch(order, onward)
 
 
+def _write_request(out: BitWriter, request: m.Request, reference_ms: int) -> None:
+    """A fragment is named after an empty span, so that no other request pays for it."""
+    if request.fragment:
+        write_asked(out, reference_ms, reference_ms, m.READINGS, reference_ms)
+        out.flag(True)
+        out.golomb(request.fragment.number, 3)
+        out.put(request.fragment.check, m.FRAGMENT_CHECK_BITS)
+    write_asked(out, request.start_ms, request.end_ms, request.asks, reference_ms)
+    if request.start_ms == request.end_ms and not request.fragment:
+        out.flag(False)
+    write_band(out, request.band)
+
+
+def _read_request(source: BitReader, reference_ms: int) -> m.Request:
+    (start_ms, end_ms, asks), fragment = read_asked(source, reference_ms), None
+    if start_ms == end_ms and source.flag():
+        fragment = m.FragmentName(source.golomb(3), source.take(m.FRAGMENT_CHECK_BITS))
+        start_ms, end_ms, asks = read_asked(source, reference_ms)
+    return m.Request(start_ms, end_ms, read_band(source), asks, fragment)
+
+
 def _write_order(out: BitWriter, order: m.Order, reference_ms: int) -> None:
     if out.flag(order.awake is not None):
         out.flag(order.awake)
     if out.flag(order.band is not None):
         write_band(out, order.band or ())
     if out.flag(order.request) and order.request:
-        write_asked(out, order.request.start_ms, order.request.end_ms, order.request.asks, reference_ms)
-        write_band(out, order.request.band)
+        _write_request(out, order.request, reference_ms)
     out.flag(order.ping)
     out.flag(order.introduce)
 
@@ -324,8 +344,5 @@ def _write_order(out: BitWriter, order: m.Order, reference_ms: int) -> None:
 def _read_order(source: BitReader, reference_ms: int) -> m.Order:
     awake = source.flag() if source.flag() else None
     band = read_band(source) if source.flag() else None
-    request = None
-    if source.flag():
-        start_ms, end_ms, asks = read_asked(source, reference_ms)
-        request = m.Request(start_ms, end_ms, read_band(source), asks)
+    request = _read_request(source, reference_ms) if source.flag() else None
     return m.Order(None, awake, band, request, source.flag(), source.flag())

@@ -321,13 +321,26 @@ class Chunk(NamedTuple):
     zone: int = 0
 
 
+FRAGMENT_CHECK_BITS = 16
+
+
+class FragmentName(NamedTuple):
+    """Of any fragment in a node's plan, whether or not it still runs."""
+
+    number: int
+    check: int  # the low bits of the checksum of the plan that would run it `alone`
+
+
 class Request(NamedTuple):
-    """Send the readings of the span, unless they all lie within the band."""
+    """Send the readings of the span, unless they all lie within the band.
+
+    A source that has the `fragment` sends its subtotals or digests of that in their place."""
 
     start_ms: int
     end_ms: int
     band: Band
     asks: int = READINGS
+    fragment: FragmentName | None = None
 
 
 class FloodedRequest(NamedTuple):

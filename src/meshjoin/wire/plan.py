@@ -16,7 +16,7 @@ from typing import NamedTuple
 from meshjoin.deployment import MAX_NODE_ID
 from meshjoin.wire.amendments import Amendment, Pairs, read_amendment, write_amendment
 from meshjoin.wire.bits import BitReader, BitWriter, Malformed, golomb_bits, zigzag
-from meshjoin.wire.messages import ZONE_BITS
+from meshjoin.wire.messages import FRAGMENT_CHECK_BITS, ZONE_BITS, FragmentName
 
 MOST_ITEMS = 4_096  # of any one list in a record
 MOST_COPIES = 2_048  # fragments or columns in an amended plan, which is then written afresh
@@ -282,6 +282,23 @@ def editions_of(log: bytes) -> list[bytes]:
         if isinstance(record, Selection):
             editions.append(log[: len(log) - source.left // 8])
     return editions
+
+
+def alone(log: bytes, number: int) -> bytes:
+    """A plan that runs only that fragment, or nothing if there is none. It grows from the first edition that
+    has it, so all later ones give the same. Raises Malformed."""
+    source, count = BitReader.of(log), 0
+    while source.left:
+        record = _read_record(source)
+        source.take(source.left % 8)
+        count += len(record.copies) if isinstance(record, Amendment) else isinstance(record, Fragment)
+        if isinstance(record, Selection) and number < count:
+            return log[: len(log) - source.left // 8] + encode(Selection(record.round_ms, (number,)))
+    return b""
+
+
+def name_of(number: int, its_plan: bytes) -> FragmentName:
+    return FragmentName(number, zlib.crc32(its_plan) % (1 << FRAGMENT_CHECK_BITS))
 
 
 def _read_record(source: BitReader) -> Record:

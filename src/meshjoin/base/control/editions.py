@@ -1,17 +1,19 @@
 """The query plan of each zone, and the earlier editions of it whose batches may still arrive."""
 
-from collections.abc import Iterable, Mapping
+import zlib
+from collections.abc import Iterable, Mapping, Sequence
 
 import numpy as np
 
 from meshjoin.base.evidence.intake import Edition, Running
 from meshjoin.deployment import Values
 from meshjoin.node import fragments
-from meshjoin.planner.compiler import Compiled
+from meshjoin.planner.compiler import Compiled, number_in
 from meshjoin.planner.placement import BlockKey, Placement
 from meshjoin.planner.workload import Workload
 from meshjoin.store.store import Store
-from meshjoin.wire.plan import zone_of
+from meshjoin.wire.messages import FragmentName
+from meshjoin.wire.plan import alone, name_of, zone_of
 from meshjoin.wire.sets import members
 
 EDITIONS_KEPT = 8  # of each zone
@@ -31,6 +33,8 @@ class Editions:
         self.held = np.zeros_like(self.released_ms)
         """By station: the checksum of the plan of its latest batch, or 0 if it may have lost that."""
         self._by_checksum: dict[int, Edition] = {}  # oldest first
+        self._names: dict[tuple[BlockKey, int], FragmentName | None] = {}  # by block and zone
+        self._alone: dict[int, Compiled] = {}  # by checksum: the plans under which those are answered
         zone_of = workload.zones.of.tolist()
         told = store.state(ZONES) or [0] * len(store.state("parents") or ())
         self.rezoned = [station for station, zone in enumerate(told) if zone != zone_of[station]]
@@ -42,7 +46,24 @@ class Editions:
         return self._by_checksum[checksum]
 
     def get(self, checksum: int) -> Edition | None:
-        return self._by_checksum.get(checksum)
+        edition = self._by_checksum.get(checksum)
+        if named := self._alone.get(checksum):
+            plan = fragments.load(named.log, self._workload.deployment.settings)
+            return Edition(plan, {**(edition.serves if edition else {}), **named.serves})
+        return edition
+
+    def names_for(self, key: BlockKey, ways: Sequence[Placement]) -> tuple[tuple[int, FragmentName], ...]:
+        """With each zone whose plan has ever run the block in one of those ways. From now on, answers to a
+        request that names it can be read."""
+        zones = sorted(self._workload.zones_of(ways[0].block))
+        for zone in (zone for zone in zones if (key, zone) not in self._names):
+            self._names[key, zone] = None
+            if (number := number_in(self._workload, ways, self.logs[zone])) is not None:
+                log = alone(self.logs[zone], number)
+                known = self._alone.get(checksum := zlib.crc32(log))
+                self._alone[checksum] = Compiled(log, {**(known.serves if known else {}), key: (number,)})
+                self._names[key, zone] = name_of(number, log)
+        return tuple((zone, name) for zone in zones if (name := self._names[key, zone]))
 
     def note_held(self, logs: Iterable[bytes]) -> None:
         """By the gateways of a base that is starting. One that the store does not know is of a later life."""
@@ -74,6 +95,9 @@ class Editions:
         for zone, (log, serves) in compiled.items():
             if not log.startswith(self.logs[zone]):
                 self._unsaved |= {_key(REWRITTEN, zone): self.logs[zone], _key(PLAN, zone): log}
+                self._names = {}
+            elif log != self.logs[zone]:
+                self._names = {at: name for at, name in self._names.items() if name or at[0] not in serves}
             self.logs[zone], before = log, self.latest.get(zone)
             if log and self._add(zone, log, serves) != (before and before.plan.checksum):
                 renewed.append(zone)

@@ -15,13 +15,21 @@ from meshjoin.node.program import HEALTH_MS
 from meshjoin.planner.workload import Workload
 from meshjoin.query.join import Join
 from meshjoin.wire.band import NOTHING
-from meshjoin.wire.messages import DIGESTS, READINGS, Order, Request
+from meshjoin.wire.messages import DIGESTS, READINGS, FragmentName, Order, Request
 
 FEW_SOURCES, MANY_SOURCES = 12, 50  # that can be asked for in about one second of air, and in two or three
 CROWD = 30  # sources, that are cheaper to call than to reach one by one through a damaged mesh
 LAST_CHANCE_SHARE = 0.3  # of the deadline
 BACKLOG_PROBE_MS = 200_000  # so that a node which returns in silence is found well within ten minutes
 LONGEST_SILENCE_MS = HEALTH_MS + 120_000
+
+
+class Shortcut(NamedTuple):
+    """A span in which one fragment's subtotals or digests would serve in place of many readings."""
+
+    start_ms: int
+    end_ms: int
+    names: tuple[tuple[int, FragmentName], ...]  # each with its zone
 
 
 class Need(NamedTuple):
@@ -33,13 +41,16 @@ class Need(NamedTuple):
     end_ms: int
     joins: frozenset[Join]
     asks: int = READINGS
+    shortcut: Shortcut | None = None  # which is asked for first, but by no call
 
     def round_end_ms(self, round_ms: int) -> int:
         """Of the round in which it ends."""
         return next_multiple(self.end_ms - 1, round_ms)
 
     def outside(self, start_ms: int, end_ms: int) -> "Need | None":
-        """Its part before that span, or else its part after it."""
+        """Its part before that span, or else its part after it. A shortcut has no parts."""
+        if self.shortcut:
+            return None
         if self.start_ms < start_ms:
             return self._replace(end_ms=min(self.end_ms, start_ms))
         return self._replace(start_ms=max(self.start_ms, end_ms)) if end_ms < self.end_ms else None
@@ -47,11 +58,18 @@ class Need(NamedTuple):
     def along_with(self, other: "Need | None") -> "Need":
         if other is None:
             return self
+        shortcut = None
+        if self.shortcut or other.shortcut:
+            earlier, later = sorted((self, other), key=lambda need: (need.end_ms, need.shortcut or ()))
+            if not (earlier.shortcut and later.shortcut and earlier.shortcut.names == later.shortcut.names):
+                return later  # a request can name only one fragment, so the other must wait
+            shortcut = later.shortcut._replace(start_ms=min(earlier.shortcut, later.shortcut).start_ms)
         return Need(
             min(self.start_ms, other.start_ms),
             max(self.end_ms, other.end_ms),
             self.joins | other.joins,
             self.asks | other.asks,
+            shortcut,
         )
 
 
@@ -93,7 +111,7 @@ def oldest_run(needs: Iterable[Need]) -> Need:
 
 
 def gathered(each: Iterable[tuple[int, Need]]) -> Needs:
-    """For each station, one need that covers all of its own."""
+    """For each station, one need that covers all of its own, as far as one request can."""
     needs: Needs = {}
     along_with = cache(Need.along_with)  # thousands of sources may lack the same
     for station, need in each:
@@ -111,10 +129,13 @@ def orders_for(
     A few are asked even through suspects, which each take a round trip to clear, but not through the dead."""
     is_asked = reach.reachable | reach.border | (~(reach.cut_off | reach.lost) & (len(needs) <= MANY_SOURCES))
     orders, hidden = {}, []
-    for station, (start_ms, end_ms, joins, asks) in needs.items():
+    for station, (start_ms, end_ms, joins, asks, shortcut) in needs.items():
         if is_asked[station]:
             band = workload.failing_bands(joins)[station] if joins else NOTHING
-            orders[station] = Order(request=Request(start_ms, end_ms, band, asks))
+            request = Request(start_ms, end_ms, band, asks)
+            if shortcut and (name := dict(shortcut.names).get(workload.zones.of[station])):
+                request = Request(shortcut.start_ms, shortcut.end_ms, band, READINGS, name)
+            orders[station] = Order(request=request)
         if not (reach.reachable[station] or reach.border[station] or reach.cut_off[station]):
             hidden.append(station)
     in_the_way = reach.border & np.isin(reach.area, reach.area[hidden])

@@ -11,6 +11,7 @@ from meshjoin.base.evidence.proof import Unsettled, find_unsettled
 from meshjoin.base.evidence.rolling import RollingView
 from meshjoin.base.evidence.views import View
 from meshjoin.base.repair.needs import Need, Needs
+from meshjoin.base.results.shortcuts import Shortcuts
 from meshjoin.net.timing import next_multiple
 from meshjoin.node.subtotals import LAST_MOMENT_MS, SHORT_WINDOW_MS
 from meshjoin.planner.placement import BlockKey
@@ -28,6 +29,7 @@ class Case(NamedTuple):
     rolling: RollingView | None = None
     has_digests: bool = False  # its sources can be asked for them
     pane_ms: int = 0  # if they can be asked for subtotals: of panes this long
+    shortcuts: Shortcuts | None = None
 
     @property
     def digested(self) -> RollingView | None:
@@ -54,9 +56,8 @@ class Case(NamedTuple):
         if self.digested and self.digested.known[station]:
             return None
         span = self.view.span_to_ask_for(station)
-        has_digest = (
-            rolling and self.has_digests and not (rolling.known[station] or rolling.withheld[station])
-        )
+        lacks_digest = rolling and not (rolling.known[station] or rolling.withheld[station])
+        has_digest = lacks_digest and self.has_digests
         if has_digest and (span[1] - span[0] > FEW_READINGS_MS if span else self.digested):
             return Need(end_ms - LAST_MOMENT_MS, end_ms, frozenset(), DIGESTS)
         if span and self.pane_ms and (ends_ms := self._unsummed_ends_ms(station)):
@@ -66,7 +67,12 @@ class Case(NamedTuple):
             return Need(
                 first_ms - LAST_MOMENT_MS, last_ms, frozenset(), DIGESTS | READINGS * (first_ms == last_ms)
             )
-        return span and _need_of_readings(span, self.join if is_banded else None)
+        need = span and _need_of_readings(span, self.join if is_banded else None)
+        if need and self.shortcuts and (lacks_digest or len(self.join.block.tables) == 1):
+            is_long = need.end_ms - need.start_ms > SHORT_WINDOW_MS
+            if is_long and (shortcut := self.shortcuts.of(station, self.view)):
+                return need._replace(shortcut=shortcut)
+        return need
 
     def _unsummed_ends_ms(self, station: int) -> set[int]:
         """Of the panes of which much is lacking, and of which the source has sent no subtotal."""

@@ -25,6 +25,7 @@ from meshjoin.base.results.leavers import Leavers
 from meshjoin.base.results.lost_slices import LostSlices
 from meshjoin.base.results.naming import Naming
 from meshjoin.base.results.publisher import Statement
+from meshjoin.base.results.shortcuts import NamesFor, Shortcuts
 from meshjoin.deployment import BASE
 from meshjoin.net.ports import NEVER
 from meshjoin.node.subtotals import SHORT_WINDOW_MS, has_subtotals
@@ -33,6 +34,7 @@ from meshjoin.planner.workload import Workload
 from meshjoin.query.boxes import Readings
 from meshjoin.query.logical import Matches, Partials, Totals
 from meshjoin.store.store import Report
+from meshjoin.wire.messages import DIGESTS
 
 FEW_AWAITED = 4
 LATELY_MS = 300_000
@@ -88,6 +90,7 @@ class Examiner:
         self._workload, self._deployment, self._dossier = workload, workload.deployment, dossier
         self.running: Running | None = None
         """In the mesh, once that is known. It decides what is asked for, never what is true."""
+        self.names_for: NamesFor = lambda *_: ()
 
     def find_needs(self, window: Window, standing: Standing) -> None:
         window.unsettled, window.judged_at, needs = [], self._dossier.news.version, []
@@ -141,6 +144,12 @@ class Examiner:
         return any(
             running and _digests(running, key, *span) for key in keyed_blocks(entry.plan_id, entry.query)
         )
+
+    def asks_in_vain(self, window: Window) -> bool:
+        """For digests of a block that the mesh has since stopped running."""
+        keys = keyed_blocks(window.entry.plan_id, window.entry.query).keys()
+        has_stopped = not keys <= (self.running or {}).keys()
+        return has_stopped and any(need.asks & DIGESTS for need in window.needs.values())
 
     def has_news(self, window: Window, stations: np.ndarray | list[int] | None) -> bool:
         return stations is None or bool((self._dossier.news.changed_at[stations] > window.judged_at).any())
@@ -256,7 +265,8 @@ class Examiner:
                 view = dossier.view_of_matched(rolling)
             else:
                 view = rolling.raw if rolling else dossier.view(key, *span)
-            cases.append(Case(key, join, view, rolling, has_digests, self._pane_ms(key, window)))
+            shortcuts = Shortcuts(self._workload, query, key, self.names_for)
+            cases.append(Case(key, join, view, rolling, has_digests, self._pane_ms(key, window), shortcuts))
         return cases
 
     def _pane_ms(self, key: BlockKey, window: Window) -> int:

@@ -73,7 +73,7 @@ class RollingLeavers:
         needs, case = {}, self._case
         for station in pairs.wanted.tolist() if (pairs := case.unsettled(1 + 4 * ~reachable)) else ():
             is_banded = station not in self._text.left_ms and not case.view.has_lost[station]
-            own = case._replace(has_digests=case.has_digests and bool(self._has_digest[station]))
+            own = case if self._has_digest[station] else case._replace(has_digests=False, shortcuts=None)
             if need := own.need(station, is_banded):
                 needs[station] = need
         return needs, np.flatnonzero(case.join.sources).tolist()

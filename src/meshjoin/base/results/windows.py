@@ -36,7 +36,7 @@ from meshjoin.base.turn import Sweep, Turn
 from meshjoin.deployment import Deployment
 from meshjoin.net.ports import NEVER
 from meshjoin.node.log import horizon_ms, most_records_per_period
-from meshjoin.planner.placement import keyed_blocks
+from meshjoin.planner.placement import BlockKey, keyed_blocks
 from meshjoin.planner.workload import Workload
 from meshjoin.query.model import TS_LIMIT_MS
 from meshjoin.store.store import Report, Store, StoreError
@@ -102,6 +102,7 @@ class Windows:
         self._debtors, self._debts = Sweep[int](turn), dict[int, tuple[int, Need | None]]()  # likewise
         self._spoken: dict[int, None] = {}  # stations whose news has yet to be held against the open windows
         self._to_judge = deque[Window]()
+        self._blocks: set[BlockKey] = set()  # that the mesh ran when the open windows last had a turn
         self._judged_to_ms = 0  # the start of the last open window that has had its turn
         self._answering: dict[Statement, Window] = {}
         self._seen_version, self._was_cut_off = 0, np.zeros(len(self._deployment.stations), bool)
@@ -400,6 +401,7 @@ class Windows:
             }
         self._seen_version, self._was_cut_off = news.version, standing.cut_off
         self._note_retries(now_ms)
+        self._note_stopped_blocks()
         self.revise(now_ms, standing)
         is_slice_done = all(self._is_stuck(w, standing) for w in self._reopened if w in self._open)
         if is_slice_done and standing.reachable[list(self._shelf.spans)].any():
@@ -448,6 +450,11 @@ class Windows:
             elif need and news.changed_at[station] <= version:
                 needs[station] = need
         return needs
+
+    def _note_stopped_blocks(self) -> None:
+        before, self._blocks = self._blocks, set(self.examiner.running or ())
+        for window in filter(self.examiner.asks_in_vain, self._open if before - self._blocks else ()):
+            window.involved, self._unrevised[window] = None, None
 
     def _note_retries(self, now_ms: int) -> None:
         due = [window for window in self._retrying if window.retry_ms <= now_ms or window not in self._open]
