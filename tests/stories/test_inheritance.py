@@ -84,3 +84,37 @@ def test_slices_outlast_two_loads_and_a_restart_unless_the_sources_own_threshold
     report = mesh.reports(1_800)[-1]
     left_out = [*report.gaps, *((node, 1_800_000, 3_600_000) for node in report.excluded)]
     assert left_out == [(1, 1000 * from_s, 3_600_000)]
+
+
+def test_slices_outlast_two_changes_of_the_fleet_while_the_base_is_still_reading_its_past(monkeypatch):
+    monkeypatch.setattr("meshjoin.base.program.RELOADS_FROM_MS", 0)
+    select = f"SELECT r.node, sum(r.mm) {NEAR} WHERE r.mm > 8 GROUP BY 1"
+    mesh = columns_of("base", "rain rain soil soil soil", seconds=4 * HOUR - 240).sampling_every(
+        60_000, "rain"
+    )
+    mesh.running(
+        summary("q", select, "HOPPING (SIZE 2 HOURS, ADVANCE BY 20 MINUTES)"), strategy="path"
+    ).measure(**STORM)
+    mesh.run_to(9_100).fault("crash", 1)
+    mesh.run_to(13_300)
+    with monkeypatch.context() as slow_disk:
+        slow_disk.setattr("meshjoin.base.results.windows.Windows.reload", lambda _: False)
+        change(mesh, lambda fleet: fleet.move(4, (180, 50), {}))
+        change(mesh.run_to(13_700), lambda fleet: fleet.move(5, (180, 60), {}))
+        mesh.run_to(13_900)
+    violations = mesh.verdict(operated=True).violations
+    assert mesh.reports(2 * HOUR)[-1].gaps == ((1, 9_000_000, 4_000 * HOUR),)
+    assert not violations
+
+
+def test_or_a_new_text_whose_window_ends_before_the_base_has_read_all(monkeypatch):
+    monkeypatch.setattr("meshjoin.base.program.RELOADS_FROM_MS", 0)
+    select = f"SELECT r.node, sum(r.mm) {NEAR} WHERE r.mm > 8 AND s.saturation > @ GROUP BY 1"
+    old, new = (summary("q", select.replace("@", wet), "TUMBLING (SIZE 1 HOUR)") for wet in ("90", "80"))
+    mesh = columns_of("base", "rain rain soil", seconds=2 * HOUR - 240)
+    mesh.running(old, strategy="path").measure(**STORM)
+    mesh.run_to(4_900).fault("crash", 1)
+    mesh.run_to(6_700).fault("crash", 0, for_s=10)
+    monkeypatch.setattr("meshjoin.base.results.windows.Windows.reload", lambda _: False)
+    assert mesh.run_to(6_900).base.desk.replace(6_900_000, new, at_once=True).admitted
+    assert mesh.run_to(7_300).reports(HOUR)[-1].gaps == ((1, 4_800_000, 2_000 * HOUR),)

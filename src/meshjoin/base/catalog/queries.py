@@ -40,6 +40,8 @@ INSTALL_MS = 120_000
 """A query owes no window that starts sooner than this after it was submitted. A changed table applies to
 none that ends sooner than this after it was loaded, and so it is with a query that begins at once."""
 
+LAST_HEIR = "last heir"  # a key of the state: see `Catalog.note_inherited`
+
 PLANNING_S = 8.0
 """Of the sandbox's processor time, for planning and pricing one query."""
 
@@ -194,6 +196,7 @@ class Catalog:
     def _load(self) -> None:
         self._records = {record.id: record for record in self._store.queries()}
         self._tables = self._store.table_versions()
+        self._last_heir: int = self._store.state(LAST_HEIR) or 0
         self.wipe = self._store.wipe
         for query_id, entry in self._entries.items():
             entry.record = self._records[query_id]
@@ -224,15 +227,24 @@ class Catalog:
     def with_forebears(self) -> list[Entry]:
         """Those that owe windows, and the texts that gathered the first parts of those. Oldest first."""
         heirs = [e.record for e in self.owing if e.next_start_ms < e.record.submitted_ms]
-        # A text hands on what it has inherited, but one that lasted under a round may have had no time to.
+        # A text hands on what it has inherited, but batches for the one before may come for a round or two.
         lately_ms = max(INSTALL_MS, self._deployment.settings.deadline_ms)
         texts = {entry.record.id: entry for entry in self.owing}
         for new in heirs:
-            for old in self.named(new.name):
-                if old.admitted and old.id < new.id and (old.dropped_ms or 0) > new.submitted_ms - lately_ms:
+            earlier = [old for old in self.named(new.name) if old.admitted and old.id < new.id]
+            since_ms = min([new.submitted_ms, *(e.submitted_ms for e in earlier if e.id > self._last_heir)])
+            for old in earlier:
+                if (old.dropped_ms or 0) > max(since_ms, texts[new.id].next_start_ms) - lately_ms:
                     with suppress(QueryError):  # another release admitted it
                         texts[old.id] = self.entry(old.id)
         return [texts[id_] for id_ in sorted(texts)]
+
+    def note_inherited(self, texts: Sequence[Entry]) -> None:
+        """These, which `with_forebears` gave, have saved all that they can inherit. Raises StoreError."""
+        heirs = (each.record.id for each in texts if each.next_start_ms < each.record.submitted_ms)
+        if (last := max(heirs, default=0)) > self._last_heir:
+            self._store.put_state(LAST_HEIR, last)
+            self._last_heir = last
 
     def ending(self, now_ms: int) -> list[Entry]:
         """Texts that have been replaced, and still run for the windows that began before that took effect."""

@@ -102,6 +102,7 @@ class Windows:
         self._debtors, self._debts = Sweep[int](turn), dict[int, tuple[int, Need | None]]()  # likewise
         self._spoken: dict[int, None] = {}  # stations whose news has yet to be held against the open windows
         self._to_judge = deque[Window]()
+        self._heirs: list[Entry] = []  # to which the dossier has handed on all that there is
         self._blocks: set[BlockKey] = set()  # that the mesh ran when the open windows last had a turn
         self._judged_to_ms = 0  # the start of the last open window that has had its turn
         self._answering: dict[Statement, Window] = {}
@@ -211,8 +212,9 @@ class Windows:
 
     def keep_panes(self, reopened: Iterable[Window] = ()) -> None:
         """Has the dossier hold the long totals', and hand evidence on to new texts. Raises StoreError."""
-        self.dossier.bequeath(self._catalog.with_forebears)
+        self.dossier.bequeath(texts := self._catalog.with_forebears)
         self.dossier.keep_panes(self._store, self._long_totals(reopened))
+        self._heirs = [] if self._reload else texts
 
     def _reading_panes(self) -> Iterator[None]:
         self.dossier.bequeath(self._catalog.with_forebears)
@@ -235,6 +237,7 @@ class Windows:
 
     def _change_shelf(self, now_ms: int, standing: Standing) -> None:
         if self._reload:
+            self.dossier.bequeath(self._catalog.with_forebears)
             return
         with suppress(StoreError):
             self._note_held(now_ms)
@@ -546,6 +549,8 @@ class Windows:
             floor_ms, kept = letting_go(self._store, evidence, floor_ms, keys)
             self._publisher.submit(now_ms, statements, replace(evidence, floor_ms=floor_ms, kept=kept))
             self.dossier.mark_saved()
+        with suppress(StoreError):
+            self._catalog.note_inherited(self._heirs)
 
     def _with_few_failed(self, windows: Iterable[Window]) -> Iterator[Window]:
         """The rest stay unrevised. A query that overruns would else have them all waiting for hours."""
