@@ -62,6 +62,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [api-processes](decisions/api-processes.md), [retention](decisions/retention.md), [reload](decisions/reload.md) | no client delays a report; the store lets the past go; a base reads its past while it runs |
 | [standby](decisions/standby.md) | the commit log in etcd, and a warm takeover |
 | [member-recovery](decisions/member-recovery.md) | a member of etcd votes only once it has heard both other machines |
+| [named-fragments](decisions/named-fragments.md) | how a request gets the subtotals or digests of any fragment |
 | [inheritance](decisions/inheritance.md) | which evidence passes to a query's next text, table or fleet |
 | [stand-ins](decisions/stand-ins.md) | after a wipe, a reader's cursor alone says what it is owed |
 | [lost-store](decisions/lost-store.md) | what a base can find out when its store is lost whole |

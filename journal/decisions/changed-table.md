@@ -43,7 +43,7 @@ last pane's edge before the new blocks have spread: a source works out the pane 
 anyway, and to ask for that would turn a tumbling summary, which needs no fetch at all, into raw readings.
 Each load above came just two minutes before a window's end, which is the worst case.
 
-**Still open** (`lowered-threshold-is-fetched-late`). A source with any reading outside its band answers with
+**Left open,** until [a request could name its fragment](named-fragments.md). A source with any reading outside its band answers with
 all its readings of the span, so at 12 hours, 54 gauges sent about 230,000 readings for 54 flags. The first
 report is then on time but incomplete, and is revised. The cure is a reply that holds only what passes, or a
 digest, which is a change to the wire.

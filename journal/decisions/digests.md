@@ -170,4 +170,3 @@ Days with the queries of `totals-long`, on 102 nodes:
 
 - Placement goes by history alone, and workloads with only short windows are still placed by rule.
 - A bag of many hours fits no answer, so such a join stays at the base, where it takes time in the square of its readings.
-- Once a query is dropped or replaced, nodes give no digests for it, and its open windows are fetched raw. Its fragment is still in their plan, so a request could name it.

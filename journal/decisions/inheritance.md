@@ -20,4 +20,4 @@ The same comparison decides whether a retired source only adds pairs to the othe
 **What does not pass.** The evidence of a source whose own threshold has changed, panes of another length, flags to totals, and whatever rests on a source's partners.
 A retired source's panes are lost if a *later* change alters the scale of a term: the report then names it, and states the gap.
 
-**Not tried.** Two changes, over two minutes apart, while a deployment is still reading back its past. The middle text may then have inherited nothing to hand on.
+Changes that come while a deployment is still reading back its past [lost evidence at first](../bugs/answers/change-during-a-reload-inherits-nothing.md).

@@ -85,3 +85,4 @@
 | [last-gauge-of-a-threshold-loses-its-rows](last-gauge-of-a-threshold-loses-its-rows.md) | A retired gauge lost its rows if those that stayed shared one threshold | One more fragment in the plan, for that leaver's windows. |
 | [restart-believes-a-slow-clock](restart-believes-a-slow-clock.md) | A base that restarted believed a clock that had leapt back | 503 while the only gateway disagrees. |
 | [new-season-inflates-every-drain](new-season-inflates-every-drain.md) | A new season overstated every node's drain | None. |
+| [change-during-a-reload-inherits-nothing](change-during-a-reload-inherits-nothing.md) | A change that came while the base was reading its past lost a dead gauge's slices | One small commit after each change of the queries. |

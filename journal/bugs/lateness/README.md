@@ -64,7 +64,7 @@
 | [large-base-stalls](large-base-stalls.md) | One turn of the loop judged every window that waited | A base that is behind stops waiting for sources up to 15 s sooner. |
 | [long-total-holds-up-a-takeover](long-total-holds-up-a-takeover.md) | After a start, a total of days held up every query while its panes were read | The compressed records are in memory meanwhile. |
 | [many-queries-start-slowly](many-queries-start-slowly.md) | A base with 400 queries took 31 s to start, which is not mended |  |
-| [many-reboots-are-fetched-raw](many-reboots-are-fetched-raw.md) | After eight reboots in one long window, its earlier part is fetched as readings, which is not mended |  |
+| [many-reboots-are-fetched-raw](many-reboots-are-fetched-raw.md) | After eight reboots in one long window, its earlier part was fetched as readings | Protocol: a request can name a fragment. |
 | [scale-violations](scale-violations.md) | With gateways on both sides of a partition, living sources along it are named, which is not mended |  |
 | [stall-marks-queries-slow](stall-marks-queries-slow.md) | A stall of the base set healthy queries aside as slow | None. |
 | [short-stalls-put-off-every-deadline](short-stalls-put-off-every-deadline.md) | Short stalls put every deadline off for ever | After a long stall, a window has only the time that it had left, so it may name a source that another minute would have brought. |
@@ -78,3 +78,5 @@
 | [widened-request-repeats-itself](widened-request-repeats-itself.md) | After many reboots, a source was asked for the same readings until the deadline | None. |
 | [waves-lost-on-crowded-links](waves-lost-on-crowded-links.md) | Waves were held up, and then silently lost, on the links around a busy base | `gusty` lasts 312 days in place of 341, at one seed. |
 | [withheld-batch-stays-parked](withheld-batch-stays-parked.md) | A district's wave stayed behind a dead relay, though a flood had found another way | Not measured by itself. |
+| [dropped-query-is-fetched-raw](dropped-query-is-fetched-raw.md) | The open windows of a text that had ended were fetched as readings | Protocol: a request can name a fragment. |
+| [lowered-threshold-is-fetched-late](lowered-threshold-is-fetched-late.md) | After a threshold was lowered, hours of readings were fetched for a few flags | The same. |

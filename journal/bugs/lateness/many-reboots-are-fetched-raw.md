@@ -6,6 +6,8 @@
 
 **Cause.** A source gives subtotals of only its last eight stretches, so that it cannot fill its queue, and no request can ask for those before.
 
-**Fix.** None, and none was tried. It needs a new kind of request. A higher limit would only move the bug.
+**Fix.** A request can [name a fragment](../../decisions/named-fragments.md), and is answered with the subtotals of just its span.
 
-**Test.** `tests/stories/test_open_issues.py::test_a_gauge_that_has_rebooted_ten_times_in_a_window_sends_only_subtotals_of_the_time_before`, expected to fail.
+**Test.** `tests/stories/test_named_fragments.py::test_a_gauge_that_has_often_rebooted_in_a_window_sends_only_subtotals_of_the_time_before`
+
+**Cost.** See that decision, which also has the attempt that failed.
