@@ -8,6 +8,7 @@ from meshjoin.base.fleet_change import carry_out
 from meshjoin.cli import fleet as commands
 from meshjoin.serve.fleet_schemas import FleetOrder
 from meshjoin.serve.routes import fleet
+from meshjoin.wire.codec import MOST_TABLES
 from tests.support.sites import Gateway, life_of, new_site
 
 ADD, RETIRE = {"do": "add", "node": 61, "kind": "soil", "x": 300, "y": 9}, {"do": "retire", "node": 4}
@@ -96,3 +97,10 @@ def test_a_change_that_has_come_back_from_a_gateway_is_known_by_its_effect(tmp_p
     restore(tmp_path / "backup.zip", tmp_path / "restored")
     with life_of(tmp_path / "restored", 30, gateway) as life:
         assert not changes(life, RETIRE, move(5, 333)) and changes(life, move(5, 333))
+
+
+def test_no_more_tables_are_added_than_a_packet_can_name(life):
+    room = MOST_TABLES - len(life.deployment.settings.tables)
+    assert changes(life, *(TABLE | {"name": f"level{number}"} for number in range(room)))
+    with pytest.raises(HTTPException, match="64 sensor tables at most"):
+        changes(life, TABLE)

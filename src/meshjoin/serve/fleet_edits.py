@@ -20,6 +20,7 @@ from meshjoin.deployment import (
 from meshjoin.scenario.crowding import too_crowded
 from meshjoin.scenario.model import ScenarioError
 from meshjoin.scenario.static_columns import first_rounded, typed
+from meshjoin.wire.codec import MOST_TABLES
 
 FARTHEST_RANGES = 20  # a mast may be heard from several. Beyond this, latitude and longitude were swapped
 
@@ -94,6 +95,8 @@ class Edits:
             return
         if table.name.lower() in map(str.lower, [FLEET, *tables, *self._deployment.lookups]):
             raise ScenarioError(f"there is already a table named {table.name}")
+        if len(tables) >= MOST_TABLES:
+            raise ScenarioError(f"a deployment has {MOST_TABLES} sensor tables at most")
         taken = set(map(str.lower, self._all[BASE].static))
         if clash := next((column.name for column in table.columns if column.name.lower() in taken), None):
             raise ScenarioError(f"the nodes already have a column named {clash}")
