@@ -104,3 +104,4 @@
 | [map-load-overwrites-another-layer](map-load-overwrites-another-layer.md) | `map load` replaced another file's layer | None. |
 | [base-crashes-on-other-pythons](base-crashes-on-other-pythons.md) | No base could start on conda-forge's Python | None. |
 | [standbys-cannot-reach-each-other](standbys-cannot-reach-each-other.md) | With `[https]`, standbys answered every change with 503 | No TLS proxy between bases. |
+| [fleet-takes-too-many-tables](fleet-takes-too-many-tables.md) | The fleet took more sensor tables than a packet can name | None. |
