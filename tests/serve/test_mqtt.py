@@ -312,3 +312,34 @@ def test_a_frozen_broker_ceases_to_count_as_connected_within_the_deadline(tmp_pa
         finally:
             broker.signal(signal.SIGCONT)
         eventually(lambda: scrape(mesh)[("mqtt_connected",)])
+
+
+@pytest.mark.parametrize("may_write", ["#", "basin/#"])
+def test_a_backlog_that_was_sent_after_a_backup_is_not_sent_again(tmp_path, monkeypatch, may_write):
+    """Unless the broker refuses to keep the cursor."""
+    monkeypatch.setattr("meshjoin.serve.mqtt.BATCH_REPORTS", 2)  # and so the most that may be repeated
+    with (
+        closing(Mosquitto(tmp_path, has_access_list=True)) as broker,
+        closing(Consumer(broker.port, "basin/#")) as consumer,
+        closing(VirtualMesh(tmp_path / "run")) as mesh,
+        mesh.client() as client,
+    ):
+
+        def send():
+            publisher = Publisher(
+                Broker.parse(f"mqtt://{LOOPBACK}:{broker.port}/basin"), results, mesh.folder
+            )
+            publisher.finish(threading.Event())
+            eventually(
+                lambda: [r["report"] for r in consumer.reports()] == [r.report for r in client.reports()]
+            )
+            return len(consumer.reports())
+
+        broker.let_write(may_write)
+        mesh.advance(WARMUP_S + 240)
+        results = Backend(mesh, mesh.access, None).results
+        assert (sent := send()) > 4
+        (mesh.folder / BROKER_NAME).write_text("0")  # as in a backup from when the broker was away
+        mesh.advance(120)
+        repeated = -send() + len(consumer.messages)
+        assert repeated <= 2 if may_write == "#" else repeated == sent

@@ -4,26 +4,18 @@ import builtins
 import io
 import os
 import sqlite3
-import threading
 from contextlib import closing
 from unittest.mock import Mock
 
 from meshjoin.base.results import windows
 from meshjoin.base.retention import Keeping
 from meshjoin.deployment import Hardware
-from meshjoin.serve.backend import Backend
-from meshjoin.serve.bases import BROKER_NAME
-from meshjoin.serve.broker import Broker
-from meshjoin.serve.mqtt import Publisher
 from meshjoin.store import paths
 from meshjoin.store.errors import DamagedStore
 from meshjoin.store.store import Store
 from meshjoin.store.watch import Watch
-from tests.support.deployments import once
 from tests.support.known_issues import StillOpen, known_issue, promised
 from tests.support.mesh import STORM, line_of, summary
-from tests.support.mosquitto import Consumer, Mosquitto
-from tests.support.served import WARMUP_S, VirtualMesh
 
 RAINFALL = summary("rainfall", "SELECT sum(mm) AS mm FROM rain")
 
@@ -75,26 +67,3 @@ def test_a_node_that_is_gone_for_good_does_not_hold_the_store(monkeypatch):
     while base.retention.step(3_000_000, Keeping(600_000)):
         pass
     promised(not mesh.reports(1_200), base.store.floor)
-
-
-@known_issue("restore-repeats-mqtt")
-def test_a_backlog_that_was_sent_after_the_backup_is_not_sent_again(tmp_path, monkeypatch):
-    monkeypatch.setattr("meshjoin.serve.mqtt.BATCH_REPORTS", 2)  # and so the most that may be repeated
-    with (
-        closing(Mosquitto(tmp_path)) as broker,
-        closing(Consumer(broker.port)) as consumer,
-        closing(VirtualMesh(tmp_path / "run")) as mesh,
-    ):
-
-        def send():
-            publisher = Publisher(Broker.parse(f"mqtt://127.0.0.1:{broker.port}/basin"), results, mesh.folder)
-            publisher._deliver = Mock(wraps=publisher._deliver)
-            publisher.finish(threading.Event())
-            return publisher._deliver.call_count
-
-        mesh.advance(WARMUP_S + 240)
-        results = Backend(mesh, mesh.access, None).results
-        sent = send()
-        once(lambda: len(consumer.reports()) >= sent > 2)
-        (mesh.folder / BROKER_NAME).write_text("0")  # as in a backup from when the broker was away
-        promised((repeated := send()) <= 2, repeated)

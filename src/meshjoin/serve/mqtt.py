@@ -27,6 +27,7 @@ from paho.mqtt.enums import CallbackAPIVersion, MQTTProtocolVersion
 from meshjoin import disk
 from meshjoin.serve.arrears import Arrears
 from meshjoin.serve.bases import BROKER_CURSOR, BROKER_NAME, SharedCursor, acknowledged_in
+from meshjoin.serve.bookmark import Bookmark
 from meshjoin.serve.broker import Broker
 from meshjoin.serve.logs import log
 from meshjoin.serve.results import Results
@@ -78,13 +79,14 @@ class Publisher:
         self._broker, self._results, self._shared = broker, results, shared
         self._cursor = run_folder / BROKER_NAME
         self.acknowledged = acknowledged_in(run_folder)
-        self._answers = SimpleQueue[ReasonCode]()
+        self._answers = SimpleQueue[tuple[int, ReasonCode]]()  # each with the id of its message
         self._hang_ups, self._was_accepted = SimpleQueue[ReasonCode](), False
         self._client = client = client_for(broker, f"meshjoin-{results.run_id}")
         client.reconnect_delay_set(1, LONGEST_RECONNECT_S)
         client.on_connect, client.on_disconnect = self._on_connect, self._on_disconnect
         client.on_connect_fail, self._why_unreachable = self._on_connect_fail, ""
-        client.on_publish = lambda _client, _data, _id, reason, _more: self._answers.put(reason)
+        client.on_publish = lambda _client, _data, id_, reason, _more: self._answers.put((id_, reason))
+        self._bookmark = Bookmark(client, broker.prefix, results.run_id)
 
     @property
     def connected(self) -> bool:
@@ -115,6 +117,8 @@ class Publisher:
         self._save()
         self._client.connect_async(self._broker.host, self._broker.port, KEEP_ALIVE_S)
         self._client.loop_start()
+        if self._results.archive.count_after(self.acknowledged) > BATCH_REPORTS:
+            self._skip_to_the_bookmark(stop)
         while not stop.is_set():
             batch = self._next_batch()
             if not (batch and self.connected):
@@ -122,9 +126,20 @@ class Publisher:
             else:
                 is_taken = all(self._deliver(report, stop) for report in batch)
                 self._save()
+                if len(batch) == BATCH_REPORTS:
+                    self._bookmark.leave(self.acknowledged)
                 stop.wait(0 if is_taken else AFTER_REFUSAL_S)
         self._client.disconnect()
         self._client.loop_stop()
+
+    def _skip_to_the_bookmark(self, stop: threading.Event) -> None:
+        """But past no report that is published from now on, whatever it says."""
+        [last] = self._results.archive.latest_reports(limit=1)
+        while not self.connected:
+            if stop.wait(POLL_S):
+                return
+        self.acknowledged = max(self.acknowledged, min(self._bookmark.read(), last.report))
+        self._save()
 
     def _next_batch(self) -> list[Report]:
         try:
@@ -144,7 +159,7 @@ class Publisher:
         topic = f"{self._broker.prefix}/reports/{report.query}"
         payload, hang_ups = self._results.as_json(report).encode(), 0
         self._hang_ups = SimpleQueue()
-        self._client.publish(topic, payload, AT_LEAST_ONCE)
+        sent = self._client.publish(topic, payload, AT_LEAST_ONCE)
         while not stop.is_set():
             with suppress(Empty):
                 said, hang_ups = self._hang_ups.get_nowait(), hang_ups + 1
@@ -152,7 +167,10 @@ class Publisher:
                     why = f"the broker hangs up on it ({said}): its {len(payload):,} bytes may be too large"
                     log("mqtt refused", logging.ERROR, topic=topic, report=report.report, reason=why)
             with suppress(Empty):
-                if (reason := self._answers.get(timeout=POLL_S)).is_failure:
+                answered, reason = self._answers.get(timeout=POLL_S)
+                if answered != sent.mid:
+                    continue
+                if reason.is_failure:
                     log("mqtt refused", logging.ERROR, topic=topic, report=report.report, reason=str(reason))
                     return False
                 self.acknowledged = report.report
