@@ -173,7 +173,13 @@ def test_a_restore_that_was_killed_can_be_done_again(site, monday, tmp_path, mon
 
 
 @pytest.mark.parametrize("then", ["it is mounted", "it has moved", "it is lost"])
-def test_a_base_that_is_restored_before_that_disk_is_mounted_waits_unasked(site, monday, mount, then):
+@pytest.mark.parametrize("is_old", [False, True])
+def test_a_base_that_is_restored_before_that_disk_is_mounted_waits_unasked(
+    site, monday, mount, monkeypatch, then, is_old
+):
+    if is_old:  # as a backup of a52fd728, which has no note of that disk
+        Path(f"{paths.link_of(site.store_path)}.mount").unlink()
+        monkeypatch.setattr("meshjoin.backup.folder.is_older", lambda _: True, raising=False)
     back_up(site.path, monday)
     with closing(site.open_store()) as store:
         store.put_state("said", "last")

@@ -5,6 +5,7 @@ from types import SimpleNamespace
 
 from meshjoin.serve.routes import exports
 from meshjoin.service.folder import CONFIG_NAME, Folder
+from tests.support.releases import KILLED_MS, unpack
 from tests.support.sites import life_of, new_site
 
 
@@ -24,6 +25,22 @@ def test_running_queries_owe_the_same_windows(tmp_path):
     owed_ms = next_start_ms(site, 1_000)
     commission(site, 2_000)
     assert next_start_ms(site, 2_000) == next_start_ms(site, 3_000) == owed_ms
+
+
+def test_so_they_do_if_the_date_is_edited_in_the_same_stop_as_an_upgrade(tmp_path):
+    def owed_ms(name, is_edited):
+        unpack("a52fd72", tmp_path / name)
+        site = tmp_path / name / "site"
+        if is_edited:
+            commission(site, KILLED_MS // 1000 + 3_000)
+        owed = []
+        for _ in range(2):
+            with life_of(site, KILLED_MS // 1000 + 3_000) as life:
+                entries = life.base.catalog.owing
+                owed.append({each.record.name: each.next_start_ms for each in entries})
+        return owed
+
+    assert owed_ms("edited", True) == owed_ms("left", False)
 
 
 def test_a_warm_up_that_has_not_ended_can_still_be_put_off(tmp_path):

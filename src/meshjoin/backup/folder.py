@@ -1,6 +1,6 @@
 """What of a base's folder goes into a backup, and in which order, so that the parts agree.
 
-The store is read in one transaction. The clients' cursors are taken before that begins, so none is ahead of
+The store is read in one transaction. The broker's cursor is taken before that begins, so it is not ahead of
 it. A run's folder also holds the whole emulated world, so its clock stands still while the nodes' flash is
 copied. What comes back is then what a kill at that moment would have left.
 """
@@ -31,6 +31,7 @@ from meshjoin.service.systemd import unit_for
 from meshjoin.standby.confirmed import Confirmed
 from meshjoin.standby.roster import Roster
 from meshjoin.store import paths
+from meshjoin.store.migrations import is_older
 from meshjoin.store.recovery import disk_errors_explained
 from meshjoin.store.restored import mark_as_restored
 from meshjoin.store.snapshot import Snapshot
@@ -120,6 +121,8 @@ def restore(path: Path, folder: Path, keeps_users: bool = False) -> Restored:
         shutil.rmtree(draft, ignore_errors=True)
         try:
             log = extract(path, draft)
+            if log and is_older(draft / STORE_NAME):
+                paths.presume_logs_disk(draft / STORE_NAME, log)
             owner = log and paths.other_owner(folder / STORE_NAME, log)
             disk.sync(*draft.rglob("*"))
             if log and not owner and os.path.isfile(log):

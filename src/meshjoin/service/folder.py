@@ -8,6 +8,7 @@ those, and no base starts on a folder in which they have been edited.
 import hmac
 import secrets
 import shutil
+import sqlite3
 from collections.abc import Callable
 from contextlib import closing, suppress
 from dataclasses import replace
@@ -129,6 +130,10 @@ class Folder:
     def keep_warm_up(self, store: Store) -> None:
         """Windows are owed from its end. So once that has passed, a new season does not move it."""
         settings, stored_ms = self.deployment.settings, store.state(WARMED_UP)
+        if stored_ms is None and (stored_ms := store.read(_earliest_ms)) is not None:
+            stored_ms = stored_ms if stored_ms < settings.switched_on_ms else settings.warmup_ms
+            with suppress(StoreError):
+                store.put_state(WARMED_UP, stored_ms)
         if stored_ms == settings.warmup_ms:
             return
         if stored_ms is not None and stored_ms <= store.written_ms:
@@ -202,6 +207,11 @@ def _as_known(scenario: Scenario, folder: Path) -> Scenario:
         readings={node: Trace(each.ts[:0], each.values[:0]) for node, each in scenario.readings.items()},
         air=Air(),
     )
+
+
+def _earliest_ms(db: sqlite3.Connection) -> int | None:
+    """An earlier release kept no note of the warm-up. Its first window shows when that was over."""
+    return db.execute("SELECT min(window_start) FROM reports").fetchone()[0]
 
 
 def _unix_ms(time: datetime) -> int:

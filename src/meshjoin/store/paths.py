@@ -78,6 +78,12 @@ def note_logs_disk(store_path: Path) -> None:
         disk.put(_mount_note_of(store_path), os.fsencode(mount))
 
 
+def presume_logs_disk(store_path: Path, log_path: Path) -> None:
+    """For a store whose release kept no note of it. It counts as away until that very file is there."""
+    if not (_noted_mount(store_path) or log_path.exists() or was_a_log(log_path)):
+        disk.put(_mount_note_of(store_path), os.fsencode(log_path))
+
+
 def require_logs_disk(store_path: Path) -> None:
     """Raises OSError if it is away, since the log may hold commits that the store lacks."""
     log_path = log_of(store_path)
@@ -88,7 +94,11 @@ def require_logs_disk(store_path: Path) -> None:
 
 def is_unmounted(store_path: Path, log_path: Path) -> bool:
     noted = _noted_mount(store_path)
-    return noted is not None and log_path.is_relative_to(noted) and not os.path.ismount(noted)
+    return (
+        noted is not None
+        and log_path.is_relative_to(noted)
+        and not (os.path.ismount(noted) or noted.is_file())
+    )
 
 
 def _noted_mount(store_path: Path) -> Path | None:
