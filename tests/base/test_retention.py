@@ -66,6 +66,14 @@ def test_both_copies_stop_growing_and_the_base_goes_on_through_a_crash_and_a_reb
     assert mesh.story_of(14_640) == [complete(rows=9), complete(rows=1)]
 
 
+def test_a_window_under_way_that_outlasts_the_period_is_no_cause_for_a_warning(monkeypatch):
+    monkeypatch.setattr("meshjoin.base.retention.DAY_MS", 900_000)
+    text = summary("long", "SELECT sum(mm) FROM rain", "HOPPING (SIZE 1 HOUR, ADVANCE BY 5 MINUTES)")
+    mesh = line_of("base", "rain", seconds=6_000).running(text)
+    assert not prune(mesh.run_to(5_000)).base.retention.warnings
+    assert mesh.base.store.floor.readings_ms <= mesh.base.catalog.owing[0].next_start_ms
+
+
 def test_a_window_that_waits_for_a_node_keeps_all_that_it_needs_and_so_does_its_revision(mesh, monkeypatch):
     monkeypatch.setattr("meshjoin.base.retention.DAY_MS", 600_000)
     mesh.run_to(1_990).fault("sleep", 3, for_s=3_000)

@@ -1,14 +1,18 @@
 """A restored base takes changes of the fleet back from its gateway, after an operator has made others."""
 
+from contextlib import nullcontext
+from functools import partial
+from itertools import pairwise
 from random import Random
-from unittest.mock import Mock
+from unittest.mock import Mock, patch
 
+import numpy as np
 import pytest
 
 from meshjoin.backup.folder import back_up, restore
 from meshjoin.base.catalog.fleet import FLEET, as_lookup
 from meshjoin.base.fleet_change import carry_out
-from meshjoin.deployment import Lookup, Station
+from meshjoin.deployment import DAY_MS, Lookup, Station
 from meshjoin.gateway.messages import DEPOSIT_BYTES
 from meshjoin.serve.fleet_edits import Edits
 from meshjoin.serve.fleet_schemas import FleetOrder
@@ -16,6 +20,8 @@ from meshjoin.serve.routes import fleet as routes
 from meshjoin.service.deposit import Deposit
 from meshjoin.service.lost_fleet import changes_in
 from meshjoin.service.rollback import Receipt
+from meshjoin.store.errors import AwaitsGateway
+from meshjoin.store.store import NUMBERS_PER_MS
 from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import TOTAL, summary
 from tests.support.sites import Gateway, life_of, new_site
@@ -38,6 +44,10 @@ def submit(life, sql):
     assert life.base.desk.submit(life.now_ms, sql).admitted
 
 
+def hear(life):
+    life.base.store.add_readings(np.array([[4, 5_000, 1]], np.int64))
+
+
 def node_4(life):
     return next(each for each in life.deployment.stations if each.node == 4)
 
@@ -52,10 +62,17 @@ def gateway():
 
 
 @pytest.fixture
-def restored(tmp_path, gateway):
+def has_heard():
+    """Otherwise it waits for no gateway, just like a base whose disk has gone back."""
+    return False
+
+
+@pytest.fixture
+def restored(tmp_path, gateway, has_heard):
     """It lacks a move of node 4 at 100 s, and has yet to meet its gateway."""
-    with life_of(site := new_site(tmp_path), 10, gateway):
-        pass
+    with life_of(site := new_site(tmp_path), 10, gateway) as life:
+        if has_heard:
+            hear(life)
     back_up(site, tmp_path / "backup.zip")
     with life_of(site, 100, gateway) as life:
         change(life, lambda fleet: fleet.move(4, (300, -40)))
@@ -83,23 +100,93 @@ def test_nor_does_it_after_a_second_restore(restored, gateway, tmp_path):
         assert (node_4(life).x, node_4(life).fitted_j) == (300, 30_000)
 
 
-def test_a_move_back_overrules_it_though_the_store_has_the_node_there(restored, gateway, monkeypatch):
+def order(life, *steps):
     def call(function):
-        return function(restored.base, restored.now_ms)
+        return function(life.base, life.now_ms)
 
-    monkeypatch.setattr(routes, "LULL_AWAITED_S", 0)
-    monkeypatch.setattr(routes, "misfits_on", lambda _: {})
-    old, backend = node_4(restored), Mock(change=call, host=Mock(call=call, deployment=restored.deployment))
-    routes.change_fleet(backend, FleetOrder(steps=[{"do": "move", "node": 4, "x": old.x, "y": old.y}]))
+    with patch.multiple(routes, LULL_AWAITED_S=0, misfits_on=lambda _: {}):
+        backend = Mock(change=call, host=Mock(call=call, deployment=life.deployment))
+        routes.change_fleet(backend, FleetOrder(steps=list(steps)))
+    if life.base.is_outgrown:
+        life._rebuild()
+
+
+def test_a_move_back_overrules_it_though_the_store_has_the_node_there(restored, gateway):
+    old = node_4(restored)
+    order(restored, {"do": "move", "node": 4, "x": old.x, "y": old.y})
     restored.meet(gateway)
     assert node_4(restored) == old
 
 
-@known_issue("replacement-misses-a-lost-move")
-def test_a_node_that_has_replaced_it_since_is_moved_too(restored, gateway):
-    change(restored, lambda fleet: fleet.replace(4, 61))
+@pytest.mark.parametrize("heirs", [[61], [61, 62]], ids=str)
+def test_a_node_that_has_replaced_it_since_is_moved_too(restored, gateway, heirs):
+    for pair in pairwise([4, *heirs]):
+        change(restored, lambda fleet, pair=pair: fleet.replace(*pair))
+    for _ in range(2):
+        restored.meet(gateway)
+        new = restored.deployment.stations[-1]
+        assert (new.node, new.x, new.y, new.is_absent, new.fitted_ms) == (heirs[-1], 300, -40, False, 400_000)
+        assert node_4(restored).is_absent and len(times_s(restored)) == len(heirs) + 1
+
+
+@pytest.mark.parametrize("moved", [4, 61])
+def test_but_not_if_either_has_been_given_a_place_since(restored, gateway, moved):
+    steps = [lambda fleet: fleet.move(moved, (310, 5)), lambda fleet: fleet.replace(4, 61)]
+    for step in steps if moved == 4 else steps[::-1]:
+        change(restored, step)
     restored.meet(gateway)
-    promised((new := restored.deployment.stations[-1]).x == 300, new)
+    assert restored.deployment.stations[-1].x == 310
+
+
+def test_numbers_that_a_wrong_clock_has_put_ahead_are_not_used_twice_and_overrule_no_move(tmp_path, gateway):
+    with life_of(site := new_site(tmp_path), 10, gateway) as life:
+        life.base.store.first_number += NUMBERS_PER_MS * DAY_MS
+        change(life, lambda fleet: fleet.move(4, (310, 5)))
+    back_up(site, tmp_path / "backup.zip")
+    for at_s in 100, 200:
+        with life_of(site, at_s, gateway) as life:
+            change(life, lambda fleet, at_s=at_s: fleet.move(4, (at_s + 100, -40)))
+            given_out = life.base.store.next_table_version
+    restore(tmp_path / "backup.zip", tmp_path / "again")
+    with life_of(tmp_path / "again", 400) as life:
+        assert life.base.store.first_number > given_out
+        life.meet(gateway)
+        assert node_4(life).x == 300
+
+
+def run(life, from_s, to_s):
+    for at_s in range(from_s, to_s):
+        life.at(at_s).base.step(life.now_ms)
+
+
+@pytest.mark.parametrize("has_heard", [True])
+def test_no_window_is_reported_by_the_old_fleet_however_late_the_gateway_comes(restored, gateway):
+    change(restored, lambda fleet: fleet.fit_battery(4))  # which rebuilds the base
+    run(restored, 400, 600)
+    assert not restored.base.store.last_report and restored.base.windows.next_deadline_ms is None
+    assert "until a gateway" in restored.warnings
+    restored.meet(gateway)
+    assert times_s(restored) == [400, 100] and "until a gateway" not in restored.warnings
+    run(restored, 600, 635)
+    assert restored.base.windows.next_deadline_ms > 640_000
+
+
+def test_a_change_that_would_put_it_off_is_refused_until_then_even_after_a_restart(tmp_path, gateway):
+    with life_of(site := new_site(tmp_path), 10, gateway) as life:
+        hear(life)
+    back_up(site, tmp_path / "backup.zip")
+    restore(tmp_path / "backup.zip", again := tmp_path / "again")
+    for at_s, is_met in (400, False), (500, False), (600, True), (700, True):
+        with life_of(again, at_s, gateway if at_s == 600 else None) as life:
+            order(life, {"do": "battery", "node": 4})
+            order(life, {"do": "add", "node": at_s, "kind": "gateway", "x": at_s, "y": 0})
+            for how in (
+                partial(order, life, {"do": "move", "node": 3, "x": at_s / 10, "y": 0}),
+                partial(load, life, at_s),
+                partial(life.base.desk.pause, life.now_ms, "flash_flood"),
+            )[::-1]:
+                with nullcontext() if is_met else pytest.raises(AwaitsGateway):
+                    how()
 
 
 def test_a_later_move_overrules_it(restored, gateway):

@@ -83,19 +83,21 @@ def test_a_second_restore_hears_of_what_the_first_had_lost(site, tmp_path):
             assert "query total" in life.warnings and life.admits(ada) == keeps_users
 
 
-@known_issue("removed-user-acts-before-a-gateway")
-def test_a_user_whose_removal_was_lost_is_shut_out_from_the_first_answer(site):
+@pytest.mark.parametrize(
+    "is_dialling", [True, pytest.param(False, marks=known_issue("removed-user-acts-before-a-gateway"))]
+)
+def test_a_user_whose_removal_was_lost_is_shut_out_from_the_first_answer(site, is_dialling):
     with life_of(site, 10, gateway := Gateway()) as life:
         ada = life.add_user("ada")
     snapshot = snapshot_of(site)
     with life_of(site, 20, gateway) as life:
         life.access.remove(life.base.store, "ada")
     go_back(site, snapshot)
-    with life_of(site, 30) as life:
+    with life_of(site, 30, dialling=gateway if is_dialling else None) as life:
         was_admitted = life.admits(ada)
         life.base.desk.submit(life.now_ms, TOTAL)
         life.meet(gateway)
-        assert "query total" in life.warnings, "she may have added it"
+        assert is_dialling or "query total" in life.warnings, "she may have added it"
         promised(not was_admitted, "she was let in")
 
 

@@ -5,6 +5,7 @@ import socket
 import sqlite3
 import ssl
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
 from functools import partial
@@ -12,6 +13,8 @@ from random import Random
 
 import pytest
 
+from meshjoin.deployment import DAY_MS
+from meshjoin.gateway import messages as g
 from meshjoin.service.clock import WallClock
 from meshjoin.service.config import Api, Config, Gateways
 from meshjoin.service.folder import Folder
@@ -161,7 +164,12 @@ def test_the_heartbeats_stop_while_the_loop_is_blocked(bases, monkeypatch):
 
 
 @pytest.fixture
-def successor(bases, monkeypatch):
+def leap_s():
+    return 0
+
+
+@pytest.fixture
+def successor(bases, monkeypatch, leap_s):
     """It takes over with no gateway, half a minute after the last commit that it saw."""
     a, b, _ = bases
     b.stop()
@@ -175,13 +183,29 @@ def successor(bases, monkeypatch):
             loop.start()
         a.stop()
         asked_ms = machine.machine_ms()
+        unix_ns = time.time_ns
+        monkeypatch.setattr(time, "time_ns", lambda: unix_ns() + leap_s * 10**9)
+        loop._follow()
+        assert asked_ms - 1_000 < loop.now_ms < asked_ms + 1_800_000
         loop.run_until(lambda: loop._is_active)
         yield loop, asked_ms
 
 
-def test_a_successors_clock_does_not_go_back_to_the_last_commit(successor):
+def test_the_active_base_passes_the_epoch_of_a_clock_that_was_ahead_and_a_deposed_one_does_not(
+    bases, successor
+):
+    loop, ahead = successor[0], int(1000 * time.time()) + DAY_MS
+    hello = g.Hello(g.VERSION, 9, 0, 1, ahead, loop.now_ms, bases[1].folder.credentials_of(0).token.encode())
+    assert loop.judge(hello)[:2] == (9, ahead + 1)
+    loop._welcomed.clear()
+    bases[2].take_over()
+    assert isinstance(loop.judge(hello._replace(epoch=ahead + 2)), g.Goodbye)
+
+
+@pytest.mark.parametrize("leap_s", [0, 3_600, -3_600])
+def test_a_successors_clock_does_not_go_back_to_the_last_commit_or_follow_a_leap(successor):
     loop, asked_ms = successor
-    assert loop.now_ms >= asked_ms
+    assert asked_ms <= loop.now_ms < asked_ms + 1_800_000
 
 
 def test_neither_a_slow_takeover_nor_a_wait_for_etcd_puts_a_deadline_off(successor):

@@ -66,9 +66,12 @@ class Life(Loop):
 
 
 @contextmanager
-def life_of(folder, at_s, gateway=None):
+def life_of(folder, at_s, gateway=None, dialling=None):
     life = Life(Folder.open(folder)).at(at_s)
     life.inbox.put(None)
+    life.inbox.put(dialling and (dialling, g.Hello(g.VERSION, 1, 0, 1, 0, life.now_ms, b"")))
+    if dialling:
+        life.inbox.put((dialling, g.Keeps(dialling.deposit)))
     assert life.start()
     with closing(life):
         life.base.orders.carry_out(life.now_ms)

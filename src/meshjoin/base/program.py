@@ -88,7 +88,7 @@ class Base:
         rejected, repeated = map(sum, zip(checkpoint.frames_before, checkpoint.frames, strict=True))
         receivers = self.alarms.receivers  # which other threads hold
         self._connect = connect or self._connect
-        known = self.catalog.known
+        known, may_lack_fleet = self.catalog.known, self.desk.may_lack_fleet
         windows, monitor, had_picture = self.windows, self.monitor, self.repair.has_picture
         self._close_parts()
         self._build(now_ms, known | self.renewed)
@@ -97,6 +97,7 @@ class Base:
             self.repair.take_over(now_ms, monitor)
         self.alarms.receivers = receivers
         self.desk.host_warnings = warnings
+        self.doubt_fleet(may_lack_fleet)
         self._checkpoint.frames_before = rejected - self.rejected_frames, repeated - self.repeated_frames
 
     def _build(self, now_ms: int, known: Mapping[tuple[str, int], Query] = {}) -> None:
@@ -147,7 +148,7 @@ class Base:
             self.desk.enforces_season,
             self._workers,
         )
-        self.retention = Retention(deployment, store, self.windows, self.past)
+        self.retention = Retention(deployment, store, self.catalog, self.windows, self.past)
         self.desk.fetch_objections = self.past.objections_to_fetching
         self._inbox = inbox = Inbox(
             deployment, workload.zones, intake, subscriptions, self.past, controller, monitor,
@@ -214,6 +215,10 @@ class Base:
             self.windows.retelling.load()
 
         self.orders.restore(now_ms, CatalogCopy(*copy), load)
+
+    def doubt_fleet(self, is_doubted: bool) -> None:
+        """A window keeps the fleet of its first report, so none is opened while that may be an old one."""
+        self.desk.may_lack_fleet = self._cycle.round.is_held = is_doubted
 
     def scrub(self) -> None:
         self.store.scrub()

@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 from meshjoin.alarms.receivers import stored_receivers
 from meshjoin.alarms.records import past_events
+from meshjoin.base.catalog import Catalog
 from meshjoin.base.past.questions import Questions
 from meshjoin.base.results.shelf import saved_spans
 from meshjoin.base.results.windows import KEPT_MS, Windows
@@ -18,6 +19,7 @@ from meshjoin.store.retention import remove_before
 from meshjoin.store.store import Store
 
 NAMED_NODES = 10
+_FETCHING = "old windows are still being fetched"
 
 
 class Keeping(NamedTuple):
@@ -26,8 +28,11 @@ class Keeping(NamedTuple):
 
 
 class Retention:
-    def __init__(self, deployment: Deployment, store: Store, windows: Windows, past: Questions) -> None:
+    def __init__(
+        self, deployment: Deployment, store: Store, catalog: Catalog, windows: Windows, past: Questions
+    ) -> None:
         self._deployment, self._store, self._windows, self._past = deployment, store, windows, past
+        self._catalog = catalog
         self.warnings: list[str] = []
         self.heard_ms = 0
         """When a node last was. A gateway takes a frame only if its sender's clock agrees with its own."""
@@ -49,15 +54,21 @@ class Retention:
         self.warnings = [
             f"the store keeps {(due_ms - from_ms) // DAY_MS:,} days more than `keep_days`, since {why}"
             for why, from_ms in needs_ms.items()
-            if from_ms <= due_ms - DAY_MS
+            if from_ms <= (min(due_ms, self._under_way_ms(now_ms)) if why == _FETCHING else due_ms) - DAY_MS
         ]
         before_ms = min(due_ms, *needs_ms.values())
         told = min((each.done for each in self._store.read(stored_receivers)), default=sys.maxsize)
         events = self._store.read(lambda db: past_events(db, before_ms, told))
         return remove_before(self._store, before_ms, KEPT_MS, events)
 
+    def _under_way_ms(self, now_ms: int) -> int:
+        """The start of the longest window that is. It may rightly outlast the period."""
+        return min(
+            (each.query.windows.first_ending_from(now_ms) for each in self._catalog.owing), default=now_ms
+        )
+
     def _needs_ms(self, due_ms: int, keeping: Keeping) -> dict[str, int]:
-        needs_ms = {"old windows are still being fetched": self._windows.dossier.ledger.floor_ms}
+        needs_ms = {_FETCHING: self._windows.dossier.ledger.floor_ms}
         if (asked_ms := self._past.first_asked_about_ms) is not None:
             needs_ms["a question about that time is unfinished"] = asked_ms
         if keeping.unsent_ms is not None:

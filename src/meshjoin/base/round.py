@@ -63,6 +63,7 @@ class Round:
         self._came_ms: dict[int, int] = {}  # by the end of a recent round: when its latest batch came
         self._delays_ms: list[list[int]] = [[], [], []]  # one for each source, of the latest three rounds
         self._usual_delay_ms = self.batch_ms = self._opened_ms = self._held_up_ms = 0
+        self.is_held = False  # it opens no window
         self._covered: dict[int, set[int]] = {}  # by the end of a recent round
 
     @property
@@ -130,7 +131,7 @@ class Round:
     def is_time_to_open(self, now_ms: int, time_left_ms: int) -> bool:
         """Once in a round. A slow wave must not hold up the requests for sources that are no part of it."""
         is_time = not self.is_collecting or now_ms - self.end_ms >= COLLECTING_SHARES[0] * time_left_ms
-        if is_due := is_time and self._opened_ms < self.end_ms:
+        if is_due := is_time and self._opened_ms < self.end_ms and not self.is_held:
             self._opened_ms = self.end_ms
         return is_due
 

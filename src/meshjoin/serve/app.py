@@ -39,7 +39,14 @@ from meshjoin.serve.routes import (
 from meshjoin.serve.routes.needs import ANY_TOKEN, problems
 from meshjoin.serve.schemas import Health
 from meshjoin.serve.users import AccessWithUsers
-from meshjoin.store.errors import NotActive, Removed, StoreError, UncertainCommit, UnreadableStore
+from meshjoin.store.errors import (
+    AwaitsGateway,
+    NotActive,
+    Removed,
+    StoreError,
+    UncertainCommit,
+    UnreadableStore,
+)
 
 CONSOLE = Path(__file__).parent / "console"
 MOST_COMPLAINTS = 5
@@ -156,7 +163,7 @@ async def _explain_failure(request: Request, error: Exception) -> Response:
         return problem(410, str(error))
     if isinstance(error, NoSuchQuery | AlarmRefused):  # as when another operator got there first
         return problem(409, str(error))
-    if isinstance(error, CannotExport):
+    if isinstance(error, CannotExport | AwaitsGateway):
         return problem(409, str(error))
     if isinstance(error, UnreadableStore):
         request.app.state.backend.damage = error

@@ -6,13 +6,16 @@ from contextlib import closing, suppress
 from functools import partial
 from queue import Empty
 from typing import Any
+from weakref import WeakSet
 
 from meshjoin.base.catalog.fleet import with_changes
 from meshjoin.base.program import Base
 from meshjoin.gateway import messages as g
 from meshjoin.gateway.remote import DIALLING_MS
 from meshjoin.query.logical import Query
+from meshjoin.query.model import TS_LIMIT_MS
 from meshjoin.serve.host import NoEmulator
+from meshjoin.serve.users import stored_users
 from meshjoin.service.alone import alone_since, stop_for_good
 from meshjoin.service.base_loop import BaseLoop
 from meshjoin.service.clock import ANCHOR, EMULATED_TICK_MS, EmulatedClock, WallClock
@@ -20,7 +23,7 @@ from meshjoin.service.deposit import Deposit
 from meshjoin.service.drills import EmulatorHandle, ask_emulator_of, has_emulator
 from meshjoin.service.folder import Folder
 from meshjoin.service.lost_fleet import changes_in, lost_changes, make_again
-from meshjoin.service.restored import take_up_backup, unstored_queries
+from meshjoin.service.restored import MAY_LACK_FLEET, take_up_backup, unstored_queries
 from meshjoin.service.rollback import Receipt, Rollback
 from meshjoin.service.shared_records import complete_audit
 from meshjoin.store.abandoned import give_up_earlier_log
@@ -39,12 +42,13 @@ class Loop(BaseLoop):
         self._told_ms = 0
         self._deposit_key, self._deposits = folder.tls_path.read_bytes(), dict[g.Peer, bytes]()
         self._deposit: tuple[Receipt, bytes] | None = None  # its own, once that has been worked out
+        self._unread = WeakSet[g.Peer]()  # the sessions whose deposits could not be taken in
         self._welcomed: set[int] = set()  # gateways, in this life
         self._known: Mapping[tuple[str, int], Query] = {}  # the texts that it has planned as a standby
         self._open()
 
-    def _open(self, known_ms: int = 0) -> None:
-        """Takes an epoch, and sets the clock. It is no earlier than `known_ms`."""
+    def _open(self, known_ms: int = 0, sure: WallClock | None = None) -> None:
+        """Takes an epoch, and sets the clock. It is no earlier than `known_ms`, or is one that is `sure`."""
         folder, start_unix_ms = self._folder, self.deployment.settings.start_unix_ms or 0
         with closing(folder.open_store()) as store:
             give_up_earlier_log(self.store_path)
@@ -65,10 +69,10 @@ class Loop(BaseLoop):
         self._clock = (
             EmulatedClock()
             if self._is_emulated
-            else WallClock(start_unix_ms, max(self._written_ms, known_ms), anchor)
+            else sure or WallClock(start_unix_ms, max(self._written_ms, known_ms), anchor)
         )
         self.now_ms = self._clock.now_ms()
-        if isinstance(self._clock, WallClock) and self._clock.machine_ms() < self._written_ms:
+        if isinstance(self._clock, WallClock) and not sure and self._clock.machine_ms() < self._written_ms:
             behind_s = (self._written_ms - self._clock.machine_ms()) / 1000
             raise OSError(f"this machine's clock is {behind_s:,.0f} s behind the deployment's past: set it")
 
@@ -94,7 +98,7 @@ class Loop(BaseLoop):
 
     def start(self) -> bool:
         """False if it was stopped while it waited for a gateway to say what time it is."""
-        first = None
+        first, dialled_s = None, time.monotonic() + DIALLING_MS / 1000
         if self._is_emulated or self._clock.warnings:
             with suppress(Empty):
                 first = self.inbox.get(timeout=None if self._is_emulated else DIALLING_MS / 1000)
@@ -105,12 +109,15 @@ class Loop(BaseLoop):
         self._clock.note_stamp(first[1].at_ms if first else 0)
         self.now_ms = now_ms = self._clock.now_ms()
         folder = self._folder
-        if self._is_first_life:  # so that it is not taken for a return from an outage
-            with closing(folder.open_store()) as store, suppress(StoreError), store.transaction(now_ms):
-                pass
-
-        # If the store is an old copy, and the doubted time is right, numbers until then have been given out.
-        given_out = NUMBERS_PER_MS * self._clock.machine_ms() if isinstance(self._clock, WallClock) else 0
+        with closing(folder.open_store()) as store:
+            if self._is_first_life:  # so that it is not taken for a return from an outage
+                with suppress(StoreError), store.transaction(now_ms):
+                    pass
+            self._numbers_lead = max(store.given_out_by(now_ms) - now_ms * NUMBERS_PER_MS, 0)
+        given_out = now_ms * NUMBERS_PER_MS + self._numbers_lead
+        if isinstance(self._clock, WallClock) and self._clock.may_lag:
+            # If the store is an old copy, and the doubted time is right, numbers until then have been used.
+            given_out = max(given_out, self._clock.machine_ms() * NUMBERS_PER_MS)
         self._begin(
             partial(
                 Base,
@@ -136,8 +143,22 @@ class Loop(BaseLoop):
         self._rollback = Rollback(self._base.store, epoch, names, bool(folder.roster))
         self._lone_epochs = range(0) if folder.roster else range(alone_since(folder.path, epoch), epoch)
         self._date_notices()
+        self._base.doubt_fleet(bool(self._base.store.state(MAY_LACK_FLEET)))
         self._take(first)
+        if not folder.roster and self._base.store.read(stored_users):
+            self._await_a_deposit(dialled_s)
         return True
+
+    def _await_a_deposit(self, dialled_s: float) -> None:
+        """Before any request is answered, since it may show that a user had been removed.
+        A gateway that is running has dialled by then."""
+        shown_s = time.monotonic() + DIALLING_MS / 1000
+        with suppress(Empty):
+            while not self._deposits and (now_s := time.monotonic()) < shown_s:
+                until_s = shown_s if self._sessions else dialled_s
+                if not (item := self.inbox.get(timeout=max(until_s - now_s, 0))):
+                    return
+                self._take(item)
 
     def _turn_away(self, hello: g.Hello) -> g.Goodbye | None:
         if hello.version != g.VERSION:
@@ -155,8 +176,11 @@ class Loop(BaseLoop):
             is_to_come
             and hello.epoch < LAST_EPOCH
             and hello.node not in self._welcomed
-            and not self._folder.roster
+            and self._is_the_only_one()
         )
+
+    def _is_the_only_one(self) -> bool:
+        return True
 
     def _date_notices(self) -> None:
         """Those of a start are left before the time is known."""
@@ -166,7 +190,12 @@ class Loop(BaseLoop):
                 self._first_undated = 0
 
     def _warnings(self) -> list[str]:
-        return [*super()._warnings(), *self._rollback.warnings(self.now_ms)]
+        held = ["this base was restored, so it reports no window until a gateway has told it the fleet"]
+        return [
+            *super()._warnings(),
+            *held * self._base.desk.may_lack_fleet,
+            *self._rollback.warnings(self.now_ms),
+        ]
 
     def _take(self, item: Any) -> None:
         super()._take(item)
@@ -176,7 +205,11 @@ class Loop(BaseLoop):
                     self._catch_up(Deposit.opened(deposit, self._deposit_key))
                     self._deposits[session] = deposit
                 except StoreError:
+                    self._unread.add(session)
                     session.end("the base cannot yet store what it keeps")
+            case (session, g.State()) if session in self._sessions and session not in self._unread:
+                with suppress(StoreError):  # a gateway need keep nothing
+                    self._trust_the_fleet()
 
     def _catch_up(self, deposit: Deposit) -> None:
         """With what a gateway knows better than the store. Raises StoreError."""
@@ -187,12 +220,27 @@ class Loop(BaseLoop):
             make_again(self._base, self.now_ms, lost)
             if self._base.is_outgrown:
                 self._rebuild()
+        self._trust_the_fleet()
         if deposit.receipt and self._rollback.is_shown_by(deposit.receipt):
             self._base.orders.carry_out(self.now_ms)
+            self._base.store.skip_to(self.now_ms * NUMBERS_PER_MS + self._numbers_lead)
             self._rollback.note(self.now_ms, deposit.receipt)
         if (epoch := self._epoch) != self._rollback.epoch:
+            if not self._is_emulated:  # the start whose epoch it has passed took numbers from that clock
+                ahead_ms = (
+                    epoch - (self.deployment.settings.start_unix_ms or 0) + self.now_ms - self._written_ms
+                )
+                self._base.store.skip_to(min(ahead_ms, TS_LIMIT_MS) * NUMBERS_PER_MS)
             self._base.store.put_state(EPOCH, epoch)
             self._rollback.epoch = epoch
+
+    def _trust_the_fleet(self) -> None:
+        """Raises StoreError."""
+        if (base := self._base).desk.may_lack_fleet:
+            base.store.skip_to(self.now_ms * NUMBERS_PER_MS + self._numbers_lead)  # the time is now known
+            base.store.put_state(MAY_LACK_FLEET, False)
+            base.doubt_fleet(False)
+            base.windows.back_ms = self.now_ms  # no deadline has run meanwhile
 
     def _rebuild(self) -> None:
         super()._rebuild()

@@ -5,6 +5,7 @@ windows complete without it.
 
 A change holds the whole state of each node that it touches, but speaks only of what differs from the state
 before it: a place, a column, a battery. Of each of those the latest word counts, whichever base took it.
+A node that replaces another only inherits its place and columns, so a lost word on those reaches it too.
 """
 
 from collections.abc import Iterable, Iterator, Mapping, Sequence
@@ -40,26 +41,34 @@ def lost_changes(base: Base, kept: Sequence[Change], left_out: int) -> list[Lost
     set_ms: dict[tuple[int, object], int] = {
         (int(node), "place"): at_ms for node, at_ms in (base.store.state(LAST_MOVED) or {}).items()
     }
-    for (made_ms, each), news in zip(own, _news(first, (each.lookup for _, each in own)), strict=True):
-        if (
-            each.version not in taken_back
-        ):  # its base may have doubted the clock, but took its numbers from it
+    kept_ms = {made_ms for made_ms, _ in kept}
+    shared = max((e.version for ms, e in own if ms in kept_ms and e.version not in taken_back), default=0)
+    heirs: list[tuple[int, int, int]] = []  # when each node replaced which
+    for (made_ms, each), (news, replaced) in zip(own, _news(first, (e.lookup for _, e in own)), strict=True):
+        # A restored base may have doubted the clock, but took its numbers from it.
+        if each.version > shared and each.version not in taken_back:
             made_ms = max(made_ms, each.version // NUMBERS_PER_MS)
         for key in ((node, name) for node, facts in news.items() for name in facts):
             set_ms[key] = max(made_ms, set_ms.get(key, 0))
+        heirs += [(made_ms, *pair) for pair in replaced.items()]
+
+    def unless_overruled(node: int, facts: Facts, made_ms: int) -> Facts:
+        return {name: value for name, value in facts.items() if set_ms.get((node, name), 0) <= made_ms}
 
     known = {made_ms for made_ms, _ in own}
     before = (each for made_ms, each in own[:left_out] if kept and made_ms < kept[0][0])
     earlier = (station for each in before for station in contents_of(each.lookup)[0])
     lost = []
-    for (made_ms, lookup), news in zip(
+    for (made_ms, lookup), (news, replaced) in zip(
         kept, _news([*first, *earlier], (each for _, each in kept)), strict=True
     ):
         if made_ms not in known:
-            standing = {
-                node: {name: value for name, value in facts.items() if set_ms.get((node, name), 0) <= made_ms}
-                for node, facts in news.items()
-            }
+            news |= {each.node: _facts(each) for each in contents_of(lookup)[0] if each.node in replaced}
+            standing = {node: unless_overruled(node, facts, made_ms) for node, facts in news.items()}
+            for at_ms, heir, old in heirs:
+                if made_ms < at_ms and old in standing:
+                    inherited = unless_overruled(heir, _handed_on(standing[old]), made_ms)
+                    standing[heir] = inherited | standing.get(heir, {})
             lost.append(Lost(made_ms, standing, contents_of(lookup)[1]))
     return lost
 
@@ -115,16 +124,31 @@ def _versions(store: Store) -> list[tuple[int, TableVersion]]:
     return [(made_ms.get(each.version, each.loaded_ms), each) for each in versions]
 
 
-def _news(first: Iterable[Station], changes: Iterable[Lookup]) -> Iterator[dict[int, Facts]]:
-    """What each change set."""
+def _news(
+    first: Iterable[Station], changes: Iterable[Lookup]
+) -> Iterator[tuple[dict[int, Facts], dict[int, int]]]:
+    """What each change set. And for each node that it added, any that it retired of that kind and place."""
     states = {each.node: _facts(each) for each in first}
     for lookup in changes:
         after = {each.node: _facts(each) for each in contents_of(lookup)[0]}
-        yield {
+        retired, replaced = (
+            [node for node, facts in after.items() if facts["is retired"] and node in states],
+            {},
+        )
+        for new in (node for node in after if node not in states):
+            if alike := [n for n in retired if all(after[n][k] == after[new][k] for k in ("kind", "place"))]:
+                replaced[new], states[new] = alike[0], _handed_on(states[alike[0]])
+                retired.remove(alike[0])
+        news = {
             node: dict(fact for fact in facts.items() if fact not in states.get(node, {}).items())
             for node, facts in after.items()
         }
+        yield news, replaced
         states |= after
+
+
+def _handed_on(facts: Facts) -> Facts:
+    return {name: value for name, value in facts.items() if name == "place" or isinstance(name, tuple)}
 
 
 def _facts(station: Station) -> Facts:

@@ -16,6 +16,7 @@ VOUCHED_NAME = "users.vouched"  # by their owner
 DOUBTED_NAME = "users.doubted"  # it was one of several bases, so the others may have outlived its log
 _OWED_SINCE = "queries owed since"  # a key of the state
 BACKUPS_ENDED = "restored backups ended"  # another: when each did, that this store has come through
+MAY_LACK_FLEET = "may lack changes of the fleet"  # another: true until a gateway has shown its deposit
 
 
 def take_up_backup(store: Store, folder: Folder) -> None:
@@ -36,9 +37,14 @@ def take_up_backup(store: Store, folder: Folder) -> None:
             since_ms = max(store.written_ms, folder.deployment.settings.switched_on_ms)
             store.put_state(_OWED_SINCE, {query.name: since_ms for query in folder.queries})
             store.put_state(BACKUPS_ENDED, [*(store.state(BACKUPS_ENDED) or ()), since_ms])
+            store.put_state(MAY_LACK_FLEET, _has_heard_its_mesh(store))  # or it may have no gateway yet
         store.write("DELETE FROM state WHERE key = ?", [RESTORED])
     for name in VOUCHED_NAME, DOUBTED_NAME:
         (folder.path / name).unlink(missing_ok=True)
+
+
+def _has_heard_its_mesh(store: Store) -> bool:
+    return bool(store.last_chunk or store.state("hellos"))
 
 
 def _last_list_of_earlier_release(db: sqlite3.Connection) -> Any:

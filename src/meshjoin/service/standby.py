@@ -43,6 +43,7 @@ BELIEFS_REST = 30  # times as long as it took to leave them, so they have a thir
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
+COMMITS_LAG_MS = 30_000  # by which their times may be behind, as they arrive
 
 
 class StandbyLoop(Loop):
@@ -91,6 +92,12 @@ class StandbyLoop(Loop):
         self._dialled_s = self._dialled_s | {hello.node: time.monotonic()}
         return super().judge(hello) if self._is_welcoming else g.Welcome(hello.session, g.STANDBY_EPOCH)
 
+    def _is_the_only_one(self) -> bool:
+        """Or the gateway's epoch may be its successor's."""
+        with suppress(NotActive):
+            return self.bases.catch_up() is None
+        return False
+
     def call(self, function: Callable[[Base, int], T]) -> T:
         if not self._is_active:
             raise NotActive("this base is a standby")
@@ -129,12 +136,19 @@ class StandbyLoop(Loop):
         if self._is_active:
             super().close()
 
-    def _open(self, known_ms: int = 0) -> None:
+    def _open(self, known_ms: int = 0, sure: WallClock | None = None) -> None:
         """Not until it takes over."""
 
     def _follow(self) -> Sight | None:
-        self.now_ms = self._wall.machine_ms()
+        self.now_ms = self._wall.now_ms()
+        if self._wall.warnings and not self._is_borne_out():  # so the leap may have put it right
+            self._wall = WallClock(self.deployment.settings.start_unix_ms or 0)
+            self.now_ms = self._wall.now_ms()
         return self.follower.catch_up()
+
+    def _is_borne_out(self) -> bool:
+        """The time that it has counted by itself, by the commits that it has seen."""
+        return abs(self._wall.now_ms() - self.follower.least_now_ms) <= COMMITS_LAG_MS
 
     def _offer(self) -> None:
         dialling = (node for node, at_s in self._dialled_s.items() if time.monotonic() < at_s + DIALLING_S)
@@ -169,7 +183,7 @@ class StandbyLoop(Loop):
 
     def _take_over(self, term: Term) -> None:
         self._term, began_s, before = term, time.monotonic(), self.deployment
-        super()._open(self.follower.least_now_ms)
+        super()._open(self.follower.least_now_ms, self._wall if self._wall.warnings else None)
         self._make_sure()  # that its epoch has been committed
         self._is_welcoming = True
         if not super().start():

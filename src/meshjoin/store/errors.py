@@ -30,5 +30,9 @@ class NotActive(StoreError):
         """Of the active base's API, if that is known."""
 
 
+class AwaitsGateway(StoreError):
+    """A restored store may lack changes of the fleet that this one must follow. Nothing has changed."""
+
+
 class Removed(Exception):
     """What was asked for is older than the store keeps."""

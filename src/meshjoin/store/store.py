@@ -164,6 +164,17 @@ class Store:
     def next_report(self) -> int:
         return max(self.last_report + 1, self.first_number)
 
+    def skip_to(self, number: int) -> None:
+        """Every number up to that one may have been given out. Raises StoreError."""
+        self.first_number = max(self.first_number, number + 1)
+        self.raise_catalog_version()  # by which the next start knows
+
+    def given_out_by(self, now_ms: int) -> int:
+        """At most, by any copy that went on from this one, even if a wrong clock put its numbers ahead."""
+        columns = ("report", "reports"), ("chunk", "readings"), ("event", "alarm_events"), ("line", "audit")
+        highest = max(self.catalog_version, *(self._highest(*each) for each in columns))
+        return highest + max(now_ms - self.written_ms, 0) * NUMBERS_PER_MS
+
     @property
     def next_query_id(self) -> int:
         return max(self._highest("id", "queries") + 1, self.first_number)

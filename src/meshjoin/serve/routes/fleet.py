@@ -12,9 +12,9 @@ from fastapi import APIRouter, HTTPException, Response
 
 from meshjoin.base.catalog.fleet import FLEET, as_lookup, contents_of
 from meshjoin.base.catalog.queries import INSTALL_MS
-from meshjoin.base.fleet_change import LAST_MOVED, Proposal, carry_out, propose
+from meshjoin.base.fleet_change import LAST_MOVED, Proposal, carry_out, changed_tables, propose
 from meshjoin.base.program import Base
-from meshjoin.deployment import FOR_EVER_MS, Deployment, Lookup
+from meshjoin.deployment import FOR_EVER_MS, GATEWAY, Deployment, Lookup
 from meshjoin.scenario.manifest import sensor_table
 from meshjoin.scenario.model import Origin, ScenarioError
 from meshjoin.serve import fleet_schemas as f
@@ -72,6 +72,8 @@ def change_fleet(backend: Served, order: f.FleetOrder) -> f.FleetChange:
             return f.FleetChange(
                 version=None, applies_from_ms=max(changed_ms, default=0), first_windows_ms={}
             )
+        if set(changed_tables(base.deployment, lookup)) - {FLEET, GATEWAY}:  # a new one may end the wait
+            base.desk.require_whole_fleet()
         if not proposal.covers(propose(base, now_ms, lookup)):
             return None
         version, first_windows_ms, _ = carry_out(
