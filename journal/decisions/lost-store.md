@@ -20,7 +20,7 @@ Only the last option was built.
 It says when the lost commits were seen, and names what was otherwise. `status` warns until each has been set again, or for a week. A user whom the receipt does not bear out is removed at once.
 
 - **To stop until an operator agrees** would turn a snapshot at night into hours with no flood alarms at all. An alarm on last week's threshold is better than none.
-- **To wait for a gateway before answering** would leave a base whose wire is cut without its console, just when that is needed. It would help only where a gateway had seen the change. [Such a case is open](../bugs/store/removed-user-acts-before-the-receipt.md).
+- **To wait for a gateway before answering,** for longer than it takes one to dial, would leave a base whose wire is cut without its console, just when that is needed. It would help only where a gateway had seen the change. [Such a case is open](../bugs/store/removed-user-acts-before-the-receipt.md).
 - **To put the changes back** needs their contents. One table or layer can be larger than the 32 KB that a gateway keeps, and a query without its table would give wrong rows. A restore is also how an operator undoes a change.
 
 **Cost.** A gateway writes its deposit every ten minutes, and can read the names in it. The fleet's changes have 128 bytes less room. If they leave none for the digests, the base still finds that it has gone back, but must doubt everything, and removes all users from before the receipt.
@@ -34,8 +34,11 @@ Each row gives two histories that leave every survivor the same, and that need d
 | `rollback-that-no-gateway-saw` | the wires are cut, a snapshot is taken, and the base stays off | the same, but it runs, confirms a change, and its disk goes back | nothing can tell. To confirm changes only through a gateway would close this, but then no token could be revoked while the wires are down. A second disk or a standby closes it |
 | `lost-store-loses-changes`, for users | after the backup nothing is changed, and the disk is lost | a user is removed while no gateway is connected, and the disk is lost | the same token must work in one and fail in the other. It fails, unless the owner gives `--keep-users` |
 | `log-wraps` | a source measures one value while cut off, and overwrites it | it measured another | its flash holds fewer bits than it has measured |
-| `store-grows` | a node is destroyed | it is switched off, and returns next year with its log | its windows must be kept for the second. Only the operator knows, and says so by retiring it |
-| `lost-store-takes-back-complete-windows` | | | [shown before](../bugs/store/lost-store-takes-back-complete-windows.md) |
+| `store-grows` | a node is destroyed | it is switched off, and returns next year with its log | its windows must be kept for the second. Only the operator knows, and says so by retiring it. The attempt `3eff294a` lets `keep_days` win: the store stops growing, and nothing waits for a node that returns, so `test_a_window_that_waits_for_a_node_keeps_all_that_it_needs_and_so_does_its_revision` fails. To keep only a log's length of windows fails too, since the node may have run on any of those days |
+| `removed-user-acts-before-a-gateway` | the base stops and starts again, with the wires down | in between it runs and removes a user, and its disk goes back | until a gateway speaks, the disk and all that arrives are the same. Her token must work in the first, where she may be the duty officer |
+| `returned-change-waits-for-a-later` | the same | in between a node is moved | the first owes reports by their deadline, and must take changes. Those bind windows to the fleet on the disk |
+| `latent-damage` | a row holds one value, is overwritten by noise in the log, and the store is lost | it held another, with the same checksum, and gets the same noise | no bit that is left depends on which. Only a third copy helps, which a standby is |
+| `lost-store-takes-back-complete-windows` | a source measures one value, and then its log and the store both lose it | it measured another | only a client still knows. [More](../bugs/store/lost-store-takes-back-complete-windows.md) |
 
 The rest is about a run whose base the emulator wipes. Six more "proofs" stood here, which assumed that the base must choose before its readers ask. [Stand-ins](stand-ins.md) mend those.
 
@@ -53,6 +56,4 @@ These were first listed above. An independent check pointed out that they are li
 | entry | one history | the other | so |
 |---|---|---|---|
 | `lost-store-loses-changes`, for other changes | one file of a megabyte is loaded | another is | 32 KB cannot tell all such files apart. Small changes could come back: that is not built, for the reasons above |
-| `latent-damage` | a row holds one value, is garbled in the log, and the store is lost | it held another, with the same checksum | the row is gone. The undamaged rows could be salvaged, which is not built |
-| `restore-repeats-mqtt` | the backup has a backlog, and the broker stays away | the broker returns and takes it, and its subscribers do too | the backlog must be sent in the first. A retained message with the cursor would tell them apart, but needs a new topic and the right to read it, and is not built. This is one way to over 100 repeats. Whether it was the way of [those that were seen](../checks/2027-01-08-together.md) is not known |
-| `wipe-outruns-a-silent-stream` | a silent client has taken five days of reports | a proxy holds them | to repeat all would hold up new windows for hours. [That was estimated](../bugs/store/wipe-trusts-what-was-sent.md), so the bound is a choice |
+| `latent-damage`, for the other rows | | | they could be salvaged, which is not built. A table's checksum does not say which of its rows is the damaged one |

@@ -2,6 +2,13 @@
 
 | entry | what went wrong | what the fix cost |
 |---|---|---|
+| [long-total-makes-status-warn](long-total-makes-status-warn.md) | A total that outlasts keep_days made status warn for ever | None. |
+| [standby-follows-a-leap](standby-follows-a-leap.md) | A running standby followed a leap of its clock | None. |
+| [ignored-leap-reuses-numbers](ignored-leap-reuses-numbers.md) | After a start with the clock ahead, a restore used numbers again and dropped a move | A start opens its store once more. |
+| [first-start-knows-too-little](first-start-knows-too-little.md) | The first start on what a52fd728 had stored missed an unmounted log, or dropped open windows | If that log is lost for good, its link must be deleted by hand. |
+| [restored-base-reports-by-the-old-fleet](restored-base-reports-by-the-old-fleet.md) | A restored base bound its windows to the old fleet before a gateway had spoken | With no gateway, such a base makes no reports, and refuses those changes. |
+| [replacement-misses-a-lost-move](replacement-misses-a-lost-move.md) | A node that replaced another just after a restore missed that one's lost move | None. |
+| [restore-repeats-mqtt](restore-repeats-mqtt.md) | A restored base sent the broker its whole backlog again | One more topic. |
 | [wipe-guesses-for-all-readers](wipe-guesses-for-all-readers.md) | A wiped base guessed what its readers had seen, so some missed windows and others got them twice | A reader waits while the windows that it lacks are fetched. |
 | [backup-brings-back-discarded-reports](backup-brings-back-discarded-reports.md) | A backup brought back reports that clients had been told to discard, and they never got them again | Those reports are sent again, even if no client had yet heard of the loss. |
 | [backup-of-another-run-is-accepted](backup-of-another-run-is-accepted.md) | The backup of another run was accepted, and confirmed changes were lost in silence | One row of the store. |

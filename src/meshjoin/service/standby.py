@@ -38,12 +38,12 @@ from meshjoin.standby.term import LEASE_S, Term
 from meshjoin.store.errors import NotActive
 
 DIALLING_S = 2.0  # several times as long as a gateway takes to dial again
+COMMITS_LAG_MS = 30_000  # by which their times may be behind, as they arrive
 BELIEFS_EVERY_S = 3.0
 BELIEFS_REST = 30  # times as long as it took to leave them, so they have a thirtieth of the loop at most
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
-COMMITS_LAG_MS = 30_000  # by which their times may be behind, as they arrive
 
 
 class StandbyLoop(Loop):
