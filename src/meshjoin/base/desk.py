@@ -9,7 +9,8 @@ from dataclasses import replace
 from functools import cached_property, partial
 from typing import Any, Protocol
 
-from meshjoin.base.catalog import Catalog, CatalogApi, Decision, Entry, base_objections, decide, decision_on
+from meshjoin.base.catalog import Catalog, CatalogApi, Decision, Entry, decision_on
+from meshjoin.base.catalog.api import is_same_text
 from meshjoin.base.catalog.budget import fits_a_window
 from meshjoin.base.catalog.queries import Planned, plan_and_price
 from meshjoin.base.explanation import Application, Explainer, Study, explain, price
@@ -110,15 +111,15 @@ class Desk(CatalogApi):
     def begin_preview(self, now_ms: int, sql: str) -> Unfinished:
         """What `submit` would decide, and at what cost. Changes nothing."""
         record = self.record_of(sql, now_ms)
+        known = self.catalog.latest(record.name)
+        if known and known.state == "running" and is_same_text(known.sql, sql):
+            return self.begin_explaining(now_ms, known.name)
         try:
-            self.check_spelling(record)
-            entry = self.catalog.candidate(record)
-            overruns = base_objections(entry, [*self.beside(record.name), *self.leaving(now_ms, record.name)])
+            entry, decision = self._judgement(record, self.beside(record.name))
         except QueryError as error:
             mistake = {"problem": error.problem, "line": error.line, "column": error.column}
             refusal = Decision(record.name, False, str(error))
             return lambda: refusal._asdict() | {"error": mistake}
-        decision = decide(record.name, overruns, self.enforces_season) if overruns else None
         return self._begin(now_ms, entry, decision)
 
     def begin_explaining(self, now_ms: int, name: str) -> Unfinished:
@@ -249,13 +250,8 @@ class Desk(CatalogApi):
         applied = Application(lasting, ending, self._strategy, wear, mesh.quality if mesh else None)
         raise Unpriced(lambda: {key: self._explainer.finish(price, applied)})
 
-    def _begin(self, now_ms: int, entry: Entry, decision: Decision | None) -> Unfinished:
+    def _begin(self, now_ms: int, entry: Entry, decision: Decision) -> Unfinished:
         queries = {each.plan_id: each.query for each in (*self.beside(entry.record.name), entry)}
         snapshot = replace(self._knowledge.snapshot(now_ms), queries=queries)
-        is_running = entry in self.catalog.running
-        ending = [each.query for each in self.leaving(now_ms, entry.record.name)]
-        wear, mesh = self._knowledge.wear(), self._judged_mesh()
-        study = Study(snapshot, entry.plan_id, decision, self.enforces_season, is_running, wear, ending)
-        return partial(
-            self._explainer.finish, explain, replace(study, judged_quality=mesh.quality if mesh else None)
-        )
+        study = Study(snapshot, entry.plan_id, decision, entry in self.catalog.running)
+        return partial(self._explainer.finish, explain, study)

@@ -12,10 +12,10 @@ from concurrent.futures.process import BrokenProcessPool
 from dataclasses import dataclass, replace
 from typing import Any, Protocol, TypeVar
 
-from meshjoin.base.catalog import Decision, decide
+from meshjoin.base.catalog import Decision
 from meshjoin.base.control.runner import new_pool, with_workload
 from meshjoin.deployment import Deployment
-from meshjoin.planner.admission import UNWORN, Objection, Wear, objections
+from meshjoin.planner.admission import Objection, Wear, objections
 from meshjoin.planner.explain import (
     describe_blocks,
     describe_paths,
@@ -44,12 +44,8 @@ class Study:
 
     snapshot: Snapshot
     query_id: int
-    decision: Decision | None  # if it has been made already
-    enforces_season: bool
+    decision: Decision
     is_running: bool
-    wear: Wear = UNWORN
-    ending: Sequence[Query] = ()  # texts that have been replaced, and still run
-    judged_quality: Quality | None = None  # of the links, as admission takes them
 
 
 def explain(workload: Workload, study: Study) -> dict[str, Any]:
@@ -62,12 +58,6 @@ def explain(workload: Workload, study: Study) -> dict[str, Any]:
     )
     others = dict(snapshot.queries)
     query = others.pop(study.query_id)
-    judged = mesh if study.judged_quality is None else Mesh(deployment, study.judged_quality)
-    decision = study.decision or decide(
-        query.name,
-        objections(workload, judged, [*others.values(), query], strategy, study.wear, study.ending),
-        study.enforces_season,
-    )
     plan = make_plan(workload, replace(snapshot, quality=mesh.quality))
     assert plan.parent
     placements = [plan.placed[key] for key in keyed_blocks(study.query_id, query)]
@@ -82,7 +72,7 @@ def explain(workload: Workload, study: Study) -> dict[str, Any]:
         energy_mj = season_mj(workload, mesh, queries, strategy, plan.round_ms)
         return round(float(season_days(mesh, energy_mj, plan.round_ms).min()), 1)
 
-    return decision._asdict() | {
+    return study.decision._asdict() | {
         "sql": query.sql,
         "strategy": strategy.value,
         "place": "base" if not any(in_mesh) else "mesh" if all(in_mesh) else "both",

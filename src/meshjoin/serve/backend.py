@@ -255,7 +255,7 @@ class Backend:
             self._matches.forget()
 
     def queries(self) -> list[schemas.Query]:
-        """One for each name: the last that was admitted under it, or else the last that was refused."""
+        """One for each name: the last that was confirmed under it, or else the last that was refused."""
         return self._queries.get(None, self._read_queries)
 
     def matches(self) -> list[schemas.Matches]:
@@ -267,18 +267,23 @@ class Backend:
 
         That may be of a text that it took over from, but not of one that was dropped or paused before it."""
         records = self.archive.queries()
-        latest = {record.name.lower(): record for record in records}
+        latest = {record.name.lower(): record for record in sorted(records, key=lambda r: r.precedence)}
         unbroken: dict[str, list[QueryRecord]] = {}
         for record in (record for record in records if record.admitted):
             texts = unbroken.setdefault(record.name.lower(), [])
             if texts and (texts[-1].dropped_ms or 0) <= record.submitted_ms:
                 texts.clear()
             texts.append(record)
-            latest[record.name.lower()] = record
 
         def newest(name: str) -> Report | None:
             report = self.tally.newest(latest[name].name)
-            return report if report and any(report.query_id == t.id for t in unbroken.get(name, ())) else None
+            return (
+                report
+                if report
+                and latest[name].admitted
+                and any(report.query_id == t.id for t in unbroken.get(name, ()))
+                else None
+            )
 
         return [(record, newest(name)) for name, record in latest.items()]
 

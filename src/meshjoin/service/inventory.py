@@ -35,8 +35,8 @@ def _digest(value: object) -> str:
 
 
 def _queries(db: sqlite3.Connection) -> Items:
-    latest = {each.name: each for each in query_records(db) if each.admitted}.values()
-    return ((f"query {each.name}", (each.sql, each.state)) for each in latest if each.state != "dropped")
+    latest = {each.name: each for each in sorted(query_records(db), key=lambda r: r.precedence)}.values()
+    return ((f"query {r.name}", (r.sql, r.state)) for r in latest if r.state in ("running", "paused"))
 
 
 def _tables(db: sqlite3.Connection) -> Items:

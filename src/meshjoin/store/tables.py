@@ -99,6 +99,12 @@ class QueryRecord(NamedTuple):
             return "running"
         return "paused" if self.paused else "dropped"
 
+    @property
+    def precedence(self) -> tuple[bool, int]:
+        """A name stands for the last submission that was confirmed, though that was refused afterwards.
+        If none was, it stands for the last."""
+        return self.admitted or self.dropped_ms is not None, self.id
+
 
 class Gap(NamedTuple):
     """A span in which a summary leaves out one node's readings: from its start, until just before its end."""

@@ -9,6 +9,7 @@ from dataclasses import replace
 
 import pytest
 
+from meshjoin.base.catalog import Decision
 from meshjoin.base.control.runner import Delayed, Subprocess, new_pool
 from meshjoin.base.explanation import InAnotherProcess, Study, explain
 from meshjoin.planner.plan import Effort, make_plan
@@ -103,7 +104,7 @@ def test_a_planner_that_is_stopped_is_replaced():
 
 def test_so_is_the_process_that_explains_plans():
     others, explainer = set(multiprocessing.active_children()), InAnotherProcess(DEPLOYMENT)
-    study = Study(snapshot := snapshot_of(TOTAL), min(snapshot.queries), None, False, False)
+    study = Study(snapshot := snapshot_of(TOTAL), min(snapshot.queries), Decision("total", True), False)
     expected = explainer.finish(explain, study)
     stopped = stop_the_child_that_is_not_among(others)
     with ThreadPoolExecutor(1) as thread:

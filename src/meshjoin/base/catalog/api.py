@@ -213,6 +213,8 @@ class CatalogApi:
         decision = decide(record.name, objections, self.enforces_season, bool(record.overridden))
         if not decision.admitted and (now_ms >= first_end_ms or has_replaced or not are_sure):
             decision = decision_on(record)._replace(warning=decision.reason)
+        if not decision.admitted:
+            record = ended_by(record, now_ms)  # which tells it from one that was never confirmed
         if decision != decision_on(record):
             self.catalog.commit(now_ms, [_decided(record, decision)])
 
@@ -230,10 +232,10 @@ class CatalogApi:
         at_once = at_once or bool(self.watcher and self.watcher.is_alarm(name))
         return record._replace(tables_version=self.catalog.tables_version, at_once=at_once)
 
-    def check_spelling(self, record: QueryRecord) -> None:
+    def _check_spelling(self, record: QueryRecord) -> None:
         """Clients and MQTT topics know a query by its name, so that keeps one spelling. Raises QueryError."""
-        known = self.catalog.latest(record.name)
-        if known and known.admitted and known.name != record.name:
+        known = next((each for each in reversed(self.catalog.named(record.name)) if each.admitted), None)
+        if known and known.name != record.name:
             problem = f"this name is spelt {known.name}, and its reports go by that: write it the same way"
             raise QueryError.at(record.sql, record.sql.find(record.name), problem)
 
@@ -253,20 +255,30 @@ class CatalogApi:
         override_energy: bool,
         table: TableVersion | None = None,
     ) -> tuple[Entry | None, Decision]:
-        others = [*others, *self.leaving(record.submitted_ms, record.name)]
         try:
-            self.check_spelling(record)
-            entry = self.catalog.candidate(record, table)
-            if self.watcher:
-                self.watcher.require_columns(entry)
-            # What the base could not answer is not worth planning for the mesh.
-            objections = base_objections(entry, others) or self._admit(entry.query, [e.query for e in others])
+            entry, decision = self._judgement(record, others, override_energy, table)
         except QueryError as error:
             return None, Decision(record.name, False, str(error))
+        return entry if decision.admitted else None, decision
+
+    def _judgement(
+        self,
+        record: QueryRecord,
+        others: Sequence[Entry],
+        override_energy: bool = False,
+        table: TableVersion | None = None,
+    ) -> tuple[Entry, Decision]:
+        """Of a submission and of a preview alike. Raises QueryError."""
+        others = [*others, *self.leaving(record.submitted_ms, record.name)]
+        self._check_spelling(record)
+        entry = self.catalog.candidate(record, table)
+        if self.watcher:
+            self.watcher.require_columns(entry)
+        # What the base could not answer is not worth planning for the mesh.
+        objections = base_objections(entry, others) or self._admit(entry.query, [e.query for e in others])
         if record.at_once and not record.renews:
             objections = [*objections, *self.fetch_objections(entry)]
-        decision = decide(record.name, objections, self.enforces_season, override_energy)
-        return entry if decision.admitted else None, decision
+        return entry, decide(record.name, objections, self.enforces_season, override_energy)
 
     def _plan_with_panes_for(self, new: Entry) -> int | None:
         """As when only a threshold in HAVING changes: the logs could not give the old text's panes again."""

@@ -326,7 +326,7 @@ class Catalog:
 
     def latest(self, name: str) -> QueryRecord | None:
         """The query that has this name now, or had it last."""
-        return max(self.named(name), key=lambda record: (record.admitted, record.id), default=None)
+        return max(self.named(name), key=lambda record: record.precedence, default=None)
 
     def owes(self, entry: Entry, start_ms: int) -> bool:
         return self._has_window(entry, start_ms) and not self._went_with_the_wipe(entry.record)
