@@ -5,11 +5,12 @@ minutes or more from now, just as for a lookup table. The others are left alone.
 """
 
 from collections.abc import Iterator, Mapping
+from functools import partial
 from typing import NamedTuple
 
 from meshjoin.base.catalog.budget import fits_a_window
 from meshjoin.base.catalog.fleet import FLEET, contents_of
-from meshjoin.base.catalog.queries import plan_and_price
+from meshjoin.base.catalog.queries import Planned, plan_and_price
 from meshjoin.base.catalog.tables import TableChange
 from meshjoin.base.program import Base
 from meshjoin.deployment import Deployment, Lookup, Station
@@ -34,16 +35,19 @@ class Proposal(NamedTuple):
         """The slow part, which any thread may do. Energy is no ground: the nodes are there in any case."""
         for sql, name in self.texts.items():
             planned = plan_and_price(sql, self.deployment)
-            has_new_flaw = (
-                planned.flaw and not plan_and_price(sql, self.deployment.as_of(self.tables_version)).flaw
-            )
-            outcome = planned.flaw if planned.flaw and has_new_flaw else planned.outcome
+            # What an earlier release let a text run with is no fault of the change.
+            before = partial(plan_and_price, sql, self.deployment.as_of(self.tables_version))
+            outcome = planned.flaw if planned.flaw and not before().flaw else planned.outcome
             if isinstance(outcome, QueryError):
                 return f"{name} could not run on that fleet: {outcome}"
-            if not fits_a_window(outcome[1]):
+            if _is_too_dear(planned) and not _is_too_dear(before()):
                 return f"{name} could not run on that fleet: the base could not work out its windows in time"
             self.queries[sql] = outcome[0].query
         return None
+
+
+def _is_too_dear(planned: Planned) -> bool:
+    return not isinstance(planned.outcome, QueryError) and not fits_a_window(planned.outcome[1])
 
 
 def propose(base: Base, now_ms: int, lookup: Lookup) -> Proposal:

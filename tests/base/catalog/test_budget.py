@@ -9,7 +9,7 @@ from meshjoin.deployment import Deployment, History, Station
 from meshjoin.query.answers.counting import Counter
 from meshjoin.store.store import Store
 from tests.support.catchments import BASIN
-from tests.support.known_issues import known_issue, promised
+from tests.support.known_issues import promised
 
 STATIONS = (
     Station(0, "base", 0, 0),
@@ -125,10 +125,36 @@ def test_a_join_whose_rows_would_overflow_in_the_declared_burst_is_refused(submi
     assert submit(select, "TUMBLING (SIZE 10 MINUTES)", "steady", village).admitted
 
 
-def test_only_one_cluster_is_taken_to_burst_at_a_time(submit):
+def test_one_cluster_in_a_burst_must_fit_the_budget_and_all_of_them_only_the_limit(submit):
+    """Together they make 2.9 million rows in five minutes, which is 276 MB, and 11.5 million in ten."""
     select = f"SELECT {COLUMNS} FROM rain r JOIN soil s {NEAR}"
     stormy = with_burst(villages(10, pairs=4), "rain", 20)
-    assert submit(select, "TUMBLING (SIZE 10 MINUTES)", deployment=stormy).admitted
+    assert "11,520,000 rows" in submit(select, "TUMBLING (SIZE 10 MINUTES)", deployment=stormy).reason
+    assert submit(select, "TUMBLING (SIZE 5 MINUTES)", deployment=stormy).admitted
+
+
+@pytest.mark.parametrize(
+    ("select", "needed"),
+    [
+        (
+            f"SELECT r.ts, s.ts, mm, saturation FROM rain r LEFT JOIN soil s {NEAR}",
+            "92,160,000 bytes of answer",
+        ),
+        ("SELECT a.node, count(b.ts) FROM rain a LEFT JOIN rain b ON a.mm < b.mm GROUP BY 1", "29 s"),
+        ("SELECT sum(abs(a.mm - b.mm)) FROM rain a JOIN rain b ON a.mm * b.mm > 5", "576,000,000 pairs"),
+        (
+            "SELECT a.ts FROM rain a, (SELECT ts FROM rain JOIN nodes USING (node) ORDER BY 1 LIMIT 200)",
+            "4,800,000 rows",
+        ),
+        (f"SELECT {COLUMNS} FROM (FROM rain ORDER BY ts, node LIMIT 1000) r JOIN soil s {NEAR}", None),
+        (f"SELECT {COLUMNS} FROM (FROM rain ORDER BY ts, node LIMIT 99000) r JOIN soil s {NEAR}", "bytes"),
+    ],
+)
+def test_each_limit_of_a_window_holds_though_every_sensor_bursts(submit, select, needed):
+    decision = submit(select, "TUMBLING (SIZE 5 MINUTES)", deployment=with_burst(villages(10, 4), "rain", 20))
+    assert (
+        needed in str(decision.reason) and "every sensor" in decision.reason if needed else decision.admitted
+    )
 
 
 def test_a_burst_counts_twice_in_a_join_of_a_table_with_itself(submit):
@@ -168,7 +194,7 @@ def test_a_summary_with_a_row_for_each_pair_of_readings_is_priced_by_its_rows(su
         f"SELECT DISTINCT r.node, r.mm, s.node, s.saturation FROM rain r JOIN soil s {NEAR}",
         f"SELECT {COLUMNS} FROM rain r JOIN soil s {NEAR} ORDER BY ALL LIMIT 10",
         f"SELECT {COLUMNS} FROM rain r LEFT JOIN soil s {NEAR} AND r.ts // 10000 = s.ts // 10000",
-        f"SELECT {COLUMNS} FROM rain r JOIN soil s {NEAR} QUALIFY mm = max(mm) OVER (PARTITION BY r.node)",
+        f"SELECT {COLUMNS} FROM rain r JOIN soil s {NEAR} QUALIFY r.ts = max(r.ts) OVER (PARTITION BY r.x)",
         "SELECT * FROM rain r WHERE NOT EXISTS (FROM soil s WHERE s.saturation > r.mm + 90)",
         "WITH a AS (SELECT node AS id, * FROM soil) SELECT a.ts, b.ts FROM a JOIN soil b ON a.id = b.node",
         f"SELECT DISTINCT {COLUMNS} FROM rain r JOIN soil s {NEAR} AND abs(r.ts - s.ts) < 5000",
@@ -177,7 +203,7 @@ def test_a_summary_with_a_row_for_each_pair_of_readings_is_priced_by_its_rows(su
         f"SELECT node FROM rain EXCEPT SELECT r.node FROM rain r JOIN soil s {NEAR}",
         f"SELECT r.node, r.ts FROM rain r LEFT JOIN soil s {NEAR} WHERE s.node IS NULL",
         f"FROM (SELECT node, pos, max(mm) FROM rain GROUP BY ALL) r JOIN soil s {NEAR}",
-        f"FROM (SELECT *, rank() OVER (ORDER BY mm) AS n FROM rain) r JOIN soil s {NEAR} WHERE n = 1",
+        f"FROM (SELECT *, rank() OVER (ORDER BY mm, ts) AS n FROM rain) r JOIN soil s {NEAR} WHERE n = 1",
         f"FROM (SELECT a.* FROM rain a JOIN {LAST} b ON a.node = b.node AND a.ts = b.t) r JOIN soil s {NEAR}",
         f"FROM rain r JOIN soil s {NEAR} WHERE r.ts = (SELECT max(ts) FROM rain b WHERE b.node = r.node)",
         f"FROM (FROM rain QUALIFY ts = max(ts) OVER (PARTITION BY node)) r JOIN soil s {NEAR}",
@@ -373,7 +399,10 @@ MINUTES = "(SELECT x, ts // 60000 AS minute, avg(mm) AS mean FROM rain GROUP BY 
             f"SELECT {COLUMNS} FROM rain r JOIN soil s {NEAR} QUALIFY rank() OVER (ORDER BY mm) < 4000000",
             False,
         ),
-        (f"SELECT {COLUMNS} FROM rain r JOIN soil s {NEAR} QUALIFY rank() OVER (ORDER BY mm) < 1000", True),
+        (
+            f"SELECT {COLUMNS} FROM rain r JOIN soil s {NEAR} QUALIFY rank() OVER (ORDER BY r.ts) < 10",
+            True,
+        ),
         (f"SELECT {COLUMNS} FROM rain r JOIN soil s {NEAR} QUALIFY mm >= avg(mm) OVER ()", False),
         ("FROM (FROM rain QUALIFY row_number() OVER (ORDER BY ts, node) <= 2000) r, soil s", False),
         (f"{PAIRS} SELECT p.*, s.ts FROM (FROM p ORDER BY ALL LIMIT 5000) p, soil s", False),
@@ -403,7 +432,6 @@ def test_a_join_that_reads_a_subquery_with_a_limit_is_priced_by_its_rows(submit)
     )
 
 
-@known_issue("subquery-rows-are-not-counted")
 def test_a_ranking_is_priced_for_its_ties(submit):
     """In dry weather, every reading is its gauge's highest."""
     highest = "FROM rain QUALIFY mm = max(mm) OVER (PARTITION BY node)"
@@ -411,7 +439,32 @@ def test_a_ranking_is_priced_for_its_ties(submit):
     promised(not submit(select, window, deployment=villages(1, 12)).admitted, "admitted")
 
 
-@known_issue("three-clusters-burst-at-once")
+@pytest.mark.parametrize(
+    ("test", "admitted"),
+    [
+        ("mm = max(mm) OVER (PARTITION BY r.node)", False),
+        ("rank() OVER (ORDER BY mm) < 1000", False),
+        ("dense_rank() OVER (PARTITION BY r.node ORDER BY r.x) = 1", False),
+        ("r.ts = max(r.ts) OVER (PARTITION BY r.node ORDER BY r.ts)", False),
+        ("rank() OVER (ORDER BY r.ts) = 1 OR rank() OVER (ORDER BY mm) = 1", False),
+        ("rank() OVER (PARTITION BY r.node ORDER BY mm DESC, r.ts) = 1", True),
+        ("rank() OVER (PARTITION BY r.ts, s.ts ORDER BY mm) = 1", False),
+    ],
+)
+def test_only_a_time_or_a_node_is_sure_to_break_a_tie(submit, test, admitted):
+    select = f"SELECT {COLUMNS} FROM rain r JOIN soil s {NEAR} QUALIFY {test}"
+    decision = submit(select, "TUMBLING (SIZE 30 MINUTES)", deployment=villages(1, 12))
+    assert decision.admitted if admitted else "the base (node 0) would need" in str(decision.reason), decision
+
+
+def test_a_join_on_a_rank_that_all_of_a_nodes_readings_share_is_refused_like_one_on_the_node(submit):
+    ranked = "WITH p AS (SELECT *, dense_rank() OVER (ORDER BY node) AS k FROM soil)"
+    for key in "node", "k":
+        select = f"""{ranked} SELECT median(a.saturation + b.saturation * c.saturation)
+            FROM p a JOIN p b ON a.{key} = b.{key} JOIN p c ON b.{key} = c.{key}"""
+        assert "combinations of readings" in str(submit(select, "TUMBLING (SIZE 2 HOURS)").reason)
+
+
 def test_a_join_whose_rows_would_overflow_if_three_clusters_burst_at_once_is_refused(submit):
     select = f"SELECT r.node, r.ts, s.node, s.ts FROM rain r JOIN soil s {NEAR}"
     stormy = with_burst(villages(3, pairs=5), "rain", 20)
@@ -443,12 +496,29 @@ def test_a_union_of_constants_does_not_multiply_the_price_of_a_join(submit):
     promised(decision.admitted, decision.reason)
 
 
-@known_issue("union-is-priced-many-times")
 def test_nor_does_one_whose_parts_share_the_readings_by_value(submit):
     bands = " UNION ALL ".join(f"FROM rain WHERE mm >= {n} AND mm < {n + 1}" for n in range(12))
     select = f"SELECT {COLUMNS} FROM ({bands}) r JOIN soil s {NEAR}"
     decision = submit(select, "TUMBLING (SIZE 5 MINUTES)", deployment=villages(1, 12))
     promised(decision.admitted, decision.reason)
+
+
+@pytest.mark.parametrize(
+    ("band", "admitted"),
+    [
+        ("mm > {0} AND mm <= {0}.9", True),
+        ("mm BETWEEN {0} AND {0}.9", True),
+        ("mm = -{0}", True),
+        ("mm BETWEEN {0} AND 12", False),
+        ("mm NOT BETWEEN {0} AND {0}.9", False),
+        ("mm > {0} OR mm < {0}.5", False),
+    ],
+)
+def test_named_bands_count_once_unless_a_reading_can_be_in_several(submit, band, admitted):
+    parts = (f"SELECT *, 'band {n}' AS band FROM rain WHERE {band.format(n)}" for n in range(12))
+    select = f"WITH r AS ({' UNION ALL '.join(parts)}) SELECT band, {COLUMNS} FROM r JOIN soil s {NEAR}"
+    decision = submit(select, "TUMBLING (SIZE 5 MINUTES)", deployment=villages(1, 12))
+    assert decision.admitted if admitted else "the base (node 0) would need" in str(decision.reason), decision
 
 
 def test_a_total_of_a_week_is_priced_by_its_panes(submit):

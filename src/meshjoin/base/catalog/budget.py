@@ -26,12 +26,17 @@ class Overrun(NamedTuple):
 
 
 def fits_a_window(cost: Cost) -> bool:
-    return cost.memory_bytes <= WINDOW_BYTES and cost.time_s <= WINDOW_S
+    return cost.memory_bytes <= WINDOW_BYTES and cost.time_s <= WINDOW_S and not cost.overflow
 
 
 def base_objections(entry: Entry, others: Sequence[Entry]) -> list[Overrun]:
-    """To answering this query beside the others."""
-    cost, found = entry.cost, []
+    """To answering this query beside the others. There is none to a renewal that costs no more than the text
+    that it continues, which an earlier release may have priced lower."""
+    cost, found = entry.cost, list[Overrun]()
+    if entry.record.renews and any(
+        e.record.sql == entry.record.sql and cost.is_within(e.cost) for e in others
+    ):
+        return found
     if cost.memory_bytes > WINDOW_BYTES:
         needed = f"{cost.memory_bytes / 1e6:,.0f} MB for one window, and has {WINDOW_BYTES / 1e6:,.0f} MB"
         found.append(Overrun(MEMORY, f"memory: the base (node 0) would need {needed}. {_ADVICE}"))
@@ -49,4 +54,8 @@ def base_objections(entry: Entry, others: Sequence[Entry]) -> list[Overrun]:
         found.append(
             Overrun(TIME, f"time: the base (node 0) would need {needed}. Advance the window less often")
         )
+    if not found and (need := cost.overflow):
+        needed = f"{need.needed:,.0f} {need.unit} for one window if every sensor sampled at its table's burst"
+        reason = f"{need.budget}: the base (node 0) would need {needed}, and has {need.limit:,.0f}. {_ADVICE}"
+        found.append(Overrun(MEMORY if need.budget == "memory" else TIME, reason))
     return found

@@ -4,26 +4,29 @@ The cost is counted and not timed, so admission decides alike on any machine. Of
 that `counting` finds, the base pairs up only those that pass their own table's filters, and only those that
 match become rows. With no history, all are taken to.
 
-It is an estimate, which leaves room for two clusters that burst at once, and not for more. The limits that
-hold regardless are the sandbox's, `Join`'s and `pair_listing`'s.
+The cost is for one cluster in a burst. But any number can burst, so the window is also counted with
+every sensor in one, against the limits at which it would fail: the sandbox's, `Join`'s and `pair_listing`'s.
 """
 
 import math
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 from sqlglot import exp
 
 from meshjoin.deployment import Deployment
 from meshjoin.memo import kept_with_first
-from meshjoin.query.answers.answerer import Answerer
+from meshjoin.query.answers.answerer import ANSWER_LIMIT_S, Answerer
 from meshjoin.query.answers.counting import Count, Counter
+from meshjoin.query.answers.pair_listing import MOST_ROWS
 from meshjoin.query.answers.unnesting import unnested
 from meshjoin.query.boxes import Boxes
-from meshjoin.query.join import LEAST_DIGESTED, Join
+from meshjoin.query.join import LEAST_DIGESTED, MOST_PAIRS, Join
 from meshjoin.query.model import QueryError
 from meshjoin.query.pushdown.driver import plan_query
+from meshjoin.query.sandbox.worker import ANSWER_BYTES, ENGINE_BYTES
 from meshjoin.query.sql.dialect import call_name, printed
 from meshjoin.query.sql.scope import Scopes
 
@@ -35,7 +38,7 @@ SANDBOX_READINGS_PER_S = 1_500_000
 PANES_PER_S = 400_000  # of one source each: see journal/decisions/week-totals.md
 SANDBOX_CALL_S = 0.015
 HOPELESS_COMBINATIONS = 3_600 * KERNEL_PAIRS_PER_S  # so far past any budget that nothing more need be counted
-VALUE_BYTES = 16
+VALUE_BYTES, ANSWERED_VALUE_BYTES = 16, 8  # the second is as the sandbox counts it
 LEAST_COLUMNS = 4  # that a row is priced at, because rows are limited in number too
 SANDBOX_COPIES = 4  # of an answer: DuckDB's, Arrow's, and one at each end of the pipe
 
@@ -46,11 +49,27 @@ _HOLISTIC = {
 }
 
 
+class Need(NamedTuple):
+    """Of one window, beside the limit at which it fails."""
+
+    budget: str  # "memory" or "time"
+    needed: float
+    limit: float
+    unit: str
+
+
 @dataclass(frozen=True)
 class Cost:
     combinations: float  # of readings, that the joins try
     time_s: float
     memory_bytes: float  # of the readings that go to the sandbox, and of the answer
+    overflow: Need | None = None  # if every sensor bursts
+
+    def is_within(self, other: "Cost") -> bool:
+        mine, its = (
+            each.overflow.needed / each.overflow.limit if each.overflow else 1 for each in (self, other)
+        )
+        return mine <= its and self.time_s <= other.time_s and self.memory_bytes <= other.memory_bytes
 
 
 def cost_of(answerer: Answerer, deployment: Deployment) -> Cost:
@@ -65,30 +84,52 @@ def cost_of(answerer: Answerer, deployment: Deployment) -> Cost:
     ).tolist()
     hopeless = HOPELESS_COMBINATIONS / passing if passing else math.inf
     counter = Counter(Scopes(tree, deployment), answerer.sandbox, deployment, read_ms, hopeless)
-    kept = _most(counter.combinations(), passing)
+    combinations = list(counter.combinations())
+    kept, all_kept = _most(combinations, passing), _all_bursting(combinations, passing)
     rows = () if query.over_partials else counter.rows(tree, query.is_summary)
     answer_bytes = _most(rows, matching) * max(len(answerer.schema), LEAST_COLUMNS) * VALUE_BYTES
-    if answerer.pair_listing:  # any other limit is at least twice its budget, which is room enough
-        answer_bytes = max(answer_bytes, _most(rows, matching, clusters=2) * LEAST_COLUMNS * VALUE_BYTES)
+    tables = {name for block in query.blocks for name in block.tables}
+    readings, all_readings = _readings(tables, counter, deployment)
+    needs = [Need("memory", all_rows := _all_bursting(rows, matching), MOST_ROWS, "rows")]
     if query.over_partials and len(query.blocks[0].tables) == 2 and not (join := answerer.joins[0]).has_bags:
-        readings = _readings(set(join.block.tables), counter, deployment)
         kept = min(kept, LEAST_DIGESTED * len(join.left) + PAIRS_PER_DIGESTED_READING * readings)
+        all_kept = min(all_kept, LEAST_DIGESTED * len(join.left) + PAIRS_PER_DIGESTED_READING * all_readings)
     if answerer.pair_listing or query.over_partials:
         call_s = SANDBOX_CALL_S + panes / PANES_PER_S if query.over_partials else 0.0
-        return Cost(kept, kept / KERNEL_PAIRS_PER_S + call_s, answer_bytes)
-    tried = max(kept, _most(counter.combinations(are_tried=True), passing))
-    readings = _readings({name for block in query.blocks for name in block.tables}, counter, deployment)
-    time_s = SANDBOX_CALL_S + readings / SANDBOX_READINGS_PER_S + tried / SANDBOX_PAIRS_PER_S
+        needs.append(Need("time", all_kept, MOST_PAIRS, "pairs of readings"))
+        return Cost(kept, kept / KERNEL_PAIRS_PER_S + call_s, answer_bytes, _overflow(needs))
+    combinations += counter.combinations(are_tried=True)
+    tried, all_tried = _most(combinations, passing), _all_bursting(combinations, passing)
     reading_bytes = answerer.sandbox.nodes.nbytes / len(deployment.stations) + VALUE_BYTES * (
         1 + deployment.width
     )
     calls = {call_name(node) for scope in answerer.scopes for node in scope.select.walk()}
-    held_bytes = kept * VALUE_BYTES if calls & _HOLISTIC else 0.0
-    return Cost(tried, time_s, SANDBOX_COPIES * answer_bytes + held_bytes + readings * reading_bytes)
+    held_bytes = VALUE_BYTES if calls & _HOLISTIC else 0  # of each combination
+    needs += [
+        Need(
+            "memory", all_rows * len(answerer.schema) * ANSWERED_VALUE_BYTES, ANSWER_BYTES, "bytes of answer"
+        ),
+        Need("memory", all_kept * held_bytes + all_readings * reading_bytes, ENGINE_BYTES, "bytes"),
+        Need("time", _sandbox_s(all_readings, all_tried), ANSWER_LIMIT_S, "s"),
+    ]
+    memory_bytes = SANDBOX_COPIES * answer_bytes + kept * held_bytes + readings * reading_bytes
+    return Cost(tried, _sandbox_s(readings, tried), memory_bytes, _overflow(needs))
 
 
-def _most(counts: Iterable[Count], share: float, clusters: int = 1) -> float:
-    return max((count.passing(share, clusters) for count in counts), default=0.0) if share else 0.0
+def _sandbox_s(readings: float, tried: float) -> float:
+    return SANDBOX_CALL_S + readings / SANDBOX_READINGS_PER_S + tried / SANDBOX_PAIRS_PER_S
+
+
+def _overflow(needs: Iterable[Need]) -> Need | None:
+    return next((need for need in needs if need.needed > need.limit), None)
+
+
+def _most(counts: Iterable[Count], share: float) -> float:
+    return max((count.passing(share) for count in counts), default=0.0) if share else 0.0
+
+
+def _all_bursting(counts: Iterable[Count], share: float) -> float:
+    return share * max((count.all_bursting for count in counts), default=0.0) if share else 0.0
 
 
 def _joins_of(tree: exp.Expr, deployment: Deployment) -> Sequence[Join]:
@@ -100,15 +141,16 @@ def _joins_of(tree: exp.Expr, deployment: Deployment) -> Sequence[Join]:
         return ()
 
 
-def _readings(names: Collection[str], counter: Counter, deployment: Deployment) -> float:
-    """Of these tables in one window, with the largest cluster of one of them in a burst."""
-    usual, in_burst = 0, 0
+def _readings(names: Collection[str], counter: Counter, deployment: Deployment) -> tuple[float, float]:
+    """Of these tables in one window: with the largest cluster of one of them in a burst, and with all."""
+    usual = in_burst = all_bursting = 0
     for table in map(deployment.settings.tables.__getitem__, names):
         nodes = {s.node: 1 for s in deployment.stations if s.kind == table.name and not s.is_absent}
         usual += len(nodes) * counter.readings(table)
+        all_bursting += len(nodes) * counter.readings(table) * table.burst
         cluster = counter.cluster(table, nodes) if table.burst > 1 else ()
         in_burst = max(in_burst, len(cluster) * (table.burst - 1) * counter.readings(table))
-    return usual + in_burst
+    return usual + in_burst, all_bursting
 
 
 def _peak_shares(join: Join, deployment: Deployment) -> tuple[float, float]:

@@ -1,8 +1,8 @@
 """How many combinations of readings a query's joins try in one window, and how many rows its answer has.
 
 Readings that can meet in a row are the stations that can, times the readings of each. Filters are not
-counted here. Everything is counted twice: at the usual rate, and with one cluster in its table's burst. A
-cluster is the sensors of one table within radio range of one of them, and the worst is taken.
+counted here. Everything is counted at the usual rate, with one cluster in its table's burst, and with every
+sensor in its own. A cluster is one table's sensors within radio range of one of them: the worst is taken.
 
 DuckDB's time goes on the combinations that it tries, not those that it keeps. For a distance it tries all
 that are near enough from west to east, which on a large map is fifteen times as many. For a comparison
@@ -49,17 +49,21 @@ class Count(NamedTuple):
     usual: float = 0.0
     in_cluster: float = 0.0  # the part of that in which the cluster has a reading
     bursting: float = 0.0  # what that part becomes in a burst
+    all_bursting: float = 0.0  # what the whole becomes if every sensor bursts
 
-    def passing(self, share: float, clusters: int = 1) -> float:
-        """If this share passes the filters, and so many clusters like the worst burst at once. Sensors burst
-        in a storm, so those are the first to pass."""
+    def passing(self, share: float) -> float:
+        """If this share passes the filters. Sensors burst in a storm, so the cluster is the first to pass."""
         if not share or not self.in_cluster:
             return share and share * self.usual
-        in_storm = min(share * self.usual, clusters * self.in_cluster)
+        in_storm = min(share * self.usual, self.in_cluster)
         return share * self.usual + in_storm * (self.bursting / self.in_cluster - 1)
 
     def times(self, factor: float) -> "Count":
         return Count(*(each and factor * each for each in self))
+
+    def at_most(self, rows: float) -> "Count":
+        limited = self if self.passing(1) <= rows else Count(rows)
+        return limited._replace(all_bursting=min(self.all_bursting, rows))
 
 
 class Counter:
@@ -78,9 +82,9 @@ class Counter:
         for scope in self._scopes:
             join, counts = StationJoin(scope, self._scopes), list[Count]()
             for use in (use for use in join.uses() if use.pairs_readings):
-                each_has = self._each_has(join, use)
+                each_has, growth = self._each_has(join, use), self._growth(join, use)
                 for clauses in _with_one_strip(use.clauses) if are_tried else [use.clauses]:
-                    counts += self._count(clauses, each_has)
+                    counts += self._count(clauses, each_has, growth)
             counts = self._with_subqueries(scope, counts)
             yield from counts
             if is_split(scope.select):
@@ -98,7 +102,7 @@ class Counter:
                 if inner is query
                 else self.rows(inner, True, is_set)
             )
-            self._rows[key] = {count if count.passing(1) <= most else Count(most) for count in counts}
+            self._rows[key] = {count.at_most(most) for count in counts}
         return self._rows.get(key, set())
 
     def readings(self, table: Table | None) -> int:
@@ -148,42 +152,56 @@ class Counter:
                 or _must_be_absent(scope, use.source)
             ):
                 continue
-            each_has = self._each_has(join, use)
+            each_has, growth = self._each_has(join, use), self._growth(join, use)
             if keys is None:
-                yield from self._count(use.clauses, self._tied(scope, each_has))
+                yield from self._count(use.clauses, self._tied(scope, each_has), growth)
                 continue
             timed = [source for source in each_has if power_of(source, keys) == 1]
             statics = [key for key in keys if key.is_static and key.source in (*join.firm, use.source)]
             shown = [_column(key.source, key.name) for key in statics]
             times = prod(each_has[s] ** power_of(s, keys) for s in each_has if s not in timed)
             each_has = self._tied(scope, {s: each_has[s] for s in timed})
-            for count in self._count(use.clauses, each_has, shown):
+            for count in self._count(use.clauses, each_has, growth, shown):
                 yield count.times(times)
 
     def _with_subqueries(self, scope: Scope, counts: list[Count], is_grouped: bool = False) -> list[Count]:
         """A join may read subqueries that could not be merged. Each combination meets all of their rows that
         no equality rules out."""
-        factor, has_rows = 1.0, any(source.sensor for source in scope.sources)
+        factor, all_bursting, has_rows = 1.0, 1.0, any(source.sensor for source in scope.sources)
         for source in scope.sources if len(scope.sources) > 1 else ():
             is_shown = not is_grouped or any(columns_of(source.node, c) for c in shown_columns(scope.select))
             if is_shown and not source.filters_only and (query := query_behind(source.node)):
-                rows = _total([self.rows(query, True)]).usual
+                rows, *_, in_burst = _total([self.rows(query, True)])
                 inner = next((each for each in self._scopes if each.select is query), None)
                 if has_rows and inner and rows > 1 and (equated := _equated(scope, source)):
                     alike = _total([self._own_rows(inner, keys_left_open(inner, equated))])
                     rows = min(rows, alike.usual * rows_per_key(inner.select))
+                    in_burst = min(in_burst, alike.all_bursting * rows_per_key(inner.select))
                 factor, has_rows = factor * max(rows, 1), has_rows or rows > 1
-        return counts if factor == 1 else [count.times(factor) for count in counts or [Count(1)]]
+                all_bursting *= max(in_burst, 1)
+        if factor == all_bursting == 1:
+            return counts
+        return [
+            count.times(factor)._replace(all_bursting=count.times(all_bursting).all_bursting)
+            for count in counts or [Count(1, all_bursting=1)]
+        ]
 
-    def _each_has(self, join: StationJoin, use: Use) -> dict[Source, float]:
-        sensors = (source for source in (*join.firm, use.source) if source.sensor)
-        taken = {source: self.readings(source.sensor) for source in sensors}
+    def _each_has(self, join: StationJoin, use: Use, is_bursting: bool = False) -> dict[Source, float]:
+        sensors = {source: source.sensor for source in (*join.firm, use.source) if source.sensor}
+        taken = {
+            s: self.readings(table) * (table.burst if is_bursting else 1) for s, table in sensors.items()
+        }
         each_has = {s: min(n ** kept_power(s.node) * kept_times(s.node), n) for s, n in taken.items()}
         for source in (source for source in each_has if kept_rows(source.node) < inf):
             with suppress(QueryError, QueryFailed):
                 [stations] = self._run(f"SELECT count(DISTINCT {_column(source, 'node')}) {use.clauses}")[0]
                 each_has[source] = min(each_has[source], kept_rows(source.node) / max(stations.as_py(), 1))
         return each_has
+
+    def _growth(self, join: StationJoin, use: Use) -> dict[Source, float]:
+        """How many times as many rows each source has in its burst."""
+        usual, in_burst = self._each_has(join, use), self._each_has(join, use, is_bursting=True)
+        return {source: rows and in_burst[source] / rows for source, rows in usual.items()}
 
     def _tied(self, scope: Scope, each_has: dict[Source, float]) -> dict[Source, float]:
         """Less the combinations that fail the conditions on their times alone, as tried on a grid."""
@@ -209,7 +227,11 @@ class Counter:
         return each_has | {slowest: max(each_has[slowest] * passing / steps ** len(tied), 1)}
 
     def _count(
-        self, clauses: str, each_has: Mapping[Source, float], distinct: Sequence[str] | None = None
+        self,
+        clauses: str,
+        each_has: Mapping[Source, float],
+        growth: Mapping[Source, float],
+        distinct: Sequence[str] | None = None,
     ) -> Iterator[Count]:
         """Once for each table that can burst. With `distinct`, rows alike in those and the nodes are one."""
         nodes = [f"{_column(source, 'node')} AS n{at}" for at, source in enumerate(each_has)]
@@ -217,7 +239,8 @@ class Counter:
         rows = f"(SELECT {'DISTINCT' * (distinct is not None)} {', '.join(items)} {clauses})"
         readings = prod(each_has.values())
         try:
-            yield Count(usual := readings * self._run(f"SELECT count(*) FROM {rows}")[0][0].as_py())
+            usual = readings * self._run(f"SELECT count(*) FROM {rows}")[0][0].as_py()
+            yield Count(usual, all_bursting=usual * prod(growth[source] for source in each_has))
             bursts = {s: s.sensor.burst ** kept_power(s.node) for s in each_has if s.sensor}
             tables = {each.sensor: None for each in each_has if each.sensor and bursts[each] > 1}
             for table in tables if 0 < usual <= self._hopeless else ():
@@ -245,8 +268,12 @@ class Counter:
 
 def _total(parts: Iterable[Iterable[Count]]) -> Count:
     """Of the worst count of each part."""
-    worst = (max(part, key=lambda count: (count.passing(1), count), default=Count()) for part in parts)
-    return Count(*map(sum, zip(*worst, strict=True)))
+    return Count(*map(sum, zip(*(_worst([Count(), *part]) for part in parts), strict=True)))
+
+
+def _worst(counts: Sequence[Count]) -> Count:
+    worst = max(counts, key=lambda count: (count.passing(1), count))
+    return worst._replace(all_bursting=max(count.all_bursting for count in counts))
 
 
 def _equated(scope: Scope, source: Source) -> set[str]:

@@ -28,7 +28,8 @@ def keys_of(scope: Scope, is_summary: bool, is_set: bool) -> list[Reference] | N
     if distinct and (on := distinct.args.get("on")):
         return _references(scope, list(on.find_all(exp.Column)))
     if cut := _cut_of(select):
-        return _references(scope, [column for part in cut.partition for column in part.find_all(exp.Column)])
+        parted = [column for part in cut.partition for column in part.find_all(exp.Column)]
+        return [*_references(scope, parted), *_keys_of_the_tied(scope, cut)]
     is_one_row = is_summary and not shown and not any(item.find(exp.Window) for item in select.expressions)
     return _references(scope, shown) if (distinct or is_set or is_one_row) and not has_star else None
 
@@ -45,9 +46,7 @@ def keys_left_open(scope: Scope, equated: Collection[str]) -> list[Reference]:
     """Those in which its rows still differ, once a reader has fixed these of its columns."""
     keys = keys_of(scope, True, False)
     if keys is None:
-        keys = [
-            Reference(source, name) for source in scope.sources if source.sensor for name in ("node", "ts")
-        ]
+        keys = _keys_of_readings(scope)
     items = (item for item in scope.select.expressions if fold_case(item.output_name) in equated)
     fixed = _references(scope, [column for item in items for column in _outside_aggregates(item.unalias())])
     if scope.select.is_star:
@@ -61,6 +60,18 @@ def keys_left_open(scope: Scope, equated: Collection[str]) -> list[Reference]:
 
 def _cut_of(select: exp.Select) -> Cut | None:
     return narrowest_cut(select, [qualify.this]) if (qualify := select.args.get("qualify")) else None
+
+
+def _keys_of_the_tied(scope: Scope, cut: Cut) -> list[Reference]:
+    """Only a node or a time is sure to break a tie: in dry weather, every reading is its gauge's highest."""
+    if cut.ranked_by is None:
+        return []
+    alike = [scope.resolve(each) for each in (*cut.partition, *cut.ranked_by) if isinstance(each, exp.Column)]
+    return [key for key in _keys_of_readings(scope) if key not in alike]
+
+
+def _keys_of_readings(scope: Scope) -> list[Reference]:
+    return [Reference(source, name) for source in scope.sources if source.sensor for name in ("node", "ts")]
 
 
 def _outside_aggregates(item: exp.Expr) -> Iterator[exp.Column]:

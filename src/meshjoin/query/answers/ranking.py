@@ -1,6 +1,6 @@
 """How few rows a test of a window function keeps, as far as its text shows. Only prices depend on this.
 
-A test that is not known to keep few is taken to keep all. Rows are taken not to tie.
+A test that is not known to keep few is taken to keep all. Rows that could tie are taken to.
 """
 
 from collections.abc import Iterable
@@ -19,6 +19,7 @@ _RANKS = ("row_number", "rank", "dense_rank")
 class Cut(NamedTuple):
     rows: float  # of each partition
     partition: list[exp.Expr]
+    ranked_by: list[exp.Expr] | None  # if it also keeps all the rows that are alike in these
 
 
 def narrowest_cut(select: exp.Select, tests: Iterable[exp.Expr]) -> Cut | None:
@@ -32,22 +33,46 @@ def _cut(select: exp.Select, test: exp.Expr) -> Cut | None:
     if isinstance(test, exp.Or):
         one, other = (_cut(select, each.unnest()) for each in (test.this, test.expression))
         if one and other and one.partition == other.partition:
-            return Cut(one.rows + other.rows, one.partition)
+            orders = [each.ranked_by for each in (one, other) if each.ranked_by is not None]
+            ranked_by = [each for each in orders[0] if each in orders[-1]] if orders else None
+            return Cut(one.rows + other.rows, one.partition, ranked_by)
         return None
     if isinstance(test, exp.Column):
         test = named.get(fold_case(test.name), test).unnest()
     for side in test.iter_expressions():
         window = named.get(fold_case(side.name), side) if isinstance(side, exp.Column) else side
         if isinstance(window := window.unnest(), exp.Window) and (rows := _kept(window, side, test)) < inf:
-            shared = (each for each in select.args.get("windows") or () if each.name == window.alias)
+            shared = [each for each in select.args.get("windows") or () if each.name == window.alias]
             parts = (part for each in (window, *shared) for part in each.args.get("partition_by") or ())
-            return Cut(max(rows, 1), list(parts))
+            return Cut(max(rows, 1), list(parts), _ranked_by(window, shared, side, test))
     return None
+
+
+def _ranked_by(
+    window: exp.Window, shared: list[exp.Window], side: exp.Expr, test: exp.Expr
+) -> list[exp.Expr] | None:
+    if (call := _call_of(window)) in ("row_number", "lag", "lead"):
+        return None
+    if call in _RANKS:
+        orders = filter(None, (each.args.get("order") for each in (window, *shared)))
+        return [each.this for order in orders for each in order.expressions]
+    tested = test.expression if side is test.this else test.this
+    is_of_all = call == "first_value" or not any(map(_has_a_frame, (window, *shared)))
+    return [tested] if is_of_all and [tested] == list(window.this.iter_expressions()) else []
+
+
+def _has_a_frame(window: exp.Window) -> bool:
+    """Then every row may be the extreme of its own."""
+    return bool(window.args.get("order") or window.args.get("spec"))
+
+
+def _call_of(window: exp.Window) -> str:
+    return str(window.this.sql(DIALECT)).lower().partition("(")[0]
 
 
 def _kept(window: exp.Window, side: exp.Expr, test: exp.Expr) -> float:
     """`side` is the part of the test that stands for the window."""
-    call, is_first = window.this.sql(DIALECT).lower().partition("(")[0], side is test.this
+    call, is_first = _call_of(window), side is test.this
     other = test.expression if is_first else test.this
     below, above = (exp.EQ, exp.LT, exp.LTE), (exp.EQ, exp.GT, exp.GTE)
     is_at_most = isinstance(test, below if is_first else above)

@@ -13,6 +13,7 @@ from math import inf
 from sqlglot import exp
 
 from meshjoin.deployment import Deployment
+from meshjoin.query.answers.bands import merge_bands
 from meshjoin.query.answers.keys import keys_of, power_of, rows_per_key
 from meshjoin.query.answers.ranking import narrowest_cut
 from meshjoin.query.model import fold_case
@@ -42,6 +43,7 @@ def unnested(statement: exp.Expr, deployment: Deployment) -> exp.Expr:
         names, is_recursive = named.alias_column_names, named.parent and named.parent.args.get("recursive")
         if names and not is_recursive and _name_columns(named.this, names):
             named.args["alias"].set("columns", None)
+    merge_bands(tree, deployment)
     for scope in Scopes(tree, deployment):
         _mark_extremes(scope)
     splits = min(len(list(tree.find_all(exp.SetOperation))), MOST_SPLITS)
