@@ -52,3 +52,7 @@
 | [admitted-at-the-edge-of-the-air](admitted-at-the-edge-of-the-air.md) | A listing that needed nine tenths of every round was admitted, and was late | A steady load of 24 to 30 s is refused, with no override, though it is mostly on time. |
 | [one-spell-refuses-an-admitted-query](one-spell-refuses-an-admitted-query.md) | A passing fault had admitted queries refused for good | `repairs-are-not-priced` is partly open again. |
 | [join-of-row-numbers-is-refused](join-of-row-numbers-is-refused.md) | A join of row numbers was priced at every pair, and refused | None. |
+| [late-refusal-shows-as-dropped](late-refusal-shows-as-dropped.md) | A query that the survey refused showed as dropped, with an older text and no reason | A query that was resumed and then refused must be added again, as it is no longer paused. |
+| [preview-admits-what-an-alarm-refuses](preview-admits-what-an-alarm-refuses.md) | A preview admitted an edit that the submission then refused | A preview takes one more exchange with the process that prices, and a submission waits for that. |
+| [ties-are-not-counted](ties-are-not-counted.md) | A join of the highest rows was admitted, though in dry weather all rows tie | A large join that keeps the highest rows must break their ties, as by `ORDER BY mm DESC, ts`. |
+| [every-cluster-can-burst](every-cluster-can-burst.md) | A query was admitted whose window failed when three clusters burst at once | Long joins of a table with a large `burst` may need a shorter window. |

@@ -28,3 +28,5 @@ Where the text does not show that a `QUALIFY` keeps many rows, it is taken to ke
 **Independent check.** Since a union's sides are added up, each is priced as the whole join. So twelve thresholds written as a union of constants, or ten bands of values, are refused at ten times their size (`test_a_union_of_constants_does_not_multiply_the_price_of_a_join`, expected to fail). The sum stays, since without it an admitted window was lost. A lookup table does the same job.
 
 **Since then,** the constants of such a union are written into its reader's conditions, so that test passes. Bands of values are still priced many times (`test_nor_does_one_whose_parts_share_the_readings_by_value`). [Rankings, groups and limits](subquery-rows-are-not-counted.md) are counted.
+
+**Bands of values** now count once. `query/answers/bands.py` writes a `UNION ALL` as one SELECT if its parts read one table, differ only in constants, and compare a measured column with numbers so that no reading is in two (`test_named_bands_count_once_unless_a_reading_can_be_in_several`). Parts that the text does not show to be apart still add up.

@@ -19,3 +19,5 @@ The same for three is an expected failure.
 
 **Tried and failed.** Pricing a listing's rows with every cluster in its burst mends three, but refuses ten small villages, which
 `test_only_one_cluster_is_taken_to_burst_at_a_time` wants admitted. Pricing three only moves the limit to four. It takes a setting that says how many can burst.
+
+**Since then,** [any number may burst](every-cluster-can-burst.md).

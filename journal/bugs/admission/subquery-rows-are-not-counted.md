@@ -16,3 +16,5 @@ A subquery that cannot be merged, such as one that groups several stations or ha
 **Cost.** A burst is priced on top of the limit, though it cannot pass that. A distance to a subquery that cannot be merged is not counted, so such a join may be refused needlessly. No price changed in the saved trials or the standard scenarios.
 
 **Tried and failed.** Nothing.
+
+**Since then,** [ties are counted](ties-are-not-counted.md).

@@ -1,0 +1,16 @@
+# A query was admitted whose window failed when three clusters burst at once
+
+**How it showed.** Three villages made 4.9 million rows between them, and a window may have four.
+
+**Found by.** It was left open by [an earlier fix](second-cluster-overflows.md).
+
+**Cause.** Nothing says how many clusters can burst, and admission supposed two.
+
+**Fix.** One cluster's burst must fit the budgets, as before. A window is now also counted with every sensor in its burst, and that need only stay within the limits at which a window fails.
+The filters count for the share that passed on history's wettest day. A running query that an earlier release priced lower holds up no change of the fleet, nor a new table that leaves it no dearer.
+
+**Test.** `tests/base/catalog/test_budget.py`: `test_a_join_whose_rows_would_overflow_if_three_clusters_burst_at_once_is_refused` and `test_each_limit_of_a_window_holds_though_every_sensor_bursts`. `tests/base/catalog/test_dearer_prices.py`.
+`test_only_one_cluster_is_taken_to_burst_at_a_time` wanted ten villages admitted that can make 11.5 million rows. Its successor wants them refused, and admitted at half the window.
+
+**Cost.** Long joins of a table with a large `burst` may need a shorter window. None of the 131 saved trials loses a query: the nearest takes 83% of a limit. The 40 queries on 900 nodes take under 20% with every gauge at 20 times its rate.
+The nodes' queues and the air are still priced for one cluster, so more can make a window late.
