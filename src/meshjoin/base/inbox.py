@@ -91,6 +91,8 @@ class Inbox:
             )
         rebooted = {station for station, fact in facts if isinstance(fact, m.Unplaced)}
         self.monitor.heard(now_ms, sorted(heard), rebooted)
+        if not self.monitor.detector.is_root[sender]:
+            self.monitor.sides.note_heard(list(heard), index_of[arrival.gateway])
         for station, fact in facts:
             try:
                 self.take_fact(now_ms, station, fact)
@@ -190,6 +192,7 @@ class Inbox:
         reconciler, is_it = self.controller.reconciler, np.arange(len(self.deployment.stations)) == station
         self.monitor.broken(now_ms, station, neighbour, probed)
         reconciler.note_lost(lost := self.downlink.broken(now_ms, station, neighbour))
+        self.monitor.sides.note_lost_routes([s for s, order in lost.items() if order.parent is None])
         self.rechecks.note_stopped_short(list(lost.keys() - {neighbour}))
         reconciler.note_broken(station, neighbour)
         self.batteries.charge(now_ms, is_it * FAILURE_MJ * (1 + probed))

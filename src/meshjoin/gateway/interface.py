@@ -26,6 +26,7 @@ class Arrival(NamedTuple):
     reply: m.Reply | None = None  # that the facts came in
     is_detour: bool = False
     is_old: bool = False  # it has waited in the gateway's buffer, so it says nothing of the present
+    gateway: int = BASE  # that has heard it, by its id
 
 
 class Gateway(Protocol):

@@ -97,7 +97,7 @@ class RemoteGateway:
                     self.rejected_frames += 1
                 else:
                     if arrival.facts or now_ms - at_ms <= NEWS_MS:
-                        base.on_arrival(now_ms, neighbour, arrival)
+                        base.on_arrival(now_ms, neighbour, arrival._replace(gateway=self.node))
             case g.Unreached(at_ms, neighbour, probed) if now_ms - at_ms <= NEWS_MS:
                 base.on_unreached(now_ms, m.Broken(self.node, neighbour, probed))
             case g.State():

@@ -3,6 +3,7 @@
 That is how a flood reaches a zone whose gateways are lost, or a part that is cut off from them. A guest
 changes nothing here: it is only passed on, with this node's cost, so that it leads its own nodes back this
 way. As in Trickle, a node that has heard enough copies keeps quiet, unless it borders on the guest's zone.
+Copies from nearer the flood's source do not count for that, as they may reach nobody beyond this node.
 """
 
 from collections.abc import Callable
@@ -26,6 +27,7 @@ class _Guest:
     until_ms: int
     send_at_ms: int
     heard: int = 0
+    echoes: int = 0  # those of them from no nearer its source
     sent: int = 0
     zones: set[int] = field(default_factory=set)  # that are known to have it
 
@@ -43,6 +45,7 @@ class Guests:
         cost = min(message.cost + round(COST_STEPS * neighbours.etx(src)), NO_ROUTE)
         if guest := self._guests.get(_key(message)):
             guest.heard, guest.cost = guest.heard + 1, min(guest.cost, cost)
+            guest.echoes += message.cost > guest.cost - COST_STEPS // 2
             guest.zones.add(neighbours.table[src].zone)
         elif not neighbours.is_root:
             try_ms = self._transport.timing.crowded_ms
@@ -74,6 +77,8 @@ class Guests:
         flood, own = guest.message.flood, self._neighbours.zone
         if guest.heard < (ENOUGH_COPIES if flood.is_thorough and not guest.sent else 1):
             return guest.sent < MOST_COPIES
+        if not guest.echoes and guest.sent <= flood.is_thorough:
+            return True
         zones = {known.zone for known in self._neighbours.table.values() if known.zone != own}
         return not guest.sent and any(
             zone == flood.zone or (flood.is_thorough and flood.is_hosted_by(zone) and zone not in guest.zones)

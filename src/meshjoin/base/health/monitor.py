@@ -7,6 +7,7 @@ import numpy as np
 
 from meshjoin.base.health.air import Air
 from meshjoin.base.health.detector import ALIVE, DOWN, GONE, SUSPECT, Detector, Event
+from meshjoin.base.health.sides import Sides
 from meshjoin.base.health.topology import Topology
 from meshjoin.net.timing import HARSH_SPELL_MS, LONGEST_SPELL_MS
 from meshjoin.node.collection import SILENT_PARENT_MS
@@ -49,6 +50,7 @@ class Monitor:
     def __init__(self, topology: Topology, stations: int) -> None:
         self.topology, self.detector = topology, Detector(stations)
         self.detector.is_root[topology.roots] = True
+        self.sides = Sides(stations)
         self.zone, self.has = 0, np.ones(stations, bool)
         """The stations whose failures and returns it counts."""
         self.parts: dict[int, Monitor] = {}  # by zone, if there are several
@@ -82,6 +84,11 @@ class Monitor:
         of a partition can then be reached, and the probe may have come from the other."""
         return self.topology.is_known & (len(self.topology.roots) == 1)
 
+    @property
+    def entrances(self) -> np.ndarray | None:
+        """By station: the root from which it should be approached, if links fail as at a partition."""
+        return self.sides.believed if self._failures and len(self.topology.roots) > 1 else None
+
     def set_roots(self, now_ms: int, roots: list[int]) -> None:
         """A gateway that has ceased to be one is a suspect, until it is heard as a relay."""
         detector, before = self.detector, self.topology.roots
@@ -89,6 +96,9 @@ class Monitor:
         detector.is_root[before], detector.is_root[roots] = False, True
         detector.apply(now_ms, before, Event.MISSED)
         self.topology.set_roots(roots)
+        self.sides.forget(~detector.is_root[self.sides.heard_by])
+        if returned := list(set(roots) - set(before)):
+            self.sides.forget(np.isin(self.topology.mesh.nearest_root, returned))
 
     def note_isolation(self, now_ms: int) -> None:
         """Not one frame has come from any neighbour of a gateway, through several calls."""

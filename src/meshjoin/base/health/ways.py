@@ -4,14 +4,18 @@ from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
+from scipy.spatial.distance import cdist
 
 from meshjoin.base.health.air import NODES_PER_SPELL
 from meshjoin.base.health.detector import ALIVE
 from meshjoin.base.health.monitor import TRUSTED_ETX, Monitor, Reach
+from meshjoin.base.health.sides import UNKNOWN
 from meshjoin.planner.mesh import NO_PARENT, sums_to_root
 from meshjoin.planner.regions import BORDER_ETX
+from meshjoin.planner.stations import positions
 from meshjoin.planner.zones import Zone
 
+NEAREST_ROOTS = 4  # of which one is most likely on a node's side of any partition
 SOUGHT_MS = 60_000  # from its first call, for which a silent node may only be cut off from its zone
 
 
@@ -68,14 +72,24 @@ class Ways:
 
     def worth_approaching(self, now_ms: int, targets: np.ndarray) -> np.ndarray:
         """Without those that have long been sought, if their own zone's flood would find them on a return."""
-        reach, detector, zone_of = self._refresh(), self._monitor.detector, self._zone_of
+        reach, zone_of = self._refresh(), self._zone_of
         mesh, is_away = reach.mesh, ~reach.reachable
         is_inner = (zone_of[mesh.src] == zone_of[mesh.dst]) & (mesh.tries <= TRUSTED_ETX) & is_away[mesh.dst]
         area = mesh.areas(is_inner & is_away[mesh.src])
         is_found = np.isin(area[targets], area[mesh.dst[is_inner & ~is_away[mesh.src]]])
-        is_sought = (detector.state != ALIVE) & (self._sought_ms >= detector.suspected_ms)
-        is_old = is_sought & (now_ms - self._sought_ms > SOUGHT_MS)
-        return targets[~(is_found & is_old[targets])]
+        return targets[~(is_found & self._is_long_sought(now_ms)[targets])]
+
+    def zones_around(self, now_ms: int, targets: np.ndarray) -> set[int]:
+        """Those whose gateways a partition may have left the targets with, though the map shows a nearer way."""
+        monitor, detector, mesh = self._monitor, self._monitor.detector, self._refresh().mesh
+        if (entrances := monitor.entrances) is None:
+            return set()
+        is_astray = (detector.state != ALIVE) | (entrances != monitor.sides.heard_by)
+        astray = targets[(is_astray & ~self._is_long_sought(now_ms))[targets]]
+        places = positions(mesh.deployment)
+        nearest = cdist(places[astray], places[mesh.roots]).argsort(kind="stable")[:, :NEAREST_ROOTS]
+        roots = {*monitor.sides.heard_by[targets].tolist(), *np.array(mesh.roots)[nearest].flat} - {UNKNOWN}
+        return set(self._zone_of[list(roots)].tolist())
 
     def zones_toward(self, targets: Sequence[int] | np.ndarray) -> set[int]:
         """That a flood must pass. One that is out of reach is approached from every side."""
@@ -89,6 +103,11 @@ class Ways:
         while len(above := above[~is_on_the_way[above] & (above != NO_PARENT)]):
             is_on_the_way[above], above = True, self._parent[above]
         return set(self._zone_of[is_on_the_way[:-1]].tolist())
+
+    def _is_long_sought(self, now_ms: int) -> np.ndarray:
+        detector = self._monitor.detector
+        is_sought = (detector.state != ALIVE) & (self._sought_ms >= detector.suspected_ms)
+        return is_sought & (now_ms - self._sought_ms > SOUGHT_MS)
 
     def _refresh(self) -> Reach:
         if (reach := self._monitor.reach) is not self._reach:

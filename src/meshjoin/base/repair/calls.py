@@ -304,6 +304,8 @@ class Calls:
         if not (pages or is_replay):
             return []
         is_thorough = is_replay or is_alive[hopeful].sum() > CROWD * (not is_damaged and not is_last_chance)
+        # Nothing else tells a dead node from one that a partition has left with another gateway.
+        is_thorough |= len(monitor.topology.roots) > 1 and not is_alive[hopeful].all()
         flood = self.next_flood(
             now_ms, monitor.air.is_harsh, bool(is_thorough or self._ignored[hopeful].any())
         )

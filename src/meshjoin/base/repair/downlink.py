@@ -15,7 +15,8 @@ from typing import NamedTuple
 import numpy as np
 
 from meshjoin.base.health.monitor import Reach
-from meshjoin.base.repair.routing import gateway_to, laying, routes_to, tree_of
+from meshjoin.base.health.sides import UNKNOWN
+from meshjoin.base.repair.routing import from_one_side, gateway_to, laying, routes_to, tree_of
 from meshjoin.deployment import BASE, Deployment
 from meshjoin.net.neighbours import GOOD_ETX
 from meshjoin.net.pools import Budget
@@ -179,6 +180,7 @@ class Downlink:
         plan_check: int,
         spare_bytes: float | None = None,
         is_unheard: np.ndarray | None = None,
+        entrances: np.ndarray | None = None,
     ) -> list[Outgoing]:
         """As many of them as there is room for, in the order of a walk round the mesh. They are urgent
         unless `spare_bytes` is given.
@@ -204,19 +206,22 @@ class Downlink:
             price[list({hop for hops in flight.routes.values() for hop in hops})] += LOAD_PRICE
         shortest, in_doubt = reach.mesh.shortest, ~reach.reachable
         doubt = np.maximum(2 * in_doubt, 0 if is_unheard is None else is_unheard)
-        stations = sorted(orders, key=lambda station: (doubt[station], route(shortest, station)[::-1]))
+        sides = np.full(len(doubt), UNKNOWN) if entrances is None else entrances
+        kinds = {station: (int(doubt[station]), int(sides[station])) for station in orders}
+        stations = sorted(orders, key=lambda station: (kinds[station], route(shortest, station)[::-1]))
         size_bytes = {station: self._size_bytes(station, orders[station]) for station in stations}
         while stations and room_bytes > 0:
-            group, group_bytes, is_probe, kind = [], 0, bool(in_doubt[stations[0]]), doubt[stations[0]]
-            while stations and group_bytes < dispatch_bytes and doubt[stations[0]] == kind:
+            group, group_bytes, is_probe, kind = [], 0, bool(in_doubt[stations[0]]), kinds[stations[0]]
+            while stations and group_bytes < dispatch_bytes and kinds[stations[0]] == kind:
                 group.append(stations.pop(0))
                 group_bytes += size_bytes[group[-1]]
             room_bytes -= group_bytes
-            routes = routes_to(reach, group, price, self.is_harsh)
+            ways = reach if kind[1] == UNKNOWN else from_one_side(reach, kind[1], sides)
+            routes = routes_to(ways, group, price, self.is_harsh)
             price[list({hop for hops in routes.values() for hop in hops})] += LOAD_PRICE
             for node, branch in tree_of(routes, orders, self._node_of).items():
                 own = {station: hops for station, hops in routes.items() if self._node_of[hops[0]] == node}
-                gateway = gateway_to(reach, self._deployment.index_of[node])
+                gateway = gateway_to(ways, self._deployment.index_of[node])
                 flight = self._launch(now_ms, gateway, own, orders, size_bytes, is_probe)
                 flight.is_urgent, flight.is_probe = is_urgent, is_probe
                 outgoing.append(

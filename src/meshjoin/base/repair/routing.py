@@ -6,6 +6,7 @@ from itertools import pairwise
 import numpy as np
 
 from meshjoin.base.health.monitor import TRUSTED_ETX, Reach
+from meshjoin.base.health.sides import UNKNOWN
 from meshjoin.deployment import BASE
 from meshjoin.planner.mesh import NO_PARENT, route
 from meshjoin.wire.messages import Branch, Order
@@ -13,6 +14,7 @@ from meshjoin.wire.messages import Branch, Order
 TRUNK_SHARE = 0.3  # of its cost at the lowest price, for a link that the dispatch takes anyway
 TARGET_SHARE = 0.5  # for a link into a node that gets an order anyway
 TRUNKS = 3
+OTHER_SIDE_PRICE, OTHER_ROOT_PRICE = 4, 1e3  # times its cost, for a link that may lie beyond a partition
 LAST_RESORT = 1e4  # times its cost, for a link that may work one way only, and twice over out of a suspect
 
 
@@ -39,6 +41,15 @@ def routes_to(
         cost[on_trunk] = np.minimum(cost[on_trunk], TRUNK_SHARE * 2 * reach.link_etx[on_trunk])
     parent = mesh.forest(cost)[1].tolist()
     return {target: route(parent, target)[-2::-1] for target in targets if parent[target] != NO_PARENT}
+
+
+def from_one_side(reach: Reach, root: int, entrances: np.ndarray) -> Reach:
+    """So that routes begin at that root if they can, and keep to the nodes that it has heard."""
+    mesh, is_elsewhere = reach.mesh, (entrances != root) & (entrances != UNKNOWN)
+    etx = reach.link_etx * np.where(is_elsewhere[mesh.dst], OTHER_SIDE_PRICE, 1)
+    return reach._replace(
+        link_etx=np.where(mesh.is_root[mesh.src] & (mesh.src != root), etx * OTHER_ROOT_PRICE, etx)
+    )
 
 
 def gateway_to(reach: Reach, first_hop: int) -> int:

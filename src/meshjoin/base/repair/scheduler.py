@@ -300,10 +300,10 @@ class Scheduler:
         reach = reach._replace(
             link_etx=reach.link_etx * np.where(is_doubted[reach.mesh.dst], DOUBTED_PRICE, 1)
         )
-        return self._put_on_air(
-            now_ms,
-            self.downlink.send(now_ms, orders, reach, price, self._plan_check, spare_bytes, is_unheard),
+        dispatches = self.downlink.send(
+            now_ms, orders, reach, price, self._plan_check, spare_bytes, is_unheard, self.monitor.entrances
         )
+        return self._put_on_air(now_ms, dispatches)
 
     @property
     def _plan_check(self) -> int:

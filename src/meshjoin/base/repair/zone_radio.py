@@ -60,8 +60,8 @@ class ZoneRadio(Gateways):
         self._whole.send(now_ms, node, dispatch._replace(branch=branch, zone=self._number), gateway)
 
     def _hosts(self, now_ms: int, targets: np.ndarray) -> bytes:
-        targets = self._ways.worth_approaching(now_ms, targets)
-        hosts = sorted(self._ways.zones_toward(targets) - {self._number})
+        toward = self._ways.zones_toward(self._ways.worth_approaching(now_ms, targets))
+        hosts = sorted((toward | self._ways.zones_around(now_ms, targets)) - {self._number})
         is_few = len(hosts) <= self._workload.deployment.settings.radio.frame_bytes // 5
         return bytes(hosts) if is_few else m.ALL_HOSTS
 
