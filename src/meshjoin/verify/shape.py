@@ -231,6 +231,9 @@ def _names_in(condition: exp.Expr) -> set[str]:
 
 
 def filters_only_by(tree: exp.Query, columns: set[str]) -> bool:
-    """If those are measured, no station is ruled out by what it is or where it stands."""
+    """If those are measured, no station is ruled out by what it is or where it stands, or by FALSE."""
     tested = (column for each in tree.find_all(exp.Where, exp.Having) for column in each.find_all(exp.Column))
-    return not tree.find(exp.Join) and all(column.name.lower() in columns for column in tested)
+    parts = (part for each in tree.find_all(exp.Where, exp.Having) for part in _conjuncts(each.this))
+    return not (tree.find(exp.Join) or exp.false() in parts) and all(
+        c.name.lower() in columns for c in tested
+    )
