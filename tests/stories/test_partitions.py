@@ -1,0 +1,63 @@
+"""A partition that leaves a gateway on each side cuts nobody off."""
+
+from random import Random
+
+import pytest
+
+from meshjoin.net.guests import Guests
+from meshjoin.net.neighbours import GOOD_ETX
+from meshjoin.net.pools import Memory
+from meshjoin.net.ports import Outbox
+from meshjoin.net.transport import Transport
+from meshjoin.wire import messages as m
+from meshjoin.wire.frame import BROADCAST
+from tests.support.mesh import FLASH_FLOOD, STORM, columns_of
+
+
+def valley(columns, rows):
+    column = " ".join(("rain", "soil")[row % 2] for row in range(rows))
+    return columns_of("base", *[column] * columns, "gateway", seconds=300)
+
+
+def test_no_source_is_named_when_each_side_of_a_partition_has_a_gateway():
+    """One bank of a river is left with the gateway at its head, and the rest with that at its mouth."""
+    mesh = columns_of("base", *["rain soil rain"] * 8, "gateway", seconds=360).in_zones_of(4)
+    mesh.running(FLASH_FLOOD).measure(**STORM)
+    mesh.run_to(400).fault("partition", *range(1, 26, 3), for_s=200)
+    mesh.keeps_every_promise()
+
+
+@pytest.mark.parametrize("zone_nodes", [4, 1_000])
+def test_a_source_is_asked_through_the_gateway_that_has_heard_it(zone_nodes):
+    mesh = valley(8, 4).in_zones_of(zone_nodes).running(FLASH_FLOOD, seed=4)
+    mesh.measure(**STORM)
+    mesh.run_to(380).fault("partition", *range(10, 34), for_s=150)
+    mesh.keeps_every_promise()
+
+
+def test_a_silent_source_is_sought_through_the_next_zone_though_its_neighbours_seem_to_have_their_own_way():
+    mesh = valley(14, 4).in_zones_of(4).running(FLASH_FLOOD, seed=17)
+    mesh.run_to(401).fault("partition", 40, *range(42, 58), for_s=150)
+    mesh.keeps_every_promise()
+
+
+def test_a_suspect_is_given_up_only_for_ignoring_a_thorough_call():
+    mesh = valley(4, 3).running(FLASH_FLOOD)
+    mesh.run_to(400).fault("crash", 4)
+    said = mesh.transcript()
+    assert list(mesh.run_to(480).reports(420)[0].missing) == [4]
+    calls = [message.flood for _, message in said if isinstance(message, m.FloodedRequest)]
+    assert calls and all(call.is_thorough for call in calls)
+
+
+@pytest.mark.parametrize(("others_cost", "is_passed_on"), [(10, True), (16, False)])
+def test_copies_from_nearer_its_source_do_not_keep_a_host_from_passing_a_flood_on(others_cost, is_passed_on):
+    transport = Transport(9, valley(4, 3).deployment.settings, bytes(16), Outbox(), Memory(32_768), Random(1))
+    transport.neighbours.zone, version = 1, m.Version(0, 0, 0, 1)
+    guests, flood = Guests(transport, lambda: version), m.Flood(100, zone=2, hosts=bytes([1]))
+    for node, cost in enumerate([10, *[others_cost] * 3]):
+        known = transport.neighbours.entry(node)
+        known.etx, known.zone = GOOD_ETX, 1
+        guests.on_heard(100_000, node, m.Beacon(cost, flood, version))
+    guests.on_timer(guests.wake_at_ms)
+    assert transport.is_busy(BROADCAST) == is_passed_on
