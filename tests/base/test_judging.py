@@ -216,11 +216,10 @@ def test_so_is_air_that_loses_most_frames_in_long_spells():
         assert "failing in spells" in record.reason or seed == 3
 
 
-@known_issue("spells-feed-on-their-own-news")
 def test_a_mesh_that_runs_no_query_lasts_the_season_in_any_air():
     deployment = behind_six_gauges(heard=6).deployment
     verdict = Mesh(deployment).in_air(loss=0.55, burst_ms=8_000).running().verdict()
-    promised(verdict.energy.days > 180, verdict.energy.days)
+    assert verdict.energy.days > 180
 
 
 def test_the_operator_who_saw_a_query_admitted_is_told_when_it_is_refused(capsys):

@@ -159,6 +159,10 @@ class Neighbours:
         """It has been given up, and has acknowledged nothing since."""
         return node in self.table and self.table[node].failures > 0
 
+    @property
+    def in_doubt(self) -> int:
+        return sum(known.failures > 0 for known in self.table.values())
+
     def cost_of(self, now_ms: int, node: int) -> int:
         known = self.table[node]
         return max(known.cost, known.raised_cost) if now_ms < known.raised_until_ms else known.cost

@@ -19,6 +19,7 @@ from meshjoin.net.transport import Transport
 from meshjoin.net.urgency import LAST, rank_of_fact
 from meshjoin.node.fragments import Fragments
 from meshjoin.node.parking import Parking
+from meshjoin.node.ration import Ration, Use
 from meshjoin.node.waves import merged
 from meshjoin.wire.facts import held_bytes, size_bytes
 from meshjoin.wire.messages import (
@@ -58,7 +59,7 @@ class _Waiting(NamedTuple):
 
 
 class Detours:
-    def __init__(self, transport: Transport, discovery: Discovery) -> None:
+    def __init__(self, transport: Transport, discovery: Discovery, ration: Ration) -> None:
         self.wake_at_ms = NEVER
         self.news_held_until_ms = 0
         """In a roll call, a node waits for the answers of those behind it, and sends them all together."""
@@ -68,6 +69,7 @@ class Detours:
         self.parking = Parking(transport)
         self.plan: Fragments | None = None
         self._transport, self._discovery, self._pool = transport, discovery, transport.memory.queue
+        self._ration = ration
         self._packet_bytes = min(
             PACKET_FRAMES * (transport.payload_bytes - 2), self._pool.capacity_bytes // 6
         )
@@ -127,6 +129,13 @@ class Detours:
         self._renewed_until_ms = now_ms + RENEWED_TRIES * crowded_ms
         self.post(now_ms, self.parking.on_flood(), wait_ms=ANSWER_TRIES * crowded_ms)
 
+    def withdraw_news(self, now_ms: int) -> None:
+        """The link stops trying the detours that hold no evidence."""
+        self._transport.withdraw(
+            now_ms,
+            lambda sent: isinstance(sent, Detour) and not any(isinstance(f, Evidence) for f in sent.facts),
+        )
+
     def on_sent(self, now_ms: int) -> None:
         if (self._evidence or self._news) and not self._is_rested:
             self.wake_at_ms = min(self.wake_at_ms, self._ready_ms(now_ms))
@@ -138,8 +147,13 @@ class Detours:
 
     def on_timer(self, now_ms: int) -> None:
         transport, neighbours, self.wake_at_ms = self._transport, self._transport.neighbours, NEVER
+        is_rationed = self._ration.is_spent(now_ms, Use.NEWS)
         for queue in (self._evidence, self._news):
-            for each in [each for each in queue if each.expires_ms <= now_ms]:
+            for each in [
+                e
+                for e in queue
+                if e.expires_ms <= now_ms or (is_rationed and not isinstance(e.fact, Evidence))
+            ]:
                 queue.remove(each)
                 self._pool.give_back(held_bytes(each.fact))
                 self.parking.park(now_ms, each.fact)

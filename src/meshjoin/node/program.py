@@ -23,6 +23,7 @@ from meshjoin.node.collection import Collection
 from meshjoin.node.detours import Detours
 from meshjoin.node.log import Log
 from meshjoin.node.notes import NOTES_WAIT_MS
+from meshjoin.node.ration import Ration, Use
 from meshjoin.node.replies import Replies
 from meshjoin.node.source import Source
 from meshjoin.node.survey import SavedSurvey
@@ -65,7 +66,8 @@ class Node:
         self._discovery = Discovery(
             transport, self._flooding, now_ms, lambda heard: survey.save(heard, self._plans.newest.size_bytes)
         )
-        self._detours = Detours(transport, self._discovery)
+        self._ration = Ration(settings, now_ms)
+        self._detours = Detours(transport, self._discovery, self._ration)
         self._replies = Replies(transport, self._detours)
         table = settings.tables.get(station.kind)
         self._source = None
@@ -112,6 +114,9 @@ class Node:
                 self._rearm()
 
     def on_timer(self, now_ms: int, battery_mj: float) -> None:
+        self._ration.read_gauge(now_ms, battery_mj)
+        if self._ration.is_spent(now_ms, Use.RETRIES):
+            self._detours.withdraw_news(now_ms)
         self._tell_of_battery(now_ms, battery_mj)
         self._do_what_is_due(now_ms)
 
@@ -148,6 +153,7 @@ class Node:
         self._rearm()
 
     def _do_what_is_due(self, now_ms: int) -> None:
+        self._ration.has_poor_links |= self._transport.has_seen_spell or self._transport.is_harsh(now_ms)
         if self._transport.has_seen_spell:
             self._tell_of_spell(now_ms)
         if self._plead_at_ms <= now_ms:
@@ -244,6 +250,7 @@ class Node:
                 self._plans.on_fetch(now_ms, message, self._transport.neighbours.entry(src).cost == 0)
 
     def _on_undelivered(self, now_ms: int, dst: int, message: object, broken: m.Broken) -> None:
+        self._ration.has_poor_links |= self._transport.neighbours.in_doubt > 1
         match message:
             case m.Dispatch(issued_ms):
                 self._replies.add(now_ms, dst, m.Reply(issued_ms, True, [broken]))
@@ -397,6 +404,7 @@ class Node:
                 plan = fragments.load(self._plans.read(), self._settings)
             except Malformed:
                 plan = None
+            self._ration.is_idle = plan is not None and not plan.running
             self.collection.follow(now_ms, plan)
             if self._source:
                 self._source.follow(plan)
@@ -466,7 +474,8 @@ class Node:
         """Until it has a parent, and ever more rarely. If that goes unheeded, the base may lack its links."""
         is_unheeded = self._plea_gap_ms == LAST_PLEA_MS
         hello: list[m.Fact] = [self._hello()] if is_unheeded and not self._discovery.is_surveyed else []
-        self._detours.post(now_ms, [m.Unplaced(self._node), *hello])
+        if not self._ration.is_spent(now_ms, Use.PLEAS):
+            self._detours.post(now_ms, [m.Unplaced(self._node), *hello])
         self._plead_at_ms = now_ms + self._plea_gap_ms
         self._plea_gap_ms = min(2 * self._plea_gap_ms, LAST_PLEA_MS)
         if hello:

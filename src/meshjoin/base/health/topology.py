@@ -65,6 +65,11 @@ class Topology:
             self._mesh = Mesh(self.deployment, quality, self.roots)
         return self._mesh
 
+    @property
+    def poorer_links(self) -> int:
+        """That have lately worked worse than surveyed, between nodes that are alive."""
+        return len(self._poorer)
+
     def set_roots(self, roots: list[int]) -> None:
         self.roots, self._mesh = roots, None
 

@@ -186,7 +186,8 @@ class Repair:
                 self._standings.note_isolation(outcome.called_ms)
         has_time = urgent_deadline_ms - now_ms > self._deadline_ms // 3
         is_unechoed = all(zone.calls.is_unechoed(now_ms) for zone in self.zones)
-        if (outcome or has_time) and roll_call.is_due(now_ms, is_unechoed):
+        is_resting = roll_call.has_ended_once and all(z.scheduler.rest.is_due(now_ms) for z in self.zones)
+        if (outcome or has_time) and not is_resting and roll_call.is_due(now_ms, is_unechoed):
             self._begin_roll_call(now_ms)
         elif roll_call.has_ended_once or roll_call.called_ms is not None:
             self._tell_of_air(now_ms)
@@ -224,6 +225,8 @@ class Repair:
         if BASE not in topology.hellos or not topology.hellos[BASE].heard:
             topology.add_hello(BASE, radio.hello())
             topology.note_survey(radio.survey_frames, radio.timing.survey_ms)
+        for zone in self.zones:
+            zone.scheduler.rest.note_roll_call(now_ms)
         is_harsh = air.tell(now_ms)
         flood = max(zone.calls.next_flood(now_ms, is_harsh) for zone in self.zones)
         if flood.zone:

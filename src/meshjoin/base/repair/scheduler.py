@@ -33,6 +33,7 @@ from meshjoin.base.repair.needs import (
     orders_for,
 )
 from meshjoin.base.repair.pages import MOST_READ
+from meshjoin.base.repair.rest import Rest
 from meshjoin.base.repair.routing import routes_down
 from meshjoin.base.round import Phase, Round
 from meshjoin.gateway.interface import Gateway
@@ -67,6 +68,7 @@ class Scheduler:
 
     def __post_init__(self) -> None:
         self._backlog = Backlog(self.workload, self.controller, self.monitor, self.rechecks)
+        self.rest = Rest(self.controller, self.monitor)
         self._roll_call_ms: int | None = None
         self._called_ms = 0  # when the latest roll call began, though it may have ended with no verdict
         self._scouted_ms = 0
@@ -86,11 +88,12 @@ class Scheduler:
             self._serve_live_windows(now_ms, needs, lacking, urgency == Urgency.LAST_CHANCE)
         elif roll_call_ms is None:  # a wave may be stranded before its windows are opened
             self.calls.step(now_ms, {}, {}, lacking, is_last_chance=False)
-        if roll_call_ms is None and not self.monitor.is_returning(now_ms):
-            self._scout(now_ms)
-        self._mend(now_ms, lacking, urgency)
+        if not (is_resting := self.rest.is_due(now_ms)):
+            if roll_call_ms is None and not self.monitor.is_returning(now_ms):
+                self._scout(now_ms)
+            self._mend(now_ms, lacking, urgency)
         is_pressed = self._within_reach(needs) > 0 and urgency >= Urgency.LATE
-        self._serve_backlog(now_ms, lacking, backlog, is_pressed)
+        self._serve_backlog(now_ms, lacking, backlog, is_pressed, is_resting)
 
     @property
     def would_send_to_a_suspect(self) -> bool:
@@ -192,7 +195,7 @@ class Scheduler:
         self.calls.note_routed(now_ms, sought)
 
     def _serve_backlog(
-        self, now_ms: int, lacking: Lacking, backlog: Callable[[], Needs], is_pressed: bool
+        self, now_ms: int, lacking: Lacking, backlog: Callable[[], Needs], is_pressed: bool, is_resting: bool
     ) -> None:
         round_, is_roll_call = self.round, self._is_roll_call_fresh(now_ms)
         is_starved = self._backlog.is_starved(now_ms, is_pressed or is_roll_call)
@@ -204,7 +207,9 @@ class Scheduler:
         is_for_all = lacks_few or self._backlog.has_turn(now_ms)  # or else only the overdue go before a wave
         # Relays know nothing of excuses, so they would serve such answers before the wave.
         excused = lacking.excused if lacks_few else {}
-        orders = self._backlog.take_turn(now_ms, backlog(), excused, self._roll_call_ms is not None)
+        orders = self._backlog.take_turn(now_ms, old := backlog(), excused, self._roll_call_ms is not None)
+        if is_resting and not old:
+            return
         awaited, left_ms = self.downlink.awaited(), round_.next_end_ms - now_ms
         orders = {station: order for station, order in orders.items() if station not in awaited}
         first = {
@@ -315,6 +320,7 @@ class Scheduler:
         for outgoing in dispatches:
             self.controller.reconciler.note_sent(outgoing.dispatch.issued_ms, outgoing.orders)
             self.rechecks.note_try(now_ms, list(outgoing.orders))
+            self.rest.note_dispatch(now_ms)
             self.batteries.charge(now_ms, outgoing.spent_mj)
             self.radio.send(now_ms, outgoing.first_hop, outgoing.dispatch, outgoing.gateway)
             sent |= outgoing.orders.keys()

@@ -1,0 +1,45 @@
+"""What a node may spend on news while no query runs.
+
+Where links fail in spells, the news of one failure meets others, and that would never end. With no query, no
+deadline rests on it. So a node that has spent its ration drops all news, until it has saved some up again.
+"""
+
+from enum import IntEnum
+
+from meshjoin.deployment import DAY_MS, Settings
+
+SEASON_SHARE = 0.25  # of its battery, that the ration comes to in a season
+SAVED_MS = 1_200_000  # of ration, at most
+
+
+class Use(IntEnum):
+    """The milliseconds of ration that are left when it ends. No greater debt than the last is kept."""
+
+    PLEAS = 900_000  # so that enough is left to carry the answers to the base's orders
+    NEWS = 0
+    RETRIES = -300_000  # of news that is on its way, which is enough to give a neighbour up
+
+
+class Ration:
+    def __init__(self, settings: Settings, now_ms: int) -> None:
+        self._settings, self._read_ms = settings, now_ms
+        self._battery_mj: float | None = None
+        self._saved_ms = float(SAVED_MS)
+        self.is_idle = False
+        """It holds a plan, and that has no query. A node with no plan cannot tell."""
+        self.has_poor_links = False
+        """They have failed in spells, or several at once, since it last had all its savings."""
+
+    def read_gauge(self, now_ms: int, battery_mj: float) -> None:
+        settings, passed_ms = self._settings, now_ms - self._read_ms
+        if self._battery_mj is not None and battery_mj > 0:
+            spent_mj = max(self._battery_mj - battery_mj - settings.hardware.idle_mw * passed_ms / 1000, 0)
+            spent_ms = spent_mj / (SEASON_SHARE * battery_mj) * settings.season_days * DAY_MS
+            self._saved_ms = max(min(self._saved_ms + passed_ms - spent_ms, SAVED_MS), float(Use.RETRIES))
+        self._read_ms, self._battery_mj = now_ms, battery_mj
+        self.has_poor_links &= self._saved_ms < SAVED_MS
+
+    def is_spent(self, now_ms: int, use: Use) -> bool:
+        """Never in the warm-up, which is for laying the tree."""
+        binds = self.has_poor_links and self.is_idle and self._settings.warmup_ms <= now_ms
+        return binds and self._saved_ms <= use

@@ -1,0 +1,25 @@
+"""While no query runs, trouble with poor links is rationed, and nothing that is asked for suffers."""
+
+from dataclasses import replace
+
+import pytest
+
+from meshjoin.scenario.model import ScheduledQuery
+from tests.support.admission import PROBES
+from tests.support.bursts import in_spells
+from tests.support.mesh import Mesh
+
+
+@pytest.mark.parametrize(("loss", "burst_ms"), [(0.3, 8_000), (0.4, 15_000), (0.55, 8_000)])
+def test_news_of_failures_does_not_feed_on_itself(loss, burst_ms):
+    assert in_spells(loss=loss, burst_ms=burst_ms).running().verdict().energy.days > 180
+
+
+def test_a_query_that_comes_when_the_rations_are_spent_is_on_time():
+    deployment = in_spells().deployment
+    settings = replace(deployment.settings, duration_ms=900_000, must_last_season=False)
+    mesh = Mesh(replace(deployment, settings=settings)).in_air(loss=0.3, burst_ms=8_000)
+    mesh.running(ScheduledQuery("probes", PROBES, 600_000), until_s=599)
+    assert mesh.base.repair.zones[0].scheduler.rest.is_due(599_000)
+    mesh.keeps_every_promise()
+    assert mesh.reports()
