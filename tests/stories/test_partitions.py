@@ -43,6 +43,7 @@ def test_a_silent_source_is_sought_through_the_next_zone_though_its_neighbours_s
 
 def test_a_suspect_is_given_up_only_for_ignoring_a_thorough_call():
     mesh = valley(4, 3).running(FLASH_FLOOD)
+    mesh.measure(**STORM)
     mesh.run_to(400).fault("crash", 4)
     said = mesh.transcript()
     assert list(mesh.run_to(480).reports(420)[0].missing) == [4]

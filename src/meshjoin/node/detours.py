@@ -131,10 +131,7 @@ class Detours:
 
     def withdraw_news(self, now_ms: int) -> None:
         """The link stops trying the detours that hold no evidence."""
-        self._transport.withdraw(
-            now_ms,
-            lambda sent: isinstance(sent, Detour) and not any(isinstance(f, Evidence) for f in sent.facts),
-        )
+        self._transport.withdraw(now_ms, _is_detour_of_news)
 
     def on_sent(self, now_ms: int) -> None:
         if (self._evidence or self._news) and not self._is_rested:
@@ -147,13 +144,9 @@ class Detours:
 
     def on_timer(self, now_ms: int) -> None:
         transport, neighbours, self.wake_at_ms = self._transport, self._transport.neighbours, NEVER
-        is_rationed = self._ration.is_spent(now_ms, Use.NEWS)
+        kept = Evidence if self._ration.is_spent(now_ms, Use.NEWS) else object
         for queue in (self._evidence, self._news):
-            for each in [
-                e
-                for e in queue
-                if e.expires_ms <= now_ms or (is_rationed and not isinstance(e.fact, Evidence))
-            ]:
+            for each in [e for e in queue if e.expires_ms <= now_ms or not isinstance(e.fact, kept)]:
                 queue.remove(each)
                 self._pool.give_back(held_bytes(each.fact))
                 self.parking.park(now_ms, each.fact)
@@ -275,6 +268,10 @@ class Detours:
                 else:
                     queue.append(each)
         return sorted(packet, key=lambda each: -each.setbacks), packet_bytes
+
+
+def _is_detour_of_news(message: object) -> bool:
+    return isinstance(message, Detour) and not any(isinstance(fact, Evidence) for fact in message.facts)
 
 
 def _says(fact: Fact, other: Fact) -> bool:

@@ -234,6 +234,5 @@ def filters_only_by(tree: exp.Query, columns: set[str]) -> bool:
     """If those are measured, no station is ruled out by what it is or where it stands, or by FALSE."""
     tested = (column for each in tree.find_all(exp.Where, exp.Having) for column in each.find_all(exp.Column))
     parts = (part for each in tree.find_all(exp.Where, exp.Having) for part in _conjuncts(each.this))
-    return not (tree.find(exp.Join) or exp.false() in parts) and all(
-        c.name.lower() in columns for c in tested
-    )
+    is_measured = all(column.name.lower() in columns for column in tested)
+    return is_measured and not tree.find(exp.Join) and exp.false() not in parts

@@ -80,7 +80,7 @@ class Ways:
         return targets[~(is_found & self._is_long_sought(now_ms)[targets])]
 
     def zones_around(self, now_ms: int, targets: np.ndarray) -> set[int]:
-        """Those whose gateways a partition may have left the targets with, though the map shows a nearer way."""
+        """Those with whose gateways a partition may have left the targets, whatever the map shows."""
         monitor, detector, mesh = self._monitor, self._monitor.detector, self._refresh().mesh
         if (entrances := monitor.entrances) is None:
             return set()

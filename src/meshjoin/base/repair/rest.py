@@ -25,9 +25,8 @@ class Rest:
     def note_dispatch(self, now_ms: int, gaps: int = 1) -> None:
         monitor, from_ms = self.monitor, max(self._until_ms, now_ms - SAVED_GAPS * GAP_MS)
         self._has_poor_links &= from_ms == self._until_ms
-        self._has_poor_links |= (
-            monitor.air.has_spells(now_ms) or monitor.topology.poorer_links > FEW_POORER_LINKS
-        )
+        self._has_poor_links |= monitor.air.has_spells(now_ms)
+        self._has_poor_links |= monitor.topology.poorer_links > FEW_POORER_LINKS
         self._until_ms = min(from_ms + gaps * GAP_MS, now_ms + OWED_GAPS * GAP_MS)
 
     def note_roll_call(self, now_ms: int) -> None:
