@@ -18,6 +18,7 @@ FAILED_LINK_ETX = 6.0  # added for each recent failure, so that the next try com
 FALSE_ALARM_MS = 20_000
 FAILURES_KEPT_MS, RECENT_MS = 100_000, 30_000
 WIDE_SHARE, WIDE_NODES = 0.05, 20  # of the mesh, that make damage wide
+ASTRIDE_HOPS = 2
 RETURNING_MS = 6_000
 LONG_SILENCE_MS = 3 * SILENT_PARENT_MS // 2
 
@@ -35,6 +36,7 @@ class Reach(NamedTuple):
     beyond: np.ndarray  # like the area, but through any node, should it return
     severed: np.ndarray  # every fair way to it leads through a node that acknowledged nothing when last tried
     lost: np.ndarray  # in the area of a node that has failed its probes for longer than a spell could last
+    astride: np.ndarray  # near what seems to be a partition with a gateway on each side
 
 
 class Presence(NamedTuple):
@@ -244,4 +246,25 @@ class Monitor:
             areas(~reachable, outer),
             severed,
             ~reachable & np.isin(area, area[is_dead]),
+            self._astride(mesh),
         )
+
+    def _astride(self, mesh: Mesh) -> np.ndarray:
+        """The sign is a failed link whose far end has lately turned up at another gateway."""
+        is_near, heard_by, returned_ms = (
+            np.zeros(mesh.size, bool),
+            self.sides.heard_by,
+            self.detector.returned_ms,
+        )
+        if len(mesh.roots) == 1 or not self._failures:
+            return is_near
+        (one, other), (_, failed_ms) = (
+            np.array(list(self._failures)).T,
+            np.array(list(self._failures.values())).T,
+        )
+        is_cut = (heard_by[one] != heard_by[other]) & (heard_by[other] != one)
+        is_cut &= returned_ms[other] > np.maximum(failed_ms - FAILURES_KEPT_MS, 0)
+        is_near[other[is_cut]] = True
+        for _ in range(ASTRIDE_HOPS * is_cut.any()):
+            is_near[mesh.dst[is_near[mesh.src]]] = True
+        return is_near

@@ -107,7 +107,7 @@ class Ways:
     def _is_long_sought(self, now_ms: int) -> np.ndarray:
         detector = self._monitor.detector
         is_sought = (detector.state != ALIVE) & (self._sought_ms >= detector.suspected_ms)
-        return is_sought & (now_ms - self._sought_ms > SOUGHT_MS)
+        return is_sought & (now_ms - self._sought_ms > SOUGHT_MS) & ~self._monitor.reach.astride
 
     def _refresh(self) -> Reach:
         if (reach := self._monitor.reach) is not self._reach:

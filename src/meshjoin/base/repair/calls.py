@@ -38,6 +38,7 @@ from meshjoin.wire.messages import Flood
 
 HOP_TRIES, PAGE_TRIES, LEAST_HOPS = 4, 30, 12  # for a call to cross the mesh and its answers to come back
 AWAITED_CROSSINGS = 2  # of that time, for which a source within reach is left to its call
+SEEKING_CROSSINGS = 3  # the same for a suspect, if its answer may meet a partition
 STALLED_TRIES = 40  # without an answer to a source route
 ROUTED_SHARE = 0.25  # of the time to the deadline, that source routes have to themselves at most
 PROBED_SHARE = 0.5  # the same for a suspect, which is most likely dead, and would ignore a call
@@ -133,6 +134,11 @@ class Calls:
         was_probed = (detector.state >= DOWN) & self.monitor.is_probe_conclusive
         return self.monitor.reach.cut_off & (was_probed | has_ignored)
 
+    def may_yet_answer(self, now_ms: int) -> np.ndarray:
+        """A mask. With several roots, a first answer may have to find out which lie beyond a partition."""
+        is_soon = now_ms - self._called_ms < SEEKING_CROSSINGS * self._crossing_ms(1)
+        return is_soon & (self._ignored == 1) & (len(self.monitor.topology.roots) > 1)
+
     def untested(self) -> np.ndarray:
         """A mask. A way to it may have opened, and it has not been found to fail since."""
         tested_ms = np.maximum(self._called_ms, self.monitor.detector.down_ms)
@@ -169,10 +175,12 @@ class Calls:
             detector.apply(now_ms, deaf, Event.MISSED)
 
     def _renew_hope(self, now_ms: int) -> None:
-        """Ignored calls say nothing of a source once it is heard, or a new way into its area opens."""
+        """Ignored calls say nothing of a source once it is heard, or a new way into its area opens. Nor for
+        longer than a round near a partition, beyond which no probe would notice its return."""
         before, reach = self._reach or self.monitor.reach, self.monitor.reach
         self._reach = reach
         self._ignored[self.monitor.detector.heard_ms >= self._called_ms] = 0
+        self._ignored[reach.astride & ~reach.reachable & (self._called_ms < self.round.end_ms)] = 0
         if reach is not before:
             ways_in = reach.edge & ~(before.edge | before.reachable)
             is_reopened = np.isin(reach.beyond, reach.beyond[ways_in])

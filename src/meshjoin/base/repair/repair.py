@@ -161,11 +161,13 @@ class Repair:
     def _untested(self) -> np.ndarray:
         return np.any([z.calls.untested() & (self._zone_of == z.monitor.zone) for z in self.zones], axis=0)
 
-    def _confirmed_cut_off(self) -> np.ndarray:
+    def _confirmed_cut_off(self, now_ms: int) -> np.ndarray:
         cut_off = self._monitor.reach.cut_off
         concerned = set(self._zone_of[cut_off].tolist())
         each = (
-            z.calls.confirmed_cut_off() & z.monitor.has for z in self.zones if z.monitor.zone in concerned
+            z.calls.confirmed_cut_off() & ~z.calls.may_yet_answer(now_ms) & z.monitor.has
+            for z in self.zones
+            if z.monitor.zone in concerned
         )
         return reduce(np.logical_or, each, np.zeros_like(cut_off))
 

@@ -28,7 +28,7 @@ class Standings:
         controller: Controller,
         monitor: Monitor,
         roll_call: RollCall,
-        confirmed_cut_off: Callable[[], np.ndarray],
+        confirmed_cut_off: Callable[[int], np.ndarray],
         untested: Callable[[], np.ndarray],
     ) -> None:
         self._deadline_ms, self._timing = deployment.settings.deadline_ms, Timing.of(deployment.settings)
@@ -59,7 +59,7 @@ class Standings:
             self._away_ms[(silent_ms > 2 * AWAY_MS) & ~self._untested()] = now_ms - AWAY_MS
         # A node whose links are unknown is given a round, in which it would have made itself known.
         until_ms = self._round.end_ms - self._controller.round_ms * ~topology.is_known
-        is_confirmed = self._confirmed_cut_off()
+        is_confirmed = self._confirmed_cut_off(now_ms)
         self._given_up_ms[is_confirmed] = np.maximum(self._given_up_ms, until_ms)[is_confirmed]
         may_return = self._may_return(now_ms)
         # Links fail by chance too. A node that is heard again at once was never out of reach.
