@@ -51,6 +51,24 @@ def test_a_suspect_is_given_up_only_for_ignoring_a_thorough_call():
     assert calls and all(call.is_thorough for call in calls)
 
 
+def test_an_answer_to_a_first_call_has_the_time_to_try_the_ways_that_are_cut():
+    mesh = valley(4, 3).running(FLASH_FLOOD)
+    mesh.run_to(300).fault("crash", 5)
+    mesh.base.monitor.broken(300_000, 2, 5, probed=False)
+    mesh.run_to(400).measure(**STORM)
+    said = mesh.transcript()
+    mesh.run_until(lambda: any(isinstance(message, m.FloodedRequest) for _, message in said))
+    assert not mesh.run_to(mesh.now_s + 15).reports(390)
+    assert list(mesh.run_to(480).reports(390)[0].missing) == [5]
+
+
+def test_a_source_that_slept_through_its_call_and_woke_beyond_a_partition_is_called_again():
+    mesh = valley(10, 3).in_zones_of(4).running(FLASH_FLOOD, seed=115)
+    mesh.run_to(290).fault("sleep", 2, 3, 4, 5, 7, 10, 11, 16, 18, 21, 23, 25, 26, 27, 29, 30, for_s=127)
+    mesh.run_to(389).fault("partition", *range(23, 32), for_s=150)
+    mesh.keeps_every_promise()
+
+
 @pytest.mark.parametrize(("others_cost", "is_passed_on"), [(10, True), (16, False)])
 def test_copies_from_nearer_its_source_do_not_keep_a_host_from_passing_a_flood_on(others_cost, is_passed_on):
     transport = Transport(9, valley(4, 3).deployment.settings, bytes(16), Outbox(), Memory(32_768), Random(1))
