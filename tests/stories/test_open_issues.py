@@ -4,7 +4,7 @@ from unittest.mock import patch
 
 from meshjoin.base.catalog import queries
 from tests.support.known_issues import known_issue, promised
-from tests.support.mesh import FLASH_FLOOD, STORM, columns_of, line_of, summary
+from tests.support.mesh import line_of, summary
 
 
 @known_issue("rare-cast-is-admitted")
@@ -13,17 +13,6 @@ def test_a_query_that_is_admitted_has_an_answer_for_any_reading():
     mesh.running(summary("q", "SELECT node, ts, CAST(mm AS TINYINT) AS whole FROM rain")).measure(rain=200.0)
     failures = {report.failure for report in mesh.run_to(330).reports()}
     promised(not any(failures), failures)
-
-
-@known_issue("scale-violations")
-def test_no_source_is_named_when_each_side_of_a_partition_has_a_gateway():
-    """One bank of a river is left with the gateway at its head, and the rest with that at its mouth."""
-    mesh = columns_of("base", *["rain soil rain"] * 8, "gateway", seconds=360).in_zones_of(4)
-    mesh.running(FLASH_FLOOD).measure(**STORM)
-    mesh.run_to(400).fault("partition", *range(1, 26, 3), for_s=200)
-    violations = mesh.verdict().violations
-    assert all(each.detail.endswith("reachable and whole") for each in violations)
-    promised(not violations, violations)
 
 
 @known_issue("many-queries-start-slowly")

@@ -9,8 +9,10 @@ from meshjoin.net.neighbours import GOOD_ETX
 from meshjoin.net.pools import Memory
 from meshjoin.net.ports import Outbox
 from meshjoin.net.transport import Transport
+from meshjoin.scenario.model import ScheduledQuery
 from meshjoin.wire import messages as m
 from meshjoin.wire.frame import BROADCAST
+from tests.support.admission import PROBES
 from tests.support.mesh import FLASH_FLOOD, STORM, columns_of
 
 
@@ -52,14 +54,13 @@ def test_a_suspect_is_given_up_only_for_ignoring_a_thorough_call():
 
 
 def test_an_answer_to_a_first_call_has_the_time_to_try_the_ways_that_are_cut():
-    mesh = valley(4, 3).running(FLASH_FLOOD)
+    mesh = valley(4, 3).running(ScheduledQuery("probes", PROBES, 350_000))
     mesh.run_to(300).fault("crash", 5)
     mesh.base.monitor.broken(300_000, 2, 5, probed=False)
-    mesh.run_to(400).measure(**STORM)
     said = mesh.transcript()
-    mesh.run_until(lambda: any(isinstance(message, m.FloodedRequest) for _, message in said))
-    assert not mesh.run_to(mesh.now_s + 15).reports(390)
-    assert list(mesh.run_to(480).reports(390)[0].missing) == [5]
+    mesh.run_until(lambda: any(isinstance(message, m.FloodedRequest) for _, message in said), 200)
+    assert not mesh.run_to(mesh.now_s + 15).reports()
+    assert list(mesh.run_to(mesh.now_s + 40).reports()[0].missing) == [5]
 
 
 def test_a_source_that_slept_through_its_call_and_woke_beyond_a_partition_is_called_again():

@@ -25,7 +25,7 @@
 | [second-cluster-overflows](second-cluster-overflows.md) | A listing was admitted whose rows overflowed when two clusters burst at once | A listing of under eight columns whose burst makes over two million rows may need a shorter window. |
 | [silent-rounds-are-charged](silent-rounds-are-charged.md) | A mesh that spoke only twice an hour spent 200 times its price on orders | None. |
 | [small-ram-energy-is-not-priced](small-ram-energy-is-not-priced.md) | Nodes with little RAM spent several times their price, and died within the season | The rule is coarse. |
-| [spells-feed-on-their-own-news](spells-feed-on-their-own-news.md) | In air that loses over half of all frames in spells, a mesh that runs no query is empty in three weeks | None. |
+| [spells-feed-on-their-own-news](spells-feed-on-their-own-news.md) | In air that loses over half of all frames in spells, a mesh that runs no query was empty in three weeks | The tree and `status` of such a mesh are mended slowly. |
 | [spells-pass-for-a-fault](spells-pass-for-a-fault.md) | In air that fails in spells, a query runs on that would now be refused | The base cannot tell how long spells are, or whether they will last. |
 | [spent-battery-is-ignored](spent-battery-is-ignored.md) | A query was admitted as if every battery were full | The same text may be admitted one day and refused the next. |
 | [summaries-drain-a-battery](summaries-drain-a-battery.md) | Summaries in long windows were admitted, and emptied a battery long before the season ended | On 900 nodes, one such summary is admitted and a second is refused. |

@@ -1,16 +1,38 @@
-# With gateways on both sides of a partition, living sources along it are named
+# With gateways on both sides of a partition, living sources along it were named
 
-**How it showed.** `bench scale` had 16 findings at 3,000 nodes. All are of one window's end, in a partition of 898 nodes and gateways. With another seed for the base's radio there were none. The 62 at 10,000 nodes were not traced.
+**How it showed.** `bench scale` had 16 findings at 3,000 nodes, and 62 at 10,000. In the runs that were traced, each named source lay beside a partition. Fresh seed 8200003 with gateways showed it with 50 nodes.
 
 **Found by.** `bench scale`.
 
-**Cause.** Not size or load: 25 nodes show it. A frame that fails across the cut makes a suspect of the node, though it has a way to the other gateway. The base does not know on which side a node is, so it probes across the cut again.
-In the small case, the zone's call did not reach them through the next zone either.
+**Cause.** A frame that fails across the cut makes a suspect of a node that has a way to another gateway. Traces of small partitions showed six reasons why it stayed one.
 
-**Fix.** None.
+| what the trace showed | now |
+|---|---|
+| A node answered through the far gateway, and was next asked through the near one | The base notes which gateway heard it, and routes from there (`base/health/sides.py`) |
+| A call stayed in its zone, since the suspect's neighbours still seemed to have their way | The zones of its four nearest gateways are hosts, and that of the gateway which heard it |
+| A hosted flood died in the host. Two copies from nearer its source kept a whole row quiet | Those do not count |
+| A thin call died in a row of eight, which had heard eight copies, and was taken for ignored | With several roots, a call for a suspect is thorough |
+| At 10,000 nodes, an answer came 0.2 s after the report, and 32 s before the deadline | A first answer gets three times as long |
+| A node slept through its call, woke beyond the cut, and was only probed from then on | Near a link that seems cut, an ignored call counts for one round |
 
-**Test.** `tests/stories/test_open_issues.py::test_no_source_is_named_when_each_side_of_a_partition_has_a_gateway`, expected to fail.
+**Fix.** The second column. A mesh with one gateway sends the same frames as before.
+
+| small partitions with a finding | |
+|---|---|
+| before | 7 of 40 |
+| with the first row, of those 7 and the story | 3 of 8 |
+| with three rows | 1 of 42, a new one |
+| with four | 0 of 82 |
+| with five, and a crash of the base or half the nodes asleep just before | 3 of 40 |
+| with six, those three and 45 new ones | 0 of 48 |
+
+**Test.** `tests/stories/test_partitions.py`, and trial `8200003-gateways`.
+
+**Cost.** At 3,000 nodes and with four rows, the radios spent 1,156 J where they had spent 1,051, and the days fell from 201 to 189. That run has 33 faults in 45 minutes. Without faults nothing changes.
+With several gateways, the first report that names a dead node can come some 13 s later, within its deadline.
 
 **Tried and failed.** With several gateways: shun a link that has failed, hold it against no node that has been heard since, and call a node down only once every living neighbour has failed (`4227783e`).
-In eight small partitions, 33 findings became 8. That is no cure, and each dead node would cost a probe from every neighbour. It was not run on a large mesh.
-To note through which gateway each node was last heard, and to route from there, is untried.
+In eight small partitions, 33 findings became 8. That is no cure, and each dead node would cost a probe from every neighbour.
+
+**Not covered.** These were reasoned, and no run has shown them. A revision still names a node after a failed probe alone, if no live window has had it called.
+A node may be left with none of its four nearest gateways. And the planner still lays the tree across the cut, so the nodes beside it go by detours.

@@ -231,8 +231,9 @@ def _names_in(condition: exp.Expr) -> set[str]:
 
 
 def filters_only_by(tree: exp.Query, columns: set[str]) -> bool:
-    """If those are measured, no station is ruled out by what it is or where it stands, or by FALSE."""
+    """If those are measured, no station is ruled out by what it is or where it stands, or by a constant."""
     tested = (column for each in tree.find_all(exp.Where, exp.Having) for column in each.find_all(exp.Column))
-    parts = (part for each in tree.find_all(exp.Where, exp.Having) for part in _conjuncts(each.this))
+    parts = (part for each in tree.find_all(exp.Where) for part in _conjuncts(each.this))
     is_measured = all(column.name.lower() in columns for column in tested)
-    return is_measured and not tree.find(exp.Join) and exp.false() not in parts
+    has_constant = any(part != exp.true() and not part.find(exp.Column) for part in parts)
+    return is_measured and not (has_constant or tree.find(exp.Join))
