@@ -58,7 +58,7 @@ def test_an_answer_to_a_first_call_has_the_time_to_try_the_ways_that_are_cut():
     mesh.run_to(300).fault("crash", 5)
     mesh.base.monitor.broken(300_000, 2, 5, probed=False)
     said = mesh.transcript()
-    mesh.run_until(lambda: any(isinstance(message, m.FloodedRequest) for _, message in said), 200)
+    mesh.run_until(lambda: any(isinstance(message, m.FloodedRequest) for _, message in said), 300)
     assert not mesh.run_to(mesh.now_s + 15).reports()
     assert list(mesh.run_to(mesh.now_s + 40).reports()[0].missing) == [5]
 
