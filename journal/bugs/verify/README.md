@@ -36,3 +36,4 @@
 | [verify-repeats-a-change-of-the-fleet](verify-repeats-a-change-of-the-fleet.md) | `meshjoin verify` charged a retirement to every quarter of an hour of the season | None. |
 | [verify-blames-an-edit-of-a-paused-query](verify-blames-an-edit-of-a-paused-query.md) | The verifier took two kinds of request for a base's own doing | None. |
 | [verify-blames-the-last-season](verify-blames-the-last-season.md) | After a new `commissioned`, `verify` called all earlier windows false | None. |
+| [verify-wants-a-sensor-for-where-false](verify-wants-a-sensor-for-where-false.md) | The verifier wanted a stopped sensor listed by a query that reads no station | None. |
