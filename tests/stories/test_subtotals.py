@@ -2,6 +2,8 @@
 
 import pytest
 
+from meshjoin.base.evidence.dossier import NO_BLOCK
+from meshjoin.wire.messages import Dispatch
 from tests.support.mesh import columns_of, summary
 from tests.support.rolling_joins import WETNESS
 
@@ -73,3 +75,16 @@ def test_a_dead_sensor_is_listed_though_it_works_again_before_the_round_ends(sel
     mesh = columns_of("base", "rain rain soil", seconds=1_600).not_sampling(1, 880, 1_350)
     mesh.running(total("q", 450, select), SHORTENS_ROUNDS, strategy="path").keeps_every_promise()
     assert [last_report(mesh, end_s).no_reading for end_s in (900, 1_350, 1_800)] == [(), (1,), ()]
+
+
+def test_a_long_total_gets_past_a_short_span_that_was_answered_with_bounds():
+    mesh = columns_of("base", "rain", seconds=96_000)
+    mesh.running(summary("wet", "SELECT node, ts, mm FROM rain WHERE mm > 1")).measure(rain=5)
+    for dry_s in 4_200, 5_400:
+        mesh.run_to(dry_s).measure(rain=0)
+        mesh.run_to(dry_s + 90).measure(rain=5)
+    days = summary("q", "SELECT sum(mm) FROM rain WHERE mm > 0.2", "HOPPING (SIZE 25 HOURS, ADVANCE BY 1 HOUR)")
+    assert mesh.run_to(7_500).base.desk.submit(7_500_000, days, at_once=True).admitted
+    said = mesh.run_to(7_800).transcript()
+    assert mesh.run_to(7_900) and not [message for _, message in said if isinstance(message, Dispatch)]
+    assert not mesh.base.windows.dossier.view(NO_BLOCK, 3_600_000, 7_200_000).unheard[1]

@@ -132,15 +132,21 @@ class View:
         return _firsts(zip(self._pattern[at].tolist(), *bits.tolist(), strict=True), stations)
 
     def span_to_ask_for(self, station: int) -> tuple[int, int] | None:
-        """From the first to the last moment that is lacking and not lost. In a long window, to the end of its
-        first such stretch, since days may lie before the next."""
+        """From the first to the last moment that is lacking and not lost. In a long window days may lie
+        between those, so it is only the first stretch of which nothing is known, or else the first of all."""
         if station not in self._to_ask_for:
             spans = [span for span in self.lacking(station) if not span.lost]
             if self._is_thin:
+                spans = [span for span in spans if span.unseen is self.ledger.anything[station]] or spans
                 breaks = (at for at in range(1, len(spans)) if spans[at - 1].end_ms < spans[at].start_ms)
                 spans = spans[: next(breaks, None)]
             self._to_ask_for[station] = (spans[0].start_ms, spans[-1].end_ms) if spans else None
         return self._to_ask_for[station]
+
+    def may_be_bounded(self, station: int) -> bool:
+        """Whether bounds on the `span_to_ask_for` would be any gain. They leave it lacking, so they settle no
+        source that has lost a part, and in a long window the same stretch would be asked for again."""
+        return not self.has_lost[station] and (bool(self.unheard[station]) or not self._is_thin)
 
     def lacking(self, station: int) -> list[Span]:
         """The parts of the span in which the source may have readings that matter and are not here."""

@@ -44,10 +44,9 @@ class Case(NamedTuple):
         return find_unsettled(self.join, self.view, reluctance)
 
     def needs(self, stations: list[int]) -> Needs:
-        """No band settles a source that has lost part of the window, so it must send its readings."""
         view, rolling = self.view, self.rolling
         alike = view.alike(stations, *((rolling.known, rolling.withheld) if rolling else ()))
-        found = {first: self.need(first, is_banded=not view.has_lost[first]) for first in set(alike)}
+        found = {first: self.need(first, is_banded=view.may_be_bounded(first)) for first in set(alike)}
         needs = list(map(found.__getitem__, alike))
         return dict(zip(compress(stations, needs), filter(None, needs), strict=True))
 

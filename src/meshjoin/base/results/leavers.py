@@ -88,7 +88,7 @@ class Leavers:
                 involved += [*pairs.left.tolist(), *pairs.right.tolist()]
                 for station in pairs.wanted.tolist():
                     if lacking := view.span_to_ask_for(station):
-                        is_banded = station != part.station and not view.has_lost[station]
+                        is_banded = station != part.station and view.may_be_bounded(station)
                         needs.append((station, Need(*lacking, frozenset([part.join] * is_banded))))
         return gathered(needs), involved
 
