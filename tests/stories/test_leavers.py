@@ -1,6 +1,7 @@
 """A source is retired while something else changes. The verifier judges each run."""
 
 from dataclasses import replace
+from decimal import Decimal
 from functools import partial
 
 import pytest
@@ -102,6 +103,17 @@ def test_a_leaver_keeps_its_rows_though_those_that_stay_share_one_threshold(sele
         mesh.run_to(1_199).fault("wipe", 4, for_s=2, when=partial(has_reported, mesh, 4))
     assert not mesh.verdict(operated=True).violations
     assert [(report.status, report.total_rows) for report in mesh.reports(600)] == [("complete", 3)]
+
+
+def test_or_though_a_term_changes_its_scale_and_is_always_zero_for_one_gauge():
+    mesh = columns_of("base", "rain rain rain soil", seconds=1_140)
+    limits = Lookup(("gauge", "wet"), tuple(enumerate(map(Decimal, ("0.550", "0.000", "0.500")), 1)))
+    mesh.deployment = replace(mesh.deployment, lookups={"limits": limits})
+    select = f"SELECT sum(s.saturation * l.wet) {BY_GAUGE}"
+    mesh.running(summary("wet", select, TEN_MINUTES), strategy="path").measure(**STORM)
+    change(mesh.run_to(950), lambda fleet: fleet.retire(1))
+    assert not mesh.verdict(operated=True).violations
+    assert [report.status for report in mesh.reports(600)] == ["complete"]
 
 
 def test_or_though_it_was_the_farthest_that_passed_a_condition_which_no_node_can_test():

@@ -18,7 +18,7 @@ from typing import NamedTuple
 import numpy as np
 
 from meshjoin.base.catalog import Entry
-from meshjoin.base.evidence.meaning import Conversion, agree, conversions, converted, spelt_out, terms_of
+from meshjoin.base.evidence.meaning import Conversion, agree, common_conversion, conversions, converted, spelt_out, terms_of
 from meshjoin.base.evidence.rounds import Coverage, Rolled
 from meshjoin.memo import kept_with_first
 from meshjoin.net.ports import NEVER
@@ -129,8 +129,7 @@ def only_adds_pairs(without: Join, whole: Join, leavers: Sequence[int]) -> Conve
     was, now = ((join, conjunction(*join.block.own, join.block.joint)) for join in (without, whole))
     ends = without.left, without.right
     is_alike = _groups(without, without.sources) == _groups(whole, without.sources)
-    found = conversions(without, whole, ends) if is_alike and agree(was, now, ends).all() else []
-    return found[0] if found and found.count(found[0]) == len(found) else None
+    return common_conversion(without, whole, ends) if is_alike and agree(was, now, ends).all() else None
 
 
 def is_among(join: Join, other: Join) -> np.ndarray:

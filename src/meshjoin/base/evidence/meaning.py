@@ -67,6 +67,30 @@ def conversions(old: Join, new: Join, ends: Ends) -> list[Conversion | None]:
     return [None if None in each else each for each in zip(*columns, strict=True)]
 
 
+def common_conversion(old: Join, new: Join, ends: Ends) -> Conversion | None:
+    """One that holds for all the pairs, and so for their sums."""
+    found = []
+    for term in terms_of(new):
+        known = ((at, each.expr) for at, each in enumerate(terms_of(old)) if each.fold == term.fold)
+        ways = ((at, by) for at, expr in known if (by := _common_factor((old, expr), (new, term.expr), ends)))
+        if not (way := next(ways, None)):
+            return None
+        found.append(way)
+    return tuple(found)
+
+
+def _common_factor(old: Code, new: Code, ends: Ends) -> Fraction | None:
+    """A pair whose term is always 0 seems to have the factor 1, but any will do for it."""
+    by, *others = set(_factors(old, new, ends)) - {Fraction(1)} or {Fraction(1)}
+    if others or not by:
+        return None
+    scaled = (
+        (join, Operation(Op.MUL, (expr, Constant(times))))
+        for (join, expr), times in ((old, by.numerator), (new, by.denominator))
+    )
+    return by if by == 1 or set(_factors(next(scaled), next(scaled), ends)) == {1} else None
+
+
 def converted(row: tuple[int, ...], conversion: Conversion) -> tuple[int, ...]:
     """A count and its terms, or nothing. Terms are whole for every reading, so no fraction is left."""
     return row and (row[0], *(int(row[1 + at] * factor) for at, factor in conversion))
