@@ -8,6 +8,7 @@ import pytest
 from meshjoin.deployment import Lookup
 from tests.support.days import HOUR, slow_mesh
 from tests.support.fleet import change
+from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import STORM, columns_of, summary
 from tests.support.rolling_joins import NEAR
 
@@ -118,3 +119,70 @@ def test_or_a_new_text_whose_window_ends_before_the_base_has_read_all(monkeypatc
     monkeypatch.setattr("meshjoin.base.results.windows.Windows.reload", lambda _: False)
     assert mesh.run_to(6_900).base.desk.replace(6_900_000, new, at_once=True).admitted
     assert mesh.run_to(7_300).reports(HOUR)[-1].gaps == ((1, 4_800_000, 2_000 * HOUR),)
+
+
+def factors(*rows):
+    return Lookup(("gauge", "factor"), tuple((node, by and Decimal(f"{by:.3f}")) for node, by in rows))
+
+
+def calibrated(select, *rows):
+    mesh = columns_of("base", "rain rain rain soil", seconds=2_400).noisy(9)
+    mesh.deployment = replace(mesh.deployment, lookups={"factors": factors(*rows)})
+    mesh.running(summary("q", select, "HOPPING (SIZE 30 MINUTES, ADVANCE BY 5 MINUTES)"), strategy="path")
+    mesh.measure(**STORM)
+    return mesh
+
+
+def left_out(mesh):
+    violations, report = mesh.verdict(operated=True).violations, mesh.reports(300)[-1]
+    return [*violations, *report.excluded, *report.gaps]
+
+
+BY_FACTOR = "JOIN factors ON gauge = r.node GROUP BY 1"
+CORRECTED = f"SELECT r.node, sum(mm * factor), min(mm * factor), count(factor) FROM rain r {BY_FACTOR}"
+WEIGHED = f"SELECT r.node, sum(mm * factor * saturation) {NEAR} {BY_FACTOR}"
+
+
+@pytest.mark.parametrize(
+    ("select", "before", "after"),
+    [
+        *((select, *change) for select in (CORRECTED, WEIGHED) for change in ((1.1, None), (None, 1.1))),
+        *(
+            (f"SELECT r.node, {fold}(mm * factor) {NEAR} {BY_FACTOR}", *change)
+            for fold, change in (("max", (1.1, 1.05)), ("min", (1.05, -1)), ("max", (1.05, None)))
+        ),
+    ],
+    ids=lambda each: str(each)[-42:],
+)
+def test_a_dead_gauges_word_outlasts_another_gauges_empty_cell_or_new_factor(select, before, after):
+    mesh = calibrated(select, (1, 1.05), (2, 1.05), (3, before))
+    mesh.run_to(1_260).fault("crash", 1)
+    table = factors((1, 1.05), (2, 1.05), (3, after))
+    assert mesh.run_to(1_400).base.desk.load_table(1_400_000, "factors", table).version
+    assert left_out(mesh) == [(1, 1_200_000, 2_100_000)]
+
+
+@pytest.mark.parametrize("select", [CORRECTED, WEIGHED], ids=["total", "join"])
+@pytest.mark.parametrize(("others", "own"), [(1.05, None), (None, 1.05)])
+def test_a_leaver_counts_though_it_alone_has_an_empty_cell_or_alone_has_none(select, others, own):
+    mesh = calibrated(select, (1, others), (2, others), (3, own))
+    change(mesh.run_to(1_400), lambda fleet: fleet.retire(3))
+    assert not left_out(mesh)
+
+
+def test_a_leavers_panes_outlast_a_later_change_of_the_others_terms():
+    mesh = calibrated(CORRECTED, (1, 1.5), (2, 1.5), (3, 1.1))
+    change(mesh.run_to(1_000), lambda fleet: fleet.retire(3))
+    mesh.run_to(1_100).fault("crash", 3)
+    table = factors((1, 1.055), (2, None), (3, 1.1))
+    assert mesh.run_to(1_600).base.desk.load_table(1_600_000, "factors", table).version
+    assert not left_out(mesh)
+
+
+@known_issue("second-lookup-row-changes-the-plan")
+def test_a_leaver_counts_though_it_alone_has_two_rows_in_a_lookup_table():
+    mesh = calibrated(CORRECTED, (1, 1.5), (2, 1.5), (3, 1.1), (3, 1.2))
+    change(mesh.run_to(1_400), lambda fleet: fleet.retire(3))
+    report = mesh.run_to(2_300).reports(300)[-1]
+    assert report.total_rows >= 2
+    promised(not report.excluded, report)

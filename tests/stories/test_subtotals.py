@@ -83,7 +83,9 @@ def test_a_long_total_gets_past_a_short_span_that_was_answered_with_bounds():
     for dry_s in 4_200, 5_400:
         mesh.run_to(dry_s).measure(rain=0)
         mesh.run_to(dry_s + 90).measure(rain=5)
-    days = summary("q", "SELECT sum(mm) FROM rain WHERE mm > 0.2", "HOPPING (SIZE 25 HOURS, ADVANCE BY 1 HOUR)")
+    days = summary(
+        "q", "SELECT sum(mm) FROM rain WHERE mm > 0.2", "HOPPING (SIZE 25 HOURS, ADVANCE BY 1 HOUR)"
+    )
     assert mesh.run_to(7_500).base.desk.submit(7_500_000, days, at_once=True).admitted
     said = mesh.run_to(7_800).transcript()
     assert mesh.run_to(7_900) and not [message for _, message in said if isinstance(message, Dispatch)]

@@ -476,3 +476,11 @@ def test_a_name_that_a_star_gives_is_neither_an_outer_column_nor_a_written_alias
     assert all(block.joint == TRUE and set(block.own) == {TRUE} for block in query.blocks)
     select = f"SELECT s.node / r.node AS s1, {star.replace('@', 's1')} {PAIRS} WHERE s1 > 4"
     assert sources(plan(select).blocks[0]) == sources(plan(f"SELECT 1 {PAIRS}").blocks[0])
+
+
+@pytest.mark.parametrize("keys", ["", "r.node", "r.zone", "r.name"])
+@pytest.mark.parametrize(("body", "zone"), [("FROM rain r", "r.zone"), (PAIRS, "(r.zone - s.zone)")])
+def test_a_term_is_folded_though_some_stations_lack_a_cell_of_it(body, zone, keys):
+    folds = ", ".join(f"{fold}(r.mm * {zone} - 3)" for fold in ("sum", "min", "max", "count", "avg"))
+    query = checked(f"SELECT {folds}, count(*), {keys or 1} {body} {keys and 'GROUP BY ' + keys}")
+    assert query.over_partials

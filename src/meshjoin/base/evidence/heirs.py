@@ -18,7 +18,16 @@ from typing import NamedTuple
 import numpy as np
 
 from meshjoin.base.catalog import Entry
-from meshjoin.base.evidence.meaning import Conversion, agree, common_conversion, conversions, converted, spelt_out, terms_of
+from meshjoin.base.evidence.meaning import (
+    Conversion,
+    agree,
+    common_conversion,
+    conversions,
+    converted,
+    spelt_out,
+    terms_of,
+    uses_at,
+)
 from meshjoin.base.evidence.rounds import Coverage, Rolled
 from meshjoin.memo import kept_with_first
 from meshjoin.net.ports import NEVER
@@ -39,6 +48,8 @@ class Bequest(NamedTuple):
     key: BlockKey
     sources: frozenset[int]  # whose predicates mean the same in both
     summed: Mapping[int, Conversion]  # those of them whose panes serve too
+    sliced: frozenset[int]  # and those whose slices do
+    joins: tuple[Join, Join]
     has_readings: bool  # the readings that were sent for the old block were not thinned too far for the new
     after_ms: int  # the heir has no use for batches that ended by then
     until_ms: int = NEVER  # when the source left, if it is a leaver
@@ -161,26 +172,44 @@ def _bequests(old: Entry, new: Entry) -> Iterator[Bequest]:
     def bequest(old_key: BlockKey, was: Join, key: BlockKey, now: Join, among: np.ndarray | bool) -> Bequest:
         stations, summed = np.flatnonzero(_unchanged(was, now) & among), {}
         # Panes that are shorter than the window keep each source's totals apart.
-        is_apart = len(now.block.tables) == 1 and pane_ms(new.query) < min(
-            old.query.size_ms, new.query.size_ms
-        )
-        if is_apart:
+        is_apart = pane_ms(new.query) < min(old.query.size_ms, new.query.size_ms)
+        is_of_a_kind, sources = type(was.block.result) is type(now.block.result), frozenset(stations.tolist())
+        if is_apart and is_of_a_kind and len(now.block.tables) == 1:
             each = zip(stations.tolist(), conversions(was, now, (stations, stations)), strict=True)
             summed = {station: conversion for station, conversion in each if conversion is not None}
-        has_readings = peaks_serve(was, now)
-        return Bequest(old_key, key, frozenset(stations.tolist()), summed, has_readings, new.unbroken_from_ms)
+        sliced = frozenset(
+            station for station in sources if is_of_a_kind and _slices_serve(was, now, station)
+        )
+        joins = was, now
+        return Bequest(
+            old_key, key, sources, summed, sliced, joins, peaks_serve(*joins), new.unbroken_from_ms
+        )
 
-    whole, keys = new.with_leavers(new.next_start_ms), (keyed_blocks(e.plan_id, e.query) for e in (old, new))
-    for was, now, full, old_key, key in zip(old.joins, new.joins, whole.joins, *keys, strict=False):
-        if key != old_key and type(was.block.result) is type(now.block.result):
+    before, whole = (each.with_leavers(new.next_start_ms) for each in (old, new))
+    olds, news = (
+        zip(keyed_blocks(text.plan_id, text.query), text.joins, its_whole.joins, strict=False)
+        for text, its_whole in ((old, before), (new, whole))
+    )
+    for (old_key, was, was_full), (key, now, full) in zip(olds, news, strict=False):
+        if key != old_key:
             yield bequest(old_key, was, key, now, True)
-        for station, at_ms in whole.left_ms.items():
-            if full.sources[station] and type(was.block.result) is type(full.block.result):
-                own, is_it = leavers_key(new, key[1], full, station), np.arange(len(full.sources)) == station
+        for station, at_ms in (each for each in whole.left_ms.items() if full.sources[each[0]]):
+            under, of = old_key, was
+            if station in before.left_ms:
                 under, of = (
-                    (_compiled_key(new, key[1], full, station), full) if old is new else (old_key, was)
+                    (_compiled_key if old is new else leavers_key)(old, key[1], was_full, station),
+                    was_full,
                 )
-                yield bequest(under, of, own, full, is_it)._replace(until_ms=at_ms)
+            own, is_it = leavers_key(new, key[1], full, station), np.arange(len(full.sources)) == station
+            yield bequest(under, of, own, full, is_it)._replace(until_ms=at_ms)
+
+
+def _slices_serve(was: Join, now: Join, station: int) -> bool:
+    return was.uses == now.uses or all(
+        form.can_be_made_of(was.forms[side], uses_at(now, side, station))
+        for side, form in enumerate(now.forms)
+        if now.paired[side][station]
+    )
 
 
 def _own_word(coverage: Coverage, sources: frozenset[int] | Mapping[int, object]) -> Coverage:
@@ -218,11 +247,15 @@ def _panes(coverage: Coverage, bequest: Bequest) -> Iterator[Coverage]:
 
 def _slices(coverage: Coverage, bequest: Bequest) -> Iterator[Coverage]:
     by_key: dict[BlockKey, Rolled] = {each.key: each for each in coverage.rolled if each.is_slice}
-    if (old := by_key.get(bequest.old_key)) and bequest.key not in by_key:
-        heir = _own_word(coverage, bequest.sources)
-        parts = tuple({s: part[s] for s in heir.covered if s in part} for part in old.parts)
+    (was, now), old = bequest.joins, by_key.get(bequest.old_key)
+    if old and old.uses == was.uses and bequest.key not in by_key:  # not another release's
+        heir = _own_word(coverage, bequest.sliced)
+        parts = [{s: part[s] for s in heir.covered if s in part} for part in old.parts]
+        for side in (side for side in (0, 1) if was.uses[side] != now.uses[side] and heir.covered):
+            digests = (each for each in parts[side].items() if now.paired[side][each[0]])
+            parts[side] = {s: now.forms[side].made_of(was.forms[side], digest) for s, digest in digests}
         if heir.covered:
-            yield heir._replace(rolled=(old._replace(key=bequest.key, parts=parts),))
+            yield heir._replace(rolled=(old._replace(key=bequest.key, uses=now.uses, parts=tuple(parts)),))
 
 
 def _unchanged(was: Join, now: Join) -> np.ndarray:

@@ -13,6 +13,7 @@ Equal normal forms agree on every reading. Unequal ones may agree too, which onl
 
 from collections import Counter
 from collections.abc import Callable, Hashable, Mapping, Sequence
+from dataclasses import replace
 from fractions import Fraction
 from itertools import product
 from math import gcd
@@ -20,12 +21,13 @@ from typing import TypeVar
 
 import numpy as np
 
-from meshjoin.query.algebra import fields
+from meshjoin.query.algebra import arithmetic, fields
 from meshjoin.query.code import Op
 from meshjoin.query.compile import compile_program, static_columns_of
 from meshjoin.query.join import Join
-from meshjoin.query.logical import Term, Totals
+from meshjoin.query.logical import Fold, Term, Totals
 from meshjoin.query.model import Constant, Expr, Operation, Static
+from meshjoin.query.uses import uses_of
 
 T = TypeVar("T")
 
@@ -33,7 +35,7 @@ Code = tuple[Join, Expr]
 Ends = Sequence[np.ndarray]
 """The left and the right station of each of some pairs."""
 Conversion = tuple[tuple[int, Fraction], ...]
-"""For each term of one block: the place of another's term, and the factor by which the two differ."""
+"""For each term of one block: the place of another's, or -1 for its count, and the factor by which the two differ."""
 
 MOST_MONOMIALS = 64  # a longer product is not multiplied out, or nested ones would take exponential time
 
@@ -57,7 +59,7 @@ def conversions(old: Join, new: Join, ends: Ends) -> list[Conversion | None]:
     columns = []
     for place, term in enumerate(terms_of(new)):
         found: list[tuple[int, Fraction] | None] = [None] * len(ends[0])
-        for at, known in sorted(enumerate(terms_of(old)), key=lambda each: each[0] != place):
+        for at, known in sorted(_terms_and_count(old), key=lambda each: each[0] != place):
             if known.fold == term.fold and None in found:
                 factors = _factors((old, known.expr), (new, term.expr), ends)
                 found = [each or ((at, by) if by else None) for each, by in zip(found, factors, strict=True)]
@@ -71,7 +73,7 @@ def common_conversion(old: Join, new: Join, ends: Ends) -> Conversion | None:
     """One that holds for all the pairs, and so for their sums."""
     found = []
     for term in terms_of(new):
-        known = ((at, each.expr) for at, each in enumerate(terms_of(old)) if each.fold == term.fold)
+        known = ((at, each.expr) for at, each in _terms_and_count(old) if each.fold == term.fold)
         ways = ((at, by) for at, expr in known if (by := _common_factor((old, expr), (new, term.expr), ends)))
         if not (way := next(ways, None)):
             return None
@@ -98,6 +100,31 @@ def converted(row: tuple[int, ...], conversion: Conversion) -> tuple[int, ...]:
 
 def terms_of(join: Join) -> tuple[Term, ...]:
     return join.block.result.terms if isinstance(join.block.result, Totals) else ()
+
+
+def _terms_and_count(join: Join) -> list[tuple[int, Term]]:
+    return [*enumerate(terms_of(join)), (-1, Term(Fold.SUM, Constant(1)))]
+
+
+def uses_at(join: Join, side: int, station: int) -> tuple[int, ...]:
+    """What that station's digests must have. With its own values put in, that may be less than all do."""
+
+    def put_in(expr: Expr) -> Expr:
+        match expr:
+            case Static() if expr.side == side:
+                return Constant(int(join.static_array(expr.name)[station]))
+            case Operation(Op.ADD | Op.SUB | Op.MUL as op, (a, b)):
+                return arithmetic(op, put_in(a), put_in(b))
+            case Operation(op, operands):
+                return Operation(op, tuple(map(put_in, operands)))
+        return expr
+
+    result = join.block.result
+    if isinstance(result, Totals):
+        result = replace(result, terms=tuple(Term(each.fold, put_in(each.expr)) for each in result.terms))
+    return uses_of(
+        replace(join.block, joint=put_in(join.block.joint), result=result), side, len(join.uses[side])
+    )
 
 
 def spelt_out(code: Code, station: int, is_predicate: bool) -> str:

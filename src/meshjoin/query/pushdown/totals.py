@@ -1,10 +1,12 @@
 """Rule: count, sum, avg, min and max are folded in the mesh, for each group of one side's sources.
 
-It is safe, on top of what `grouping` asks, when each argument is exact integer arithmetic that is never
-NULL in a match and does not depend on a reading's time. Counts and sums of parts then add up, and the
-least of their minima is the minimum. An average is the sum over the count, as far as `averages`
-allows. Each result is cast to the
-type that DuckDB gives the original.
+It is safe, on top of what `grouping` asks, when each argument is exact integer arithmetic that does not depend
+on a reading's time, and is NULL in a match only for a static cell. Counts and sums of parts then add up, and
+the least of their minima is the minimum. An average is the sum over the count, as far as `averages` allows.
+Each result is cast to the type that DuckDB gives the original.
+
+For a NULL, nodes fold a value that changes nothing, and one more term counts the matches that have none. So
+one station's empty cell leaves what the others do, and what they have said, as it was.
 
 Sources are merged only if they agree in every static column that the rest of the SELECT mentions. So a
 FILTER on those columns, and an aggregate of them that ignores repeats, are kept as written:
@@ -16,9 +18,11 @@ from decimal import Decimal
 
 from sqlglot import exp
 
-from meshjoin.query.algebra import conjunction, conjuncts, fields
+from meshjoin.query.algebra import arithmetic, conjunction, conjuncts, fields
+from meshjoin.query.code import Op
+from meshjoin.query.fixed import Number
 from meshjoin.query.logical import Fold, Term, Totals
-from meshjoin.query.model import TRUE, Static, Time
+from meshjoin.query.model import TRUE, Constant, Expr, Operation, Static, Time
 from meshjoin.query.pushdown.averages import rounds_the_sum_first
 from meshjoin.query.pushdown.constants import Constants
 from meshjoin.query.pushdown.grouping import (
@@ -35,6 +39,7 @@ from meshjoin.query.sql.dialect import printed
 from meshjoin.query.sql.lower import CannotLower, Lowering, Value
 from meshjoin.query.sql.scope import Reference
 
+ONE: Expr = Constant(1)
 _FOLDS: dict[type, Fold] = {exp.Sum: Fold.SUM, exp.Avg: Fold.SUM, exp.Min: Fold.MIN, exp.Max: Fold.MAX}
 
 
@@ -71,16 +76,35 @@ def _argument(aggregate: Aggregate, grouping: Grouping) -> Value | None:
         raise CannotLower
     if aggregate.argument is None:
         return None
-    cover, block = grouping.cover, grouping.cover.block
-    value = Lowering(cover.sides, cover.scope.resolve).number(aggregate.argument)
-    assured = {TRUE, *conjuncts(conjunction(block.static, *block.own, block.joint))}
-    if not assured.issuperset(conjuncts(value.known)):
-        raise CannotLower
-    if isinstance(aggregate.call, exp.Count):
+    value = Lowering(grouping.cover.sides, grouping.cover.scope.resolve).number(aggregate.argument)
+    if _one_if_known(value, grouping) == ONE and isinstance(aggregate.call, exp.Count):
         return None
     if any(isinstance(field, Time) for field in fields(value.number.expr)):
         raise CannotLower
     return value
+
+
+def _one_if_known(value: Value, grouping: Grouping) -> Expr:
+    """In a match: 0 if it is NULL, and else 1. Raises CannotLower if that depends on a reading."""
+    block, product = grouping.cover.block, ONE
+    assured = {TRUE, *conjuncts(conjunction(block.static, *block.own, block.joint))}
+    for each in (each for each in conjuncts(value.known) if each not in assured):
+        match each:
+            case Operation(Op.FALSE):
+                return Constant(0)
+            case Operation(Op.NE, (Static() as flag, Constant(0))):
+                product = arithmetic(Op.MUL, product, flag)
+            case _:
+                raise CannotLower
+    return product
+
+
+def _or_neutral(fold: Fold, number: Number, is_known: Expr) -> Expr:
+    expr = arithmetic(Op.MUL, number.expr, is_known)
+    if fold is Fold.SUM:
+        return expr
+    neutral = Constant(number.hi if fold is Fold.MIN else number.lo)
+    return arithmetic(Op.ADD, expr, arithmetic(Op.MUL, arithmetic(Op.SUB, ONE, is_known), neutral))
 
 
 def _refolded(
@@ -89,13 +113,21 @@ def _refolded(
     """The aggregate as SQL over the partials. Its term is added to `terms`, unless it is there already."""
     stations, condition = grouping.cover.sides[side], aggregate.condition
     only = f" FILTER (WHERE {printed(qualified(condition, grouping.cover.scope))})" if condition else ""
+
+    def folded_again(term: Term) -> str:
+        if term not in terms:
+            terms.append(term)
+        return f"{term.fold.name}({partial_column(stations, f'term_{terms.index(term)}')}){only}"
+
     count = f"sum({partial_column(stations, 'matches')}){only}"
-    if value is None:
+    if (is_known := _one_if_known(value, grouping) if value else ONE) != ONE:
+        count = folded_again(Term(Fold.SUM, is_known))
+    if value is None or isinstance(aggregate.call, exp.Count):
         return f"coalesce({count}, 0)"
-    term = Term(_FOLDS[type(aggregate.call)], value.number.expr)
-    if term not in terms:
-        terms.append(term)
-    folded = f"{term.fold.name}({partial_column(stations, f'term_{terms.index(term)}')}){only}"
+    fold = _FOLDS[type(aggregate.call)]
+    folded = folded_again(Term(fold, _or_neutral(fold, value.number, is_known)))
+    if is_known != ONE:
+        folded = f"(CASE WHEN {count} > 0 THEN {folded} END)"
     exact = f"CAST({folded} AS DECIMAL(38, 0)) * {Decimal(1).scaleb(-value.number.scale):f}"
     if not isinstance(aggregate.call, exp.Avg):
         return exact
