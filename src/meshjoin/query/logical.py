@@ -29,6 +29,9 @@ PARTIALS_TABLE = "partials"
 Partials = Mapping[int, tuple[int, ...]]
 _MOST_STATIONS = 1 << 24
 
+NO_VALUE = 2**62
+"""Stands for NULL in a least, and its negative in a greatest. It is the same at any scale."""
+
 
 class Fold(IntEnum):
     SUM = 0

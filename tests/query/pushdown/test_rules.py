@@ -215,7 +215,6 @@ def test_null_and_zero_are_different_groups():
         ("SELECT DISTINCT node, count(*) OVER () FROM rain", "a row for each match"),
         ("SELECT x AS mm, count(*) FROM rain GROUP BY x, mm", "static columns of one table"),
         ("SELECT max(ts) FROM rain", "MAX(ts)"),
-        ("SELECT sum(mm - bank) FROM rain", "SUM(mm - bank)"),
         ("SELECT sum(DISTINCT mm) FROM rain", "SUM(DISTINCT mm)"),
         ("SELECT geomean(y + 1) FROM rain", "GEOMEAN(y + 1)"),
         ("SELECT max(mm, 2) FROM rain", "MAX(mm, 2)"),

@@ -28,7 +28,7 @@ from meshjoin.query.answers.cost import Cost, cost_of
 from meshjoin.query.answers.uncountable import why_uncountable
 from meshjoin.query.boxes import Readings
 from meshjoin.query.join import Join
-from meshjoin.query.logical import Query
+from meshjoin.query.logical import Matches, Query
 from meshjoin.query.model import TS_LIMIT_MS, QueryError
 from meshjoin.query.pushdown.driver import as_refusals, plan_query
 from meshjoin.query.sandbox.process import allowance
@@ -129,7 +129,10 @@ def answerer_with(answerer: Answerer, leavers: Iterable[int]) -> Answerer:
     """The same one, if its text cannot be planned with them."""
     deployment = with_leavers(answerer.deployment, leavers)
     try:
-        return Answerer(plan_query(answerer.query.sql, deployment, is_admitted=True), deployment)
+        query = plan_query(answerer.query.sql, deployment, is_admitted=True)
+        if query.over_partials and not answerer.query.over_partials:  # the others' readings are what comes
+            query = replace(query, blocks=(replace(query.blocks[0], result=Matches()),), over_partials=None)
+        return Answerer(query, deployment)
     except QueryError:
         return answerer
 

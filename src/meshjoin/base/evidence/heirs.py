@@ -205,10 +205,14 @@ def _bequests(old: Entry, new: Entry) -> Iterator[Bequest]:
 
 
 def _slices_serve(was: Join, now: Join, station: int) -> bool:
-    return was.uses == now.uses or all(
-        form.can_be_made_of(was.forms[side], uses_at(now, side, station))
-        for side, form in enumerate(now.forms)
-        if now.paired[side][station]
+    return (
+        len(now.uses) == 1
+        or was.uses == now.uses
+        or all(
+            form.can_be_made_of(was.forms[side], uses_at(now, side, station))
+            for side, form in enumerate(now.forms)
+            if now.paired[side][station]
+        )
     )
 
 
@@ -251,7 +255,7 @@ def _slices(coverage: Coverage, bequest: Bequest) -> Iterator[Coverage]:
     if old and old.uses == was.uses and bequest.key not in by_key:  # not another release's
         heir = _own_word(coverage, bequest.sliced)
         parts = [{s: part[s] for s in heir.covered if s in part} for part in old.parts]
-        for side in (side for side in (0, 1) if was.uses[side] != now.uses[side] and heir.covered):
+        for side in (side for side in (0, 1) if heir.covered and was.uses[side] != now.uses[side]):
             digests = (each for each in parts[side].items() if now.paired[side][each[0]])
             parts[side] = {s: now.forms[side].made_of(was.forms[side], digest) for s, digest in digests}
         if heir.covered:

@@ -25,7 +25,7 @@ from meshjoin.query.algebra import arithmetic, fields
 from meshjoin.query.code import Op
 from meshjoin.query.compile import compile_program, static_columns_of
 from meshjoin.query.join import Join
-from meshjoin.query.logical import Fold, Term, Totals
+from meshjoin.query.logical import NO_VALUE, Fold, Term, Totals
 from meshjoin.query.model import Constant, Expr, Operation, Static
 from meshjoin.query.uses import uses_of
 
@@ -35,7 +35,7 @@ Code = tuple[Join, Expr]
 Ends = Sequence[np.ndarray]
 """The left and the right station of each of some pairs."""
 Conversion = tuple[tuple[int, Fraction], ...]
-"""For each term of one block: the place of another's, or -1 for its count, and the factor by which the two differ."""
+"""For each term of one block: the place of another's, or -1 for its count, and the factor between them."""
 
 MOST_MONOMIALS = 64  # a longer product is not multiplied out, or nested ones would take exponential time
 
@@ -82,7 +82,7 @@ def common_conversion(old: Join, new: Join, ends: Ends) -> Conversion | None:
 
 
 def _common_factor(old: Code, new: Code, ends: Ends) -> Fraction | None:
-    """A pair whose term is always 0 seems to have the factor 1, but any will do for it."""
+    """A pair whose term is always 0, or NULL, seems to have the factor 1, but any will do for it."""
     by, *others = set(_factors(old, new, ends)) - {Fraction(1)} or {Fraction(1)}
     if others or not by:
         return None
@@ -95,7 +95,8 @@ def _common_factor(old: Code, new: Code, ends: Ends) -> Fraction | None:
 
 def converted(row: tuple[int, ...], conversion: Conversion) -> tuple[int, ...]:
     """A count and its terms, or nothing. Terms are whole for every reading, so no fraction is left."""
-    return row and (row[0], *(int(row[1 + at] * factor) for at, factor in conversion))
+    terms = ((row[1 + at], factor) for at, factor in conversion)
+    return row and (row[0], *(term if abs(term) == NO_VALUE else int(term * by) for term, by in terms))
 
 
 def terms_of(join: Join) -> tuple[Term, ...]:
@@ -199,10 +200,13 @@ def _factors(old: Code, new: Code, ends: Ends) -> list[Fraction | None]:
 
     def compare(olds: _Statics, news: _Statics) -> Fraction | None:
         before, after = _number(old[1], olds), _number(new[1], news)
+        if all(abs(each.get(_ONE, 0)) >= NO_VALUE and len(each) == 1 for each in (before, after)):
+            return Fraction(1)
         if before.keys() != after.keys():
             return None
         factor, *others = {Fraction(after[each], before[each]) for each in before} or {Fraction(1)}
-        return factor if factor > 0 and not others else None
+        is_null = any(abs(each.get(_ONE, 0)) >= NO_VALUE for each in (before, after))
+        return factor if factor > 0 and not (others or is_null) else None
 
     return _by_pair(old, new, ends, compare, Fraction(1))
 

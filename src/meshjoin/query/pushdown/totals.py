@@ -1,9 +1,9 @@
 """Rule: count, sum, avg, min and max are folded in the mesh, for each group of one side's sources.
 
-It is safe, on top of what `grouping` asks, when each argument is exact integer arithmetic that does not depend
-on a reading's time, and is NULL in a match only for a static cell. Counts and sums of parts then add up, and
-the least of their minima is the minimum. An average is the sum over the count, as far as `averages` allows.
-Each result is cast to the type that DuckDB gives the original.
+It is safe, on top of what `grouping` asks, when each argument is exact integer arithmetic that does not
+depend on a reading's time, and is NULL in a match only for a static cell. Counts and sums of parts then add
+up, and the least of their minima is the minimum. An average is the sum over the count, as far as `averages`
+allows. Each result is cast to the type that DuckDB gives the original.
 
 For a NULL, nodes fold a value that changes nothing, and one more term counts the matches that have none. So
 one station's empty cell leaves what the others do, and what they have said, as it was.
@@ -21,7 +21,7 @@ from sqlglot import exp
 from meshjoin.query.algebra import arithmetic, conjunction, conjuncts, fields
 from meshjoin.query.code import Op
 from meshjoin.query.fixed import Number
-from meshjoin.query.logical import Fold, Term, Totals
+from meshjoin.query.logical import NO_VALUE, Fold, Term, Totals
 from meshjoin.query.model import TRUE, Constant, Expr, Operation, Static, Time
 from meshjoin.query.pushdown.averages import rounds_the_sum_first
 from meshjoin.query.pushdown.constants import Constants
@@ -103,7 +103,9 @@ def _or_neutral(fold: Fold, number: Number, is_known: Expr) -> Expr:
     expr = arithmetic(Op.MUL, number.expr, is_known)
     if fold is Fold.SUM:
         return expr
-    neutral = Constant(number.hi if fold is Fold.MIN else number.lo)
+    if is_known != ONE and number.magnitude >= NO_VALUE:
+        raise NotApplicable("a value that can be NULL is too large")
+    neutral = Constant(NO_VALUE if fold is Fold.MIN else -NO_VALUE)
     return arithmetic(Op.ADD, expr, arithmetic(Op.MUL, arithmetic(Op.SUB, ONE, is_known), neutral))
 
 
