@@ -8,6 +8,7 @@ every report against DuckDB. For more seeds than the tests draw:
 """
 
 import sys
+from collections import Counter
 from collections.abc import Iterator
 from dataclasses import replace
 from decimal import Decimal
@@ -15,7 +16,10 @@ from random import Random
 from typing import NamedTuple
 
 from meshjoin.deployment import Lookup
+from meshjoin.query.statements import statement_name
 from meshjoin.verify.record import read_record
+from meshjoin.wire.frame import Frame
+from meshjoin.wire.messages import Message, Reply
 from tests.support.fleet import change
 from tests.support.mesh import WARMUP_S, Mesh, columns_of, summary
 from tests.support.rolling_joins import NEAR
@@ -53,7 +57,14 @@ RESHAPED_JOINS = (  # which are compiled otherwise, or pair others, once a sourc
     "SELECT r.node, count(*) FROM rain r JOIN soil s ON r.node * s.node % 7 IN (3, 4) AND r.mm > @ + 2 "
     "GROUP BY 1",
 )
-FIRST_WITH_PARTNERS, FIRST_RESHAPED = 10_000, 50_000  # earlier seeds keep their meaning
+CORRECTED = "SELECT r.node, sum(r.mm * l.most), max(r.mm * l.most)"
+LATECOMERS = (
+    f"{CORRECTED} FROM rain r JOIN limits l ON l.node = r.node WHERE r.mm > @ GROUP BY 1",
+    f"{CORRECTED} {BY_GAUGE} r.mm > @ GROUP BY 1",
+    "SELECT node, ts, mm FROM rain WHERE mm > @ + 1",
+)
+FIRST_WITH_PARTNERS, FIRST_RESHAPED, FIRST_LATE = 10_000, 50_000, 60_000  # earlier seeds keep their meaning
+MOST_REPEATS = 20  # of one answer to one request
 
 
 class Draw(NamedTuple):
@@ -102,6 +113,8 @@ def draw(seed: int) -> Draw:
         texts.append(sql)
         faults.append(fault)
         events = [*(each for each in events if each[1] != "retire"), *retirements, fault]
+    if seed >= FIRST_LATE:
+        events += _latecomers(dice, pane_s, mm)
     end_s = max(last_s, *(at_s + for_s for at_s, *_, for_s in faults)) + CALM_S
     strategy = dice.choice(("auto", "path", "path"))
     return Draw(end_s, strategy, texts, stopped * (dice.random() < 0.4), sorted(events, key=lambda e: e[0]))
@@ -118,6 +131,22 @@ def _leavers_and_partner(dice: Random, pane_s: int, more: tuple[str, ...]) -> tu
     kind = dice.choice(("crash", "crash", "pause", "partition", "wipe", "rollback"))
     fault = at_s + dice.randint(-pane_s, pane_s), "fault", kind, partner, dice.choice((2, 20, 90, pane_s))
     return summary("partners", select, window), retirements, fault
+
+
+def _latecomers(dice: Random, pane_s: int, mm: dict[int, float]) -> Iterator[tuple]:
+    """Queries that begin at once, and may be dropped. One is a total whose first window never ends."""
+    for number in range(dice.randint(1, 2)):
+        size, advance = dice.choice(((2, 2), (3, 1), (4, 1)))
+        window = f"HOPPING (SIZE {size * pane_s} SECONDS, ADVANCE BY {advance * pane_s} SECONDS)"
+        select, at_s = dice.choice((*LATECOMERS * 2, *TOTALS, *JOINS)), dice.randint(pane_s, 5 * pane_s)
+        yield at_s, "submit", summary(f"late{number}", select.replace("@", "7"), window)
+        if dice.random() < 0.4:
+            yield dice.randint(at_s + 1, 6 * pane_s), "drop", f"late{number}"
+    if dice.random() < 0.4:
+        days = summary("days", TOTALS[2].replace("@", "7"), "HOPPING (SIZE 25 HOURS, ADVANCE BY 15 MINUTES)")
+        yield dice.randint(3 * pane_s, 6 * pane_s), "submit", days
+    if dice.random() < 0.4:
+        yield dice.randint(pane_s, 6 * pane_s), "table", {**mm, dice.choice(GAUGES): None}
 
 
 def _faults(dice: Random, pane_s: int) -> Iterator[tuple]:
@@ -139,17 +168,24 @@ def _faults(dice: Random, pane_s: int) -> Iterator[tuple]:
 
 
 def problems(seed: int) -> list[str]:
-    mesh = played(draw(seed))
-    return [*map(str, mesh.verdict(operated=True).violations), *_hidden_dead_sensors(mesh)]
+    mesh = played(draw(seed), answers := Counter[tuple]())
+    found = [*map(str, mesh.verdict(operated=True).violations), *_hidden_dead_sensors(mesh)]
+    return found + [f"{times} times: {facts}" for facts, times in answers.items() if times > MOST_REPEATS]
 
 
-def played(drawn: Draw) -> Mesh:
+def played(drawn: Draw, answers: Counter[tuple]) -> Mesh:
+    def note(frame: Frame, message: Message) -> None:
+        if isinstance(message, Reply) and frame.dst == BASE:
+            facts = tuple(fact[:3] for fact in message.facts if hasattr(fact, "start_ms"))
+            answers[facts] += bool(facts)
+
     mesh = columns_of("base", "relay", "rain rain rain soil soil", seconds=drawn.end_s - WARMUP_S).noisy(35)
     mesh.deployment = replace(mesh.deployment, lookups={"limits": _limits(FIRST_LIMITS)})
     for each in drawn.stopped:
         mesh.not_sampling(*each)
     mesh.running(*drawn.texts, strategy=drawn.strategy).measure(rain=6, soil=95)
-    base_back_s = 0
+    mesh.listen(note)
+    base_back_s, submitted = 0, set[str]()
     for at_s, *event in drawn.events:
         mesh.run_to(at_s)
         match event:
@@ -162,6 +198,11 @@ def played(drawn: Draw) -> Mesh:
                 pass
             case "text", sql, at_once:
                 assert mesh.base.desk.replace(1000 * at_s, sql, at_once=at_once).admitted
+            case "submit", sql:
+                assert mesh.base.desk.submit(1000 * at_s, sql, at_once=True).admitted
+                submitted.add(statement_name(sql))
+            case "drop", name if name in submitted:
+                mesh.base.desk.drop(1000 * at_s, name)
             case "table", mm:
                 assert mesh.base.desk.load_table(1000 * at_s, "limits", _limits(mm)).version
             case "retire", node:
@@ -170,7 +211,9 @@ def played(drawn: Draw) -> Mesh:
 
 
 def _limits(mm: dict[int, float]) -> Lookup:
-    return Lookup(("node", "most"), tuple((node, Decimal(f"{each:.3f}")) for node, each in mm.items()))
+    return Lookup(
+        ("node", "most"), tuple((node, each and Decimal(f"{each:.3f}")) for node, each in mm.items())
+    )
 
 
 def _hidden_dead_sensors(mesh: Mesh) -> Iterator[str]:
