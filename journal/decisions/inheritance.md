@@ -18,6 +18,6 @@ What is inherited is stored under the heir's key. So a start plans only the text
 The same comparison decides whether a retired source only adds pairs to the others'.
 
 **What does not pass.** The evidence of a source whose own threshold has changed, panes of another length, flags to totals, and whatever rests on a source's partners.
-A retired source's panes are lost if a *later* change alters the scale of a term: the report then names it, and states the gap.
+[More differences of form](../bugs/answers/empty-cell-changes-the-plan.md) were bridged later.
 
 Changes that come while a deployment is still reading back its past [lost evidence at first](../bugs/answers/change-during-a-reload-inherits-nothing.md).
