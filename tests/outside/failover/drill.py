@@ -1,6 +1,7 @@
 """Plays a scenario on the wall clock to three bases, and records it while their machines fail."""
 
 import json
+import ssl
 import time
 from contextlib import closing
 
@@ -10,7 +11,7 @@ from meshjoin.scenario.read import read_scenario
 from meshjoin.serve.access import Access
 from meshjoin.serve.client import Client
 from meshjoin.service.folder import Folder
-from meshjoin.standby.barrier import Barrier
+from meshjoin.standby.roster import CERTIFICATE_NAME
 from tests.outside.failover.checker import Checker
 from tests.outside.failover.clients import Clients
 from tests.outside.failover.faults import FAULTS
@@ -46,9 +47,11 @@ def record(scenario, folder, out, meanwhile):
     """Against bases that are running, of which `folder` is a copy of any one's. `meanwhile` is called once
     the first window has come. Every window that has ended when it returns is owed."""
     deployed = Folder.open(folder)
-    bases = Barrier(deployed.roster, deployed.store_path)
+    urls, https = [each.api_url for each in deployed.roster.bases], deployed.config.https
+    shown = folder / https.certificate if https else deployed.roster.home / CERTIFICATE_NAME
+    (tls := ssl.create_default_context()).load_verify_locations(shown)
     with (
-        closing(Clients(out, bases.urls, Access.load(folder).operator_token, bases.tls())) as clients,
+        closing(Clients(out, urls, Access.load(folder).operator_token, tls)) as clients,
         commands(out / "mesh.log") as start,
     ):
         mesh = start(
@@ -56,8 +59,8 @@ def record(scenario, folder, out, meanwhile):
         )
         clients.wait((out / "mesh" / NOTES_NAME).exists)
         settings = as_played(scenario, folder, out).deployment.settings
-        token, certificates = Access.load(folder).viewer_token, bases.certificate.read_text()
-        clients.follow_with(Client(",".join(bases.urls), token, certificates=certificates))
+        token, certificates = Access.load(folder).viewer_token, shown.read_text()
+        clients.follow_with(Client(",".join(urls), token, certificates=certificates))
         time.sleep(max((settings.start_unix_ms + settings.warmup_ms) / 1000 - time.time(), 0))
         clients.wait(lambda: clients.streamed)
         meanwhile(clients)
