@@ -83,10 +83,26 @@ class Record:
     @property
     def lost_reports(self) -> dict[int, Event]:
         """By number: those that any client got, and that the store did not hold at the end."""
-        kept = {report["report"] for report in self.reports}
+        kept = {report["report"] for report in self.reports} | self.stand_ins.keys()
+        return {number: report for number, report in self._seen.items() if number not in kept}
+
+    @property
+    def stand_ins(self) -> dict[int, Event]:
+        """By number. Each follows none, and has a number from before a wipe's end but was made after it."""
+        wipes = (e for e in self.events["outage"] if e["kind"] == "wipe" and 0 in e["nodes"])
+        middles_ms = [(wipe["start_ms"][1] + wipe["end_ms"][0]) / 2 for wipe in wipes]
+        return {
+            number: report
+            for number, report in self._seen.items()
+            if not report["follows"]
+            and any(number / 1000 < ms < report["reported_at_ms"] for ms in middles_ms)
+        }
+
+    @property
+    def _seen(self) -> dict[int, Event]:
         seen = [report for event in self.events["listed"] for report in event["reports"]]
         seen += [event["report"] for event in self.events["report"]]
-        return {report["report"]: report for report in seen if report["report"] not in kept}
+        return {report["report"]: report for report in seen}
 
     def lost_histories(self) -> list[list[Event]]:
         """Each time that the store lost reports: all that it had held, as far as any client got.

@@ -9,6 +9,10 @@ from tests.outside.outages import Outage
 from tests.outside.record import Event, Row
 
 
+def awaits(report: Event) -> bool:
+    return any(each["cause"] != "hole" for each in report["missing"])
+
+
 def never_made_good(
     wipe: Outage, owed_ms: list[int], seen: list[Event], firsts_ms: list[int], is_final: bool
 ) -> list[int]:
@@ -19,7 +23,7 @@ def never_made_good(
     )
     last, reached_ms = {report["window_start_ms"]: report for report in before}, max(firsts_ms, default=-1)
     lacked = {ms for ms in owed_ms if ms not in last and ms <= reached_ms}
-    lacked |= {ms for ms, r in last.items() if any(each["cause"] != "hole" for each in r["missing"])}
+    lacked |= {ms for ms, r in last.items() if awaits(r)}
     return [ms for ms in owed_ms if ms in lacked and ms not in firsts_ms and (is_final or ms <= reached_ms)]
 
 
