@@ -44,8 +44,12 @@ In virtual time, with three pollers at once: one from 0, one that was 60 s behin
 | scenario, wiped at | from 0 | 60 s behind | caught up |
 |---|---|---|---|
 | `hydrology`, 4,000 s | 1,001 stand-ins by 150 s | 16 by 55 s | none |
+| `tarrow`, 1,500 s | 659 by 160 s | 70 by 100 s | none |
 
 Every stand-in was complete, with as many rows as before. Every new window was complete and on time.
+
+One record by `tests/outside` had 60 real nodes, a wipe and two dozen other faults. Its 44 stand-ins were true, and no stream lacked a window or got a stand-in for one that it had.
+Fifteen complete windows came afresh with fewer rows, as sources had lost their logs too. For 13, a client had asked for the lost rows. That is `lost-store-takes-back-complete-windows`.
 
 ## Cost
 

@@ -13,11 +13,13 @@ from meshjoin.backup.folder import back_up, restore
 from meshjoin.base.catalog.fleet import FLEET, as_lookup
 from meshjoin.base.fleet_change import carry_out
 from meshjoin.deployment import DAY_MS, Lookup, Station
+from meshjoin.gateway import messages as g
 from meshjoin.gateway.messages import DEPOSIT_BYTES
 from meshjoin.serve.fleet_edits import Edits
 from meshjoin.serve.fleet_schemas import FleetOrder
 from meshjoin.serve.routes import fleet as routes
 from meshjoin.service.deposit import Deposit
+from meshjoin.service.folder import Folder
 from meshjoin.service.lost_fleet import changes_in
 from meshjoin.service.rollback import Receipt
 from meshjoin.store.errors import AwaitsGateway
@@ -152,6 +154,28 @@ def test_numbers_that_a_wrong_clock_has_put_ahead_are_not_used_twice_and_overrul
         assert life.base.store.first_number > given_out
         life.meet(gateway)
         assert node_4(life).x == 300
+
+
+@pytest.mark.parametrize("has_kept_it", [True, False])
+def test_a_gateway_that_was_added_after_the_backup_may_show_that_it_was(tmp_path, gateway, has_kept_it):
+    with life_of(site := new_site(tmp_path), 10, gateway):
+        pass
+    back_up(site, tmp_path / "backup.zip")
+    with life_of(site, 100, gateway) as life:
+        change(life, lambda fleet: fleet.add(60, "gateway", (50, 50)))
+    hello = g.Hello(g.VERSION, 1, 60, 1, 0, 400_000, Folder.open(site).credentials_of(60).token.encode())
+    restore(tmp_path / "backup.zip", tmp_path / "again")
+    with life_of(tmp_path / "again", 400) as life:
+        assert isinstance(life.judge(hello._replace(node=61)), g.Goodbye)
+        assert isinstance(life.judge(hello), g.Welcome)
+        life._take((session := Mock(), hello))
+        life._take((session, g.Ping()))
+        life._take((session, g.Keeps(gateway.deposit * has_kept_it)))
+        session.end.assert_called_once()
+        assert (60 in life.deployment.index_of) == isinstance(life.judge(hello), g.Welcome) == has_kept_it
+        if has_kept_it:
+            change(life, lambda fleet: fleet.retire(60))
+            assert isinstance(life.judge(hello), g.Goodbye)
 
 
 def run(life, from_s, to_s):

@@ -2,6 +2,7 @@
 
 | entry | what went wrong | what the fix cost |
 |---|---|---|
+| [restored-base-turns-away-a-newer-gateway](restored-base-turns-away-a-newer-gateway.md) | A restored base turned away a gateway that was added after its backup | One that was also retired since gets in, until another tells of that. |
 | [long-total-makes-status-warn](long-total-makes-status-warn.md) | A total that outlasts keep_days made status warn for ever | None. |
 | [standby-follows-a-leap](standby-follows-a-leap.md) | A running standby followed a leap of its clock | None. |
 | [ignored-leap-reuses-numbers](ignored-leap-reuses-numbers.md) | After a start with the clock ahead, a restore used numbers again and dropped a move | A start opens its store once more. |

@@ -6,7 +6,7 @@ from contextlib import closing, suppress
 from functools import partial
 from queue import Empty
 from typing import Any
-from weakref import WeakSet
+from weakref import WeakKeyDictionary, WeakSet
 
 from meshjoin.base.catalog.fleet import with_changes
 from meshjoin.base.program import Base
@@ -43,6 +43,8 @@ class Loop(BaseLoop):
         self._deposit_key, self._deposits = folder.tls_path.read_bytes(), dict[g.Peer, bytes]()
         self._deposit: tuple[Receipt, bytes] | None = None  # its own, once that has been worked out
         self._unread = WeakSet[g.Peer]()  # the sessions whose deposits could not be taken in
+        self._strangers = WeakKeyDictionary[g.Peer, int]()  # the sessions of gateways that the fleet lacks
+        self._heard_out: set[int] = set()  # those of them that have been heard out
         self._welcomed: set[int] = set()  # gateways, in this life
         self._known: Mapping[tuple[str, int], Query] = {}  # the texts that it has planned as a standby
         self._open()
@@ -163,9 +165,16 @@ class Loop(BaseLoop):
     def _turn_away(self, hello: g.Hello) -> g.Goodbye | None:
         if hello.version != g.VERSION:
             return g.Goodbye(b"it speaks version %d, and the base %d" % (hello.version, g.VERSION))
-        if not (known := self._credentials.get(hello.node)) or not known.admit(hello.node, hello.token):
+        known = self._credentials.get(hello.node)
+        if self._may_have_been_added(hello.node):
+            known = self._folder.credentials_of(hello.node)
+        if not known or not known.admit(hello.node, hello.token):
             return g.Goodbye(b"its token is wrong")
         return None
+
+    def _may_have_been_added(self, node: int) -> bool:
+        """By a change that the store has lost. With the right token, it may show its deposit."""
+        return node not in self.deployment.index_of and node not in self._heard_out
 
     def _may_pass(self, hello: g.Hello) -> bool:
         """An epoch whose time has yet to come is from a clock that was wrong, and a store that has gone back
@@ -207,9 +216,28 @@ class Loop(BaseLoop):
                 except StoreError:
                     self._unread.add(session)
                     session.end("the base cannot yet store what it keeps")
+            case (session, g.Keeps() | g.State() as message) if session in self._strangers:
+                self._hear_out(session, message)
             case (session, g.State()) if session in self._sessions and session not in self._unread:
                 with suppress(StoreError):  # a gateway need keep nothing
                     self._trust_the_fleet()
+
+    def _meet(self, session: g.Peer, hello: g.Hello) -> None:
+        if hello.node in self.deployment.index_of:
+            super()._meet(session, hello)
+        else:
+            self._strangers[session] = hello.node
+            self._welcomed.discard(hello.node)
+            self._clock.note_stamp(hello.at_ms)
+
+    def _hear_out(self, session: g.Peer, message: object) -> None:
+        """A stranger's deposit, if it keeps one. Nothing else is taken from it until it has dialled again."""
+        node, kept = self._strangers.pop(session), message.deposit if isinstance(message, g.Keeps) else b""
+        with suppress(StoreError):
+            if (deposit := Deposit.opened(kept, self._deposit_key)).changes:
+                self._catch_up(deposit)
+            self._heard_out.add(node)
+        session.end("the base did not know it, so it must dial again")
 
     def _catch_up(self, deposit: Deposit) -> None:
         """With what a gateway knows better than the store. Raises StoreError."""

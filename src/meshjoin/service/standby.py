@@ -92,6 +92,9 @@ class StandbyLoop(Loop):
         self._dialled_s = self._dialled_s | {hello.node: time.monotonic()}
         return super().judge(hello) if self._is_welcoming else g.Welcome(hello.session, g.STANDBY_EPOCH)
 
+    def _may_have_been_added(self, node: int) -> bool:
+        return self._is_welcoming and super()._may_have_been_added(node)
+
     def _is_the_only_one(self) -> bool:
         """Or the gateway's epoch may be its successor's."""
         with suppress(NotActive):
