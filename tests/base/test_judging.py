@@ -118,11 +118,18 @@ def test_nor_does_a_fault_that_spoils_only_a_few_links():
     promised(decision.admitted, decision.reason)
 
 
-@known_issue("survey-fault-refuses-query")
 def test_nor_does_one_that_strikes_a_few_relays():
     for seed in range(1, 6):
         mesh = behind_six_gauges(heard=6).running(RAIN, until_s=2, seed=seed)
         mesh.fault("sleep", 1, 2, for_s=11)
+        promised((decision := submit(mesh.run_to(240), PROBES)).admitted, decision.reason)
+
+
+@known_issue("survey-fault-refuses-query")
+def test_nor_does_one_that_leaves_a_lone_relay_too_few_counts_to_tell_by():
+    for seed in range(1, 9):
+        mesh = behind_six_gauges(heard=6).running(RAIN, until_s=2, seed=seed)
+        mesh.fault("sleep", 1, for_s=11.5)
         promised((decision := submit(mesh.run_to(240), PROBES)).admitted, decision.reason)
 
 

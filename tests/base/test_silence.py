@@ -5,6 +5,8 @@ from dataclasses import replace
 from itertools import permutations
 from random import Random
 
+import pytest
+
 from meshjoin.base.health.air import Air, Spells
 from meshjoin.base.health.survey import shows_bursts
 from tests.support.admission import PROBES, submit
@@ -76,14 +78,14 @@ def test_links_that_are_only_lopsided_are_not_taken_for_bursty():
 def test_a_third_of_the_sources_make_the_air_wearing_if_they_go_on_meeting_bursts():
     def after(*troubled):
         air = Air(nodes=40)
-        assert rounds(air, ROUND_MS, 300_000, speakers=36, troubled=4)[-1] == Spells.SOME
+        assert rounds(air, ROUND_MS, 300_000, speakers=36, troubled=4)[-1] == Spells.LASTING
         starts_ms = range(300_000, HOUR_MS, ROUND_MS)
         return max(
             rounds(air, ms, ms + 1, 36, each)[0] for ms, each in zip(starts_ms, troubled, strict=False)
         )
 
     assert after(12, 12, 12) == after(18) == Spells.WEARING
-    assert after(13, 4, 4, 4) == after(11, 11, 11, 11) == Spells.SOME
+    assert after(13, 4, 4, 4) == after(11, 11, 11, 11) == Spells.LASTING
 
 
 def test_bursts_of_a_second_and_a_half_that_begin_after_the_survey_are_priced_too():
@@ -94,7 +96,6 @@ def test_bursts_of_a_second_and_a_half_that_begin_after_the_survey_are_priced_to
     assert "failing in spells" in str(record.reason or record.warning)
 
 
-@known_issue("silence-passes-for-calm")
 def test_the_first_query_is_refused_for_bursts_that_began_while_the_mesh_was_silent():
     for seed in range(1, 9):
         mesh = in_spells(burst_from_ms=600_000).running(seed=seed).run_to(1_200)
@@ -112,12 +113,55 @@ def test_spells_that_are_too_few_to_be_more_than_chance_are_not_priced():
         assert air.spells(210_000, 40, ROUND_MS) == Spells.NONE
 
 
-def test_a_fault_that_passes_late_in_the_warm_up_costs_no_admitted_query():
+def with_small_batteries():
     deployment = in_spells().deployment
     settings = replace(deployment.settings, hardware=replace(deployment.settings.hardware, battery_j=9_800))
-    mesh = Mesh(replace(deployment, settings=settings)).running(PROBES, until_s=180)
+    return Mesh(replace(deployment, settings=settings))
+
+
+def test_a_fault_that_passes_late_in_the_warm_up_costs_no_admitted_query():
+    mesh = with_small_batteries().running(PROBES, until_s=180)
     for station in (1, 2):
         mesh.base.monitor.air.note_spell(180_000, station)
     [record] = mesh.run_to(270).archive.queries()
     assert mesh.base.monitor.air.is_harsh
     assert record.state == "running", record.reason
+
+
+@pytest.mark.parametrize("at_s", [89, 149])
+def test_nor_does_the_sleep_of_a_few_relays(at_s):
+    mesh = with_small_batteries().running(PROBES, until_s=at_s)
+    mesh.fault("sleep", 1, 3, 5, for_s=8)
+    assert mesh.run_to(at_s + 80).base.monitor.air.is_harsh
+    [record] = mesh.run_to(270).archive.queries()
+    assert record.state == "running" and not record.warning, record
+
+
+def after_a_passing_fault():
+    mesh = with_small_batteries().running().run_to(400)
+    for station in (1, 2):
+        mesh.base.monitor.air.note_spell(400_000, station)
+    return mesh.run_to(460)
+
+
+@known_issue("passing-fault-delays-a-query")
+def test_a_query_that_fits_is_admitted_a_minute_after_a_passing_fault():
+    promised((decision := submit(after_a_passing_fault(), PROBES)).admitted, decision.reason)
+
+
+def test_it_is_told_to_wait_five_minutes_and_is_then_admitted():
+    assert "try again five minutes after" in submit(mesh := after_a_passing_fault(), PROBES).reason
+    assert submit(mesh.run_to(700), PROBES).admitted
+
+
+def test_wearing_air_that_showed_while_no_source_spoke_is_not_forgotten_when_they_begin():
+    air = Air(nodes=100)
+    assert rounds(air, ROUND_MS, 300_000, speakers=0, troubled=6)[-1] == Spells.WEARING
+    assert rounds(air, 300_000, 330_000, speakers=54, troubled=6) == [Spells.WEARING]
+
+
+@known_issue("bursts-show-too-late")
+def test_a_query_lasts_the_season_though_its_links_turn_bursty_after_its_first_window():
+    mesh = in_spells(burst_from_ms=400_000).running(PROBES)
+    assert mesh.archive.queries()[0].state == "running"
+    promised((days := mesh.verdict().energy.days) >= 180, days)

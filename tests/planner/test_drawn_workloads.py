@@ -5,7 +5,7 @@ from dataclasses import replace
 import pytest
 
 from meshjoin.deployment import Hardware
-from meshjoin.emulator.virtual import simulate
+from meshjoin.emulator.virtual import Simulation, simulate
 from meshjoin.planner.admission import objections
 from meshjoin.planner.mesh import Mesh
 from meshjoin.planner.strategy import Strategy
@@ -14,7 +14,7 @@ from meshjoin.query.pushdown.driver import plan_query
 from meshjoin.verify.verdict import verify
 from tests.planner.drawn import FIRST_TIGHT_SEED, drawn_workload
 from tests.planner.drawn_trials import draw, play
-from tests.support.known_issues import known_issue, promised
+from tests.support.known_issues import promised
 
 
 def budgets_exceeded(seed, longest_s, names, folder, battery_j=Hardware.battery_j):
@@ -87,15 +87,28 @@ def test_a_quiet_mesh_is_priced_for_the_repairs_that_bursts_of_loss_take(seed, t
     assert verdict.ok, verdict.violations
 
 
-@known_issue("repairs-are-not-priced")
 def test_so_is_one_whose_bursts_show_only_after_its_query_is_admitted(tmp_path):
     _, verdict = play(draw(5059, tmp_path), tmp_path / "run")
     assert all("days of a season" in each.detail for each in verdict.violations), verdict.violations
     promised(verdict.ok, verdict.violations)
 
 
-@known_issue("fetch-is-not-priced")
 def test_a_mesh_on_steady_links_is_priced_for_a_fetch_from_the_logs(tmp_path):
     _, verdict = play(draw(6110, tmp_path), tmp_path / "run")
     assert verdict.delivery.windows
     promised(verdict.energy.days >= 180, verdict.energy.days)
+
+
+@pytest.mark.parametrize(("seed", "budget"), [(6141, "energy"), (8105, "air time")])
+def test_bursts_of_seconds_take_air_time_and_drain_nodes_that_send_nothing(seed, budget, tmp_path):
+    """With every query admitted, the first lasts 132 days, and the second has windows ten minutes late."""
+    simulation = Simulation(draw(seed, tmp_path).scenario, tmp_path / "run", "auto", seed)
+    simulation.run_until(240_000)
+    reasons = [each.reason for each in simulation.base.catalog.records if each.reason]
+    assert any(each.startswith(budget) and "failing in spells" in each for each in reasons), reasons
+
+
+@pytest.mark.parametrize("seed", [8021, 8124])
+def test_a_small_mesh_has_room_for_orders_over_links_that_are_a_little_worse_than_they_look(seed, tmp_path):
+    _, verdict = play(draw(seed, tmp_path), tmp_path / "run")
+    assert verdict.ok, verdict.violations

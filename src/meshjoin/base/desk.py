@@ -30,7 +30,7 @@ from meshjoin.store.store import StoreError, TableVersion
 
 FOUND_LATER = "It had been judged on the map, before the links were surveyed"
 SPELLS_FOUND_LATER = "It had been judged before the air was known"
-NEW_QUERY_MS = 300_000  # in which a query's own traffic shows whether the air is wearing
+NEW_QUERY_MS = 300_000  # in which a query's own traffic shows whether links fail in spells
 
 Unfinished = Callable[[], dict[str, Any]]
 """The slow part of an answer. Any thread may call it, while the base goes on."""
@@ -205,7 +205,7 @@ class Desk(CatalogApi):
 
     def _note_spells(self, now_ms: int) -> None:
         """If the air proves harsh toward the end of the warm-up, all that runs is in doubt. A quiet mesh
-        meets no spells, so a new query is in doubt too whenever the air proves wearing."""
+        meets no spells, so a new query is in doubt too whenever they prove lasting."""
         left_ms = self._workload.deployment.settings.warmup_ms - now_ms
         spells, before = self._knowledge.spells(), self._noted_spells
         if left_ms > NEW_QUERY_MS:
@@ -213,7 +213,7 @@ class Desk(CatalogApi):
         self._noted_spells = spells
         if left_ms > 0 and spells > self._spells:
             doubted = self.catalog.running
-        elif spells == Spells.WEARING != before:
+        elif spells > max(before, Spells.SOME):
             doubted = [e for e in self.catalog.running if now_ms < e.record.submitted_ms + NEW_QUERY_MS]
         else:
             return
@@ -231,7 +231,7 @@ class Desk(CatalogApi):
 
     def _objections(self, query: Query, others: Sequence[Query], mesh: Mesh | None = None) -> list[Objection]:
         """Given a mesh, it is judged again, and then by no spells that a passing fault could explain."""
-        lasting_spells = Spells.WEARING if self._noted_spells == Spells.WEARING else Spells.NONE
+        lasting_spells = self._noted_spells if self._noted_spells >= Spells.LASTING else Spells.NONE
         wear = self._knowledge.wear(lasting_spells if mesh else None)
         if (mesh := mesh or self._judged_mesh()) is None:
             self._judged_on_the_map.add(query)
@@ -245,7 +245,9 @@ class Desk(CatalogApi):
             return objections(
                 self._workload, mesh or self._mapped_mesh, lasting, self._strategy, wear, ending
             )
-        if (key := (tuple(lasting), tuple(ending), mesh is None, wear.is_harsh, self)) in self.prices:
+        if (
+            key := (tuple(lasting), tuple(ending), mesh is None, wear.is_harsh, wear.has_spells, self)
+        ) in self.prices:
             return self.prices[key]
         applied = Application(lasting, ending, self._strategy, wear, mesh.quality if mesh else None)
         raise Unpriced(lambda: {key: self._explainer.finish(price, applied)})

@@ -35,12 +35,12 @@ from meshjoin.query.logical import Query
 ENERGY_MARGIN = 2.5  # on the radio: history shows neither a sensor's noise, nor orders, nor repairs
 AIR_MARGIN = 2.5  # on the time that a round takes, for the same reasons
 WET_MARGIN = 1.2  # on the radio, if the busiest part of the past season went on throughout
-UPKEEP_FRAMES = 1.25  # that a relay may pass on in half a deadline, beyond its forecast
+UPKEEP_FRAMES = 1.75  # that a relay may pass on in half a deadline, beyond its forecast
 UPKEEP_TIMES = 8  # its forecast, at most: a mesh that seldom speaks gets few orders
-SPELL_UPKEEPS, HARSH_UPKEEPS = 6, 12  # times that upkeep, however seldom it speaks: failures must be repaired
+SPELL_UPKEEPS, HARSH_UPKEEPS = 4.3, 8.6  # times that upkeep, however seldom it speaks, for repairs
 SPELL_WAVES = 3  # times dearer on sound links, where only spells make them wait for acknowledgements
 BUSY_MARGIN = 1.5  # on a relay of many frames: long waves are repeated more, and noise adds to their bits
-BUSY_UPKEEPS = (4, 7)  # the margin rises to that as the forecast grows from so many times the upkeep
+BUSY_UPKEEPS = (2.9, 5)  # the margin rises to that as the forecast grows from so many times the upkeep
 SOUND_LINKS = 0.75  # the share that must be good, for that to be enough
 BURST_CROSSINGS = 1.5  # the dearest burst upsets the round's timing, and some of it is sent again
 STEADY_ROUNDS = 0.8  # that every round may take. The rest is for catching up after a slow wave
@@ -49,6 +49,8 @@ QUEUE_REFILLS = (
     8.5  # a burst waits in the logs, and crosses each hop a queueful at a time, this often at most
 )
 LEAST_BURST_BYTES = 6_400  # times its hops, that even the smallest queues carry: they turn round faster
+
+IN_SPELLS = ". Links are failing in spells, and that is taken to go on"
 
 
 class Objection(NamedTuple):
@@ -86,6 +88,8 @@ def objections(
     spending = Demand(workload, mesh, queries, strategy, is_harsh=True) if wear.is_harsh else lasting
     energy = _energy(mesh, spending.season(), wear, lasting.has_no_history)
     plan, ram, air = _at_once(workload, mesh, queries[-asking:], lasting)
+    if wear.is_harsh and not air:
+        air = _air_in_spells(mesh, spending)
     if ending and not (plan or ram):
         meanwhile = Demand(workload, mesh, [*ending, *queries], strategy)
         found = _at_once(workload, mesh, queries[-asking:], meanwhile, OVERLAP_ROUNDS)
@@ -107,6 +111,11 @@ def _at_once(
     if (air := peak(steady_ms)) and steady_ms < available_ms:
         air = peak(available_ms) or _air(mesh, demand.steady().worst(), (), steady_ms)
     return [_query_plan(workload, demand.placed, demand.round_ms), _ram(mesh, asking, demand.clusters), air]
+
+
+def _air_in_spells(mesh: Mesh, demand: Demand) -> Objection | None:
+    found = _air(mesh, demand.steady().worst(), (), demand.round_ms, is_harsh=True)
+    return found and Objection(found.budget, found.reason + IN_SPELLS)
 
 
 def _log(workload: Workload, query: Query) -> Objection | None:
@@ -207,7 +216,9 @@ def _energy(mesh: Mesh, season: Traffic, wear: Wear, has_no_history: bool) -> Ob
     if used_j[worst] >= battery_j[worst] / 100:
         change += f". It has spent {used_j[worst] / battery_j[worst]:.0%} of its battery already"
     if wear.is_harsh:
-        change += ". Links are failing in spells, and that is taken to go on"
+        change += IN_SPELLS
+    elif wear.has_spells:
+        change += ". Links have lately failed in spells: if a fault did that, try again five minutes after it"
     if has_no_history:
         change += ". With no history/, every reading is taken to pass its filters and to match"
     return Objection(
@@ -233,12 +244,15 @@ def _radio_mw(mesh: Mesh, season: Traffic, used_j: np.ndarray, wear: Wear) -> It
     for cost in mixtures(mesh, traffic, used_j, wear.is_harsh):
         forecast_mw = cost.energy_mj / season.round_ms * 1000
         orders_mw = np.minimum(upkeep_mw, UPKEEP_TIMES * forecast_mw)
-        quiet_mw = np.hypot(margin * forecast_mw, np.maximum(orders_mw, repairs_mw * (forecast_mw > 0)))
+        is_repaired = wear.is_harsh | (forecast_mw > 0)  # no node rations its news while any query runs
+        quiet_mw = np.hypot(margin * forecast_mw, np.maximum(orders_mw, repairs_mw * is_repaired))
         busy_margin = np.interp(forecast_mw, np.multiply(BUSY_UPKEEPS, upkeep_mw), (WET_MARGIN, BUSY_MARGIN))
         yield np.maximum(quiet_mw, busy_margin * forecast_mw)
 
 
-def _air(mesh: Mesh, worst: Traffic, clusters: Sequence[Cluster], available_ms: int) -> Objection | None:
+def _air(
+    mesh: Mesh, worst: Traffic, clusters: Sequence[Cluster], available_ms: int, is_harsh: bool = False
+) -> Objection | None:
     """A round of the worst weather, with a cluster of each table in a burst, must be home before the next
     one ends and before its first deadline."""
     shipped_bits, speaks = worst.shipped_bits.copy(), worst.speaks.copy()
@@ -258,7 +272,7 @@ def _air(mesh: Mesh, worst: Traffic, clusters: Sequence[Cluster], available_ms: 
         """If the sources sent this share of it: the time needed, and the busiest station."""
         best = math.inf, 0
         less = replace(worst, shipped_bits=share * worst.shipped_bits, held_bits=share * worst.held_bits)
-        for cost in mixtures(mesh, less):
+        for cost in mixtures(mesh, less, is_harsh=is_harsh):
             best = min(best, (AIR_MARGIN * (cost.wave_ms + cost.air_ms.max()), int(cost.air_ms.argmax())))
             if best[0] <= available_ms:
                 break

@@ -1,6 +1,7 @@
 """What some queries would ask of the mesh together, if all that history cannot show were at its worst."""
 
 from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
@@ -8,13 +9,18 @@ import numpy as np
 from meshjoin.deployment import Table
 from meshjoin.planner import rounds
 from meshjoin.planner.forecast import Traffic, senders_of
-from meshjoin.planner.load import VALUE_BITS
+from meshjoin.planner.load import VALUE_BITS, leads_of
 from meshjoin.planner.mesh import Mesh, depths, route, within_range
 from meshjoin.planner.placement import BlockKey, Placement, longest_tuple_ms, place
 from meshjoin.planner.sizes import Sizer
 from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.workload import Workload
 from meshjoin.query.logical import Query
+from meshjoin.wire.plan import NO_LEAD, Mode
+
+FETCH_SURCHARGE = 0.75
+"""A follower that is woken must fetch the earlier part of its window, at 2.5 times the price of sending it.
+It then stays awake for a window, so in showers up to half of its readings come that way."""
 
 
 class Cluster(NamedTuple):
@@ -41,6 +47,7 @@ class Demand:
         self.has_no_history = not all(workload.season.shows(workload.join(p.block)) for p in placed.values())
         self._senders = senders_of(workload, placed, round_ms, workload.cautious_profile)
         self._sizer = Sizer(workload, numbered, placed, round_ms)
+        self._fetched = _fetched_shares(workload, queries, placed, round_ms)
         self.due = self._senders.traffic(self._sizer.cautious(is_due=True))
         """The season's rounds, if every window ended in each."""
         self.clusters = list(_worst_clusters(mesh, self.due, placed))
@@ -50,9 +57,23 @@ class Demand:
         return self._senders.traffic(self._sizer.cautious(is_due=False))
 
     def season(self) -> Traffic:
-        """Its rounds, if the clusters were in a burst whenever they sent."""
+        """Its rounds, if the clusters were in a burst whenever they sent, and the rain came in showers."""
         bursting = [station for cluster in self.clusters for station in cluster.members.tolist()]
-        return self._senders.traffic(self._sizer.cautious(is_due=False, bursting=bursting))
+        sent = self._senders.traffic(self._sizer.cautious(is_due=False, bursting=bursting))
+        return replace(sent, shipped_bits=sent.shipped_bits * (1 + FETCH_SURCHARGE * self._fetched[:, None]))
+
+
+def _fetched_shares(
+    workload: Workload, queries: Sequence[Query], placed: Mapping[BlockKey, Placement], round_ms: int
+) -> np.ndarray:
+    """By station: how much of a window it may have slept through, and then owe in readings."""
+    shares = np.zeros(len(workload.deployment.stations))
+    for (number, *_), each in placed.items():
+        if each.mode <= Mode.MATCHES and each.lead != NO_LEAD:
+            join = workload.join(each.block)
+            followers = join.left if each.lead else join.right
+            shares[followers] = np.maximum(shares[followers], 1 - round_ms / queries[number].size_ms)
+    return shares * ~leads_of(workload, placed)
 
 
 def _worst_clusters(mesh: Mesh, season: Traffic, placed: Mapping[BlockKey, Placement]) -> Iterator[Cluster]:

@@ -21,6 +21,7 @@ from meshjoin.memo import kept_with_first
 from meshjoin.net.discovery import MOST_LISTED
 from meshjoin.net.pools import Budget
 from meshjoin.planner.energy import LinkCost
+from meshjoin.planner.interruptions import were_interrupted
 from meshjoin.planner.quality import Quality
 from meshjoin.planner.stations import positions
 from meshjoin.wire.messages import QUALITY_STEPS, Hello
@@ -127,6 +128,7 @@ class Mesh:
 
         Those links are thin, and part the mesh. Loss strikes a link's two ways apart, so that their counts
         differ by chance. Sleep or a partition takes the same seconds from both, and leaves them alike.
+        Where too few links are listed both ways for that, a station's own counts may show that it slept.
 
         The base's own links are too few to tell by, but it knows whom it has `undercounted`. And one that has
         lost its counts is taken to hear those that answered it as well as they once heard it."""
@@ -134,7 +136,9 @@ class Mesh:
         mapped, both_ways = Mesh.mapped(self.deployment).quality.at(links), heard + heard[back]
         is_sound = both_ways > 2 * SOUND_SHARE * mapped.max()
         is_thin = (both_ways > 0) & counts.is_counted & counts.between_parts(is_sound)
-        better, own = mapped * is_thin * _are_alike(counts, is_thin), np.flatnonzero(src == BASE)
+        slept = _have_slept(self.deployment, counts)
+        is_forgiven = is_thin & _are_alike(counts, is_thin) | (both_ways > 0) & (slept[src] | slept[dst])
+        better, own = mapped * is_forgiven, np.flatnonzero(src == BASE)
         if not counted[BASE]:
             recalled = np.minimum(heard, mapped) * counted[dst] * (heard[back] > 0)
             better[own] = better[back[own]] = recalled[own]
@@ -398,6 +402,20 @@ def _reversed(links: np.ndarray, size: int) -> np.ndarray:
 
 def _on_the_data_sheet(deployment: Deployment) -> np.float32:
     return np.float32(max(1 - deployment.settings.radio.loss, WEAK))
+
+
+def _have_slept(deployment: Deployment, counts: _Counts) -> np.ndarray:
+    """By station. A gateway sends more frames than the survey's, so its count says nothing."""
+    _, src, dst, _, heard, in_range, counted = counts
+    size, frames = len(counted), np.rint(heard * QUALITY_STEPS).astype(int).clip(0, QUALITY_STEPS)
+    is_witness = in_range & counts.is_counted & (src != dst) & ~np.isin(src, deployment.gateways)
+    listed = np.zeros((size, QUALITY_STEPS + 1))
+    np.add.at(listed, (dst[is_witness], frames[is_witness]), 1)
+    entries = np.bincount(dst[frames > 0], minlength=size)
+    room = Budget.of(deployment.settings.hardware.ram_bytes).neighbours - entries
+    unlisted, listed[:, 0] = np.minimum(listed[:, 0], room.clip(0)), 0
+    at_most = np.where(entries >= MOST_LISTED, (listed > 0).argmax(axis=1), int(UNLISTED * QUALITY_STEPS))
+    return were_interrupted(listed, unlisted, at_most, float(_on_the_data_sheet(deployment)))
 
 
 def _are_alike(counts: _Counts, links: np.ndarray) -> bool:

@@ -26,8 +26,9 @@ State = int | tuple[int | None, int, int] | None
 
 class Spells(IntEnum):
     NONE = 0
-    SOME = 1
-    WEARING = 2  # many of those that send go on meeting them, as no passing fault makes them
+    SOME = 1  # the air is harsh, perhaps only by the news of one fault
+    LASTING = 2  # they go on, as no passing fault makes them
+    WEARING = 3  # and many of those that send meet them
 
 
 class Air:
@@ -71,11 +72,16 @@ class Air:
         """Only those that send meet spells. So silence, as after a refusal, is no sign of calm."""
         within_ms = CALM_MS if self._wearing_speakers else min(max(WEARING_WITHIN_MS, 2 * round_ms), CALM_MS)
         met = self._spells_since(max(self._harsh_since_ms + PASSING_MS, now_ms - within_ms))
+        later = self._spells_since(max(self._harsh_since_ms + PASSING_MS, now_ms - REMEMBERED_MS))
+        if later >= self._enough and now_ms > self._warmup_ms:  # so the first ones were no fault's either
+            all_met = self._spells_since(now_ms - PASSING_MS - WEARING_WITHIN_MS)
+            met = max(met, all_met if all_met >= SURE_SHARE * speakers > 0 else 0)
         if self.is_harsh and met >= max(self._enough, WEARING_SHARE * speakers):
             self._troubled_ms = {now_ms, *(ms for ms in self._troubled_ms if now_ms - ms <= 3 * within_ms)}
             has_lasted = self._wearing_speakers or now_ms - min(self._troubled_ms) >= within_ms
             if has_lasted or met >= SURE_SHARE * speakers or now_ms <= self._warmup_ms:
-                self._wearing_ms, self._wearing_speakers = now_ms, max(speakers, self._wearing_speakers)
+                self._wearing_ms, self._wearing_speakers = now_ms, max(speakers, met, self._wearing_speakers)
+                self._untested_ms = now_ms if speakers < met else self._untested_ms
                 return Spells.WEARING
         witnesses = self._wearing_speakers / 2
         if now_ms - self._wearing_ms >= UNTESTED_MS:
@@ -85,7 +91,9 @@ class Air:
         if self._wearing_speakers and self._untested_ms >= max(self._wearing_ms, now_ms - CALM_MS):
             return Spells.WEARING
         self._wearing_speakers = 0
-        return Spells.SOME if self.is_harsh else Spells.NONE
+        if not self.is_harsh:
+            return Spells.NONE
+        return Spells.LASTING if later >= self._enough else Spells.SOME
 
     @property
     def state(self) -> State:
