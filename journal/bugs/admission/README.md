@@ -56,3 +56,6 @@
 | [preview-admits-what-an-alarm-refuses](preview-admits-what-an-alarm-refuses.md) | A preview admitted an edit that the submission then refused | A preview takes one more exchange with the process that prices, and a submission waits for that. |
 | [ties-are-not-counted](ties-are-not-counted.md) | A join of the highest rows was admitted, though in dry weather all rows tie | A large join that keeps the highest rows must break their ties, as by `ORDER BY mm DESC, ts`. |
 | [every-cluster-can-burst](every-cluster-can-burst.md) | A query was admitted whose window failed when three clusters burst at once | Long joins of a table with a large `burst` may need a shorter window. |
+| [lasting-bursts-are-not-priced](lasting-bursts-are-not-priced.md) | Queries kept their price for steady links, though bursts of loss had shown before their first window | Two faults that come over a minute apart, before a query's first window, count as bursts. |
+| [wearing-air-is-priced-in-part](wearing-air-is-priced-in-part.md) | In bursts of seconds, air time was priced as on steady links, and a query that sent nothing was free | With small batteries, wearing air refuses every query. |
+| [fetch-is-not-priced](fetch-is-not-priced.md) | A query that only just fitted missed the season on steady links | More queries are refused needlessly on small batteries. |

@@ -15,3 +15,5 @@
 **Tried and failed.** The survey cannot tell brief bursts from lopsided links. Where none has shown yet, they are still not priced: such meshes drew 0.55 to 1.85 times their price.
 
 **Partly undone, and open.** One node's report no longer counts, and brief bursts no longer have a query judged again, since [a passing fault cost admitted queries](one-spell-refuses-an-admitted-query.md). Workload 5059 is an expected failure.
+
+**Since then,** [bursts that last](lasting-bursts-are-not-priced.md) are told from a fault, and 5059 holds.

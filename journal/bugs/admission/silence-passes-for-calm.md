@@ -19,3 +19,5 @@ A mesh that had never spoken still had no finding, and nor had one whose warm-up
 While there is a finding, the store's state `harsh air` holds three values and not one. Older stores open as they are.
 
 **Tried and failed.** To store the finding was not enough: a starting base dates it by its last round, which is -1 until the first begins, and that cleared it.
+
+**Since then,** [the query's own traffic shows them in time](lasting-bursts-are-not-priced.md), and that test passes.

@@ -41,3 +41,14 @@ judges the links on which it heard anything by the data sheet, and stores which 
 **Cost.** A few links that are really weak, and a loss of up to some 40%, no longer refuse a confirmed query; `meshjoin
 status` warns. In a few meshes of a hundred whose weak links part them, those links are priced as good ones. So is one
 that a fault spoilt in the survey, if it later becomes really poor.
+
+**A few relays** have since been told by their own counts. One that slept has nearly all the frames of its waking time, so its counts crowd under one ceiling, where weak links scatter them.
+`planner/interruptions.py` fits both accounts to every station with thin counts, and believes in sleep at odds of 100 for them all together. With two of six relays asleep for 11 s, 9 of 12 seeds had the query refused, and now 2 do.
+
+| of 300 pairs of stations with drawn counts, those taken to have slept | 6 neighbours | 18 | 50 |
+|---|---|---|---|
+| awake for 5 to 10 frames of 16 | 24 to 62% | 99 to 100% | all |
+| wrongly: links that deliver 25 to 65% | at most 1% | 1% | 2.3% |
+
+Judging each station alone left 4 of the 12 refused. Odds of 20 left 1, but forgave up to 6% of weak relays, and a wrong admission is the worse mistake.
+**Still open:** a relay that lists only a handful of counts (`test_nor_does_one_that_leaves_a_lone_relay_too_few_counts_to_tell_by`). It would take a second survey.
