@@ -16,4 +16,4 @@ def test_the_time_that_a_start_takes_puts_no_deadline_off(tmp_path, monkeypatch)
         now_ms, windows = loop._clock.now_ms, loop._base.windows
         monkeypatch.setattr(loop._clock, "now_ms", lambda: now_ms() + 30_000)
         loop.run_until(iter([False, True]).__next__)
-        assert windows.stalls.lost_since_ms(windows.back_ms) < 30_000
+        assert windows.deadlines.stalls.lost_since_ms(windows.back_ms) < 30_000

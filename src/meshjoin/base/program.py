@@ -89,10 +89,11 @@ class Base:
         receivers = self.alarms.receivers  # which other threads hold
         self._connect = connect or self._connect
         known, may_lack_fleet = self.catalog.known, self.desk.may_lack_fleet
-        windows, monitor, had_picture = self.windows, self.monitor, self.repair.has_picture
+        deadlines, monitor, had_picture = self.windows.deadlines, self.monitor, self.repair.has_picture
         self._close_parts()
         self._build(now_ms, known | self.renewed)
-        self.windows.back_ms, self.windows.stalls = windows.back_ms, windows.stalls  # every deadline stands
+        self.windows.back_ms = deadlines.back_ms  # every deadline stands
+        self.windows.deadlines.stalls = deadlines.stalls
         if had_picture and not self.controller.editions.rezoned:
             self.repair.take_over(now_ms, monitor)
         self.alarms.receivers = receivers
@@ -247,9 +248,9 @@ class Base:
         if self.step_at_ms <= now_ms:
             self.turn.begin()
             if not (is_free := self.orders.retry(now_ms)):  # all such steps in a row are one stall
-                self.windows.stalls.note(self.step_at_ms - IDLE_STEP_MS - 1, now_ms)
+                self.windows.deadlines.stalls.note(self.step_at_ms - IDLE_STEP_MS - 1, now_ms)
             elif (late_ms := now_ms - self.step_at_ms) > self.frozen_ms and not self.turn.explains(late_ms):
-                self.windows.stalls.note(self.step_at_ms, now_ms)
+                self.windows.deadlines.stalls.note(self.step_at_ms, now_ms)
             self.roots.follow(now_ms)
             if is_free:
                 self.alarms.set_given_rules(now_ms)

@@ -345,11 +345,12 @@ def _finished(finish: Unfinished) -> schemas.Explanation:
 def _status_of(base: Base, now_ms: int) -> dict[str, Any]:
     status, store = base.desk.status(now_ms), base.store
     stopped = [f"{store.failure}. Nothing is published until it can be"] if store.failure else []
+    late = base.windows.deadlines.warnings(now_ms)
     rejected, repeated = base.stored_frames
     return status | {
         "incomplete_windows": base.windows.incomplete_windows,
         "rejected_frames": rejected,
         "repeated_frames": repeated,
-        "warnings": [*stopped, *status["warnings"], *base.retention.warnings],
+        "warnings": [*stopped, *status["warnings"], *late, *base.retention.warnings],
         "notices": [notice._asdict() for notice in store.notices()],
     }

@@ -233,6 +233,14 @@ class Dossier:
         """Each is one source's."""
         return [each for each in self._rounds.rolled.get((key, *span), ()) if each[1].results is None]
 
+    def has_batches(self, key: BlockKey, start_ms: int, end_ms: int) -> bool:
+        """Whether any says something of the block in that window."""
+        return (
+            (key, start_ms, end_ms) in self._rounds.rolled
+            or bool(self._rounds.vouching(key, start_ms, end_ms))
+            or any(each.start_ms < end_ms and start_ms < each.end_ms for _, each in self.slices(key))
+        )
+
     def has_rolled(self, key: BlockKey) -> bool:
         """Whether the block has lately been joined by digests."""
         return any(window[0] == key for window in self._rounds.rolled)

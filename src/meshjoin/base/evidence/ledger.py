@@ -15,6 +15,7 @@ from typing import NamedTuple
 import numpy as np
 
 from meshjoin.deployment import Deployment
+from meshjoin.net.ports import NEVER
 from meshjoin.planner import boxes as box
 from meshjoin.query.boxes import Readings
 from meshjoin.wire.band import Band, meet
@@ -74,6 +75,17 @@ class Ledger:
     def heard_after(self, time_ms: int) -> list[int]:
         """The stations that have any word for a later moment."""
         return [station for station, spans in enumerate(self._spans) if spans and spans[-1].end_ms > time_ms]
+
+    def blank_until_ms(self, start_ms: int) -> int:
+        """From the one moment to the other it has no reading, and its word on each source stays the same."""
+        until_ms = NEVER
+        for spans, times in zip(self._spans, self._times, strict=True):
+            if (at := bisect_right(spans, start_ms, key=_end_of)) < len(spans):
+                span = spans[at]
+                until_ms = min(until_ms, span.start_ms if span.start_ms > start_ms else span.end_ms)
+            if (at := bisect_left(times, start_ms)) < len(times):
+                until_ms = min(until_ms, times[at])
+        return until_ms
 
     def changed_since(self, version: int, start_ms: int, end_ms: int) -> list[int]:
         """The stations of which later versions say more in this span. All, if it is too long ago to tell."""

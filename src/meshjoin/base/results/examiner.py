@@ -76,6 +76,10 @@ class Window:
     stand_in: int = 0  # the number of the one that it was opened for
 
     @property
+    def is_judged(self) -> bool:
+        return self.judged_at >= 0
+
+    @property
     def is_owed_a_try(self) -> bool:
         return bool(self.latest and may_pass(self.latest.failure))
 

@@ -16,6 +16,7 @@ from concurrent.futures import Future, wait
 from dataclasses import dataclass, replace
 from functools import partial
 from typing import NamedTuple, Protocol
+from weakref import WeakKeyDictionary
 
 import numpy as np
 
@@ -54,6 +55,19 @@ class Retold(NamedTuple):
     replaces: Report | None = None  # its stand-in, if there is something new to say
 
 
+class Likeness:
+    """The statements that share one differ only in their windows, and so have the same answer."""
+
+    names: "_Names | None" = None  # which their reports share too, as those stay in memory
+
+
+class _Names(NamedTuple):
+    missing: list[int]
+    causes: list[str]
+    excluded: tuple[int, ...]
+    no_reading: tuple[int, ...]
+
+
 @dataclass(frozen=True, eq=False)
 class Statement:
     """What is known of one window now. Nodes are named by id."""
@@ -70,6 +84,7 @@ class Statement:
     gaps: tuple[Gap, ...] = ()  # what a summary leaves out of the other missing nodes
     with_leavers: Entry | None = None  # by which it is answered, if their readings count
     retold: Retold | None = None
+    likeness: Likeness | None = None
 
     @property
     def is_next(self) -> bool:
@@ -89,6 +104,10 @@ class Statement:
     def is_summary(self) -> bool:
         """A revision keeps its window's kind, even if this release takes the text for the other."""
         return self.previous.is_summary if self.previous else self.entry.query.is_summary
+
+    @property
+    def answer_key(self) -> Hashable:
+        return self.likeness or self
 
     @property
     def lane(self) -> tuple[int, bool]:
@@ -145,6 +164,7 @@ class Publisher:
         self._jobs: dict[Statement, _Job] = {}  # oldest first
         self._took_ms: dict[int, int] = {}  # by query id: from its latest first statement to the report
         self._overruns: dict[int, Overruns] = {}  # by query id
+        self._shared = WeakKeyDictionary[Likeness, Future[Answer | None]]()
         self._last_unprovable = int(store.state(LAST_UNPROVABLE) or 0)
 
     def lead_ms(self, entry: Entry) -> int:
@@ -154,6 +174,10 @@ class Publisher:
     def has_reported(self, entry: Entry) -> bool:
         """Since the base started. Until then, nothing shows how long its answers take."""
         return entry.record.id in self._took_ms
+
+    def overruns(self, entry: Entry) -> bool:
+        """Its latest try at a first report did."""
+        return entry.record.id in self._overruns and self._overruns[entry.record.id].in_a_row > 0
 
     def submit(self, now_ms: int, statements: Sequence[Statement], evidence: Evidence) -> None:
         """Commits the evidence and sets about the answers, or raises StoreError and does neither.
@@ -194,7 +218,8 @@ class Publisher:
                     self._store.add_report(report, answer.stored)
                     newest[name] = report.report
                     if self._alarms:
-                        self._alarms.note_report(statement, statement.text, _rows(statement, answer), report)
+                        rows = _rows(statement, answer)
+                        self._alarms.note_report(statement.answer_key, statement.text, rows, report)
         for statement, report in reports.items():
             job, entry = self._jobs.pop(statement), statement.entry
             if report and statement.is_next:
@@ -238,6 +263,9 @@ class Publisher:
         return failed(reason_for(error), statement.is_summary, rows, stored)
 
     def _start(self, statement: Statement) -> Future[Answer | None]:
+        shared = statement.likeness and self._shared.get(statement.likeness)
+        if shared and not _has_failed(shared):
+            return shared
         before, text, held = statement.previous, statement.text, None
         stored = self._store.answer(before.report) if before else None
         if before and before.total_rows and not (stored or text.answerer.pair_listing):
@@ -251,15 +279,19 @@ class Publisher:
             if (answer := _answer(statement, stored, held, overruns)) and answer.failure != PASSED_OVER:
                 self._workers.note_try(statement.lane)
             if answer and self._alarms:
-                self._alarms.prepare(statement, statement.text, _rows(statement, answer))
+                self._alarms.prepare(statement.answer_key, statement.text, _rows(statement, answer))
             return answer
 
-        return self._workers.start(statement.lane, work, statement.is_next)
+        started = self._workers.start(statement.lane, work, statement.is_next)
+        if statement.likeness:
+            self._shared[statement.likeness] = started
+        return started
 
     def _report(
         self, now_ms: int, statement: Statement, answer: Answer, follows_in_query: int
     ) -> Report | None:
-        before, record, missing = statement.previous, statement.entry.record, sorted(statement.missing)
+        before, record = statement.previous, statement.entry.record
+        missing, causes, excluded, no_reading = _names_in(statement)
         after_chunk = before.upto_chunk if before else 0
         is_summary, total_rows = answer.is_summary, answer.total_rows
         if is_summary and before and before.report <= self._last_unprovable and _is_poorer(statement, before):
@@ -273,14 +305,14 @@ class Publisher:
             reported_at=now_ms,
             revision=before.revision + 1 if before else 0,
             missing=missing,
-            causes=[statement.missing[node] for node in missing],
+            causes=causes,
             rows=total_rows - (before.total_rows if before and not is_summary else 0),
             total_rows=total_rows,
             after_chunk=after_chunk,
             upto_chunk=after_chunk if answer.failure else self._jobs[statement].upto_chunk,
             final=(statement.final or not missing) and not may_pass(answer.failure),
-            excluded=tuple(sorted(statement.excluded)) if is_summary else (),
-            no_reading=tuple(sorted(statement.no_reading)),
+            excluded=excluded if is_summary else (),
+            no_reading=no_reading,
             follows=self._store.last_report,
             follows_in_query=follows_in_query,
             provisional_rows=answer.provisional_rows,
@@ -330,6 +362,19 @@ def _answer(
         return failed(reason_for(error), is_summary, rows_before, stored)
     overruns.note_try(has_overrun=False)
     return answer
+
+
+def _names_in(statement: Statement) -> _Names:
+    likeness = statement.likeness or Likeness()
+    if not likeness.names:
+        causes = [statement.missing[node] for node in sorted(statement.missing)]
+        others = (tuple(sorted(each)) for each in (statement.excluded, statement.no_reading))
+        likeness.names = _Names(sorted(statement.missing), causes, *others)
+    return likeness.names
+
+
+def _has_failed(answer: Future[Answer | None]) -> bool:
+    return answer.done() and bool(answer.exception() or ((result := answer.result()) and result.failure))
 
 
 def _rows(statement: Statement, answer: Answer) -> Rows:

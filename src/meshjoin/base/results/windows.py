@@ -23,14 +23,15 @@ from meshjoin.base.evidence.dossier import Dossier
 from meshjoin.base.evidence.panes import LongTotal
 from meshjoin.base.evidence.records import letting_go
 from meshjoin.base.repair.needs import NOTHING_LACKING, Lacking, Need, Needs, oldest_run
+from meshjoin.base.results.blanks import Blanks
+from meshjoin.base.results.deadlines import Deadlines
 from meshjoin.base.results.examiner import Examiner, Standing, Window
 from meshjoin.base.results.forerun import Forerun
-from meshjoin.base.results.pace import Pace
+from meshjoin.base.results.overruns import MOST_BEHIND
 from meshjoin.base.results.publisher import Publisher, Retold, Statement
 from meshjoin.base.results.reload import Reload
 from meshjoin.base.results.retelling import Retelling
 from meshjoin.base.results.shelf import Shelf
-from meshjoin.base.results.stalls import Stalls
 from meshjoin.base.results.waits import Wait, Waits, lacking_in
 from meshjoin.base.turn import Sweep, Turn
 from meshjoin.deployment import Deployment
@@ -47,13 +48,15 @@ HORIZON_MS = 24 * 3_600_000
 this long."""
 AGEING_SHARE = 2 / 3  # of a log. With one step on top, a quarter of it is left for the fetching
 AGEING_STEP_MS = 3_600_000  # windows age together, so that one request to a partner serves many
-DEADLINE_MARGIN_MS = 700
 FAILOVER_MS = 10_000  # a base with a standby stops waiting this much sooner, in case it fails just then
 LONGEST_UNREVISED_MS = 60_000  # one source whose fate stays open must not keep all the others named
 KEPT_MS = 600_000  # of the evidence, beyond what windows need: a tuple may leave out what is in it
 REVISED_AT_ONCE = 400  # windows
 LONG_AT_ONCE = 6  # among them, of over a day: a week of 300 sources takes the loop 75 ms
 FAILED_AT_ONCE = 40  # of a query's windows that wait to be tried again: each holds its readings meanwhile
+OPENED_AT_ONCE = 2_000  # of an outage's windows, since each turn goes through all that are open
+MOST_ASKED = 200_000  # windows, times their sources within reach. An outage's others wait, to spare memory
+MOST_ANSWERING = 40  # of a query's revisions, beyond which no more are begun
 LEAST_RETRY_MS = 10_000
 
 
@@ -74,29 +77,32 @@ class Windows:
 
         One that `reloads` is ready before it has read its past, which can take minutes. A deployment turns it
         on. A run gains nothing, as its clock waits for its base. See journal/decisions/reload.md."""
-        self._reserve_ms = has_standby * min(FAILOVER_MS, workload.deployment.settings.deadline_ms // 5)
-        self.back_ms = now_ms  # when the base was started: no deadline counts from before
-        self.stalls = Stalls()
+        allowed_ms = workload.deployment.settings.deadline_ms
+        reserve_ms = has_standby * min(FAILOVER_MS, allowed_ms // 5)
+        self.deadlines = Deadlines(catalog, publisher, allowed_ms, reserve_ms, now_ms)
         self.put_off_ms = 0  # some windows that had ended by then wait for their evidence to be read
         self._deployment: Deployment = workload.deployment
         self._catalog, self._publisher = catalog, publisher
         self._store, self._shelf = store, Shelf(store)
         self._reopened: set[Window] = set()  # of the open windows, those that are back from the shelf
         self._live: dict[Entry, list[Window]] = {}
+        self._crowded: set[str] = set()  # the queries that have more of an outage's windows to open
+        self._ended_ms = 0  # up to this
         longest_ms = self._horizon_ms(self._deployment.settings.tables)
         recent_ms = min(now_ms, store.last_reported_ms()) - KEPT_MS
         since_ms = min(recent_ms - longest_ms, self._shelf.held_from_ms)
         reports = [] if reloads else store.open_reports(since_ms) + store.read(open_stand_ins)
-        self.retelling = Retelling(store, catalog, self._deployment.settings.deadline_ms)
+        self.retelling = Retelling(store, catalog, allowed_ms)
         self._open = dict.fromkeys(map(self._window_of, reports))
         self._unrevised = dict(self._open)  # those whose evidence has changed since their latest report
+        self._unjudged = deque[Window]()  # those that were reported as blank, oldest first
         self._unrevised_before = 0  # how many, before the latest turn
         self._cut_short: dict[Window, int] = {}  # by the reserve, each with the time that it would have had
         self._retrying: set[Window] = set()  # those that are owed a try, which is not yet due
         self._waiting_for: dict[int, dict[Window, None]] = {}  # by station
         self._indexed: set[Window] = set()  # all of those
         self._lacking: tuple[list[Wait], Lacking] = [], NOTHING_LACKING  # and what it was gathered from
-        self._turn, self._pace = (turn := turn or Turn()), Pace()
+        self._turn = turn = turn or Turn()
         self._first_reports, self._reserves = Sweep[Window](turn), Sweep[Window](turn)
         self._waits: dict[Window, tuple[int, Wait]] = {}  # each with the version of the news that it knows
         self._debtors, self._debts = Sweep[int](turn), dict[int, tuple[int, Need | None]]()  # likewise
@@ -115,7 +121,15 @@ class Windows:
             ledger = self.dossier.ledger
             ledger.floor_ms = min(ledger.floor_ms, max(start_ms, store.floor.readings_ms))
         self.examiner = Examiner(workload, self.dossier)
-        self._forerun = Forerun(catalog, self.examiner)
+        self._forerun, self._blanks = Forerun(catalog, self.examiner), Blanks(self.dossier)
+
+    @property
+    def back_ms(self) -> int:
+        return self.deadlines.back_ms
+
+    @back_ms.setter
+    def back_ms(self, back_ms: int) -> None:
+        self.deadlines.back_ms = back_ms
 
     @property
     def incomplete_windows(self) -> int:
@@ -151,13 +165,13 @@ class Windows:
     @property
     def has_the_loop(self) -> bool:
         """The latest turn did not get through the unreported windows, so all else should wait."""
-        return self._pace.has_the_loop
+        return self.deadlines.pace.has_the_loop
 
     @property
     def next_deadline_ms(self) -> int | None:
         """Of the windows that have ended and have no report yet."""
         return min(
-            (self._deadline_ms(windows[0]) for windows in self._live.values() if windows), default=None
+            (self.deadlines.due_ms(windows[0]) for windows in self._live.values() if windows), default=None
         )
 
     @property
@@ -182,25 +196,39 @@ class Windows:
         """Opens those that ended by `end_ms`, shelves those past the horizon, and reopens shelved ones."""
         self._catalog.retire(now_ms)
         self._live = {entry: self._live.get(entry, []) for entry in self._catalog.owing}
-        put_off: set[str] = set()  # by name, since a query's texts report in turn
-        behind: set[bool] = set()  # by `is_long`: each kind of evidence is hurried once in a step
-        for entry, windows in self._live.items():
-            end_of, name = entry.query.windows.end_of, entry.query.name.lower()
-            start_ms = entry.start_after(windows[-1].start_ms) if windows else entry.next_start_ms
-            while end_of(start_ms) <= end_ms and self._catalog.owes(entry, start_ms):
-                if not self._has_read(entry, start_ms, is_hurried=entry.is_long not in behind):
-                    put_off.add(name)
-                    behind.add(entry.is_long)
-                if name in put_off:
-                    break
-                windows.append(Window(entry, start_ms, end_of(start_ms)))
-                start_ms = entry.start_after(start_ms)
-        self.put_off_ms = end_ms if put_off else 0
+        self.deadlines.note_outage()
+        self._ended_ms = max(self._ended_ms, end_ms)
+        self.put_off_ms = end_ms if self._open_windows(self._live, end_ms) else 0
         self._note_ageing(now_ms)
         self._change_shelf(now_ms, standing)
         if not any(self._live.values()):  # no report will save this round, and its sources may not last
             with suppress(StoreError):
                 self._submit(now_ms, [])
+
+    def _open_windows(self, texts: Iterable[Entry], end_ms: int) -> bool:
+        """Returns whether any waits for its evidence to be read."""
+        put_off, self._crowded = set[str](), set()  # by name, since a query's texts report in turn
+        behind: set[bool] = set()  # by `is_long`: each kind of evidence is hurried once in a step
+        for entry in texts:
+            end_of, name, windows = entry.query.windows.end_of, entry.query.name.lower(), self._live[entry]
+            start_ms = entry.start_after(windows[-1].start_ms) if windows else entry.next_start_ms
+            most = 1 + OPENED_AT_ONCE // len(self._live) + 2 * MOST_BEHIND * self._publisher.overruns(entry)
+            while end_of(start_ms) <= end_ms and self._catalog.owes(entry, start_ms):
+                if len(windows) >= most and end_of(start_ms) < self.deadlines.hurried_before_ms:
+                    self._crowded.add(name)
+                elif not self._has_read(entry, start_ms, is_hurried=entry.is_long not in behind):
+                    put_off.add(name)
+                    behind.add(entry.is_long)
+                if name in put_off or name in self._crowded:
+                    break
+                windows.append(Window(entry, start_ms, end_of(start_ms)))
+                start_ms = entry.start_after(start_ms)
+        return bool(put_off)
+
+    def _open_more(self) -> None:
+        texts = [entry for entry in self._live if entry.query.name.lower() in self._crowded]
+        if self._open_windows(texts, self._ended_ms):
+            self.put_off_ms = self._ended_ms
 
     def _has_read(self, entry: Entry, start_ms: int, is_hurried: bool) -> bool:
         """All the stored evidence of that window."""
@@ -287,7 +315,7 @@ class Windows:
         ]
         stuck = []
         for window in self._turn.share_of(old):
-            if window in self._unrevised or self.examiner.has_news(window, list(window.needs)):
+            if window in self._unrevised or self._has_news(window):
                 self._unrevised[window] = None
                 self._judge(window, standing)
             if self._is_stuck(window, standing):
@@ -301,6 +329,9 @@ class Windows:
             del self._open[window]
             self._unrevised.pop(window, None)
             self._index(window, is_waiting=False)
+
+    def _has_news(self, window: Window) -> bool:
+        return not window.is_judged or self.examiner.has_news(window, list(window.needs))
 
     def _is_stuck(self, window: Window, standing: Standing) -> bool:
         if window in self._reopened:
@@ -338,8 +369,10 @@ class Windows:
         for entry, windows in self._live.items():
             windows[:] = [window for window in windows if self._catalog.owes(entry, window.start_ms)]
         self._publish(now_ms, self._ready(now_ms, standing), standing)
-        self._pace.note_turn(now_ms, self._first_reports.is_under_way)
+        self.deadlines.pace.note_turn(now_ms, self._first_reports.is_under_way)
         self._waits = {w: self._waits[w] for w in self.unreported if w in self._waits}
+        if not any(self._live.values()):
+            self._blanks.forget()
         if not self.has_the_loop:
             news = self.dossier.news
             waits = [
@@ -352,22 +385,24 @@ class Windows:
 
     def _ready(self, now_ms: int, standing: Standing) -> Iterator[Window]:
         """Judges this turn's part of the unreported windows, oldest first, and notes what they wait for."""
-        waits = Waits(self.examiner, standing, self.unreported, max(self.back_ms, self.stalls.ended_ms))
+        waits = Waits(self.examiner, standing, self.unreported, self.deadlines.watching_ms)
         ahead, texts = dict[Entry, deque[Window]](), defaultdict[str, list[Entry]](list)
         for entry, windows in self._live.items():
             ahead[entry] = deque(window for window in windows if not window.is_answering)
             texts[entry.query.name.lower()].append(entry)
         oldest_first = sorted(chain.from_iterable(ahead.values()), key=lambda window: window.end_ms)
-        for window in self._first_reports.go_on(oldest_first, lambda w: now_ms >= self._deadline_ms(w)):
+        for window in self._first_reports.go_on(oldest_first, lambda w: now_ms >= self.deadlines.due_ms(w)):
             entry, own = window.entry, texts[window.entry.query.name.lower()]
             earlier = (ahead[text][0] for text in own[: own.index(entry)] if ahead[text])
             is_in_turn = ahead[entry][0] is window and all(window.end_ms < each.end_ms for each in earlier)
             self._waits.pop(window, None)
-            self._judge(window, standing)
-            is_settled, deadline_ms = waits.is_settled(window), self._deadline_ms(window)
+            is_hurried = is_in_turn and window.end_ms < self.deadlines.hurried_before_ms
+            if window.is_judged or not (is_hurried and self._blanks.has_model(window, standing)):
+                self._judge(window, standing)
+            is_settled, deadline_ms = waits.is_settled(window), self.deadlines.due_ms(window)
             if is_in_turn and (is_settled or now_ms >= deadline_ms):
-                if self._reserve_ms and not is_settled:
-                    self._cut_short[window] = deadline_ms + self._reserve_ms
+                if self.deadlines.reserve_ms and not (is_settled or is_hurried):
+                    self._cut_short[window] = deadline_ms + self.deadlines.reserve_ms
                 yield ahead[entry].popleft()
             else:
                 self._waits[window] = self.dossier.news.version, waits.of(window, now_ms, deadline_ms)
@@ -376,7 +411,7 @@ class Windows:
         """Revises a window that was reported early, when a base with no standby would have reported it."""
 
         def is_ready(window: Window) -> bool:
-            if window in self._open and self.examiner.has_news(window, list(window.needs)):
+            if window in self._open and self._has_news(window):
                 self._unrevised[window] = None
             if is_due := now_ms >= self._cut_short[window]:
                 del self._cut_short[window]
@@ -405,6 +440,7 @@ class Windows:
         self._seen_version, self._was_cut_off = news.version, standing.cut_off
         self._note_retries(now_ms)
         self._note_stopped_blocks()
+        self._take_up_blanks(standing)
         self.revise(now_ms, standing)
         is_slice_done = all(self._is_stuck(w, standing) for w in self._reopened if w in self._open)
         if is_slice_done and standing.reachable[list(self._shelf.spans)].any():
@@ -421,12 +457,15 @@ class Windows:
             if window not in self._unrevised:
                 return False
             self._judge(window, standing)
+            if answering[window.entry] >= MOST_ANSWERING:
+                return False
             if window.is_lost and not window.latest:
-                return self.retelling.is_ready(window, now_ms, self._ready_ms, standing)
+                return self.retelling.is_ready(window, now_ms, self.deadlines.ready_ms, standing)
             is_held = any(standing.reachable[station] for station in window.needs)
             window.held_since_ms = min(window.held_since_ms, now_ms) if is_held else NEVER
             return not is_held or now_ms - window.held_since_ms >= LONGEST_UNREVISED_MS
 
+        answering = Counter(each.entry for each in self._answering if not each.is_next)
         self._unrevised_before = len(self._unrevised)
         self._to_judge = self._to_judge or deque(self._next_to_judge())
         ready = filter(is_ready, self._turn.share_of(list(self._to_judge)))
@@ -453,6 +492,22 @@ class Windows:
             elif need and news.changed_at[station] <= version:
                 needs[station] = need
         return needs
+
+    def _take_up_blanks(self, standing: Standing) -> None:
+        """Once the present has been reached, and only as fast as their sources answer."""
+        if self._unjudged and not self._is_behind and all(window.is_judged for window in self._unrevised):
+            asked = sum(len(each) for at, each in self._waiting_for.items() if standing.reachable[at])
+            taken = min(REVISED_AT_ONCE, len(self._unjudged)) * (asked < MOST_ASKED)
+            windows = (self._unjudged.popleft() for _ in range(taken))
+            self._unrevised |= {window: None for window in windows if not window.is_judged}
+
+    @property
+    def _is_behind(self) -> bool:
+        """With an outage's first reports. One query that overruns must not hold up the others' revisions."""
+        first = (
+            each[0] for entry, each in self._live.items() if each and not self._publisher.overruns(entry)
+        )
+        return any(window.end_ms < self.deadlines.hurried_before_ms for window in first)
 
     def _note_stopped_blocks(self) -> None:
         before, self._blocks = self._blocks, set(self.examiner.running or ())
@@ -491,10 +546,14 @@ class Windows:
                 self._retrying.add(window)
             self._open.update({window: None}) if is_open else self._open.pop(window, None)
             self._index(window, is_waiting=is_open)
-            if is_open and self.examiner.has_news(window, list(window.needs)):
+            if is_open and not window.is_judged:
+                self._unjudged.append(window)
+            elif is_open and self._has_news(window):
                 self._unrevised[window] = None
             elif not is_open or window.is_owed_a_try or self._is_stuck(window, standing):
                 self._unrevised.pop(window, None)
+        if self._crowded:
+            self._open_more()
 
     def wait_for_due_answers(self, now_ms: int, at_most_ms: int) -> None:
         """Answers take real time, and the emulator's clock waits only for a busy loop. So in the last seconds
@@ -502,7 +561,8 @@ class Windows:
         due = [
             statement
             for statement, window in self._answering.items()
-            if not window.latest and self._deadline_ms(window) <= now_ms < self._promised_ms(window)
+            if not window.latest
+            and self.deadlines.due_ms(window) <= now_ms < self.deadlines.promised_ms(window.end_ms)
         ]
         self._publisher.wait_for(due, at_most_ms)
 
@@ -532,7 +592,7 @@ class Windows:
         """Does nothing if the store cannot be written."""
         idle = self._with_few_failed(window for window in windows if not window.is_answering)
         if statements := {
-            _as_told(each, w): w for w in idle if (each := self.examiner.statement(w, standing, is_last_word))
+            _as_told(each, w): w for w in idle if (each := self._statement(w, standing, is_last_word))
         }:
             with suppress(StoreError):
                 self._submit(now_ms, list(statements))
@@ -540,6 +600,15 @@ class Windows:
                 for window in statements.values():
                     window.is_answering = True
                 self.publish_answered(now_ms, standing)
+
+    def _statement(self, window: Window, standing: Standing, is_last_word: bool) -> Statement | None:
+        if not window.is_judged:
+            return self._blanks.statement(window)
+        statement = self.examiner.statement(window, standing, is_last_word)
+        is_first = not (window.latest or window.is_lost)
+        if statement and is_first and window.end_ms < self.deadlines.hurried_before_ms:
+            return self._blanks.note(window, statement, standing)
+        return statement
 
     def _submit(self, now_ms: int, statements: list[Statement]) -> None:
         evidence = self.dossier.unsaved()
@@ -560,23 +629,6 @@ class Windows:
             failed[window.entry] += has_failed
             if not has_failed or failed[window.entry] <= FAILED_AT_ONCE:
                 yield window
-
-    def _deadline_ms(self, window: Window) -> int:
-        allowed_ms, lead_ms = self._deployment.settings.deadline_ms, self._publisher.lead_ms(window.entry)
-        running_ms = max(self._ready_ms, self.stalls.ended_ms)
-        is_first_since_start = window.start_ms < running_ms and not self._publisher.has_reported(window.entry)
-        if lead_ms and (window.end_ms <= running_ms or is_first_since_start):
-            lead_ms = allowed_ms  # such windows fall due together, on cold sandboxes
-        margin_ms = DEADLINE_MARGIN_MS + self._reserve_ms + min(lead_ms, allowed_ms // 6)
-        return self._promised_ms(window) - margin_ms - min(self._pace.lead_ms, allowed_ms // 4)
-
-    def _promised_ms(self, window: Window) -> int:
-        since_ms = max(window.end_ms, self._ready_ms)
-        return since_ms + self.stalls.lost_since_ms(since_ms) + self._deployment.settings.deadline_ms
-
-    @property
-    def _ready_ms(self) -> int:
-        return max(self.back_ms, self._catalog.installed_ms)
 
     def _horizon_ms(self, tables: Iterable[str]) -> int:
         settings = self._deployment.settings
