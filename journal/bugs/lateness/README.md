@@ -80,3 +80,4 @@
 | [withheld-batch-stays-parked](withheld-batch-stays-parked.md) | A district's wave stayed behind a dead relay, though a flood had found another way | Not measured by itself. |
 | [dropped-query-is-fetched-raw](dropped-query-is-fetched-raw.md) | The open windows of a text that had ended were fetched as readings | Protocol: a request can name a fragment. |
 | [lowered-threshold-is-fetched-late](lowered-threshold-is-fetched-late.md) | After a threshold was lowered, hours of readings were fetched for a few flags | The same. |
+| [long-outage-blinds-the-base](long-outage-blinds-the-base.md) | After a night's outage the base was blind for ten minutes more, and `status` was well | An outage's older windows each need a revision. |
