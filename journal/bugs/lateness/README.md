@@ -81,3 +81,5 @@
 | [dropped-query-is-fetched-raw](dropped-query-is-fetched-raw.md) | The open windows of a text that had ended were fetched as readings | Protocol: a request can name a fragment. |
 | [lowered-threshold-is-fetched-late](lowered-threshold-is-fetched-late.md) | After a threshold was lowered, hours of readings were fetched for a few flags | The same. |
 | [long-outage-blinds-the-base](long-outage-blinds-the-base.md) | After a night's outage the base was blind for ten minutes more, and `status` was well | An outage's older windows each need a revision. |
+| [restart-replans-for-every-open-window](restart-replans-for-every-open-window.md) | A restart planned an ended text again for each of its open windows | The memory of a thousand plans. |
+| [second-restart-forgets-old-windows](second-restart-forgets-old-windows.md) | A second restart after days of outage forgot the old incomplete windows | Two more small commits in a start. |

@@ -78,15 +78,9 @@ def test_each_report_is_as_if_its_window_had_been_judged_by_itself(tmp_path, mon
         base.take_log(gauge, 425_000, 475_000)
         base.take_log(probe, 550_000, 1_000_000)  # which has no reading from 600,000 on
         base.take_log(gauge, 905_000, 1_300_000)
+        unnumbered = dict.fromkeys(("report", "reported_at", "follows", "follows_in_query"), 0)
         return {
-            (each.query, each.window_start): (
-                *each[7:11],
-                each.final,
-                each.excluded,
-                each.no_reading,
-                each.gaps,
-            )
-            + tuple(base.rows(each))
+            (each.query, each.window_start): (each._replace(**unnumbered), base.rows(each))
             for each in report_all(base)
         }
 

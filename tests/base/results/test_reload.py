@@ -1,18 +1,21 @@
 """A base that reads its past a piece at a time says what one does that has read it all first."""
 
+import gc
 import sqlite3
 from contextlib import closing
 
 import pytest
 
 from meshjoin.base import program
+from meshjoin.base.catalog import queries
 from meshjoin.base.evidence import panes
 from meshjoin.base.results import reload
+from meshjoin.base.results.windows import Windows
 from meshjoin.base.retention import Keeping
 from meshjoin.store.tables import reports_back_from
 from tests.support.days import HOUR, TOTALS, TWO_DAYS, slow_mesh
 from tests.support.known_issues import known_issue, promised
-from tests.support.mesh import FLASH_FLOOD, STORM, TOTAL, line_of, summary
+from tests.support.mesh import FLAGS, FLASH_FLOOD, STORM, TOTAL, line_of, summary
 
 HOURLY = summary("hourly", "SELECT count(*), sum(saturation) FROM soil", "TUMBLING (SIZE 1 HOURS)")
 
@@ -61,6 +64,43 @@ def test_a_report_that_damage_has_hidden_is_missed(tmp_path, hidden):
         db.execute(f"DELETE FROM reports WHERE report = (SELECT {hidden} FROM reports)")
         with pytest.raises(sqlite3.DatabaseError, match="cannot be found"):
             reports_back_from(db, newest, 100)
+
+
+def test_an_ended_text_is_planned_once_for_all_its_open_windows_and_no_two_in_one_step(monkeypatch):
+    monkeypatch.setattr(reload, "REPORTS_AT_ONCE", 1_000)
+    monkeypatch.setattr(reload, "EVIDENCE_AT_ONCE_MS", 600_000)
+    mesh = line_of("base", "soil", "rain", seconds=900).running(FLASH_FLOOD, TOTAL, FLAGS)
+    mesh.measure(**STORM)
+    mesh.run_to(300).fault("sleep", 2, for_s=600)
+    for name in "flash_flood", "total":
+        mesh.run_to(600).base.drop(600_000, name)
+    mesh.run_to(800).fault("crash", 0, for_s=2)
+    planned, plan_query = [], queries.plan_query
+
+    def plan(sql, *given, **more):
+        planned.append((sql, mesh.now_s))
+        return plan_query(sql, *given, **more)
+
+    monkeypatch.setattr(queries, "plan_query", plan)
+    assert mesh.run_to(850).base.windows.incomplete_windows > 30
+    assert not mesh.run_to(1_100).base.windows.incomplete_windows
+    gc.collect()
+    mesh.base.catalog.entry(1)  # as for each report, while an alarm that it raised is open
+    texts, times_s = zip(*(each for each in planned if each[0] != FLAGS), strict=True)
+    assert sorted(texts) == [FLASH_FLOOD, TOTAL] and len(set(times_s)) == 2
+
+
+def test_a_second_restart_after_a_long_outage_forgets_no_old_window(monkeypatch):
+    monkeypatch.setattr(Windows, "_horizon_ms", lambda *_: 300_000)
+    mesh = line_of("base", "soil", "rain", seconds=2_700).running(FLASH_FLOOD)
+    mesh.measure(**STORM)
+    mesh.run_to(310).fault("sleep", 2, for_s=1_700)
+    mesh.run_to(420).fault("crash", 0, for_s=1_400)
+    with monkeypatch.context() as slow_disk:
+        slow_disk.setattr(Windows, "reload", lambda _: False)
+        assert mesh.run_to(1_900).reports()[-1].reported_at > 1_820_000
+        mesh.fault("crash", 0, for_s=2)
+    assert mesh.run_to(2_800).story_of(330) == [(0, {2: "unreachable"}), (9, {})]
 
 
 def with_a_slow_store(monkeypatch, piece_ms):

@@ -42,6 +42,9 @@ none that ends sooner than this after it was loaded, and so it is with a query t
 
 LAST_HEIR = "last heir"  # a key of the state: see `Catalog.note_inherited`
 
+KEPT_PLANS = 1_000
+"""Nobody may hold an ended text's entry, and yet the loop may need it for each window or report."""
+
 PLANNING_S = 8.0
 """Of the sandbox's processor time, for planning and pricing one query."""
 
@@ -185,7 +188,7 @@ class Catalog:
         self, deployment: Deployment, store: Store, known: Mapping[tuple[str, int], Query] = {}
     ) -> None:
         """`known` texts have been planned already. Each goes with the version of its tables."""
-        self._known = known
+        self._known = dict(known)
         self._deployment = deployment
         self._store = store
         self._deployments: dict[int, Deployment] = {}  # by the version of their tables
@@ -275,16 +278,24 @@ class Catalog:
 
     def entry(self, query_id: int) -> Entry:
         """The same object, for as long as anybody holds it."""
-        entry = self._entries[query_id] = self._entries.get(query_id) or self.draft(self._records[query_id])
+        if not (entry := self._entries.get(query_id)):
+            record = self._records[query_id]
+            query = self._plan_of(record.sql, record.tables_version)
+            entry = self._entry_of(record, query, self._deployment_of(record.tables_version))
+            self._entries[query_id] = entry
         return entry
+
+    def _plan_of(self, sql: str, tables_version: int) -> Query:
+        if (key := (sql, tables_version)) not in self._known:
+            if len(self._known) >= KEPT_PLANS:
+                del self._known[next(iter(self._known))]
+            self._known[key] = plan_query(sql, self._deployment_of(tables_version), is_admitted=True)
+        return self._known[key]
 
     def draft(self, record: QueryRecord, end_ms: int = TS_LIMIT_MS) -> Entry:
         """An entry that the catalog does not hold, perhaps for a span of the past. Raises QueryError."""
-        deployment = self._for_a_window(self._deployment_at(record.tables_version), end_ms)
-        known = self._known.get((record.sql, record.tables_version)) if end_ms == TS_LIMIT_MS else None
-        return self._entry_of(
-            record, known or plan_query(record.sql, deployment, is_admitted=True), deployment
-        )
+        deployment = self._deployment_of(record.tables_version, end_ms)
+        return self._entry_of(record, plan_query(record.sql, deployment, is_admitted=True), deployment)
 
     def candidate(
         self, record: QueryRecord, table: TableVersion | None = None, end_ms: int = TS_LIMIT_MS
@@ -386,6 +397,9 @@ class Catalog:
         """Puts back what the store has lost, as it was decided. Raises StoreError."""
         self._store.restore(now_ms, copy)
         self._load()
+
+    def _deployment_of(self, tables_version: int, end_ms: int = TS_LIMIT_MS) -> Deployment:
+        return self._for_a_window(self._deployment_at(tables_version), end_ms)
 
     def _deployment_at(self, tables_version: int) -> Deployment:
         if tables_version not in self._deployments:

@@ -28,6 +28,7 @@ class Reload:
         self._next_report = store.newest_report()
         self._revised: set[tuple[int, int]] = set()  # by query and start
         self._found: list[Report] = []  # which wait for their evidence
+        self._texts = {entry.record.id: entry for entry in catalog.owing}
         self._panes: Iterator[None] | None = None  # while those are being read
 
     @property
@@ -63,7 +64,10 @@ class Reload:
 
     def next_piece(self) -> list[Report]:
         """The latest reports of windows that can now be judged. Raises StoreError, and can be repeated."""
-        short = (each for each in self._found if not self._catalog.entry(each.query_id).is_long)
+        if new := next((each.query_id for each in self._found if each.query_id not in self._texts), None):
+            self._texts[new] = self._catalog.entry(new)  # an ended text must be planned, which is slow
+            return []
+        short = (each for each in self._found if not self._texts[each.query_id].is_long)
         needed_ms = min([self._floor_ms, *(each.window_start - self._kept_ms for each in short)])
         if needed_ms < (held_ms := self._dossier.whole_from_ms):
             self._dossier.reach_back(max(needed_ms, held_ms - EVIDENCE_AT_ONCE_MS))

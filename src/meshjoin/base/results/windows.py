@@ -91,6 +91,7 @@ class Windows:
         longest_ms = self._horizon_ms(self._deployment.settings.tables)
         recent_ms = min(now_ms, store.last_reported_ms()) - KEPT_MS
         since_ms = min(recent_ms - longest_ms, self._shelf.held_from_ms)
+        self._looked_back_ms: int | None = since_ms  # until it has noted which old windows it holds
         reports = [] if reloads else store.open_reports(since_ms) + store.read(open_stand_ins)
         self.retelling = Retelling(store, catalog, allowed_ms)
         self._open = dict.fromkeys(map(self._window_of, reports))
@@ -297,6 +298,7 @@ class Windows:
     def _note_held(self, now_ms: int) -> None:
         held = chain(self._open.keys() - self._reopened, *self._live.values())
         self._shelf.note_held(min((w.end_ms for w in held if w.end_ms <= now_ms - HORIZON_MS), default=NEVER))
+        self._looked_back_ms = None
 
     def _shelve(self, now_ms: int, standing: Standing) -> None:
         """An old window leaves once all that is known has been published, if nobody can be asked. One that
@@ -611,6 +613,8 @@ class Windows:
         return statement
 
     def _submit(self, now_ms: int, statements: list[Statement]) -> None:
+        if statements and self._looked_back_ms is not None:  # a start looks back from the last report
+            self._shelf.note_held(max(self._looked_back_ms, 1))
         evidence = self.dossier.unsaved()
         if statements or not self.dossier.is_saved:
             floor_ms = 0 if self._reload else min(evidence.floor_ms, self._shelf.first_ms - KEPT_MS)
