@@ -125,9 +125,22 @@ def test_a_folder_that_a_pattern_matches_is_read_and_only_once(tmp_path):
 @pytest.mark.parametrize("remark", ["no DST", "standard time"])
 def test_words_beside_a_region_are_not_passed_over(tmp_path, remark):
     text = july(f'"Time (America/New_York, {remark})",mm')
-    with pytest.raises(ScenarioError, match=r"Mill\.csv:1: .*--zone"):
-        first_clock(tmp_path, text)
-    assert first_clock(tmp_path, text, zone="-05:00") == "17:00"
+    for zone in None, "-04:00", "America/New_York":
+        with pytest.raises(ScenarioError, match=r"Mill\.csv:1: .*--zone"):
+            first_clock(tmp_path, text, zone=zone)
+
+
+def test_one_of_a_regions_offsets_does_not_agree_with_it(tmp_path):
+    text = july("Time (Europe/London local time),mm")
+    with pytest.raises(ScenarioError, match="may not mean --zone UTC"):
+        first_clock(tmp_path, text, zone="UTC")
+    assert first_clock(tmp_path, text, zone="Europe/London") == "11:00"
+
+
+def test_a_flag_is_not_given_to_a_skipped_column_on_a_guess(tmp_path):
+    text = at_the_mill("mm,sensor_id,sensor_status", "1,7,good", "42,7,bad", "2,7,good")
+    with pytest.raises(ScenarioError, match="--skip-column sensor_status"):
+        kept(tmp_path, text, drop_flags=["bad"], skipped=["sensor_id"])
 
 
 @pytest.mark.parametrize("start", ["QC", "data", "mm_qc"])

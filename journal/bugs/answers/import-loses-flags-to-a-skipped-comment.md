@@ -7,6 +7,7 @@
 **Cause.** The flag was taken to be of the column whose name began alike.
 
 **Fix.** A word that names no quantity, such as `QC` or `data`, matches no longer name.
+An independent check then lost `sensor_status` to a skipped `sensor_id`. So a flag that only begins like a column that is left out now stops the import, if it would drop a value.
 
 **Test.** `tests/scenario/test_import_doubts.py::test_a_skipped_comment_does_not_take_the_flags_with_it`
 

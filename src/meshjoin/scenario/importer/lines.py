@@ -16,6 +16,7 @@ from meshjoin.scenario.importer.formats import FLAG_COLUMN, GOOD_FLAGS, PLAIN, W
 from meshjoin.scenario.importer.model import NO_VALUE, Codes, Values
 from meshjoin.scenario.importer.numbers import Markers, decimal_mark, number_in
 from meshjoin.scenario.importer.sheets import (
+    BRACKETS,
     ENCODING_ADVICE,
     UNDECODED,
     Mask,
@@ -196,10 +197,15 @@ class LineReader:
         values = {n.lower(): self._numbers(sheet, p, n, texts[p], wanted, mark) for p, n in measured.items()}
         headers = (identifier(re.sub(sheet.format.noise, "", each)).lower() for each in sheet.headers)
         every = [*values, *unchosen, *(name for name in headers if is_among(name, self._sources.skipped))]
+        bare = [identifier(BRACKETS.sub("", each)).lower() for each in sheet.headers if BRACKETS.search(each)]
         for place in flags:
             self._remarks.has_met_flags = True
-            flagged = _flagged(names[place].lower(), every)
+            flagged = _flagged(flag := names[place].lower(), every)
             is_a_guess = not flagged and len(values) + len(unchosen) > 1
+            if flagged and not (
+                values.keys() & flagged or flag.startswith(tuple(f"{n}_" for n in (*flagged, *bare)))
+            ):
+                flagged, is_a_guess = [], True  # it only begins like a column that is left out
             if concerned := [values[name] for name in flagged or values if name in values]:
                 self._heed_flags(sheet, place, names[place], wanted, concerned, is_a_guess)
         return values

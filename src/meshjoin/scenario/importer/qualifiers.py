@@ -34,6 +34,7 @@ _PARTS = {  # of a time that is a whole number of these, by the name of a column
     60_000: r"seconds?|sec|ss|sekunde|seconde|segundo",
 }
 _NO_MATTER_FOR_A_ZONE = re.compile(r"(?i)\b(?:in|at|of|the|time|zone|start|end|interval|period)\b")
+_OF_A_SEASON = re.compile(r"(?i)dst|daylight|standard|s[ou]mmer|winter")
 _HEMISPHERES = {"latitude": ({"n", "north"}, {"s", "south"}), "longitude": ({"e", "east"}, {"w", "west"})}
 DEGREE_M, FAR_M, NEARER = 111_195, 50_000, 10
 
@@ -80,10 +81,10 @@ def require_agreement(sheet: Sheet, given: str) -> None:
         rest = _beside_its_zones(header)
         if not names or re.search(r"\d", rest) or other_zone_in(f"UTC {rest}"):
             return  # they are only what the clock is measured from
-    said, meant = yearly_offsets(names, zone_named(given)), yearly_offsets([given])
-    if not (
-        meant <= said if len(names) == 1 else meant == said
-    ):  # a region's clock may keep one of its times
+    if "/" in names[0] and _OF_A_SEASON.search(header):
+        problem = f"the header {header!r} may not mean --zone {given}, or any other"
+        raise sheet.error(None, f"{problem}. Write only the zone or the offset in its brackets")
+    if yearly_offsets(names, zone_named(given)) != yearly_offsets([given]):
         problem = f"the header {header!r} may not mean --zone {given}"
         raise sheet.error(
             None, f"{problem}. Give a --zone that agrees, or write only the zone in its brackets"
