@@ -65,7 +65,7 @@ class WorkerPool(Executor):
 
 def result_of(job: Future[T]) -> T:
     """Raises BrokenProcessPool if a process has died or been stopped."""
-    while not wait([job], WATCH_EVERY_S).done:
+    while not (job.cancelled() or wait([job], WATCH_EVERY_S).done):  # which no worker may be left to note
         kill_stopped_pools()
     return job.result()
 

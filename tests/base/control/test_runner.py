@@ -3,7 +3,7 @@ import os
 import signal
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import CancelledError, Future, ThreadPoolExecutor
 from concurrent.futures.process import BrokenProcessPool
 from dataclasses import replace
 
@@ -13,6 +13,7 @@ from meshjoin.base.catalog import Decision
 from meshjoin.base.control.runner import Delayed, Subprocess, new_pool
 from meshjoin.base.explanation import InAnotherProcess, Study, explain
 from meshjoin.planner.plan import Effort, make_plan
+from meshjoin.pools import result_of
 from tests.support.mesh import TOTAL
 from tests.support.served import PATIENCE_S, eventually
 from tests.support.snapshots import DEPLOYMENT, WORKLOAD, snapshot_of
@@ -113,3 +114,10 @@ def test_so_is_the_process_that_explains_plans():
         finally:
             stopped.kill()
             explainer.close()
+
+
+def test_nobody_waits_for_a_job_that_was_cancelled_as_its_pool_closed(monkeypatch):
+    monkeypatch.setattr("meshjoin.pools.kill_stopped_pools", lambda: pytest.fail("it would wait for ever"))
+    (job := Future()).cancel()
+    with pytest.raises(CancelledError):
+        result_of(job)
