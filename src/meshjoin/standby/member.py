@@ -20,7 +20,7 @@ from meshjoin.standby import process, wal
 from meshjoin.standby.etcd import Etcd, Json, NoAnswer
 from meshjoin.standby.log import EtcdLog, Head
 from meshjoin.standby.recovery import Listener, Report, Wait, send_report, wait_for
-from meshjoin.standby.roster import Roster
+from meshjoin.standby.roster import Roster, is_listening
 from meshjoin.standby.vigil import Vigil
 
 RETRY_EVERY_S = 0.25
@@ -189,7 +189,7 @@ class Member:
             self._alone_s = ALONE_S
         if not (is_alone() and self._vigil.knows_another):
             return False
-        is_any_away = not all(each.listens_on(each.etcd_port) for each in self._roster.others)
+        is_any_away = not all(is_listening(each.url(each.etcd_port)) for each in self._roster.others)
         return is_any_away and is_alone()  # which may have changed meanwhile
 
     def _tidy(self) -> None:

@@ -7,6 +7,7 @@ import tomllib
 from contextlib import suppress
 from pathlib import Path
 from typing import Annotated, Literal, Self
+from urllib.parse import urlsplit
 
 from pydantic import BaseModel, ConfigDict, Field, model_validator
 
@@ -34,11 +35,13 @@ class Machine(BaseModel):
     def url(self, port: int) -> str:
         return f"https://{self.host}:{port}"
 
-    def listens_on(self, port: int) -> bool:
-        """Its kernel answers, so a busy or frozen process does too."""
-        with suppress(OSError), socket.create_connection((self.host, port), CONNECT_S):
-            return True
-        return False
+
+def is_listening(url: str) -> bool:
+    """The kernel answers, so a busy or frozen process is."""
+    address = urlsplit(url)
+    with suppress(OSError), socket.create_connection((address.hostname, address.port or 0), CONNECT_S):
+        return True
+    return False
 
 
 def lost_roster(folder: Path) -> OSError:

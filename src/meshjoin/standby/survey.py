@@ -5,13 +5,12 @@ from collections.abc import Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from typing import NamedTuple
-from urllib.parse import urlsplit
 
 from meshjoin.standby.etcd import Etcd, NoAnswer, get
 from meshjoin.standby.follower import ANNOUNCE_EVERY_S
 from meshjoin.standby.log import HOLDS, LAST, EtcdLog, Holding, Offer
 from meshjoin.standby.recovery import WAITING, Wait
-from meshjoin.standby.roster import Machine, Roster
+from meshjoin.standby.roster import Machine, Roster, is_listening
 
 VOTES, ACTIVE, STANDBY, NO_BASE = "votes", "active", "standby", "none"
 ABSENT = "absent"
@@ -33,8 +32,7 @@ def survey(roster: Roster) -> list[Standing]:
         asked = {each.name: threads.submit(member_standing, roster, each) for each in roster.machines}
         bases = _bases(roster)
         for each in roster.bases:
-            url = urlsplit(each.api_url)
-            if bases[each.name] in (ACTIVE, STANDBY) and not each.listens_on(url.port or 0):
+            if bases[each.name] in (ACTIVE, STANDBY) and not is_listening(each.api_url):
                 bases[each.name] = f"does not answer at {each.api_url}"
     members = {name: each.result() for name, each in asked.items()}
     members |= _by_their_links(roster, [each for each in roster.machines if members[each.name] == VOTES])
@@ -81,7 +79,7 @@ def member_standing(roster: Roster, machine: Machine) -> str:
     """It votes only if it commits a write. All else that a member says may be of the past."""
     etcd = Etcd(roster, [machine])
     for _ in range(TRIES):
-        if not machine.listens_on(machine.etcd_port):
+        if not is_listening(machine.url(machine.etcd_port)):
             return ABSENT
         with suppress(NoAnswer):
             status = etcd.call("maintenance/status", {})
