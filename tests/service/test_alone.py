@@ -45,6 +45,7 @@ def test_one_that_goes_back_to_before_it_had_standbys_stops_until_its_owner_choo
     if before == "was restored":
         back_up(site, tmp_path / "backup.zip")
         restore(tmp_path / "backup.zip", site := tmp_path / "restored")
+        assert serves_alone(site, 15, gateway)
     snapshot = shutil.copytree(site, tmp_path / "snapshot")
     serve_as_one_of_three(site, 20, gateway)
     deposit = gateway.deposit
@@ -64,10 +65,10 @@ def test_one_whose_owner_has_moved_its_roster_away_goes_on_whenever_a_gateway_re
     assert serves_alone(site, 30, None) and serves_alone(site, 40, gateway)
 
 
-def test_so_does_a_backup_from_before_the_standbys(site, tmp_path):
+def test_so_does_a_backup_that_was_restored_before_the_last_term(site, tmp_path):
     gateway = Gateway()
     assert serves_alone(site, 10, gateway)
     back_up(site, tmp_path / "backup.zip")
-    serve_as_one_of_three(site, 20, gateway)
     restore(tmp_path / "backup.zip", tmp_path / "restored")
+    serve_as_one_of_three(site, 20, gateway)
     assert serves_alone(tmp_path / "restored", 30, gateway)

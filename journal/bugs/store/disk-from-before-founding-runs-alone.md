@@ -8,6 +8,7 @@
 
 **Fix.** A gateway's receipt says so too. A lone base that reads such a receipt stops, and leaves an empty `bases/`, so that no restart takes the gateway again.
 Two folders are meant to run alone: a restored one, and one whose owner has moved `bases/` away. The file `alone.since` dates that, and earlier receipts do not count.
+At first `restore` wrote that date. An independent check showed that a spare which was restored before a failover then stopped, so it is the date of the first start. A disk that goes back to a restored folder which had never served cannot be told from such a spare, and runs alone.
 It is not in the store, since a commit log on a second disk would bring it forward. A mark in the epoch would be seen before the `Welcome`, but an earlier release's epoch could pass for one, so that was not built.
 
 **Test.** `tests/service/test_alone.py`. The first case was run again on real processes, with an emulated mesh: a stopped as the gateway connected, and at its next start.

@@ -24,7 +24,7 @@ from meshjoin.emulator.standstill import standing_still
 from meshjoin.emulator.upgrade import scenario_of
 from meshjoin.folder_lock import FolderLock
 from meshjoin.serve.users import USERS_NAME
-from meshjoin.service.alone import note_parting
+from meshjoin.service.alone import allow_alone
 from meshjoin.service.folder import CONFIG_NAME, UNIT_NAME
 from meshjoin.service.restored import DOUBTED_NAME, VOUCHED_NAME
 from meshjoin.service.systemd import unit_for
@@ -138,7 +138,7 @@ def restore(path: Path, folder: Path, keeps_users: bool = False) -> Restored:
                 disk.put(draft / UNIT_NAME, unit_for(folder, folder.resolve().name, log).encode())
                 with disk_errors_explained("restored"):
                     mark_as_restored(draft / STORE_NAME, keeps_users)
-                note_parting(draft)
+                allow_alone(draft)
                 if keeps_users:
                     disk.put(draft / VOUCHED_NAME, b"")
             names = sorted(os.listdir(draft), key=lambda name: name in _MARKS_OF_A_WHOLE)

@@ -23,7 +23,7 @@ from meshjoin.gateway import messages as g
 from meshjoin.query.answers.answerer import Answerer
 from meshjoin.query.model import QueryError
 from meshjoin.serve.access import Access
-from meshjoin.service.alone import note_several
+from meshjoin.service.alone import allow_alone
 from meshjoin.service.base_loop import Stopping
 from meshjoin.service.clock import WallClock
 from meshjoin.service.folder import CONFIG_NAME, Folder
@@ -55,7 +55,7 @@ class StandbyLoop(Loop):
         self._dialled_s: dict[int, float] = {}  # by gateway
         super().__init__(folder)
         record_address(folder.path / CONFIG_NAME, folder.config.gateways)
-        note_several(folder.path)
+        allow_alone(folder.path)
         program_mark()
         self.follower = Follower(roster, folder.store_path, folder.key)
         self.bases, https = Barrier(roster, folder.store_path), folder.config.https
