@@ -83,3 +83,4 @@
 | [long-outage-blinds-the-base](long-outage-blinds-the-base.md) | After a night's outage the base was blind for ten minutes more, and `status` was well | An outage's older windows each need a revision. |
 | [restart-replans-for-every-open-window](restart-replans-for-every-open-window.md) | A restart planned an ended text again for each of its open windows | The memory of a thousand plans. |
 | [second-restart-forgets-old-windows](second-restart-forgets-old-windows.md) | A second restart after days of outage forgot the old incomplete windows | Two more small commits in a start. |
+| [base-hangs-on-sigterm](base-hangs-on-sigterm.md) | A base could hang for good as it stopped | None. |
