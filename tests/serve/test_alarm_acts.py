@@ -1,6 +1,8 @@
 """An act covers no flood, and no worsening, that is learnt only afterwards."""
 
+import json
 import re
+import zlib
 from contextlib import closing
 
 import pytest
@@ -51,6 +53,25 @@ def test_a_first_flood_is_told_at_its_worst_though_the_page_for_a_second_had_cov
         mesh.report(window, letter)
     assert mesh.story() == ["raised advisory", "escalated severe", "cleared severe", "escalated severe"]
     assert "also severe at" in sentence(mesh.events()[-1].alarm)
+
+
+def test_windows_that_an_earlier_release_judged_are_told_once_and_can_still_be_parted(mesh):
+    def as_0_2_kept_them(base, _):
+        rows = base.store.read(lambda db: db.execute("SELECT end_ms, record FROM alarm_windows").fetchall())
+        with base.store.transaction():
+            for end_ms, record in rows:
+                old = zlib.compress(json.dumps(json.loads(zlib.decompress(record))[:6]).encode())
+                base.store.write("UPDATE alarm_windows SET record = ? WHERE end_ms = ?", [old, end_ms])
+
+    mesh.call(lambda base, _: setattr(base.alarms.exercises, "is_all", False))
+    mesh.live("xx??x")
+    acknowledge(mesh)
+    mesh.call(as_0_2_kept_them)
+    mesh.live("x")
+    assert mesh.story()[2:] == []
+    for window in 2, 3:
+        mesh.report(window, ".")
+    assert mesh.story()[2:] == ["escalated extreme"]
 
 
 def test_too_few_matches_after_a_calm_that_is_proved_late_ask_nobody_until_they_are_enough(mesh):
