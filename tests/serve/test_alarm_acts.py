@@ -187,3 +187,12 @@ def test_an_exercise_lasts_while_any_of_its_gateways_is_heard(mesh):
     for heard_ms in 900_000, 300_000:
         exercises.note(1_000, heard_ms)
     assert exercises.touch(600_000, 660_000) and not exercises.touch(960_000, 990_000)
+
+
+def test_a_note_that_would_not_be_kept_is_refused(mesh):
+    mesh.live("x")
+    [alarm] = mesh.api.alarms()
+    for _ in range(2):
+        mesh.api.acknowledge(alarm, user="ada", note="crew sent")
+    with pytest.raises(Refused, match="already acknowledged by ada"):
+        mesh.api.acknowledge(alarm, user="bea", note="road closed")

@@ -89,3 +89,20 @@ def test_a_place_stays_the_same_when_its_column_becomes_text(mesh, client, rest)
 def test_two_spellings_of_one_number_are_two_places_as_texts():
     assert place_of(["010", "1.50", "TRUE"]) in {place_of([10, 1.5, True])}
     assert len({place_of(["010"]), place_of(["10"]), place_of(["10"])}) == 2
+
+
+@pytest.mark.parametrize(
+    "more, rest", [("", "ORDER BY mm DESC, district LIMIT 5"), (", arg_max(ts, rain.mm)", "")]
+)
+def test_a_place_whose_last_gauge_is_given_to_another_gets_no_all_clear(mesh, client, more, rest):
+    one, two, *_ = (each.node for each in mesh.deployment.stations if each.kind == "rain")
+    client.load_table("districts", f"gauge,district\n{one},West\n{two},East\n")
+    sql = f"""CREATE QUERY heavy AS SELECT district, max(mm) AS mm{more} FROM rain JOIN districts
+        ON node = gauge WHERE mm > 8 GROUP BY district {rest} WINDOW TUMBLING (SIZE 30 SECONDS)"""
+    client.set_alarm("heavy", sql=sql, place=["district"], override_energy=True)
+    mesh.rain(480)
+    mesh.advance(WARMUP_S + 120)
+    client.load_table("districts", f"gauge,district\n{one},East\n{two},East\n999,West\n")
+    mesh.advance(330)
+    assert [e.alarm.name for e in story(client) if e.change == "cleared"] == ["East"]
+    assert "no longer reads" in client.alarms()[0].unknown_because

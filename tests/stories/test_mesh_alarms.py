@@ -4,12 +4,12 @@ import pytest
 
 from meshjoin.alarms import records
 from meshjoin.alarms.exercises import Exercises
-from meshjoin.alarms.model import Choice
+from meshjoin.alarms.model import Choice, Rule
 from meshjoin.gateway import messages as g
 from meshjoin.gateway.remote import RemoteGateway
 from meshjoin.service.base_loop import BaseLoop
 from meshjoin.service.clock import WallClock
-from tests.support.mesh import FLASH_FLOOD, columns_of, deployment_of, query
+from tests.support.mesh import FLASH_FLOOD, columns_of, deployment_of, query, summary
 
 GAUGE, GATEWAY = 2, 4
 
@@ -89,3 +89,31 @@ def test_on_the_wall_clock_it_is_the_gateway_that_says_what_is_an_exercise(tmp_p
     stored = Exercises(mesh.base.store)
     stored.is_all = mesh.base.alarms.exercises.is_all
     assert [stored.touch(ms, ms + 30_000) for ms in (0, 60_000, 120_000)] == [False, is_emulated, False]
+
+
+def test_a_dormant_probes_dead_sensor_shows_until_it_reads_though_the_base_begins_anew():
+    def health():
+        return mesh.base.desk.status(mesh.simulation.now_ms)["nodes"][-1]["sensor"]
+
+    mesh = (
+        columns_of("base", "relay", "rain soil", seconds=8_000)
+        .not_sampling(3, 400, 5_000)
+        .running(FLASH_FLOOD)
+    )
+    mesh.run_to(4_000)
+    assert health() == "no readings"
+    mesh.base.rebuild(mesh.simulation.now_ms)
+    mesh.run_to(4_300)
+    assert health() == "no readings"
+    mesh.run_to(7_700)
+    assert health() == "ok"
+
+
+def test_a_total_that_falls_because_its_sensor_has_stopped_gives_no_all_clear():
+    select = "SELECT node, sum(mm) FROM rain GROUP BY node HAVING sum(mm) > 400"
+    mesh = columns_of("base", "relay", "rain soil", seconds=2_700).not_sampling(GAUGE, 1_200, 2_400)
+    mesh.running(summary("wet", select, "HOPPING (SIZE 10 MINUTES, ADVANCE BY 1 MINUTES)")).measure(rain=9)
+    mesh.base.alarms.set_rule(mesh.simulation.now_ms, "wet", Rule(place=["node"]))
+    assert story(mesh.run_to(2_300), "wet") == ["raised", "unknown"]
+    mesh.measure(rain=0)
+    assert story(mesh.run_to(2_700), "wet")[-1] == "cleared"

@@ -15,6 +15,7 @@
 | [exercise-passes-for-real](exercise-passes-for-real.md) | An emulator on another machine gave Actual alerts | The gateway's protocol has one more message, which real gateways never send. |
 | [failing-receiver-is-cleared-untold](failing-receiver-is-cleared-untold.md) | Setting a failing receiver again cleared its alarm | None. |
 | [failovers-put-off-failing-receiver](failovers-put-off-failing-receiver.md) | Frequent restarts put off the alarm for a failing receiver | After a restart, one of the mesh's own alarms can come up to a round early. |
+| [fleet-change-forgets-a-dead-sensor](fleet-change-forgets-a-dead-sensor.md) | A restart or a change of the fleet took a dead sensor out of `status` | None. |
 | [fleet-changes-put-off-silent-node-alarm](fleet-changes-put-off-silent-node-alarm.md) | Each change of the fleet or restart put off a silent node's alarm | Each round's commit has a number more for each node. |
 | [greeting-exceeds-500-events](greeting-exceeds-500-events.md) | A greeting had no bound | None. |
 | [hung-gateway-counts-as-working](hung-gateway-counts-as-working.md) | A gateway that only pinged counted as working | None. |
@@ -29,6 +30,7 @@
 | [new-rule-column-blinds-the-old-text](new-rule-column-blinds-the-old-text.md) | A rule that named a new text's column ignored the earlier text's floods | An alarm whose place is partly null may stay unknown until it is withdrawn. |
 | [old-text-clears-the-new-texts-alarm](old-text-clears-the-new-texts-alarm.md) | A replaced text cleared its successor's alarm | None. |
 | [place-name-is-decoded-in-mail-subject](place-name-is-decoded-in-mail-subject.md) | Mail programs decoded a place's name in the subject | None. |
+| [place-with-no-gauge-left-is-cleared](place-with-no-gauge-left-is-cleared.md) | A district whose last gauge was given to another got the all-clear | One more query over the stations for each such text. |
 | [refused-rule-starts-its-query](refused-rule-starts-its-query.md) | A request to set a rule could fail after its first commit | If a report comes during the request, its rows are read on the base's loop. |
 | [repeated-acknowledgement-covers-escalation](repeated-acknowledgement-covers-escalation.md) | An act covered an escalation that its maker had never seen | A user who names no event cannot make the very same act again after an escalation. |
 | [restart-clears-lost-gateway](restart-clears-lost-gateway.md) | A restart cleared the alarm of a gateway that was still lost | An only gateway that hears nobody for a minute is now an alarm too. |
@@ -37,10 +39,12 @@
 | [retried-greeting-loses-raising](retried-greeting-loses-raising.md) | A greeting that was tried again lost the alarms that had ended meanwhile | None. |
 | [retyped-place-clears-a-live-flood](retyped-place-clears-a-live-flood.md) | A change of a column's type gave the all-clear in a flood | A look-up for each cell of a place that is read from the store. |
 | [rule-overwrites-a-colleagues](rule-overwrites-a-colleagues.md) | Saving a rule or dropping a query silently undid a colleague's change | None. |
+| [second-acknowledgement-loses-its-note](second-acknowledgement-loses-its-note.md) | A second acknowledgement was confirmed, and its note was not kept | None. |
 | [second-flood-is-untold-if-it-clears-first](second-flood-is-untold-if-it-clears-first.md) | Nobody was called for a second flood if its alarm cleared before the calm was proved | An open alarm also escalates for an old flood that is no worse, and for a match after 120 unknown windows. |
 | [shower-after-a-late-calm-pages](shower-after-a-late-calm-pages.md) | One match after a calm that was proved late escalated the alarm | None. |
 | [slow-mail-server-gets-one-mail-for-ever](slow-mail-server-gets-one-mail-for-ever.md) | A slow receiver got one message for ever | A mail server that hangs holds its own mail for 2 minutes or more, where it was 15 s. |
 | [stale-removal-withdraws-unseen-flood](stale-removal-withdraws-unseen-flood.md) | The removal of a rule covered what its maker had not seen | `alarm remove` needs `--event` while alarms are open. |
+| [stopped-sensor-clears-a-total](stopped-sensor-clears-a-total.md) | A sensor that stopped in a flood gave the all-clear | Such an alarm stays open until the sensor reads again. |
 | [twin-gateways-go-unnoticed](twin-gateways-go-unnoticed.md) | Nothing warned of two devices that dial as one gateway | None. |
 | [unnamed-act-covers-the-unseen](unnamed-act-covers-the-unseen.md) | An act that named no event covered an escalation that its maker had not seen | A bare `alarm ack N` is refused for an alarm that has got worse, even if its maker has seen that. |
 | [wrong-cc-blocks-alarm-mail](wrong-cc-blocks-alarm-mail.md) | A mistyped cc repeated one mail for ever | Each copy needs a receiver of its own. |

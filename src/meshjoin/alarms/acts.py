@@ -16,10 +16,15 @@ def act(
         raise AlarmRefused(f"there is no alarm {number}")
     if alarm.state not in OPEN:
         return alarm
-    if change == Change.ACKNOWLEDGED and alarm.state == State.ACKNOWLEDGED:
-        return alarm
     history = register.history(number)
     same = next((each for each in reversed(history) if _is_same(each, cause, change, for_ms)), None)
+    if change == Change.ACKNOWLEDGED and alarm.state == State.ACKNOWLEDGED:
+        if cause.note and not same:
+            raise AlarmRefused(
+                f"alarm {number} is already acknowledged by {alarm.acknowledged_by}, so your note cannot be "
+                "kept, and nothing has changed"
+            )
+        return alarm
     if same and seen and same.event > seen.event:
         return alarm
     if change == Change.UNSHELVED:

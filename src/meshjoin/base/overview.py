@@ -35,6 +35,7 @@ class Overview:
     gauges: Gauges
     gateways: tuple[GatewayState, ...] = ()
     gateways_well: tuple[tuple[int, bool | None], ...] = ()  # None for one that is only presumed to work
+    dead_sensors: frozenset[int] = frozenset()  # the nodes in alarm for that, which no restart forgets
 
 
 def describe_mesh(deployment: Deployment, overview: Overview) -> dict[str, Any]:
@@ -109,7 +110,8 @@ def sensor_health(deployment: Deployment, overview: Overview) -> list[str | None
     has_skipped = skipping_from_ms >= np.maximum(activity.reading_ms, 0)
     is_dead = has_skipped & (skipping_from_ms >= overview.presence.up_since_ms)
     is_fresh = activity.reading_ms >= np.maximum(0, overview.now_ms - READING_FRESH_MS - period_ms)
-    health = np.select([is_dead, is_fresh & ~has_skipped], ["no readings", "ok"], "unknown").tolist()
+    unproved = ["no readings" if s.node in overview.dead_sensors else "unknown" for s in deployment.stations]
+    health = np.where(is_dead, "no readings", np.where(is_fresh & ~has_skipped, "ok", unproved)).tolist()
     return [each if has_sensor else None for each, has_sensor in zip(health, period_ms, strict=True)]
 
 

@@ -57,7 +57,8 @@ class AlarmTrial:
                     (each, _places(archive, each, rule)) for each in reports if each.window_end >= from_ms
                 )
                 own = [event for event in events if event.alarm.rule == name]
-                problems += (f"alarms: {name}: {each}" for each in check(rule, seen, own))
+                sensors = [event for event in events if event.alarm.rule == "mesh.dead_sensor"]
+                problems += (f"alarms: {name}: {each}" for each in check(rule, seen, own, sensors))
         return problems + ["alarms: a rule was lost"] * (len(rules) < len(self._set_after))
 
 
@@ -68,13 +69,20 @@ class _Window:
     told: set[Place] = field(default_factory=set)  # matched here while in alarm
     begun: set[Place] = field(default_factory=set)  # has an alarm that began here
     cleared: set[Place] = field(default_factory=set)  # on this window's word
+    has_dying_sensor: bool = False
 
     def is_quiet(self, place: Place) -> bool:
-        return not (place in self.places or self.report.status != "complete" or self.report.no_reading)
+        is_whole = self.report.status == "complete" and not (self.report.no_reading or self.has_dying_sensor)
+        return is_whole and place not in self.places
 
 
-def check(rule: Rule, reports: Iterable[tuple[Report, set[Place]]], events: Sequence[Event]) -> Iterator[str]:
-    """Each report comes with the places of all its window's rows."""
+def check(
+    rule: Rule,
+    reports: Iterable[tuple[Report, set[Place]]],
+    events: Sequence[Event],
+    sensors: Sequence[Event],
+) -> Iterator[str]:
+    """Each report comes with the places of all its window's rows. `sensors` are the events of dead ones."""
     by_end: dict[int, _Window] = {}
     in_alarm, caused = set[Place](), defaultdict[tuple[int | None, str], list[Place]](list)
     for event in events:
@@ -85,6 +93,12 @@ def check(rule: Rule, reports: Iterable[tuple[Report, set[Place]]], events: Sequ
     for report, places in reports:
         window = by_end.setdefault(report.window_end, _Window(report, set()))
         new, window.report, window.places = places - window.places, report, places
+        dead = {each.alarm.alarm: each.alarm for each in sensors if each.at_ms <= report.reported_at}.values()
+        window.has_dying_sensor = any(
+            report.window_start < each.since_ms <= report.window_end
+            for each in dead
+            if each.ended_ms in (None, report.reported_at)
+        )
         windows = [by_end[end_ms] for end_ms in sorted(by_end)]
         last = windows[-rule.clear_after :]
         raised, cleared = (caused.pop((report.report, change), []) for change in ("raised", "cleared"))

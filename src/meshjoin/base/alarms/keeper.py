@@ -21,8 +21,17 @@ from meshjoin.alarms.model import Alarm, AlarmRefused, Change, Rule, Seen
 from meshjoin.alarms.receivers import Receivers
 from meshjoin.alarms.register import Cause, Register
 from meshjoin.alarms.timeline import Timeline
-from meshjoin.base.alarms.equipment import Equipment
-from meshjoin.base.alarms.places import UNWATCHED, Names, Narrowing, Reach, Sighting, may_be_blind, site_of
+from meshjoin.base.alarms.equipment import DEAD_SENSOR, Equipment
+from meshjoin.base.alarms.places import (
+    UNWATCHED,
+    Names,
+    Narrowing,
+    Reach,
+    Sighting,
+    may_be_blind,
+    site_of,
+    sources_of,
+)
 from meshjoin.base.catalog import Catalog, Entry, NoSuchQuery
 from meshjoin.base.overview import Overview
 from meshjoin.base.results.answers import Rows
@@ -199,6 +208,10 @@ class Alarms:
                 sighting = self._sight(known[0], entry, rows)
             self._judge(Cause(report.reported_at, report.report), entry, report, sighting)
 
+    def dead_sensors(self) -> dict[int, int]:
+        """By node: since when."""
+        return {each.nodes[0]: each.since_ms for each in self._register.of(DEAD_SENSOR).values()}
+
     def note_round(self, overview: Overview) -> None:
         """Inside a transaction."""
         register, cause = self._register, Cause(now_ms := overview.now_ms)
@@ -253,14 +266,17 @@ class Alarms:
         def why_blind(place: Place, is_traced: bool) -> str | None:
             if (alarm := alarms[place]).exercise is False and is_exercise:
                 return "its readings are those of an exercise"
-            if site(place).is_other_than(alarm):
+            if site(place).is_other_than(alarm) or not sighting.reach.is_possible(place):
                 return UNWATCHED
             began_ms = alarm.since_ms - (report.window_end - report.window_start)
             first = None if is_traced else self._store.read(lambda db: records.text_from(db, name, began_ms))
             is_blind = first not in (None, report.query_id) and may_be_blind(alarm, narrowing(first))
             return UNWATCHED if is_blind else None
 
-        doubts = sighting.doubts(report, alarms, why_blind)
+        dead = self.dead_sensors().items()
+        stopped = {node for node, since_ms in dead if report.window_start < since_ms <= report.window_end}
+        stopped = stopped and stopped.intersection(each.node for each in sources_of(entry))
+        doubts = sighting.doubts(report, stopped, alarms, why_blind)
         before_ms = query.windows.end_of(query.windows.last_before(report.window_start))
         is_running = any(each.record.name == name for each in self._catalog.running)
         known, _ = self._rules.get(name, (None, 0))

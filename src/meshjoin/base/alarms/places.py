@@ -28,13 +28,26 @@ class Reach(NamedTuple):
     traced: Sequence[int] = ()  # the positions in a place that static columns decide
     by_node: Mapping[int, Collection[Place]] | None = None  # the cells at those positions
     everywhere: Collection[int] = ()  # the sources of which that is not known
+    possible: tuple[Sequence[int], Collection[Place]] = (), {()}  # failing that: positions, and their cells
 
     @classmethod
     def of(cls, answerer: Answerer, place: Names) -> "Reach":
-        if None in place or not (found := answerer.reach([*map(answerer.schema.names.index, place)])):
+        if None in place:
             return cls()
-        traced, by_node, everywhere = found
-        return cls(traced, {node: set(map(place_of, keys)) for node, keys in by_node.items()}, everywhere)
+        reach, columns = cls(), [*map(answerer.schema.names.index, place)]
+        if found := answerer.reach(columns):
+            traced, by_node, everywhere = found
+            reach = cls(
+                traced, {node: set(map(place_of, keys)) for node, keys in by_node.items()}, everywhere
+            )
+        if (reach.everywhere or len(reach.traced) < len(place)) and (keys := answerer.possible_keys(columns)):
+            return reach._replace(possible=(keys[0], set(map(place_of, keys[1]))))
+        return reach
+
+    def is_possible(self, place: Place) -> bool:
+        """Whether any source could still make it match."""
+        positions, cells = self.possible
+        return tuple(place[at] for at in positions) in cells
 
 
 @dataclass(frozen=True)
@@ -78,16 +91,24 @@ class Sighting:
             return cls(rule, matches, failure=reason_for(error))
 
     def doubts(
-        self, report: Report, in_alarm: Collection[Place], why_blind: Callable[[Place, bool], str | None]
+        self,
+        report: Report,
+        stopped: Collection[int],
+        in_alarm: Collection[Place],
+        why_blind: Callable[[Place, bool], str | None],
     ) -> tuple[Sequence[int], dict[Place, str]]:
         """As a `Finding` holds them. `why_blind` gives any other reason why a place in alarm is not watched,
-        and is told whether its sources could be traced."""
-        traced, by_node, everywhere = self.reach
+        and is told whether its sources could be traced.
+
+        `stopped` are the sources whose sensors died in the window."""
+        traced, by_node, everywhere, _ = self.reach
         if failure := report.failure or self.failure:
             return (), {(): f"the window has no answer: {failure}"}
         if len(self.matches) >= MOST_PLACES:
             return (), {(): f"{MOST_PLACES:,} places are worse"}
-        causes = dict.fromkeys(report.no_reading, "no reading")
+        causes = dict.fromkeys(stopped, "its sensor has stopped") | dict.fromkeys(
+            report.no_reading, "no reading"
+        )
         causes |= dict(zip(report.missing, report.causes, strict=True))
         retired = {node for node in causes if causes[node] == RETIRED}.difference(self.leavers)  # untraced
         if unbounded := [node for node in causes if by_node is None or node in everywhere or node in retired]:
@@ -117,12 +138,12 @@ class Narrowing(NamedTuple):
 
     @classmethod
     def between(cls, earlier: Entry, later: Entry) -> "Narrowing":
-        before, now = _sources_of(earlier), _sources_of(later)
+        before, now = sources_of(earlier), sources_of(later)
         spots = {(each.kind, each.x, each.y) for each in now}
         return cls(before, now, [each for each in before if (each.kind, each.x, each.y) not in spots])
 
 
-def _sources_of(entry: Entry) -> list[Station]:
+def sources_of(entry: Entry) -> list[Station]:
     indices = {at for join in entry.joins for at in join.stations.tolist()}.difference(entry.left_ms)
     return [entry.deployment.stations[at] for at in sorted(indices)]
 

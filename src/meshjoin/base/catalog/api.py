@@ -38,6 +38,8 @@ class Watcher(Protocol):
 
     def is_alarm(self, name: str) -> bool: ...
 
+    def dead_sensors(self) -> dict[int, int]: ...
+
     def require_columns(self, entry: Entry) -> None:
         """Raises QueryError."""
 

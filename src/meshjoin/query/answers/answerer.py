@@ -11,7 +11,7 @@ from functools import cached_property
 import pyarrow as pa
 
 from meshjoin.deployment import Deployment
-from meshjoin.query.answers.influence import Influence, Reach
+from meshjoin.query.answers.influence import Influence, Reach, possible_keys
 from meshjoin.query.answers.needed import needed
 from meshjoin.query.answers.pair_listing import PairListing
 from meshjoin.query.boxes import Readings
@@ -72,6 +72,11 @@ class Answerer:
     def reach(self, columns: Sequence[int]) -> Reach | None:
         """See `Influence.reach`. None if any node could change any row."""
         return self._influence.reach(columns) if self.query.fidelity == Fidelity.WHOLE else None
+
+    def possible_keys(self, columns: Sequence[int]) -> tuple[list[int], set[tuple[object, ...]]] | None:
+        """See `influence.possible_keys`."""
+        is_understood = self.query.fidelity == Fidelity.WHOLE
+        return possible_keys(self.tree, self.scopes, self.sandbox, columns) if is_understood else None
 
     def open_tie(self) -> QueryError | None:
         """One that a join leaves open. It would fall to the sizes of the tables, and so to the strategy."""

@@ -25,8 +25,9 @@ from meshjoin.query.sandbox.session import Prepared, Sandbox
 from meshjoin.query.sql.dialect import call_name, printed
 from meshjoin.query.sql.scope import Scope, Scopes, has_only
 
+_SUBTOTALS = (exp.Rollup, exp.Cube, exp.GroupingSets)
 # Each of these lets a row appear, vanish or change because of rows with other keys.
-_MIXING = (exp.Limit, exp.Fetch, exp.Offset, exp.Rollup, exp.Cube, exp.GroupingSets)
+_MIXING = (exp.Limit, exp.Fetch, exp.Offset, *_SUBTOTALS)
 _PLAIN_TYPES = (*exp.DataType.NUMERIC_TYPES, *exp.DataType.TEXT_TYPES, exp.DataType.Type.BOOLEAN)
 
 Reach = tuple[list[int], dict[int, set[tuple[object, ...]]], set[int]]
@@ -79,29 +80,51 @@ class Influence:
         return [key in in_doubt for key in _keys_of(answer, [key.position for key in self._keys])]
 
 
-def _trace(select: exp.Expr, scopes: Scopes) -> tuple[list[_Key], list[Use]]:
+def possible_keys(
+    tree: exp.Expr, scopes: Scopes, sandbox: Sandbox, columns: Sequence[int]
+) -> tuple[list[int], set[tuple[object, ...]]] | None:
+    """Which of these columns of the answer come from static ones, by their place among them, and all the
+    values that a source could give those. That is known even where rows affect each other."""
+    keys, uses = _trace(tree, scopes, may_mix=True)
+    if not (keys := [key for key in keys if key.position in columns]) or not uses:
+        return None
+    possible, items = set[tuple[object, ...]](), ", ".join(key.sql for key in keys)
+    for use in uses:
+        try:
+            met = sandbox.run(sandbox.prepare(f"SELECT DISTINCT {items} {use.clauses}"), sandbox.no_readings)
+        except (QueryError, QueryFailed):
+            return None
+        possible.update(_keys_of(met, range(len(keys))))
+    return [columns.index(key.position) for key in keys], possible
+
+
+def _trace(select: exp.Expr, scopes: Scopes, may_mix: bool = False) -> tuple[list[_Key], list[Use]]:
     scope = next((scope for scope in scopes if scope.select is select), None)
     if scope is None or not scope.is_plain:
         return [], []
     if len(scope.sources) == 1 and (inner := _inner_select(scope.sources[0].node)):
-        keys, uses = _trace(inner, scopes)
-        return list(_passed_on(scope, keys)), uses
+        keys, uses = _trace(inner, scopes, may_mix)
+        return list(_passed_on(scope, keys, may_mix)), uses
     join = StationJoin(scope, scopes)
     keys = [
         _Key(position, _name_of(item), qualified(each))
-        for position, item in _separating_items(scope)
+        for position, item in _separating_items(scope, may_mix)
         for each in conjuncts_in(scope, [item.unalias()])
         if each.references() and is_static(each, join.firm) and _has_one_spelling(item)
     ]
     return keys, list(join.uses())
 
 
-def _separating_items(scope: Scope) -> Iterator[tuple[int, exp.Expr]]:
+def _separating_items(scope: Scope, may_mix: bool) -> Iterator[tuple[int, exp.Expr]]:
     """The items, with their positions, by which rows are never mixed. GROUP BY needs no check: DuckDB
-    accepts an item with no aggregate only if all the rows of a group agree in it."""
+    accepts an item with no aggregate only if all the rows of a group agree in it.
+
+    With `may_mix`, all those whose values the rows keep."""
     select = scope.select
     own = list(select.walk(prune=lambda node: node is not select and isinstance(node, exp.Query)))
-    if any(isinstance(node, _MIXING) for node in own) or select.args.get("windows"):
+    if any(isinstance(node, _SUBTOTALS if may_mix else _MIXING) for node in own) or select.args.get(
+        "windows"
+    ):
         return
     partitions = [node.args.get("partition_by") or [] for node in own if isinstance(node, exp.Window)]
     if (distinct := select.args.get("distinct")) and (on := distinct.args.get("on")):
@@ -109,7 +132,7 @@ def _separating_items(scope: Scope) -> Iterator[tuple[int, exp.Expr]]:
     for position, item in enumerate(select.expressions):
         if any(map(_may_expand, item.walk())):
             return  # later positions are not known
-        if all(item.unalias() in partition for partition in partitions):
+        if may_mix or all(item.unalias() in partition for partition in partitions):
             yield position, item
 
 
@@ -130,12 +153,12 @@ def _has_one_spelling(item: exp.Expr) -> bool:
     return all(kind.is_type(*_PLAIN_TYPES) for kind in item.find_all(exp.DataType))
 
 
-def _passed_on(scope: Scope, inner: list[_Key]) -> Iterator[_Key]:
+def _passed_on(scope: Scope, inner: list[_Key], may_mix: bool) -> Iterator[_Key]:
     """The keys of a subquery in FROM that the SELECT around it hands on."""
     if has_only(scope.select, "with_", "expressions", "from_", "where", "order") and _is_only_star(scope):
         yield from inner
     by_name = {key.name: key for key in inner if key.name}
-    for position, item in _separating_items(scope):
+    for position, item in _separating_items(scope, may_mix):
         column = item.unalias()
         is_own = isinstance(column, exp.Column) and fold_case(column.table) in ("", scope.sources[0].alias)
         if is_own and (key := by_name.get(fold_case(column.name))):
