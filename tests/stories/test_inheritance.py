@@ -179,6 +179,13 @@ def test_a_leavers_panes_outlast_a_later_change_of_the_others_terms():
     assert not left_out(mesh)
 
 
+def test_the_term_of_a_gauge_with_no_threshold_is_compared_with_nothing():
+    select = "SELECT sum(mm - factor) FROM rain JOIN factors ON gauge = node WHERE mm > factor"
+    mesh = calibrated(select, (1, None), (2, 7), (3, 6.5)).run_to(1_260)
+    change(mesh, lambda fleet: fleet.retire(3))
+    assert not left_out(mesh)
+
+
 @known_issue("second-lookup-row-changes-the-plan")
 def test_a_leaver_counts_though_it_alone_has_two_rows_in_a_lookup_table():
     mesh = calibrated(CORRECTED, (1, 1.5), (2, 1.5), (3, 1.1), (3, 1.2))

@@ -37,6 +37,7 @@ from meshjoin.query.algebra import conjunction, on_left, timeless
 from meshjoin.query.compile import compile_predicate, static_columns_of
 from meshjoin.query.join import Join
 from meshjoin.query.logical import Matches, Totals
+from meshjoin.query.model import FALSE
 
 SHORTEST_MS = 60_000  # a window no longer than this begins after the new plan has spread
 
@@ -140,7 +141,18 @@ def only_adds_pairs(without: Join, whole: Join, leavers: Sequence[int]) -> Conve
     was, now = ((join, conjunction(*join.block.own, join.block.joint)) for join in (without, whole))
     ends = without.left, without.right
     is_alike = _groups(without, without.sources) == _groups(whole, without.sources)
-    return common_conversion(without, whole, ends) if is_alike and agree(was, now, ends).all() else None
+    if not (is_alike and agree(was, now, ends).all()):
+        return None
+    return common_conversion(without, whole, ends) or common_conversion(without, whole, _may_match(without))
+
+
+def _may_match(join: Join) -> list[np.ndarray]:
+    """The ends of those of its pairs. The terms of any other, as for an empty threshold, mean nothing."""
+    ends, predicate = (join.left, join.right), conjunction(*join.block.own, join.block.joint)
+    never = (
+        agree((join, predicate), (join, FALSE), ends) if terms_of(join) else np.zeros(len(join.left), bool)
+    )
+    return [each[~never] for each in ends]
 
 
 def is_among(join: Join, other: Join) -> np.ndarray:

@@ -26,11 +26,16 @@ class Forerun:
         self._begun: dict[tuple[Entry, int, int], Window] = {}  # the parts that no more rounds will cover
 
     @property
+    def _owing(self) -> list[Entry]:
+        """The window that is under way. Evidence is kept for no other, so no answer would end the asking."""
+        return [entry for entry in self._catalog.owing if self._catalog.owes(entry, entry.next_start_ms)]
+
+    @property
     def entries(self) -> list[Entry]:
         """Those with long panes, and those that have taken over a window and have yet to report it."""
         return [
             entry
-            for entry in self._catalog.owing
+            for entry in self._owing
             if _has_long_panes(entry)
             or (
                 (entry.record.renews or entry.record.at_once)
@@ -60,16 +65,15 @@ class Forerun:
                 if self._examiner.has_news(window, watched):
                     self._examiner.find_needs(window, standing)
         each = [need for window in self._begun.values() for need in window.needs.items()]
-        for entry in self._catalog.owing:
+        for entry in self._owing:
             each += self._examiner.leavers.last_needs(entry, standing.reachable)
         within_reach = gathered((station, need) for station, need in each if standing.reachable[station])
         return self._slices(now_ms, standing) | within_reach
 
     def _slices(self, now_ms: int, standing: Standing) -> Needs:
         """Whose batches have had their time, of the texts that have reached the nodes."""
-        catalog, examiner = self._catalog, self._examiner
-        spread = [entry for entry in catalog.owing if entry.record.submitted_ms <= now_ms - SPREAD_MS]
-        if not (entries := [entry for entry in spread if catalog.owes(entry, entry.next_start_ms)]):
+        examiner, spread_ms = self._examiner, now_ms - SPREAD_MS
+        if not (entries := [entry for entry in self._owing if entry.record.submitted_ms <= spread_ms]):
             return {}
         due_ms = now_ms - entries[0].deployment.settings.deadline_ms
         return examiner.lost_slices.needs(entries, examiner.running or {}, due_ms, standing.reachable)
