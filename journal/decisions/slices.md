@@ -75,3 +75,6 @@ All that was fetched was the probes' dry past: 225 answers from 95 probes, of 12
 
 An answer has each window's whole digest beside its slice, so those probes sent about 125 bytes each for up to an hour. For a day of 288 slices and 600 probes that would be of the order of a megabyte,
 as a storm begins, through a base that takes 300 to 800 bytes a second. That is an estimate, and was not run. So such windows keep the known issue. It would take a request for slices alone, merged to a 24th of the window.
+
+**Tried since, and not taken** (`c34382f4`). To fetch those from two probes at a time, which keeps the air clear. The expected failure then passes, and no report is later. But with a window of a day by five minutes, a relay for eight probes spent 2,793 mJ in the first three hours of a storm, against 137.
+That is 0.33 J for each probe. A relay for 200 would spend 66 J on each storm after a dry day, over twice what it idles in a day, and admission would not know. A flat battery loses more than a stated gap does.

@@ -89,3 +89,4 @@
 | [empty-cell-changes-the-plan](empty-cell-changes-the-plan.md) | One station's empty cell cost a retired gauge its rows, and a dead one its panes | Those texts have new blocks. |
 | [second-lookup-row-changes-the-plan](second-lookup-row-changes-the-plan.md) | A station that alone has two rows in a lookup table changes the others' plan (open) |  |
 | [long-total-asks-for-ever](long-total-asks-for-ever.md) | A total of over a day asked a gauge for the same minute for ever | None. |
+| [unowed-window-is-fetched-for-ever](unowed-window-is-fetched-for-ever.md) | A window that would never be reported was fetched ahead without end | None. |
