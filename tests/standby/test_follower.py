@@ -13,6 +13,7 @@ from random import Random
 
 import pytest
 
+from meshjoin.base.results.windows import FAILOVER_MS
 from meshjoin.deployment import DAY_MS
 from meshjoin.gateway import messages as g
 from meshjoin.service.clock import WallClock
@@ -34,6 +35,7 @@ from meshjoin.store.errors import NotActive, UncertainCommit, UnreadableStore
 from meshjoin.store.recovery import place_log
 from tests.support.deployments import commands, free_ports, once, showers
 from tests.support.installed import program
+from tests.support.known_issues import known_issue, promised
 
 DAY = "2025-01-01T00:00:00Z"
 
@@ -408,6 +410,41 @@ def test_a_loop_that_spins_is_superseded_well_within_the_deadline(bases, monkeyp
     assert len({before, *beats}) <= 2, "only one that was under way"
     a.follower.term._beat()
     assert b.take_over()._patience.seconds == 40
+
+
+@known_issue("slow-takeover")
+def test_a_loop_that_spins_is_superseded_within_the_time_that_windows_keep_in_reserve(bases, monkeypatch):
+    """Its lease must still run out after its last heartbeat."""
+    a, *_ = bases
+    monkeypatch.setattr(term, "BLOCKED_S", math.inf)
+    a.follower.term.watch_loop()
+    too_late_s = a.follower.term._alive_s + FAILOVER_MS / 1000 - term.LEASE_S + 0.1
+    monkeypatch.setattr(term, "uptime_s", lambda: too_late_s)
+    beats = set()
+    for _ in range(4):
+        a.follower.term._beat()
+        beats.add(a.log.look().beat)
+    promised(len(beats) <= 2, "it goes on sending heartbeats")
+
+
+@known_issue("etcd-stalls")
+def test_a_commit_is_confirmed_within_the_deadline_while_etcd_gives_no_answer(bases, monkeypatch):
+    """For 76 s, as in a drill. The clock goes on only with the commit's own tries."""
+    a, b, _ = bases
+    began_s, tries, loop, transact = term.uptime_s(), [], threading.current_thread(), Etcd.transact
+
+    def stalled(*given, **more):
+        if threading.current_thread() is loop and len(tries) < 76:
+            tries.append(None)
+            raise NoAnswer("it is starved")
+        return transact(*given, **more)
+
+    monkeypatch.setattr(term, "uptime_s", lambda: began_s + len(tries))
+    monkeypatch.setattr(Etcd, "transact", stalled)
+    a.say("a report")
+    took_s = term.uptime_s() - began_s
+    assert b.caught_up().said == "a report"
+    promised(took_s <= 60, f"it took {took_s:.0f} s")
 
 
 def test_a_base_whose_announcer_fails_does_not_go_on_without_it(bases, monkeypatch):

@@ -21,4 +21,4 @@ Each report takes a round trip. An independent tester found that 378 revisions h
 overtook a refused one, and a consumer that applied the rules on `id` and `follows` lost them for good. That is worse, so it was undone.
 
 Nor would QoS 2 help in general: MQTT 5 lets a broker pass a message on before it is released. A broker that will refuse a report looks like one that will take it, until its answer comes.
-So while reports keep their order, each takes a round trip. Nobody else has checked this argument.
+So while reports keep their order, each takes a round trip. A second reading agreed, also for a run of reports on one topic: a quota or a limit on size refuses one, and takes the next.

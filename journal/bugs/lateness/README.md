@@ -63,7 +63,7 @@
 | [no-engine-holds-a-query-for-ever](no-engine-holds-a-query-for-ever.md) | While no SQL engine could start, a query had no reports at all | A shortage of a few seconds gives a failed report and a revision, where it gave one later report. |
 | [large-base-stalls](large-base-stalls.md) | One turn of the loop judged every window that waited | A base that is behind stops waiting for sources up to 15 s sooner. |
 | [long-total-holds-up-a-takeover](long-total-holds-up-a-takeover.md) | After a start, a total of days held up every query while its panes were read | The compressed records are in memory meanwhile. |
-| [many-queries-start-slowly](many-queries-start-slowly.md) | A base with 400 queries took 31 s to start, which is not mended |  |
+| [many-queries-start-slowly](many-queries-start-slowly.md) | A base with 400 queries took 31 s to start | A file of plans beside the store. |
 | [many-reboots-are-fetched-raw](many-reboots-are-fetched-raw.md) | After eight reboots in one long window, its earlier part was fetched as readings | Protocol: a request can name a fragment. |
 | [scale-violations](scale-violations.md) | With gateways on both sides of a partition, living sources along it were named | Calls for a silent node are dearer, and its first report can come some 13 s later. |
 | [stall-marks-queries-slow](stall-marks-queries-slow.md) | A stall of the base set healthy queries aside as slow | None. |
@@ -84,3 +84,4 @@
 | [restart-replans-for-every-open-window](restart-replans-for-every-open-window.md) | A restart planned an ended text again for each of its open windows | The memory of a thousand plans. |
 | [second-restart-forgets-old-windows](second-restart-forgets-old-windows.md) | A second restart after days of outage forgot the old incomplete windows | Two more small commits in a start. |
 | [base-hangs-on-sigterm](base-hangs-on-sigterm.md) | A base could hang for good as it stopped | None. |
+| [restart-without-gateway](restart-without-gateway.md) | A base that boots with neither a gateway nor NTP reports late, which cannot be mended |  |

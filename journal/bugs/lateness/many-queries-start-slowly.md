@@ -6,6 +6,12 @@
 
 **Cause.** Every text is planned again before the first turn. On 1,200 nodes that was 70% of a start, mostly in round trips to the sandbox.
 
-**Fix.** None, but that the start no longer puts the deadlines off. Plans could be kept in the store, or be made as they are needed. Neither was tried. A standby has them ready.
+**Fix.** A deployment keeps its running texts' plans in `base.sqlite.plans`. Each holds only for the same program, tables and fleet. For 400 texts on 6,000 nodes, the catalog now takes 0.3 s where it took 18.1 s, in one run each. Their answerers take 8 s more, as before. The run itself was not repeated.
 
-**Test.** `tests/stories/test_open_issues.py::test_a_base_that_starts_takes_its_first_turn_before_it_has_planned_every_query_again`, expected to fail.
+The first start after an upgrade must still plan them all, since the new release may plan them otherwise. So must one after a restore, and any start plans the texts whose windows go by a calendar. That is what is left of the known issue.
+
+**Test.** `tests/base/catalog/test_kept_plans.py`
+
+**Cost.** The file is written whenever the running texts change: 0.6 MB and under 0.1 s of the loop for those 400. It is in no backup.
+
+**Tried and failed.** Nothing was built. To keep the plans in the store would send them through every commit log. To make them as they are needed gains little, as the first round needs them all.

@@ -16,15 +16,11 @@ import io
 import pickle
 import zlib
 from enum import Enum
-from functools import cache
-from hashlib import sha256
 from operator import methodcaller
-from pathlib import Path
 from typing import Any
 
-import numpy as np
-
 from meshjoin.base.program import REDIALLING_MS, Base
+from meshjoin.base.program_mark import program_mark
 from meshjoin.node.fragments import Fragments
 from meshjoin.planner.workload import Workload
 from meshjoin.query.join import Join
@@ -101,13 +97,6 @@ class Beliefs:
                 self._parts[name := f"{path}.{field}"], self._names[id(part)] = part, f"{path}.{field}"
                 if _is_in(part, _BELIEVED):
                     self._find_parts(name, part)
-
-
-@cache
-def program_mark() -> bytes:
-    """Call it as the process starts, before an upgrade can change the files."""
-    files = sorted(Path(__file__).parents[1].rglob("*.py"))
-    return sha256(b"".join([np.__version__.encode(), *(file.read_bytes() for file in files)])).digest()
 
 
 def _is_in(value: object, modules: tuple[str, ...]) -> bool:

@@ -13,6 +13,7 @@ from typing import Any
 from meshjoin.base.alarms.keeper import Alarms
 from meshjoin.base.catalog import Catalog, Decision, Orders
 from meshjoin.base.catalog.fleet import with_changes
+from meshjoin.base.catalog.kept_plans import KeptPlans
 from meshjoin.base.checkpoint import Checkpoint
 from meshjoin.base.control.controller import Controller
 from meshjoin.base.control.runner import Delayed, Subprocess
@@ -71,6 +72,7 @@ class Base:
         """One that is not `durable` runs in virtual time: it does all on its loop, and syncs no disk."""
         self.store = Store(store_path, durable, now_ms, key, given_out, leg, deployment.settings.time_of)
         self.deployment, self._strategy, self._durable = deployment, strategy, durable
+        self._store_path = store_path
         self._connect: Connect = connect
         self._key, self.frozen_ms, self._has_standby = key, FROZEN_MS, has_standby
         self._reopen_by_ms = now_ms + REDIALLING_MS
@@ -107,11 +109,14 @@ class Base:
         settings, size = deployment.settings, len(deployment.stations)
         timing = Timing.of(settings)
         self.workload = workload = Workload(deployment)
+        reloads = settings.duration_ms >= RELOADS_FROM_MS
+        self._plans = KeptPlans(self._store_path) if reloads else None
+        if self._plans and not known:
+            known = self._plans.read(deployment, store.table_versions())
         self.catalog = Catalog(deployment, store, known)
         self._workers: Workers = OnThreads() if durable else AtOnce()
         self.alarms = Alarms(deployment, store, self.catalog, self._key, now_ms)
         self._publisher = publisher = Publisher(store, self.catalog, self._workers, self.alarms)
-        reloads = settings.duration_ms >= RELOADS_FROM_MS
         self.windows = Windows(
             workload, store, self.catalog, publisher, now_ms, self._has_standby, reloads, self.turn
         )
@@ -260,6 +265,8 @@ class Base:
             elif is_free and self.windows.put_off_ms:
                 self.windows.open_ended(now_ms, self.windows.put_off_ms, self.repair.standing(now_ms))
             is_busy = self._reload() | (is_free and self._cycle.step(now_ms))
+            if self._plans:
+                self._plans.keep(self.catalog.owing)
             step_ms = BUSY_STEP_MS if is_busy else IDLE_STEP_MS
             self.step_at_ms = min(now_ms + step_ms, next_multiple(now_ms, self.controller.round_ms))
 

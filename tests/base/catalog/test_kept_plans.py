@@ -1,0 +1,80 @@
+"""A deployment's base restarts, with the plans that it has kept."""
+
+import os
+import pickle
+from dataclasses import replace
+from pathlib import Path
+from unittest.mock import patch
+
+import pytest
+
+from meshjoin.base import program
+from meshjoin.base.catalog import kept_plans, queries
+from meshjoin.base.catalog.kept_plans import KeptPlans
+from meshjoin.deployment import Lookup
+from tests.support.known_issues import known_issue, promised
+from tests.support.mesh import FLAGS, FLASH_FLOOD, STORM, TOTAL, line_of, query, summary
+from tests.support.offline import Offline
+
+PAIRS = query("pairs", "DISTINCT r.node, s.node").replace(
+    "TUMBLING (SIZE 30 SECONDS)", "HOPPING (SIZE 10 MINUTES, ADVANCE BY 1 MINUTE)"
+)
+DERIVED = summary("derived", "SELECT node, ts FROM rain WHERE ts > 5 AND md5(node::TEXT) < 'x'")
+TEXTS = FLASH_FLOOD, FLAGS, TOTAL, PAIRS, DERIVED
+
+
+def restarted(monkeypatch, program_mark=kept_plans.program_mark):
+    """With ten queries. Returns the mesh, and how many were planned before the first turn."""
+    monkeypatch.setattr(program, "RELOADS_FROM_MS", 0)
+    texts = [summary(f"over_{mm}", f"SELECT node, ts FROM rain WHERE mm > {mm}") for mm in range(10)]
+    mesh = line_of("base", "rain").running(*texts)
+    mesh.measure(**STORM)
+    mesh.run_to(295).fault("crash", 0, for_s=20)
+    monkeypatch.setattr(kept_plans, "program_mark", program_mark)
+    with patch.object(queries, "plan_query", side_effect=queries.plan_query) as planned:
+        mesh.run_to(300).run_until(lambda: mesh.base)
+    return mesh, planned.call_count
+
+
+def test_a_base_that_restarts_plans_no_query_again(monkeypatch):
+    mesh, planned = restarted(monkeypatch)
+    assert not planned
+    mesh.keeps_every_promise()
+
+
+@known_issue("many-queries-start-slowly")
+def test_an_upgraded_base_takes_its_first_turn_before_it_has_planned_every_query_again(monkeypatch):
+    _, planned = restarted(monkeypatch, lambda: b"the next")
+    promised(planned < 10, planned)
+
+
+@pytest.fixture
+def base(tmp_path):
+    base = Offline(tmp_path, ("rain soil",), *TEXTS)
+    KeptPlans(base._path).keep(base.catalog.owing)
+    return base
+
+
+def test_they_hold_only_for_the_same_fleet_tables_and_program(base, monkeypatch):
+    plans, same = KeptPlans(base._path), base.deployment
+    assert plans.read(pickle.loads(pickle.dumps(same)), []) == base.catalog.known
+    *others, last = same.stations
+    for changed in (
+        replace(same, stations=(*others, replace(last, x=last.x + 1))),
+        replace(same, stations=(*others, replace(last, is_absent=True))),
+        replace(same, lookups={"limits": Lookup(("mm",), ((1,),))}),
+        replace(same, settings=replace(same.settings, start_unix_ms=86_400_000)),
+    ):
+        assert not plans.read(changed, [])
+    monkeypatch.setattr(kept_plans, "program_mark", lambda: b"the next")
+    assert not KeptPlans(base._path).read(same, [])
+
+
+def test_a_file_that_is_damaged_or_holds_anything_else_is_passed_over(base):
+    plans, path = KeptPlans(base._path), Path(f"{base._path}.plans")
+    whole = path.read_bytes()
+    kept = pickle.loads(whole[kept_plans.DIGEST_BYTES :])
+    other = pickle.dumps([(replace(plan, notes=(os.getpid,)), *rest) for plan, *rest in kept])
+    for data in b"", whole[:-9], whole.replace(b"> 8", b"> 9"), plans._digest(other) + other:
+        path.write_bytes(data)
+        assert not plans.read(base.deployment, [])
