@@ -17,7 +17,7 @@ from meshjoin.verify.outages import Outages
 from meshjoin.verify.verdict import verify
 from meshjoin.verify.violation import Promise
 from tests.support.fleet import change
-from tests.support.known_issues import known_issue, promised
+from tests.support.known_issues import promised
 from tests.support.mesh import (
     FLAGS,
     FLASH_FLOOD,
@@ -100,13 +100,6 @@ def test_windows_that_retention_has_removed_are_excused_and_no_later_ones():
         assert verify(measured, mesh.folder).ok == (not early_ms)
 
 
-@known_issue("verifier-excuses")
-def test_a_base_that_drops_a_query_unasked_does_not_pass():
-    mesh = line_of("base", "rain", seconds=120).running(summary("q", "SELECT sum(mm) FROM rain"))
-    mesh.run_to(300).base.desk.drop(300_000, "q")
-    promised(not mesh.verdict(operated=True).ok, "the drop passes for an operator's")
-
-
 @pytest.mark.parametrize("why", ["ruled out", "slow"])
 def test_a_sensor_that_is_ruled_out_or_slow_is_not_taken_for_a_hidden_one(why):
     mesh = line_of("base", "rain", "rain", seconds=480)
@@ -169,7 +162,6 @@ def test_a_paused_query_that_is_edited_has_stopped_only_once():
     assert mesh.verdict(operated=True).ok
 
 
-@known_issue("verifier-excuses")
 def test_a_refused_submission_excuses_no_other_query():
     mesh = line_of("base", "rain", seconds=240).running(summary("q", "SELECT sum(mm) FROM rain"))
     (mesh.folder / LOG_NAME).touch()

@@ -110,9 +110,32 @@ def test_but_within_one_table_there_is_no_choice_though_the_query_joins_elsewher
     assert is_true(3, 3) and not is_true(5, 5)
 
 
-@known_issue("verify-blames-a-tie")
 def test_groups_may_choose_differently_though_the_choice_goes_further():
     promised(judge_of(f"{WETTEST} ORDER BY 1 LIMIT 2")(3, 5), "a true answer is called false")
+
+
+@pytest.mark.parametrize(
+    "select",
+    [
+        """SELECT DISTINCT r.node, arg_max(s.node, s.saturation) OVER (PARTITION BY r.node) AS wettest
+            FROM rain r JOIN soil s ON r.x + 180 = s.x""",
+        """WITH s AS (SELECT DISTINCT g.node AS gauge, p.node, p.saturation FROM rain g, soil p)
+            SELECT DISTINCT r.node, s.node AS wettest
+            FROM rain r ASOF JOIN s ON s.gauge = r.node AND r.mm + 95 >= s.saturation""",
+    ],
+    ids=["OVER", "ASOF"],
+)
+def test_so_may_the_partitions_of_a_window_function_or_of_an_asof_join(select):
+    is_true = judge_of(select)
+    assert is_true(3, 5) and is_true(5, 3) and is_true(5, 5)
+    assert not is_true(3, 4)
+
+
+@known_issue("verify-blames-a-tie")
+def test_and_though_their_choices_are_added_up():
+    is_true = judge_of(f"SELECT node, sum(wettest) OVER () AS wettest FROM ({WETTEST})")
+    assert is_true(6, 6) and not is_true(7, 7)
+    promised(is_true(8, 8), "a true answer is called false")
 
 
 def test_a_row_that_was_not_provisional_may_not_be_traded_for_another_of_the_tied():

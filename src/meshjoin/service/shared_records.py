@@ -1,6 +1,7 @@
 """The audit log and the MQTT cursor are files of a base's folder, and are in its store too, to outlive it."""
 
 import json
+import sqlite3
 from contextlib import suppress
 from datetime import datetime, timedelta
 from functools import partial
@@ -29,13 +30,22 @@ def share_records(folder: Folder, store: Store) -> None:
 
 def complete_audit(folder: Folder, store: Store) -> None:
     """Gives the file the store's lines that it lacks, as when it is from a backup, or from a standby."""
-    path, sql = folder.path / AUDIT_NAME, "SELECT record FROM audit ORDER BY line"
-    lines = path.read_bytes().splitlines() if path.exists() else []
-    held, stored = (
-        set(lines),
-        store.read(lambda db: [each.rstrip("\n").encode() for (each,) in db.execute(sql)]),
-    )
-    if lacking := [line for line in stored if line not in held]:
-        by_time = sorted([*lines, *lacking], key=lambda line: line.partition(b",")[0])
+    path, stored = folder.path / AUDIT_NAME, store.read(stored_audit)
+    if not set(stored) <= set(_filed_audit(folder)):
         mode = path.stat().st_mode & 0o777 if path.exists() else 0o600
-        disk.if_there_is_room(partial(disk.put, path, b"\n".join([*by_time, b""]), mode=mode))
+        disk.if_there_is_room(partial(disk.put, path, whole_audit(folder, stored), mode=mode))
+
+
+def stored_audit(db: sqlite3.Connection) -> list[bytes]:
+    return [each.rstrip("\n").encode() for (each,) in db.execute("SELECT record FROM audit ORDER BY line")]
+
+
+def whole_audit(folder: Folder, stored: list[bytes]) -> bytes:
+    """The lines of the file and of the store, by their times."""
+    held = set(lines := _filed_audit(folder))
+    lines += [line for line in stored if line not in held]
+    return b"\n".join([*sorted(lines, key=lambda line: line.partition(b",")[0]), b""])
+
+
+def _filed_audit(folder: Folder) -> list[bytes]:
+    return path.read_bytes().splitlines() if (path := folder.path / AUDIT_NAME).exists() else []

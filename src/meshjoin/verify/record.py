@@ -130,6 +130,8 @@ class Record:
     base_alone_ms: Sequence[int] = ()  # the starts of the outages of node 0 in which its gateway went on
     unwired_ms: list[tuple[int, int]] | None = None  # of a deployment: when no gateway had a session
     undone_ms: Sequence[tuple[int, int]] = ()  # of a deployment: from each backup until it was restored
+    given_queries: Sequence[str] | None = None  # of a deployment: the names in its queries.sql
+    taken_back: Sequence[int] = ()  # the versions of the changes of the fleet that a gateway gave back
 
     @cached_property
     def tables(self) -> list[dict[str, Any]]:
@@ -213,6 +215,8 @@ def read_record(folder: Path) -> Record:
         owed_again_ms=owed_again_ms,
         outlived_wipe=outlived_wipe,
         asked_again=asked_again,
+        given_queries=run.get("given_queries"),
+        taken_back=run.get("taken_back", ()),
         first_fleet=run.get("first_fleet"),
         base_alone_ms=run.get("base_alone_ms", ()),
         unwired_ms=run.get("unwired_ms"),

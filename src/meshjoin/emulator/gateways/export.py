@@ -1,6 +1,7 @@
 """Writes an emulated deployment as a run folder, for the verifier. Its base and its emulator may go on."""
 
 import json
+import sqlite3
 from collections.abc import Iterable, Iterator
 from contextlib import closing
 from dataclasses import replace
@@ -23,8 +24,11 @@ from meshjoin.emulator.log_entries import entries
 from meshjoin.emulator.run_folder import FRAMES, ROW_GROUP_ROWS, SAVED, STORE_NAME, ParquetStream
 from meshjoin.scenario.fingerprint import require_scenario
 from meshjoin.scenario.model import Fault, Scenario, Trace
+from meshjoin.serve.logs import AUDIT_NAME
 from meshjoin.service.folder import WARMED_UP, Folder
+from meshjoin.service.lost_fleet import FIRST_MADE
 from meshjoin.service.restored import BACKUPS_ENDED
+from meshjoin.service.shared_records import stored_audit, whole_audit
 from meshjoin.store.snapshot import Snapshot
 
 
@@ -42,6 +46,8 @@ def export(scenario: Scenario, deployed: Folder, emulator: Path, run: Path, unti
             require_scenario(emulator, noted, scenario)
         snapshot.copy_to(run / STORE_NAME)
     (archive := Archive(run / STORE_NAME, deployed.deployment)).export(run)
+    with closing(sqlite3.connect(run / STORE_NAME)) as db:
+        stored = stored_audit(db)
     ended_ms, made = max(archive.progress()[0], until_ms), deployed.deployment
     played = played_on(scenario, deployed.switched_on_at(Notes.load(emulator / NOTES_NAME).switched_on_ms))
     played = _with_the_unbuilt(played, with_changes(made, archive.table_versions()))
@@ -57,8 +63,11 @@ def export(scenario: Scenario, deployed: Folder, emulator: Path, run: Path, unti
         "first_fleet": made.registry.nodes,
         "unwired_ms": (apart_ms := unwired_ms(legs, gateways, ended_ms)),
         "undone_ms": list(_undone_ms(archive.state(BACKUPS_ENDED) or (), apart_ms, run)),
+        "given_queries": [query.name for query in (*deployed.queries, *scenario.queries)],
+        "taken_back": [version for version, _ in archive.state(FIRST_MADE) or ()],
     }
     (run / "run.json").write_text(json.dumps(facts))
+    (run / AUDIT_NAME).write_bytes(whole_audit(deployed, stored))
     _write_memory(legs, deployment.registry.nodes, run)
     settings = replace(
         deployment.settings,
