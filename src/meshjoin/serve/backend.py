@@ -267,7 +267,8 @@ class Backend:
 
         That may be of a text that it took over from, but not of one that was dropped or paused before it."""
         records = self.archive.queries()
-        latest = {record.name.lower(): record for record in sorted(records, key=lambda r: r.precedence)}
+        latest = {record.name.lower(): record for record in records}  # in the order of their first submission
+        latest |= {record.name.lower(): record for record in sorted(records, key=lambda r: r.precedence)}
         unbroken: dict[str, list[QueryRecord]] = {}
         for record in (record for record in records if record.admitted):
             texts = unbroken.setdefault(record.name.lower(), [])
