@@ -11,3 +11,5 @@
 **Test.** `tests/base/test_one_judgement.py::test_a_query_that_the_survey_refuses_shows_as_refused_though_its_name_was_used_before`
 
 **Cost.** A query that was resumed and then refused must be added again, as it is no longer paused. A refusal that an earlier release recorded still shows the older text.
+
+**A slip.** The fix at first listed refused queries before the others, which `tests/upgrade/test_releases.py` caught.

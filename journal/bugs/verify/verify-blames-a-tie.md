@@ -22,3 +22,6 @@ the query is run with the first of the tied in every group, then the second, and
 
 **Independent check.** The fix let a row that was not provisional be traded for another of the tied in a later revision. The window's last word now says how each tie is broken
 (`test_a_row_that_was_not_provisional_may_not_be_traded_for_another_of_the_tied`).
+
+**Since then,** `verify/choices.py` lets groups choose differently, by halving them, and `OVER` and `ASOF` are followed too. That test passes, and the next.
+**Still open:** choices that differ and are then added up, since no row shows which was made (`test_and_though_their_choices_are_added_up`). To find them is the subset-sum problem. Nor are `DISTINCT`, a third argument, or an `ASOF` with unqualified columns followed.
