@@ -52,6 +52,25 @@ def trial_windows(query: Node, deployment: Deployment) -> Iterator[Readings]:
         yield Readings(sensors, np.zeros(len(sensors), np.int64), values)
 
 
+def past_windows(deployment: Deployment) -> Iterator[Readings]:
+    """Any other cast fails only for some numbers, so it is tried on true ones: each table's snapshots in the
+    past season that have a column's greatest value, and then those with a least."""
+    for choose in (np.argmax, np.argmin):
+        rows = []
+        for name, past in ((name, past) for name, past in deployment.history.items() if len(past.ts)):
+            ts, values = np.asarray(past.ts), np.column_stack(past.columns)
+            values = np.pad(values, ((0, 0), (0, deployment.width - values.shape[1])))
+            own = {
+                s.node: at for at, s in enumerate(deployment.stations) if s.kind == name and not s.is_absent
+            }
+            for moment, at_ms in enumerate({ts[choose(column)] for column in past.columns}):
+                taken = (at for at in np.flatnonzero(ts == at_ms) if past.node[at] in own)
+                rows += [(own[past.node[at]], moment, *values[at]) for at in taken]
+        if rows:
+            table = np.array(sorted(rows), np.int64)
+            yield Readings(table[:, 0], table[:, 1], table[:, 2:])
+
+
 def _numbers(query: Node) -> Iterator[float]:
     for part in walk(query):
         if part.get("kind") in ("INTEGER", "NUMERIC"):

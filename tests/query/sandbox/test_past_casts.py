@@ -1,0 +1,25 @@
+"""A cast is tried on the most extreme readings of the past season."""
+
+from dataclasses import replace
+
+import pytest
+
+from meshjoin.base.catalog.queries import plan_and_price
+from meshjoin.deployment import History
+from tests.support.mesh import deployment_of, summary
+
+
+def flaw_in(value, *tenths):
+    past = History([1, 2, 1, 2], [0, 0, 60_000, 60_000], (tenths,))
+    deployment = replace(deployment_of("base", "rain rain soil"), history={"rain": past})
+    return plan_and_price(summary("q", f"SELECT {value} FROM rain"), deployment).flaw
+
+
+@pytest.mark.parametrize(("value", "tenths"), [("mm::TINYINT", 2_000), ("mm::UINTEGER", -10)])
+def test_a_cast_that_a_reading_of_the_past_season_fails_is_refused(value, tenths):
+    assert "TRY_CAST" in str(flaw_in(value, 0, 5, tenths, 5))
+
+
+@pytest.mark.parametrize("value", ["mm::TINYINT", "sum(mm)::TINYINT", "TRY_CAST(9 * mm AS TINYINT)"])
+def test_but_none_that_only_made_up_readings_would_fail(value):
+    assert not flaw_in(value, 0, 900, 1_000, 5)
