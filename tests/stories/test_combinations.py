@@ -6,6 +6,6 @@ from tests.support.combinations import problems
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("seed", [*range(1, 13), 25, 1069, 3037, 11_000, 11_007, 60_105])
+@pytest.mark.parametrize("seed", [*range(1, 13), 25, 1069, 3037, 11_000, 11_007, 50_056, 60_105])
 def test_every_report_is_exact_and_every_window_is_completed(seed):
     assert not problems(seed)

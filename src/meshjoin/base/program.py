@@ -80,7 +80,7 @@ class Base:
         self.may_lag = False
         """The time that it is given may be long past, so it must date no change by that."""
         self.opened_ms = 0
-        """After a takeover: the end of the last window that was open, until those are open again."""
+        """After a takeover or a rebuild: the end of the last window that was open, until it is again."""
         self._build(now_ms, known)
 
     def rebuild(self, now_ms: int, connect: Connect | None = None) -> None:
@@ -92,6 +92,7 @@ class Base:
         self._connect = connect or self._connect
         known, may_lack_fleet = self.catalog.known, self.desk.may_lack_fleet
         deadlines, monitor, had_picture = self.windows.deadlines, self.monitor, self.repair.has_picture
+        self.opened_ms = max([self.opened_ms, *(window.end_ms for window in self.windows.unreported)])
         self._close_parts()
         self._build(now_ms, known | self.renewed)
         self.windows.back_ms = deadlines.back_ms  # every deadline stands

@@ -64,7 +64,7 @@ def past_windows(deployment: Deployment) -> Iterator[Readings]:
                 s.node: at for at, s in enumerate(deployment.stations) if s.kind == name and not s.is_absent
             }
             for moment, at_ms in enumerate({ts[choose(column)] for column in past.columns}):
-                taken = (at for at in np.flatnonzero(ts == at_ms) if past.node[at] in own)
+                taken = (at for at in np.flatnonzero(ts == at_ms).tolist() if past.node[at] in own)
                 rows += [(own[past.node[at]], moment, *values[at]) for at in taken]
         if rows:
             table = np.array(sorted(rows), np.int64)
