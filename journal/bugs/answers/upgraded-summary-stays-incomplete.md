@@ -12,4 +12,6 @@
 
 **Cost.** Such a window stays `incomplete`, and says so. Only stores from before `26dd028` have any.
 
-**Tried and failed.** [Three ways of trusting that evidence](evidence-vouches-for-another-plan.md) were built earlier, and each gave a wrong total that was marked complete. Nothing new was built this time. Not tried: to add the returning gauge to the unproved totals and keep the rows provisional.
+**Tried and failed.** [Three ways of trusting that evidence](evidence-vouches-for-another-plan.md) were built earlier, and each gave a wrong total that was marked complete. 
+
+A fourth way was to add the returning gauge to the unproved totals, and only call the rows provisional. It was tried on the test's store, by giving that evidence its present key. With a text that the old release planned rightly, that gives the true 81.0. With one that it planned too narrowly it gives 27.0 for the same 81.0, and names no gap and no excluded node. Even a provisional row must be exact over all that its report does not leave out, so it was not kept.

@@ -85,3 +85,4 @@
 | [second-restart-forgets-old-windows](second-restart-forgets-old-windows.md) | A second restart after days of outage forgot the old incomplete windows | Two more small commits in a start. |
 | [base-hangs-on-sigterm](base-hangs-on-sigterm.md) | A base could hang for good as it stopped | None. |
 | [restart-without-gateway](restart-without-gateway.md) | A base that boots with neither a gateway nor NTP reports late, which cannot be mended |  |
+| [fleet-change-just-before-a-deadline](fleet-change-just-before-a-deadline.md) | A change of the fleet just before a deadline made that report late | None. |
