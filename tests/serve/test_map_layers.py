@@ -81,6 +81,8 @@ def test_the_commands_load_a_large_file_through_an_api_process(tmp_path):
 
     with closing(VirtualMesh(tmp_path, processes=1)) as mesh:
         (file := tmp_path / "Rivières (2026).geojson").write_bytes(rivers(10_000))
-        assert meshjoin("load", str(file)) == "Loaded Rivi_res_2026. Features: 2,000.\n"
-        assert len(drawn(mesh, "Rivi_res_2026")) == 2_000 and "Rivi_res_2026" in meshjoin("list")
-        assert meshjoin("remove", "Rivi_res_2026") == "Removed Rivi_res_2026.\n"
+        assert meshjoin("load", str(file)) == "Loaded Rivi_res_2026-1rjho4c. Features: 2,000.\n"
+        assert len(drawn(mesh, "Rivi_res_2026-1rjho4c")) == 2_000 and "Rivi_res_2026-1rjho4c" in meshjoin(
+            "list"
+        )
+        assert meshjoin("remove", "Rivi_res_2026-1rjho4c") == "Removed Rivi_res_2026-1rjho4c.\n"
