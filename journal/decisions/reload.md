@@ -23,6 +23,8 @@ Only a deployment does this. A run's clock waits for its base, and saved trials 
 - Each window that comes back is judged again, 400 in 0.8 s. So with that store, steps would be slow for about a quarter of an hour. That is projected: no drill has had such a store.
 - A window that ends meanwhile waits for its own evidence, which is `takeover-before-a-long-window`. At first that was read at once, and all queries waited. It is now read for a second in each step, and only that query waits.
   To spare it too, a standby would have to keep the evidence in memory. The panes of a total of over a day are [read in pieces too](../bugs/lateness/long-total-holds-up-a-takeover.md).
+  To convert only the batches in which a pane is due (`57086cb2`) took an hour of 120 nodes from 82 to 51 ms, in four alternate runs each. A week of 900 would still be projected at over 80 s, so it was not kept.
+  Nor can the window be reported from the part that has been read: a batch may vouch for readings that have not. That leaves a report with no rows which names every source, and breaks the same promise.
 
 ## Old versions of tables
 
