@@ -49,6 +49,18 @@ The rest is about a run whose base the emulator wipes. Six more "proofs" stood h
 
 `viewer-releases-a-place` had no such pair, and [is fixed](../bugs/api/viewer-releases-a-place.md). The [unreadable first page](../bugs/store/failed-read-fails-the-watch.md) had gone with an earlier change.
 
+## The independent check of those arguments
+
+| entry | verdict | what is left to try, and is not built |
+|---|---|---|
+| `log-wraps`, `latent-damage` | sound | |
+| `returned-change-waits-for-a-later` | not sound: a report may be delayed | hold reports and changes until a gateway connects, at every start. And wait for every gateway, since the first may have an old deposit |
+| `wipe-repeats-a-window`, for lost rows | not sound | give the stand-in's rows to that request alone. For a revision, the rows that it added cannot be told apart |
+| the same, for a source that is away | sound only for readers that present just a number | mark the repeat, so that a client can drop it |
+| `lost-store-takes-back-complete-windows` | partly: a wiped base knows which windows were final | send nobody an incomplete repeat of those. Whoever lacks its rows would then not get those that survive |
+| `store-grows` | partly | remove what no waiting window needs. Reports go in the order of their numbers, so that takes a chain with gaps |
+| `rollback-that-no-gateway-saw`, `removed-user-acts-before-a-gateway`, `lost-store-loses-changes` | sound only if the service must go on with no gateway | refuse named users' changes until one connects. The owner's token would still work |
+
 ## What is left by choice
 
 These were first listed above. An independent check pointed out that they are limits of this design, and that another could do better. None was built.

@@ -27,14 +27,14 @@ A stand-in cannot be revised, since its reader's cursor moves on. So four kinds 
 - one whose stand-in lacked a source that then returns;
 - one whose lost rows somebody asks for. That is how a subscriber of MQTT, which has no cursor, gets them.
 
-The last two are what is left of `wipe-repeats-a-window`. [No design avoids them](lost-store.md#what-no-design-can-do) for readers that present only a number.
+The last two are what is left of `wipe-repeats-a-window`. [More could be tried](lost-store.md#the-independent-check-of-those-arguments).
 
 ## Wrong turns
 
-- **A `follows` for each reader,** so that stand-ins would join the chain. One number would then have two texts. A stand-in follows 0 and is followed by none, so by the old rule it counts among the lost reports whose place it takes.
+- **A `follows` for each reader,** so that stand-ins would join the chain. One number would then have two texts. A stand-in follows 0 and is followed by none, and [is marked](../bugs/store/follows-rule-discards-stand-ins.md).
 - **An incomplete window always to everyone.** One dead gauge and one new reader would have taken back every complete window from all the others.
 - **A bound on how far ahead of a reader to fetch.** A script that comes once an hour would never catch up.
-- **503 while a reader waits.** An empty page with a header breaks no poller.
+- **An empty page with a header while a reader waits.** It broke no poller, but [did break a pager](../bugs/store/page-is-empty-while-stand-ins-are-made.md).
 - **Stand-ins in the order of their windows.** A window that was revised late would then come twice, or not at all. They come in the order of their last reports.
 
 ## Measured

@@ -7,6 +7,7 @@ import pytest
 
 from meshjoin.serve.backend import Backend
 from meshjoin.serve.errors import Gone, NotFound
+from meshjoin.serve.routes import reports as routes
 from meshjoin.serve.schemas import FETCHING
 from tests.support.browser import browsing
 from tests.support.commands import meshjoin
@@ -34,7 +35,7 @@ def overtake_and_wipe(mesh):
 def test_a_poller_that_is_behind_another_gets_each_window_once_and_so_does_the_other(mesh, client, query):
     def poll():
         after = got[-1]["report"] if got else 0
-        answer = mesh.http("GET", f"/api/v1/reports?query={query}&after={after}&limit=2")
+        answer = mesh.http("GET", f"/api/v1/reports?query={query}&after={after}&limit=2&wait=false")
         got.extend(answer.json())
         return answer
 
@@ -49,6 +50,17 @@ def test_a_poller_that_is_behind_another_gets_each_window_once_and_so_does_the_o
     starts_ms = [report["window_start_ms"] for report in got]
     assert starts_ms == list(range(1000 * WARMUP_S, client.latest()[0].window_start_ms + 1, 30_000))
     assert_each_window_comes_once(client, had)
+
+
+def test_no_page_is_empty_while_a_report_is_being_made_for_it(mesh, monkeypatch):
+    had = overtake_and_wipe(mesh)
+    path = f"/api/v1/reports?after={had[0].report}"
+    with monkeypatch.context() as briefly:
+        briefly.setattr(routes, "HELD_S", 0, raising=False)
+        assert mesh.http("GET", path).status_code == 503
+    page = meanwhile(mesh, mesh.http, "GET", path).json()
+    assert [r["window_start_ms"] for r in page if r["stand_in"]] == [r.window_start_ms for r in had[1:]]
+    assert not page[-1]["stand_in"]
 
 
 def test_a_client_that_first_comes_after_a_wipe_gets_every_window_with_the_same_rows(mesh, client):

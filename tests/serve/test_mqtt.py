@@ -343,3 +343,22 @@ def test_a_backlog_that_was_sent_after_a_backup_is_not_sent_again(tmp_path, monk
         mesh.advance(120)
         repeated = -send() + len(consumer.messages)
         assert repeated <= 2 if may_write == "#" else repeated == sent
+
+
+def test_the_cursor_that_a_copy_of_the_base_has_left_makes_it_skip_nothing(tmp_path, monkeypatch):
+    monkeypatch.setattr("meshjoin.serve.mqtt.BATCH_REPORTS", 2)
+    with (
+        closing(Mosquitto(tmp_path)) as broker,
+        closing(Consumer(broker.port)) as consumer,
+        closing(VirtualMesh(tmp_path / "run")) as mesh,
+        mesh.client() as client,
+    ):
+        mesh.advance(WARMUP_S + 150)
+        own = {report.report for report in client.reports()}
+        mesh.strike_base("crash", 10)
+        mesh.advance(150)
+        for cursor in max(own), 0:  # the copy sends only the later ones, as if it had never had the others
+            (mesh.folder / BROKER_NAME).write_text(str(cursor))
+            url, results = f"mqtt://{LOOPBACK}:{broker.port}/basin", Backend(mesh, mesh.access, None).results
+            Publisher(Broker.parse(url), results, mesh.folder).finish(threading.Event())
+        eventually(lambda: own < {report["report"] for report in consumer.reports()})

@@ -17,7 +17,9 @@ from meshjoin.gateway import messages as g
 from meshjoin.gateway.messages import DEPOSIT_BYTES
 from meshjoin.serve.fleet_edits import Edits
 from meshjoin.serve.fleet_schemas import FleetOrder
+from meshjoin.serve.questions import Asking
 from meshjoin.serve.routes import fleet as routes
+from meshjoin.serve.routes import past
 from meshjoin.service.deposit import Deposit
 from meshjoin.service.folder import Folder
 from meshjoin.service.lost_fleet import changes_in
@@ -111,6 +113,14 @@ def order(life, *steps):
         routes.change_fleet(backend, FleetOrder(steps=list(steps)))
     if life.base.is_outgrown:
         life._rebuild()
+
+
+def ask(life):
+    backend = Mock(change=lambda function, _: function(life.base, life.now_ms))
+    with patch.object(past, "_described"):
+        past.ask_question(
+            Mock(), backend, Asking(sql="SELECT node FROM rain", from_ms=300_000, to_ms=330_000)
+        )
 
 
 def test_a_move_back_overrules_it_though_the_store_has_the_node_there(restored, gateway):
@@ -207,6 +217,7 @@ def test_a_change_that_would_put_it_off_is_refused_until_then_even_after_a_resta
             for how in (
                 partial(order, life, {"do": "move", "node": 3, "x": at_s / 10, "y": 0}),
                 partial(load, life, at_s),
+                partial(ask, life),
                 partial(life.base.desk.pause, life.now_ms, "flash_flood"),
             )[::-1]:
                 with nullcontext() if is_met else pytest.raises(AwaitsGateway):
@@ -221,13 +232,18 @@ def test_a_later_move_overrules_it(restored, gateway):
 
 @pytest.mark.parametrize(
     "repeat",
-    [lambda life: submit(life, TOTAL), lambda life: submit(life, PROBES), lambda life: load(life, 8)],
+    [
+        lambda life: submit(life, TOTAL),
+        lambda life: submit(life, PROBES),
+        lambda life: load(life, 8),
+        lambda life: change(life, lambda fleet: fleet.add(60, "gateway", (50, 50))),
+    ],
 )
 def test_it_keeps_its_time_whatever_else_has_been_repeated(restored, gateway, repeat):
     repeat(restored)
     first_ms = {each.record.name: each.next_start_ms for each in restored.base.catalog.running}
     restored.meet(gateway)
-    assert times_s(restored) == [100]
+    assert times_s(restored)[-1] == 100 and times_s(restored).count(100) == 1
     assert {each.record.name: each.next_start_ms for each in restored.base.catalog.running} == first_ms
     for each in restored.base.catalog.owing:
         assert "soil" not in each.answerer.tables or each.deployment.stations[4].x == 300

@@ -5,14 +5,17 @@ from random import Random
 
 import pytest
 
+from meshjoin.alarms import records
+from meshjoin.alarms.model import Rule
 from meshjoin.base.results import retelling
 from meshjoin.base.results.archive import Archive
 from meshjoin.emulator.run_folder import STORE_NAME
 from meshjoin.scenario.model import ScheduledQuery
 from meshjoin.serve.arrears import Arrears
+from meshjoin.store.errors import Removed
 from meshjoin.verify.verdict import verify
 from tests.support.known_issues import known_issue, promised
-from tests.support.mesh import FLASH_FLOOD, STORM, TOTAL, complete, line_of, query, summary
+from tests.support.mesh import DRY, FLASH_FLOOD, STORM, TOTAL, complete, line_of, query, summary
 
 SLIDING = "HOPPING (SIZE 10 MINUTES, ADVANCE BY 1 MINUTE)"
 
@@ -194,6 +197,50 @@ def test_a_window_that_was_incomplete_at_a_wipe_is_still_revised(back_s):
     mesh.keeps_every_promise()
     assert mesh.story_of(300)[-1:] == [complete(rows=9)]
     assert not mesh.reports(240) and reader.firsts_s().count(240) == 1
+
+
+def floods(mesh):
+    return [each for each in mesh.archive.read(records.events) if each.alarm.rule == "flash_flood"]
+
+
+def watched_shower(is_cut_off):
+    """It is over long before the base is wiped."""
+    mesh = in_a_storm(FLASH_FLOOD, seconds=1_200)
+    mesh.base.alarms.set_rule(mesh.simulation.now_ms, "flash_flood", Rule(place=["gauge"], value="mm"))
+    if is_cut_off:
+        mesh.fault("sleep", 3, for_s=600)
+    mesh.run_to(330).measure(**DRY)
+    first = mesh.run_to(600).reports()[0]
+    assert bool(floods(mesh)) != is_cut_off
+    return wiped(mesh, 600), first
+
+
+def test_an_alarm_rule_is_a_reader_too():
+    mesh, _ = watched_shower(is_cut_off=True)
+    mesh.keeps_every_promise()
+    assert floods(mesh)
+
+
+def test_a_flood_that_it_had_judged_is_not_raised_again_because_somebody_asks_for_lost_rows():
+    mesh, lost = watched_shower(is_cut_off=False)
+    Arrears(mesh.archive, lambda lack: lack(mesh.base, 611_000), lambda: False).note_missed(lost.report)
+    assert mesh.run_to(900).reports(lost.window_start // 1000)[-1].total_rows and not floods(mesh)
+
+
+@pytest.mark.parametrize("is_dropped", [False, True])
+def test_a_reader_that_comes_after_the_end_is_told_of_windows_that_were_to_come_afresh(is_dropped):
+    if is_dropped:
+        mesh = in_a_storm(ScheduledQuery("flash_flood", FLASH_FLOOD, drop_ms=600_000))
+        reader = reader_at(mesh, 590)
+        wiped(mesh, 590, for_s=40)
+    else:
+        mesh, reader = cut_off_at_a_wipe()
+    ended = Arrears(mesh.run_to(700).archive, print, lambda: True)
+    with pytest.raises(Removed) as told:
+        ended.owed(last := reader.got[-1].report, "", 100)
+    assert not any(ended.owed(int(str(told.value).split()[-1]), "", 100))
+    reader.catch_up()
+    assert not any(ended.owed(last, "", 100))
 
 
 def test_the_verifier_demands_that_and_allows_it_only_if_a_reader_has_asked():

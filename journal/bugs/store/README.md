@@ -2,6 +2,12 @@
 
 | entry | what went wrong | what the fix cost |
 |---|---|---|
+| [copy-moves-the-brokers-bookmark](copy-moves-the-brokers-bookmark.md) | A copy of a base could make the real one skip reports that it had never sent | A backlog is repeated if a later start has written over its spans, or it covers over 20 starts. |
+| [waiting-base-lets-two-things-by](waiting-base-lets-two-things-by.md) | A restored base that waited for a gateway answered a question by the old fleet, and let a new gateway misdate a move | No question can be asked until a gateway connects. |
+| [late-reader-misses-open-windows](late-reader-misses-open-windows.md) | A reader that came after the run's end lacked the open windows, and was not told | None. |
+| [follows-rule-discards-stand-ins](follows-rule-discards-stand-ins.md) | A client that applied the rule on follows discarded every stand-in | One more field, and a step for such programs. |
+| [page-is-empty-while-stand-ins-are-made](page-is-empty-while-stand-ins-are-made.md) | A program that paged until an empty page got no reports after a wipe | A poller with a short timeout must try again, as while the base was away. |
+| [wipe-hides-a-flood-until-somebody-reads](wipe-hides-a-flood-until-somebody-reads.md) | After a wipe, a flood in an open window raised no alarm until somebody read reports | A simulation with alarm rules now reports open windows afresh after a wipe. |
 | [restored-base-turns-away-a-newer-gateway](restored-base-turns-away-a-newer-gateway.md) | A restored base turned away a gateway that was added after its backup | One that was also retired since gets in, until another tells of that. |
 | [long-total-makes-status-warn](long-total-makes-status-warn.md) | A total that outlasts keep_days made status warn for ever | None. |
 | [standby-follows-a-leap](standby-follows-a-leap.md) | A running standby followed a leap of its clock | None. |

@@ -8,11 +8,13 @@ from typing import NamedTuple
 
 import numpy as np
 
+from meshjoin.base.catalog.queries import first_start_ms
 from meshjoin.base.program import Base
 from meshjoin.base.results.archive import Archive
+from meshjoin.query.sql.statement import read_windows
 from meshjoin.store.errors import Removed
-from meshjoin.store.tables import Report
-from meshjoin.store.wiped import Key, LostReports, is_reported
+from meshjoin.store.tables import Report, Wipe
+from meshjoin.store.wiped import Key, LostReports, is_reported, keys_of
 
 ASK_EVERY_S = 1.0
 
@@ -45,13 +47,17 @@ class Arrears:
         self._recent, self._recent_until_s = set[Lack](), 0.0
 
     @cached_property
+    def _wipe(self) -> Wipe:
+        return self._archive.wipe()
+
+    @cached_property
     def _lost(self) -> LostReports:
-        return LostReports(self._archive.wipe())
+        return LostReports(self._wipe)
 
     @cached_property
     def _texts(self) -> list[tuple[int, str]]:
         """Those from before the wipe."""
-        wiped_ms = self._archive.wipe().ended_ms
+        wiped_ms = self._wipe.ended_ms
         records = self._archive.queries() if wiped_ms else ()
         return [(r.id, r.name.lower()) for r in records if r.admitted and r.submitted_ms < wiped_ms]
 
@@ -65,15 +71,37 @@ class Arrears:
                 if not self._has_ended():
                     self._keep_asking(Lack(ids, self._lost.place_after(after)))
                 elif not page:
-                    raise Removed(
-                        "a wipe took reports that followed, and the run ended before they were asked for: "
-                        f"go on after {self.last_unmade(after, query)}"
-                    )
+                    raise self._too_late(after, query)
                 return Owed(page, is_awaited=True)
             page.append(report)
             if len(page) == limit:
-                break
+                return Owed(page)
+        if self._has_ended() and self._lacks_afresh(after, ids):
+            if not page:
+                raise self._too_late(after, query)
+            return Owed(page, is_awaited=True)
         return Owed(page)
+
+    def _too_late(self, after: int, query: str) -> Removed:
+        return Removed(
+            "a wipe took reports that followed, and the run ended before they were asked for: "
+            f"go on after {self.last_unmade(after, query)}"
+        )
+
+    def _lacks_afresh(self, after: int, ids: tuple[int, ...]) -> bool:
+        """Whether a reader that has had nothing since the wipe lacks windows that have no stand-in."""
+        if after >= (wipe := self._wipe).next_number:
+            return False
+        keys, settings = {key for key in keys_of(wipe.unsettled_ms) if key[0] in ids}, self._archive.settings
+        for text in (each for each in self._archive.queries() if each.id in ids and each.dropped_ms):
+            windows = read_windows(text.sql, settings.start_unix_ms)
+            if text.id in wipe.reported_ms:
+                next_ms = windows.after(wipe.reported_ms[text.id])
+            else:
+                next_ms = first_start_ms(settings, windows, text.submitted_ms, text.at_once)
+            if windows.end_of(next_ms) <= min(text.dropped_ms or 0, settings.duration_ms, wipe.ended_ms):
+                keys.add((text.id, next_ms))
+        return not all(map(self._is_reported, keys))
 
     def are_owed(self, after: int, query: str) -> bool:
         """A reader that begins after the run's end, too late for some, gets just what its folder holds."""
@@ -85,7 +113,9 @@ class Arrears:
 
     def last_unmade(self, after: int, query: str = "") -> int:
         numbers = self._numbers(after, self._ids_of(query))
-        return max((number for number in numbers if not self._archive.report(number)), default=after)
+        if unmade := [number for number in numbers if not self._archive.report(number)]:
+            return unmade[-1]
+        return self._wipe.next_number if self._lacks_afresh(after, self._ids_of(query)) else after
 
     def note_reader(self, query: str) -> tuple[int, ...]:
         """Wherever it is, it lacks the last word on some windows. Returns the ids of its texts."""

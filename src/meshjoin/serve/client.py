@@ -188,7 +188,7 @@ class Client(AlarmCalls, ExportCalls, MapCalls):
         """Those that have been published so far. It waits while any that a wipe took are made again."""
         while True:
             with self._reaching():
-                place: dict[str, Any] = {"query": query, "after": after, "limit": 1_000}
+                place: dict[str, Any] = {"query": query, "after": after, "limit": 1_000, "wait": False}
                 answer = self._checked(self._http.get("/reports", params=place))
             if page := self._parsed(list[schemas.Report], answer.content):
                 yield from page

@@ -15,6 +15,7 @@ import sys
 import threading
 import time
 from contextlib import suppress
+from itertools import takewhile
 from pathlib import Path
 from queue import Empty, SimpleQueue
 from types import SimpleNamespace
@@ -127,18 +128,22 @@ class Publisher:
                 is_taken = all(self._deliver(report, stop) for report in batch)
                 self._save()
                 if len(batch) == BATCH_REPORTS:
-                    self._bookmark.leave(self.acknowledged)
+                    self._bookmark.leave()
                 stop.wait(0 if is_taken else AFTER_REFUSAL_S)
         self._client.disconnect()
         self._client.loop_stop()
 
     def _skip_to_the_bookmark(self, stop: threading.Event) -> None:
-        """But past no report that is published from now on, whatever it says."""
-        [last] = self._results.archive.latest_reports(limit=1)
         while not self.connected:
             if stop.wait(POLL_S):
                 return
-        self.acknowledged = max(self.acknowledged, min(self._bookmark.read(), last.report))
+        spans, archive = self._bookmark.read(), self._results.archive
+
+        def is_taken(report: Report) -> bool:
+            return any(first <= report.report <= last for first, last in spans)
+
+        while taken := list(takewhile(is_taken, archive.kept_reports(self.acknowledged))):
+            self.acknowledged = taken[-1].report
         self._save()
 
     def _next_batch(self) -> list[Report]:
@@ -174,6 +179,7 @@ class Publisher:
                     log("mqtt refused", logging.ERROR, topic=topic, report=report.report, reason=str(reason))
                     return False
                 self.acknowledged = report.report
+                self._bookmark.note_taken(report.report)
                 return True
         return False
 

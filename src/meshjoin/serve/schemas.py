@@ -188,6 +188,7 @@ class Report(BaseModel):
     follows_in_query: int = Field(
         description="The same among the reports of this name, for a filtered stream."
     )
+    stand_in: bool = Field(False, description="It was made again after a wipe. No `follows` shows it lost.")
     query: str
     query_id: int = Field(
         description="Changes when it is replaced, resumed or given a new table. Never used again."

@@ -110,7 +110,7 @@ def _earliest_ms(base: Base, made_ms: int, lookup: Lookup) -> int:
     for version, name, loaded_ms, table in base.store.table_versions():
         if name != FLEET:
             times_ms.append(loaded_ms * (name.lower() in read))
-        elif loaded_ms > from_ms and any(changed_tables(base.deployment.as_of(version - 1), table)):
+        elif loaded_ms > from_ms and read & {*changed_tables(base.deployment.as_of(version - 1), table)}:
             times_ms.append(loaded_ms)
     for each in catalog.owing:
         if each.record.name not in running and not changed.isdisjoint(each.answerer.tables):

@@ -100,7 +100,7 @@ class Store:
         self._copies = followed if followed and followed.shared else Copies(path, key, durable)
         self.refusal: str | None = None
         """While it is set, every write fails for that reason."""
-        self.first_number = max(now_ms * NUMBERS_PER_MS, given_out, self.wipe.next_number - 1) + 1
+        self.first_number = max(now_ms * NUMBERS_PER_MS, given_out, self.wipe.next_number) + 1
         """Every number below this may have been given out before this start, and then lost."""
         self._path, self._now_ms = path, now_ms
         self._unsaved_notices: list[Notice] = []
@@ -230,7 +230,7 @@ class Store:
                     )
             if copy.wipe.is_later_than(self.wipe):
                 self.put_state(WIPE, copy.wipe.as_state())
-        self.first_number = max(self.first_number, copy.wipe.next_number)
+        self.first_number = max(self.first_number, copy.wipe.next_number + 1)
 
     def add_report(self, report: Report, answer: bytes | None = None) -> None:
         with self.transaction():

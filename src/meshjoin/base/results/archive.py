@@ -96,7 +96,7 @@ def _unless_removed(
 class Archive:
     def __init__(self, store_path: Path, deployment: Deployment, borrowed: Borrowed | None = None) -> None:
         self._path = store_path
-        self._deployment = deployment
+        self._deployment, self.settings = deployment, deployment.settings
         self.reader = Reader(store_path, self._forget_readings, borrowed)
         self._snapshot, self.visit = self.reader.snapshot, self.reader.visit
         self.answerer = lru_cache(maxsize=512)(self._load_answerer)
@@ -255,6 +255,9 @@ class Archive:
     def report(self, number: int) -> Report | None:
         return next(iter(self._reports("report = ?", [number]) or self._stand_ins(number)), None)
 
+    def is_stand_in(self, report: Report) -> bool:
+        return not report.follows and bool(self._stand_ins(report.report))
+
     def _stand_ins(self, number: int) -> list[Report]:
         return self._read(lambda db: stand_ins(db, "report = ?", number))
 
@@ -318,7 +321,7 @@ class Archive:
     @_unless_removed
     def revisions(self, report: Report) -> list[Report]:
         """Every report on the same window. What one index does not prove whole is looked for by the other."""
-        if not report.follows and self._stand_ins(report.report):
+        if self.is_stand_in(report):
             return [report]
         window = report.query_id, report.window_start
         found = self._reports("query_id = ? AND window_start = ? ORDER BY revision", window)

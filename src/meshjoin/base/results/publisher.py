@@ -217,7 +217,7 @@ class Publisher:
                 elif answer and report:
                     self._store.add_report(report, answer.stored)
                     newest[name] = report.report
-                    if self._alarms:
+                    if self._alarms and not self._was_final(statement):
                         rows = _rows(statement, answer)
                         self._alarms.note_report(statement.answer_key, statement.text, rows, report)
         for statement, report in reports.items():
@@ -322,6 +322,11 @@ class Publisher:
         if statement.retold:
             return self._retold(report, statement.retold)
         return None if before and _news(before) == _news(report) and not answer.is_changed else report
+
+    def _was_final(self, statement: Statement) -> bool:
+        """Before a wipe. Its alarms have then been raised, and may have been cleared."""
+        wipe, id_, start_ms = self._catalog.wipe, statement.entry.record.id, statement.start_ms
+        return start_ms <= wipe.reported_ms.get(id_, -1) and start_ms not in wipe.unsettled_ms.get(id_, ())
 
     def _retold(self, report: Report, retold: Retold) -> Report | None:
         """Readers may have asked for one window in two ways."""

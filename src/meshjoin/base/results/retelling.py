@@ -18,6 +18,7 @@ from meshjoin.base.catalog import Catalog
 from meshjoin.base.results.examiner import Standing, Window
 from meshjoin.base.results.shelf import TURN_MS
 from meshjoin.store.store import Store, StoreError
+from meshjoin.store.tables import ALARM_RULES
 from meshjoin.store.wiped import ASKED, Asked, Key, LostReports, is_reported
 
 AT_ONCE = 400  # windows of each kind
@@ -42,9 +43,23 @@ class Retelling:
         asked = self._store.read(Asked.of)
         for query_id, at_ms in asked.texts:
             self._note_reader(at_ms, query_id)
+        for query_id in self._watched_texts() - self._asked_ms.keys():
+            self._note_reader(self._catalog.wipe.ended_ms, query_id)
         self._missed = {(query_id, start_ms) for query_id, start_ms in asked.afresh}
         self._afresh |= self._missed
-        self._is_saved, self._may_be_lacked = True, False
+        self._is_saved, self._may_be_lacked = len(self._asked_ms) == len(asked.texts), False
+
+    def _watched_texts(self) -> set[int]:
+        """An alarm rule is a reader, which had judged all that was published."""
+        names, wiped_ms = (
+            {row[0] for row in self._store.state(ALARM_RULES) or ()},
+            self._catalog.wipe.ended_ms,
+        )
+        return {
+            r.id
+            for r in self._catalog.records
+            if r.admitted and r.name in names and r.submitted_ms < wiped_ms
+        }
 
     @property
     def has_work(self) -> bool:

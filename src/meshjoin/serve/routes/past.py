@@ -8,6 +8,7 @@ from fastapi import APIRouter, Depends, HTTPException, Path, Query, Request, Res
 
 from meshjoin.base.catalog import Decision
 from meshjoin.base.past import questions
+from meshjoin.base.program import Base
 from meshjoin.serve.access import Role
 from meshjoin.serve.backend import text
 from meshjoin.serve.questions import Answer, Asking, Question, QuestionPreview
@@ -47,9 +48,12 @@ def preview_question(backend: Served, body: Asking) -> QuestionPreview:
 def ask_question(request: Request, backend: Served, body: Asking) -> Question:
     """Safe to repeat: while a question is unfinished, asking it again gives the same one."""
     asked = _asked(body)
-    outcome = backend.change(
-        lambda base, now_ms: base.past.ask(now_ms, asked, body.override_energy), text(asked.statement)
-    )
+
+    def ask(base: Base, now_ms: int) -> questions.Question | Decision:
+        base.desk.require_whole_fleet()
+        return base.past.ask(now_ms, asked, body.override_energy)
+
+    outcome = backend.change(ask, text(asked.statement))
     if isinstance(outcome, Decision):
         raise HTTPException(409, f"{outcome.reason}{HOW_TO_OVERRIDE if outcome.can_override else ''}")
     if outcome.overridden:

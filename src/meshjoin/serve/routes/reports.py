@@ -8,19 +8,22 @@ and after a wipe it first gets what it lacks of the lost reports: see `arrears`.
 
 import asyncio
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from typing import Annotated
 
 import pyarrow as pa
-from fastapi import APIRouter, Depends, Header, HTTPException, Path, Query, Response
+from fastapi import APIRouter, Depends, Header, HTTPException, Path, Query, Request, Response
 from fastapi.concurrency import run_in_threadpool
 from fastapi.responses import StreamingResponse
+from starlette.types import Receive, Send
+from starlette.types import Scope as Connection
 
 from meshjoin.base.results.archive import PAGE_REPORTS
 from meshjoin.query.statements import NAME
 from meshjoin.serve.access import Role
 from meshjoin.serve.backend import FOLLOW_EVERY_S, Backend
 from meshjoin.serve.downloads import WRITERS, file_name, status_of
+from meshjoin.serve.guard import problem
 from meshjoin.serve.routes.needs import ANY_TOKEN, Served, problems
 from meshjoin.serve.schemas import FETCHING, Format, Matches, Report, Rows, Scope
 from meshjoin.serve.turns import Download, Page
@@ -33,6 +36,7 @@ LARGEST_NUMBER = 2**53  # what SQLite and JavaScript can both count to
 LARGEST_PAGE_ROWS = 10_000
 STREAMED_AT_ONCE = 200
 KEEP_ALIVE_S = 1.0
+HELD_S, LOOK_AGAIN_S = 100.0, 0.25  # `Client` waits for 120 s
 REMOVED = problems(http_410="That is older than the base keeps, and has been removed.")
 UNKNOWN = problems(http_404="No report has this number.") | REMOVED
 
@@ -66,19 +70,33 @@ WithRows = Annotated[store.Report, Depends(_with_rows)]
 
 @router.get("/reports", response_model=list[Report], responses=REMOVED)
 def list_reports(
-    backend: Served, after: After = 0, query: OfQuery = "", limit: Limit = 100, lost: Lost = True
+    backend: Served,
+    after: After = 0,
+    query: OfQuery = "",
+    limit: Limit = 100,
+    lost: Lost = True,
+    wait: Annotated[
+        bool, Query(description="False: the page ends at a stand-in that is yet to be made.")
+    ] = True,
 ) -> Response:
     """In order of their numbers. For the next page, pass the last `report` as `after`.
 
     With the header `Meshjoin-Fetching`, the next was lost in a wipe, and is being made again."""
     lost = lost and backend.arrears.are_owed(after, query)
-    page, is_awaited = backend.arrears.owed(after, query, limit) if lost else ([], False)
-    if len(page) < limit and not is_awaited:
-        page += backend.reports(after, query, limit - len(page))
-    response = _listed(backend, page)
-    if is_awaited:
-        response.headers[FETCHING] = "true"
-    return response
+
+    def as_of_now() -> Response:
+        page, is_awaited = backend.arrears.owed(after, query, limit) if lost else ([], False)
+        if len(page) < limit and not is_awaited:
+            page += backend.reports(after, query, limit - len(page))
+        response = _listed(backend, page)
+        if is_awaited:
+            response.headers[FETCHING] = "true"
+        return response
+
+    def is_unfinished(response: Response) -> bool:
+        return wait and FETCHING in response.headers and not backend.has_ended()
+
+    return _HeldPage(as_of_now, is_unfinished) if is_unfinished(first := as_of_now()) else first
 
 
 @router.get("/leave", status_code=204, deprecated=True)
@@ -202,6 +220,24 @@ def download_rows(
 
 def _listed(backend: Backend, reports: list[store.Report]) -> Response:
     return Response(f"[{','.join(map(backend.results.as_json, reports))}]", media_type="application/json")
+
+
+class _HeldPage(Response):
+    """An empty page would pass for the end. While it waits, it has neither a thread nor a viewer's turn."""
+
+    def __init__(self, as_of_now: Callable[[], Response], is_unfinished: Callable[[Response], bool]) -> None:
+        super().__init__()
+        self._as_of_now, self._is_unfinished = as_of_now, is_unfinished
+
+    async def __call__(self, scope: Connection, receive: Receive, send: Send) -> None:
+        until_s, request = time.monotonic() + HELD_S, Request(scope, receive)
+        while self._is_unfinished(page := await run_in_threadpool(self._as_of_now)):
+            if time.monotonic() >= until_s or await request.is_disconnected():
+                if page.body == b"[]":
+                    page = problem(503, "reports that a wipe took are being made again", {"Retry-After": "1"})
+                break
+            await asyncio.sleep(LOOK_AGAIN_S)
+        await page(scope, receive, send)
 
 
 async def _events(
