@@ -17,6 +17,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from meshjoin.base.health.hellos import Hellos
 from meshjoin.base.health.monitor import WIDE_NODES, Monitor
 from meshjoin.deployment import USUAL_FRAME_BYTES, Deployment
 from meshjoin.net.ports import NEVER
@@ -51,6 +52,7 @@ class RollCall:
         """The call of each zone by itself, if there are several."""
         self.answered_ms = self.crowded_out_ms = 0
         """When an answer last came, and when anything did that answers queue behind: a detour, or a wave."""
+        self.hellos = Hellos(deployment.settings.warmup_ms, 0)
         self._stamp_s = 0
         self._unheard_ms: list[int] = []  # the latest calls, if they were
         self._patience = 1  # doubles with each call in a row that is not echoed, though frames are heard
@@ -114,6 +116,7 @@ class RollCall:
         )  # windows need air too
         wait_ms = timing.turn_ms(farthest_etx) + LEAST_TRIES * timing.crowded_ms * (1 + flood.is_harsh)
         self.called_ms, self._next_at_ms, self._stamp_s = now_ms, NEVER, flood.stamp_s
+        self.hellos = Hellos(settings.warmup_ms, now_ms + 1000 * spread_s)
         self._earliest_end_ms = now_ms + 1000 * spread_s + wait_ms
         self._latest_end_ms = self._earliest_end_ms + 500 * spread_s + wait_ms
         return flood._replace(roll_call=farthest_etx, hellos_over_s=spread_s)
@@ -154,7 +157,7 @@ class RollCall:
         )
         if is_queued:  # behind evidence, or before a poor link. So their silence is no sign of failure
             end_ms, silent = self._latest_end_ms + PACKET_LIFE_MS, nobody
-        if now_ms < end_ms and not has_everyone:
+        if now_ms < end_ms + self.hellos.put_off_ms and not has_everyone:
             return None
         is_soon = called_ms - self._ended_ms < self._rest_ms + REST_MS
         self._rest_ms = min(2 * self._rest_ms, LONGEST_REST_MS) if is_soon else REST_MS

@@ -87,7 +87,7 @@ class Calls:
         self.reopened_ms = np.full(size, -1)
         self._reach: Reach | None = None
         self._listened_ms = 0  # when the latest flood went that has had its time
-        self._serial = self._replayed_ms = self._replay_settled_ms = 0
+        self._serial = self.replayed_ms = self._replay_settled_ms = 0
         self.is_flowing = False
         self.roll_call_ms: int | None = None
         """When one began that is not over."""
@@ -105,11 +105,11 @@ class Calls:
         self.sent_ms, self._until_ms = now_ms, now_ms + self._crossing_ms(1)
         return self.radio.next_flood(now_ms, is_harsh, is_thorough)._replace(serial=self._serial)
 
-    def replay(self, now_ms: int) -> None:
-        """A call that names nobody. It takes the number of one that may have gone into a cut wire."""
-        self._serial -= now_ms - self.sent_ms < UNNOTICED_MS
+    def replay(self, now_ms: int, may_repeat: bool = True) -> None:
+        """A call that names nobody. It `may_repeat` the number of one that has just gone into a cut wire."""
+        self._serial -= may_repeat and now_ms - self.sent_ms < UNNOTICED_MS
         flood = self.next_flood(now_ms, self.monitor.air.is_harsh)
-        self._replayed_ms, self._replay_settled_ms = now_ms, now_ms + self._crossing_ms(2)
+        self.replayed_ms, self._replay_settled_ms = now_ms, now_ms + self._crossing_ms(2)
         self._until_ms = self._replay_settled_ms
         self.radio.flood(now_ms, flood._replace(is_replay=True))
 
@@ -226,7 +226,7 @@ class Calls:
             has_failed |= (
                 detector.heard_ms < self.roll_call_ms
             ) & ~detector.is_root  # its verdict comes late
-        if not parent or self._replayed_ms >= end_ms or has_failed[self.monitor.has].sum() <= 1:
+        if not parent or self.replayed_ms >= end_ms or has_failed[self.monitor.has].sum() <= 1:
             return False
         if now_ms - end_ms < UNSENT_SHARE * self.controller.round_ms:
             return False
@@ -246,8 +246,8 @@ class Calls:
         )
         missing = Counter(ends_ms[is_missing].tolist())
         is_crowd = is_missing & np.isin(ends_ms, [ms for ms in missing if missing[ms] > CROWD])
-        is_replaying = self._replayed_ms == self.sent_ms and not self.is_ready(now_ms)
-        coming = [*self._coming, self._replayed_ms // round_ms * round_ms * is_replaying]
+        is_replaying = self.replayed_ms == self.sent_ms and not self.is_ready(now_ms)
+        coming = [*self._coming, self.replayed_ms // round_ms * round_ms * is_replaying]
         # Others' data say little of a source's own, so it is waited for until half of its time has gone.
         starts_ms = np.maximum([self._lacked[s].start_ms for s in needs], timing.live_from_ms(now_ms))
         has_time = (
@@ -300,7 +300,7 @@ class Calls:
         hopeful = list(few | crowd)
         others = {s: needs[s] for s in needs.keys() - hopeful if not monitor.reach.reachable[s]}
         is_missing = (is_alive & round_.due)[causes].sum() > CROWD
-        is_replay = is_stranded or bool(self._replayed_ms < round_.end_ms and is_missing)
+        is_replay = is_stranded or bool(self.replayed_ms < round_.end_ms and is_missing)
         is_pressed = lacking.deadline_ms - now_ms < 3 * self._crossing_ms(1)
         draft = self.radio.next_flood(now_ms, monitor.air.is_harsh)
         if not self.is_ready(now_ms):  # no call can follow this one for long, so it must ask for the pressed
@@ -319,7 +319,7 @@ class Calls:
         )
         self._until_ms = now_ms + self._crossing_ms(max(len(pages), 1))
         if is_replay:
-            self._replayed_ms, self._replay_settled_ms = now_ms, now_ms + self._crossing_ms(2)
+            self.replayed_ms, self._replay_settled_ms = now_ms, now_ms + self._crossing_ms(2)
         named = sorted(self._pages.named_by(pages, needs | lacking.earliest) & needs.keys())
         self._named |= {s: self._lacked[s].round_end_ms(self.controller.round_ms) for s in named}
         self._awaited_until_ms[named] = now_ms + AWAITED_CROSSINGS * (self._until_ms - now_ms)

@@ -18,7 +18,7 @@ from meshjoin.base.health.ways import Ways, ZoneMonitor
 from meshjoin.base.repair.calls import Calls
 from meshjoin.base.repair.courier import Courier
 from meshjoin.base.repair.downlink import Downlink
-from meshjoin.base.repair.needs import Lacking, Needs, Rechecks
+from meshjoin.base.repair.needs import MANY_SOURCES, Lacking, Needs, Rechecks
 from meshjoin.base.repair.scheduler import Scheduler
 from meshjoin.base.repair.standing import Standings
 from meshjoin.base.repair.zone_radio import ZoneRadio
@@ -34,6 +34,7 @@ from meshjoin.wire.frame import CLOCK_SKEW_MS
 
 IDLE_STEP_MS = 1_000
 FLOOD_GAP_MS = 2_000  # so that one does not overtake the one before
+SLOW_SHARE = 0.25  # of the deadline, after which a window that lacks many sources needs the hellos' air
 STAMPS_AHEAD_MS = CLOCK_SKEW_MS // 4  # of the clock, at most. Each dispatch takes the next stamp
 
 
@@ -129,6 +130,8 @@ class Repair:
             self.zones[0].scheduler.step(now_ms, lacking, backlog, self.roll_call.called_ms)
         else:
             self._step_each(now_ms, lacking, cache(lambda: needs_by_zone(backlog(), self._zone_of)))
+        for zone in self.zones if self.is_calling_roll else ():
+            self._pace_hellos(now_ms, zone, lacking)
 
     def roll_call_ms(self, zone: ZoneRepair) -> int | None:
         """When the roll call began that is not over, if it is for that zone."""
@@ -157,6 +160,16 @@ class Repair:
                 if zone.courier:
                     zone.courier.step(now_ms, own)
                 issued_ms = zone.downlink.issued_ms
+
+    def _pace_hellos(self, now_ms: int, zone: ZoneRepair, lacking: Lacking) -> None:
+        hellos, monitor = self.roll_call.hellos, zone.monitor
+        is_slow = lacking.deadline_ms - now_ms < (1 - SLOW_SHARE) * self._deadline_ms
+        if is_slow and hellos.are_worth_a_pause(now_ms, monitor.zone):
+            lacked = (monitor.reach.reachable & monitor.has)[list(lacking.earliest)].sum()
+            if lacked > MANY_SOURCES and now_ms - zone.calls.sent_ms >= FLOOD_GAP_MS:
+                zone.calls.replay(now_ms, may_repeat=False)
+        if zone.calls.replayed_ms == now_ms:
+            hellos.note_replay(now_ms, monitor.zone)
 
     def _untested(self) -> np.ndarray:
         return np.any([z.calls.untested() & (self._zone_of == z.monitor.zone) for z in self.zones], axis=0)
