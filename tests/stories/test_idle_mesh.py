@@ -5,6 +5,7 @@ from dataclasses import replace
 import pytest
 
 from meshjoin.scenario.model import ScheduledQuery
+from tests.planner.drawn_trials import draw, play
 from tests.support.admission import PROBES
 from tests.support.bursts import in_spells
 from tests.support.mesh import Mesh
@@ -13,6 +14,13 @@ from tests.support.mesh import Mesh
 @pytest.mark.parametrize(("loss", "burst_ms"), [(0.3, 8_000), (0.4, 15_000), (0.55, 8_000)])
 def test_news_of_failures_does_not_feed_on_itself(loss, burst_ms):
     assert in_spells(loss=loss, burst_ms=burst_ms).running().verdict().energy.days > 180
+
+
+@pytest.mark.parametrize("seed", [9008, 9109])
+def test_the_ration_fits_small_batteries_and_a_slow_radio(seed, tmp_path):
+    trial = draw(seed, tmp_path, None)
+    _, verdict = play(trial._replace(scenario=replace(trial.scenario, queries=())), tmp_path / "run")
+    assert verdict.energy.days > 180
 
 
 def test_a_query_that_comes_when_the_rations_are_spent_is_on_time():

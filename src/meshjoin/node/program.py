@@ -509,7 +509,7 @@ class Node:
 
     def _tell_of_spell(self, now_ms: int) -> None:
         spell, self._transport.has_seen_spell = m.Spell(self._node), False
-        if now_ms < self._spell_news_ms:
+        if now_ms < self._spell_news_ms or self._ration.is_spent(now_ms, Use.NEWS):
             return
         if self._transport.is_harsh(now_ms):
             self._spell_news_ms = now_ms + SPELL_NEWS_MS

@@ -8,7 +8,8 @@ from enum import IntEnum
 
 from meshjoin.deployment import DAY_MS, Settings
 
-SEASON_SHARE = 0.25  # of its battery, that the ration comes to in a season
+SPARE_SHARE = 0.4  # of what a season's idling leaves of a battery, that the ration comes to
+LEAST_SPARE_SHARE = 0.1  # of the battery, if idling leaves less
 SAVED_MS = 1_200_000  # of ration, at most
 
 
@@ -18,6 +19,13 @@ class Use(IntEnum):
     PLEAS = 900_000  # so that enough is left to carry the answers to the base's orders
     NEWS = 0
     RETRIES = -300_000  # of news that is on its way, which is enough to give a neighbour up
+
+
+def earned_in_ms(settings: Settings, battery_mj: float, spent_mj: float) -> float:
+    """How long the ration of such a battery takes to pay for that."""
+    season_ms = settings.season_days * DAY_MS
+    spare_mj = max(battery_mj - settings.hardware.idle_mw * season_ms / 1000, LEAST_SPARE_SHARE * battery_mj)
+    return season_ms * spent_mj / (SPARE_SHARE * spare_mj)
 
 
 class Ration:
@@ -34,7 +42,7 @@ class Ration:
         settings, passed_ms = self._settings, now_ms - self._read_ms
         if self._battery_mj is not None and battery_mj > 0:
             spent_mj = max(self._battery_mj - battery_mj - settings.hardware.idle_mw * passed_ms / 1000, 0)
-            spent_ms = spent_mj / (SEASON_SHARE * battery_mj) * settings.season_days * DAY_MS
+            spent_ms = earned_in_ms(settings, battery_mj, spent_mj)
             self._saved_ms = max(min(self._saved_ms + passed_ms - spent_ms, SAVED_MS), float(Use.RETRIES))
         self._read_ms, self._battery_mj = now_ms, battery_mj
         self.has_poor_links &= self._saved_ms < SAVED_MS

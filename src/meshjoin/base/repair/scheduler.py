@@ -320,7 +320,7 @@ class Scheduler:
         for outgoing in dispatches:
             self.controller.reconciler.note_sent(outgoing.dispatch.issued_ms, outgoing.orders)
             self.rechecks.note_try(now_ms, list(outgoing.orders))
-            self.rest.note_dispatch(now_ms)
+            self.rest.note_dispatch(now_ms, float(outgoing.spent_mj.max()))
             self.batteries.charge(now_ms, outgoing.spent_mj)
             self.radio.send(now_ms, outgoing.first_hop, outgoing.dispatch, outgoing.gateway)
             sent |= outgoing.orders.keys()
