@@ -6,7 +6,7 @@
 
 **Cause.** A link then works both ways a fifth of the time, and a spell often outlasts the 7 s for which it is tried. Each failure is reported by a detour, which meets more failures and spells, and those are reported too. Orders that mend the tree, and roll calls, add to it.
 
-**Fix.** With no query, no deadline rests on any of that, so both sides ration it: nodes by their battery's gauge (`node/ration.py`), and the base by a count of its dispatches and roll calls (`base/repair/rest.py`).
+**Fix.** With no query, no deadline rests on any of that, so both sides ration it: nodes by their battery's gauge (`node/ration.py`), and the base by what its dispatches and roll calls are expected to cost (`base/repair/rest.py`).
 A ration binds only after the warm-up, on links that have proved poor. A node that holds no plan is never rationed, as it cannot tell that no query runs.
 
 | days, on 43 nodes with 14 kJ | before | after |
@@ -19,6 +19,10 @@ A ration binds only after the warm-up, on links that have proved poor. A node th
 
 Those are from before a ration also bound on links that are too poor to show spells. With 70, 80 and 90% loss, where much of the mesh is never commissioned, that took the first hour from about 50 days to between 129 and 298.
 In three of those four runs the hottest radio then settled at 0.2 to 0.45 mW, of 0.57 allowed. In the fourth the base took over half an hour to find its links poor.
+
+**Independent check.** All those figures are from a base that was allowed one dispatch in 90 s, whatever it cost. With small batteries and slow radios that was too much: drawn workloads 9008, 9109 and 9100 lasted 132, 152 and 50 days with every query refused.
+Both rations now follow from what idling leaves of a battery, and a spent node reports no spells. The three last 196, 240 and 90 days, and the rows above 252 to 357 (four seeds), 290 (over an hour), 288, 313 and 442.
+In 9100 the query is refused only after the warm-up, and the measured quarter of an hour includes two minutes of commissioning at 6.5 mW. From then on its hottest radio averages under 0.1 mW, of 0.25 allowed.
 
 While a query runs, nothing is rationed, and it is for [admission](spells-pass-for-a-fault.md) to price the repairs.
 

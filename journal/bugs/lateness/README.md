@@ -12,6 +12,7 @@
 | [first-answer-after-a-restart-is-late](first-answer-after-a-restart-is-late.md) | A query's first report after a restart of the base came just past its deadline | In a live run, such a window waits for its sources for 49 s, where it was 58 s. |
 | [gone-source-of-dropped-query](gone-source-of-dropped-query.md) | A gauge whose query was dropped while it slept came back unnoticed | None beyond that. |
 | [hellos-are-given-full-frames](hellos-are-given-full-frames.md) | On a slow radio with long frames, a mesh of 60 had no tree when its first windows fell due | None. |
+| [hellos-crowd-out-windows](hellos-crowd-out-windows.md) | After a wipe, the hellos took the air that windows needed | The roll call can last minutes longer. |
 | [hourly-source-written-off](hourly-source-written-off.md) | A gauge that speaks once an hour was written off, and never asked again | A source that is dead for good, and still named, costs one probe in 200 s from the next change of the plan on, as a dormant one always did. |
 | [last-chance-waits-its-turn](last-chance-waits-its-turn.md) | A window had no last chance while an earlier one waited for two dead sources | The first window shares its last seconds with the next. |
 | [late-wave-is-lost](late-wave-is-lost.md) | A load that the air could carry made window after window late, with no fault | Late waves are acknowledged. |

@@ -26,9 +26,12 @@
 | with five, and a crash of the base or half the nodes asleep just before | 3 of 40 |
 | with six, those three and 45 new ones | 0 of 48 |
 
+The bench's scenario of 10,000 nodes had one finding with four rows, and has none with six. Each is one run of seed 1, simulated in one process and verified.
+
 **Test.** `tests/stories/test_partitions.py`, and trial `8200003-gateways`.
 
 **Cost.** At 3,000 nodes and with four rows, the radios spent 1,156 J where they had spent 1,051, and the days fell from 201 to 189. That run has 33 faults in 45 minutes. Without faults nothing changes.
+At 10,000 nodes, with 103 faults, the last two rows took the radios from 6,556 J to 7,579, and the days from 121 to 113. The old code's run was not finished there, so the whole cost is not known.
 With several gateways, the first report that names a dead node can come some 13 s later, within its deadline.
 
 **Tried and failed.** With several gateways: shun a link that has failed, hold it against no node that has been heard since, and call a node down only once every living neighbour has failed (`4227783e`).
