@@ -14,6 +14,8 @@ HALF_MINUTE = "TUMBLING (SIZE 30 SECONDS)"
 PEAKS = (
     "SELECT node, y, arg_max(ts, saturation) AS peak_ts FROM soil WHERE saturation > 90{} GROUP BY node, y"
 )
+LEVELS = """SELECT node, CASE WHEN max(mm) > 20 THEN 'extreme' END AS level FROM rain
+    WHERE mm > 5{} GROUP BY node"""
 
 
 def in_alarm(select, place):
@@ -56,3 +58,43 @@ def test_a_gauge_that_is_carried_to_another_station_leaves_its_alarm_behind():
     mesh.run_to(505).measure(at=[2], **DRY)
     told = [(e.alarm.name, e.change) for e in mesh.run_to(800).base.store.read(records.events)]
     assert sorted(told[2:]) == [("Ford 1", "raised"), ("Mill 1", "withdrawn"), ("Mill 2", "unknown")]
+
+
+def flooded_unheard():
+    """Node 1 is cut off at the Mill until 900 s, and has had an extreme flood there."""
+    deployment = deployment_of("base", "rain rain", seconds=1_400)
+    stations = tuple(replace(each, static={"name": "Mill"}) for each in deployment.stations)
+    mesh = Mesh(replace(deployment, stations=stations)).running(summary("wet", LEVELS.format("")))
+    mesh.base.alarms.set_rule(mesh.simulation.now_ms, "wet", Rule(place=["node"], severity_column="level"))
+    mesh.run_to(300).fault("partition", 1, for_s=600)
+    mesh.run_to(400).measure(at=[1], rain=30)
+    return mesh.run_to(510)
+
+
+def to_the_weir(fleet):
+    return fleet.move(1, (150, 1), {"name": "Weir"})
+
+
+def told_of(mesh):
+    events = mesh.run_to(1_400).base.store.read(records.events)
+    return [(e.alarm.name, e.change, e.alarm.severity) for e in events if e.alarm.rule == "wet"]
+
+
+@pytest.mark.parametrize("how", ["retired", "left out", "moved"])
+def test_a_late_flood_at_a_place_that_is_no_longer_read_gets_no_all_clear(how):
+    mesh = flooded_unheard()
+    if how == "left out":
+        mesh.base.desk.replace(510_000, summary("wet", LEVELS.format(" AND node <> 1")))
+    else:
+        change(mesh, to_the_weir if how == "moved" else lambda fleet: fleet.retire(1))
+    mesh.run_to(800 if how == "left out" else 510).measure(**DRY)
+    assert told_of(mesh) == [("Mill", "raised", "extreme"), ("Mill", "unknown", "extreme")]
+
+
+def test_a_moved_gauges_late_flood_is_told_of_its_old_station_though_the_new_one_is_in_alarm():
+    change(mesh := flooded_unheard(), to_the_weir)
+    mesh.measure(**DRY)
+    mesh.run_to(800).measure(at=[1], rain=10)
+    told = told_of(mesh)
+    assert [each[:2] for each in told if each[2] == "extreme"] == [("Mill", "raised"), ("Mill", "withdrawn")]
+    assert [(a.name, a.severity) for a in mesh.base.store.read(records.open_alarms)] == [("Weir", "warning")]

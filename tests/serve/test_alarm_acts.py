@@ -55,7 +55,8 @@ def test_a_first_flood_is_told_at_its_worst_though_the_page_for_a_second_had_cov
     assert "also severe at" in sentence(mesh.events()[-1].alarm)
 
 
-def test_windows_that_an_earlier_release_judged_are_told_once_and_can_still_be_parted(mesh):
+@pytest.mark.parametrize("is_exercise", [False, True])
+def test_windows_that_an_earlier_release_judged_are_told_once_and_can_still_be_parted(mesh, is_exercise):
     def as_0_2_kept_them(base, _):
         rows = base.store.read(lambda db: db.execute("SELECT end_ms, record FROM alarm_windows").fetchall())
         with base.store.transaction():
@@ -63,15 +64,24 @@ def test_windows_that_an_earlier_release_judged_are_told_once_and_can_still_be_p
                 old = zlib.compress(json.dumps(json.loads(zlib.decompress(record))[:6]).encode())
                 base.store.write("UPDATE alarm_windows SET record = ? WHERE end_ms = ?", [old, end_ms])
 
-    mesh.call(lambda base, _: setattr(base.alarms.exercises, "is_all", False))
+    mesh.call(lambda base, _: setattr(base.alarms.exercises, "is_all", is_exercise))
     mesh.live("xx??x")
     acknowledge(mesh)
     mesh.call(as_0_2_kept_them)
-    mesh.live("x")
+    mesh.live("w")
     assert mesh.story()[2:] == []
     for window in 2, 3:
         mesh.report(window, ".")
     assert mesh.story()[2:] == ["escalated extreme"]
+    assert [(a.repeated_severities, a.exercise) for a in mesh.api.alarms()] == [(["extreme"], is_exercise)]
+
+
+def test_a_calm_from_before_the_place_was_changed_still_parts_two_floods(mesh):
+    mesh.live("?...?..")
+    mesh.rule(place=[])
+    for window in 0, 4:
+        mesh.report(window, "x")
+    assert mesh.story() == ["raised extreme", "cleared extreme"] * 2
 
 
 def test_too_few_matches_after_a_calm_that_is_proved_late_ask_nobody_until_they_are_enough(mesh):

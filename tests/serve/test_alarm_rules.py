@@ -58,6 +58,15 @@ def test_a_part_of_the_place_that_an_earlier_text_cannot_give_is_null(mesh, clie
     assert [e.alarm.place for e in story(client)][:1] == [{"node": gauge, "side": None}]
 
 
+@pytest.mark.parametrize("column", ["x", "x + 1"])
+def test_an_earlier_texts_node_never_passes_for_another_kind_of_place(mesh, client, gauge, column):
+    client.replace("heavy", heavy(east=column).replace("BY node", "BY x, node"), override_energy=True)
+    client.set_alarm("heavy", place=["east"], override_energy=True)
+    mesh.advance(700)
+    x = mesh.deployment.stations[mesh.deployment.index_of[gauge]].x
+    assert story(client)[0].alarm.place == {"east": x if column == "x" else None}
+
+
 def test_a_flood_from_before_the_place_was_changed_is_told(mesh, client, gauge):
     client.set_alarm("heavy", place=["node", "kind"])
     mesh.advance(700)

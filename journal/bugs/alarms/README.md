@@ -21,11 +21,15 @@
 | [hung-gateway-counts-as-working](hung-gateway-counts-as-working.md) | A gateway that only pinged counted as working | None. |
 | [late-alarm-pages-nobody](late-alarm-pages-nobody.md) | Through Alertmanager on its defaults, a late alarm paged nobody | A short alarm's alert ends up to 6 minutes late, and a restart or a failed delivery begins that time anew. |
 | [late-extreme-flood-is-swallowed](late-extreme-flood-is-swallowed.md) | An extreme flood caused no event if a later, milder alarm was open | An old flood that is no worse than the place's open alarm has no event of its own. |
+| [late-flood-at-an-unread-place-is-cleared](late-flood-at-an-unread-place-is-cleared.md) | A late flood at a place that was no longer read got the all-clear | None. |
 | [late-flood-keeps-its-mildest-severity](late-flood-keeps-its-mildest-severity.md) | A flood that was learnt by revisions kept the severity of its mildest window | An `escalated` event can follow `cleared`. |
 | [moved-gauge-takes-its-alarm-along](moved-gauge-takes-its-alarm-along.md) | A gauge that was moved took its alarm along | None. |
+| [moved-gauges-flood-is-told-at-its-new-station](moved-gauges-flood-is-told-at-its-new-station.md) | A moved gauge's late flood was told of its new station | Each worse window of that flood is another alarm. |
 | [narrowed-alertmanager-keeps-firing](narrowed-alertmanager-keeps-firing.md) | An Alertmanager that was narrowed, moved or removed went on firing for a day | A removed address is kept, encrypted, and may be called for up to a day. |
 | [new-mail-receiver-told-of-shelved-alarm](new-mail-receiver-told-of-shelved-alarm.md) | People were mailed the raising of an alarm that was on the shelf | None. |
 | [new-place-forgets-a-late-flood](new-place-forgets-a-late-flood.md) | A change of a rule's place hid the floods that were still to be learnt | A flood that was told under the old place is told under the new one too, if its windows are revised. |
+| [new-place-merges-two-late-floods](new-place-merges-two-late-floods.md) | After a change of a rule's place, two late floods were told as one | The matches of a complete window from before the change do not count towards `raise_after`. |
+| [new-place-raises-the-wrong-catchment](new-place-raises-the-wrong-catchment.md) | A flood at gauge 1 raised an alarm for catchment 1 | In a join, a place that was only renamed is null for the earlier text. |
 | [new-receiver-is-not-told-of-open-alarms](new-receiver-is-not-told-of-open-alarms.md) | A receiver that was made anew was greeted under an old id, or not at all | Ids are 13 characters longer. |
 | [new-rule-column-blinds-the-old-text](new-rule-column-blinds-the-old-text.md) | A rule that named a new text's column ignored the earlier text's floods | An alarm whose place is partly null may stay unknown until it is withdrawn. |
 | [old-text-clears-the-new-texts-alarm](old-text-clears-the-new-texts-alarm.md) | A replaced text cleared its successor's alarm | None. |
@@ -47,6 +51,7 @@
 | [stopped-sensor-clears-a-total](stopped-sensor-clears-a-total.md) | A sensor that stopped in a flood gave the all-clear | Such an alarm stays open until the sensor reads again. |
 | [twin-gateways-go-unnoticed](twin-gateways-go-unnoticed.md) | Nothing warned of two devices that dial as one gateway | None. |
 | [unnamed-act-covers-the-unseen](unnamed-act-covers-the-unseen.md) | An act that named no event covered an escalation that its maker had not seen | A bare `alarm ack N` is refused for an alarm that has got worse, even if its maker has seen that. |
+| [upgrade-raises-an-actual-advisory-alarm](upgrade-raises-an-actual-advisory-alarm.md) | After an upgrade, an extreme exercise was raised as a real advisory | Such a flood may be told as worse than it was. |
 | [wrong-cc-blocks-alarm-mail](wrong-cc-blocks-alarm-mail.md) | A mistyped cc repeated one mail for ever | Each copy needs a receiver of its own. |
 | [widened-receiver-is-not-greeted](widened-receiver-is-not-greeted.md) | A receiver that was widened heard nothing of the floods under way | Some events come again. |
 | [second-flood-hides-under-acknowledgement](second-flood-hides-under-acknowledgement.md) | A second flood hid under the first one's acknowledgement | None. |

@@ -11,3 +11,5 @@
 **Test.** `tests/serve/test_alarm_rules.py`, the first two.
 
 **Cost.** An alarm whose place is partly null may stay unknown until it is withdrawn.
+
+**Tried and failed.** For a place, that [named the wrong one](new-place-raises-the-wrong-catchment.md).

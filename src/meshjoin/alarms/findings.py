@@ -65,6 +65,13 @@ class Site(NamedTuple):
         return is_renamed and (self.x, self.y) != (alarm.x, alarm.y)
 
 
+class Past(NamedTuple):
+    """What the findings of early releases do not say of themselves."""
+
+    had_other_places: bool  # the rule has had
+    is_exercise: Callable[[int, int], bool]  # between two times
+
+
 class Finding(NamedTuple):
     """As of the window's latest report. A place that neither matches nor is in doubt is quiet."""
 
@@ -89,17 +96,26 @@ class Finding(NamedTuple):
 
     def as_json(self, rule: Rule) -> str:
         places, doubts = [*self.matches], [*self.doubts.items()]
-        pages = {"pages": [*self.pages.items()], "told": [*self.told.items()]}
+        pages = {"place": _naming(rule), "pages": [*self.pages.items()], "told": [*self.told.items()]}
         told = [*self.matches.values()], _grading(rule), pages, sorted(self.spanned, key=repr)
         return json.dumps([*self[:3], places, self.traced, doubts, *told])
 
     @classmethod
-    def of_json(cls, text: bytes, rule: Rule, alarms_at: Callable[[int], Iterable[Alarm]]) -> "Finding":
+    def of_json(
+        cls, text: bytes, rule: Rule, past: Past, alarms_at: Callable[[int], Iterable[Alarm]]
+    ) -> "Finding":
         """As far as it holds under this rule. Early releases kept only which places matched."""
         end_ms, query_id, follows_ms, places, traced, doubts, *told = json.loads(text)
         places, doubts = [*map(place_of, places)], {place_of(key): why for key, why in doubts}
         unknown = Match(Severity.ADVISORY if rule.severity_column else rule.severity)
-        facts, grading, marks, spanned = told or ([unknown] * len(places), _grading(rule), None, ())
+        early = [] if told else [Match(rule.severity, exercise=past.is_exercise(follows_ms, end_ms))]
+        facts, grading, marks, spanned = told or (early * len(places), _grading(rule), None, ())
+        naming = marks.get("place") if isinstance(marks, dict) else None
+        if (
+            past.had_other_places if naming is None else naming != _naming(rule)
+        ):  # it can still part two spells
+            everywhere: dict[Place, str] = {(): min(doubts.values())} if doubts else {}
+            return cls(end_ms, query_id, follows_ms, {}, (), everywhere, {}, {}, set())
         column, default, *measure = grading
         graded = {each: each for each in Severity if column == rule.severity_column}
         if default != rule.severity and not column:  # which may have named that very severity
@@ -118,6 +134,8 @@ class Finding(NamedTuple):
         elif places or doubts:
             for alarm in alarms_at(end_ms):
                 finding._infer_from(alarm)
+                if early and (place := place_of(alarm.place.values())) in matches:  # it may have been so bad
+                    matches[place] = matches[place]._replace(severity=alarm.severity)
         return finding
 
     def _infer_from(self, alarm: Alarm) -> None:
@@ -128,6 +146,10 @@ class Finding(NamedTuple):
             self.told[place] = page
         else:
             self.spanned.add(place)
+
+
+def _naming(rule: Rule) -> list[str]:
+    return [*map(str.lower, rule.place)]
 
 
 def _grading(rule: Rule) -> list[str | None]:
@@ -182,7 +204,7 @@ class Columns(NamedTuple):
 
     @classmethod
     def of(cls, schema: pa.Schema, rule: Rule, former: Sequence[Rule]) -> "Columns":
-        """A former rule may know another name for a place or a severity. A value would be another measure."""
+        """A former rule may know another name for the severity. Its place or value would be another thing."""
 
         def first(purpose: str, *names: str | None) -> str | None:
             for name in filter(None, names):
@@ -190,9 +212,8 @@ class Columns(NamedTuple):
                     return _column(schema, purpose, name)
             return None
 
-        places = [each.place for each in (rule, *former) if len(each.place) == len(rule.place)]
         return cls(
-            tuple(first("place", *names) for names in zip(*places, strict=True)),
+            tuple(first("place", name) for name in rule.place),
             first("value", rule.value),
             rule.severity_column and first("severity", *(each.severity_column for each in (rule, *former))),
         )

@@ -18,6 +18,8 @@ from meshjoin.alarms.model import OPEN, RANKS, Alarm, Change, Rule, State
 from meshjoin.alarms.register import Cause, Register
 from meshjoin.alarms.timeline import SPELL_WINDOWS, Timeline
 
+MOVED = "its node has been moved, and has an alarm where it now stands"
+
 
 class Judge:
     """Of one report, inside its transaction."""
@@ -30,7 +32,9 @@ class Judge:
         rule: Rule,
         timeline: Timeline,
         site_of: Callable[[Place], Site],
+        why_unwatched: Callable[[Finding, Place, Alarm], str | None],
     ) -> None:
+        self._why_unwatched = why_unwatched  # which a finding says only of the places that were then in alarm
         self._register, self._cause, self._name, self._rule = register, cause, name, rule
         self._timeline, self._site_of = timeline, site_of
         self._open, self._raised = register.of(name), set[Place]()
@@ -61,11 +65,16 @@ class Judge:
     def _follow_newest(self, is_running: bool) -> None:
         newest, may_clear = self._newest[0], self._timeline.would_clear(self._newest)
         for place, alarm in self._open.items():
-            if may_clear and all(each.is_quiet(place) for each in self._newest):
+            why = newest.doubt_of(place)
+            is_over = may_clear and all(each.is_quiet(place) for each in self._newest)
+            if (place in self._raised and newest.is_quiet(place)) or (is_over and not self._is_newest(0)):
+                why = self._why_unwatched(newest, place, alarm)
+            if is_over and not why:
                 self._register.change(self._cause, alarm, Change.CLEARED)
             elif is_running and (self._is_newest(0) or place in self._raised):
-                since_ms = max(newest.follows_ms, alarm.last_match_ms)
-                self._register.note_doubt(self._cause, alarm, newest.doubt_of(place), since_ms)
+                self._register.note_doubt(
+                    self._cause, alarm, why, max(newest.follows_ms, alarm.last_match_ms)
+                )
 
     def _take_match(self, place: Place) -> None:
         """The nearest match that is told mostly saves reading the rest of the spell."""
@@ -130,7 +139,9 @@ class Judge:
             return
         self._span(place, counted)
         run = [at for at in run if place in timeline[at].matches]
-        if len(run) >= self._rule.raise_after and self._is_newest(run[-1]) and news[-1] in run:
+        goes_on = len(run) >= self._rule.raise_after and self._is_newest(run[-1]) and news[-1] in run
+        latest = self._alarm_of(place, run[-1]) if goes_on and run[-1] in told else None
+        if goes_on and not (latest and latest.state in OPEN):
             return self._tell(place, None, sorted({*news, run[-1]}), pages)  # it goes on, whatever has ended
         is_young = len(run) < self._rule.raise_after and not set(run) & set(told)
         if is_young and place not in self._open and self._is_newest(spell[-1]):
@@ -181,7 +192,8 @@ class Judge:
         if alarm and (note := _why_outdated(alarm, site, matches[-1])):
             register.change(cause._replace(note=note), alarm, Change.WITHDRAWN)
             alarm = None
-        if before := alarm:
+        elsewhere = alarm if alarm and site.is_other_than(alarm) else None
+        if before := None if elsewhere else alarm:
             untold = (
                 at for at in windows if not self._is_told(place, at) or (at == 0 and place in self._worse)
             )
@@ -196,6 +208,8 @@ class Judge:
                 cause, self._name, rule, place, site, worst, matches[-1],
                 since_ms=matches[0][0], late=not self._is_newest(0),
             )  # fmt: skip
+            if elsewhere:
+                alarm = register.give_way(cause._replace(note=MOVED), alarm, elsewhere)
         if alarm.state in OPEN:
             self._open[place] = alarm
         if not before or before.event != alarm.event:
@@ -246,5 +260,5 @@ def _why_outdated(alarm: Alarm, site: Site, last: Dated) -> str | None:
     if alarm.exercise and not last[1].exercise:
         return "it was an exercise, and the place now has a real alarm"
     if site.is_other_than(alarm) and last[0] > alarm.last_match_ms:
-        return "its node has been moved, and has an alarm where it now stands"
+        return MOVED
     return None

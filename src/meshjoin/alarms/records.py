@@ -11,7 +11,7 @@ from contextlib import closing
 from functools import cache
 from itertools import islice, takewhile
 
-from meshjoin.alarms.findings import Finding
+from meshjoin.alarms.findings import Finding, Past
 from meshjoin.alarms.model import Alarm, Event, Rule
 from meshjoin.store.file import require_whole
 from meshjoin.store.tables import ALARM_RULES, state_of
@@ -105,7 +105,7 @@ def text_from(db: sqlite3.Connection, name: str, end_ms: int) -> int | None:
 
 
 def findings(
-    db: sqlite3.Connection, name: str, rule: Rule, side: str, window: tuple[int, int], limit: int
+    db: sqlite3.Connection, name: str, rule: Rule, past: Past, side: str, window: tuple[int, int], limit: int
 ) -> list[Finding]:
     """Those on that side (<, = or >) of a window's end and query id, the nearest first."""
     order = "DESC" if side == "<" else "ASC"
@@ -123,7 +123,7 @@ def findings(
     def alarms_at(end_ms: int) -> list[Alarm]:
         return [each for each in alarms() if each.since_ms <= end_ms <= each.last_match_ms]
 
-    return [Finding.of_json(zlib.decompress(data), rule, alarms_at) for _, data in rows]
+    return [Finding.of_json(zlib.decompress(data), rule, past, alarms_at) for _, data in rows]
 
 
 def _events(db: sqlite3.Connection, where: str, *parameters: int) -> list[Event]:

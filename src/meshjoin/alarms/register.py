@@ -127,6 +127,12 @@ class Register:
             return self._put(alarm.model_copy(update=fields)) if fields and alarm.state in OPEN else alarm
         return self.change(cause, alarm, Change.ESCALATED, **fields)
 
+    def give_way(self, cause: Cause, alarm: Alarm, other: Alarm) -> Alarm:
+        """Withdraws one that has just been raised at a place that has another."""
+        withdrawn = self.change(cause, alarm, Change.WITHDRAWN)
+        self._put(other)
+        return withdrawn
+
     def note_doubt(self, cause: Cause, alarm: Alarm, why: str | None, since_ms: int) -> None:
         """With None, the place is known."""
         if why and not alarm.unknown_because:

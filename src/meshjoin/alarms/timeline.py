@@ -9,7 +9,7 @@ from collections.abc import Iterator, Sequence
 from itertools import pairwise
 
 from meshjoin.alarms import records
-from meshjoin.alarms.findings import Finding, Place
+from meshjoin.alarms.findings import Finding, Past, Place
 from meshjoin.alarms.model import MOST_WINDOWS, Rule
 from meshjoin.deployment import DAY_MS
 from meshjoin.store.store import LATEST_MS, Store
@@ -21,8 +21,8 @@ KEPT_MS = 30 * DAY_MS  # of findings, beyond those that a spell may need
 class Timeline:
     """Windows are counted from the one that has just been reported, which is 0."""
 
-    def __init__(self, store: Store, name: str, rule: Rule, window: tuple[int, int]) -> None:
-        self._store, self._name, self._rule, self._window = store, name, rule, window
+    def __init__(self, store: Store, name: str, rule: Rule, past: Past, window: tuple[int, int]) -> None:
+        self._store, self._name, self._rule, self._past, self._window = store, name, rule, past, window
         self._findings: dict[int, Finding] = dict(enumerate(self._read("=", window, 1)))
         self._reach, self._exhausted = {-1: 0, 1: 0}, set[int]()  # by direction
         self._changed = set[int]()
@@ -85,4 +85,6 @@ class Timeline:
         self._store.write("DELETE FROM alarm_windows WHERE rule = ? AND end_ms < ?", [self._name, floor_ms])
 
     def _read(self, side: str, window: tuple[int, int], limit: int) -> list[Finding]:
-        return self._store.read(lambda db: records.findings(db, self._name, self._rule, side, window, limit))
+        return self._store.read(
+            lambda db: records.findings(db, self._name, self._rule, self._past, side, window, limit)
+        )

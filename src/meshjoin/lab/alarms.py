@@ -30,12 +30,16 @@ class AlarmTrial:
     def __init__(self, scenario: Scenario, simulation: Simulation) -> None:
         self._scenario, self._simulation = scenario, simulation
         self._set_after: dict[str, int] = {}  # by query: the last report before it had its rule
+        self._sources: dict[tuple[str, int], set[int]] = {}  # by query and text
 
     def set_rules(self, now_ms: int) -> None:
         base = self._simulation.base
         if not self._simulation.world.motes[BASE].running or base.is_stuck:
             return
         for entry in base.catalog.running:
+            if (text := (entry.record.name, entry.record.id)) not in self._sources:
+                stations = entry.deployment.stations
+                self._sources[text] = {stations[at].node for join in entry.joins for at in join.stations}
             if (name := entry.record.name) not in self._set_after and len(self._set_after) < MOST_RULES:
                 dice, nodes = Random(f"{name} {self._scenario.seed}"), entry.answerer.columns_showing("node")
                 columns = nodes or [each for each in entry.answerer.schema.names if each == "catchment"]
@@ -57,7 +61,10 @@ class AlarmTrial:
                     (each, _places(archive, each, rule)) for each in reports if each.window_end >= from_ms
                 )
                 own = [event for event in events if event.alarm.rule == name]
-                sensors = [event for event in events if event.alarm.rule == "mesh.dead_sensor"]
+                read = {node for text, nodes in self._sources.items() if text[0] == name for node in nodes}
+                sensors = [
+                    e for e in events if e.alarm.rule == "mesh.dead_sensor" and e.alarm.nodes[0] in read
+                ]
                 problems += (f"alarms: {name}: {each}" for each in check(rule, seen, own, sensors))
         return problems + ["alarms: a rule was lost"] * (len(rules) < len(self._set_after))
 

@@ -4,9 +4,9 @@ A report's alarms are written in its own transaction, so no kill can part them. 
 beforehand, beside the loop. An operator's change is one commit, or raises and changes nothing.
 """
 
-from collections.abc import Collection, Hashable, Iterator, Mapping
+from collections.abc import Callable, Collection, Hashable, Iterator, Mapping
 from contextlib import contextmanager
-from functools import cache
+from functools import cache, partial
 from itertools import pairwise
 from weakref import WeakKeyDictionary
 
@@ -15,7 +15,7 @@ import pyarrow as pa
 from meshjoin.alarms import records
 from meshjoin.alarms.acts import act, require_all_seen
 from meshjoin.alarms.exercises import Exercises
-from meshjoin.alarms.findings import Finding, Place, Site, fitted
+from meshjoin.alarms.findings import Finding, Past, Place, Site, fitted
 from meshjoin.alarms.judge import Judge
 from meshjoin.alarms.model import Alarm, AlarmRefused, Change, Rule, Seen
 from meshjoin.alarms.receivers import Receivers
@@ -26,6 +26,7 @@ from meshjoin.base.alarms.places import (
     UNWATCHED,
     Names,
     Narrowing,
+    Origins,
     Reach,
     Sighting,
     may_be_blind,
@@ -43,6 +44,7 @@ from meshjoin.store.store import QueryRecord, Report, Store, StoreError
 from meshjoin.store.tables import ALARM_RULES
 
 EVER_ALARMS, FORMER_RULES = "ever alarms", "former alarm rules"  # keys of the state
+PLACE_ORIGINS = "alarm place origins"
 MOST_FORMER_RULES = 20  # of one query, which named other columns
 
 Newest = tuple[Report, pa.Table]
@@ -65,6 +67,7 @@ class Alarms:
 
     def load(self) -> None:
         self._rules = {name: (rule, from_ms) for name, rule, from_ms in self._store.read(records.rules)}
+        self._origins: dict[str, Origins] = self._store.state(PLACE_ORIGINS) or {}
         former = self._store.state(FORMER_RULES) or {}
         self._former = {name: [*map(Rule.model_validate_json, rules)] for name, rules in former.items()}
 
@@ -128,7 +131,11 @@ class Alarms:
         if is_moved and self._register.of(name):
             raise AlarmRefused(f"{name} has open alarms by other places: remove its rule first")
         with self._store.transaction(now_ms):
-            self._save(self._rules | {name: (rule, from_ms)}, forgotten=name if is_moved else None)
+            self._save(self._rules | {name: (rule, from_ms)}, forgotten=None)
+            if is_moved:
+                origins = {each: kept for each, kept in self._origins.items() if each in self._rules}
+                self._origins = origins | {name: entry.answerer.station_columns()}
+                self._store.put_state(PLACE_ORIGINS, self._origins)
             if (old.place, old.severity_column) != (rule.place, rule.severity_column):
                 self._keep_former(name, old)
             is_running = entry.record.state == "running"
@@ -246,42 +253,72 @@ class Alarms:
 
     def _sight(self, rule: Rule, entry: Entry, rows: Rows) -> Sighting:
         former = self._former.get(entry.record.name, ())
-        return Sighting.of(rule, former, entry, rows, self._reaches.setdefault(entry, {}))
+        origins = self._origins.get(entry.record.name, {})
+        return Sighting.of(rule, former, origins, entry, rows, self._reaches.setdefault(entry, {}))
 
     def _judge(self, cause: Cause, entry: Entry, report: Report, sighting: Sighting) -> None:
         name, rule, query = entry.record.name, sighting.rule, entry.query
-
-        def site(place: Place) -> Site:
-            return site_of(entry.deployment, dict(zip(rule.place, place, strict=True)), sighting.node_columns)
-
-        window = report.window_end, report.query_id
-        timeline, matches = Timeline(self._store, name, rule, window), sighting.matches
+        window, length_ms = (report.window_end, report.query_id), report.window_end - report.window_start
+        past = Past(
+            any(each.place != rule.place for each in self._former.get(name, ())), self.exercises.touch
+        )
+        timeline, matches = Timeline(self._store, name, rule, past, window), sighting.matches
         if is_exercise := self.exercises.touch(report.window_start, report.window_end):
             matches = {place: match._replace(exercise=True) for place, match in matches.items()}
         if report.failure and not query.is_summary and (earlier := timeline.get(0)):
             matches = earlier.matches  # a listing's rows stay true
         alarms = self._register.of(name)
+        dead = self.dead_sensors().items()
+        stopped = {node for node, since_ms in dead if report.window_start < since_ms <= report.window_end}
+        stopped = stopped and stopped.intersection(each.node for each in sources_of(entry))
+        doubts = sighting.doubts(
+            report, stopped, alarms, self._blindness(entry, sighting, alarms, length_ms, is_exercise)
+        )
+        before_ms = query.windows.end_of(query.windows.last_before(report.window_start))
+        is_running = any(each.record.name == name for each in self._catalog.running)
+        known, _ = self._rules.get(name, (None, 0))
+
+        @cache
+        def view_of(end_ms: int, query_id: int) -> Callable[[Collection[Place]], dict[Place, str]]:
+            text = self._catalog.entry(query_id)
+            start_ms = text.query.windows.first_ending_from(end_ms)
+            text = text.with_leavers(start_ms)
+            dry = self._sight(rule, text, lambda: text.answerer.schema.empty_table())
+            why_blind = self._blindness(text, dry, alarms, length_ms, self.exercises.touch(start_ms, end_ms))
+            return partial(dry.unwatched, why_blind=why_blind)
+
+        def why_unwatched(finding: Finding, place: Place, alarm: Alarm) -> str | None:
+            alarms[place] = alarm
+            return view_of(finding.end_ms, finding.query_id)([place]).get(place)
+
+        judge = Judge(
+            self._register, cause, name, rule, timeline, partial(_site, entry, sighting), why_unwatched
+        )
+        judge.take(Finding(*window, before_ms, matches, *doubts, {}, {}, set()), is_running, rule != known)
+
+    def _blindness(
+        self,
+        entry: Entry,
+        sighting: Sighting,
+        alarms: Mapping[Place, Alarm],
+        length_ms: int,
+        is_exercise: bool,
+    ) -> Callable[[Place, bool], str | None]:
+        """As `Sighting.doubts` takes it."""
+        name = entry.record.name
         narrowing = cache(lambda query_id: Narrowing.between(self._catalog.entry(query_id), entry))
 
         def why_blind(place: Place, is_traced: bool) -> str | None:
             if (alarm := alarms[place]).exercise is False and is_exercise:
                 return "its readings are those of an exercise"
-            if site(place).is_other_than(alarm) or not sighting.reach.is_possible(place):
+            if _site(entry, sighting, place).is_other_than(alarm) or not sighting.reach.is_possible(place):
                 return UNWATCHED
-            began_ms = alarm.since_ms - (report.window_end - report.window_start)
+            began_ms = alarm.since_ms - length_ms
             first = None if is_traced else self._store.read(lambda db: records.text_from(db, name, began_ms))
-            is_blind = first not in (None, report.query_id) and may_be_blind(alarm, narrowing(first))
+            is_blind = first not in (None, entry.record.id) and may_be_blind(alarm, narrowing(first))
             return UNWATCHED if is_blind else None
 
-        dead = self.dead_sensors().items()
-        stopped = {node for node, since_ms in dead if report.window_start < since_ms <= report.window_end}
-        stopped = stopped and stopped.intersection(each.node for each in sources_of(entry))
-        doubts = sighting.doubts(report, stopped, alarms, why_blind)
-        before_ms = query.windows.end_of(query.windows.last_before(report.window_start))
-        is_running = any(each.record.name == name for each in self._catalog.running)
-        known, _ = self._rules.get(name, (None, 0))
-        judge = Judge(self._register, cause, name, rule, timeline, site)
-        judge.take(Finding(*window, before_ms, matches, *doubts, {}, {}, set()), is_running, rule != known)
+        return why_blind
 
     def _save(self, rules: Mapping[str, tuple[Rule, int]], forgotten: str | None) -> None:
         stored = [(name, rule.model_dump_json(), from_ms) for name, (rule, from_ms) in rules.items()]
@@ -291,6 +328,12 @@ class Alarms:
         )
         self._store.raise_catalog_version()
         self._store.write("DELETE FROM alarm_windows WHERE rule = ?", [forgotten])
+
+
+def _site(entry: Entry, sighting: Sighting, place: Place) -> Site:
+    return site_of(
+        entry.deployment, dict(zip(sighting.rule.place, place, strict=True)), sighting.node_columns
+    )
 
 
 def _spelling(rule: Rule | None) -> str | None:

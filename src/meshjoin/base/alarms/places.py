@@ -3,9 +3,11 @@
 from collections import defaultdict
 from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, field
+from functools import cached_property
 from typing import NamedTuple
 
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from meshjoin.alarms.findings import MOST_PLACES, Columns, Match, Place, Site, matches_in, place_of
 from meshjoin.alarms.model import Alarm, Cell, Rule
@@ -14,12 +16,15 @@ from meshjoin.base.catalog.fleet import RETIRED
 from meshjoin.base.results.answers import PROVISIONAL, reason_for
 from meshjoin.deployment import Deployment, Station
 from meshjoin.query.answers.answerer import Answerer
+from meshjoin.query.model import fold_case
 from meshjoin.store.store import Report
 
 MOST_NAMED = 5
 UNWATCHED = "the query no longer reads any source for this place"
 
 Names = tuple[str | None, ...]
+Origins = Mapping[str, Sequence[str]]
+"""By a column of a rule: the sensor table, and the static column of that, which it shows."""
 
 
 class Reach(NamedTuple):
@@ -66,6 +71,7 @@ class Sighting:
         cls,
         rule: Rule,
         former: Sequence[Rule],
+        origins: Origins,
         entry: Entry,
         read: Callable[[], pa.Table],
         reaches: dict[Names, Reach],
@@ -73,16 +79,22 @@ class Sighting:
         """On any thread. It never raises, as no alarm may hold up a report."""
         matches = {}
         try:
-            columns, rows = Columns.of(entry.answerer.schema, rule, former), read()
+            answerer, asked = entry.answerer, {name.lower() for name in rule.place}
+            lacked = {
+                name: origins[name]
+                for name in asked.difference(map(str.lower, answerer.schema.names))
+                if name in origins
+            }
+            rows = _with_station_columns(read(), answerer, lacked)
+            columns = Columns.of(rows.schema if lacked else answerer.schema, rule, former)
             flags = rows[PROVISIONAL] if PROVISIONAL in rows.column_names else None
             matches = matches_in(rule, columns, rows, flags)
-            shown = entry.answerer.columns_showing("node")
+            shown = answerer.columns_showing("node") + [name for name in lacked if lacked[name][1] == "node"]
             nodes = [
                 name.lower() for name, its in zip(rule.place, columns.place, strict=True) if its in shown
             ]
-            reach = reaches[columns.place] = reaches.get(columns.place) or Reach.of(
-                entry.answerer, columns.place
-            )
+            own = tuple(None if name in lacked else name for name in columns.place)
+            reach = reaches[own] = reaches.get(own) or Reach.of(answerer, own)
             failure = "its text has no column for the place" if matches and None in columns.place else None
             return cls(
                 rule, matches, reach, nodes, failure, entry.deployment.registry.nodes_at(entry.left_ms)
@@ -118,15 +130,39 @@ class Sighting:
             for key in (by_node or {}).get(node, ()):
                 lacking[key].append(node)
         doubts = {key: _lacking(lacking[key], causes) for key in sorted(lacking, key=repr)}
-        unmatched = [place for place in in_alarm if place not in self.matches]
-        if is_traced := bool(by_node is not None and traced and not everywhere):
-            keys = {tuple(place[at] for at in traced) for place in unmatched}
-            watched = (each for node, each in (by_node or {}).items() if node not in self.leavers)
-            doubts |= dict.fromkeys(keys and keys.difference(*watched), UNWATCHED)
-        if blind := {place: why for place in unmatched if (why := why_blind(place, is_traced))}:
+        if blind := self.unwatched([place for place in in_alarm if place not in self.matches], why_blind):
             traced = traced if doubts else [*range(len(self.rule.place))]
             doubts |= {tuple(place[at] for at in traced): why for place, why in blind.items()}
         return traced, doubts
+
+    def unwatched(
+        self, places: Collection[Place], why_blind: Callable[[Place, bool], str | None]
+    ) -> dict[Place, str]:
+        traced, by_node, everywhere, _ = self.reach
+        is_traced = bool(by_node is not None and traced and not everywhere)
+
+        def why_not(place: Place) -> str | None:
+            is_unread = is_traced and tuple(place[at] for at in traced) not in self._watched
+            return why_blind(place, is_traced) or (UNWATCHED if is_unread else None)
+
+        return {place: why for place in places if (why := why_not(place))}
+
+    @cached_property
+    def _watched(self) -> set[Place]:
+        by_node = self.reach.by_node or {}
+        return {key for node in by_node if node not in self.leavers for key in by_node[node]}
+
+
+def _with_station_columns(rows: pa.Table, answerer: Answerer, lacked: Origins) -> pa.Table:
+    """An earlier text's rows get them from their node, if they name just one."""
+    if lacked and len(shown := answerer.columns_showing("node")) == 1:
+        nodes = answerer.sandbox.nodes
+        nodes = nodes.rename_columns([*map(fold_case, nodes.column_names)])
+        for name, (table, column) in lacked.items():
+            if column in nodes.column_names:
+                own = nodes.filter([fold_case(kind) == table for kind in nodes["kind"].to_pylist()])
+                rows = rows.append_column(name, own[column].take(pc.index_in(rows[shown[0]], own["node"])))
+    return rows
 
 
 class Narrowing(NamedTuple):

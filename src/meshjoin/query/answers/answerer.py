@@ -9,6 +9,7 @@ from dataclasses import replace
 from functools import cached_property
 
 import pyarrow as pa
+from sqlglot import exp
 
 from meshjoin.deployment import Deployment
 from meshjoin.query.answers.influence import Influence, Reach, possible_keys
@@ -91,6 +92,18 @@ class Answerer:
             for lookup in use.lookups.tables
         }
         return self.sandbox.tie_in(self.prepared, self.query.sql, owners)
+
+    def station_columns(self) -> dict[str, tuple[str, str]]:
+        """The table and the static column that each of its columns shows, if it reads only that table."""
+        tree, static = self.tree, {*map(fold_case, self.sandbox.nodes.column_names)}
+        tables = [*tree.find_all(exp.Table, exp.Subquery, exp.Join)]
+        if not (isinstance(tree, exp.Select) and len(tables) == 1 and self.query.fidelity == Fidelity.WHOLE):
+            return {}
+        return {
+            item.alias_or_name.lower(): (fold_case(tables[0].name), fold_case(column.name))
+            for item in tree.expressions
+            if isinstance(column := item.unalias(), exp.Column) and fold_case(column.name) in static
+        }
 
     def columns_showing(self, name: str) -> list[str]:
         """The columns of the answer that are some table's `node`, or a reading's `ts`."""

@@ -1,0 +1,13 @@
+# A moved gauge's late flood was told of its new station
+
+**How it showed.** The new station was in alarm, and escalated for the old one's flood.
+
+**Found by.** An independent check of the fixes, on real processes.
+
+**Cause.** A match that no other alarm took went to the node's open one, wherever that was.
+
+**Fix.** It gets an alarm of its own, which is withdrawn at once, as it would have been when the other was raised.
+
+**Test.** `tests/base/test_unwatched_places.py`, the last.
+
+**Cost.** Each worse window of that flood is another alarm.
