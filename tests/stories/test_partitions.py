@@ -70,6 +70,15 @@ def test_a_source_that_slept_through_its_call_and_woke_beyond_a_partition_is_cal
     mesh.keeps_every_promise()
 
 
+def test_a_pair_is_planned_for_though_no_link_joins_its_two_parts_of_a_zone():
+    mesh = columns_of("base", "soil", "rain", "gateway", "relay", "gateway", "relay " * 5, seconds=120)
+    mesh.in_zones_of(6).with_links({(1, 2): 0, (2, 1): 0}).running(FLASH_FLOOD, strategy="path")
+    mesh.measure(**STORM)
+    zone_of = mesh.base.workload.zones.of
+    assert zone_of[1] == zone_of[2] != zone_of[8]
+    mesh.keeps_every_promise()
+
+
 @pytest.mark.parametrize(("others_cost", "is_passed_on"), [(10, True), (16, False)])
 def test_copies_from_nearer_its_source_do_not_keep_a_host_from_passing_a_flood_on(others_cost, is_passed_on):
     transport = Transport(9, valley(4, 3).deployment.settings, bytes(16), Outbox(), Memory(32_768), Random(1))

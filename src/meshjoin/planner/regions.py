@@ -51,7 +51,7 @@ class Region:
         return np.append(self.stations, NO_PARENT)[places]
 
     def own_load(self, load: Load, packed_bits: np.ndarray | None) -> Load:
-        """The first root stands for any partner in another zone, since a tuple is held all the way to it."""
+        """The first root stands for any partner in another zone or region, as a tuple is held all the way."""
         stations, place, zone_of = self.stations.tolist(), self._place.tolist(), self._zone_of.tolist()
         inside = sum(1 << station for station in stations)
 
@@ -59,8 +59,8 @@ class Region:
             return sum(1 << place[station] for station in members(some & inside))
 
         def partners(station: int) -> int:
-            zone = zone_of[station]
-            return sum({1 << place[s] if zone_of[s] == zone else 1 for s in members(load.partners[station])})
+            zone, others = zone_of[station], members(load.partners[station])
+            return sum({1 << place[s] if zone_of[s] == zone and place[s] != NO_PARENT else 1 for s in others})
 
         base_bits = load.base_bits[stations]
         full_bits = np.maximum(base_bits, 0 if packed_bits is None else packed_bits[stations])
