@@ -235,6 +235,26 @@ def test_no_flipped_bit_of_either_file_is_believed(path, tmp_path, monkeypatch, 
             assert contents(path) == expected, at
 
 
+@pytest.mark.parametrize(
+    "flip",
+    [
+        "reports SET gaps = CAST(gaps AS BLOB)",
+        "state SET data = CAST(data AS BLOB) WHERE key = 'shelf'",
+        "readings SET data = CAST(data AS TEXT)",
+    ],
+)
+def test_nor_is_the_bit_that_tells_text_from_bytes(path, flip):
+    with opened(path) as store:
+        work(store, 12)
+    expected = contents(path)
+    with closing(sqlite3.connect(path)) as db, db:
+        db.execute(f"UPDATE {flip}")
+    with opened(path) as store:
+        store.scrub()
+        assert store.state("shelf") == 11
+    assert contents(path) == expected
+
+
 @pytest.mark.parametrize(("table", "last"), [("reports", Store.last_report), ("readings", Store.last_chunk)])
 def test_a_start_that_does_not_read_it_all_still_goes_on_from_the_right_number(path, table, last):
     with opened(path) as store:

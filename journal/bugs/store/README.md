@@ -2,6 +2,7 @@
 
 | entry | what went wrong | what the fix cost |
 |---|---|---|
+| [flipped-type-passes-the-scan](flipped-type-passes-the-scan.md) | A flipped bit that turned text into bytes passed the scan | The scan goes once more through the tables that have text. |
 | [copy-moves-the-brokers-bookmark](copy-moves-the-brokers-bookmark.md) | A copy of a base could make the real one skip reports that it had never sent | A backlog is repeated if a later start has written over its spans, or it covers over 20 starts. |
 | [waiting-base-lets-two-things-by](waiting-base-lets-two-things-by.md) | A restored base that waited for a gateway answered a question by the old fleet, and let a new gateway misdate a move | No question can be asked until a gateway connects. |
 | [late-reader-misses-open-windows](late-reader-misses-open-windows.md) | A reader that came after the run's end lacked the open windows, and was not told | None. |

@@ -168,6 +168,11 @@ def require_whole_pages(db: sqlite3.Connection) -> None:
     """Reads them all. Call it inside `damage_explained`."""
     require_sound_pages(db)
     require_whole(db, *_parts(db))
+    for part in _parts(db):  # one bit turns text into the same bytes, which leaves its checksum alone
+        texts = [name for _, name, kind, *_ in db.execute(f"PRAGMA table_info('{part}')") if kind == "TEXT"]
+        is_bytes = " OR ".join(f"typeof({name}) = 'blob'" for name in texts)
+        if texts and db.execute(f"SELECT 1 FROM {part} NOT INDEXED WHERE {is_bytes} LIMIT 1").fetchall():
+            raise sqlite3.DatabaseError(f"the rows of {part} are not those that were written")
 
 
 def require_sound_pages(db: sqlite3.Connection) -> None:
@@ -252,10 +257,18 @@ def _summed(db: sqlite3.Connection, part: str) -> tuple[str, str]:
     """Its table, and the SQL for the checksum of a `{row}`. As bytes, as damaged text need not be UTF-8."""
     if part in _TIME_INDEXES:
         return part.removesuffix("_by_time"), _SPAN_CHECKSUM
-    table, columns = "questions", ["id", "unfinished", "record"]
+    table, kinds = "questions", dict.fromkeys(["id", "unfinished", "record"], "")
     if part != _QUESTION_RECORDS:
-        table, columns = part, [name for _, name, *_ in db.execute(f"PRAGMA table_info('{part}')")]
-    return table, f"crc({', '.join(f'CAST({{row}}.{name} AS BLOB)' for name in columns)})"
+        table, kinds = part, {name: kind for _, name, kind, *_ in db.execute(f"PRAGMA table_info('{part}')")}
+    terms = [f"CAST({{row}}.{name} AS BLOB)" for name in kinds]
+    if "BLOB" in kinds.values() and _sums_types(db):  # such a column may hold text too
+        terms += [f"typeof({{row}}.{name})" for name, kind in kinds.items() if kind == "BLOB"]
+    return table, f"crc({', '.join(terms)})"
+
+
+def _sums_types(db: sqlite3.Connection) -> bool:
+    """Since version 13, which is known by its table: a store is summed before it is given its version."""
+    return bool(db.execute("PRAGMA table_info(stand_ins)").fetchall())
 
 
 def _counts_in(log_path: Path) -> Iterator[int]:
