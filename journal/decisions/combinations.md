@@ -5,7 +5,7 @@ The swarm's trials seldom have such a window, and never change a text or a table
 
 **Chosen.** Separate draws, on seven nodes (`tests/support/combinations.py`). So no seed of the swarm changes its meaning, and a trial of 50 minutes takes 10 to 20 s.
 Each has two to four totals or rolling joins whose windows are multiples of one awkward pane. Faults are aimed at the panes' edges, or come as up to twelve reboots in a row.
-Texts, a table and the fleet change at any time. The verifier judges every report against DuckDB. From seed 10,000, half also retire one or two sources near a partner's fault. CI runs 17 seeds, and this runs more:
+Texts, a table and the fleet change at any time. The verifier judges every report against DuckDB. From seed 10,000, half also retire one or two sources near a partner's fault. CI runs 19 seeds, and this runs more:
 
     python -m tests.support.combinations FIRST COUNT
 
@@ -18,6 +18,6 @@ Texts, a table and the fleet change at any time. The verifier judges every repor
 | `10c3b903`, compiled | 70: 21000 to 21016, 22000 to 22016, 23000 to 23016, 24000 to 24018 | all hold |
 | `de43d95e` | 185: 31000 to 31047, 32000 to 32046, 33000 to 33046, 34000 to 34042 | all hold |
 
-That is 621 fresh seeds, 362 of them since the fix. **The 1,000 that were wanted have not been run:** they take about three hours of a core. Seeds from 40,000 are unused.
+That is 621 fresh seeds, 362 of them since the fix. [Another 1,008](../checks/2027-01-09-thousand-seeds.md) followed, with wider draws from seeds 50,000 and 60,000. Seeds from 70,000 are unused.
 
-**Not drawn.** Joins of a table with itself, nodes that never return, totals of over a day, several gateways, added nodes, questions about the past, faults of the base's disk, and upgrades.
+**Not drawn.** Nodes that never return, totals of over a day, several gateways, added nodes, questions about the past, faults of the base's disk, and upgrades.
