@@ -129,6 +129,14 @@ def test_a_burst_off_the_grid_that_is_admitted_is_on_time():
     promised(not late, late)
 
 
+@known_issue("many-clusters-fill-the-air")
+def test_so_are_the_bursts_of_four_clusters_at_once():
+    mesh = mesh_of("base", "soil", *["rain " * 12, "relay", "relay"] * 4, burst=23, seconds=180)
+    mesh.bursting(250, 420).sampling_late(1_250 // 23)
+    is_admitted = admitted_of(mesh, summary("gauges", "SELECT node, ts, mm FROM rain WHERE mm > 8"))
+    promised(not (is_admitted and late_windows(mesh)), "it is admitted, and late")
+
+
 def test_a_replacement_that_is_admitted_is_on_time_while_the_old_text_still_runs():
     mesh = mesh_of("base", *["relay"] * 4, "rain " + "soil " * 15, "rain " * 15, seconds=300)
     mesh.sampling_every(400, "soil").sampling_every(400, "rain").sampling_late(100)

@@ -9,7 +9,7 @@ from meshjoin.deployment import Deployment, History, Station
 from meshjoin.query.answers.counting import Counter
 from meshjoin.store.store import Store
 from tests.support.catchments import BASIN
-from tests.support.known_issues import promised
+from tests.support.known_issues import known_issue, promised
 
 STATIONS = (
     Station(0, "base", 0, 0),
@@ -509,6 +509,8 @@ def test_nor_does_one_whose_parts_share_the_readings_by_value(submit):
         ("mm > {0} AND mm <= {0}.9", True),
         ("mm BETWEEN {0} AND {0}.9", True),
         ("mm = -{0}", True),
+        ("floor(mm) = {0}", True),
+        ("floor(mm) + {0} = {0}", False),
         ("mm BETWEEN {0} AND 12", False),
         ("mm NOT BETWEEN {0} AND {0}.9", False),
         ("mm > {0} OR mm < {0}.5", False),
@@ -519,6 +521,14 @@ def test_named_bands_count_once_unless_a_reading_can_be_in_several(submit, band,
     select = f"WITH r AS ({' UNION ALL '.join(parts)}) SELECT band, {COLUMNS} FROM r JOIN soil s {NEAR}"
     decision = submit(select, "TUMBLING (SIZE 5 MINUTES)", deployment=villages(1, 12))
     assert decision.admitted if admitted else "the base (node 0) would need" in str(decision.reason), decision
+
+
+@known_issue("union-is-priced-many-times")
+def test_so_do_parts_that_list_their_values(submit):
+    parts = " UNION ALL ".join(f"FROM rain WHERE mm IN ({n}, {n}.5)" for n in range(12))
+    select = f"SELECT {COLUMNS} FROM ({parts}) r JOIN soil s {NEAR}"
+    decision = submit(select, "TUMBLING (SIZE 5 MINUTES)", deployment=villages(1, 12))
+    promised(decision.admitted, decision.reason)
 
 
 def test_a_total_of_a_week_is_priced_by_its_panes(submit):

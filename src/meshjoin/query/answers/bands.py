@@ -75,11 +75,11 @@ def _lies_below(one: exp.Expr, other: exp.Expr) -> bool:
     return any(a == b and top < bottom for a, top in _edges(one, _UPPER, "high") for b, bottom in lower)
 
 
-def _edges(part: exp.Expr, sides: dict[type, int], end_of_between: str) -> Iterator[tuple[str, Edge]]:
+def _edges(part: exp.Expr, sides: dict[type, int], end_of_between: str) -> Iterator[tuple[exp.Expr, Edge]]:
     for test in conjuncts_of(part.args["where"].this):
         number = test.expression if type(test) in sides else test.args.get(end_of_between)
-        if number and number.is_number and isinstance(test.this, exp.Column):
-            yield fold_case(test.this.name), (Decimal(number.to_py()), sides.get(type(test), 0))
+        if number and number.is_number and is_scalar(test.this):
+            yield test.this, (Decimal(number.to_py()), sides.get(type(test), 0))
 
 
 def _chosen(items: Sequence[exp.Expr], tests: Sequence[exp.Expr]) -> exp.Expr:
