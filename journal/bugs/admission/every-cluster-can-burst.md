@@ -14,3 +14,6 @@ The filters count for the share that passed on history's wettest day. A running 
 
 **Cost.** Long joins of a table with a large `burst` may need a shorter window. None of the 131 saved trials loses a query: the nearest takes 83% of a limit. The 40 queries on 900 nodes take under 20% with every gauge at 20 times its rate.
 The nodes' queues and the air are still priced for one cluster, so more can make a window late.
+
+**Tried and failed.** Pricing the air with every wet gauge in its burst refuses the five queries of a cloudburst on 900 nodes: 82 gauges would need 39.5 s of each round of 30. So that stays open as `many-clusters-fill-the-air`, which an independent check found unlisted.
+Four clusters of twelve gauges on one road were admitted, and had no late window at 15 times their rate, four at 20 and five at 23 (`tests/planner/test_prices.py::test_so_are_the_bursts_of_four_clusters_at_once`).

@@ -29,4 +29,4 @@ Where the text does not show that a `QUALIFY` keeps many rows, it is taken to ke
 
 **Since then,** the constants of such a union are written into its reader's conditions, so that test passes. Bands of values are still priced many times (`test_nor_does_one_whose_parts_share_the_readings_by_value`). [Rankings, groups and limits](subquery-rows-are-not-counted.md) are counted.
 
-**Bands of values** now count once. `query/answers/bands.py` writes a `UNION ALL` as one SELECT if its parts read one table, differ only in constants, and compare a measured column with numbers so that no reading is in two (`test_named_bands_count_once_unless_a_reading_can_be_in_several`). Parts that the text does not show to be apart still add up.
+**Bands of values** now count once. `query/answers/bands.py` writes a `UNION ALL` as one SELECT if its parts read one table, differ only in constants, and compare a measured column, or one expression of it, with numbers so that no reading is in two (`test_named_bands_count_once_unless_a_reading_can_be_in_several`). Parts that the text does not show to be apart still add up, so the issue stays listed (`test_so_do_parts_that_list_their_values`).
