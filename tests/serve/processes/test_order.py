@@ -3,6 +3,8 @@
 import asyncio
 import json
 import threading
+from concurrent.futures import ThreadPoolExecutor
+from itertools import count
 
 import pytest
 from starlette.responses import Response
@@ -10,7 +12,7 @@ from starlette.responses import Response
 from meshjoin.serve.access import Role
 from meshjoin.serve.guard import not_active
 from meshjoin.serve.parts import in_a_thread
-from meshjoin.serve.processes.relay import Passed, Reception
+from meshjoin.serve.processes.relay import Passed, Reception, Relay
 from tests.support.served import flood
 
 
@@ -108,6 +110,31 @@ def test_only_a_change_that_is_made_voids_an_earlier_ticket(later_answer, status
         change(b"none").result(60)  # so both have arrived
         may_end.set()
         assert [each.result(60).status for each in sent] == statuses
+    finally:
+        stop.set()
+        running.result()
+
+
+def test_many_changes_that_are_all_turned_away_are_all_answered():
+    stop, tries = threading.Event(), count()
+    reception = Reception(not_active("no time"), lambda: None, is_open=True)
+    running = in_a_thread(lambda: reception.run(stop))
+
+    async def ask_patiently(passed):
+        """As one of several bases does."""
+        for _ in range(5):
+            if not (answer := await asyncio.wrap_future(reception.take(passed))).is_turned_away:
+                break
+        return answer
+
+    def change(_):
+        scope = {"type": "http", "method": "PUT", "path": "/api/v1/tables/limits", "headers": []}
+        relay, passed = Relay(None, ask_patiently, None), Passed(scope, b"", Role.OPERATOR)
+        return asyncio.run(relay._change(passed, lambda: next(tries) >= 5)).status  # one ticket each
+
+    try:
+        with ThreadPoolExecutor(5) as clients:
+            assert list(clients.map(change, range(5))) == [503] * 5
     finally:
         stop.set()
         running.result()
