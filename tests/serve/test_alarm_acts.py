@@ -9,6 +9,8 @@ import pytest
 from typer.testing import CliRunner
 
 from meshjoin.alarms.exercises import Exercises
+from meshjoin.alarms.model import Change
+from meshjoin.alarms.register import Cause
 from meshjoin.alarms.timeline import SPELL_WINDOWS
 from meshjoin.cli.main import app
 from meshjoin.serve.callouts.wording import sentence
@@ -206,3 +208,23 @@ def test_a_note_that_would_not_be_kept_is_refused(mesh):
         mesh.api.acknowledge(alarm, user="ada", note="crew sent")
     with pytest.raises(Refused, match="already acknowledged by ada"):
         mesh.api.acknowledge(alarm, user="bea", note="road closed")
+
+
+def test_of_two_alarms_that_an_earlier_release_left_for_one_place_the_older_is_withdrawn(mesh):
+    def as_text_too(base, now_ms):
+        register = base.alarms._register
+        [old] = register.all()
+        twin = old.model_copy(update={"alarm": old.alarm + 1, "place": {"node": str(old.nodes[0])}})
+        with base.store.transaction(now_ms):
+            register._record(Cause(now_ms), Change.RAISED, twin)
+
+    mesh.live("x")
+    mesh.call(as_text_too)
+    mesh.restart()
+    mesh.advance(60)
+    mesh.live("x..")
+    assert [a.state for a in sorted(mesh.api.ended_alarms(), key=lambda a: a.alarm)] == [
+        "withdrawn",
+        "cleared",
+    ]
+    assert not mesh.api.alarms()

@@ -11,3 +11,5 @@
 **Test.** `tests/serve/test_alarm_rules.py`: `test_a_place_stays_the_same_when_its_column_becomes_text`.
 
 **Cost.** A look-up for each cell of a place that is read from the store.
+
+**Afterwards.** A store of `a52fd728` may have both alarms open. One then hid the other, which never ended. The older is now withdrawn: see the last test of `tests/serve/test_alarm_acts.py`.

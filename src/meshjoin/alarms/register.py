@@ -48,6 +48,11 @@ class Register:
         self._refresh()
         return [alarm for alarms in self._open.values() for alarm in alarms.values()]
 
+    def superseded(self) -> list[Alarm]:
+        """Early releases raised a second alarm for a place whose column had been given another type."""
+        current = {alarm.alarm for alarm in self.all()}
+        return [alarm for number, alarm in self._by_number.items() if number not in current]
+
     def numbered(self, number: int) -> Alarm | None:
         """Open or ended, unless its history has been removed."""
         self._refresh()
@@ -165,7 +170,8 @@ class Register:
             self._open[alarm.rule][place] = self._by_number[alarm.alarm] = alarm
         elif self._by_number.pop(alarm.alarm, None):
             self._store.write("DELETE FROM alarms WHERE alarm = ?", [alarm.alarm])
-            del self._open[alarm.rule][place]
+            if (held := self._open[alarm.rule].get(place)) and held.alarm == alarm.alarm:
+                del self._open[alarm.rule][place]
         self._checksum = self._stored_checksum()
         return alarm
 
@@ -175,7 +181,9 @@ class Register:
             self._by_number.clear()
             self._checksum = None
             for alarm in self._store.read(records.open_alarms):
-                self._open[alarm.rule][place_of(alarm.place.values())] = self._by_number[alarm.alarm] = alarm
+                self._by_number[alarm.alarm], place = alarm, place_of(alarm.place.values())
+                if self._open[alarm.rule].get(place, alarm).alarm <= alarm.alarm:
+                    self._open[alarm.rule][place] = alarm
             self._checksum = checksum
 
     def _stored_checksum(self) -> int:

@@ -224,6 +224,8 @@ class Alarms:
         register, cause = self._register, Cause(now_ms := overview.now_ms)
         self._equipment.check(overview, {name: each.is_well for name, each in self.receivers.current.items()})
         self.exercises.save()
+        for alarm in register.superseded():
+            register.change(cause._replace(note="its place has a later alarm"), alarm, Change.WITHDRAWN)
         for alarm in register.all():
             if alarm.shelved_until_ms is not None and alarm.shelved_until_ms <= now_ms:
                 register.change(cause, alarm, Change.UNSHELVED)
