@@ -179,6 +179,7 @@ def test_the_removal_of_a_rule_withdraws_no_flood_that_came_since_the_list_was_r
     for remove in lambda: mesh.api.remove_alarm("wet"), lambda: command(mesh, "remove wet"):
         with pytest.raises(Refused, match="the worst is extreme"):
             remove()
+    assert mesh.http("DELETE", "/api/v1/alarm-rules/wet").status_code == 409
     [alarm] = mesh.api.alarms()
     for _ in range(2):
         command(mesh, f"remove wet --event {alarm.event}")

@@ -10,4 +10,4 @@
 
 **Test.** `tests/serve/test_alarm_acts.py`: `test_the_removal_of_a_rule_withdraws_no_flood_that_came_since_the_list_was_read`. In a browser, `test_console_freshness.py`: `test_a_rule_is_not_removed_if_news_has_come_while_that_was_confirmed`.
 
-**Cost.** `alarm remove` needs `--event` while alarms are open. A request that names nothing stays unconditional, as a drop with no `If-Match` does.
+**Cost.** `alarm remove` needs `--event` while alarms are open. So does a request need `event`. It was first left optional, which left the bug for any program that lists and then removes.

@@ -80,7 +80,7 @@ def set_(
 def remove(query: str, event: LastEvent = None, run: Run = None, as_json: Json = False) -> None:
     """Make an alarm a plain query again. To withdraw its open alarms, give --event."""
     with connect(run) as mesh:
-        rule = mesh.remove_alarm(query, event or 0)
+        rule = mesh.remove_alarm(query, event)
     return print_json(rule) if as_json else print(f"{rule.query} is no longer an alarm.")
 
 

@@ -19,7 +19,7 @@ class AlarmCalls(ABC):
     """An act takes alarms as they were read, and covers nothing worse. A number stands for its alarm as this
     client last read it."""
 
-    _listed_event: int | None = None  # the latest in the last list of open alarms
+    _listed_event = 0  # the latest in the last list of open alarms
 
     @cached_property
     def _alarms_read(self) -> dict[int, Alarm]:
@@ -73,9 +73,7 @@ class AlarmCalls(ABC):
     def remove_alarm(self, query: str, event: int | None = None) -> NamedRule:
         """It is refused if an open alarm is news since that event, or else since this client listed them."""
         event = self._listed_event if event is None else event
-        return self._send(
-            NamedRule, "DELETE", _rule_path(query) + ("" if event is None else f"?event={event:d}")
-        )
+        return self._send(NamedRule, "DELETE", f"{_rule_path(query)}?event={event:d}")
 
     def receivers(self) -> list[Receiver]:
         return self._get(list[Receiver], "/receivers")

@@ -39,7 +39,7 @@ Name = Annotated[str, Path(pattern=f"^{NAME.pattern}$")]
 Numbered = Annotated[int, Path(ge=0, le=LAST_NUMBER)]
 Limit = Annotated[int, Query(ge=1, le=records.PAGE_EVENTS)]
 SeenEvent = Annotated[
-    int | None,
+    int,
     Query(ge=0, le=LAST_NUMBER, description="It is refused if an open alarm was raised or escalated later."),
 ]
 SeenRule = Annotated[
@@ -158,7 +158,7 @@ def set_alarm_rule(request: Request, backend: Served, name: Name, body: NewRule)
 
 @router.delete("/alarm-rules/{name}", dependencies=[OPERATOR], responses=UNKNOWN | REFUSED)
 def remove_alarm_rule(
-    request: Request, backend: Served, name: Name, event: SeenEvent = None, replaces: SeenRule = None
+    request: Request, backend: Served, name: Name, event: SeenEvent = 0, replaces: SeenRule = None
 ) -> NamedRule:
     """Its open alarms are withdrawn. The query goes on."""
     user, note = request.state.holder.user, "its rule was removed"
