@@ -21,3 +21,4 @@
 | [2027-01-09-upgrade-with-standbys](2027-01-09-upgrade-with-standbys.md) | Three bases of `a52fd728` were upgraded, in turn and all at once | None. |
 | [2027-01-09-bugs](2027-01-09-bugs.md) | 76 new bugs, before and after the listed ones were mended. No row of the last records was false or repeated | Each bug has its own entry. |
 | [2027-01-09-thousand-seeds](2027-01-09-thousand-seeds.md) | 16 of 1,008 drawn combinations failed, for four causes | Each has its own entry. |
+| [2027-01-09-alarms](2027-01-09-alarms.md) | Five receivers were told of six floods through ten failovers, and the console came through those, restarts and HTTPS | None. |

@@ -34,9 +34,20 @@ After 120 unknown windows a match pages again. To mark a whole outage of days in
 The model now demands a page for each spell, and a second model, of floods behind an outage, forbids needless ones. 11 of their 16 seeds failed before. They found three mistakes in the first form of this:
 a live raising marked no unknown windows, a parted spell forgot its own page, and a window passed for told though its page was milder.
 
+The mean time to judge one report, as the median of three alternate runs on an idle machine. The second commit also has [the keys for retyped places](../bugs/alarms/retyped-place-clears-a-live-flood.md), which were not timed apart.
+
+| places in flood | `ae9edbaa`, live | `dd23dd04`, live | `ae9edbaa`, revised | `dd23dd04`, revised |
+|---|---|---|---|---|
+| 10 | 3.1 ms | 3.9 ms | 1.1 ms | 2.8 ms |
+| 900 | 247 ms | 364 ms | 80 ms | 158 ms |
+
+A ninth of the places were unknown in each live window. The longest single report went from 0.9 to 1.4 s.
+
 ## Alertmanager
 
 To hold only late alarms would miss a short live one that joins a group between two looks. To hold for `group_wait` alone is right only if the group is new, which the base cannot know. So every alert gets 6 minutes of the mesh's time, and at least 35 s of real time.
+The first promise, that an alarm never fires after it has ended, cannot be kept together with the page: a late alarm ends in the commit that raises it, and Alertmanager tells nobody of an alert that it has not seen firing. So only an alarm that ends within 6 minutes of a raising or an escalation is held.
+A separate alert for a flood that is over would keep the letter of the promise, but would page a second time for every short flood. It was not built.
 Alertmanager's API page and its `Alert.Merge` were read for this. The texts of SMTP, CAP and MQTT were not read again.
 
 ## Checks
@@ -44,4 +55,4 @@ Alertmanager's API page and its `Alert.Merge` were read for this. The texts of S
 `tests/serve/test_alarm_model.py` runs 150 seeded steps of reports, revisions, rules, acts, receivers, failures and restarts against a model of the manual. CI has 8 seeds, and all fail at `a52fd728`: two for an untold flood, three for a wrong measure, and three for a repeated act.
 Seeds 0 to 59 found [one bug](../bugs/alarms/ended-alarm-hides-a-new-flood.md) in this design, and two mistakes in the model: it forbade the refusal of a repeat, and counted quiet edges into a spell.
 
-**Cost.** An `escalated` event can follow `cleared`, and a short alarm's alert ends up to 6 minutes late. The time to judge a window has not been measured again.
+**Cost.** An `escalated` event can follow `cleared`, and a short alarm's alert ends up to 6 minutes late.

@@ -73,7 +73,7 @@ def test_a_rule_its_text_and_its_first_alarms_are_one_commit(mesh, monkeypatch):
         raise StoreError("no room")
 
     mesh.live("w")
-    mesh.api.remove_alarm("wet")
+    mesh.api.remove_alarm("wet", mesh.events()[-1].event)
     monkeypatch.setattr(Register, "_record", no_room)
     with pytest.raises(ApiError, match="Nothing has changed"):
         mesh.rule()
