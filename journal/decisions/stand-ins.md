@@ -56,4 +56,5 @@ Fifteen complete windows came afresh with fewer rows, as sources had lost their 
 - A reader that lacks lost windows waits for them before it gets a new report. So does the first to start from 0 after a wipe, for the whole past. `lost=false` avoids that, and the console sends it.
 - Nothing is fetched before a reader comes. One that comes only after the run's end gets 410, where a named one used to find its windows waiting.
 - Store version 13. The list of lost reports is in the store and in `resume.log`.
-- `meshjoin verify` does not see stand-ins, and holds what is reported afresh to no deadline or order. The contract's referee objects to those, as it did.
+- `meshjoin verify` does not see stand-ins, and takes the base's word for what readers asked, so it would miss a base that forgot a request. The contract's referee objects to what is reported afresh, as it did.
+- An independent check found that this had loosened tests and the verifier. They demand again what they did, and what then fails is a known issue: a run with no reader, the order of what comes afresh, and the last second's repeat.

@@ -87,17 +87,17 @@ class Check:
     def _check_term(self, term: Term, reports: list[Event], wipe: Outage | None, is_final: bool) -> None:
         question = term.question
         firsts = [report["window_start_ms"] for report in reports if report["revision"] == 0]
-        afresh = set[int]()  # these have neither a turn nor a deadline
+        afresh = set[int]()  # these have no turn
         if wipe:
             seen, made = (
                 [r for r in each.values() if self._terms.of(r) is term]
                 for each in (self._lost, self._stand_ins)
             )
-            made_ms = [report["window_start_ms"] for report in made]
+            made_ms = [report["window_start_ms"] for report in made if not awaits(report)]
             taken = never_made_good(wipe, term.owed_starts_ms, seen, made_ms + firsts, is_final)
             self._demand(not taken, Promise.NOT_LOST, f"{question.name}: a wipe took the windows {taken}")
             afresh = {
-                *made_ms,
+                *(r["window_start_ms"] for r in made),
                 *(r["window_start_ms"] for r in seen if r["reported_at_ms"] < wipe.surely_until_ms),
             }
             firsts = [ms for ms in firsts if ms not in afresh]
@@ -131,11 +131,14 @@ class Check:
         end_ms, at_ms, where = first["window_end_ms"], first["reported_at_ms"], _where(first)
         counted = [report["revision"] for report in revisions] == list(range(len(revisions)))
         self._demand(counted, Promise.IN_ORDER, f"{where}: revisions do not count up from 0")
+        due_ms = self._outages.due_ms(end_ms)
+        if is_afresh and (wipe := self._outages.last_wipe(at_ms)):
+            stand_ins = (r for r in self._stand_ins.values() if r["report"] < first["report"] and awaits(r))
+            is_a_revision = _window(first) in map(_window, stand_ins)
+            due_ms = at_ms if is_a_revision else self._outages.due_ms(wipe.latest_ms + CATCH_UP_MS)
         whole = first["window_start_ms"] + term.question.size_ms == end_ms <= at_ms
         self._demand(whole, Promise.IN_ORDER, f"{where}: of the wrong size, or reported before its end")
-        self._demand(
-            is_afresh or at_ms <= self._outages.due_ms(end_ms), Promise.ON_TIME, f"{where}: came at {at_ms}"
-        )
+        self._demand(at_ms <= due_ms, Promise.ON_TIME, f"{where}: came at {at_ms}")
         final = all(report["status"] != "complete" for report in revisions[:-1])
         self._demand(final, Promise.NOT_LOST, f"{where}: something follows complete")
         failures = [report["failure"] for report in revisions if report["failure"] is not None]
@@ -255,6 +258,7 @@ class Check:
         """Each is as true as any report. No stream lacks a window, or gets one for a window that it had."""
         for number, report in self._stand_ins.items():
             question, start_ms = self._terms.of(report).question, report["window_start_ms"]
+            self._check_order(self._terms.of(report), [report], is_afresh=True)
             self._check_naming([report], self._truth.sources(question))
             self._check_causes(question, [report])
             if number in self._record.rows and self._truth.meaning_of(question).is_summary:
@@ -274,15 +278,10 @@ class Check:
                 is_final[_window(report)] = not awaits(report)
 
     def _check_repeats(self) -> None:
-        """A wipe excuses a second first report only if somebody lacked the last word on that window, or its
-        rows. A window that was complete keeps its rows."""
-        gone = {event["report"] for event in self._record.events["gone"]}
-        lacked = {_window(report) for number, report in self._lost.items() if number in gone}
-        lacked |= {_window(r) for number, r in self._stand_ins.items() if number in gone or awaits(r)}
+        """A wipe excuses no second first report, and a window that was complete keeps its rows."""
         wipes = [loss for loss in self._outages.store_losses if loss.kind == "wipe"]
         for earlier, later in told_twice([*self._record.lost_histories(), self._record.reports], wipes):
-            is_owed = awaits(earlier[-1]) or _window(later[0]) in lacked
-            self._demand(is_owed, Promise.IN_ORDER, f"{_where(later[0])}: is a second first report")
+            self._demand(False, Promise.IN_ORDER, f"{_where(later[0])}: is a second first report")
             if earlier[-1]["status"] == "complete":
                 differ = rows_differ(earlier, later, self._record.rows)
                 self._demand(
@@ -298,7 +297,11 @@ class Check:
         for event in events["rows"]:
             digests[event["report"]].append(event["digest"])
         for number, seen in digests.items():
-            same = seen == seen[:1] * 2 or number in self._lost or number in self._stand_ins
+            same = (
+                seen == seen[:1] * 2
+                or number in self._lost
+                or (number in self._stand_ins and len(set(seen)) == 1)
+            )
             self._demand(same, Promise.REPORTS_KEPT, f"report {number}'s rows have changed")
         unasked_ms = self._record.end.get("restored_ms")  # nobody here restores a store
         self._demand(not unasked_ms, Promise.REPORTS_KEPT, f"the store lost commits unharmed: {unasked_ms}")

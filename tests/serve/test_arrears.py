@@ -73,9 +73,23 @@ def test_a_client_that_first_comes_after_a_wipe_gets_every_window_with_the_same_
         assert mesh.http("GET", f"/api/v1/reports/{again[0].report}{path}").is_success
 
 
-def test_a_frozen_watch_gets_again_the_reports_whose_rows_it_missed_and_nobody_else_does(mesh, client):
+def test_so_does_one_that_came_before_its_query(mesh, client):
+    assert not list(client.reports("later"))
+    assert client.submit(client.query("flood").sql.replace("flood", "later", 1)).admitted
+    mesh.advance(240)
+    first = client.latest("later", limit=100)[0]
+    wipe(mesh)
+    assert meanwhile(mesh, next, client.reports("later")).window_start_ms == first.window_start_ms
+
+
+@pytest.mark.parametrize("crashes_first", [False, True])
+def test_a_frozen_watch_gets_again_the_reports_whose_rows_it_missed_and_nobody_else_does(
+    mesh, client, crashes_first
+):
     with mesh.client() as slow, closing(slow.watch()) as frozen:
         in_hand = next(frozen)
+        if crashes_first:
+            mesh.strike_base("crash", 29)
         had = overtake_and_wipe(mesh)
         with pytest.raises(NotFound):
             list(slow.rows(in_hand.report))

@@ -20,6 +20,7 @@ import pytest
 from paho.mqtt.client import Client
 from paho.mqtt.publish import multiple
 
+from meshjoin.emulator.wipes import Remade
 from meshjoin.serve.access import LOOPBACK
 from meshjoin.serve.backend import Backend
 from meshjoin.serve.bases import BROKER_CURSOR, BROKER_NAME, acknowledged_in
@@ -112,6 +113,8 @@ def test_windows_that_waited_for_the_broker_reach_it_after_a_wipe(tmp_path):
         assert waiting
         mesh.strike_base("wipe", 10)
         broker.start()
+        # The publisher asks on a thread of its own, and virtual time would not wait for that.
+        eventually(lambda: mesh.advance(1) or mesh.call(lambda base, _: base.store.read(Remade.of).stand_ins))
         mesh.advance(300)
         [newest] = client.latest()
         eventually(lambda: newest.id in {report["id"] for report in consumer.reports()})
@@ -314,9 +317,10 @@ def test_a_frozen_broker_ceases_to_count_as_connected_within_the_deadline(tmp_pa
         eventually(lambda: scrape(mesh)[("mqtt_connected",)])
 
 
-@pytest.mark.parametrize("may_write", ["#", "basin/#"])
+@pytest.mark.parametrize(
+    "may_write", ["#", pytest.param("basin/#", marks=known_issue("restore-repeats-mqtt"))]
+)
 def test_a_backlog_that_was_sent_after_a_backup_is_not_sent_again(tmp_path, monkeypatch, may_write):
-    """Unless the broker refuses to keep the cursor."""
     monkeypatch.setattr("meshjoin.serve.mqtt.BATCH_REPORTS", 2)  # and so the most that may be repeated
     with (
         closing(Mosquitto(tmp_path, has_access_list=True)) as broker,
@@ -338,11 +342,11 @@ def test_a_backlog_that_was_sent_after_a_backup_is_not_sent_again(tmp_path, monk
         broker.let_write(may_write)
         mesh.advance(WARMUP_S + 240)
         results = Backend(mesh, mesh.access, None).results
-        assert (sent := send()) > 4
+        assert send() > 4
         (mesh.folder / BROKER_NAME).write_text("0")  # as in a backup from when the broker was away
         mesh.advance(120)
         repeated = -send() + len(consumer.messages)
-        assert repeated <= 2 if may_write == "#" else repeated == sent
+        promised(repeated <= 2, repeated)
 
 
 def test_the_cursor_that_a_copy_of_the_base_has_left_makes_it_skip_nothing(tmp_path, monkeypatch):

@@ -241,9 +241,10 @@ def test_a_later_move_overrules_it(restored, gateway):
 )
 def test_it_keeps_its_time_whatever_else_has_been_repeated(restored, gateway, repeat):
     repeat(restored)
+    own_s = times_s(restored)
     first_ms = {each.record.name: each.next_start_ms for each in restored.base.catalog.running}
     restored.meet(gateway)
-    assert times_s(restored)[-1] == 100 and times_s(restored).count(100) == 1
+    assert times_s(restored) == [*own_s, 100]
     assert {each.record.name: each.next_start_ms for each in restored.base.catalog.running} == first_ms
     for each in restored.base.catalog.owing:
         assert "soil" not in each.answerer.tables or each.deployment.stations[4].x == 300

@@ -397,9 +397,9 @@ def test_no_flipped_bit_of_an_index_changes_what_a_wiped_base_is_asked_to_report
     archive = Archive(path := with_revised_windows(tmp_path / "base.sqlite"), deployment_of("base", "rain"))
 
     def read(_):
-        return archive.at_one_moment(lambda db: with_all_lost(CatalogCopy().wipe, 100, db))
+        return archive.at_one_moment(lambda db: with_all_lost(CatalogCopy().wipe, 100, 1_080, db))
 
-    assert read(path).reported_ms == {2: 40} and unpacked(read(path).lost)[-3:, 0].tolist() == [4, 5, 6]
+    assert read(path).reported_ms == {2: 30} and unpacked(read(path).lost)[-3:, 0].tolist() == [4, 5, 6]
     assert_no_flipped_bit_changes(read, path, "sqlite_autoindex_reports_1", [*range(20), *range(-50, 0)])
 
 

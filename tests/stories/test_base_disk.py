@@ -176,6 +176,17 @@ def test_a_complete_window_stays_complete_if_all_stop_just_after_it_and_the_stor
     assert mesh.reports(300)[-1].status == "complete"
 
 
+@known_issue("wipe-before-the-first-reader")
+def test_a_window_that_was_incomplete_at_a_wipe_is_still_revised():
+    mesh = line_of("base", "relay", "soil", "rain", seconds=900).running(FLASH_FLOOD)
+    mesh.measure(**STORM)
+    mesh.run_to(290).fault("sleep", 3, for_s=300)
+    assert mesh.run_to(500).story_of(300) == [(0, {3: "unreachable"})]
+    mesh.fault("wipe", 0, for_s=10)
+    mesh.keeps_every_promise()
+    promised(mesh.story_of(300)[-1:] == [complete(rows=9)], mesh.story_of(300))
+
+
 def test_windows_that_are_reported_again_after_the_store_was_deleted_by_hand_are_not_called_late():
     """To the base and to the run's records, a stop and a resumption are a crash."""
     mesh = line_of("base", "relay", "soil", "rain", seconds=900).running(FLASH_FLOOD)
@@ -197,6 +208,15 @@ def test_no_loss_by_hand_is_noted_where_there_was_none(kind):
     mesh.run_to(700).fault(kind, 0, for_s=10)
     mesh.run_to(715).fault("crash", 0, for_s=10)
     assert [outage.kind for outage in mesh.run_to(800).simulation.world.outages] == [kind, "crash"]
+
+
+def test_a_window_whose_report_is_wiped_before_anyone_reads_it_is_reported_again():
+    mesh = line_of("base", "relay", "soil", "rain", seconds=900).running(FLASH_FLOOD)
+    mesh.measure(**STORM)
+    mesh.run_to(329).run_until(lambda: mesh.reports(300), within_s=60)
+    mesh.fault("wipe", 0, for_s=10)
+    mesh.keeps_every_promise()
+    assert mesh.reports(300), "the window at 300 s reaches nobody"
 
 
 @pytest.mark.parametrize("is_dropped", [False, True])

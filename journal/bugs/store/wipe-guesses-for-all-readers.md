@@ -13,6 +13,6 @@ They came twice because of another reader that was behind, killed or gone (`wipe
 **Test.** `tests/stories/test_wiped_readers.py`, `tests/serve/test_arrears.py`, `tests/serve/test_mqtt.py::test_a_subscriber_gets_the_rows_of_reports_that_the_broker_held_for_it_through_a_wipe`.
 They replace the tests of the tracking, and the expected failures, which looked for the windows before any reader had asked.
 
-**Cost.** [In the decision](../../decisions/stand-ins.md#cost). Two narrow ways to a repeat are left, as `wipe-repeats-a-window`.
+**Cost.** [In the decision](../../decisions/stand-ins.md#cost). `wipe-repeats-a-window` is only narrowed. `wipe-before-the-first-reader` and `wipe-ends-a-dropped-query` remain where no reader ever comes, as the contract forbids those windows. `wipe-reports-out-of-turn` is new.
 
 **Tried and failed.** The journal had "proofs" that seven of these could not be mended. Each assumed that the base must choose before the readers ask.

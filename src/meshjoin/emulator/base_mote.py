@@ -130,7 +130,7 @@ class BaseMote(Mote):
             self.note_changes()
             if fault.kind == "wipe":
                 with suppress(sqlite3.OperationalError):
-                    self._note_wipe()
+                    self._note_wipe(fault.start_ms)
             self.losses.note_struck(fault, (0, 0))
             self._folder.write_ahead()
         elif any(self._folder.insist(self._folder.archive().progress)):
@@ -179,8 +179,8 @@ class BaseMote(Mote):
         """On a full disk it may not open even for reading. And a running base may be about to rebuild it."""
         return suppress(sqlite3.OperationalError, *[UnreadableStore] * self.powered)
 
-    def _note_wipe(self) -> None:
-        read = partial(with_all_lost, self.confirmed.wipe, self._given_out)
+    def _note_wipe(self, at_ms: int) -> None:
+        read = partial(with_all_lost, self.confirmed.wipe, self._given_out, at_ms)
         self.confirmed.note_loss(self._folder.archive().at_one_moment(read))
 
     def _remade(self) -> Remade:

@@ -14,6 +14,8 @@ from meshjoin.store.file import require_whole
 from meshjoin.store.tables import Report, Wipe, reports_back_from, wipe_of
 from meshjoin.store.wiped import Asked, Key, awaited, is_reported, keys_of, packed, unpacked
 
+IN_TRANSIT_MS = 1_000  # a first report as new as this counts as not made, so its window is still owed
+
 
 class Remade(NamedTuple):
     """By a store, since its wipe."""
@@ -30,12 +32,15 @@ class Remade(NamedTuple):
         return cls(count, frozenset(awaited(db)), first or 0)
 
 
-def with_all_lost(wipe: Wipe, given_out: int, db: sqlite3.Connection | None) -> Wipe:
+def with_all_lost(wipe: Wipe, given_out: int, at_ms: int, db: sqlite3.Connection | None) -> Wipe:
     """What earlier wipes took stays lost, in the same places."""
     unsettled = keys_of(wipe.unsettled_ms) | Remade.of(db).awaited
     reported_ms, rows = dict(wipe.reported_ms), []
     for report in _all_reports(db) if db else ():
         rows.append((report.report, *(key := (report.query_id, report.window_start))))
+        is_next = report.window_start > reported_ms.get(report.query_id, -1)
+        if is_next and report.reported_at > at_ms - IN_TRANSIT_MS:
+            continue
         unsettled.discard(key) if report.final else unsettled.add(key)
         reported_ms[report.query_id] = max(report.window_start, reported_ms.get(report.query_id, 0))
     lost = np.concatenate([unpacked(wipe.lost), np.array(rows, np.int64).reshape(-1, 3)])
@@ -68,6 +73,7 @@ def facts_of(db: sqlite3.Connection | None) -> dict[str, Any]:
     facts = {
         "asked_again": [(id_, at_ms, wipe.reported_ms.get(id_, -1)) for id_, at_ms in asked_ms.items()],
         "owed_again": [each for each in _by_query(owed, wipe).items() if each[1]],
+        "may_come_again": [each for each in _by_query(awaited(db), wipe).items() if each[1]],
     }
     return {name: value for name, value in facts.items() if value}
 

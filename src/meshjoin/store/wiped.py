@@ -39,10 +39,10 @@ class Asked(NamedTuple):
 
 class LostReports:
     def __init__(self, wipe: Wipe) -> None:
-        self._numberings = wipe.numberings
+        self._numberings, self._reported_ms = wipe.numberings, wipe.reported_ms
         self.numbers, self.query_ids, self._starts_ms = unpacked(wipe.lost).T
         last_words = {self.key_at(place): place for place in range(len(self.numbers))}
-        for key in keys_of(wipe.unsettled_ms):
+        for key in [*keys_of(wipe.unsettled_ms), *filter(self.is_still_owed, last_words)]:
             last_words.pop(key, None)
         self.has_stand_in = np.zeros(len(self.numbers), bool)
         """By place: whether that was the final word on its window. Every reader lacks the others'."""
@@ -50,6 +50,10 @@ class LostReports:
 
     def __len__(self) -> int:
         return len(self.numbers)
+
+    def is_still_owed(self, key: Key) -> bool:
+        """Its report came only just before the wipe."""
+        return key[1] > self._reported_ms.get(key[0], -1)
 
     def key_at(self, place: int) -> Key:
         return int(self.query_ids[place]), int(self._starts_ms[place])

@@ -10,9 +10,10 @@ from meshjoin.verify.outages import Outages
 from meshjoin.verify.record import Record, Report
 from meshjoin.verify.submissions import Version
 from meshjoin.verify.violation import Promise, Violation, listed, seconds
-from meshjoin.verify.windows import CATCH_UP_MS, by_window, with_expiry
+from meshjoin.verify.windows import by_window, with_expiry
 from meshjoin.verify.word import Word
 
+CATCH_UP_MS = 600_000
 BLIND_WINDOWS = 3  # in a row. One that was repaired from a source's own results may not show its silence
 
 

@@ -124,6 +124,8 @@ class Record:
     peaks_bytes: Mapping[int, tuple[int, int]]  # RAM, then flash
     owed_again_ms: Mapping[int | None, list[int]]  # by query id: the windows that a wipe left open
     outlived_wipe: frozenset[int | None]  # the ids of the queries that owe their windows, even if dropped
+    may_come_again_ms: Mapping[int | None, list[int]] = field(default_factory=dict)
+    """By query id: the windows whose lost rows were asked for, or whose stand-ins lacked a source."""
     asked_again: Mapping[int | None, tuple[int, int]] = field(default_factory=dict)
     """By query id: when a reader first came after the wipe, and the start of the last window before that."""
     first_fleet: list[int] | None = None  # the nodes that the base knew at first, if not all
@@ -186,6 +188,7 @@ def read_record(folder: Path) -> Record:
         ]
         history = _read_history(folder / "queries.json")
         owed_again_ms = dict(run.get("owed_again", ()))
+        may_come_again_ms = dict(run.get("may_come_again", ()))
         asked_again = {id_: (at_ms, last_ms) for id_, at_ms, last_ms in run.get("asked_again", ())}
         outlived_wipe = frozenset(run.get("outlived_wipe", ()))
     except (KeyError, TypeError) as error:
@@ -215,6 +218,7 @@ def read_record(folder: Path) -> Record:
         owed_again_ms=owed_again_ms,
         outlived_wipe=outlived_wipe,
         asked_again=asked_again,
+        may_come_again_ms=may_come_again_ms,
         given_queries=run.get("given_queries"),
         taken_back=run.get("taken_back", ()),
         first_fleet=run.get("first_fleet"),

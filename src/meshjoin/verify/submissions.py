@@ -51,7 +51,7 @@ class History:
         self.live_changes = 0  # submissions and stops that only the base's history vouches for
         self._scenario, self._operated, self._outages = scenario, operated, outages
         self._owed_again_ms, self._outlived_wipe = record.owed_again_ms, record.outlived_wipe
-        self._asked_again = record.asked_again
+        self._asked_again, self._may_come_again_ms = record.asked_again, record.may_come_again_ms
         submissions = _as_scheduled(scenario, record) if record.history is None else record.history
         self.budget_overridden = operated and any(submission.overridden for submission in submissions)
         self.paused_when_due = {
@@ -181,7 +181,10 @@ class History:
             if asked_ms:
                 is_over = self._went_with_the_wipe(last)
                 again_ms |= {ms for ms in owed if is_over and ms > lost_to_ms}
-                on_request_ms = frozenset(ms for ms in allowed if is_over or ms <= lost_to_ms)
+                listed_ms = again_ms.union(self._may_come_again_ms.get(submission.id, ()))
+                on_request_ms = frozenset(
+                    ms for ms in allowed if ms in listed_ms or (is_over and ms > lost_to_ms)
+                )
             old_ms = again_ms | on_request_ms
             new = [report for report in reports if report.window_start not in old_ms]
             owed, allowed = self._after_the_wipe(question, owed, allowed, last, new)

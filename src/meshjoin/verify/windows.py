@@ -6,15 +6,13 @@ These checks need only the reports. Who may be named is in `naming`, and the row
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
-from itertools import pairwise
+from itertools import chain, pairwise
 
 from meshjoin.deployment import Settings
 from meshjoin.verify.outages import Outages
 from meshjoin.verify.record import Record, Report
 from meshjoin.verify.submissions import Version
 from meshjoin.verify.violation import Promise, Violation, seconds
-
-CATCH_UP_MS = 600_000
 
 
 def by_window(reports: Sequence[Report]) -> dict[int, list[Report]]:
@@ -64,7 +62,8 @@ def check_order(version: Version) -> Iterator[Violation]:
         if report.reported_at < report.window_end:
             yield Violation(Promise.IN_ORDER, f"{report.title}: came before the window ended")
     in_turn = (r for r in reports if r.revision == 0 and r.window_start not in version.on_request_ms)
-    for earlier, later in pairwise(in_turn):
+    again = (r for r in reports if r.revision == 0 and r.window_start in version.again_starts_ms)
+    for earlier, later in chain(pairwise(in_turn), pairwise(again) if version.asked_ms else ()):
         if later.window_start <= earlier.window_start:
             yield Violation(Promise.IN_ORDER, f"{later.title}: came after {earlier.title}")
 
@@ -87,21 +86,16 @@ def check_revisions(reports: Sequence[Report]) -> Iterator[Violation]:
 def check_deadlines(version: Version, settings: Settings, outages: Outages) -> Iterator[Violation]:
     question, windows = version.question, by_window(version.reports)
     last_reported_ms = max(windows, default=-1)
-    # What comes on request has no deadline, but must keep coming.
-    retold_ms = [windows[ms][0].reported_at for ms in version.on_request_ms.intersection(windows)]
-    is_overdue = (
-        outages.base_has_had_ms(max([version.asked_ms, *retold_ms]), CATCH_UP_MS) <= settings.finish_ms
-    )
     for start_ms in sorted({*version.again_starts_ms, *question.owed_starts_ms}):
         end_ms = question.end_of(start_ms)
-        due_ms = outages.base_has_had_ms(outages.deadline_from_ms(end_ms), settings.deadline_ms)
-        if start_ms in version.on_request_ms:
-            if start_ms not in windows and is_overdue:
-                yield _never_reported(version, end_ms)
-        elif start_ms in windows:
+        asked_ms = version.asked_ms * (start_ms in version.on_request_ms)
+        due_ms = outages.base_has_had_ms(
+            max(asked_ms, outages.deadline_from_ms(end_ms)), settings.deadline_ms
+        )
+        if start_ms in windows:
             if (first := windows[start_ms][0]).reported_at > due_ms:
                 yield Violation(Promise.ON_TIME, f"{first.title}: {seconds(first.reported_at - due_ms)} late")
-        elif due_ms <= settings.finish_ms or start_ms < last_reported_ms:
+        elif due_ms <= settings.finish_ms or (start_ms < last_reported_ms and not asked_ms):
             yield _never_reported(version, end_ms)
 
 

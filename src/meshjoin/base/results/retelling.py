@@ -72,7 +72,7 @@ class Retelling:
         self._asked_from[place:][is_lacked[place:]], self._may_be_lacked = place, True
         for query_id in set(query_ids) - self._asked_ms.keys():
             self._note_reader(now_ms, query_id)
-        if missed and missed not in self._missed:
+        if missed and missed not in self._missed and not self._lost.is_still_owed(missed):
             self._missed.add(missed)
             self._afresh.add(missed)
             self._is_saved = False
