@@ -14,7 +14,7 @@ from meshjoin.query.pushdown.driver import plan_query
 from meshjoin.verify.verdict import verify
 from tests.planner.drawn import FIRST_TIGHT_SEED, drawn_workload
 from tests.planner.drawn_trials import draw, play
-from tests.support.known_issues import promised
+from tests.support.known_issues import known_issue, promised
 
 
 def budgets_exceeded(seed, longest_s, names, folder, battery_j=Hardware.battery_j):
@@ -112,3 +112,11 @@ def test_bursts_of_seconds_take_air_time_and_drain_nodes_that_send_nothing(seed,
 def test_a_small_mesh_has_room_for_orders_over_links_that_are_a_little_worse_than_they_look(seed, tmp_path):
     _, verdict = play(draw(seed, tmp_path), tmp_path / "run")
     assert verdict.ok, verdict.violations
+
+
+@known_issue("spells-feed-on-their-own-news")
+def test_a_slow_mesh_whose_queries_are_all_refused_lasts_the_season_in_bursts_of_loss(tmp_path):
+    for seed in 9082, 9136:
+        records, verdict = play(draw(seed, tmp_path), tmp_path / str(seed))
+        assert not any(each.admitted for each in records)
+        promised(verdict.energy.days >= 180, verdict.energy.days)

@@ -17,6 +17,8 @@ from tests.support.mesh import summary
 def test_a_base_that_drops_a_query_unasked_does_not_pass(tmp_path):
     scenario, site = showers(tmp_path / "scenario"), tmp_path / "site"
     meshjoin("init", site, "--scenario", scenario.folder, "--clock", "emulated", *ports())
+    first = (texts := site / "deployment" / "queries.sql").read_text()
+    texts.write_text(f"{first}\n{summary('given', 'SELECT max(mm) FROM rain')};")
     with commands(tmp_path / "log") as start, Client.for_run(site) as client:
         base = start("serve", site)
         start("emulate", scenario.folder, "--base", site, "--speed", 40)
@@ -26,6 +28,7 @@ def test_a_base_that_drops_a_query_unasked_does_not_pass(tmp_path):
         client.drop("asked")
         base.terminate()
         base.wait()
+    texts.write_text(first)
     (site / AUDIT_NAME).unlink()  # as on a standby, whose store has the lines
     assert (verdict := meshjoin("verify", scenario.folder, site)).returncode == 0, verdict.stdout
     with (

@@ -23,7 +23,7 @@ from meshjoin.service.deposit import Deposit
 from meshjoin.service.drills import EmulatorHandle, ask_emulator_of, has_emulator
 from meshjoin.service.folder import Folder
 from meshjoin.service.lost_fleet import changes_in, lost_changes, make_again
-from meshjoin.service.restored import MAY_LACK_FLEET, take_up_backup, unstored_queries
+from meshjoin.service.restored import MAY_LACK_FLEET, note_given_queries, take_up_backup, unstored_queries
 from meshjoin.service.rollback import Receipt, Rollback
 from meshjoin.service.shared_records import complete_audit
 from meshjoin.store.abandoned import give_up_earlier_log
@@ -133,6 +133,7 @@ class Loop(BaseLoop):
                 has_standby=bool(folder.roster),
             )
         )
+        note_given_queries(self._base.store, folder)
         texts = unstored_queries(self._base.store, folder, now_ms)
         for query, since_ms in texts.items():
             self._base.submit(now_ms, query.sql, since_ms)

@@ -1,12 +1,14 @@
 """What a base does first with a store that has come from a backup, and that no log has brought up to date."""
 
 import sqlite3
+from contextlib import suppress
 from typing import Any
 
 from meshjoin.node.log import horizon_ms
 from meshjoin.scenario.model import ScheduledQuery
 from meshjoin.serve.users import USERS, USERS_NAME, remove_users, stored_users, upgrade_users
 from meshjoin.service.folder import Folder
+from meshjoin.store.errors import StoreError
 from meshjoin.store.restored import RESTORED, mark_in
 from meshjoin.store.store import Store
 from meshjoin.store.tables import state_of
@@ -15,6 +17,7 @@ from meshjoin.store.tables import state_of
 VOUCHED_NAME = "users.vouched"  # by their owner
 DOUBTED_NAME = "users.doubted"  # it was one of several bases, so the others may have outlived its log
 _OWED_SINCE = "queries owed since"  # a key of the state
+GIVEN_QUERIES = "given queries"  # another: every name that the folder's queries.sql has had at a start
 BACKUPS_ENDED = "restored backups ended"  # another: when each did, that this store has come through
 MAY_LACK_FLEET = "may lack changes of the fleet"  # another: true until a gateway has shown its deposit
 
@@ -50,6 +53,14 @@ def _has_heard_its_mesh(store: Store) -> bool:
 def _last_list_of_earlier_release(db: sqlite3.Connection) -> Any:
     sql = "SELECT key FROM state WHERE key GLOB 'users *' AND key != ? ORDER BY rowid DESC"
     return (found := db.execute(sql, [USERS]).fetchall()) and state_of(db, found[0][0])
+
+
+def note_given_queries(store: Store, folder: Folder) -> None:
+    """No request in the audit log accounts for those. With no room, a later start notes them."""
+    noted = set(store.state(GIVEN_QUERIES) or ())
+    if new := {query.name for query in folder.queries} - noted:
+        with suppress(StoreError):
+            store.put_state(GIVEN_QUERIES, sorted(noted | new))
 
 
 def unstored_queries(store: Store, folder: Folder, now_ms: int) -> dict[ScheduledQuery, int]:

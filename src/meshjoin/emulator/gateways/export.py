@@ -27,7 +27,7 @@ from meshjoin.scenario.model import Fault, Scenario, Trace
 from meshjoin.serve.logs import AUDIT_NAME
 from meshjoin.service.folder import WARMED_UP, Folder
 from meshjoin.service.lost_fleet import FIRST_MADE
-from meshjoin.service.restored import BACKUPS_ENDED
+from meshjoin.service.restored import BACKUPS_ENDED, GIVEN_QUERIES
 from meshjoin.service.shared_records import stored_audit, whole_audit
 from meshjoin.store.snapshot import Snapshot
 
@@ -63,7 +63,10 @@ def export(scenario: Scenario, deployed: Folder, emulator: Path, run: Path, unti
         "first_fleet": made.registry.nodes,
         "unwired_ms": (apart_ms := unwired_ms(legs, gateways, ended_ms)),
         "undone_ms": list(_undone_ms(archive.state(BACKUPS_ENDED) or (), apart_ms, run)),
-        "given_queries": [query.name for query in (*deployed.queries, *scenario.queries)],
+        "given_queries": [
+            *(archive.state(GIVEN_QUERIES) or ()),
+            *(query.name for query in (*deployed.queries, *scenario.queries)),
+        ],
         "taken_back": [version for version, _ in archive.state(FIRST_MADE) or ()],
     }
     (run / "run.json").write_text(json.dumps(facts))
