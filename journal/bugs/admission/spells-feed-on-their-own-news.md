@@ -37,3 +37,5 @@ Answers to floods were up to 1,150, orders 310 to 440, reports of broken links 2
 
 Three earlier forms of the ration fell short. If it lapsed two hours after the last spell, the silence that it had brought ended it, and the storm began again. If pleas for a parent could use all of it, they left nothing for the answers.
 And if news that was on its way was tried to the end, the first two minutes came to 109 to 208 days.
+
+**Still open:** [drawn workload](../../checks/drawn-workloads.md) 9082 runs no query, and drains at a rate of 107 days from its tenth minute to its twentieth. It was not traced (`test_a_slow_mesh_whose_queries_are_all_refused_lasts_the_season_in_bursts_of_loss`).

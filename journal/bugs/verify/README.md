@@ -37,3 +37,4 @@
 | [verify-blames-an-edit-of-a-paused-query](verify-blames-an-edit-of-a-paused-query.md) | The verifier took two kinds of request for a base's own doing | None. |
 | [verify-blames-the-last-season](verify-blames-the-last-season.md) | After a new `commissioned`, `verify` called all earlier windows false | None. |
 | [verify-wants-a-sensor-for-where-false](verify-wants-a-sensor-for-where-false.md) | The verifier wanted a stopped sensor listed by a query that reads no station | None. |
+| [verify-blames-a-query-taken-out-of-its-file](verify-blames-a-query-taken-out-of-its-file.md) | `meshjoin verify` failed a deployment whose operator had taken a query out of `queries.sql` | One small commit at a start that finds a new name. |

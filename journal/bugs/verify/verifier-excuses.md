@@ -18,4 +18,4 @@ In a run that served its API, each new text, stop, table and change of the fleet
 
 **Since then,** a deployment is held to its audit log too, from the store and the file together. Three kinds of change need no request: the first text of a name in `queries.sql`, a change of the fleet that a gateway gave back, and one whose request retention may have removed.
 A request that was answered with 4xx excuses nothing. `tests/service/test_verified_requests.py` replaces a test that told the verifier to take changes on trust, and then wanted one blamed.
-Requests are still only counted, and a resumption is not. A query that only a deployment's `queries.sql` gave is blamed once it is taken out of that file. So is a change whose line a restore by `a52fd728` lost.
+Requests are still only counted, and a resumption is not. By reading, a change is blamed if a restore by `a52fd728` lost its line.
