@@ -15,3 +15,5 @@
 **Tried and failed.** To refuse any cast that fails on admission's made-up readings, which include each type's extremes. Run on 11 texts, that refused the one above. It also refused five that no real reading fails: `avg(saturation)::DECIMAL(5,2)`, `max(saturation)::DECIMAL(4,1)`, `(saturation / 100)::DECIMAL(4,3)`, `round(saturation)::UTINYINT` and `(mm * 10)::UINTEGER`. And it admitted `sum(mm)::SMALLINT` and `ts::INT`, which can fail. It would take a declared range for each column.
 
 **Narrowed since.** Such a cast is now tried on the past season's snapshots that hold each column's greatest and least value. Those were measured, so it refuses nothing that real readings would not fail (`tests/query/sandbox/test_past_casts.py`). That costs two more runs of a text that has a cast. For a reading that no season has shown, the proof above stands.
+
+**That was wrong at first.** An independent check found that `0c9684cd` refused a cast of a trend or a rate. A snapshot has one reading of each node, so those were NaN or infinite. The trial is now made only if every cast is of one row's own values, other than `ts`. The same file tests that.

@@ -23,3 +23,16 @@ def test_a_cast_that_a_reading_of_the_past_season_fails_is_refused(value, tenths
 @pytest.mark.parametrize("value", ["mm::TINYINT", "sum(mm)::TINYINT", "TRY_CAST(9 * mm AS TINYINT)"])
 def test_but_none_that_only_made_up_readings_would_fail(value):
     assert not flaw_in(value, 0, 900, 1_000, 5)
+
+
+@pytest.mark.parametrize(
+    "value",
+    [
+        "regr_slope(mm, ts)::DECIMAL(9, 1)",
+        "(sum(mm) / (max(ts) - min(ts)))::INTEGER",
+        "count(*) - 3 AS mm_or_more, mm_or_more::UINTEGER",
+        "(ts - 1000)::UBIGINT",
+    ],
+)
+def test_nor_one_that_fails_only_because_a_snapshot_has_one_reading_of_each_node(value):
+    assert not flaw_in(value, 0, 900, 1_000, 5)

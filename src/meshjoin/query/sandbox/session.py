@@ -28,8 +28,14 @@ from meshjoin.query.sandbox.spellings import check_collations, check_types
 from meshjoin.query.sandbox.steadiness import is_steady
 from meshjoin.query.sandbox.tables import NODES_TABLE, lookup_table, measuring, nodes_table, sensor_table
 from meshjoin.query.sandbox.ties import with_ties_broken
-from meshjoin.query.sandbox.tree import Node, Refusal, walk, with_receiver
-from meshjoin.query.sandbox.trials import casts_text, is_failed_cast, past_windows, trial_windows
+from meshjoin.query.sandbox.tree import Node, Refusal, with_receiver
+from meshjoin.query.sandbox.trials import (
+    casts_only_values,
+    casts_text,
+    is_failed_cast,
+    past_windows,
+    trial_windows,
+)
 
 RESERVED_COLUMNS = ("report", "provisional", "window_status")  # files carry these around the select list
 LONGEST_PROBLEM = 300
@@ -167,7 +173,7 @@ class Sandbox:
             plan = self._ask("bind", prepared.select, self._tables(prepared.tables, self.no_readings, None))
             if len(plan) <= LARGEST_TREE_BYTES:
                 check_possible(_read_plan(plan))
-            if any(part.get("class") == "CAST" and not part.get("try_cast") for part in walk(prepared.tree)):
+            if casts_only_values(prepared.tree, self._column_names):
                 for readings in past_windows(self._deployment):
                     self.run(prepared, readings)
         except Refusal as refusal:

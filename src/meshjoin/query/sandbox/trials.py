@@ -6,7 +6,7 @@ whenever a reading gets as far as it. In each trial every station takes one read
 query's conditions may let through: an extreme, zero, or one at or next to a number that the query mentions.
 """
 
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from contextlib import suppress
 from itertools import islice
 
@@ -14,10 +14,13 @@ import numpy as np
 
 from meshjoin.deployment import Deployment, value_range
 from meshjoin.query.boxes import Readings
+from meshjoin.query.model import fold_case
+from meshjoin.query.sandbox.calls import is_row_wise
 from meshjoin.query.sandbox.process import QueryFailed
-from meshjoin.query.sandbox.tree import Node, walk
+from meshjoin.query.sandbox.tree import Node, column_name, walk
 
 MOST_NUMBERS = 4  # of the query's. Each takes three trials
+_OF_OTHER_VALUES = "WINDOW", "SUBQUERY", "STAR", "POSITIONAL_REFERENCE"
 
 
 def is_failed_cast(failure: QueryFailed) -> bool:
@@ -50,6 +53,30 @@ def trial_windows(query: Node, deployment: Deployment) -> Iterator[Readings]:
                 scaled = np.round(number * 10**column.scale) + step
                 values[kinds == name, at] = np.clip(scaled, *value_range(column))
         yield Readings(sensors, np.zeros(len(sensors), np.int64), values)
+
+
+def casts_only_values(query: Node, columns: Collection[str]) -> bool:
+    """Whether it has casts, and each is of one row's own `columns`. A snapshot has one reading of each node
+    and no true time, so whatever else is worked out from it, such as a rate, is made up."""
+    parts = list(walk(query))
+    given = (
+        name
+        for p in parts
+        for name in (p.get("alias", ""), *p.get("aliases", ()), *p.get("column_name_alias", ()))
+    )
+    own = {"", *set(columns).difference(map(fold_case, given), ["ts"])}
+    cast = [
+        each
+        for part in parts
+        if part.get("class") == "CAST" and not part.get("try_cast")
+        for each in walk(part)
+    ]
+    return bool(cast) and all(
+        is_row_wise(part)
+        if part.get("class") == "FUNCTION"
+        else part.get("class") not in _OF_OTHER_VALUES and column_name(part) in own
+        for part in cast
+    )
 
 
 def past_windows(deployment: Deployment) -> Iterator[Readings]:
