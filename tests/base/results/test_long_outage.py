@@ -31,8 +31,8 @@ def counting(owner, name):
     return patch.object(owner, name, autospec=True, side_effect=getattr(owner, name))
 
 
-def back_after(folder, away_ms, *texts):
-    workload = Workload(deployment_of("base", "rain soil", seconds=10**6))
+def back_after(folder, away_ms, *texts, columns=("rain soil",)):
+    workload = Workload(deployment_of("base", *columns, seconds=10**6))
     folder.mkdir(exist_ok=True)
     with patch.object(offline, "workload_of", lambda *_: workload):
         base = Offline(folder, (), *texts)
@@ -66,6 +66,15 @@ def test_no_turn_has_a_whole_week_of_windows_to_go_through(tmp_path):
     base = back_after(tmp_path, 7 * 24 * HOUR_MS, FLASH_FLOOD, COUNT)
     base.windows.open_ended(base.now_ms, base.now_ms, base.standing())
     assert 0 < len([*base.windows.unreported]) < 2_100
+
+
+def test_nor_does_one_commit_grow_with_the_mesh(tmp_path):
+    base = back_after(tmp_path, 24 * HOUR_MS, COUNT, columns=["rain " * 10] * 20)
+    base.windows.open_ended(base.now_ms, base.now_ms, standing := base.standing())
+    base.windows.settle(base.now_ms, standing)
+    assert base.store.last_report == 500
+    base.windows.publish_answered(base.now_ms, standing)
+    assert [each.window_start for each in base.reports()] == [START_MS + 30_000 * n for n in range(1_000)]
 
 
 def test_each_report_is_as_if_its_window_had_been_judged_by_itself(tmp_path, monkeypatch):

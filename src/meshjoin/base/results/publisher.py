@@ -45,6 +45,8 @@ LEAST_LEAD_MS = 1_000  # for a window that is dearer than the one before, or a s
 RETRYING_MS = (
     500  # while no SQL engine starts. The window is then reported as failed, and is tried again later
 )
+NAMED_AT_ONCE = 100_000
+"""Sources, in one commit of like statements. Those are made in no time, so no `Turn` limits them."""
 LAST_UNPROVABLE = "last report before digests"  # a key of the state. The evidence up to that one is void
 
 
@@ -233,8 +235,10 @@ class Publisher:
 
     def _answered(self, now_ms: int) -> dict[Statement, Answer | None]:
         """Those that wait for no earlier statement of their queue."""
-        answers, waiting = dict[Statement, Answer | None](), set()
+        answers, waiting, named = dict[Statement, Answer | None](), set(), 0
         for statement, job in self._jobs.items():
+            if statement.likeness and named >= NAMED_AT_ONCE:
+                waiting.add(statement.queue)
             if (
                 statement.is_next
                 and not job.answer.done()
@@ -255,6 +259,7 @@ class Publisher:
                     answers[statement] = self._failed(statement, error)
             else:
                 answers[statement] = job.answer.result()
+                named += len(statement.missing)
         return answers
 
     def _failed(self, statement: Statement, error: OSError) -> Answer:
