@@ -38,7 +38,6 @@ class Judge:
         self._register, self._cause, self._name, self._rule = register, cause, name, rule
         self._timeline, self._site_of = timeline, site_of
         self._open, self._raised = register.of(name), set[Place]()
-        self._newest: list[Finding] = []
         self._worse = set[Place]()  # whose match in this window is new, or worse than it was
 
     def take(self, finding: Finding, is_running: bool, is_new_rule: bool) -> None:
@@ -47,7 +46,6 @@ class Judge:
         if earlier:
             finding = finding._replace(pages=earlier.pages, told=earlier.told, spanned=earlier.spanned)
         timeline.revise(finding)
-        self._newest = timeline.newest()
         for place, match in finding.matches.items():
             before = earlier and earlier.matches.get(place)
             if not before or RANKS[before.severity] < RANKS[match.severity]:
@@ -63,10 +61,10 @@ class Judge:
         timeline.save()
 
     def _follow_newest(self, is_running: bool) -> None:
-        newest, may_clear = self._newest[0], self._timeline.would_clear(self._newest)
+        newest = self._timeline.newest
         for place, alarm in self._open.items():
             why = newest.doubt_of(place)
-            is_over = may_clear and all(each.is_quiet(place) for each in self._newest)
+            is_over = self._timeline.is_over(place)
             if (place in self._raised and newest.is_quiet(place)) or (is_over and not self._is_newest(0)):
                 why = self._why_unwatched(newest, place, alarm)
             if is_over and not why:
@@ -85,7 +83,7 @@ class Judge:
         if self._is_told(place, near) and (alarm := self._alarm_of(place, near)):
             page = timeline[near].told[place]
             is_plain = page.covers(match) or RANKS[match.severity] > RANKS[alarm.severity]
-            if is_plain and (alarm.state in OPEN or place not in self._newest[0].matches):
+            if is_plain and (alarm.state in OPEN or place not in self._timeline.newest.matches):
                 self._span(place, [near, 0])
                 return self._tell(place, alarm, [0], [page])
         self._weigh(place, timeline.spell(place, 0))
@@ -235,7 +233,7 @@ class Judge:
         return self._register.numbered(self._timeline[at].told[place].alarm)
 
     def _is_newest(self, at: int) -> bool:
-        return self._timeline[at][:2] == self._newest[0][:2]
+        return self._timeline[at][:2] == self._timeline.newest[:2]
 
 
 def _rank(page: Page) -> int:

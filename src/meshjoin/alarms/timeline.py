@@ -6,6 +6,7 @@ It follows from the latest report of each window, and not from the order in whic
 
 import zlib
 from collections.abc import Iterator, Sequence
+from functools import cached_property
 from itertools import pairwise
 
 from meshjoin.alarms import records
@@ -50,7 +51,19 @@ class Timeline:
         self._changed.add(at)
         return self._findings[at]
 
-    def newest(self) -> list[Finding]:
+    @cached_property
+    def newest(self) -> Finding:
+        """Once window 0 has been revised."""
+        return self._read("<", (LATEST_MS, 0), 1)[0] if self.get(1) else self[0]
+
+    def is_over(self, place: Place) -> bool:
+        """Whether the newest windows clear its alarm."""
+        if not self.newest.is_quiet(place):
+            return False
+        return self.would_clear(self._last) and all(each.is_quiet(place) for each in self._last)
+
+    @cached_property
+    def _last(self) -> list[Finding]:
         """As many as can clear an alarm, the newest first."""
         count = self._rule.clear_after
         by_window = {each[:2]: each for each in (*self._read("<", (LATEST_MS, 0), count), self[0])}

@@ -65,6 +65,7 @@ class Sighting:
     node_columns: Collection[str] = ()
     failure: str | None = None
     leavers: Collection[int] = ()
+    _doubts: dict[tuple, dict[Place, str]] = field(default_factory=dict, init=False, compare=False)
 
     @classmethod
     def of(
@@ -125,15 +126,21 @@ class Sighting:
         retired = {node for node in causes if causes[node] == RETIRED}.difference(self.leavers)  # untraced
         if unbounded := [node for node in causes if by_node is None or node in everywhere or node in retired]:
             return (), {(): _lacking(unbounded, causes)}
-        lacking = defaultdict(list)
-        for node in causes:
-            for key in (by_node or {}).get(node, ()):
-                lacking[key].append(node)
-        doubts = {key: _lacking(lacking[key], causes) for key in sorted(lacking, key=repr)}
+        doubts = dict(self._by_place(causes))
         if blind := self.unwatched([place for place in in_alarm if place not in self.matches], why_blind):
             traced = traced if doubts else [*range(len(self.rule.place))]
             doubts |= {tuple(place[at] for at in traced): why for place, why in blind.items()}
         return traced, doubts
+
+    def _by_place(self, causes: dict[int, str]) -> dict[Place, str]:
+        """An outage's thousands of reports share one sighting, and have the same causes."""
+        if (named := tuple(causes.items())) not in self._doubts:
+            lacking = defaultdict(list)
+            for node in causes:
+                for key in (self.reach.by_node or {}).get(node, ()):
+                    lacking[key].append(node)
+            self._doubts[named] = {key: _lacking(lacking[key], causes) for key in sorted(lacking, key=repr)}
+        return self._doubts[named]
 
     def unwatched(
         self, places: Collection[Place], why_blind: Callable[[Place, bool], str | None]
