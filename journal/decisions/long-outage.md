@@ -6,12 +6,13 @@
 |---|---|
 | report the present first | clients and alarms rely on the order. Not built |
 | one report for a run of windows | every reader would have to change, and each window still needs its own revision. Not built |
-| only take the backlog out of each turn's work | judging and answering a window then still took about 3 ms on two nodes, as its revision does now: two minutes in all |
+| only take the backlog out of each turn's work | judging and answering a window then still took about 3 ms of the base's processor time on two nodes, as its revision does now: two minutes in all |
 | cache answers by their input | judging and naming grow with the sources, and would remain. Not built |
 | **one statement and one answer for all of a text's blank windows** | chosen. What is left is the store's write |
 
-- **Hurried.** Only the newest 500 windows of an outage, and all of its last two deadlines, wait for their sources. The rest are due at once, and nothing is fetched for them first, so they stay blank. They had no route, so their reports may name anybody.
-- **Opened 2,000 at a time,** shared out among the texts, so that a slow one holds up no other.
+- **Hurried.** The newest 500 windows of an outage, and all of its last two deadlines, have their full time. Each older one falls due sooner by twice what the windows after it could take to answer. So about 3,800 wait for their sources on a small mesh, and 1,600 on 300 nodes. The rest are due at once, and nothing is fetched for them first, so they stay blank.
+  At first all but those 500 were due at once. An independent check objected that a small mesh could complete far more in time.
+- **Opened 2,000 at a time,** shared out among the texts, so that a slow one holds up no other. One commit names about 100,000 sources at most. Without that, a turn with alarms on 289 nodes took 5 s, and grew with the mesh.
 - **Blank** means: no reading, no batch of the text's blocks, and the same word on each source as in the window that was judged. Not so a long total, a window with a leaver, or one in which a condition on `ts` may have settled a pair.
 - **Revised after the present,** oldest first, and only as fast as the sources answer. To judge them all at once would hold an entry for each window and source.
 
@@ -26,11 +27,22 @@ On the wall clock, eight hours and 40 queries, one run each, on a machine with o
 | 288 nodes, half of the queries joins | not run | 46 s. All but the newest took 31 s, seven eighths of the loop's time in publishing |
 | a week's outage, off line: the processor time of the longest of the first three turns | 8.7 s | 0.8 s |
 
+Those runs had all but the newest 500 due at once. So had these three:
+
+- With two bases and three members of etcd, the latest window came after 23 s. The active base was killed among the revisions. There was no other takeover, and no late window.
+- On 2 nodes with 40 alarms, 42 s.
+- On 288 nodes with ten alarms by node, 84 s, and `status` warned. Each report worded every place's doubt afresh, and read the last windows' back. Without that, 57 s.
+
+With the older windows falling due in turn, and ten alarms: eight hours on 2 nodes took 44 s, and 2,241 first reports were final. Two hours on 288 nodes took under 49 s.
+
+**Cost.** In a simulated outage of two hours, with 120 nodes, eight queries and only 500 windows waiting, there were 1,416 more reports. All windows were complete within 150 s, before and after, and the verifier found nothing.
+
 The first turn grew with the outage. At 20 s it causes a takeover, which is projected at 16 days for 40 queries, or 40 hours for 400. The successor allows twice as long, so it would not have repeated for ever. The watchdog's 120 s would have, at six times those lengths.
 
 ## What is left
 
-- A report takes about 0.7 ms to write to both copies. So over some 60,000 windows are late: `day-long-outage-is-late`.
+- A report takes about 0.7 ms to write to both copies. So over some 60,000 windows are late, or 35,000 with hundreds of nodes and alarms: `day-long-outage-is-late`.
 - Windows that are not blank take milliseconds each, as before. So are those that a gateway has kept, and all that a base has heard while its disk was full.
 - Each round still goes through all the incomplete windows a few times. A restart before they are revised judges them all.
-- The emulator could not keep up with 288 nodes on that machine, so their revisions were not seen on the wall clock. Nor was any of this run with standbys.
+- The emulator could not keep up with 288 nodes on that machine, so their revisions were not seen on the wall clock.
+- Sources that stay out of reach do not hold the judging back, or the others' logs could wrap unasked. So, as after any wide damage, memory grows with the windows times those sources: `dark-mesh-fills-memory`. With 880 of 900 nodes away, an independent check saw 430 MB more in four minutes. To shelve such windows early would stop their ageing. Nothing was tried.

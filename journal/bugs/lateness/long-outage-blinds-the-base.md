@@ -10,6 +10,6 @@
 
 **Test.** `tests/base/results/test_long_outage.py`
 
-**Cost.** Those windows name their sources at first, and each needs a revision, even on a mesh so small that some would have been complete. Some 60,000 windows still take a minute to write: `day-long-outage-is-late`.
+**Cost.** Those windows name their sources at first, and each needs a revision. Some 60,000 windows still take a minute to write: `day-long-outage-is-late`.
 
 **Tried and failed.** Nothing.

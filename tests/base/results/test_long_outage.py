@@ -4,6 +4,10 @@ from unittest.mock import patch
 
 import pytest
 
+from meshjoin.alarms.findings import Finding
+from meshjoin.alarms.model import Rule
+from meshjoin.base.alarms import places
+from meshjoin.base.alarms.keeper import Alarms
 from meshjoin.base.results import deadlines, windows
 from meshjoin.base.results.blanks import Blanks
 from meshjoin.base.results.examiner import Examiner
@@ -41,6 +45,12 @@ def back_after(folder, away_ms, *texts, columns=("rain soil",)):
     return base
 
 
+@pytest.fixture
+def little_time(monkeypatch):
+    """As on the largest mesh, only the newest windows can wait for their sources."""
+    monkeypatch.setattr(deadlines, "WINDOW_MS", 60_000)
+
+
 def report_all(base):
     """In turns of a second, with no revisions."""
     base.windows.open_ended(base.now_ms, base.now_ms, base.standing())
@@ -50,7 +60,7 @@ def report_all(base):
     return base.reports()
 
 
-def test_a_nights_windows_are_reported_in_order_and_few_are_judged_or_answered(tmp_path):
+def test_a_nights_windows_are_reported_in_order_and_few_are_judged_or_answered(tmp_path, little_time):
     base = back_after(tmp_path, 8 * HOUR_MS, *(texts := (FLASH_FLOOD, FLAGS, TOTAL, COUNT, CLOSE)))
     with counting(Examiner, "find_needs") as judged, counting(Answerer, "answer") as answered:
         reports = report_all(base)
@@ -62,13 +72,20 @@ def test_a_nights_windows_are_reported_in_order_and_few_are_judged_or_answered(t
     assert reports[-1].reported_at <= base.windows.back_ms + 60_000
 
 
+def test_the_windows_of_a_shorter_outage_all_wait_for_their_sources(tmp_path):
+    base = back_after(tmp_path, 2 * HOUR_MS, FLASH_FLOOD, CLOSE, query("third"))
+    base.windows.open_ended(base.now_ms, base.now_ms, standing := base.standing())
+    lacking = base.windows.settle(base.now_ms + 30_000, standing)
+    assert not base.reports() and min(need.start_ms for need in lacking.excused.values()) == START_MS
+
+
 def test_no_turn_has_a_whole_week_of_windows_to_go_through(tmp_path):
     base = back_after(tmp_path, 7 * 24 * HOUR_MS, FLASH_FLOOD, COUNT)
     base.windows.open_ended(base.now_ms, base.now_ms, base.standing())
     assert 0 < len([*base.windows.unreported]) < 2_100
 
 
-def test_nor_does_one_commit_grow_with_the_mesh(tmp_path):
+def test_nor_does_one_commit_grow_with_the_mesh(tmp_path, little_time):
     base = back_after(tmp_path, 24 * HOUR_MS, COUNT, columns=["rain " * 10] * 20)
     base.windows.open_ended(base.now_ms, base.now_ms, standing := base.standing())
     base.windows.settle(base.now_ms, standing)
@@ -77,7 +94,21 @@ def test_nor_does_one_commit_grow_with_the_mesh(tmp_path):
     assert [each.window_start for each in base.reports()] == [START_MS + 30_000 * n for n in range(1_000)]
 
 
-def test_each_report_is_as_if_its_window_had_been_judged_by_itself(tmp_path, monkeypatch):
+def test_an_alarm_does_not_go_through_all_its_places_again_for_each_blank_window(tmp_path, little_time):
+    by_node = summary("wet", "SELECT node, sum(mm) AS mm FROM rain GROUP BY node")
+    base = back_after(tmp_path, 24 * HOUR_MS, by_node, columns=["rain rain rain"])
+    base.windows._publisher._alarms = alarms = Alarms(base.deployment, base.store, base.catalog, bytes(16), 0)
+    alarms.set_rule(0, "wet", Rule(place=("node",)))
+    base.windows.open_ended(base.now_ms, base.now_ms, standing := base.standing())
+    with (
+        counting(places, "_lacking") as worded,
+        patch.object(Finding, "of_json", wraps=Finding.of_json) as read_back,
+    ):
+        base.windows.settle(base.now_ms, standing)
+    assert base.store.last_report >= 2_000 and (worded.call_count, read_back.call_count) == (3, 0)
+
+
+def test_each_report_is_as_if_its_window_had_been_judged_by_itself(tmp_path, monkeypatch, little_time):
     monkeypatch.setattr(deadlines, "MOST_DUE_TOGETHER", 1)
 
     def said(folder):
@@ -100,7 +131,7 @@ def test_each_report_is_as_if_its_window_had_been_judged_by_itself(tmp_path, mon
 
 
 @pytest.mark.parametrize("fault", ["crash", "pause"])
-def test_the_windows_that_waited_for_nobody_are_all_completed(monkeypatch, fault):
+def test_the_windows_that_waited_for_nobody_are_all_completed(monkeypatch, little_time, fault):
     monkeypatch.setattr(deadlines, "MOST_DUE_TOGETHER", 30)
     monkeypatch.setattr(windows, "OPENED_AT_ONCE", 30)
     mesh = line_of("base", "rain", "soil", seconds=2_100).running(*TEXTS)
@@ -112,7 +143,7 @@ def test_the_windows_that_waited_for_nobody_are_all_completed(monkeypatch, fault
     assert copied.call_count > 100 and set(last_words.values()) == {"complete"}
 
 
-def test_a_blank_window_that_is_shelved_waits_for_its_sources(tmp_path, monkeypatch):
+def test_a_blank_window_that_is_shelved_waits_for_its_sources(tmp_path, monkeypatch, little_time):
     monkeypatch.setattr(deadlines, "MOST_DUE_TOGETHER", 1)
     monkeypatch.setattr(windows.Windows, "_horizon_ms", lambda *_: 300_000)
     base = back_after(tmp_path, HOUR_MS, COUNT)
@@ -137,8 +168,19 @@ def test_status_warns_for_as_long_as_a_window_is_past_its_deadline(monkeypatch):
     assert not warnings_at(333)
 
 
+@known_issue("dark-mesh-fills-memory")
+def test_the_base_holds_no_entry_for_each_window_and_each_source_that_is_out_of_reach(tmp_path):
+    base = back_after(tmp_path, HOUR_MS, COUNT, columns=["rain " * 10] * 20)
+    base.step(cut_off=base.sources, end_ms=base.now_ms)
+    assert base.windows.incomplete_windows == 120
+    held = sum(map(len, base.windows._waiting_for.values()))
+    promised(held < 120 * 200 / 2, held)
+
+
 @known_issue("day-long-outage-is-late")
-def test_the_present_does_not_wait_for_a_write_to_the_store_for_each_window_of_the_outage(tmp_path):
+def test_the_present_does_not_wait_for_a_write_to_the_store_for_each_window_of_the_outage(
+    tmp_path, little_time
+):
     base = back_after(tmp_path, 24 * HOUR_MS, COUNT)
     with counting(Store, "add_report") as written:
         assert len(report_all(base)) == 2_880

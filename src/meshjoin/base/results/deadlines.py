@@ -8,6 +8,7 @@ from meshjoin.base.results.stalls import Stalls
 
 MARGIN_MS = 700
 MOST_DUE_TOGETHER = 500  # windows. So many can be answered in the last seconds before their deadline
+WINDOW_MS, STATION_MS = 15, 0.1  # about twice what it takes to judge and answer one, and more by the station
 NAMED_QUERIES = 3
 
 
@@ -20,7 +21,8 @@ class Deadlines:
         self.back_ms = now_ms  # when the base was started: no deadline counts from before
         self.stalls, self.pace = Stalls(), Pace()
         self.hurried_before_ms = 0
-        """A window that ended before this waits for no source, or it would make the present ones late."""
+        """A window that ended before this falls due in time for all the later ones to be answered."""
+        self._windows_per_ms = 0.0
 
     @property
     def ready_ms(self) -> int:
@@ -32,18 +34,24 @@ class Deadlines:
         return max(self.back_ms, self.stalls.ended_ms)
 
     def note_outage(self) -> None:
-        """Of the windows that ended while the base was away, only the newest can be waited for."""
+        """Of the windows that ended while the base was away, only the newest can have their full time."""
         if per_ms := sum(1 / entry.query.windows.advance_ms for entry in self._catalog.owing):
             awaited_ms = max(2 * self._allowed_ms, round(MOST_DUE_TOGETHER / per_ms))
             self.hurried_before_ms = self.watching_ms - awaited_ms
+            self._windows_per_ms = per_ms
 
     def promised_ms(self, end_ms: int) -> int:
         since_ms = max(end_ms, self.ready_ms)
         return since_ms + self.stalls.lost_since_ms(since_ms) + self._allowed_ms
 
     def due_ms(self, window: Window) -> int:
-        if window.end_ms < self.hurried_before_ms:
-            return self.watching_ms
+        due_ms = self._alone_due_ms(window)
+        if (later := (self.hurried_before_ms - window.end_ms) * self._windows_per_ms) <= 0:
+            return due_ms
+        each_ms = WINDOW_MS + STATION_MS * len(window.entry.deployment.stations)
+        return max(due_ms - round(later * each_ms), self.watching_ms)
+
+    def _alone_due_ms(self, window: Window) -> int:
         allowed_ms, lead_ms = self._allowed_ms, self._publisher.lead_ms(window.entry)
         running_ms = max(self.ready_ms, self.stalls.ended_ms)
         is_first_since_start = window.start_ms < running_ms and not self._publisher.has_reported(window.entry)

@@ -398,11 +398,13 @@ class Windows:
             earlier = (ahead[text][0] for text in own[: own.index(entry)] if ahead[text])
             is_in_turn = ahead[entry][0] is window and all(window.end_ms < each.end_ms for each in earlier)
             self._waits.pop(window, None)
-            is_hurried = is_in_turn and window.end_ms < self.deadlines.hurried_before_ms
+            deadline_ms = self.deadlines.due_ms(window)
+            is_due = is_in_turn and now_ms >= deadline_ms
+            is_hurried = is_due and window.end_ms < self.deadlines.hurried_before_ms
             if window.is_judged or not (is_hurried and self._blanks.has_model(window, standing)):
                 self._judge(window, standing)
-            is_settled, deadline_ms = waits.is_settled(window), self.deadlines.due_ms(window)
-            if is_in_turn and (is_settled or now_ms >= deadline_ms):
+            is_settled = waits.is_settled(window)
+            if is_due or (is_in_turn and is_settled):
                 if self.deadlines.reserve_ms and not (is_settled or is_hurried):
                     self._cut_short[window] = deadline_ms + self.deadlines.reserve_ms
                 yield ahead[entry].popleft()
