@@ -270,6 +270,27 @@ def test_an_alarm_rule_is_a_reader_too():
     assert floods(mesh)
 
 
+@pytest.mark.parametrize("is_cut_off", [False, True])
+@pytest.mark.parametrize(("raise_after", "is_told"), [(4, True), (6, False)])
+def test_matches_from_before_the_wipe_still_count_towards_an_alarm(is_cut_off, raise_after, is_told):
+    """Three windows match before it, and two more afterwards."""
+    mesh = in_a_storm(FLASH_FLOOD, seconds=1_200)
+    rule = Rule(place=["gauge"], value="mm", raise_after=raise_after)
+    mesh.base.alarms.set_rule(mesh.simulation.now_ms, "flash_flood", rule)
+    reader = reader_at(mesh, 345)
+    if is_cut_off:
+        mesh.fault("sleep", 3, for_s=400)
+    else:
+        wiped(mesh, 345)
+    mesh.run_to(390).measure(**DRY)
+    if is_cut_off:
+        wiped(mesh, 600)
+    assert bool(floods(mesh.run_to(1_000))) == is_told
+    if not is_cut_off:  # else the rule's stand-ins lack a source, and come afresh like any reader's
+        assert reader.catch_up().has_each_window_once()
+    mesh.keeps_every_promise()
+
+
 def test_a_flood_that_it_had_judged_is_not_raised_again_because_somebody_asks_for_lost_rows():
     mesh, lost = watched_shower(is_cut_off=False)
     Arrears(mesh.archive, lambda lack: lack(mesh.base, 611_000), lambda: False).note_missed(lost.report)

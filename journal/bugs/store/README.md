@@ -2,6 +2,7 @@
 
 | entry | what went wrong | what the fix cost |
 |---|---|---|
+| [wipe-forgets-the-start-of-a-flood](wipe-forgets-the-start-of-a-flood.md) | A wipe forgot the matches that had yet to count towards an alarm | A few more windows are fetched. |
 | [flipped-type-passes-the-scan](flipped-type-passes-the-scan.md) | A flipped bit that turned text into bytes passed the scan | The scan goes once more through the tables that have text. |
 | [copy-moves-the-brokers-bookmark](copy-moves-the-brokers-bookmark.md) | A copy of a base could make the real one skip reports that it had never sent | A backlog is repeated if a later start has written over its spans, or it covers over 20 starts. |
 | [waiting-base-lets-two-things-by](waiting-base-lets-two-things-by.md) | A restored base that waited for a gateway answered a question by the old fleet, and let a new gateway misdate a move | No question can be asked until a gateway connects. |

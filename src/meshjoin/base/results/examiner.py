@@ -74,6 +74,7 @@ class Window:
     retry_ms: int = 0  # if it is owed a try, when that is due
     is_lost: bool = False  # in a wipe, and not yet reported afresh. Its `latest` is then a stand-in
     stand_in: int = 0  # the number of the one that it was opened for
+    is_lead_in: bool = False  # it was final, but its matches may have yet to count towards an alarm
 
     @property
     def is_judged(self) -> bool:

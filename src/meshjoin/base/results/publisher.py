@@ -55,6 +55,7 @@ class Retold(NamedTuple):
 
     number: int = 0  # of the stand-in that it is to get. With none, it is reported afresh
     replaces: Report | None = None  # its stand-in, if there is something new to say
+    is_lead_in: bool = False  # so its alarm rule judges it again
 
 
 class Likeness:
@@ -219,9 +220,9 @@ class Publisher:
                 elif answer and report:
                     self._store.add_report(report, answer.stored)
                     newest[name] = report.report
-                    if self._alarms and not self._was_final(statement):
-                        rows = _rows(statement, answer)
-                        self._alarms.note_report(statement.answer_key, statement.text, rows, report)
+                if answer and report and self._alarms and self._is_for_alarms(statement):
+                    rows = _rows(statement, answer)
+                    self._alarms.note_report(statement.answer_key, statement.text, rows, report)
         for statement, report in reports.items():
             job, entry = self._jobs.pop(statement), statement.entry
             if report and statement.is_next:
@@ -328,10 +329,12 @@ class Publisher:
             return self._retold(report, statement.retold)
         return None if before and _news(before) == _news(report) and not answer.is_changed else report
 
-    def _was_final(self, statement: Statement) -> bool:
-        """Before a wipe. Its alarms have then been raised, and may have been cleared."""
+    def _is_for_alarms(self, statement: Statement) -> bool:
+        """Not if it was final before a wipe: its alarms have then been raised, and may have been cleared."""
+        if not statement.retold or statement.retold.is_lead_in:
+            return True
         wipe, id_, start_ms = self._catalog.wipe, statement.entry.record.id, statement.start_ms
-        return start_ms <= wipe.reported_ms.get(id_, -1) and start_ms not in wipe.unsettled_ms.get(id_, ())
+        return start_ms > wipe.reported_ms.get(id_, -1) or start_ms in wipe.unsettled_ms.get(id_, ())
 
     def _retold(self, report: Report, retold: Retold) -> Report | None:
         """Readers may have asked for one window in two ways."""

@@ -14,11 +14,11 @@ from itertools import islice
 
 import numpy as np
 
+from meshjoin.alarms import records
 from meshjoin.base.catalog import Catalog
 from meshjoin.base.results.examiner import Standing, Window
 from meshjoin.base.results.shelf import TURN_MS
 from meshjoin.store.store import Store, StoreError
-from meshjoin.store.tables import ALARM_RULES
 from meshjoin.store.wiped import ASKED, Asked, Key, LostReports, is_reported
 
 AT_ONCE = 400  # windows of each kind
@@ -43,23 +43,34 @@ class Retelling:
         asked = self._store.read(Asked.of)
         for query_id, at_ms in asked.texts:
             self._note_reader(at_ms, query_id)
-        for query_id in self._watched_texts() - self._asked_ms.keys():
+        for query_id in (watched := self._watched_texts()).keys() - self._asked_ms.keys():
             self._note_reader(self._catalog.wipe.ended_ms, query_id)
         self._missed = {(query_id, start_ms) for query_id, start_ms in asked.afresh}
         self._afresh |= self._missed
-        self._is_saved, self._may_be_lacked = len(self._asked_ms) == len(asked.texts), False
+        self._lead_ins = {key for text in watched.items() for key in self._beside_the_unjudged(*text)}
+        for place in np.flatnonzero(lost.has_stand_in) if self._lead_ins else ():
+            if lost.key_at(int(place)) in self._lead_ins:
+                self._asked_from[place] = len(lost)
+        self._is_saved, self._may_be_lacked = len(self._asked_ms) == len(asked.texts), bool(self._lead_ins)
 
-    def _watched_texts(self) -> set[int]:
-        """An alarm rule is a reader, which had judged all that was published."""
-        names, wiped_ms = (
-            {row[0] for row in self._store.state(ALARM_RULES) or ()},
-            self._catalog.wipe.ended_ms,
-        )
-        return {
-            r.id
-            for r in self._catalog.records
-            if r.admitted and r.name in names and r.submitted_ms < wiped_ms
-        }
+    def _watched_texts(self) -> dict[int, int]:
+        """An alarm rule is a reader, which had judged all that was published. Each has its `raise_after`."""
+        wiped_ms, rules = self._catalog.wipe.ended_ms, self._store.read(records.rules)
+        needed = {name: rule.raise_after for name, rule, _ in rules}
+        texts = (r for r in self._catalog.records if r.admitted and r.submitted_ms < wiped_ms)
+        return {text.id: needed[text.name] for text in texts if text.name in needed}
+
+    def _beside_the_unjudged(self, query_id: int, raise_after: int) -> Iterator[Key]:
+        """The windows that could make up a run with one that was open, or with the first new one."""
+        entry = self._catalog.entry(query_id)
+        for unjudged_ms in (*self._catalog.wipe.unsettled_ms.get(query_id, ()), entry.unbroken_from_ms):
+            earlier_ms = later_ms = unjudged_ms
+            for _ in range(raise_after - 1):
+                earlier_ms, later_ms = (
+                    entry.query.windows.last_before(earlier_ms),
+                    entry.query.windows.after(later_ms),
+                )
+                yield from ((query_id, earlier_ms), (query_id, later_ms))
 
     @property
     def has_work(self) -> bool:
@@ -151,7 +162,14 @@ class Retelling:
 
     def _window(self, key: Key, stand_in: int = 0) -> Window:
         entry, start_ms = self._catalog.entry(key[0]), key[1]
-        return Window(entry, start_ms, entry.query.windows.end_of(start_ms), is_lost=True, stand_in=stand_in)
+        return Window(
+            entry,
+            start_ms,
+            entry.query.windows.end_of(start_ms),
+            is_lost=True,
+            stand_in=stand_in,
+            is_lead_in=key in self._lead_ins,
+        )
 
     def _save(self) -> None:
         if not self._is_saved:

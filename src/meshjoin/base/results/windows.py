@@ -659,4 +659,4 @@ def _as_told(statement: Statement, window: Window) -> Statement:
     if not window.is_lost:
         return statement
     retold = Retold(replaces=window.latest) if window.latest else Retold(window.stand_in)
-    return replace(statement, previous=None, retold=retold)
+    return replace(statement, previous=None, retold=retold._replace(is_lead_in=window.is_lead_in))

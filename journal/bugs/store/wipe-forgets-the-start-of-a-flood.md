@@ -1,0 +1,16 @@
+# A wipe forgot the matches that had yet to count towards an alarm
+
+**How it showed.** A rule asked for four matching windows. Three matched before a wipe and two were learnt after it, and no alarm was raised. So it was in `a52fd728`.
+
+**Found by.** An independent check of the fixes.
+
+**Cause.** The rule's findings went with the store, and windows that had been final were not judged again.
+
+**Fix.** The `raise_after` - 1 windows on each side of an open one, and before the first new one, get stand-ins unasked. The rule judges those.
+
+**Test.** `tests/stories/test_wiped_readers.py::test_matches_from_before_the_wipe_still_count_towards_an_alarm`
+
+**Cost.** A few more windows are fetched. If a source is away meanwhile, they come afresh to every reader on its return (`wipe-repeats-a-window`).
+By reading, the rule does not see quiet windows between two such groups, so it can join two showers. Nor does a group reach back into an earlier text of the query.
+
+**Tried and failed.** Nothing.
