@@ -98,3 +98,29 @@ def test_a_moved_gauges_late_flood_is_told_of_its_old_station_though_the_new_one
     told = told_of(mesh)
     assert [each[:2] for each in told if each[2] == "extreme"] == [("Mill", "raised"), ("Mill", "withdrawn")]
     assert [(a.name, a.severity) for a in mesh.base.store.read(records.open_alarms)] == [("Weir", "warning")]
+
+
+NEAR = "rain r WHERE r.x = s.x AND r.mm > 5"
+
+
+@pytest.mark.parametrize(
+    "select, window",
+    [
+        (f"SELECT s.node AS p FROM soil s WHERE EXISTS (SELECT 1 FROM {NEAR})", HALF_MINUTE),
+        (
+            f"SELECT s.x AS p FROM soil s, {NEAR} GROUP BY s.x HAVING count(*) > 700",
+            "HOPPING (SIZE 5 MINUTES, ADVANCE BY 30 SECONDS)",
+        ),
+    ],
+    ids=["exists", "rolling"],
+)
+def test_a_probe_alone_does_not_watch_a_place_whose_gauge_is_retired(select, window):
+    mesh = Mesh(deployment_of("base", "rain soil", "rain soil", seconds=1_600))
+    mesh.running(summary("wet", select, window)).measure(**STORM)
+    mesh.base.alarms.set_rule(mesh.simulation.now_ms, "wet", Rule(place=["p"]))
+    change(mesh.run_to(700), lambda fleet: fleet.retire(3))
+    told = [e.change for e in mesh.run_to(1_200).base.store.read(records.events)]
+    assert told.count("raised") == 2 and "cleared" not in told
+    mesh.measure(**DRY)
+    [left] = mesh.run_to(1_600).base.store.read(records.open_alarms)
+    assert "no longer reads" in left.unknown_because

@@ -8,6 +8,6 @@
 
 **Fix.** It gets an alarm of its own, which is withdrawn at once, as it would have been when the other was raised.
 
-**Test.** `tests/base/test_unwatched_places.py`, the last.
+**Test.** `tests/base/test_unwatched_places.py`: `test_a_moved_gauges_late_flood_is_told_of_its_old_station_though_the_new_one_is_in_alarm`.
 
 **Cost.** Each worse window of that flood is another alarm.

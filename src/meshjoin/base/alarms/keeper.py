@@ -38,7 +38,7 @@ from meshjoin.base.overview import Overview
 from meshjoin.base.results.answers import Rows
 from meshjoin.deployment import Deployment
 from meshjoin.query.answers.answerer import Answerer
-from meshjoin.query.model import QueryError
+from meshjoin.query.model import QueryError, fold_case
 from meshjoin.query.sql.statement import read_windows
 from meshjoin.store.store import QueryRecord, Report, Store, StoreError
 from meshjoin.store.tables import ALARM_RULES
@@ -258,6 +258,9 @@ class Alarms:
         origins = self._origins.get(entry.record.name, {})
         return Sighting.of(rule, former, origins, entry, rows, self._reaches.setdefault(entry, {}))
 
+    def _dry(self, rule: Rule, entry: Entry) -> Sighting:
+        return self._sight(rule, entry, lambda: entry.answerer.schema.empty_table())
+
     def _judge(self, cause: Cause, entry: Entry, report: Report, sighting: Sighting) -> None:
         name, rule, query = entry.record.name, sighting.rule, entry.query
         window, length_ms = (report.window_end, report.query_id), report.window_end - report.window_start
@@ -285,7 +288,7 @@ class Alarms:
             text = self._catalog.entry(query_id)
             start_ms = text.query.windows.first_ending_from(end_ms)
             text = text.with_leavers(start_ms)
-            dry = self._sight(rule, text, lambda: text.answerer.schema.empty_table())
+            dry = self._dry(rule, text)
             why_blind = self._blindness(text, dry, alarms, length_ms, self.exercises.touch(start_ms, end_ms))
             return partial(dry.unwatched, why_blind=why_blind)
 
@@ -309,15 +312,29 @@ class Alarms:
         """As `Sighting.doubts` takes it."""
         name = entry.record.name
         narrowing = cache(lambda query_id: Narrowing.between(self._catalog.entry(query_id), entry))
+        text_from = cache(lambda ms: self._store.read(lambda db: records.text_from(db, name, ms)))
+        earlier = cache(lambda query_id: self._dry(sighting.rule, self._catalog.entry(query_id)))
+
+        def has_lost_a_table(place: Place, first: int) -> bool:
+            """A probe watches nothing without the gauges that it was joined with."""
+            nodes = sighting.sources_at(place)
+            before = _tables_of(entry, nodes)
+            if first != entry.record.id and earlier(first).reach.traced:
+                before |= _tables_of(self._catalog.entry(first), earlier(first).sources_at(place))
+            lost = before - _tables_of(entry, set(nodes).difference(sighting.leavers))
+            return bool(lost) and not lost.isdisjoint(map(fold_case, entry.answerer.tables))
 
         def why_blind(place: Place, is_traced: bool) -> str | None:
             if (alarm := alarms[place]).exercise is False and is_exercise:
                 return "its readings are those of an exercise"
             if _site(entry, sighting, place).is_other_than(alarm) or not sighting.reach.is_possible(place):
                 return UNWATCHED
-            began_ms = alarm.since_ms - length_ms
-            first = None if is_traced else self._store.read(lambda db: records.text_from(db, name, began_ms))
-            is_blind = first not in (None, entry.record.id) and may_be_blind(alarm, narrowing(first))
+            first = text_from(alarm.since_ms - length_ms)
+            first = entry.record.id if first is None else first
+            if is_traced:
+                is_blind = has_lost_a_table(place, first)
+            else:
+                is_blind = first != entry.record.id and may_be_blind(alarm, narrowing(first))
             return UNWATCHED if is_blind else None
 
         return why_blind
@@ -330,6 +347,11 @@ class Alarms:
         )
         self._store.raise_catalog_version()
         self._store.write("DELETE FROM alarm_windows WHERE rule = ?", [forgotten])
+
+
+def _tables_of(entry: Entry, nodes: Collection[int]) -> set[str]:
+    deployment = entry.deployment
+    return {fold_case(deployment.stations[deployment.index_of[node]].kind) for node in nodes}
 
 
 def _site(entry: Entry, sighting: Sighting, place: Place) -> Site:

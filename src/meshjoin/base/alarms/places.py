@@ -149,15 +149,22 @@ class Sighting:
         is_traced = bool(by_node is not None and traced and not everywhere)
 
         def why_not(place: Place) -> str | None:
-            is_unread = is_traced and tuple(place[at] for at in traced) not in self._watched
+            is_unread = is_traced and all(node in self.leavers for node in self.sources_at(place))
             return why_blind(place, is_traced) or (UNWATCHED if is_unread else None)
 
         return {place: why for place in places if (why := why_not(place))}
 
+    def sources_at(self, place: Place) -> Collection[int]:
+        """As far as they are traced, and with the leavers."""
+        return self._by_key.get(tuple(place[at] for at in self.reach.traced), ())
+
     @cached_property
-    def _watched(self) -> set[Place]:
-        by_node = self.reach.by_node or {}
-        return {key for node in by_node if node not in self.leavers for key in by_node[node]}
+    def _by_key(self) -> dict[Place, list[int]]:
+        by_key = defaultdict(list)
+        for node, keys in (self.reach.by_node or {}).items():
+            for key in keys:
+                by_key[key].append(node)
+        return by_key
 
 
 def _with_station_columns(rows: pa.Table, answerer: Answerer, lacked: Origins) -> pa.Table:
