@@ -8,6 +8,7 @@ from meshjoin.alarms import records
 from meshjoin.alarms.model import Rule
 from tests.support.fleet import change
 from tests.support.growing import alarms_at, growing
+from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import DRY, STORM, Mesh, deployment_of, summary
 
 HALF_MINUTE = "TUMBLING (SIZE 30 SECONDS)"
@@ -124,3 +125,15 @@ def test_a_probe_alone_does_not_watch_a_place_whose_gauge_is_retired(select, win
     mesh.measure(**DRY)
     [left] = mesh.run_to(1_600).base.store.read(records.open_alarms)
     assert "no longer reads" in left.unknown_because
+
+
+@known_issue("in-subquery-clears-a-place-with-no-gauge")
+def test_nor_does_a_gauge_elsewhere_in_a_join_that_is_spelt_with_in():
+    mesh = Mesh(deployment_of("base", "rain soil", "rain soil", seconds=900))
+    select = "SELECT node FROM soil WHERE x IN (SELECT x FROM rain WHERE mm > 5)"
+    mesh.running(summary("wet", select)).measure(**STORM)
+    mesh.base.alarms.set_rule(mesh.simulation.now_ms, "wet", Rule(place=["node"]))
+    change(mesh.run_to(400), lambda fleet: fleet.retire(3))
+    told = [e.change for e in mesh.run_to(900).base.store.read(records.events)]
+    assert told.count("raised") == 2
+    promised("cleared" not in told, told)

@@ -11,3 +11,5 @@
 **Test.** `tests/base/test_unwatched_places.py`: `test_a_probe_alone_does_not_watch_a_place_whose_gauge_is_retired`.
 
 **Cost.** After a restart, the earlier text's sources are traced once more, on the base's loop. That was not timed.
+
+**Still open.** [With `IN`](in-subquery-clears-a-place-with-no-gauge.md).
