@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Tried and failed.** Nothing was built. To refuse every change that has no ticket would end it, and would break every program that uses plain HTTP as the manual shows it.
+
+**Independent check.** The two histories are sound for plain HTTP as it is. To go on taking such changes is a choice.

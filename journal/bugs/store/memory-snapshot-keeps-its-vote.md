@@ -21,3 +21,6 @@ The rule also misses a machine that is back within those 5 s, and a frozen membe
 **Test.** `tests/standby/test_vigil.py`. What is open is the expected failure in `tests/standby/test_member.py`.
 
 **Cost.** Each member writes to etcd once a second. While one machine is down, pausing another whole stops the service until `standby lost`.
+
+**Independent check.** In about 40 sequences of kills, freezes, reboots and cuts, no single fault stopped the service, and it was back within 9 s of a quorum being possible.
+The two histories are sound for the paired pause alone. Left to try: a base could compare the uptimes before it serves, or refuse a term while a gateway's receipt is ahead of its store.
