@@ -112,6 +112,31 @@ The first batch led to [a price for repairs](../bugs/admission/repairs-are-not-p
 
 The nine that fell short with no query all have bursts of 1.5 s or more, and at most 9,000 J. They last 57 to 169 days, and were not traced. No refusal can help them.
 
+**With prices for [lasting bursts](../bugs/admission/lasting-bursts-are-not-priced.md), [wearing air](../bugs/admission/wearing-air-is-priced-in-part.md) and [fetches](../bugs/admission/fetch-is-not-priced.md).** The first seeds chose those prices. The others are fresh, and the last 20 of each have 250 nodes.
+
+| | before, at `87ee6ea7` | the same seeds, after | at `f144e65a` | at `be733345` |
+|---|---|---|---|---|
+| seeds | 8000-8179 | 8000-8179 | 9000-9179, 9500-9519 | 10000-10179, 10500-10519 |
+| workloads (queries) | 180 (530) | 180 (530) | 200 (575) | 200 (629) |
+| with a rolling join; bursty; lopsided; a retirement | 105; 59; 51; 65 | the same | 112; 63; 71; 44 | 122; 67; 65; 63 |
+| with a refusal | 90 | 98 | 101 | 115 |
+| whose first refused query would have fitted | 26 | 37 | 48 | 36 |
+| windows | 6,722 | 5,924 | 6,809 | 7,049 |
+| late, inexact, or past a node's memory | 1 | 0 | 0 | 0 |
+| short of the season, with a query running | 8 | 1 | 1 | 2 |
+| short of it, with every query refused | 2 | 2 | 8 | 4 |
+
+So eight wrong admissions fewer cost eleven more needless refusals. No query was refused for a burst of every sensor.
+
+| seed | days | why |
+|---|---|---|
+| 8156 | 28 | The base had 22 of 109 hellos when the warm-up ended, so bursts of 3 s showed after the first windows. Two queries ran on, with a warning |
+| 9165, 10120 | 149, 55 | Bursts of half a second made the air harsh only after the first windows. Over its last ten minutes, 10120 lasts 137 days |
+| 10174 | 177 | Steady links at 5 kbit/s. It was not traced, and is listed as `price-can-fall-short` |
+
+Of the eight with no query at `f144e65a`, five hold at `be733345`. Several of the rest spend most in the minutes just after the warm-up, which a run of 16 minutes takes for the season's rate.
+Over their last ten minutes 9100, 9136, 10122 and 10150 last 191 to 316 days, but 9082 lasts 107 and 10079 lasts 125. 10513, of 250 nodes, was not examined.
+
 **Test.** `tests/planner/test_drawn_workloads.py::test_what_is_admitted_is_complete_in_time_and_lasts_the_season`
 
 **Cost.** None.
