@@ -7,7 +7,7 @@ Each was by someone who had not written the code, on the real programs as separa
 | `ae9edbaa` | the core; clients and connectors; the operator's tools | 9; 10; 13 |
 | `ae9edbaa` | the fixes that had had no check | 7, of which one is also among those 13 |
 | as the fixes came in | those to stores and standbys; to alarms and answers; to the radio, admission and outages | 9; 6; 4 |
-| `3dea9937` or just before | the mends of those | 5 |
+| `2a25fee0` | the mends of those | 5 |
 
 So they have not run dry. The kinds that came most were a clock that is wrong at a start, a new `commissioned`, plans that were compared by their form, and alarms whose place or sources change.
 About a dozen of the later finds were made by a fix. [The manual](../../docs/checks.md#the-latest-result) has the verdict on each promise: 50 were broken, 31 held, 44 held in part, and 22 were not reached.
