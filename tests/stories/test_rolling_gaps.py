@@ -3,7 +3,6 @@
 import pytest
 
 from tests.support.days import HOUR, slow_mesh
-from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import FLASH_FLOOD, STORM, columns_of
 from tests.support.rolling_joins import EXCESS, FLOODED, NEAR, WETNESS, rolling
 
@@ -77,7 +76,6 @@ def test_a_probe_that_is_destroyed_in_the_rain_keeps_its_part_from_before_the_ra
     assert gap.start_ms >= 2_100_000
 
 
-@known_issue("lost-probe-lacks-its-dry-past")
 def test_so_does_one_in_a_window_of_very_many_slices(monkeypatch):
     monkeypatch.setattr("meshjoin.base.program.IDLE_STEP_MS", 20_000)
     sql = rolling("q", WETNESS.replace("r.mm > 0", "r.mm > 8"), 5 * HOUR, 300)
@@ -87,4 +85,4 @@ def test_so_does_one_in_a_window_of_very_many_slices(monkeypatch):
     mesh.keeps_every_promise()
     *earlier, last = mesh.reports(300)[-1].gaps
     assert last.start_ms >= 4_800 * HOUR
-    promised(not earlier, earlier)
+    assert not earlier

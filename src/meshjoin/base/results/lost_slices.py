@@ -10,6 +10,7 @@ The second takes in the time before a probe was woken. See journal/decisions/sli
 """
 
 from collections.abc import Iterable
+from itertools import islice
 from typing import NamedTuple
 
 import numpy as np
@@ -27,9 +28,9 @@ from meshjoin.wire.messages import DIGESTS
 from meshjoin.wire.plan import NO_LEAD, Fragment
 from meshjoin.wire.sections import HOLES
 
-MOST_DRY_SLICES = 2 * SLICES_IN_A_WINDOW
-"""In a window, up to which those from before a source's first are fetched. A day's 288 from every probe would
-fill the air just as a storm begins."""
+FEW_SLICES, DRY_SOURCES_AT_ONCE = 2 * SLICES_IN_A_WINDOW, 2
+"""In a window of more, only so many sources at a time are asked for the slices from before their first. A
+day's 288 from every probe would fill the air just as a storm begins."""
 
 
 class _Owed(NamedTuple):
@@ -47,7 +48,7 @@ def owes_slices(fragment: Fragment) -> bool:
 
 class LostSlices:
     def __init__(self, dossier: Dossier) -> None:
-        self._dossier, self._masks = dossier, dict[_Owed, np.ndarray]()
+        self._dossier, self._masks = dossier, dict[_Owed, list[np.ndarray]]()
 
     def needs(
         self, entries: Iterable[Entry], running: Running, until_ms: int, reachable: np.ndarray
@@ -62,17 +63,17 @@ class LostSlices:
                     ends_ms = range(first_ms, until_ms + 1, fragment.slice_ms)
                     owed = _Owed(key, join, fragment, ends_ms, len(self._dossier.slices(key)))
                     self._masks[owed] = earlier[owed] if owed in earlier else self._lacking(owed)
-        found = [
-            (station, need)
-            for owed, mask in self._masks.items()
-            for station in np.flatnonzero(mask.any(axis=0) & reachable).tolist()
-            if (need := self._need(owed, station, mask[:, station]))
-        ]
+        found: list[tuple[int, Need]] = []
+        for owed, masks in self._masks.items():
+            for mask, most in zip(masks, (None, DRY_SOURCES_AT_ONCE), strict=True):
+                stations = np.flatnonzero(mask.any(axis=0) & reachable).tolist()
+                needs = ((s, need) for s in stations if (need := self._need(owed, s, mask[:, s])))
+                found += islice(needs, most)
         # To ask for both at once would fetch the readings of all the time between.
         return dict(found) | gathered(each for each in found if each[1].asks == DIGESTS)
 
-    def _lacking(self, owed: _Owed) -> np.ndarray:
-        """A mask by slice and station."""
+    def _lacking(self, owed: _Owed) -> list[np.ndarray]:
+        """Masks by slice and station: of those that are asked for at once, and of those that take turns."""
         key, join, fragment, ends_ms, _ = owed
         is_held, passes = np.zeros((2, len(ends_ms), len(join.sources)), bool)
         for coverage, each in self._dossier.slices(key):
@@ -83,12 +84,13 @@ class LostSlices:
                 is_held[at := ends_ms.index(each.end_ms), list(coverage.covered)] = True
                 passes[at, [station for part in each.parts[:HOLES] for station in part]] = True
         is_owed = np.logical_or.accumulate(passes[::-1])[::-1]
-        if fragment.window_ms > MOST_DRY_SLICES * fragment.slice_ms:
-            is_owed &= np.logical_or.accumulate(passes)
+        is_dry = is_owed & ~np.logical_or.accumulate(passes)
+        if fragment.window_ms > FEW_SLICES * fragment.slice_ms:
+            is_owed &= ~is_dry
         for side, table in enumerate(join.block.tables):
             if table in eager_tables(join.block) and fragment.lead in (side, NO_LEAD):
                 is_owed |= join.paired[side]
-        return is_owed & join.sources & ~is_held
+        return [each & join.sources & ~is_held for each in (is_owed, is_dry & ~is_owed)]
 
     def _need(self, owed: _Owed, station: int, is_lacking: np.ndarray) -> Need | None:
         """For its newest run of them, unless the ledger has all that the source could say of those."""
