@@ -24,6 +24,7 @@ from meshjoin.node.subtotals import (
     runs_of_subtotals,
     subtotals,
     subtotals_asked_for,
+    subtotals_before_holes,
 )
 from meshjoin.node.waves import pack
 from meshjoin.wire import band, series
@@ -258,6 +259,8 @@ class Source:
             return [], request
         span = request.start_ms, request.end_ms
         summed: list[Fact] = [*subtotals_asked_for(plan, self._number, self.log, span, now_ms)]
+        if request.asks & READINGS:
+            summed += subtotals_before_holes(plan, self._number, self.log, request.end_ms, now_ms)
         earlier_ms = earlier_ends_ms(plan, self._number, span, now_ms)
         summed += runs_of_subtotals(plan, self._number, self.log, earlier_ms, now_ms, self._answer_bytes // 2)
         if digested := self._digests.answer(plan, self._number, span, now_ms, self._answer_bytes):

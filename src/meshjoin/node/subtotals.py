@@ -42,6 +42,14 @@ def subtotals_asked_for(
     return [fact for end_ms in sorted(ends_ms) for fact in subtotals(plan, source, log, end_ms, now_ms)]
 
 
+def subtotals_before_holes(plan: Fragments, source: int, log: Log, until_ms: int, now_ms: int) -> list[Fact]:
+    """Of the last stretches that began before that moment, in the long windows that it lies within, and that
+    have a later one. So the base can ask for those that an answer had no room for."""
+    ends_ms = {next_multiple(next_multiple(until_ms, ms) - 1, plan.round_ms) for ms in _sizes_ms(plan, source)}
+    ended_ms = (end_ms for end_ms in sorted(ends_ms) if end_ms <= now_ms)
+    return [fact for end_ms in ended_ms for fact in subtotals(plan, source, log, end_ms, now_ms, until_ms)]
+
+
 def earlier_ends_ms(plan: Fragments, source: int, span: tuple[int, int], now_ms: int) -> list[int]:
     """Of the rounds in which the span's other long windows end, newest first."""
     until_ms = min(span[1], now_ms - now_ms % plan.round_ms)
@@ -106,7 +114,7 @@ def has_subtotals(fragment: Fragment) -> bool:
     return len(fragment.tables) == 1 and fragment.mode >= Mode.FLAGS and fragment.window_ms > SHORT_WINDOW_MS
 
 
-def subtotals(plan: Fragments, source: int, log: Log, end_ms: int, now_ms: int) -> Iterator[Fact]:
+def subtotals(plan: Fragments, source: int, log: Log, end_ms: int, now_ms: int, before_ms: int | None = None) -> Iterator[Fact]:
     """Of the windows that end in that round, for which the log must have vouched.
 
     Each is read by itself: it may end before the round does, and a longer one's holes are not its own.
@@ -121,6 +129,9 @@ def subtotals(plan: Fragments, source: int, log: Log, end_ms: int, now_ms: int) 
         if window[1] <= idle_until_ms:
             continue
         stretches = log.read(*window, now_ms)
+        if before_ms is not None:
+            earlier = [each for each in stretches if each.start_ms < before_ms]
+            stretches = earlier if len(earlier) < len(stretches) else []
         if stretches == [(*window, [])]:  # no subtotal shows a dead sensor
             yield Bounded(node, *window, NOTHING)
             idle_until_ms = window[1]

@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from meshjoin.base.evidence.ledger import Span
 from meshjoin.base.evidence.proof import Unsettled, find_unsettled
 from meshjoin.base.evidence.rolling import RollingView
 from meshjoin.base.evidence.views import View
@@ -66,6 +67,8 @@ class Case(NamedTuple):
             return Need(
                 first_ms - LAST_MOMENT_MS, last_ms, frozenset(), DIGESTS | READINGS * (first_ms == last_ms)
             )
+        if span and self.pane_ms and (last := self._last_before_subtotals(station)):
+            return Need(last.end_ms - FEW_READINGS_MS, last.end_ms, frozenset(), DIGESTS | READINGS)
         return span and _need_of_readings(span, self.join if is_banded else None)
 
     def _unsummed_ends_ms(self, station: int) -> set[int]:
@@ -76,6 +79,17 @@ class Case(NamedTuple):
                 lacking_ms[end_ms] += min(until_ms, end_ms) - max(start_ms, end_ms - pane_ms)
         summed_ms = {next_multiple(until_ms - 1, pane_ms) for _, until_ms in view.summed.get(station, ())}
         return {end_ms for end_ms, ms in lacking_ms.items() if ms > SHORT_WINDOW_MS} - summed_ms
+
+    def _last_before_subtotals(self, station: int) -> Span | None:
+        """A source gives only the last few stretches of a pane. If much is lacking before the first that it
+        has given, this is the end of that."""
+        lacking = [span for span in self.view.lacking(station) if not span.lost]
+        summed = sorted(self.view.summed.get(station, ()), reverse=True)
+        for start_ms, first_ms in {ms - ms % self.pane_ms: ms for ms, _ in summed}.items():
+            spans = [span for span in lacking if start_ms < span.end_ms <= first_ms]
+            if sum(span.end_ms - max(span.start_ms, start_ms) for span in spans) > SHORT_WINDOW_MS:
+                return spans[-1]
+        return None
 
 
 @lru_cache(maxsize=256)
