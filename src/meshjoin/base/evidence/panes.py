@@ -15,7 +15,7 @@ from typing import NamedTuple
 import numpy as np
 
 from meshjoin.base.evidence.ledger import Ledger, Span
-from meshjoin.base.evidence.records import unpacked
+from meshjoin.base.evidence.records import unpacked_for
 from meshjoin.base.evidence.rounds import Coverage, Round, Rounds, Stretch, counted, counted_stretches
 from meshjoin.base.evidence.views import SpanView
 from meshjoin.planner.placement import BlockKey
@@ -109,9 +109,10 @@ class SavedPanes:
             store.recalled_evidence(start_ms, end_ms),
             store.evidence_since(start_ms, min(end_ms, floor_ms)),
         )
-        for spans, batches in map(unpacked, list(chain(*records))):
-            self._spans += (each for each in spans if sources[each[0]])
-            self.batches += filter(None, (each.only(keys) for each in batches if each.start_ms >= start_ms))
+        for record in list(chain(*records)):
+            spans, batches = unpacked_for(record, keys, sources)
+            self._spans += spans
+            self.batches += (each for each in batches if each.start_ms >= start_ms)
             yield
         self.span = (
             start_ms,

@@ -54,6 +54,15 @@ def unpacked(record: bytes) -> tuple[list[tuple[int, Span]], list[Coverage]]:
     return _spans(spans), [Coverage.of_json(batch) for batch in batches]
 
 
+def unpacked_for(
+    record: bytes, keys: Collection[BlockKey], sources: Sequence[bool] | None = None
+) -> tuple[list[tuple[int, Span]], list[Coverage]]:
+    """What it says of those long totals, and perhaps only of the stations in that mask."""
+    spans, batches = json.loads(zlib.decompress(record))
+    panes = (Coverage.of_json(batch).only(keys) for batch in batches if Coverage.speaks_of(batch, keys))
+    return _spans(each for each in spans if sources is None or sources[each[0]]), [*filter(None, panes)]
+
+
 def whole_spans(record: bytes) -> np.ndarray:
     """A row of station, start and end for each span of which the store has every reading."""
     listed = json.loads(zlib.decompress(record))[0]
@@ -72,10 +81,9 @@ def letting_go(
     new = (record for last_ms, record in evidence.records if last_ms < floor_ms)
     spans, panes = [], list[Coverage]()
     for record in chain(store.evidence_before(floor_ms), new):
-        listed, batches = json.loads(zlib.decompress(record))
-        spans += _spans(listed)
-        if long_totals:
-            panes += filter(None, (Coverage.of_json(batch).only(long_totals) for batch in batches))
+        more, batches = unpacked_for(record, long_totals)
+        spans += more
+        panes += batches
     spans = _joined_up(spans)
     if not (times_ms := [span[:2] for _, span in spans] + [batch[:2] for batch in panes]):
         return floor_ms, None

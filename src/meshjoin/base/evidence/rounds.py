@@ -80,7 +80,7 @@ class Coverage(NamedTuple):
         blocks = {
             key: (mode, size_ms)
             for key, (mode, size_ms) in self.blocks.items()
-            if key in keys and (not size_ms or due_windows(size_ms, self.end_ms - self.start_ms, self.end_ms))
+            if key in keys and _is_due(size_ms, self.start_ms, self.end_ms)
         }
         if not blocks:
             return None
@@ -93,6 +93,11 @@ class Coverage(NamedTuple):
         mappings = [list(mapping.items()) for mapping in (self.blocks, self.bands, self.peaks)]
         rest = [*self.stretches, *({"rolled": each.as_json()} for each in self.rolled)]
         return [self.start_ms, self.end_ms, self.covered, self.unread, *mappings, results, *rest]
+
+    @staticmethod
+    def speaks_of(data: list[Any], keys: Collection[BlockKey]) -> bool:
+        """Whether `only` would leave anything of that JSON, which is slow to convert."""
+        return any(tuple(key) in keys and _is_due(size_ms, *data[:2]) for key, (_, size_ms) in data[4])
 
     @classmethod
     def of_json(cls, data: list[Any]) -> "Coverage":
@@ -232,6 +237,10 @@ def counted_stretches(batches: list[Coverage], start_ms: int) -> list[Stretch]:
         if not chosen or (chosen[-1].station, chosen[-1].end_ms) <= stretch[:2]:
             chosen.append(stretch)
     return chosen
+
+
+def _is_due(size_ms: int, start_ms: int, end_ms: int) -> bool:
+    return not size_ms or bool(due_windows(size_ms, end_ms - start_ms, end_ms))
 
 
 def _end_of(round_: Round) -> int:
