@@ -68,7 +68,7 @@ class Retention:
             for station, (first_ms, _) in saved_spans(self._store).items()
             if first_ms < due_ms and station != BASE and not stations[station].is_absent
         )
-        if awaited:
+        if awaited and keeping.period_ms < 0:  # the attempt: `keep_days` outranks a node that may return
             nodes = ", ".join(str(node) for _, node in awaited[:NAMED_NODES])
             needs_ms[f"windows wait for nodes such as {nodes}: retire those that will not return"] = awaited[
                 0
