@@ -14,3 +14,5 @@
 By reading, the rule does not see quiet windows between two such groups, so it can join two showers. Nor does a group reach back into an earlier text of the query.
 
 **Tried and failed.** Nothing.
+
+The saved trial 5000018 then crashed the swarm's checker of alarms, which saw no stand-ins, and so not the window in which an alarm began. It now takes them in their turn, under the same demands.

@@ -19,6 +19,7 @@ from meshjoin.deployment import BASE
 from meshjoin.emulator.virtual import Simulation
 from meshjoin.scenario.model import Scenario
 from meshjoin.store.store import Report, StoreError
+from meshjoin.store.wiped import stand_ins
 
 MOST_RULES = 3
 EVERYTHING = 1 << 40
@@ -55,8 +56,11 @@ class AlarmTrial:
         with archive.visit():
             events = archive.read(lambda db: records.events(db, 0, EVERYTHING))
             rules = archive.read(records.rules)
+            remade = archive.read(lambda db: stand_ins(db, "true"))  # with no reader, only for rules to judge
             for name, rule, from_ms in rules:
-                reports = archive.reports(self._set_after[name], name, EVERYTHING)
+                lead_ins = (each for each in remade if each.query == name)
+                reports = [*lead_ins, *archive.reports(self._set_after[name], name, EVERYTHING)]
+                reports.sort(key=lambda report: report.reported_at)
                 seen = (
                     (each, _places(archive, each, rule)) for each in reports if each.window_end >= from_ms
                 )
