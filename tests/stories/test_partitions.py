@@ -13,7 +13,8 @@ from meshjoin.scenario.model import ScheduledQuery
 from meshjoin.wire import messages as m
 from meshjoin.wire.frame import BROADCAST
 from tests.support.admission import PROBES
-from tests.support.mesh import FLASH_FLOOD, STORM, columns_of
+from tests.support.known_issues import known_issue, promised
+from tests.support.mesh import FLASH_FLOOD, STORM, columns_of, summary
 
 
 def valley(columns, rows):
@@ -90,3 +91,31 @@ def test_copies_from_nearer_its_source_do_not_keep_a_host_from_passing_a_flood_o
         guests.on_heard(100_000, node, m.Beacon(cost, flood, version))
     guests.on_timer(guests.wake_at_ms)
     assert transport.is_busy(BROADCAST) == is_passed_on
+
+
+def names_nobody_wrongly(mesh):
+    violations = mesh.verdict().violations
+    assert all(each.detail.endswith("reachable and whole") for each in violations)
+    promised(not violations, violations)
+
+
+def pairs_of_gauges(columns):
+    return columns_of("base", *["rain rain"] * columns, "gateway", seconds=240).in_zones_of(4)
+
+
+@known_issue("scale-violations")
+def test_a_node_that_is_down_is_not_probed_only_from_the_gateway_that_heard_it_last():
+    mesh = pairs_of_gauges(5).running(summary("q", "SELECT node, ts, mm FROM rain"))
+    mesh.run_to(288).fault("partition", *range(2, 12), for_s=60)
+    mesh.run_to(308).fault("partition", *range(7, 12), for_s=900)
+    names_nobody_wrongly(mesh)
+
+
+@known_issue("scale-violations")
+def test_no_source_is_named_along_a_partition_after_its_relays_have_slept():
+    pairs = "rain a JOIN rain b ON ST_DWithin(a.pos, b.pos, 200) AND a.node % 2 > b.node % 2"
+    mesh = pairs_of_gauges(8).running(summary("q", f"SELECT a.node, a.ts, b.node AS other FROM {pairs}"))
+    mesh.run_to(282).fault("sleep", 14, 6, for_s=60)
+    mesh.run_to(284).fault("sleep", 11, 5, for_s=60)
+    mesh.run_to(301).fault("partition", *range(1, 18, 2), for_s=900)
+    names_nobody_wrongly(mesh)

@@ -26,16 +26,30 @@
 | with five, and a crash of the base or half the nodes asleep just before | 3 of 40 |
 | with six, those three and 45 new ones | 0 of 48 |
 
-The bench's scenario of 10,000 nodes had one finding with four rows, and has none with six. Each is one run of seed 1, simulated in one process and verified.
+The bench's scenario of 10,000 nodes had one finding with four rows, and has none with six. Those of 900 and 3,000 have none either, where 3,000 had one just before the fix.
+Each is one run of seed 1, simulated in one process and verified. The command itself was not run again.
 
 **Test.** `tests/stories/test_partitions.py`, and trial `8200003-gateways`.
 
-**Cost.** At 3,000 nodes and with four rows, the radios spent 1,156 J where they had spent 1,051, and the days fell from 201 to 189. That run has 33 faults in 45 minutes. Without faults nothing changes.
+**Cost.** At 3,000 nodes and with four rows, the radios spent 1,156 J where they had spent 1,051, and the days fell from 201 to 189. With six it is 1,214 J and 184 days. That run has 33 faults in 45 minutes. Without faults nothing changes.
 At 10,000 nodes, with 103 faults, the last two rows took the radios from 6,556 J to 7,579, and the days from 121 to 113. The old code's run was not finished there, so the whole cost is not known.
 With several gateways, the first report that names a dead node can come some 13 s later, within its deadline.
 
 **Tried and failed.** With several gateways: shun a link that has failed, hold it against no node that has been heard since, and call a node down only once every living neighbour has failed (`4227783e`).
 In eight small partitions, 33 findings became 8. That is no cure, and each dead node would cost a probe from every neighbour.
+
+**Still open.** An independent check found two cases, which are expected failures in the same file.
+
+- Two partitions overlap, and nodes return to the gateway that did not hear them last. They are probed from the other for three rounds, and named. **The first row brought this in:** with zones, `a52fd728` holds. The fix stays, since the old bug took only one partition.
+- Relays sleep for a minute during a partition along a river, and nodes that never slept are then named. This was not traced.
+
+| tried | the first case holds, of three seeds | the second, one seed |
+|---|---|---|
+| a failed probe ends the belief in a node's side | 0 | did not fail as expected |
+| an ignored call ends it | 0 | fails |
+| suspects are probed from the nearest gateway (`cbf358e6`) | 2 | holds |
+
+The last is promising, but was not run on the bench, and so was not kept.
 
 **Not covered.** These were reasoned, and no run has shown them. A revision still names a node after a failed probe alone, if no live window has had it called.
 A node may be left with none of its four nearest gateways. And the planner still lays the tree across the cut, so the nodes beside it go by detours.

@@ -12,6 +12,7 @@ import sqlglot
 from sqlglot import exp
 from sqlglot.dialects.duckdb import DuckDB
 from sqlglot.generators.duckdb import DuckDBGenerator
+from sqlglot.optimizer.simplify import simplify
 from sqlglot.parsers.duckdb import DuckDBParser
 
 from meshjoin.verify.question import NotAQuestion
@@ -235,5 +236,5 @@ def filters_only_by(tree: exp.Query, columns: set[str]) -> bool:
     tested = (column for each in tree.find_all(exp.Where, exp.Having) for column in each.find_all(exp.Column))
     parts = (part for each in tree.find_all(exp.Where) for part in _conjuncts(each.this))
     is_measured = all(column.name.lower() in columns for column in tested)
-    has_constant = any(part != exp.true() and not part.find(exp.Column) for part in parts)
+    has_constant = any(not part.find(exp.Column) and simplify(part.copy()) != exp.true() for part in parts)
     return is_measured and not (has_constant or tree.find(exp.Join))
