@@ -6,6 +6,7 @@
 | [backlog-starves](backlog-starves.md) | After a wipe, the backlog waited out a roll call of three minutes in idle air | The later hellos share the air with old readings. |
 | [base-cut-off-from-the-start](base-cut-off-from-the-start.md) | A base that has never heard anyone ends no question, and calls its sources late | None. |
 | [chance-failure-called-unreachable](chance-failure-called-unreachable.md) | One link that failed by chance had a whole district called unreachable | A source that was away for under about three seconds, and then misses its deadline, is called `late`. |
+| [cloudburst-jams-a-narrow-mesh](cloudburst-jams-a-narrow-mesh.md) | After a long partition in a cloudburst, a narrow mesh stays late, which is not mended |  |
 | [dead-sensor-starves-questions](dead-sensor-starves-questions.md) | One sensor that was dead from the start kept every question waiting for ever | In air that is always full, a question takes one turn of the backlog in a minute. |
 | [dead-source-lengthens-floods](dead-source-lengthens-floods.md) | One dead source made a whole district send the same readings again and again | If such a source lives after all, it needs a routed request or a later flood for its older readings. |
 | [dense-mesh-never-settles](dense-mesh-never-settles.md) | Where a hundred nodes all heard each other, the roll was called every 4.6 s for ever | If two calls in a row are lost in busy air, the third comes 4.6 s later than it did. |
@@ -66,7 +67,7 @@
 | [long-total-holds-up-a-takeover](long-total-holds-up-a-takeover.md) | After a start, a total of days held up every query while its panes were read | The compressed records are in memory meanwhile. |
 | [many-queries-start-slowly](many-queries-start-slowly.md) | A base with 400 queries took 31 s to start | A file of plans beside the store. |
 | [many-reboots-are-fetched-raw](many-reboots-are-fetched-raw.md) | After eight reboots in one long window, its earlier part was fetched as readings | Protocol: a request can name a fragment. |
-| [scale-violations](scale-violations.md) | With gateways on both sides of a partition, living sources along it were named | Calls for a silent node are dearer, and its first report can come some 13 s later. |
+| [scale-violations](scale-violations.md) | With gateways on both sides of a partition, living sources along it were named, which is partly mended | Calls for a silent node are dearer, and its first report can come some 13 s later. |
 | [split-zone-crashes-the-planner](split-zone-crashes-the-planner.md) | The planner crashed if no link joined two partners of one zone | None. |
 | [stall-marks-queries-slow](stall-marks-queries-slow.md) | A stall of the base set healthy queries aside as slow | None. |
 | [short-stalls-put-off-every-deadline](short-stalls-put-off-every-deadline.md) | Short stalls put every deadline off for ever | After a long stall, a window has only the time that it had left, so it may name a source that another minute would have brought. |

@@ -21,4 +21,4 @@ Each ran once, on `ae9edbaa` or on one of two later versions with the mends of [
 | small, from 8100001; half have rolling joins | 225 | this one. And 8100109, whose drawn query is refused for the base's time |
 | with gateways, from 8200001 | 150 | [8200003](scale-violations.md) and [8200095](split-zone-crashes-the-planner.md), both mended |
 | odd, from 8300001 | 75 | [8300017](../verify/verify-wants-a-sensor-for-where-false.md), the verifier's fault |
-| hard, from 8400001, with no rehearsed fault | 10 | 8400006 has 21 late window ends and revisions later than 600 s, and 8400020 has 7 late ends. In both, the waves of rolling joins queue in harsh air, and requests add to the queue |
+| hard, from 8400001, with no rehearsed fault | 10 | 8400006 has 21 late window ends and revisions later than 600 s, and 8400020 has 7 late ends. In both, the waves of rolling joins queue in harsh air, and requests add to the queue. 8400070 is late too, and was not traced |
