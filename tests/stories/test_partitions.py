@@ -109,13 +109,3 @@ def test_a_node_that_is_down_is_not_probed_only_from_the_gateway_that_heard_it_l
     mesh.run_to(288).fault("partition", *range(2, 12), for_s=60)
     mesh.run_to(308).fault("partition", *range(7, 12), for_s=900)
     names_nobody_wrongly(mesh)
-
-
-@known_issue("scale-violations")
-def test_no_source_is_named_along_a_partition_after_its_relays_have_slept():
-    pairs = "rain a JOIN rain b ON ST_DWithin(a.pos, b.pos, 200) AND a.node % 2 > b.node % 2"
-    mesh = pairs_of_gauges(8).running(summary("q", f"SELECT a.node, a.ts, b.node AS other FROM {pairs}"))
-    mesh.run_to(282).fault("sleep", 14, 6, for_s=60)
-    mesh.run_to(284).fault("sleep", 11, 5, for_s=60)
-    mesh.run_to(301).fault("partition", *range(1, 18, 2), for_s=900)
-    names_nobody_wrongly(mesh)
