@@ -206,7 +206,7 @@ class Downlink:
             price[list({hop for hops in flight.routes.values() for hop in hops})] += LOAD_PRICE
         shortest, in_doubt = reach.mesh.shortest, ~reach.reachable
         doubt = np.maximum(2 * in_doubt, 0 if is_unheard is None else is_unheard)
-        sides = np.full(len(doubt), UNKNOWN) if entrances is None else entrances
+        sides = np.full(len(doubt), UNKNOWN) if entrances is None else np.where(in_doubt, UNKNOWN, entrances)
         kinds = {station: (int(doubt[station]), int(sides[station])) for station in orders}
         stations = sorted(orders, key=lambda station: (kinds[station], route(shortest, station)[::-1]))
         size_bytes = {station: self._size_bytes(station, orders[station]) for station in stations}
