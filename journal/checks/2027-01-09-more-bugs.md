@@ -51,3 +51,6 @@ One demand is still lost: `meshjoin verify` takes the base's word for what reade
 - Behind a proxy that takes every connection, a member never sees a machine as away, and the temporary tokens are never renewed.
 - A query that is already too dear passes any growth of the fleet.
 - Two drawn deployments had gaps that were too wide, or named a probe needlessly.
+- By reading, a mail that gathers three floods of one place leaves one of them unnamed.
+- By reading, a rule can join two showers after a wipe, and its count does not reach into an earlier text.
+- To shorten an alarm's window leaves the start of the old one unwatched.
