@@ -40,8 +40,14 @@ Of the 88 cases that showed the release's bugs, 86 held. The other two rely on `
 ## Changed tests
 
 A review of every changed test, up to `50aec0fe`, made 30 remarks. Most were about [stand-ins](../decisions/stand-ins.md): two deleted tests still failed, and the verifier and the clients' checker had lost demands on time, order and repeats.
-Several known issues had left the list when they were only narrowed. Their authors then restored those tests and entries, which nobody has reviewed again.
-One demand is still lost: `meshjoin verify` takes the base's word for what readers have asked for after a wipe, and sees no stand-in.
+Several known issues had left the list when they were only narrowed. Their authors then restored those tests and entries. A second review, at `46c17568`, accepted four further changes, and found these still weaker:
+
+- `meshjoin verify` takes the base's word for what readers have asked for after a wipe, and sees no stand-in.
+- It excuses a dead sensor under a true constant that it cannot reduce, such as `WHERE 1`.
+- One test of `tests/service/test_lost_fleet.py` reads some of its expected times from the product.
+- A new test of a report in a wipe's last second became an expected failure, when an older test's demand was restored.
+
+The last changes to the tests of alarms have had no review.
 
 ## Leads that nobody followed
 
