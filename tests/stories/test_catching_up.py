@@ -2,7 +2,7 @@
 
 from dataclasses import replace
 
-from meshjoin.base.results import windows
+from meshjoin.base.results import revisions
 from meshjoin.deployment import Radio
 from tests.support.mesh import FLASH_FLOOD, STORM, Mesh, deployment_of, line_of, query
 
@@ -22,8 +22,8 @@ def test_fourteen_hours_of_forty_queries_are_caught_up_in_ten_minutes():
 
 def test_ten_minutes_are_enough_to_revise_a_day_and_a_half_of_forty_queries(monkeypatch):
     """To scale: each window stands for as many as are revised in one turn."""
-    scaled = 172_800 // windows.REVISED_AT_ONCE
-    monkeypatch.setattr(windows, "REVISED_AT_ONCE", 1)
+    scaled = 172_800 // revisions.REVISED_AT_ONCE
+    monkeypatch.setattr(revisions, "REVISED_AT_ONCE", 1)
     away_s = 30 * (scaled + 2)
     mesh = line_of("base", "soil rain", seconds=away_s + 2_000).running(FLASH_FLOOD)
     mesh.measure(soil=97.0)

@@ -8,7 +8,7 @@ from meshjoin.alarms.findings import Finding
 from meshjoin.alarms.model import Rule
 from meshjoin.base.alarms import places
 from meshjoin.base.alarms.keeper import Alarms
-from meshjoin.base.results import deadlines, windows
+from meshjoin.base.results import deadlines, first_reports, windows
 from meshjoin.base.results.blanks import Blanks
 from meshjoin.base.results.examiner import Examiner
 from meshjoin.base.results.publisher import Publisher
@@ -133,7 +133,7 @@ def test_each_report_is_as_if_its_window_had_been_judged_by_itself(tmp_path, mon
 @pytest.mark.parametrize("fault", ["crash", "pause"])
 def test_the_windows_that_waited_for_nobody_are_all_completed(monkeypatch, little_time, fault):
     monkeypatch.setattr(deadlines, "MOST_DUE_TOGETHER", 30)
-    monkeypatch.setattr(windows, "OPENED_AT_ONCE", 30)
+    monkeypatch.setattr(first_reports, "OPENED_AT_ONCE", 30)
     mesh = line_of("base", "rain", "soil", seconds=2_100).running(*TEXTS)
     mesh.measure(**STORM)
     mesh.run_to(400).fault(fault, 0, for_s=1_200)
@@ -173,7 +173,7 @@ def test_the_base_holds_no_entry_for_each_window_and_each_source_that_is_out_of_
     base = back_after(tmp_path, HOUR_MS, COUNT, columns=["rain " * 10] * 20)
     base.step(cut_off=base.sources, end_ms=base.now_ms)
     assert base.windows.incomplete_windows == 120
-    held = sum(map(len, base.windows._waiting_for.values()))
+    held = sum(map(len, base.windows._incomplete.waiting_for.values()))
     promised(held < 120 * 200 / 2, held)
 
 

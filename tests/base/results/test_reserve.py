@@ -20,7 +20,7 @@ def test_that_revision_is_judged_by_the_last_word_even_of_a_source_that_it_does_
 
     monkeypatch.setattr(Examiner, "statement", watched)
     windows.dossier.add_readings(3, 390_000, 420_000, ((395_000, (90,)),))
-    use_reserve, [window], turns = windows.use_reserve, windows._cut_short, []
+    use_reserve, [window], turns = windows.use_reserve, windows._first.cut_short, []
 
     def just_after_word(*arguments):
         """Of every source at first, and then only of one that the window has no more need of."""

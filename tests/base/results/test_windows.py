@@ -5,7 +5,7 @@ from random import Random
 
 import pytest
 
-from meshjoin.base.results import overruns, publisher, shelf, windows
+from meshjoin.base.results import overruns, publisher, revisions, shelf, windows
 from meshjoin.base.results.answers import failed
 from meshjoin.base.results.windows import HORIZON_MS
 from meshjoin.node.log import horizon_ms
@@ -168,7 +168,7 @@ def test_a_source_that_speaks_of_the_present_is_asked_for_all_its_absence_at_onc
         base.take_log(node, START_MS, 600_000)
     base.step(cut_off=[OTHER], after_ms=600_000, end_ms=600_000)
     base.step(cut_off=[OTHER])
-    monkeypatch.setattr(windows, "REVISED_AT_ONCE", 2)
+    monkeypatch.setattr(revisions, "REVISED_AT_ONCE", 2)
     base.take_log(OTHER, 870_000, 900_000)
     assert base.step()[OTHER][:2] == (START_MS, 600_000)
 

@@ -1,0 +1,156 @@
+"""Says which incomplete windows are to be revised, and what their sources are to be asked for."""
+
+from collections import Counter, deque
+from collections.abc import Iterable
+from itertools import islice
+
+import numpy as np
+
+from meshjoin.base.catalog import Entry
+from meshjoin.base.evidence.dossier import Dossier
+from meshjoin.base.repair.needs import Need, Needs, oldest_run
+from meshjoin.base.results.examiner import Examiner, Standing, Window
+from meshjoin.base.results.incomplete import Incomplete
+from meshjoin.base.results.retelling import Retelling
+from meshjoin.base.turn import Sweep, Turn
+from meshjoin.deployment import Deployment
+from meshjoin.net.ports import NEVER
+from meshjoin.planner.placement import BlockKey
+
+LONGEST_UNREVISED_MS = 60_000  # one source whose fate stays open must not keep all the others named
+REVISED_AT_ONCE = 400  # windows
+LONG_AT_ONCE = 6  # among them, of over a day: a week of 300 sources takes the loop 75 ms
+MOST_ASKED = 200_000  # windows, times their sources within reach. An outage's others wait, to spare memory
+MOST_ANSWERING = 40  # of a query's revisions, beyond which no more are begun
+LEAST_RETRY_MS = 10_000
+
+
+class Revisions:
+    def __init__(
+        self,
+        deployment: Deployment,
+        dossier: Dossier,
+        examiner: Examiner,
+        incomplete: Incomplete,
+        retelling: Retelling,
+        turn: Turn,
+    ) -> None:
+        self._deployment, self._examiner, self._incomplete = deployment, examiner, incomplete
+        self._dossier, self._retelling, self._turn = dossier, retelling, turn
+        self.unjudged = deque[Window]()  # those that were reported as blank, oldest first
+        self._unrevised_before = 0  # how many, before the latest turn
+        self._retrying: set[Window] = set()  # those that are owed a try, which is not yet due
+        self._debtors, self._debts = Sweep[int](turn), dict[int, tuple[int, Need | None]]()  # likewise
+        self._spoken: dict[int, None] = {}  # stations whose news has yet to be held against the open windows
+        self._to_judge = deque[Window]()
+        self._blocks: set[BlockKey] = set()  # that the mesh ran when the open windows last had a turn
+        self._judged_to_ms = 0  # the start of the last open window that has had its turn
+        self._seen_version, self._was_cut_off = 0, np.zeros(len(self._deployment.stations), bool)
+
+    def are_worth_a_turn(self, is_answering: bool) -> bool:
+        """The latest revisions are out, they were of most that had their turn, and more are waiting."""
+        has_gained = 2 * (self._unrevised_before - len(self._incomplete.unrevised)) > REVISED_AT_ONCE
+        return bool(self._to_judge) or (has_gained and bool(self._incomplete.unrevised) and not is_answering)
+
+    def note_failure(self, now_ms: int, window: Window) -> None:
+        window.retry_ms = now_ms + max(LEAST_RETRY_MS, now_ms - window.end_ms)
+        self._retrying.add(window)
+
+    def note_news(self, now_ms: int, standing: Standing) -> None:
+        """Finds the windows that may have something new to say."""
+        news = self._dossier.news
+        self._spoken |= dict.fromkeys(np.flatnonzero(news.changed_at > self._seen_version).tolist())
+        for station in self._turn.share_of(list(self._spoken)):
+            del self._spoken[station]
+            changed_at, waiting = news.of(station), self._incomplete.waiting_for.get(station, ())
+            self._incomplete.unrevised |= {
+                w: None for w in waiting if changed_at(w.start_ms, w.end_ms) > w.judged_at
+            }
+        for station in np.flatnonzero(standing.cut_off & ~self._was_cut_off).tolist():
+            node = self._deployment.stations[station].node  # it can now be named, in place of a partner
+            self._incomplete.unrevised |= {
+                w: None
+                for w in self._incomplete.waiting_for.get(station, ())
+                if w.latest and node not in w.latest.missing
+            }
+        self._seen_version, self._was_cut_off = news.version, standing.cut_off
+        self._note_retries(now_ms)
+        self._note_stopped_blocks()
+
+    def ready(
+        self, now_ms: int, standing: Standing, answering: Counter[Entry], ready_ms: int
+    ) -> Iterable[Window]:
+        """`answering` has how many revisions of each text are being worked out."""
+
+        def is_ready(window: Window) -> bool:
+            self._to_judge.popleft()
+            if window not in self._incomplete.unrevised:
+                return False
+            self._incomplete.judge(window, standing)
+            if answering[window.entry] >= MOST_ANSWERING:
+                return False
+            if window.is_lost and not window.latest:
+                return self._retelling.is_ready(window, now_ms, ready_ms, standing)
+            is_held = any(standing.reachable[station] for station in window.needs)
+            window.held_since_ms = min(window.held_since_ms, now_ms) if is_held else NEVER
+            return not is_held or now_ms - window.held_since_ms >= LONGEST_UNREVISED_MS
+
+        self._unrevised_before = len(self._incomplete.unrevised)
+        self._to_judge = self._to_judge or deque(self._next_to_judge())
+        ready = filter(is_ready, self._turn.share_of(list(self._to_judge)))
+        return self._retelling.in_order(ready)
+
+    def needs(self, standing: Standing) -> Needs:
+        news, needs = self._dossier.news, {}
+        for station in self._debtors.go_on(s for s in self._incomplete.waiting_for if standing.reachable[s]):
+            # A window that was judged before the source's latest word on it may have what it seems to lack.
+            changed_at, first = (
+                news.of(station),
+                self._retelling.first_of(self._incomplete.waiting_for[station]),
+            )
+            fresh = {w.needs[station] for w in first if w.judged_at >= changed_at(w.start_ms, w.end_ms)}
+            self._debts[station] = news.version, oldest_run(fresh) if fresh else None
+        for station, windows in self._incomplete.waiting_for.items():
+            version, need = self._debts.get(station, (0, None))
+            if not standing.reachable[station]:
+                needs[station] = next(reversed(windows)).needs[station]
+            elif need and news.changed_at[station] <= version:
+                needs[station] = need
+        return needs
+
+    def take_up_blanks(self, standing: Standing) -> None:
+        """Only as fast as their sources answer."""
+        if self.unjudged and all(window.is_judged for window in self._incomplete.unrevised):
+            asked = sum(
+                len(each) for at, each in self._incomplete.waiting_for.items() if standing.reachable[at]
+            )
+            taken = min(REVISED_AT_ONCE, len(self.unjudged)) * (asked < MOST_ASKED)
+            windows = (self.unjudged.popleft() for _ in range(taken))
+            self._incomplete.unrevised |= {window: None for window in windows if not window.is_judged}
+
+    def _note_stopped_blocks(self) -> None:
+        before, self._blocks = self._blocks, set(self._examiner.running or ())
+        for window in filter(
+            self._examiner.asks_in_vain, self._incomplete.open if before - self._blocks else ()
+        ):
+            window.involved, self._incomplete.unrevised[window] = None, None
+
+    def _note_retries(self, now_ms: int) -> None:
+        due = [
+            window
+            for window in self._retrying
+            if window.retry_ms <= now_ms or window not in self._incomplete.open
+        ]
+        self._retrying.difference_update(due)
+        self._incomplete.unrevised |= {window: None for window in due if window in self._incomplete.open}
+
+    def _next_to_judge(self) -> list[Window]:
+        """The windows with news take turns, from the oldest to the newest and round again."""
+        windows = sorted(
+            self._incomplete.unrevised, key=lambda w: (w.start_ms <= self._judged_to_ms, w.start_ms)
+        )
+        long = (at for at, window in enumerate(windows[:REVISED_AT_ONCE]) if window.entry.is_long)
+        if len(windows) <= (most := next(islice(long, LONG_AT_ONCE, None), REVISED_AT_ONCE)):
+            return windows
+        self._judged_to_ms = last_ms = windows[most - 1].start_ms
+        return windows[:most] + [w for w in windows[most:] if w.start_ms == last_ms]
