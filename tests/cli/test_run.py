@@ -1,6 +1,7 @@
 """The simulate and run commands, with the real engine, run as a user runs them."""
 
 import json
+import math
 import os
 import shutil
 import signal
@@ -47,6 +48,11 @@ def test_both_drivers_leave_a_run_that_verifies(scenario, tmp_path, command):
 def test_the_demo_shows_where_to_flag_being_joined_in_the_mesh(tmp_path):
     options = ["--preset=demo", "--nodes=30", "--queries=3", "--weather=steady", "--duration-s=600"]
     meshjoin("scenario", "new", tmp_path / "demo", *options)
+    # The routes are drawn anew in each run. A base with one neighbour leaves every pair a relay in common.
+    nodes = tmp_path / "demo" / "nodes.csv"
+    nodes.write_text(nodes.read_text().replace("0,base,0,0,", "0,base,280,-480,"))
+    base, *others = ((float(row["x"]), float(row["y"])) for row in table(nodes))
+    assert sum(math.dist(base, other) <= 250 for other in others) == 1
     shown = meshjoin("run", tmp_path / "demo", "--out", tmp_path / "run", "--speed=60").stdout
     assert "marked * below: flag_where" in shown and "rows: flag_where* " in shown
     assert json.loads((tmp_path / "run" / "run.json").read_text())["joined_in_mesh"] > 0
