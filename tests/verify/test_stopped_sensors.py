@@ -13,6 +13,6 @@ def test_a_query_that_rules_out_every_station_needs_no_sensor(where):
     mesh.running(none, summary("every", "SELECT count(*) AS n FROM rain")).keeps_every_promise()
 
 
-@pytest.mark.parametrize("where", ["true", "1 = 1", "1 = 1 AND mm > 1"])
+@pytest.mark.parametrize("where", ["true", "1", "1 = 1", "abs(-1) > 0", "1 = 1 AND mm > 1"])
 def test_a_constant_that_is_true_rules_out_no_station(where):
     assert filters_only_by(parse(f"SELECT node FROM rain WHERE {where}"), {"mm"})

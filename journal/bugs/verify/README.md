@@ -4,6 +4,7 @@
 |---|---|---|
 | [checker-excused-repeats](checker-excused-repeats.md) | The independent check excused windows that a wipe brought twice | A record with a wipe of the base, such as the campaign's third, shows breaches whenever a reader was behind: [that issue is open](../store/wipe-trusts-what-was-sent.md). |
 | [copy-races-the-collector](copy-races-the-collector.md) | A test that copied a run's folder failed now and then | None. |
+| [demo-test-leant-on-its-routes](demo-test-leant-on-its-routes.md) | The test of the demo's joins depended on which routes were drawn | None. |
 | [outside-checker-false-alarm](outside-checker-false-alarm.md) | The outside checker found broken promises in an honest record | None. |
 | [outside-checker-takes-an-error-for-a-drop](outside-checker-takes-an-error-for-a-drop.md) | The outside checker took a server's error for "no such query" | None. |
 | [outside-doctor-needs-a-quick-client](outside-doctor-needs-a-quick-client.md) | The outside test failed whenever the client that downloads rows was slow | None. |
@@ -22,6 +23,7 @@
 | [verify-blames-text-columns](verify-blames-text-columns.md) | The verifier called right rows false, if a column was JSON, a list of times or a whole row | None. |
 | [verify-blames-wipe-after-replacement](verify-blames-wipe-after-replacement.md) | `meshjoin verify` and the base disagreed on what a replaced text owes after a wipe | None. |
 | [verify-excuses-a-drain](verify-excuses-a-drain.md) | One wipe of the base made `meshjoin verify` excuse a season that was broken | None. |
+| [verify-excuses-a-sensor-under-a-constant](verify-excuses-a-sensor-under-a-constant.md) | The verifier excused an unlisted stopped sensor under `WHERE 1` | None. |
 | [verify-excuses-any-lost-commits](verify-excuses-any-lost-commits.md) | In a real run `meshjoin verify` excused a base that lost its own commits | A store that is deleted by hand under a running base is still made good, but the verdict then names that one violation, since a base could have done the same to itself. |
 | [verify-passes-a-failed-program](verify-passes-a-failed-program.md) | `verify` and `report` passed a run in which a program had raised an exception | `verify` and `report` print one more line. |
 | [verify-repeats-a-recovery](verify-repeats-a-recovery.md) | `meshjoin verify` said that a battery lasts 80 days, with no query running | In such a run the rate may rest on as little as 90 s. |

@@ -8,11 +8,11 @@ well, and each row can say which readings it came from. A summary is at most giv
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from typing import ClassVar
 
+import duckdb
 import sqlglot
 from sqlglot import exp
 from sqlglot.dialects.duckdb import DuckDB
 from sqlglot.generators.duckdb import DuckDBGenerator
-from sqlglot.optimizer.simplify import simplify
 from sqlglot.parsers.duckdb import DuckDBParser
 
 from meshjoin.verify.question import NotAQuestion
@@ -236,5 +236,13 @@ def filters_only_by(tree: exp.Query, columns: set[str]) -> bool:
     tested = (column for each in tree.find_all(exp.Where, exp.Having) for column in each.find_all(exp.Column))
     parts = (part for each in tree.find_all(exp.Where) for part in _conjuncts(each.this))
     is_measured = all(column.name.lower() in columns for column in tested)
-    has_constant = any(not part.find(exp.Column) and simplify(part.copy()) != exp.true() for part in parts)
+    has_constant = any(not part.find(exp.Column) and not _is_true(part) for part in parts)
     return is_measured and not (has_constant or tree.find(exp.Join))
+
+
+def _is_true(constant: exp.Expr) -> bool:
+    try:
+        with duckdb.connect(config={"enable_external_access": False, "threads": 1}) as db:
+            return bool(db.execute(f"SELECT 1 WHERE {written(constant)}").fetchall())
+    except duckdb.Error:  # it reads a table after all
+        return False
