@@ -9,6 +9,7 @@
 | [dead-relay-drains-its-neighbours](dead-relay-drains-its-neighbours.md) | Two mends for lateness had the neighbours of a dead relay try it until they missed the season | When such a relay returns, the district behind it takes one more round trip, as it did before those mends. |
 | [fault-suspends-query](fault-suspends-query.md) | A sleeping probe made a sound summary fail, and that ended the query | None. |
 | [first-spell-is-believed](first-spell-is-believed.md) | On a long line, reports went out with most of their time left, and batches waited at its far end | The first report after a real failure comes about 35 s after its window, not 10 s. |
+| [given-query-is-refused-in-silence](given-query-is-refused-in-silence.md) | `serve` said nothing when it refused a query of `queries.sql` | None. |
 | [jitter-fills-the-log](jitter-fills-the-log.md) | A window was admitted that the log could not hold once samples came a little late | The longest window over a table with no burst is halved: 57 hours with the default flash and a sample every 10 s. |
 | [join-priced-at-nothing](join-priced-at-nothing.md) | A join over renamed readings, or over a `UNION` of very many parts, was priced at nothing | They are refused even if their windows are small. |
 | [large-answer-priced-at-nothing](large-answer-priced-at-nothing.md) | Summaries and DISTINCT queries were admitted whose answers could never be reported | Up to one more call of the sandbox for each join when a query is submitted. `HAVING` is not counted, so a query with millions of groups is refused however few it keeps. |
