@@ -186,9 +186,40 @@ def test_the_term_of_a_gauge_with_no_threshold_is_compared_with_nothing():
     assert not left_out(mesh)
 
 
+ABOVE = BY_FACTOR.replace("GROUP", "WHERE mm > 8 * factor GROUP")
+WITH_A_SECOND_ROW = {
+    "total": CORRECTED,
+    "join": WEIGHED,
+    "one total": "SELECT sum(mm * factor), count(*) FROM rain JOIN factors ON gauge = node",
+    "by row": f"SELECT factor, sum(mm * factor), max(mm) FROM rain r {ABOVE}",
+    "threshold": f"SELECT r.node, sum(mm - factor), min(mm), count(*) FROM rain r {ABOVE}",
+    "flags": f"SELECT r.node FROM rain r {ABOVE}",
+    "by the partner": f"SELECT s.node, sum(mm * factor), count(*) {NEAR} {BY_FACTOR}",
+}
+WEIGHED_ABOVE = f"SELECT r.node, sum(mm * saturation) {NEAR} {ABOVE}"
+
+
+@pytest.mark.parametrize(
+    "select", [*WITH_A_SECOND_ROW.values(), WEIGHED_ABOVE], ids=[*WITH_A_SECOND_ROW, "both"]
+)
+def test_a_leaver_counts_though_it_alone_has_two_rows_in_a_lookup_table(select):
+    mesh = calibrated(select, (1, 1.5), (2, 1.5), (3, 1.1), (3, 1.2))
+    change(mesh.run_to(1_400), lambda fleet: fleet.retire(3))
+    assert not left_out(mesh)
+
+
+@pytest.mark.parametrize("select", WITH_A_SECOND_ROW.values(), ids=WITH_A_SECOND_ROW)
+def test_a_dead_gauges_word_outlasts_another_gauges_second_row(select):
+    mesh = calibrated(select, (1, 1.05), (2, 1.05), (3, 1.1))
+    mesh.run_to(1_260).fault("crash", 1)
+    table = factors((1, 1.05), (2, 1.05), (3, 1.1), (3, 1.2))
+    assert mesh.run_to(1_400).base.desk.load_table(1_400_000, "factors", table).version
+    assert left_out(mesh) == [(1, 1_200_000, 2_100_000)]
+
+
 @known_issue("second-lookup-row-changes-the-plan")
-def test_a_leaver_counts_though_it_alone_has_two_rows_in_a_lookup_table():
-    mesh = calibrated(CORRECTED, (1, 1.5), (2, 1.5), (3, 1.1), (3, 1.2))
+def test_a_leaver_counts_though_it_alone_has_five_rows_in_a_lookup_table():
+    mesh = calibrated(CORRECTED, (1, 1.5), (2, 1.5), *((3, 1 + tenths / 10) for tenths in range(5)))
     change(mesh.run_to(1_400), lambda fleet: fleet.retire(3))
     report = mesh.run_to(2_300).reports(300)[-1]
     assert report.total_rows >= 2

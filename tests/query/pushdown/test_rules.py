@@ -67,7 +67,7 @@ def sketch(block: Block) -> str:
         ("FROM rain r(ts, node) WHERE r.ts > 5", ["rain"]),
         ("FROM rain r WHERE mm > (SELECT min(warn) FROM limits)", ["rain*"]),
         ("FROM rain r WHERE mm > (SELECT min(level) FROM river)", ["rain", "river"]),
-        ("FROM rain r JOIN crews USING (zone) WHERE mm >= size", ["rain"]),
+        ("FROM rain r JOIN crews USING (zone) WHERE mm >= size", ["rain*"]),
         (
             f"FROM rain r LEFT JOIN soil s ON {NEAR} "
             "WHERE EXISTS (FROM river WHERE temp IS NULL OR level > temp)",
@@ -211,7 +211,7 @@ def test_null_and_zero_are_different_groups():
         (f"SELECT r.zone, count(DISTINCT s.node) {PAIRS} GROUP BY r.zone", "static columns of one table"),
         (f"SELECT count(*) {PAIRS} WHERE r.ts < s.ts", "time of a reading"),
         (f"SELECT count(*) {PAIRS} WHERE mm / 2 > 1", "cannot test all the conditions"),
-        (f"SELECT s.x, count(*) {PAIRS} JOIN crews c ON c.zone = r.zone GROUP BY s.x", "of one table"),
+        (f"SELECT s.x, count(*) {PAIRS} JOIN crews c ON c.zone = r.zone GROUP BY s.x, crew", "of one table"),
         ("SELECT DISTINCT node, count(*) OVER () FROM rain", "a row for each match"),
         ("SELECT x AS mm, count(*) FROM rain GROUP BY x, mm", "static columns of one table"),
         ("SELECT max(ts) FROM rain", "MAX(ts)"),

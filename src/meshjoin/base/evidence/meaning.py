@@ -115,7 +115,8 @@ def uses_at(join: Join, side: int, station: int) -> tuple[int, ...]:
             case Static() if expr.side == side:
                 return Constant(int(join.static_array(expr.name)[station]))
             case Operation(Op.ADD | Op.SUB | Op.MUL as op, (a, b)):
-                return arithmetic(op, put_in(a), put_in(b))
+                a, b = put_in(a), put_in(b)
+                return Constant(0) if op is Op.MUL and Constant(0) in (a, b) else arithmetic(op, a, b)
             case Operation(op, operands):
                 return Operation(op, tuple(map(put_in, operands)))
         return expr

@@ -7,10 +7,17 @@ It is safe for a scalar expression whose columns are all fixed for a station: it
 those of lookup tables that give it one row. A number must be an integer or a decimal, since a node has
 no floating point. If DuckDB fails for any station, nothing is assumed for any. A cast that fails here would
 fail in the answer too, so it is noted, and the query is refused.
+
+Where some station has several rows, each station's first row gives one set of constants, its second another,
+and so on. A station that has no such row repeats its first. So code that is made for every row in turn means
+to a station with one row what it would if nobody had more, and what it has said outlasts such a change.
 """
 
-from collections.abc import Mapping
+from collections import Counter
+from collections.abc import Iterable, Mapping
+from copy import copy
 from decimal import Decimal
+from functools import cached_property
 from hashlib import blake2s
 from typing import Any
 
@@ -30,6 +37,8 @@ from meshjoin.query.sql.dialect import printed
 from meshjoin.query.sql.lower import CannotLower, Value
 from meshjoin.query.sql.scope import NODES, Reference, Scope, Source
 from meshjoin.query.statics import statics_of
+
+MOST_ROWS = 4  # of one station. Each makes every station's code longer
 
 
 class Constants:
@@ -88,6 +97,7 @@ class TableConstants:
         self._table = source.sensor.name
         self.members: list[int] = constants.statics.members(self._table).nonzero()[0].tolist()
         self._answers: dict[str, dict[int, Any]] = {}
+        self._row: int | None = None  # its place in the `rows` of which it is one
         self.lookups = lookups
         try:
             self._row_counts = self._ask("count(*)", grouped=True) if lookups.tables else {}
@@ -95,6 +105,53 @@ class TableConstants:
             self.lookups, self._row_counts = Lookups(source), {}
         self.tables = {source, *self.lookups.tables}
         self.has_one_row_each = all(count == 1 for count in self._row_counts.values())
+
+    @cached_property
+    def rows(self) -> list["TableConstants"]:
+        """Itself, as it is for each row in turn. With too many, it knows none of the lookups' columns."""
+        try:
+            most = 0 if self.has_one_row_each else max(map(len, self._repeats.values()))
+        except CannotLower:
+            most = 0
+        rows = [copy(self) for _ in range(most)]
+        for row, each in enumerate(rows):
+            each._row, each._answers = row, {}
+        return rows or [self]
+
+    @property
+    def cells(self) -> list[str]:
+        """The columns that tell one station's rows apart."""
+        return [
+            printed(exp.column(name, lookup.alias, quoted=True))
+            for lookup in self.lookups.tables
+            for name in (["node"] if lookup.table == NODES else sorted(lookup.columns or ()))
+        ]
+
+    @property
+    def row_number(self) -> str:
+        """Its place in `rows`."""
+        return f"dense_rank() OVER (PARTITION BY {self.node} ORDER BY {', '.join(self.cells)}) - 1"
+
+    def times(self, side: int, rows: Iterable[int]) -> Number:
+        """How often a station has those of `rows`."""
+        if self.rows == [self]:
+            return self.constants.number(side, self._row_counts or {0: 1})
+        rows = list(rows)
+        return self.constants.number(
+            side, {index: sum(own[row] for row in rows) for index, own in self._repeats.items()}
+        )
+
+    def has_one_row(self, side: int) -> Expr:
+        """Or several that are alike."""
+        if self.rows == [self]:
+            return TRUE
+        return self.constants.flag(side, {index: len(own) == 1 for index, own in self._repeats.items()})
+
+    def bounds(self, name: str) -> tuple[int, int]:
+        """Of a `Static`."""
+        derived = self.constants.derived.get(name)
+        values = derived.values if derived else self.constants.statics.array(name).tolist()
+        return min(values), max(values)
 
     @property
     def node(self) -> str:
@@ -110,7 +167,7 @@ class TableConstants:
     def covers(self, reference: Reference) -> bool:
         if reference.source is self.source:
             return reference.is_static
-        return self.has_one_row_each and reference.source in self.lookups.tables
+        return (self.has_one_row_each or self._row is not None) and reference.source in self.lookups.tables
 
     def has_lookup_rows(self, side: int) -> Expr:
         """Holds for the stations that meet the conditions in `lookups` for some rows of those tables."""
@@ -155,12 +212,29 @@ class TableConstants:
 
     def _ask(self, expression: str, grouped: bool = False) -> dict[int, Any]:
         """By station index, for the stations that the lookups leave."""
+        if expression not in self._answers and self._row is not None:
+            found = sorted(self._ask_by_row(expression), key=lambda each: each[1])
+            self._answers[expression] = {index: value for index, row, value in found if row in (0, self._row)}
         if expression not in self._answers:
             node = self.node
             select = f"SELECT {node}, {expression} {self.from_clause}" + f" GROUP BY {node}" * grouped
             index_of = self.constants.deployment.index_of
             self._answers[expression] = {index_of[each]: value for each, value in self.constants.rows(select)}
         return self._answers[expression]
+
+    def _ask_by_row(self, expression: str) -> list[tuple[int, int, Any]]:
+        found = self.constants.rows(f"SELECT {self.node}, {self.row_number}, {expression} {self.from_clause}")
+        return [(self.constants.deployment.index_of[node], row, value) for node, row, value in found]
+
+    @cached_property
+    def _repeats(self) -> dict[int, Counter[int]]:
+        """By station: how often it has each row. Raises CannotLower."""
+        if max(self._row_counts.values()) > MOST_ROWS:
+            raise CannotLower
+        repeats: dict[int, Counter[int]] = {}
+        for index, row, _ in self._ask_by_row("1"):
+            repeats.setdefault(index, Counter())[row] += 1
+        return repeats
 
 
 def _places(value: Decimal) -> int:

@@ -6,25 +6,28 @@ or not, as they are written and before they are simplified, so the sources can b
 
 It is safe for any conditions that a reading, or a pair of readings, must meet in order to affect the
 answer. The other rules say which those are. Whatever cannot be lowered is left out, which only weakens
-the block.
+the block. If a station has several rows in a lookup table, a reading passes if it does so for any of them.
 """
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
+from itertools import product
 
 from sqlglot import exp
 
-from meshjoin.query.algebra import conjunction, split_by_side
+from meshjoin.query.algebra import conjunction, disjunction, split_by_side
 from meshjoin.query.logical import Block, Matches
 from meshjoin.query.model import TRUE, Expr, fold_case
 from meshjoin.query.pushdown.constants import Constants, TableConstants
 from meshjoin.query.pushdown.partners import among_partners
 from meshjoin.query.sql.dialect import call_name, printed
-from meshjoin.query.sql.lower import Lowering
+from meshjoin.query.sql.lower import Lowering, NotANumber
 from meshjoin.query.sql.scalars import columns_of, is_constant, is_scalar_step
 from meshjoin.query.sql.scope import NODES, Reference, Scope, Source
 
 Resolve = Callable[[exp.Column], Reference | None]
+Rows = tuple[int, ...]  # for each side, a place in its `rows`
 _PLAIN = exp.Func, exp.Collate, exp.Var, exp.Tuple  # beside scalars. In WHERE, no call is an aggregate
 _NOT_PLAIN = exp.Columns, exp.JSONExtract  # these reach other values than they name: an arrow may be a lambda
 
@@ -59,6 +62,11 @@ class Cover:
     covers: Sequence[Source]
     tested: Sequence[Conjunct]
     weakened: Sequence[Conjunct]
+    by_rows: Mapping[Rows, Expr]  # what a match must also meet to be one for those rows of the lookups
+
+    @property
+    def depends_on_rows(self) -> bool:
+        return set(self.by_rows.values()) != {TRUE}
 
     @property
     def tables(self) -> set[Source]:
@@ -87,6 +95,11 @@ def qualified(conjunct: Conjunct) -> str:
     return printed(copy)
 
 
+def each_row(sides: Sequence[TableConstants]) -> dict[Rows, list[TableConstants]]:
+    places = product(*(range(len(side.rows)) for side in sides))
+    return {rows: [side.rows[row] for side, row in zip(sides, rows, strict=True)] for rows in places}
+
+
 def cover(
     scope: Scope, sides: Sequence[TableConstants], conjuncts: Iterable[Conjunct], covers: Sequence[Source]
 ) -> Cover:
@@ -94,12 +107,15 @@ def cover(
     dynamic: list[Expr] = []
     tested: list[Conjunct] = []
     weakened: list[Conjunct] = []
+    varying: list[dict[Rows, Expr]] = []
     for conjunct in conjuncts:
         if not any(stations.lookups.settles(conjunct.node) for stations in sides):
-            lowering = Lowering(sides, conjunct.resolve)
             is_static = all(reference and reference.is_static for reference in conjunct.references())
-            (static if is_static else dynamic).append(lowering.predicate(conjunct.node))
-            (tested if lowering.is_exact else weakened).append(conjunct)
+            predicates, is_exact = _lowered(conjunct, sides, is_static)
+            (static if is_static else dynamic).append(disjunction(*predicates.values()))
+            (tested if is_exact else weakened).append(conjunct)
+            varying += [predicates] * (len(set(predicates.values())) > 1)
+    by_rows = {rows: conjunction(*(each[rows] for each in varying)) for rows in each_row(sides)}
     unsettled = [each for c in weakened if (each := _written_out(c, scope)).is_fixed_for(sides)]
     as_written = [printed(exp.paren(c.node)) for c in weakened if _names_only_statics(c, scope, sides)]
     if len(sides) == 2 and (unsettled or as_written):
@@ -107,11 +123,25 @@ def cover(
         tries = [[*fixed, *as_written]] * bool(as_written) + [fixed] * bool(unsettled)
         found = (among_partners(sides[0], sides[1], conditions) for conditions in tries)
         static.append(next((each for each in found if each != TRUE), TRUE))
-    whole = conjunction(*dynamic)
+    whole = conjunction(*dynamic, disjunction(*by_rows.values()))
     left, right, joint = split_by_side(whole) if len(sides) == 2 else (whole, TRUE, TRUE)
     tables = tuple(stations.source.sensor.name for stations in sides if stations.source.sensor)
     block = Block(tables, conjunction(*static), (left, right), joint, Matches())
-    return Cover(block, scope, sides, covers, tested, weakened)
+    return Cover(block, scope, sides, covers, tested, weakened, by_rows)
+
+
+def _lowered(
+    conjunct: Conjunct, sides: Sequence[TableConstants], is_static: bool
+) -> tuple[dict[Rows, Expr], bool]:
+    """And whether that is exact."""
+    lowering = Lowering(sides, conjunct.resolve)
+    for_all = lowering.predicate(conjunct.node)
+    if not (is_static or lowering.is_exact):
+        lowerings = {rows: Lowering(each, conjunct.resolve) for rows, each in each_row(sides).items()}
+        with suppress(NotANumber):  # which earlier releases admitted here
+            predicates = {rows: each.predicate(conjunct.node) for rows, each in lowerings.items()}
+            return predicates, all(each.is_exact for each in lowerings.values())
+    return {(): for_all}, lowering.is_exact
 
 
 def _names_only_statics(conjunct: Conjunct, scope: Scope, sides: Sequence[TableConstants]) -> bool:

@@ -12,7 +12,14 @@ table.
 from sqlglot import exp
 
 from meshjoin.query.logical import Flags, Pairs
-from meshjoin.query.pushdown.grouping import Grouping, NotApplicable, Summary, needs_lookups, over_partials
+from meshjoin.query.pushdown.grouping import (
+    Grouping,
+    NotApplicable,
+    Summary,
+    needs_lookups,
+    over_partials,
+    shows_rows,
+)
 from meshjoin.query.sql.scope import has_only
 
 
@@ -25,8 +32,10 @@ def flags(grouping: Grouping, may_pair: bool = False) -> Summary:
     columns = list(grouping.columns)
     for aggregate in grouping.aggregates:
         columns += grouping.columns_in(aggregate.argument, aggregate.condition)
+    if grouping.cover.depends_on_rows and any(shows_rows(side, columns) for side in grouping.cover.sides):
+        raise NotApplicable("the answer shows which row of a lookup table matched")
     try:
-        result: Flags | Pairs = Flags(grouping.side_of(columns, counts_rows=False))
+        result: Flags | Pairs = Flags(grouping.side_of(columns))
     except NotApplicable:
         sides, result = grouping.cover.sides, Pairs()
         is_plain = all(reference.is_static for reference in columns) and not any(

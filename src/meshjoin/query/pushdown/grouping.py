@@ -24,6 +24,7 @@ from meshjoin.query.sql.dialect import DIALECT, printed
 from meshjoin.query.sql.scalars import columns_of, is_scalar, is_scalar_step
 from meshjoin.query.sql.scope import NODES, Reference, Role, Scope, has_only
 
+ROW = '"partial row"'  # the place in its station's `rows` of the lookups' row that a partial is joined to
 _AGGREGATES = (exp.Count, exp.Sum, exp.Avg, exp.Min, exp.Max)
 _AROUND_ROWS = (
     "distinct",
@@ -84,13 +85,11 @@ class Grouping:
             raise NotApplicable(f"{printed(next(filter(None, nodes)))} is not a plain expression")
         return references
 
-    def side_of(self, columns: list[Reference], counts_rows: bool) -> int:
+    def side_of(self, columns: list[Reference]) -> int:
         """The side whose stations fix all these columns."""
         sides = self.cover.sides
         for side, stations in enumerate(sides):
-            is_fixed = all(r.is_static and r.source in stations.tables for r in columns)
-            others_repeat = any(not other.has_one_row_each for other in sides if other is not stations)
-            if is_fixed and not (counts_rows and others_repeat):
+            if all(r.is_static and r.source in stations.tables for r in columns):
                 return side
         raise NotApplicable("the answer needs more than the static columns of one table and totals over them")
 
@@ -108,7 +107,8 @@ def read_grouping(cover: Cover) -> Grouping:
         raise NotApplicable("the sensor tables are joined to something other than lookups on static columns")
     if cover.weakened:
         raise NotApplicable("nodes cannot test all the conditions")
-    if any(isinstance(field, Time) for field in fields(conjunction(*block.own, block.joint))):
+    predicates = conjunction(*block.own, block.joint), *cover.by_rows.values()
+    if any(isinstance(field, Time) for predicate in predicates for field in fields(predicate)):
         raise NotApplicable("a condition depends on the time of a reading")
     if (distinct := scope.select.args.get("distinct")) and distinct.args.get("on"):
         raise NotApplicable("DISTINCT ON chooses among whole rows")
@@ -142,7 +142,12 @@ def partial_column(stations: TableConstants, name: str) -> str:
 
 
 def needs_lookups(stations: TableConstants, columns: list[Reference]) -> bool:
-    return not stations.has_one_row_each or any(r.source is not stations.source for r in columns)
+    return any(r.source is not stations.source for r in columns)
+
+
+def shows_rows(stations: TableConstants, columns: list[Reference]) -> bool:
+    """Whether those columns can tell one station's `rows` apart."""
+    return len(stations.rows) > 1 and any(r.source in stations.lookups.tables for r in columns)
 
 
 def over_partials(
@@ -150,8 +155,11 @@ def over_partials(
     result: Flags | Pairs | Totals,
     columns: list[Reference],
     replacements: Mapping[int, str],
+    row_matches: str | None = None,
 ) -> Summary:
-    """`replacements` has the SQL for aggregates, by the `id` of their nodes. The rest is kept."""
+    """`replacements` has the SQL for aggregates, by the `id` of their nodes. The rest is kept.
+
+    With `row_matches`, only the lookups' rows that meet it are kept, and any SQL may mention `ROW`."""
     scope, stations = (
         grouping.cover.scope,
         grouping.cover.sides[0 if isinstance(result, Pairs) else result.side],
@@ -171,10 +179,19 @@ def over_partials(
     if isinstance(result, Pairs):
         other = printed(exp.to_identifier(grouping.cover.sides[1].source.alias, quoted=True))
         joined += f" JOIN {NODES} AS {other} ON {other}.node = {partial_column(stations, 'partner')}"
+    if row_matches:
+        joined += f" {_numbered_rows(stations)} WHERE {row_matches}"
     tables: exp.Select = exp.maybe_parse(f"SELECT 1 {joined}", dialect=DIALECT)
     for clause in ("from_", "joins", "where"):
         select.set(clause, tables.args.get(clause))
     return Summary(result, select)
+
+
+def _numbered_rows(stations: TableConstants) -> str:
+    cells = {f'"partial cell {at}"': cell for at, cell in enumerate([stations.node, *stations.cells])}
+    items = ", ".join(f"{cell} AS {name}" for name, cell in (cells | {ROW: stations.row_number}).items())
+    on = " AND ".join(f"{name} IS NOT DISTINCT FROM {cell}" for name, cell in cells.items())
+    return f'JOIN (SELECT DISTINCT {items} {stations.from_clause}) AS "partial rows" ON {on}'
 
 
 def _spells_a_grouped_column_twice(parts: list[exp.Expr]) -> bool:

@@ -8,24 +8,34 @@ allows. Each result is cast to the type that DuckDB gives the original.
 For a NULL, nodes fold a value that changes nothing, and one more term counts the matches that have none. So
 one station's empty cell leaves what the others do, and what they have said, as it was.
 
+So does one station's second row in a lookup table. Nodes work out each argument for every row. If the answer
+tells the rows apart, each has its own terms. Otherwise a sum's are added up in one.
+
 Sources are merged only if they agree in every static column that the rest of the SELECT mentions. So a
 FILTER on those columns, and an aggregate of them that ignores repeats, are kept as written:
 count(DISTINCT node) simply makes `node` a key.
 """
 
+from collections.abc import Mapping
 from contextlib import suppress
 from decimal import Decimal
+from functools import reduce
+from math import prod
+from typing import NamedTuple
 
 from sqlglot import exp
 
-from meshjoin.query.algebra import arithmetic, conjunction, conjuncts, fields
-from meshjoin.query.code import Op
+from meshjoin.query import fixed
+from meshjoin.query.algebra import arithmetic, conjunction, conjuncts, depth, disjunction, fields
+from meshjoin.query.code import MAX_DEPTH, Op
 from meshjoin.query.fixed import Number
 from meshjoin.query.logical import NO_VALUE, Fold, Term, Totals
 from meshjoin.query.model import TRUE, Constant, Expr, Operation, Static, Time
 from meshjoin.query.pushdown.averages import rounds_the_sum_first
 from meshjoin.query.pushdown.constants import Constants
+from meshjoin.query.pushdown.filters import Rows, each_row
 from meshjoin.query.pushdown.grouping import (
+    ROW,
     Aggregate,
     Grouping,
     NotApplicable,
@@ -33,14 +43,22 @@ from meshjoin.query.pushdown.grouping import (
     needs_lookups,
     over_partials,
     partial_column,
+    shows_rows,
 )
 from meshjoin.query.pushdown.lookups import qualified
+from meshjoin.query.pushdown.weights import ALWAYS, opposite, weight_of
 from meshjoin.query.sql.dialect import printed
 from meshjoin.query.sql.lower import CannotLower, Lowering, Value
 from meshjoin.query.sql.scope import Reference
 
-ONE: Expr = Constant(1)
 _FOLDS: dict[type, Fold] = {exp.Sum: Fold.SUM, exp.Avg: Fold.SUM, exp.Min: Fold.MIN, exp.Max: Fold.MAX}
+
+
+class _Share(NamedTuple):
+    """What a match gives to an aggregate, for some rows of the lookups."""
+
+    number: Number | None  # None to count it
+    condition: Expr
 
 
 def totals(grouping: Grouping, constants: Constants) -> Summary:
@@ -59,83 +77,158 @@ def totals(grouping: Grouping, constants: Constants) -> Summary:
                     f"nodes cannot work out their share of {printed(aggregate.node)}"
                 ) from None
             columns += kept
-    side = grouping.side_of(columns, counts_rows=True)
-    terms: list[Term] = []
+    side = grouping.side_of(columns)
+    terms = _Terms(grouping, side, columns)
     types = _types([aggregate for aggregate, _ in folded], grouping, constants)
-    replacements = {
-        id(aggregate.node): f"CAST({_refolded(aggregate, value, terms, grouping, side)} AS {type_name})"
-        for (aggregate, value), type_name in zip(folded, types, strict=True)
-    }
-    result = Totals(side, _keys(columns, grouping, side), tuple(terms))
-    return over_partials(grouping, result, columns, replacements)
+    try:
+        replacements = {
+            id(aggregate.node): f"CAST({_refolded(aggregate, values, terms, grouping)} AS {type_name})"
+            for (aggregate, values), type_name in zip(folded, types, strict=True)
+        }
+        row_matches = terms.row_matches()
+    except OverflowError:
+        raise NotApplicable("its terms for several rows of a lookup table are too large") from None
+    result = Totals(side, _keys(columns, grouping, side), tuple(terms.found))
+    return over_partials(grouping, result, columns, replacements, row_matches)
 
 
-def _argument(aggregate: Aggregate, grouping: Grouping) -> Value | None:
-    """None if only the number of matches is needed. Raises CannotLower."""
+class _Terms:
+    """Gathers the terms that nodes are to fold."""
+
+    def __init__(self, grouping: Grouping, side: int, columns: list[Reference]) -> None:
+        self.found: list[Term] = []
+        self._cover, self._side, self._stations = grouping.cover, side, grouping.cover.sides[side]
+        self._is_joined = needs_lookups(self._stations, columns)  # the base repeats a partial for each row
+        self._shows_rows, self._mentions_row = shows_rows(self._stations, columns), False
+
+    def of(self, fold: Fold, shares: Mapping[Rows, _Share]) -> str:
+        """As SQL: what one row of the rewritten SELECT has of them."""
+        sides, shown = self._cover.sides, dict[int, dict[_Share, list[Rows]]]()
+        for rows, (number, condition) in shares.items():
+            if self._cover.depends_on_rows:  # the block has tested that for stations with one row
+                has_one = conjunction(*(each.has_one_row(side) for side, each in enumerate(sides)))
+                condition = conjunction(condition, disjunction(has_one, self._cover.by_rows[rows]))
+            own = shown.setdefault(rows[self._side] * self._shows_rows, {})
+            own.setdefault(_Share(number, condition), []).append(rows)
+        by_row = [self._sum(own) if fold is Fold.SUM else self._end(fold, own) for own in shown.values()]
+        if len(set(by_row)) == 1:
+            return by_row[0]
+        self._mentions_row = True
+        return f"CASE {ROW} {' '.join(f'WHEN {row} THEN {each}' for row, each in enumerate(by_row))} END"
+
+    def row_matches(self) -> str | None:
+        if not (self._mentions_row or (self._shows_rows and self._cover.depends_on_rows)):
+            return None
+        return f"{self.of(Fold.SUM, dict.fromkeys(self._cover.by_rows, _Share(None, TRUE)))} > 0"
+
+    def _sum(self, shares: Mapping[_Share, list[Rows]]) -> str:
+        weights = {share: weight_of(share.condition, self._cover) for share in shares}
+        full, parts = max(weight.hi for weight in weights.values()), []
+        for share, weight in weights.items():
+            factors = (
+                share.number or ALWAYS,
+                weight,
+                fixed.constant(full // weight.hi),
+                self._times(shares[share]),
+            )
+            parts.append(reduce(fixed.multiply, factors))
+        fixed.require_int64(total := reduce(fixed.add, parts))
+        if total.expr == Constant(full) and not any(share.number for share in shares):
+            return partial_column(self._stations, "matches")
+        return self._column(Term(Fold.SUM, total.expr), full)
+
+    def _times(self, among: list[Rows]) -> Number:
+        """How often a match counts for those, in one row of the rewritten SELECT."""
+        sides = [
+            each for each in enumerate(self._cover.sides) if each[0] != self._side or not self._is_joined
+        ]
+
+        def of_all(some: list[Rows]) -> Number:
+            each = (stations.times(side, {rows[side] for rows in some}) for side, stations in sides)
+            return reduce(fixed.multiply, each, ALWAYS)
+
+        is_a_product = len(among) == prod(len(set(rows)) for rows in zip(*among, strict=True))
+        return of_all(among) if is_a_product else reduce(fixed.add, (of_all([rows]) for rows in among))
+
+    def _end(self, fold: Fold, shares: Mapping[_Share, list[Rows]]) -> str:
+        columns = []
+        for number, condition in shares:
+            assert number
+            weight = weight_of(condition, self._cover)
+            if condition != TRUE and number.magnitude * weight.hi >= NO_VALUE:
+                raise NotApplicable("a value that can be NULL is too large")
+            neutral = Constant((NO_VALUE if fold is Fold.MIN else -NO_VALUE) // weight.hi)
+            parts = (number.expr, weight.expr), (opposite(weight).expr, neutral)
+            expr = arithmetic(Op.ADD, *(arithmetic(Op.MUL, *factors) for factors in parts))
+            columns.append(self._column(Term(fold, expr), weight.hi))
+        end = "least" if fold is Fold.MIN else "greatest"
+        return f"{end}({', '.join(columns)})" if columns[1:] else columns[0]
+
+    def _column(self, term: Term, weight: int) -> str:
+        if depth(term.expr) > MAX_DEPTH:
+            raise OverflowError
+        if term not in self.found:
+            self.found.append(term)
+        column = partial_column(self._stations, f"term_{self.found.index(term)}")
+        return column if weight == 1 else f"({column} // {weight})"
+
+
+def _argument(aggregate: Aggregate, grouping: Grouping) -> dict[Rows, Value]:
+    """Raises CannotLower."""
     if aggregate.is_distinct:
         raise CannotLower
-    if aggregate.argument is None:
-        return None
-    value = Lowering(grouping.cover.sides, grouping.cover.scope.resolve).number(aggregate.argument)
-    if _one_if_known(value, grouping) == ONE and isinstance(aggregate.call, exp.Count):
-        return None
-    if any(isinstance(field, Time) for field in fields(value.number.expr)):
-        raise CannotLower
-    return value
+    cover, values = grouping.cover, {}
+    for rows, sides in each_row(cover.sides).items():
+        value = Value(ALWAYS)
+        if aggregate.argument is not None:
+            value = Lowering(sides, cover.scope.resolve).number(aggregate.argument)
+        is_counted = _if_known(value, rows, grouping) == TRUE and isinstance(aggregate.call, exp.Count)
+        if not is_counted and any(isinstance(field, Time) for field in fields(value.number.expr)):
+            raise CannotLower
+        values[rows] = value
+    return values
 
 
-def _one_if_known(value: Value, grouping: Grouping) -> Expr:
-    """In a match: 0 if it is NULL, and else 1. Raises CannotLower if that depends on a reading."""
-    block, product = grouping.cover.block, ONE
-    assured = {TRUE, *conjuncts(conjunction(block.static, *block.own, block.joint))}
-    for each in (each for each in conjuncts(value.known) if each not in assured):
+def _if_known(value: Value, rows: Rows, grouping: Grouping) -> Expr:
+    """Holds of a match unless it is NULL there. Raises CannotLower if that depends on a reading."""
+    block, by_rows = grouping.cover.block, grouping.cover.by_rows
+    assured = {
+        TRUE,
+        *conjuncts(conjunction(block.static, *block.own, block.joint)),
+        *conjuncts(by_rows[rows]),
+    }
+    for each in (flags := [each for each in conjuncts(value.known) if each not in assured]):
         match each:
-            case Operation(Op.FALSE):
-                return Constant(0)
-            case Operation(Op.NE, (Static() as flag, Constant(0))):
-                product = arithmetic(Op.MUL, product, flag)
+            case Operation(Op.FALSE) | Operation(Op.NE, (Static(), Constant(0))):
+                pass
             case _:
                 raise CannotLower
-    return product
+    return conjunction(*flags)
 
 
-def _or_neutral(fold: Fold, number: Number, is_known: Expr) -> Expr:
-    expr = arithmetic(Op.MUL, number.expr, is_known)
-    if fold is Fold.SUM:
-        return expr
-    if is_known != ONE and number.magnitude >= NO_VALUE:
-        raise NotApplicable("a value that can be NULL is too large")
-    neutral = Constant(NO_VALUE if fold is Fold.MIN else -NO_VALUE)
-    return arithmetic(Op.ADD, expr, arithmetic(Op.MUL, arithmetic(Op.SUB, ONE, is_known), neutral))
-
-
-def _refolded(
-    aggregate: Aggregate, value: Value | None, terms: list[Term], grouping: Grouping, side: int
-) -> str:
-    """The aggregate as SQL over the partials. Its term is added to `terms`, unless it is there already."""
-    stations, condition = grouping.cover.sides[side], aggregate.condition
+def _refolded(aggregate: Aggregate, values: Mapping[Rows, Value], terms: _Terms, grouping: Grouping) -> str:
+    """The aggregate as SQL over the partials."""
+    condition = aggregate.condition
     only = f" FILTER (WHERE {printed(qualified(condition, grouping.cover.scope))})" if condition else ""
+    known = {rows: _if_known(value, rows, grouping) for rows, value in values.items()}
 
-    def folded_again(term: Term) -> str:
-        if term not in terms:
-            terms.append(term)
-        return f"{term.fold.name}({partial_column(stations, f'term_{terms.index(term)}')}){only}"
+    def folded_again(fold: Fold, numbers: Mapping[Rows, Number | None]) -> str:
+        return f"{fold.name}({terms.of(fold, {r: _Share(numbers[r], known[r]) for r in values})}){only}"
 
-    count = f"sum({partial_column(stations, 'matches')}){only}"
-    if (is_known := _one_if_known(value, grouping) if value else ONE) != ONE:
-        count = folded_again(Term(Fold.SUM, is_known))
-    if value is None or isinstance(aggregate.call, exp.Count):
+    count = folded_again(Fold.SUM, dict.fromkeys(values))
+    if isinstance(aggregate.call, exp.Count):
         return f"coalesce({count}, 0)"
-    fold = _FOLDS[type(aggregate.call)]
-    folded = folded_again(Term(fold, _or_neutral(fold, value.number, is_known)))
-    if is_known != ONE:
+    scale = max(value.number.scale for value in values.values())
+    numbers = {rows: fixed.add(value.number, fixed.constant(0, scale)) for rows, value in values.items()}
+    folded = folded_again(_FOLDS[type(aggregate.call)], numbers)
+    if set(known.values()) != {TRUE}:
         folded = f"(CASE WHEN {count} > 0 THEN {folded} END)"
-    exact = f"CAST({folded} AS DECIMAL(38, 0)) * {Decimal(1).scaleb(-value.number.scale):f}"
+    exact = f"CAST({folded} AS DECIMAL(38, 0)) * {Decimal(1).scaleb(-scale):f}"
     if not isinstance(aggregate.call, exp.Avg):
         return exact
-    if rounds_the_sum_first(aggregate, value, grouping):
+    if rounds_the_sum_first(aggregate, next(iter(values.values())), grouping):
         return f"CAST({exact} AS DOUBLE) / {count}"
-    return f"{folded} / ({count} * {10**value.number.scale})"
+    return f"{folded} / ({count} * {10**scale})"
 
 
 def _types(aggregates: list[Aggregate], grouping: Grouping, constants: Constants) -> list[str]:
