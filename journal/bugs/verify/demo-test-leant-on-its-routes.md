@@ -4,7 +4,7 @@
 
 **Found by.** CI.
 
-**Cause.** The test was wrong. A pair is joined in the mesh only if its two routes meet before the base. On that map the nine pairs that match are a hop or two from a base with many neighbours, and a real run draws its losses, and so its routes, anew. In 140 simulated seeds the share ran from 6% upwards, no pair was joined in every one, and 11 seeds joined only one pair, of four different ones. None had 0, so that case is inferred.
+**Cause.** The test was wrong. A pair is joined in the mesh only if its two routes meet before the base. On that map the nine pairs that match are a hop or two from a base with many neighbours, and a real run draws its losses, and so its routes, anew. In 140 simulated seeds the share ran from 6% upwards, no pair was joined in every one, and 11 seeds joined only one pair, of four different ones. Seed 245 joins none, and every pair once the base is moved as below.
 
 **Fix.** The base is moved to where it has one neighbour, so every pair has a relay in common. Twelve real runs of twelve then joined 100%.
 
