@@ -1,10 +1,16 @@
 """An operator begins a new season, by a later `commissioned` in service.toml."""
 
+from contextlib import closing
 from datetime import timedelta
 from types import SimpleNamespace
 
+import pytest
+
+from meshjoin.serve.client import Client
 from meshjoin.serve.routes import exports
 from meshjoin.service.folder import CONFIG_NAME, Folder
+from tests.support.commands import meshjoin
+from tests.support.deployments import commands, once, ports, showers
 from tests.support.releases import KILLED_MS, unpack
 from tests.support.sites import life_of, new_site
 
@@ -58,3 +64,41 @@ def test_an_export_still_reaches_back_to_the_first_season(tmp_path, monkeypatch)
     with life_of(site, 3_000) as life:
         backend = SimpleNamespace(host=life, results=life.deployment.settings)
         assert exports._span_ms(backend) == (100_000, 3_000_000)
+
+
+def test_a_date_that_has_not_come_leaves_the_running_season_in_force(tmp_path):
+    def season_s(at_s):
+        with life_of(site, at_s) as life:
+            return life.base.deployment.settings.switched_on_ms // 1000
+
+    next_start_ms(site := new_site(tmp_path), 1)
+    owed_ms = next_start_ms(site, 1_000)
+    commission(site, 2_000)
+    assert [season_s(1_500), season_s(2_000)] == [0, 2_000]
+    commission(site, 9_000)
+    assert season_s(3_000) == 2_000 and next_start_ms(site, 3_000) == owed_ms
+
+
+@pytest.mark.slow
+def test_a_running_base_takes_that_date_up_when_it_comes_and_misses_no_window(tmp_path):
+    def is_past(at_s):
+        return any(each.window_end_ms >= 1000 * at_s for each in client.latest("flash_flood"))
+
+    scenario, site, log = showers(tmp_path / "scenario"), tmp_path / "site", tmp_path / "log"
+    meshjoin("init", site, "--scenario", scenario.folder, "--clock", "emulated", *ports())
+    with commands(log) as start, Client.for_run(site) as client:
+        base = start("serve", site)
+        mesh = start("emulate", scenario.folder, "--base", site, "--speed", 40)
+        once(lambda: is_past(0))
+        for process in mesh, base:
+            process.terminate()
+            process.wait()
+        with closing(Folder.open(site).open_store()) as store:
+            commission(site, date_s := store.written_ms // 1000 + 1_200)
+        start("serve", site)
+        once(lambda: log.read_text().count("Commands meshjoin status") == 2)
+        start("emulate", scenario.folder, "--base", site, "--speed", 40)
+        once(lambda: is_past(date_s + 300))
+        assert log.read_text().count("Commands meshjoin status") == 3
+        ends_ms = [each.window_end_ms for each in client.reports(query="flash_flood") if not each.revision]
+        assert ends_ms == list(range(ends_ms[0], ends_ms[-1] + 1, 30_000))

@@ -158,7 +158,7 @@ def serve(
                 "The clock is emulated, so the base starts once `meshjoin emulate` has dialled.", flush=True
             )
         service.run(announce)
-    if service.is_deposed:  # none of its threads may live on
+    if service.must_begin_again:  # none of its threads may live on
         os.execv(sys.executable, sys.orig_argv)
 
 

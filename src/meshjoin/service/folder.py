@@ -6,6 +6,7 @@ those, and no base starts on a folder in which they have been edited.
 """
 
 import hmac
+import math
 import secrets
 import shutil
 import sqlite3
@@ -35,6 +36,7 @@ from meshjoin.store.store import Store
 CONFIG_NAME, UNIT_NAME, STORE_NAME, KEY_NAME = "service.toml", "meshjoin.service", "base.sqlite", "mesh.key"
 KEY_BYTES = 16
 _MARKS, _LATER_MARKS, WARMED_UP = "deployment", "deployment, further", "warmed up"  # keys of the state
+_SEASON = "season"  # another: the last new `commissioned` that has come
 
 
 class Folder:
@@ -141,6 +143,21 @@ class Folder:
         else:
             with suppress(StoreError):
                 store.put_state(WARMED_UP, settings.warmup_ms)
+
+    def keep_season(self, store: Store, now_ms: int) -> float:
+        """After `keep_warm_up`. The running season stays until a new one's date has come. Returns its end."""
+        settings = self.deployment.settings
+        if settings.first_warmup_ms is None:
+            return math.inf
+        if settings.switched_on_ms <= now_ms:
+            if store.state(_SEASON) != settings.switched_on_ms:
+                with suppress(StoreError):
+                    store.put_state(_SEASON, settings.switched_on_ms)
+            return math.inf
+        running = self.switched_on_at(store.state(_SEASON) or settings.first_switched_on_ms)
+        kept = replace(running.settings, first_warmup_ms=settings.first_warmup_ms)
+        self.deployment = replace(running, settings=kept)
+        return settings.switched_on_ms
 
     def mark_the_rest(self, store: Store) -> None:
         """As a base starts, since earlier releases did not, and an origin may be given at any time."""

@@ -123,6 +123,8 @@ class Loop(BaseLoop):
         self.now_ms = now_ms = self._clock.now_ms()
         folder = self._folder
         with closing(folder.open_store()) as store:
+            self.next_season_ms = folder.keep_season(store, now_ms)
+            self.deployment = with_changes(folder.deployment, store.table_versions())
             if self._is_first_life:  # so that it is not taken for a return from an outage
                 with suppress(StoreError), store.transaction(now_ms):
                     pass

@@ -51,8 +51,8 @@ class Service:
         start_empty: bool = False,
     ) -> None:
         self._folder, self._broker = folder, broker
-        self.is_deposed = False
-        """Another base has taken over, so this process must begin again."""
+        self.must_begin_again = False
+        """Another base has taken over, or a new season has come."""
         config = folder.config
         with ExitStack() as held:
             held.enter_context(closing(FolderLock(folder.path)))
@@ -111,9 +111,10 @@ class Service:
                         disk.if_there_is_room(partial(self.access.save, self._folder.path))
                         announce(self.access)
                 self._serve()
+                self.must_begin_again = not loop.is_stopping
             except Deposed as error:
                 log.warning("This base is no longer the active one: %s.", error)
-                self.is_deposed = not loop.is_stopping
+                self.must_begin_again = not loop.is_stopping
             finally:
                 loop.close()
                 for child in multiprocessing.active_children():  # nobody waits for its plan any more
@@ -124,7 +125,7 @@ class Service:
 
         def is_stopping() -> bool:
             watchdog.feed()
-            return loop.is_stopping
+            return loop.is_stopping or loop.now_ms >= loop.next_season_ms
 
         def serve_api() -> None:
             try:
