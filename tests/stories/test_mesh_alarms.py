@@ -4,13 +4,12 @@ import pytest
 
 from meshjoin.alarms import records
 from meshjoin.alarms.exercises import Exercises
-from meshjoin.alarms.model import Choice, Rule
+from meshjoin.alarms.model import Choice
 from meshjoin.gateway import messages as g
 from meshjoin.gateway.remote import RemoteGateway
 from meshjoin.service.base_loop import BaseLoop
 from meshjoin.service.clock import WallClock
-from tests.support.known_issues import known_issue, promised
-from tests.support.mesh import FLASH_FLOOD, columns_of, deployment_of, query, summary
+from tests.support.mesh import FLASH_FLOOD, columns_of, deployment_of, query
 
 GAUGE, GATEWAY = 2, 4
 
@@ -108,34 +107,3 @@ def test_a_dormant_probes_dead_sensor_shows_until_it_reads_though_the_base_begin
     assert health() == "no readings"
     mesh.run_to(7_700)
     assert health() == "ok"
-
-
-def test_a_total_that_falls_because_its_sensor_has_stopped_gives_no_all_clear():
-    select = "SELECT node, sum(mm) FROM rain GROUP BY node HAVING sum(mm) > 400"
-    mesh = columns_of("base", "relay", "rain soil", seconds=2_700).not_sampling(GAUGE, 1_200, 2_400)
-    mesh.running(summary("wet", select, "HOPPING (SIZE 10 MINUTES, ADVANCE BY 1 MINUTES)")).measure(rain=9)
-    mesh.base.alarms.set_rule(mesh.simulation.now_ms, "wet", Rule(place=["node"]))
-    assert story(mesh.run_to(2_300), "wet") == ["raised", "unknown"]
-    mesh.measure(rain=0)
-    assert story(mesh.run_to(2_700), "wet")[-1] == "cleared"
-
-
-def raining_on_a_sensor_that_stops(until_s):
-    select = "SELECT node, sum(mm) FROM rain GROUP BY node HAVING sum(mm) > 400"
-    mesh = columns_of("base", "relay", "rain soil", seconds=2_400).not_sampling(GAUGE, 1_200, until_s)
-    mesh.running(summary("wet", select, "HOPPING (SIZE 10 MINUTES, ADVANCE BY 1 MINUTES)")).measure(rain=9)
-    mesh.base.alarms.set_rule(mesh.simulation.now_ms, "wet", Rule(place=["node"]))
-    assert story(mesh.run_to(1_190), "wet") == ["raised"]
-    return mesh
-
-
-@known_issue("revived-sensor-clears-a-flood")
-def test_nor_does_one_that_lacks_the_minutes_in_which_it_had_stopped():
-    told = story(raining_on_a_sensor_that_stops(1_620).run_to(2_300), "wet")
-    promised("cleared" not in told, told)
-
-
-@known_issue("sensor-that-dies-unseen-clears-a-flood")
-def test_nor_does_one_whose_sensor_stopped_while_it_was_cut_off():
-    (mesh := raining_on_a_sensor_that_stops(9_000)).fault("partition", GAUGE, for_s=410)
-    promised("cleared" not in (told := story(mesh.run_to(2_300), "wet")), told)

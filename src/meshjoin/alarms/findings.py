@@ -84,6 +84,7 @@ class Finding(NamedTuple):
     pages: dict[Place, Page]  # that which was about this very window
     told: dict[Place, Page]  # a page of the same spell that covers the match, to save looking for one
     spanned: set[Place]  # with no match here, between two matches that were taken for one spell
+    lapsed: Sequence[int] = ()  # the nodes that have a lapse in it. A new rule may come after their evidence
 
     def doubt_of(self, place: Place) -> str | None:
         return None if place in self.matches else self.doubts.get(tuple(place[at] for at in self.traced))
@@ -97,6 +98,7 @@ class Finding(NamedTuple):
     def as_json(self, rule: Rule) -> str:
         places, doubts = [*self.matches], [*self.doubts.items()]
         pages = {"place": _naming(rule), "pages": [*self.pages.items()], "told": [*self.told.items()]}
+        pages |= {"lapsed": self.lapsed} if self.lapsed else {}
         told = [*self.matches.values()], _grading(rule), pages, sorted(self.spanned, key=repr)
         return json.dumps([*self[:3], places, self.traced, doubts, *told])
 
@@ -129,6 +131,7 @@ class Finding(NamedTuple):
             end_ms, query_id, follows_ms, matches, traced, doubts, {}, {}, {*map(place_of, spanned)}
         )
         if isinstance(marks, dict):
+            finding = finding._replace(lapsed=marks.get("lapsed", ()))
             for pages, stored in (finding.pages, marks["pages"]), (finding.told, marks["told"]):
                 pages |= {place_of(place): Page(alarm, Severity(word)) for place, (alarm, word) in stored}
         elif places or doubts:

@@ -1,16 +1,20 @@
-"""Makes some of a trial's queries alarms, and checks their events against a model that sees only the reports.
+"""Makes some of a trial's queries alarms, and checks their events against a model of the manual.
 
-The model shares no code with the alarms, and cannot tell which missing sources matter to a place. So it is
-sure that a window is quiet only if that lacks nobody, and that it is in doubt if it lacks the place's own
-node. For the rest it has hindsight: no revision may find a match in a window that has cleared an alarm.
+The model sees only the reports, and when each sensor truly sampled. It shares no code with the alarms, and
+cannot tell which sources matter to a place. So it is sure that a window is quiet only if that lacks nobody
+and has no lapse, and that it is in doubt if it lacks the place's own node, or has a long lapse of that.
+For the rest it has hindsight: no revision may find a match in a window that has cleared an alarm.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import partial
 from itertools import pairwise, takewhile
 from random import Random
+
+import numpy as np
 
 from meshjoin.alarms import records
 from meshjoin.alarms.model import Event, Rule
@@ -22,6 +26,7 @@ from meshjoin.store.store import Report, StoreError
 from meshjoin.store.wiped import stand_ins
 
 MOST_RULES = 3
+SURE_LAPSES = 4.2  # so many times the shortest are always noticed, with room for rounding to seconds
 EVERYTHING = 1 << 40
 
 Place = tuple[object, ...]
@@ -66,11 +71,24 @@ class AlarmTrial:
                 )
                 own = [event for event in events if event.alarm.rule == name]
                 read = {node for text, nodes in self._sources.items() if text[0] == name for node in nodes}
-                sensors = [
-                    e for e in events if e.alarm.rule == "mesh.dead_sensor" and e.alarm.nodes[0] in read
-                ]
-                problems += (f"alarms: {name}: {each}" for each in check(rule, seen, own, sensors))
+                problems += (
+                    f"alarms: {name}: {each}" for each in check(rule, seen, own, partial(self._lapsed, read))
+                )
         return problems + ["alarms: a rule was lost"] * (len(rules) < len(self._set_after))
+
+    def _lapsed(self, nodes: set[int], report: Report) -> tuple[set[int], set[int]]:
+        """Those whose sensors may count as lapsed in its window, and those that must."""
+        deployment, may, must = self._scenario.deployment, set(), set()
+        span = report.window_start, report.window_end
+        for node in nodes & self._scenario.readings.keys():
+            ts, kind = self._scenario.readings[node].ts, deployment.stations[deployment.index_of[node]].kind
+            gap_ms = np.diff([max(span[0], 0) - 1, *ts[slice(*ts.searchsorted(span))], span[1]]).max() - 1
+            least_ms = max(3 * deployment.settings.tables[kind].period_ms, 30_000)
+            if gap_ms >= np.clip((span[1] - span[0]) // 20, least_ms, 2 * least_ms):
+                may.add(node)
+            if gap_ms >= SURE_LAPSES * least_ms:
+                must.add(node)
+        return may, must
 
 
 @dataclass
@@ -80,10 +98,11 @@ class _Window:
     told: set[Place] = field(default_factory=set)  # matched here while in alarm
     begun: set[Place] = field(default_factory=set)  # has an alarm that began here
     cleared: set[Place] = field(default_factory=set)  # on this window's word
-    has_dying_sensor: bool = False
+    lapsed: set[int] = field(default_factory=set)
+    long_lapsed: set[int] = field(default_factory=set)
 
     def is_quiet(self, place: Place) -> bool:
-        is_whole = self.report.status == "complete" and not (self.report.no_reading or self.has_dying_sensor)
+        is_whole = self.report.status == "complete" and not (self.report.no_reading or self.lapsed)
         return is_whole and place not in self.places
 
 
@@ -91,9 +110,9 @@ def check(
     rule: Rule,
     reports: Iterable[tuple[Report, set[Place]]],
     events: Sequence[Event],
-    sensors: Sequence[Event],
+    lapsed_in: Callable[[Report], tuple[set[int], set[int]]],
 ) -> Iterator[str]:
-    """Each report comes with the places of all its window's rows. `sensors` are the events of dead ones."""
+    """Each report comes with the places of all its window's rows."""
     by_end: dict[int, _Window] = {}
     in_alarm, caused = set[Place](), defaultdict[tuple[int | None, str], list[Place]](list)
     for event in events:
@@ -104,12 +123,7 @@ def check(
     for report, places in reports:
         window = by_end.setdefault(report.window_end, _Window(report, set()))
         new, window.report, window.places = places - window.places, report, places
-        dead = {each.alarm.alarm: each.alarm for each in sensors if each.at_ms <= report.reported_at}.values()
-        window.has_dying_sensor = any(
-            report.window_start < each.since_ms <= report.window_end
-            for each in dead
-            if each.ended_ms in (None, report.reported_at)
-        )
+        window.lapsed, window.long_lapsed = lapsed_in(report)
         windows = [by_end[end_ms] for end_ms in sorted(by_end)]
         last = windows[-rule.clear_after :]
         raised, cleared = (caused.pop((report.report, change), []) for change in ("raised", "cleared"))
@@ -171,7 +185,7 @@ def _until_cleared(rule: Rule, windows: Sequence[_Window], place: Place) -> Iter
 
 
 def _may_match(rule: Rule, window: _Window, place: Place) -> bool:
-    lacked = {*window.report.missing, *window.report.no_reading}
+    lacked = {*window.report.missing, *window.report.no_reading, *window.long_lapsed}
     is_lacked = bool(lacked) and rule.place != ("catchment",) and lacked.issuperset(place)
     return place in window.places or bool(window.report.failure) or is_lacked
 

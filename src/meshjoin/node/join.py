@@ -19,6 +19,7 @@ from meshjoin.node import rolling
 from meshjoin.node.fragments import Fragments
 from meshjoin.wire import band
 from meshjoin.wire.batch import Batch, Groups, Output, Readings, since
+from meshjoin.wire.lapses import Lapses, united
 from meshjoin.wire.plan import BOTH_SIDES, Mode
 from meshjoin.wire.sections import PAIRS, Sections
 from meshjoin.wire.sets import members
@@ -53,7 +54,12 @@ def start_batch(
     return batch
 
 
-def add_digests(plan: Fragments, batch: Batch, own: Sections, idle: set[int]) -> None:
+def add_lapses(batch: Batch, source: int, lapses: Lapses) -> None:
+    if lapses:
+        batch.lapses[source] = united(batch.lapses.get(source, ()) + lapses)
+
+
+def add_digests(plan: Fragments, batch: Batch, own: Sections, idle: set[int], lapses: Lapses) -> None:
     """To a source's own batch. `idle` are the starts of the rolling windows in which it took no reading."""
     source = batch.covered.bit_length() - 1
     for start_ms, among in plan.long_windows(batch.end_ms).items():
@@ -63,6 +69,7 @@ def add_digests(plan: Fragments, batch: Batch, own: Sections, idle: set[int]) ->
             and start_ms not in idle
         ):
             batch.read_earlier[start_ms] = batch.blank
+    add_lapses(batch, source, lapses)
     batch.digests = dict(own)
     for match in rolling.matches(plan, own, own):
         _record(plan, batch, *match)
@@ -95,6 +102,8 @@ def merge(plan: Fragments, batch: Batch, other: Batch) -> None:
     batch.tuples |= other.tuples | tuples
     for window_ms, sources in other.read_earlier.items():
         batch.read_earlier[window_ms] = batch.read_earlier.get(window_ms, 0) | sources
+    for source, lapses in other.lapses.items():
+        add_lapses(batch, source, lapses)
     for output, flags in other.flags.items():
         batch.flags[output] = batch.flags.get(output, 0) | flags
     for output, groups in other.totals.items():

@@ -16,12 +16,15 @@ tells its record's lap, and a record of the wrong lap counts as damaged.
 
 import struct
 import zlib
+from bisect import bisect_left
 from collections.abc import Iterator
+from itertools import pairwise
 from typing import NamedTuple
 
 from meshjoin.deployment import NARROW_BITS, WIDE_BITS, Table, Values
 from meshjoin.net.dissemination import plan_area_bytes
 from meshjoin.net.ports import Flash
+from meshjoin.wire.lapses import Lapses, lapses_in, shortest_lapse_ms
 from meshjoin.wire.model import Reading
 
 _MARK, _BOOT, _BLANK, _READING = range(4)
@@ -39,6 +42,24 @@ class Stretch(NamedTuple):
     start_ms: int
     end_ms: int
     readings: list[Reading]
+
+
+def lapses_of(stretch: Stretch, period_ms: int) -> Lapses:
+    return lapses_in(stretch.readings, stretch.start_ms, stretch.end_ms, shortest_lapse_ms(period_ms))
+
+
+def cut_at(stretch: Stretch, lapses: Lapses) -> list[Stretch]:
+    """Each of them is in a part with no reading. Oldest first."""
+    if not lapses:
+        return [stretch]
+    parts: list[Stretch] = []
+    edges_ms = [stretch.start_ms, *(ms for lapse in lapses for ms in lapse), stretch.end_ms]
+    for start_ms, end_ms in pairwise(edges_ms):
+        first, last = bisect_left(stretch.readings, (start_ms,)), bisect_left(stretch.readings, (end_ms,))
+        if parts and first == last and not parts[-1].readings:
+            start_ms = parts.pop().start_ms
+        parts.append(Stretch(start_ms, end_ms, stretch.readings[first:last]))
+    return parts
 
 
 class _Record(NamedTuple):

@@ -16,8 +16,8 @@ from meshjoin.net.timing import next_multiple
 from meshjoin.net.transport import Transport
 from meshjoin.node.digests import Digests, own_digests_bytes
 from meshjoin.node.fragments import Fragments, load_alone
-from meshjoin.node.join import add_digests, start_batch
-from meshjoin.node.log import Log, Stretch
+from meshjoin.node.join import add_digests, add_lapses, start_batch
+from meshjoin.node.log import Log, Stretch, cut_at, lapses_of
 from meshjoin.node.subtotals import (
     LAST_MOMENT_MS,
     earlier_ends_ms,
@@ -30,6 +30,7 @@ from meshjoin.node.waves import pack
 from meshjoin.wire import band, series
 from meshjoin.wire.batch import Batch, Readings
 from meshjoin.wire.facts import held_bytes
+from meshjoin.wire.lapses import Lapses, lapses_in, longest, shortest_lapse_ms
 from meshjoin.wire.messages import (
     DIGESTS,
     READINGS,
@@ -214,15 +215,34 @@ class Source:
             return readings, None
         is_banded = any(role.fragment.mode == Mode.BAND for role in plan.roles(number))
         batch = start_batch(plan, number, end_ms, readings, held if is_banded else None)
+        add_lapses(batch, number, self._lapses(plan, stretches[0]))
         if end_ms <= self._timed_until_ms:
             batch.wanted |= batch.held
         if plan.rolling_windows(end_ms):
-            own, idle = self._digests.due(plan, number, end_ms, now_ms)
+            own, idle, lapses = self._digests.due(plan, number, end_ms, now_ms)
             if sections_bytes(own) > own_digests_bytes(self._transport.memory.tuples.capacity_bytes):
                 return readings, None
-            add_digests(plan, batch, own, idle)
-        longest = max(map(len, batch.tuples.values()), default=0)
-        return readings, batch if longest * plan.shape_of(number).columns <= self._tuple_values else None
+            add_digests(plan, batch, own, idle, lapses)
+        most = max(map(len, batch.tuples.values()), default=0)
+        return readings, batch if most * plan.shape_of(number).columns <= self._tuple_values else None
+
+    def _lapses(self, plan: Fragments, due: Stretch) -> Lapses:
+        """The round's own, and the longest of each due window. One with no reading shows by itself."""
+        if not lapses_of(due, self._period_ms):
+            return ()
+        least_ms, round_ = shortest_lapse_ms(self._period_ms), (due.end_ms - plan.round_ms, due.end_ms)
+        windows = {
+            (start_ms, start_ms + size_ms)
+            for role in plan.roles(self._number)
+            if (size_ms := role.fragment.window_ms) and not role.fragment.advance_ms
+            for start_ms in plan.windows(role.fragment, due.end_ms)
+        }
+        found: Lapses = ()
+        for span in windows | {round_}:
+            if any(span[0] <= ts < span[1] for ts, _ in due.readings):
+                lapses = lapses_in(due.readings, max(span[0], due.start_ms), span[1], least_ms)
+                found += lapses if span == round_ else longest(lapses)
+        return found
 
     def _round_again(self, now_ms: int, page: FloodedRequest) -> Packed | None:
         """With no band, since it may have had another then. A follower that the base has had to call for is
@@ -322,7 +342,9 @@ class Source:
                 yield Hole(self._node, *self.log.hole_at(stretch.end_ms, now_ms))
             until_ms = stretch.start_ms
             if stretch.readings and band.contains(request.band, band.around(v for _, v in stretch.readings)):
-                yield Bounded(self._node, stretch.start_ms, stretch.end_ms, request.band)
+                for part in reversed(cut_at(stretch, lapses_of(stretch, self._period_ms))):
+                    bounds = request.band if part.readings else band.NOTHING
+                    yield Bounded(self._node, part.start_ms, part.end_ms, bounds)
             else:
                 yield from self._pieces(stretch)
         if request.start_ms < until_ms:

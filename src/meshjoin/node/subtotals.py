@@ -15,10 +15,11 @@ from collections.abc import Iterator
 from meshjoin.net.timing import next_multiple
 from meshjoin.node.fragments import Fragments
 from meshjoin.node.join import start_batch
-from meshjoin.node.log import Log
+from meshjoin.node.log import Log, Stretch, cut_at, lapses_of
 from meshjoin.wire.band import NOTHING, around
 from meshjoin.wire.batch import Batch, Output
 from meshjoin.wire.facts import held_bytes
+from meshjoin.wire.lapses import longest
 from meshjoin.wire.messages import Bounded, Fact, Hole, Subtotal, Subtotals
 from meshjoin.wire.model import Reading
 from meshjoin.wire.panes import RowWriter
@@ -63,7 +64,12 @@ def runs_of_subtotals(
     runs = _Runs()
     for end_ms in ends_ms:
         facts = list(subtotals(plan, source, log, end_ms, now_ms))
-        if not (facts and all(runs.extend(fact, plan) for fact in facts)) or runs.size_bytes >= room_bytes:
+        if {type(fact) for fact in facts} == {Subtotal, Bounded}:  # a lapse need not end the answer
+            for fact in facts:
+                runs.add(fact, plan)
+        elif not (facts and all(runs.extend(fact, plan) for fact in facts)):
+            break
+        if runs.size_bytes >= room_bytes:
             break
     return runs.facts
 
@@ -75,8 +81,7 @@ def subtotals_of_span(
     holes between them. Newest first, until there is no room. Word of its last moment ends the answer."""
     runs = _Runs()
     for fact in _facts_of_span(plan, source, log, span, now_ms):
-        if not runs.extend(fact, plan):
-            runs.facts.append(fact)
+        runs.add(fact, plan)
         if runs.size_bytes >= room_bytes and fact.end_ms < span[1]:  # the first alone may settle nothing
             break
     last = log.read(span[1] - 1, span[1], now_ms) if runs.facts else []
@@ -89,7 +94,7 @@ def subtotals_of_span(
 def _facts_of_span(
     plan: Fragments, source: int, log: Log, span: tuple[int, int], now_ms: int
 ) -> Iterator[Subtotal | Bounded | Hole]:
-    """A stretch is cut only where a window is, so that no two subtotals overlap."""
+    """A stretch is cut only where a window is, and by `_parts`, so that no two subtotals overlap."""
     [(number, fragment)], node, until_ms = plan.running.items(), plan.nodes[source], span[1]
     size_ms = fragment.window_ms
     last_ms = next_multiple(until_ms - 1, size_ms)
@@ -101,15 +106,21 @@ def _facts_of_span(
         until_ms = end_ms
         while until_ms > max(start_ms, span[0]):
             window_ms = next_multiple(until_ms - 1, size_ms) - size_ms
-            at, part = bisect_left(readings, (window_ms,)), (max(window_ms, start_ms), until_ms)
-            if readings[at:]:
-                row = _row(plan, source, (number, window_ms), readings[at:])
-                yield Subtotal(node, *part, plan.checksum, number, row)
-            else:
-                yield Bounded(node, *part, NOTHING)
-            readings, until_ms = readings[:at], part[0]
+            at, from_ms = bisect_left(readings, (window_ms,)), max(window_ms, start_ms)
+            for part in reversed(_parts(plan, source, Stretch(from_ms, until_ms, readings[at:]))):
+                if part.readings:
+                    row = _row(plan, source, (number, window_ms), part.readings)
+                    yield Subtotal(node, part.start_ms, part.end_ms, plan.checksum, number, row)
+                else:
+                    yield Bounded(node, part.start_ms, part.end_ms, NOTHING)
+            readings, until_ms = readings[:at], from_ms
         if until_ms <= span[0]:
             return
+
+
+def _parts(plan: Fragments, source: int, stretch: Stretch) -> list[Stretch]:
+    """Of a stretch of one window. No subtotal may span its longest lapse, or the base might miss that."""
+    return cut_at(stretch, longest(lapses_of(stretch, plan.shape_of(source).period_ms)))
 
 
 def _row(plan: Fragments, source: int, output: Output, readings: list[Reading]) -> tuple[int, ...]:
@@ -132,6 +143,10 @@ class _Runs:
     @property
     def size_bytes(self) -> int:
         return sum(map(held_bytes, self.facts))
+
+    def add(self, fact: Fact, plan: Fragments) -> None:
+        if not self.extend(fact, plan):
+            self.facts.append(fact)
 
     def extend(self, fact: Fact, plan: Fragments) -> bool:
         """Unless it is not about a whole window."""
@@ -183,10 +198,15 @@ def subtotals(plan: Fragments, source: int, log: Log, end_ms: int, now_ms: int) 
             continue
         afters_ms = window[0], *(each.end_ms for each in stretches)
         newest = list(zip(afters_ms, stretches, strict=False))[-MOST_STRETCHES:]
-        for after_ms, (start_ms, until_ms, readings) in newest:
+        for after_ms, stretch in newest:
+            start_ms, parts = stretch.start_ms, _parts(plan, source, stretch)
             if after_ms < start_ms <= end_ms - plan.round_ms and start_ms not in holes_until_ms:
                 holes_until_ms.add(start_ms)
                 yield Hole(node, *log.hole_at(after_ms, now_ms))
-            batch = start_batch(plan, source, end_ms, tuple(readings), None)
-            for output in ((number, window[0]) for number in numbers):
-                yield Subtotal(node, start_ms, until_ms, plan.checksum, output[0], _row_in(batch, output))
+            for from_ms, until_ms, readings in parts:
+                if len(parts) > 1 and not readings:
+                    yield Bounded(node, from_ms, until_ms, NOTHING)
+                    continue
+                batch = start_batch(plan, source, end_ms, tuple(readings), None)
+                for output in ((number, window[0]) for number in numbers):
+                    yield Subtotal(node, from_ms, until_ms, plan.checksum, output[0], _row_in(batch, output))

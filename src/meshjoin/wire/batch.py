@@ -5,6 +5,7 @@ Its meaning, which every merge keeps true:
 1. Every pair of sources that are both `covered` has been joined, exactly once.
 2. A covered source is `held`, with its readings, for as long as it could match one that is not covered.
 3. A covered source whose readings the base needs is `wanted`, and its readings are in the batch.
+4. If a covered source's sensor has lapsed in a window that is due, the batch shows that.
 
 A join is *due* in the round in which its window ends, and the batch speaks for the whole of that window. So
 a source's tuple has its readings of the round, and before those, back to the start of the earliest due join.
@@ -24,6 +25,7 @@ from meshjoin.deployment import NARROW_BITS, WIDE_BITS, limits_of
 from meshjoin.wire.bits import BitReader, BitWriter
 from meshjoin.wire.digest_code import DigestLayout, Known, read_digests, to_keep, write_digests
 from meshjoin.wire.digest_code import OutOfStep as OutOfStep
+from meshjoin.wire.lapses import LAPSE_BYTES, Lapses, read_lapses, write_lapses
 from meshjoin.wire.model import KEPT_ROUNDS, Model, Shape
 from meshjoin.wire.model import Readings as Readings
 from meshjoin.wire.rangecode import CERTAIN, Coder, Decoder, Encoder
@@ -60,6 +62,7 @@ class Batch:
     So a dead sensor is in none of these sets."""
     digests: Sections = field(default_factory=dict)  # of the rolling joins, which hold no tuples
     untimed: int = 0  # the readings of these tuples stand at the starts of their rounds: see `node.untimed`
+    lapses: dict[int, Lapses] = field(default_factory=dict)  # by source: those that no set above shows
 
     @property
     def sets(self) -> Sets:
@@ -69,7 +72,7 @@ class Batch:
         totals = {output: dict(groups) for output, groups in self.totals.items()}
         sets = self.covered, *self.sets
         rest = dict(self.flags), totals, dict(self.read_earlier), dict(self.digests)
-        return Batch(self.end_ms, *sets, dict(self.tuples), *rest, self.untimed)
+        return Batch(self.end_ms, *sets, dict(self.tuples), *rest, self.untimed, dict(self.lapses))
 
     def whole_from_ms(self, source: int, layout: "Layout") -> int:
         """From when the source's tuple is sure to have all its readings."""
@@ -87,6 +90,7 @@ class Batch:
         for source, kept in self.tuples.items():
             size_bytes += _tuple_bytes(kept) if held >> source & 1 else _passing_bytes(kept)
         size_bytes += sections_bytes(self.digests) if self.digests else 0
+        size_bytes += self._lapses_bytes
         return size_bytes + sum(
             2 + 8 * len(row) for groups in self.totals.values() for row in groups.values()
         )
@@ -96,7 +100,12 @@ class Batch:
         """Roughly what it takes on the air, in full, but for its bags: a merge drops most of those."""
         bits = sum(_air_bits(kept, bool(self.held >> source & 1)) for source, kept in self.tuples.items())
         bits += 3 * sections_bytes(without_bags(self.digests)) if self.digests else 0
+        bits += 4 * self._lapses_bytes
         return bits // 8 + sum(3 * len(row) for groups in self.totals.values() for row in groups.values())
+
+    @property
+    def _lapses_bytes(self) -> int:
+        return sum(2 + LAPSE_BYTES * len(each) for each in self.lapses.values()) if self.lapses else 0
 
 
 @dataclass(frozen=True)
@@ -266,7 +275,7 @@ def _known(batch: Batch, layout: Layout, context: Batch) -> Known:
 def _write_sets(out: BitWriter, batch: Batch, layout: Layout, state: LinkState) -> None:
     """Where joins are due in every second round, the sets are most like those of two rounds before."""
     covered, last = batch.covered, state.last
-    if not out.flag((covered, batch.sets) != (last.covered, last.sets) or batch.untimed):
+    if not out.flag((covered, batch.sets) != (last.covered, last.sets) or batch.untimed or batch.lapses):
         return
     change, other = covered ^ last.covered, covered ^ state.other_covered
     if layout.changes_speakers(batch.end_ms) and out.flag(
@@ -280,8 +289,14 @@ def _write_sets(out: BitWriter, batch: Batch, layout: Layout, state: LinkState) 
     ]
     counts = [sum(change.bit_count() for change in changes) for changes in choices]
     is_like_earlier = out.flag(counts[1] < counts[0])
-    if batch.untimed:
+    if batch.untimed or batch.lapses:
         out.put(*NO_SUBSET)
+    if batch.lapses:
+        out.put(*NO_SUBSET)
+        out.flag(batch.untimed)
+        write_subset(out, sum(1 << each for each in batch.lapses), covered)
+        for each in sorted(batch.lapses):
+            write_lapses(out, batch.lapses[each], batch.end_ms)
     for change in choices[is_like_earlier]:
         write_subset(out, change, covered)
 
@@ -295,9 +310,12 @@ def _read_sets(source: BitReader, end_ms: int, layout: Layout, state: LinkState)
     covered = (state.other_covered if is_like_other else state.last.covered) ^ read_runs(source, layout.size)
     if (sets := state.earlier if source.flag() else state.last.sets) is None:
         raise OutOfStep("the sender remembers an earlier batch")
-    has_untimed = source.skip(*NO_SUBSET)
+    lapses: dict[int, Lapses] = {}
+    if (has_untimed := source.skip(*NO_SUBSET)) and source.skip(*NO_SUBSET):
+        has_untimed = source.flag()
+        lapses = {each: read_lapses(source, end_ms) for each in members(read_subset(source, covered))}
     blank, held, wanted = (read_subset(source, covered) ^ then & covered for then in sets)
-    return Batch(end_ms, covered, blank, held, wanted, untimed=held | wanted if has_untimed else 0)
+    return Batch(end_ms, covered, blank, held, wanted, untimed=(held | wanted) * has_untimed, lapses=lapses)
 
 
 def _code_tuples(

@@ -98,3 +98,19 @@ def test_two_long_totals_of_other_sources_each_see_their_own_sensors_work(tmp_pa
     for station, key in keys.items():
         view = dossier.view(key, 0, END_MS)
         assert station in view.readings.station and not view.no_reading[station]
+
+
+def test_a_lapse_outlasts_the_readings_around_it(tmp_path):
+    store, sources = Store(tmp_path / "store", False, 0), np.arange(5) == 1
+    dossier, lapse = Dossier(DEPLOYMENT, store, 0), (3 * HOUR_MS - 299_000, 3 * HOUR_MS + 300_000)
+    times = (ts for ts in range(0, END_MS, 10_000) if not lapse[0] <= ts < lapse[1])
+    dossier.add_readings(1, 0, END_MS, [(ts, (1,)) for ts in times])
+    for end_ms in range(PANE_MS, END_MS + 1, PANE_MS):
+        dossier.add_batch(Coverage(end_ms - 30_000, end_ms, BLOCKS, (1,), (), {}, {}, {}))
+    save(dossier, store)
+    for each in dossier, Dossier(DEPLOYMENT, store, 9 * HOUR_MS):
+        each.keep_panes(store, [LongTotal(KEY, sources, 0, TS_LIMIT_MS)])
+        each.forget_before(9 * HOUR_MS)
+        assert not each.ledger.readings_of(1, 0, 9 * HOUR_MS)
+        assert each.ledger.lapses(1, 0, END_MS) == (lapse,)
+    store.close()

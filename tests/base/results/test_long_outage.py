@@ -97,7 +97,9 @@ def test_nor_does_one_commit_grow_with_the_mesh(tmp_path, little_time):
 def test_an_alarm_does_not_go_through_all_its_places_again_for_each_blank_window(tmp_path, little_time):
     by_node = summary("wet", "SELECT node, sum(mm) AS mm FROM rain GROUP BY node")
     base = back_after(tmp_path, 24 * HOUR_MS, by_node, columns=["rain rain rain"])
-    base.windows._publisher._alarms = alarms = Alarms(base.deployment, base.store, base.catalog, bytes(16), 0)
+    base.windows._publisher._alarms = alarms = Alarms(
+        base.deployment, base.store, base.catalog, bytes(16), 0, lambda: base.windows.dossier.ledger
+    )
     alarms.set_rule(0, "wet", Rule(place=("node",)))
     base.windows.open_ended(base.now_ms, base.now_ms, standing := base.standing())
     with (

@@ -29,11 +29,12 @@ from meshjoin.base.alarms.places import (
     Origins,
     Reach,
     Sighting,
+    lapsed_sources,
     may_be_blind,
     site_of,
-    sources_of,
 )
 from meshjoin.base.catalog import Catalog, Entry, NoSuchQuery
+from meshjoin.base.evidence.ledger import Ledger
 from meshjoin.base.overview import Overview
 from meshjoin.base.results.answers import Rows
 from meshjoin.deployment import Deployment
@@ -53,8 +54,15 @@ Newest = tuple[Report, pa.Table]
 
 class Alarms:
     def __init__(
-        self, deployment: Deployment, store: Store, catalog: Catalog, key: bytes, now_ms: int
+        self,
+        deployment: Deployment,
+        store: Store,
+        catalog: Catalog,
+        key: bytes,
+        now_ms: int,
+        ledger: Callable[[], Ledger],
     ) -> None:
+        self._ledger = ledger
         self._store, self._catalog, self._register = store, catalog, Register(store)
         self.exercises = Exercises(store)
         self._equipment = Equipment(deployment, store, self._register, self.exercises, now_ms)
@@ -270,14 +278,14 @@ class Alarms:
         timeline, matches = Timeline(self._store, name, rule, past, window), sighting.matches
         if is_exercise := self.exercises.touch(report.window_start, report.window_end):
             matches = {place: match._replace(exercise=True) for place, match in matches.items()}
-        if report.failure and not query.is_summary and (earlier := timeline.get(0)):
+        if (earlier := timeline.get(0)) and report.failure and not query.is_summary:
             matches = earlier.matches  # a listing's rows stay true
         alarms = self._register.of(name)
-        dead = self.dead_sensors().items()
-        stopped = {node for node, since_ms in dead if report.window_start < since_ms <= report.window_end}
-        stopped = stopped and stopped.intersection(each.node for each in sources_of(entry))
+        lapsed = sorted(
+            lapsed_sources(entry, report, self._ledger()).union(earlier.lapsed if earlier else ())
+        )
         doubts = sighting.doubts(
-            report, stopped, alarms, self._blindness(entry, sighting, alarms, length_ms, is_exercise)
+            report, lapsed, alarms, self._blindness(entry, sighting, alarms, length_ms, is_exercise)
         )
         before_ms = query.windows.end_of(query.windows.last_before(report.window_start))
         is_running = any(each.record.name == name for each in self._catalog.running)
@@ -299,7 +307,9 @@ class Alarms:
         judge = Judge(
             self._register, cause, name, rule, timeline, partial(_site, entry, sighting), why_unwatched
         )
-        judge.take(Finding(*window, before_ms, matches, *doubts, {}, {}, set()), is_running, rule != known)
+        judge.take(
+            Finding(*window, before_ms, matches, *doubts, {}, {}, set(), lapsed), is_running, rule != known
+        )
 
     def _blindness(
         self,

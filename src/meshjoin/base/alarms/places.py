@@ -13,6 +13,7 @@ from meshjoin.alarms.findings import MOST_PLACES, Columns, Match, Place, Site, m
 from meshjoin.alarms.model import Alarm, Cell, Rule
 from meshjoin.base.catalog import Entry
 from meshjoin.base.catalog.fleet import RETIRED
+from meshjoin.base.evidence.ledger import Ledger
 from meshjoin.base.results.answers import PROVISIONAL, reason_for
 from meshjoin.deployment import Deployment, Station
 from meshjoin.query.answers.answerer import Answerer
@@ -20,6 +21,7 @@ from meshjoin.query.model import fold_case
 from meshjoin.store.store import Report
 
 MOST_NAMED = 5
+LAPSE_SHARE = 20  # of a window, one part in so many
 UNWATCHED = "the query no longer reads any source for this place"
 
 Names = tuple[str | None, ...]
@@ -106,22 +108,20 @@ class Sighting:
     def doubts(
         self,
         report: Report,
-        stopped: Collection[int],
+        lapsed: Collection[int],
         in_alarm: Collection[Place],
         why_blind: Callable[[Place, bool], str | None],
     ) -> tuple[Sequence[int], dict[Place, str]]:
         """As a `Finding` holds them. `why_blind` gives any other reason why a place in alarm is not watched,
         and is told whether its sources could be traced.
 
-        `stopped` are the sources whose sensors died in the window."""
+        `lapsed` are as `lapsed_sources` gives them."""
         traced, by_node, everywhere, _ = self.reach
         if failure := report.failure or self.failure:
             return (), {(): f"the window has no answer: {failure}"}
         if len(self.matches) >= MOST_PLACES:
             return (), {(): f"{MOST_PLACES:,} places are worse"}
-        causes = dict.fromkeys(stopped, "its sensor has stopped") | dict.fromkeys(
-            report.no_reading, "no reading"
-        )
+        causes = dict.fromkeys(lapsed, "skipped samples") | dict.fromkeys(report.no_reading, "no reading")
         causes |= dict(zip(report.missing, report.causes, strict=True))
         retired = {node for node in causes if causes[node] == RETIRED}.difference(self.leavers)  # untraced
         if unbounded := [node for node in causes if by_node is None or node in everywhere or node in retired]:
@@ -196,6 +196,26 @@ class Narrowing(NamedTuple):
 def sources_of(entry: Entry) -> list[Station]:
     indices = {at for join in entry.joins for at in join.stations.tolist()}.difference(entry.left_ms)
     return [entry.deployment.stations[at] for at in sorted(indices)]
+
+
+def lapsed_sources(entry: Entry, report: Report, ledger: Ledger) -> set[int]:
+    """The nodes that the report does not name, though their sensors took no reading in a part of its window.
+
+    Over hours, a sensor that skips a sample now and then is sure to have a short lapse, and its alarm would
+    never clear. So in a long window, one counts only from twice that length."""
+    length_ms, named, lapsed = (
+        report.window_end - report.window_start,
+        {*report.missing, *report.no_reading},
+        set(),
+    )
+    for station in sources_of(entry) if length_ms > min(ledger.lapse_ms) else ():
+        if (node := station.node) not in named:
+            at, added_ms = entry.deployment.index_of[node], entry.deployment.fleet.added_ms[node]
+            least_ms = min(length_ms // LAPSE_SHARE, 2 * ledger.lapse_ms[at])
+            lapses = ledger.lapses(at, max(report.window_start, added_ms), report.window_end)
+            if any(end_ms - start_ms >= least_ms for start_ms, end_ms in lapses):
+                lapsed.add(node)
+    return lapsed
 
 
 def may_be_blind(alarm: Alarm, narrowing: Narrowing) -> bool:

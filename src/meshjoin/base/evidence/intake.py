@@ -117,7 +117,10 @@ class Intake:
     def take_digests(self, station: int, fact: Digested, edition: Edition) -> None:
         """Raises Malformed."""
         plan = edition.plan
-        for end_ms, given, sections in list(opened(fact, plan)):
+        rounds, lapses = opened(fact, plan)
+        for lapse in lapses:
+            self._dossier.add_readings(station, *lapse, ())
+        for end_ms, given, sections in rounds:
             rolled = tuple(
                 each if output in given else each._replace(parts=())
                 for output in plan.rolling_windows(end_ms)
@@ -165,6 +168,9 @@ class Intake:
             blank_from_ms |= dict.fromkeys(members(idle), window_ms)
         for source, from_ms in blank_from_ms.items():
             dossier.add_readings(station_of[source], from_ms, end_ms, ())
+        for source, lapses in batch.lapses.items():
+            for lapse in lapses:
+                dossier.add_readings(station_of[source], *lapse, ())
         quiet = (
             members(batch.covered & ~batch.held & ~batch.wanted)
             if any(f.mode == Mode.BAND for f in ran.values())

@@ -19,9 +19,11 @@ from meshjoin.net.ports import NEVER
 from meshjoin.planner import boxes as box
 from meshjoin.query.boxes import Readings
 from meshjoin.wire.band import Band, meet
+from meshjoin.wire.lapses import Lapses, lapses_between, shortest_lapse_ms
 from meshjoin.wire.model import Reading
 
 REMEMBERED_CHANGES = 20_000
+FEW_READINGS = 200  # up to which a loop is quicker than numpy
 
 
 class Span(NamedTuple):
@@ -40,6 +42,10 @@ class Ledger:
         numbers = {name: number for number, name in enumerate(tables, 1)}
         self.table_of = np.array([numbers.get(station.kind, 0) for station in deployment.stations])
         """By station, counting from 1. It is 0 for one that has no sensor."""
+        self.lapse_ms = [
+            shortest_lapse_ms(tables[s.kind].period_ms) if s.kind in tables else NEVER
+            for s in deployment.stations
+        ]
         self.unbounded = box.unbounded(deployment)
         self.floor_ms = floor_ms
         self.version = 0
@@ -123,6 +129,18 @@ class Ledger:
             found.append(Span(at_ms, end_ms, self.anything[station]))
         return found
 
+    def lapses(self, station: int, start_ms: int, end_ms: int) -> Lapses:
+        """As far as they lie in that span, and are known."""
+        spans, times, least_ms = self._spans[station], self._times[station], self.lapse_ms[station]
+        found: Lapses = ()
+        first, last = bisect_right(spans, start_ms, key=_end_of), bisect_left(spans, end_ms, key=_end_of)
+        for span in spans[first : last + 1]:
+            from_ms, until_ms = max(span.start_ms, start_ms), min(span.end_ms, end_ms)
+            if not (span.unseen or span.lost) and until_ms - from_ms >= least_ms:
+                taken = times[bisect_left(times, from_ms) : bisect_left(times, until_ms)]
+                found += lapses_among(taken, from_ms, until_ms, least_ms)
+        return found
+
     def readings_of(self, station: int, start_ms: int, end_ms: int) -> list[Reading]:
         times, values, width = self._times[station], self._values[station], self.width
         return [
@@ -172,6 +190,17 @@ class Ledger:
         self._changes.extend((station, start_ms, end_ms))
         if len(self._changes) > 2 * 3 * REMEMBERED_CHANGES:
             del self._changes[: 3 * REMEMBERED_CHANGES]
+
+
+def lapses_among(times_ms: "array[int] | np.ndarray", start_ms: int, end_ms: int, least_ms: int) -> Lapses:
+    """As `lapses_between`, but quick for a day's readings too."""
+    if len(times_ms) <= FEW_READINGS:
+        return lapses_between(times_ms.tolist(), start_ms, end_ms, least_ms)
+    edges_ms = np.concatenate([[start_ms - 1], times_ms, [end_ms]])
+    gaps = (edges_ms[at : at + 2].tolist() for at in np.flatnonzero(np.diff(edges_ms) > least_ms))
+    return tuple(
+        each for last_ms, next_ms in gaps for each in lapses_between((), last_ms + 1, next_ms, least_ms)
+    )
 
 
 def _end_of(span: Span) -> int:

@@ -3,7 +3,7 @@
 A total of a week outlasts the nodes' logs, and all of a week's evidence would not fit the base's memory. So
 below the floor of the other windows it is *thinned*, an hour at a time. What stays is the long totals' own
 batches, and the ledger of each source that those do not cover. Word of a source always goes together with its
-readings, so thinning can make the base ask again, but never make it wrong.
+readings, so thinning can make the base ask again, but never make it wrong. Lapses stay too.
 
 The store keeps the same batches in its `Proof`s. See journal/decisions/week-totals.md.
 """
@@ -14,14 +14,17 @@ from typing import NamedTuple
 
 import numpy as np
 
-from meshjoin.base.evidence.ledger import Ledger, Span
+from meshjoin.base.evidence.ledger import Ledger, Span, lapses_among
 from meshjoin.base.evidence.records import unpacked
 from meshjoin.base.evidence.rounds import Coverage, Round, Rounds, Stretch, counted, counted_stretches
 from meshjoin.base.evidence.views import SpanView
+from meshjoin.net.timing import next_multiple
 from meshjoin.planner.placement import BlockKey
 from meshjoin.query.boxes import Readings
 from meshjoin.query.windowing import HOUR_MS
 from meshjoin.store.store import Store
+from meshjoin.wire.band import NOTHING
+from meshjoin.wire.lapses import Lapses
 from meshjoin.wire.plan import Mode
 
 READINGS_AT_ONCE_MS = 3 * HOUR_MS
@@ -88,7 +91,11 @@ def thin(ledger: Ledger, rounds: Rounds, totals: Sequence[LongTotal], hour_ms: i
     span, kept = (hour_ms, hour_ms + HOUR_MS), _sources(totals)
     kept[ledger.readings(*span, most=1).station] = False
     kept |= _uncovered(rounds, totals, hour_ms)
+    lapses = {at: ledger.lapses(at, *span) for at in np.flatnonzero(_sources(totals) & ~kept).tolist()}
     ledger.forget(np.flatnonzero(~kept).tolist(), *span)
+    for station, own in lapses.items():
+        for lapse in own:
+            ledger.narrow(station, Span(*lapse, NOTHING))
     rounds.keep_only({total.key for total in totals}, *span)
 
 
@@ -128,14 +135,20 @@ class SavedPanes:
             return
         ledger.floor_ms = min(ledger.floor_ms, start_ms)
         uncovered = np.array([_uncovered(rounds, self._totals, hour_ms) for hour_ms in hours_ms])
-        kept = np.tile(_sources(self._totals), (len(hours_ms), 1))
-        for from_ms, until_ms in pairwise([*range(start_ms, end_ms, READINGS_AT_ONCE_MS), end_ms]):
+        kept = np.tile(sources := _sources(self._totals), (len(hours_ms), 1))
+        gaps: dict[tuple[int, int], Lapses] = {}
+        for from_ms, until_ms in pairwise(
+            [start_ms, *hours_ms[:: READINGS_AT_ONCE_MS // HOUR_MS][1:], end_ms]
+        ):
+            left_out = [np.empty((0, 2), np.int64)]
             for rows in self._store.readings_since(from_ms, ledger.width, until_ms):
                 rows = rows[(from_ms <= rows[:, 1]) & (rows[:, 1] < until_ms)]
                 places = (rows[:, 1] - hours_ms[0]) // HOUR_MS, rows[:, 0]
                 kept[places] = uncovered[places]
                 for station, ts, *values in rows[uncovered[places]].tolist():
                     ledger.add_readings(station, [(ts, tuple(values))])
+                left_out.append(rows[~uncovered[places] & sources[rows[:, 0]], :2])
+            gaps |= _gaps(ledger, np.concatenate(left_out))
             yield
         for station, span in self._spans:
             from_ms, until_ms = max(span.start_ms, start_ms), min(span.end_ms, end_ms)
@@ -143,6 +156,23 @@ class SavedPanes:
                 if kept[hours_ms.index(hour_ms), station]:
                     first_ms, last_ms = max(from_ms, hour_ms), min(until_ms, hour_ms + HOUR_MS)
                     ledger.narrow(station, Span(first_ms, last_ms, *span[2:]))
+                elif not (span.unseen or span.lost):
+                    for first_ms, last_ms in gaps.get((station, hour_ms), ()):
+                        if (first_ms := max(first_ms, from_ms)) < (last_ms := min(last_ms, until_ms)):
+                            ledger.narrow(station, Span(first_ms, last_ms, NOTHING))
+
+
+def _gaps(ledger: Ledger, rows: np.ndarray) -> dict[tuple[int, int], Lapses]:
+    """By station and hour: where these rows of station and time leave room for a lapse."""
+    if not len(rows):
+        return {}
+    stride_ms = next_multiple(int(rows[:, 1].max()), HOUR_MS)
+    keys, gaps = np.sort(rows[:, 0] * stride_ms + rows[:, 1]), {}
+    for own in np.split(keys, np.flatnonzero(np.diff(keys // HOUR_MS)) + 1):
+        station, hour_ms = divmod(int(own[0] - own[0] % HOUR_MS), stride_ms)
+        if found := lapses_among(own % stride_ms, hour_ms, hour_ms + HOUR_MS, ledger.lapse_ms[station]):
+            gaps[station, hour_ms] = found
+    return gaps
 
 
 def _uncovered(rounds: Rounds, totals: Sequence[LongTotal], hour_ms: int) -> np.ndarray:

@@ -1,0 +1,73 @@
+"""A sensor that stops in a flood gives no all-clear, however the base learns of its windows."""
+
+import pytest
+
+from meshjoin.alarms import records
+from meshjoin.alarms.model import Rule
+from tests.support.mesh import STORM, columns_of, summary
+
+GAUGE = 2
+TOTAL = "SELECT node, sum(mm) FROM rain GROUP BY node HAVING sum(mm) > 400"
+JOINED = """SELECT r.node FROM rain r JOIN soil s ON ST_DWithin(r.pos, s.pos, 50)
+    WHERE r.mm > 5 GROUP BY r.node HAVING count(*) > 2700"""
+ROLLING, TUMBLING = "HOPPING (SIZE 10 MINUTES, ADVANCE BY 1 MINUTES)", "TUMBLING (SIZE 10 MINUTES)"
+SLABBED = "HOPPING (SIZE 10 MINUTES, ADVANCE BY 30 SECONDS)"
+
+
+def story(mesh):
+    return [each.change for each in mesh.base.store.read(records.events) if each.alarm.rule == "wet"]
+
+
+def flood(select, window, *stopped_s, strategy="auto"):
+    mesh = columns_of("base", "relay", "rain soil", seconds=3_600).not_sampling(GAUGE, *stopped_s)
+    mesh.running(summary("wet", select, window), strategy=strategy).measure(**STORM)
+    mesh.base.alarms.set_rule(mesh.simulation.now_ms, "wet", Rule(place=["node"], clear_after=1))
+    assert story(mesh.run_to(1_260)) == ["raised"]
+    return mesh
+
+
+@pytest.mark.parametrize(
+    "fault", [None, ("partition", GAUGE), ("crash", 0)], ids=["heard", "cut off", "no base"]
+)
+@pytest.mark.parametrize("until_s", [1_620, 2_400], ids=["revived", "dead"])
+@pytest.mark.parametrize(
+    "select, window, strategy",
+    [
+        (TOTAL, ROLLING, "auto"),
+        (TOTAL, TUMBLING, "auto"),
+        (JOINED, TUMBLING, "path"),
+        (JOINED, SLABBED, "path"),
+        (JOINED, TUMBLING, "filter-only"),
+    ],
+    ids=["short panes", "one pane", "digests", "slabs", "readings"],
+)
+def test_only_a_window_with_all_its_minutes_clears_a_flood(select, window, strategy, until_s, fault):
+    mesh = flood(select, window, 1_320, until_s, strategy=strategy)
+    if fault:
+        mesh.fault(*fault, for_s=800)
+    assert story(mesh.run_to(2_390))[:2] == ["raised", "unknown"] and "cleared" not in story(mesh)
+    mesh.measure(rain=0)
+    assert until_s < 2_400 or "cleared" not in story(mesh.run_to(2_880))
+    assert story(mesh.run_to(3_060))[-1] == "cleared"
+    mesh.keeps_every_promise()
+
+
+def test_bounds_on_an_outage_do_not_hide_that_the_sensor_died_in_it():
+    mesh = flood("SELECT node, mm FROM rain WHERE mm > 5", "TUMBLING (SIZE 2 MINUTES)", 1_330, 9_000)
+    mesh.run_to(1_319).measure(rain=0)
+    mesh.run_to(1_325).fault("partition", GAUGE, for_s=600)
+    assert story(mesh.run_to(2_400)) == ["raised", "unknown"]
+    assert mesh.reports(1_560)[-1].no_reading == (GAUGE,)
+
+
+def test_a_new_rule_knows_of_a_lapse_whose_evidence_has_been_let_go():
+    mesh = columns_of("base", "relay", "rain soil", seconds=7_200).not_sampling(GAUGE, 3_700, 4_500)
+    mesh.running(summary("wet", TOTAL.replace("400", "1200"), "TUMBLING (SIZE 30 MINUTES)")).measure(**STORM)
+    mesh.base.alarms.set_rule(mesh.simulation.now_ms, "wet", Rule(place=["node"]))
+    mesh.run_to(6_900).base.alarms.set_rule(6_900_000, "wet", Rule(place=["node"], clear_after=1))
+    assert story(mesh) == ["raised", "unknown"]
+
+
+def test_a_sensor_that_skips_two_samples_keeps_no_alarm_open():
+    (mesh := flood(TOTAL, TUMBLING, 1_500, 1_520)).measure(rain=0)
+    assert story(mesh.run_to(1_860)) == ["raised", "cleared"]
