@@ -8,7 +8,6 @@ from meshjoin.alarms import records
 from meshjoin.alarms.model import Rule
 from tests.support.fleet import change
 from tests.support.growing import alarms_at, growing
-from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import DRY, STORM, Mesh, deployment_of, summary
 
 HALF_MINUTE = "TUMBLING (SIZE 30 SECONDS)"
@@ -127,13 +126,70 @@ def test_a_probe_alone_does_not_watch_a_place_whose_gauge_is_retired(select, win
     assert "no longer reads" in left.unknown_because
 
 
-@known_issue("in-subquery-clears-a-place-with-no-gauge")
-def test_nor_does_a_gauge_elsewhere_in_a_join_that_is_spelt_with_in():
+@pytest.mark.parametrize(
+    "where, unknown",
+    [
+        ("x IN (SELECT x FROM rain WHERE mm > 5)", [4]),
+        ("x + 1 = ANY (SELECT x + 1 FROM rain WHERE mm > 5)", [4]),
+        ("x IN (SELECT x FROM rain GROUP BY x HAVING sum(mm) > 5)", [4]),
+        ("(x, true) IN (SELECT x, mm > 5 FROM rain)", [4]),
+        ("x IN (SELECT x FROM rain WHERE mm > 5 ORDER BY x LIMIT 99)", [2, 4]),
+        ("x IN (SELECT n.x FROM rain r JOIN nodes n ON r.node = n.node WHERE mm > 5)", [2, 4]),
+        ("EXISTS (FROM rain r WHERE r.x = s.x AND mm > 5 OR r.x = s.x + 1 AND mm > 6)", [2, 4]),
+    ],
+)
+def test_nor_does_a_gauge_elsewhere_however_the_join_is_spelt(where, unknown):
     mesh = Mesh(deployment_of("base", "rain soil", "rain soil", seconds=900))
-    select = "SELECT node FROM soil WHERE x IN (SELECT x FROM rain WHERE mm > 5)"
-    mesh.running(summary("wet", select)).measure(**STORM)
+    mesh.running(summary("wet", f"SELECT node FROM soil s WHERE {where}")).measure(**STORM)
     mesh.base.alarms.set_rule(mesh.simulation.now_ms, "wet", Rule(place=["node"]))
     change(mesh.run_to(400), lambda fleet: fleet.retire(3))
     told = [e.change for e in mesh.run_to(900).base.store.read(records.events)]
-    assert told.count("raised") == 2
-    promised("cleared" not in told, told)
+    assert told.count("raised") == 2 and "cleared" not in told
+    mesh.measure(**DRY)
+    assert (
+        sorted(each.nodes[0] for each in mesh.run_to(1_100).base.store.read(records.open_alarms)) == unknown
+    )
+
+
+PAIRED = "rain b WHERE b.x = a.x AND b.node <> a.node AND b.mm > 5"
+
+
+@pytest.mark.parametrize(
+    "select, window",
+    [
+        (f"SELECT a.node FROM rain a WHERE EXISTS (SELECT 1 FROM {PAIRED})", HALF_MINUTE),
+        (
+            f"SELECT a.node FROM rain a, {PAIRED} GROUP BY a.node HAVING count(*) > 700",
+            "HOPPING (SIZE 5 MINUTES, ADVANCE BY 30 SECONDS)",
+        ),
+    ],
+    ids=["exists", "rolling"],
+)
+def test_nor_does_a_gauge_whose_partner_in_its_own_table_is_retired(select, window):
+    mesh = Mesh(deployment_of("base", "rain rain", "rain rain", seconds=1_000))
+    mesh.running(summary("wet", select, window)).measure(**STORM)
+    mesh.base.alarms.set_rule(mesh.simulation.now_ms, "wet", Rule(place=["node"]))
+    change(mesh.run_to(700), lambda fleet: fleet.retire(4))
+    told = [e.change for e in mesh.run_to(1_200).base.store.read(records.events)]
+    assert told.count("raised") == 4 and "cleared" not in told
+
+
+def test_nor_a_probe_whose_gauge_only_a_later_text_has_needed():
+    mesh = Mesh(deployment_of("base", "rain soil", "rain soil", seconds=1_000))
+    mesh.running(summary("wet", "SELECT node FROM soil WHERE saturation > 90")).measure(**STORM)
+    mesh.base.alarms.set_rule(mesh.simulation.now_ms, "wet", Rule(place=["node"]))
+    joined = summary("wet", f"SELECT s.node FROM soil s WHERE EXISTS (SELECT 1 FROM {NEAR})")
+    mesh.run_to(400).base.desk.replace(400_000, joined)
+    change(mesh.run_to(700), lambda fleet: fleet.retire(3))
+    told = [e.change for e in mesh.run_to(1_200).base.store.read(records.events)]
+    assert told == ["raised", "raised", "unknown"]
+
+
+def test_windows_that_did_not_read_a_place_do_not_help_to_clear_its_late_flood():
+    mesh = flooded_unheard()
+    mesh.base.alarms.set_rule(510_000, "wet", Rule(place=["node"], severity_column="level", clear_after=10))
+    mesh.base.desk.replace(510_000, summary("wet", LEVELS.format(" AND node <> 1")))
+    mesh.run_to(750).base.desk.replace(750_000, summary("wet", LEVELS.format("")))
+    mesh.run_to(830).measure(**DRY)
+    assert "wet" in [each.rule for each in mesh.run_to(1_110).base.store.read(records.open_alarms)]
+    assert told_of(mesh)[-1] == ("Mill", "cleared", "extreme")

@@ -1,4 +1,3 @@
-
 import pytest
 
 from meshjoin.wire.batch import Batch, follow_batch, write_batch

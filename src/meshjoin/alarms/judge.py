@@ -67,7 +67,9 @@ class Judge:
             is_over = self._timeline.is_over(place)
             if (place in self._raised and newest.is_quiet(place)) or (is_over and not self._is_newest(0)):
                 why = self._why_unwatched(newest, place, alarm)
-            if is_over and not why:
+            if is_over and not (
+                why or any(self._why_unwatched(each, place, alarm) for each in self._timeline.last[1:])
+            ):
                 self._register.change(self._cause, alarm, Change.CLEARED)
             elif is_running and (self._is_newest(0) or place in self._raised):
                 self._register.note_doubt(

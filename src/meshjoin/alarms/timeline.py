@@ -60,10 +60,10 @@ class Timeline:
         """Whether the newest windows clear its alarm."""
         if not self.newest.is_quiet(place):
             return False
-        return self.would_clear(self._last) and all(each.is_quiet(place) for each in self._last)
+        return self.would_clear(self.last) and all(each.is_quiet(place) for each in self.last)
 
     @cached_property
-    def _last(self) -> list[Finding]:
+    def last(self) -> list[Finding]:
         """As many as can clear an alarm, the newest first."""
         count = self._rule.clear_after
         by_window = {each[:2]: each for each in (*self._read("<", (LATEST_MS, 0), count), self[0])}

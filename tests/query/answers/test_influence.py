@@ -37,6 +37,10 @@ def without(readings, deployment, nodes):
         (f"SELECT r.node, count(s.ts) FROM rain r LEFT JOIN soil s ON {NEAR} GROUP BY 1", 2, [3, 5], [1]),
         (f"SELECT node FROM soil s WHERE NOT EXISTS (FROM rain r WHERE {NEAR} AND mm > 20)", 5, [2], [4]),
         ("SELECT node FROM nodes WHERE x = 100 AND node NOT IN (SELECT node FROM rain)", 1, [2], [1]),
+        ("SELECT node FROM nodes WHERE x = 100 AND catchment + 5 NOT IN (SELECT catchment FROM rain)",
+         5, [1, 2], []),
+        ("SELECT node FROM nodes WHERE x = 100 AND x NOT IN (SELECT nullif(catchment, 2) FROM rain"
+         " WHERE node <> 3)", 5, [], [1, 2]),
         ("SELECT node FROM soil WHERE saturation > (SELECT max(mm) FROM rain)", 5, [], [2, 4]),
         (f"SELECT catchment, avg(peak) FROM ({PEAKS}) GROUP BY catchment", 5, [1], [2]),
         (f"WITH peaks AS ({PEAKS}) SELECT * FROM peaks", 5, [1, 3], []),

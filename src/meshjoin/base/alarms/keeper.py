@@ -39,7 +39,7 @@ from meshjoin.base.overview import Overview
 from meshjoin.base.results.answers import Rows
 from meshjoin.deployment import Deployment
 from meshjoin.query.answers.answerer import Answerer
-from meshjoin.query.model import QueryError, fold_case
+from meshjoin.query.model import QueryError
 from meshjoin.query.sql.statement import read_windows
 from meshjoin.store.store import QueryRecord, Report, Store, StoreError
 from meshjoin.store.tables import ALARM_RULES
@@ -325,26 +325,26 @@ class Alarms:
         text_from = cache(lambda ms: self._store.read(lambda db: records.text_from(db, name, ms)))
         earlier = cache(lambda query_id: self._dry(sighting.rule, self._catalog.entry(query_id)))
 
-        def has_lost_a_table(place: Place, first: int) -> bool:
-            """A probe watches nothing without the gauges that it was joined with."""
-            nodes = sighting.sources_at(place)
-            before = _tables_of(entry, nodes)
-            if first != entry.record.id and earlier(first).reach.traced:
-                before |= _tables_of(self._catalog.entry(first), earlier(first).sources_at(place))
-            lost = before - _tables_of(entry, set(nodes).difference(sighting.leavers))
-            return bool(lost) and not lost.isdisjoint(map(fold_case, entry.answerer.tables))
+        def text_at(end_ms: int) -> int:
+            """That which ran as the window began."""
+            return entry.record.id if (found := text_from(end_ms - length_ms)) is None else found
+
+        def has_lost_a_partner(place: Place, last: int) -> bool:
+            """Since it matched under that text. A probe watches nothing without the gauges that it needs."""
+            then = sighting if last == entry.record.id else earlier(last)
+            return bool(
+                sighting.uses_without_a_source(place) - then.uses_without_a_source(place, with_leavers=True)
+            )
 
         def why_blind(place: Place, is_traced: bool) -> str | None:
             if (alarm := alarms[place]).exercise is False and is_exercise:
                 return "its readings are those of an exercise"
             if _site(entry, sighting, place).is_other_than(alarm) or not sighting.reach.is_possible(place):
                 return UNWATCHED
-            first = text_from(alarm.since_ms - length_ms)
-            first = entry.record.id if first is None else first
-            if is_traced:
-                is_blind = has_lost_a_table(place, first)
-            else:
-                is_blind = first != entry.record.id and may_be_blind(alarm, narrowing(first))
+            first = text_at(alarm.since_ms)
+            is_blind = is_traced and has_lost_a_partner(place, text_at(alarm.last_match_ms))
+            if (sighting.reach.is_loose or not is_traced) and first != entry.record.id:
+                is_blind |= may_be_blind(alarm, narrowing(first))
             return UNWATCHED if is_blind else None
 
         return why_blind
@@ -357,11 +357,6 @@ class Alarms:
         )
         self._store.raise_catalog_version()
         self._store.write("DELETE FROM alarm_windows WHERE rule = ?", [forgotten])
-
-
-def _tables_of(entry: Entry, nodes: Collection[int]) -> set[str]:
-    deployment = entry.deployment
-    return {fold_case(deployment.stations[deployment.index_of[node]].kind) for node in nodes}
 
 
 def _site(entry: Entry, sighting: Sighting, place: Place) -> Site:

@@ -1,9 +1,8 @@
 """The places of one query: what each is called, which match, and which a report leaves in doubt."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, field
-from functools import cached_property
 from typing import NamedTuple
 
 import pyarrow as pa
@@ -36,6 +35,10 @@ class Reach(NamedTuple):
     by_node: Mapping[int, Collection[Place]] | None = None  # the cells at those positions
     everywhere: Collection[int] = ()  # the sources of which that is not known
     possible: tuple[Sequence[int], Collection[Place]] = (), {()}  # failing that: positions, and their cells
+    uses: Sequence[
+        tuple[str, Mapping[Place, Collection[int]]]
+    ] = ()  # for each of a table: its nodes, by cells
+    is_loose: bool = False  # so a source that is traced to a place may not watch it
 
     @classmethod
     def of(cls, answerer: Answerer, place: Names) -> "Reach":
@@ -43,10 +46,15 @@ class Reach(NamedTuple):
             return cls()
         reach, columns = cls(), [*map(answerer.schema.names.index, place)]
         if found := answerer.reach(columns):
-            traced, by_node, everywhere = found
-            reach = cls(
-                traced, {node: set(map(place_of, keys)) for node, keys in by_node.items()}, everywhere
-            )
+            traced, by_use, everywhere = found
+            by_node, uses = defaultdict[int, set[Place]](set), []
+            for table, met in by_use:
+                uses.append((table, by_place := defaultdict[Place, list[int]](list)))
+                for node, cells in met.items():
+                    for key in map(place_of, cells):
+                        by_node[node].add(key)
+                        by_place[key].append(node)
+            reach = cls(traced, by_node, everywhere, uses=uses, is_loose=answerer.has_loose_reach)
         if (reach.everywhere or len(reach.traced) < len(place)) and (keys := answerer.possible_keys(columns)):
             return reach._replace(possible=(keys[0], set(map(place_of, keys[1]))))
         return reach
@@ -116,7 +124,7 @@ class Sighting:
         and is told whether its sources could be traced.
 
         `lapsed` are as `lapsed_sources` gives them."""
-        traced, by_node, everywhere, _ = self.reach
+        traced, by_node, everywhere, *_ = self.reach
         if failure := report.failure or self.failure:
             return (), {(): f"the window has no answer: {failure}"}
         if len(self.matches) >= MOST_PLACES:
@@ -145,26 +153,21 @@ class Sighting:
     def unwatched(
         self, places: Collection[Place], why_blind: Callable[[Place, bool], str | None]
     ) -> dict[Place, str]:
-        traced, by_node, everywhere, _ = self.reach
+        traced, by_node, everywhere, *_ = self.reach
         is_traced = bool(by_node is not None and traced and not everywhere)
 
         def why_not(place: Place) -> str | None:
-            is_unread = is_traced and all(node in self.leavers for node in self.sources_at(place))
+            is_unread = is_traced and self.uses_without_a_source(place).total() == len(self.reach.uses)
             return why_blind(place, is_traced) or (UNWATCHED if is_unread else None)
 
         return {place: why for place in places if (why := why_not(place))}
 
-    def sources_at(self, place: Place) -> Collection[int]:
-        """As far as they are traced, and with the leavers."""
-        return self._by_key.get(tuple(place[at] for at in self.reach.traced), ())
-
-    @cached_property
-    def _by_key(self) -> dict[Place, list[int]]:
-        by_key = defaultdict(list)
-        for node, keys in (self.reach.by_node or {}).items():
-            for key in keys:
-                by_key[key].append(node)
-        return by_key
+    def uses_without_a_source(self, place: Place, with_leavers: bool = False) -> Counter[str]:
+        """By table: how many of its traced uses have none for that place."""
+        key, gone = tuple(place[at] for at in self.reach.traced), () if with_leavers else self.leavers
+        return Counter(
+            table for table, nodes in self.reach.uses if all(n in gone for n in nodes.get(key, ()))
+        )
 
 
 def _with_station_columns(rows: pa.Table, answerer: Answerer, lacked: Origins) -> pa.Table:

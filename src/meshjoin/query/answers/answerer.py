@@ -74,6 +74,10 @@ class Answerer:
         """See `Influence.reach`. None if any node could change any row."""
         return self._influence.reach(columns) if self.query.fidelity == Fidelity.WHOLE else None
 
+    @property
+    def has_loose_reach(self) -> bool:
+        return self._influence.is_loose
+
     def possible_keys(self, columns: Sequence[int]) -> tuple[list[int], set[tuple[object, ...]]] | None:
         """See `influence.possible_keys`."""
         is_understood = self.query.fidelity == Fidelity.WHOLE

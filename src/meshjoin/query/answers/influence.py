@@ -30,7 +30,9 @@ _SUBTOTALS = (exp.Rollup, exp.Cube, exp.GroupingSets)
 _MIXING = (exp.Limit, exp.Fetch, exp.Offset, *_SUBTOTALS)
 _PLAIN_TYPES = (*exp.DataType.NUMERIC_TYPES, *exp.DataType.TEXT_TYPES, exp.DataType.Type.BOOLEAN)
 
-Reach = tuple[list[int], dict[int, set[tuple[object, ...]]], set[int]]
+Met = dict[int, set[tuple[object, ...]]]
+"""By node: the keys that it can meet."""
+Reach = tuple[list[int], list[tuple[str, Met]], set[int]]
 
 
 @dataclass(frozen=True)
@@ -43,7 +45,9 @@ class _Key:
 class Influence:
     def __init__(self, tree: exp.Expr, scopes: Scopes, sandbox: Sandbox, prepared: Prepared) -> None:
         self._keys, uses = _trace(tree, scopes) if sandbox.is_steady(prepared) else ([], [])
-        self._reach: dict[int, set[tuple[object, ...]]] = defaultdict(set)
+        self._by_use: list[tuple[str, Met]] = []  # each with its table
+        self.is_loose = any(use.is_loose for use in uses)
+        """Then a node may be traced to many keys that it can never meet."""
         traced = set()
         for use in uses:
             own_node = printed(exp.column("node", use.source.alias, quoted=True))
@@ -55,8 +59,9 @@ class Influence:
             except (QueryError, QueryFailed):
                 continue
             traced.add(id(use.source.node))
+            self._by_use.append((use.source.table, defaultdict(set)))
             for node, key in zip(met[0].to_pylist(), _keys_of(met, range(1, met.num_columns)), strict=True):
-                self._reach[node].add(key)
+                self._by_use[-1][1][node].add(key)
         seen = {fold_case(table.name) for _, table in scopes.uses()}
         untraced = {fold_case(table.name) for node, table in scopes.uses() if id(node) not in traced}
         untraced |= prepared.tables - seen  # DuckDB's own parser has the last word on which are read
@@ -64,19 +69,22 @@ class Influence:
         self._everywhere = {node for node, kind in stations if fold_case(kind) in untraced}
 
     def reach(self, columns: Sequence[int]) -> Reach:
-        """Which of these columns of the answer are keys, by their place among them; the values that each
-        node can meet in those; and the nodes that could change any row."""
+        """Which of these columns of the answer are keys, by their place among them; for each use of a table,
+        the values that each node can meet in those; and the nodes that could change any row."""
         keys = [key.position for key in self._keys]
         traced = [at for at, column in enumerate(columns) if column in keys]
         kept = [keys.index(columns[at]) for at in traced]
-        met = {node: {tuple(key[at] for at in kept) for key in each} for node, each in self._reach.items()}
-        return traced, met, self._everywhere
+        by_use = [
+            (table, {node: {tuple(key[at] for at in kept) for key in each} for node, each in met.items()})
+            for table, met in self._by_use
+        ]
+        return traced, by_use, self._everywhere
 
     def could_change(self, answer: pa.Table, nodes: Collection[int]) -> list[bool]:
         """For each row of an answer that lacks some or all of these nodes' readings."""
         if not self._everywhere.isdisjoint(nodes):
             return [True] * len(answer)
-        in_doubt = set().union(*(self._reach.get(node, ()) for node in nodes))
+        in_doubt = set().union(*(met.get(node, ()) for _, met in self._by_use for node in nodes))
         return [key in in_doubt for key in _keys_of(answer, [key.position for key in self._keys])]
 
 
