@@ -66,10 +66,11 @@ class Site(NamedTuple):
 
 
 class Past(NamedTuple):
-    """What the findings of early releases do not say of themselves."""
+    """What findings do not say of themselves, or those of early releases."""
 
     had_other_places: bool  # the rule has had
     is_exercise: Callable[[int, int], bool]  # between two times
+    wiped_ms: int = 0  # windows up to then may have been judged, though they have no finding
 
 
 class Finding(NamedTuple):

@@ -11,7 +11,7 @@ one, or else to a new one. Only the newest windows clear an alarm. See journal/d
 
 from collections.abc import Callable, Collection, Sequence
 from functools import partial
-from itertools import chain, groupby, islice
+from itertools import chain, islice
 
 from meshjoin.alarms.findings import Dated, Finding, Match, Page, Place, Site, worst_of
 from meshjoin.alarms.model import OPEN, RANKS, Alarm, Change, Rule, State
@@ -55,7 +55,7 @@ class Judge:
         for place in sorted({*finding.told, *finding.spanned}.difference(finding.matches), key=repr):
             if earlier and finding.is_quiet(place) and not earlier.is_quiet(place):
                 self._take_quiet(place)
-        if is_new_rule and finding.doubts:
+        if finding.doubts and (is_new_rule or (not earlier and timeline.get(1))):
             self._weigh_unknown()
         self._follow_newest(is_running)
         timeline.save()
@@ -114,7 +114,8 @@ class Judge:
                 return self._move_page(place, at, 0)
 
     def _weigh_unknown(self) -> None:
-        """A new rule may be content with the matches from before a place was cut off."""
+        """A new rule may be content with the matches from before a place was cut off. And a window that
+        is judged out of turn, after a wipe, may make one run of those on either side."""
         earlier = filter(None, map(self._timeline.get, range(-SPELL_WINDOWS, 0)))
         for place in sorted({place for each in earlier for place in each.matches}, key=repr):
             if place not in self._open and self._timeline[0].doubt_of(place):
@@ -125,7 +126,7 @@ class Judge:
         timeline, counted, run = self._timeline, list[int](), list[int]()
         pages = self._forget_other_spells(place, spell)
         needed = 1 if self._follows_long_silence(place, spell) else self._rule.raise_after
-        for _, windows in groupby(spell, lambda at: timeline[at].is_quiet(place)):
+        for windows in timeline.runs(place, spell):
             run = [at for at in windows if place in timeline[at].matches or self._is_told(place, at)]
             if counted or len(run) >= needed or any(map(partial(self._is_told, place), run)):
                 counted += run

@@ -75,6 +75,17 @@ class Timeline:
             later.follows_ms <= before.end_ms for later, before in pairwise(quiet)
         )
 
+    def runs(self, place: Place, spell: range) -> list[list[int]]:
+        """Its windows with no quiet one between. Those that a wipe took may have been quiet."""
+        runs: list[list[int]] = [[]]
+        for at in spell:
+            follows_lost = at > spell[0] and self[at - 1].end_ms < self[at].follows_ms <= self._past.wiped_ms
+            if follows_lost or self[at].is_quiet(place):
+                runs.append([])
+            if not self[at].is_quiet(place):
+                runs[-1].append(at)
+        return runs
+
     def walk(self, place: Place, start: int, step: int) -> Iterator[int]:
         """The windows on one side that are not quiet, the nearest first, as far as the spell goes."""
         at, last_told, quiet = start, start, list[Finding]()

@@ -46,6 +46,7 @@ from meshjoin.store.tables import ALARM_RULES
 
 EVER_ALARMS, FORMER_RULES = "ever alarms", "former alarm rules"  # keys of the state
 PLACE_ORIGINS = "alarm place origins"
+STOPPED = "its query is"  # begins a reason for doubt
 MOST_FORMER_RULES = 20  # of one query, which named other columns
 
 Newest = tuple[Report, pa.Table]
@@ -238,9 +239,12 @@ class Alarms:
             if alarm.shelved_until_ms is not None and alarm.shelved_until_ms <= now_ms:
                 register.change(cause, alarm, Change.UNSHELVED)
         running = {entry.record.name for entry in self._catalog.running}
+        for alarm in register.all():
+            if alarm.rule in running and (alarm.unknown_because or "").startswith(STOPPED):
+                register.note_doubt(cause, alarm, "its query has had no window since it began again", now_ms)
         for name in (name for name in self._rules if name not in running):
             record = self._catalog.latest(name)
-            why = f"its query is {record.state if record else 'gone'}"
+            why = f"{STOPPED} {record.state if record else 'gone'}"
             for alarm in register.of(name).values():
                 register.note_doubt(cause, alarm, why, (record and record.dropped_ms) or now_ms)
 
@@ -273,7 +277,9 @@ class Alarms:
         name, rule, query = entry.record.name, sighting.rule, entry.query
         window, length_ms = (report.window_end, report.query_id), report.window_end - report.window_start
         past = Past(
-            any(each.place != rule.place for each in self._former.get(name, ())), self.exercises.touch
+            any(each.place != rule.place for each in self._former.get(name, ())),
+            self.exercises.touch,
+            self._catalog.wipe.ended_ms,
         )
         timeline, matches = Timeline(self._store, name, rule, past, window), sighting.matches
         if is_exercise := self.exercises.touch(report.window_start, report.window_end):

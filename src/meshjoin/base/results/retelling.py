@@ -6,6 +6,7 @@ asked for. Both kinds are fetched like incomplete windows, but behind those. The
 first.
 """
 
+from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Collection, Iterator
 from contextlib import suppress
@@ -40,37 +41,47 @@ class Retelling:
         self._is_left = lost.has_stand_in.copy()
         self._asked_ms: dict[int, int] = {}  # by the id of a text
         self._afresh: set[Key] = set()  # that have yet to be opened
-        asked = self._store.read(Asked.of)
+        asked, watched = self._store.read(Asked.of), self._watched_texts()
         for query_id, at_ms in asked.texts:
             self._note_reader(at_ms, query_id)
-        for query_id in (watched := self._watched_texts()).keys() - self._asked_ms.keys():
+        for query_id in {each for query_ids, _ in watched for each in query_ids} - self._asked_ms.keys():
             self._note_reader(self._catalog.wipe.ended_ms, query_id)
         self._missed = {(query_id, start_ms) for query_id, start_ms in asked.afresh}
         self._afresh |= self._missed
-        self._lead_ins = {key for text in watched.items() for key in self._beside_the_unjudged(*text)}
+        self._lead_ins = {key for texts in watched for key in self._beside_the_unjudged(*texts)}
         for place in np.flatnonzero(lost.has_stand_in) if self._lead_ins else ():
             if lost.key_at(int(place)) in self._lead_ins:
                 self._asked_from[place] = len(lost)
         self._is_saved, self._may_be_lacked = len(self._asked_ms) == len(asked.texts), bool(self._lead_ins)
 
-    def _watched_texts(self) -> dict[int, int]:
-        """An alarm rule is a reader, which had judged all that was published. Each has its `raise_after`."""
+    def _watched_texts(self) -> list[tuple[list[int], int]]:
+        """An alarm rule is a reader, which had judged all that was published. Each has its query's texts, and
+        its `raise_after`."""
         wiped_ms, rules = self._catalog.wipe.ended_ms, self._store.read(records.rules)
-        needed = {name: rule.raise_after for name, rule, _ in rules}
-        texts = (r for r in self._catalog.records if r.admitted and r.submitted_ms < wiped_ms)
-        return {text.id: needed[text.name] for text in texts if text.name in needed}
+        texts = [r for r in self._catalog.records if r.admitted and r.submitted_ms < wiped_ms]
+        return [
+            ([text.id for text in texts if text.name == name], rule.raise_after) for name, rule, _ in rules
+        ]
 
-    def _beside_the_unjudged(self, query_id: int, raise_after: int) -> Iterator[Key]:
-        """The windows that could make up a run with one that was open, or with the first new one."""
-        entry = self._catalog.entry(query_id)
-        for unjudged_ms in (*self._catalog.wipe.unsettled_ms.get(query_id, ()), entry.unbroken_from_ms):
-            earlier_ms = later_ms = unjudged_ms
-            for _ in range(raise_after - 1):
-                earlier_ms, later_ms = (
-                    entry.query.windows.last_before(earlier_ms),
-                    entry.query.windows.after(later_ms),
-                )
-                yield from ((query_id, earlier_ms), (query_id, later_ms))
+    def _beside_the_unjudged(self, query_ids: list[int], raise_after: int) -> Iterator[Key]:
+        """The lost windows, of any of these texts, that could make up a run with one that was open, or with
+        the first new one."""
+        catalog, lost, by_end = self._catalog, self._lost, defaultdict[int, list[Key]](list)
+        for key in map(
+            lost.key_at, np.flatnonzero(np.isin(lost.query_ids, query_ids) & (raise_after > 1)).tolist()
+        ):
+            by_end[catalog.entry(key[0]).query.windows.end_of(key[1])].append(key)
+        ends_ms = sorted(by_end)
+        for query_id in query_ids if by_end else ():
+            entry = catalog.entry(query_id)
+            is_owed = catalog.owes(entry, entry.unbroken_from_ms) or any(
+                map(bool, catalog.cut_short(query_id))
+            )
+            starts_ms = *catalog.wipe.unsettled_ms.get(query_id, ()), *[entry.unbroken_from_ms] * is_owed
+            for end_ms in map(entry.query.windows.end_of, starts_ms):
+                first, last = bisect_left(ends_ms, end_ms), bisect_right(ends_ms, end_ms)
+                for near_ms in ends_ms[max(first - raise_after + 1, 0) : last + raise_after - 1]:
+                    yield from by_end[near_ms]
 
     @property
     def has_work(self) -> bool:

@@ -1,0 +1,63 @@
+"""After a wipe, a rule counts the matches that it would have counted anyway, and no others."""
+
+import pytest
+
+from meshjoin.alarms import records
+from meshjoin.alarms.model import Rule
+from tests.support.known_issues import known_issue, promised
+from tests.support.mesh import STORM, columns_of, query, summary
+
+WET = "SELECT node, mm FROM rain WHERE mm > 8"
+
+
+def watched(**rule):
+    mesh = columns_of("base", "rain rain", seconds=1_200).running(summary("wet", WET))
+    mesh.base.alarms.set_rule(mesh.simulation.now_ms, "wet", Rule(place=["node"], **rule))
+    return mesh
+
+
+def rain(mesh, from_s, until_s, gauge=1):
+    mesh.run_to(from_s).measure(at=[gauge], **STORM)
+    mesh.run_to(until_s).measure(rain=0)
+
+
+def raisings(mesh):
+    events = mesh.archive.read(records.events)
+    return [each for each in events if each.alarm.rule == "wet" and each.change == "raised"]
+
+
+def test_two_showers_do_not_make_a_run_because_the_calm_between_was_lost():
+    """A probe elsewhere has slept through a shower, so one old window is open."""
+    mesh = columns_of("base", "rain soil", "rain soil", seconds=1_200).running(query("wet", within_m=50))
+    mesh.base.alarms.set_rule(mesh.simulation.now_ms, "wet", Rule(place=["gauge"], raise_after=3))
+    mesh.measure(soil=97)
+    mesh.run_to(400).fault("partition", 4, for_s=600)
+    rain(mesh, 420, 450, gauge=3)
+    rain(mesh, 450, 510)
+    rain(mesh, 720, 780)
+    assert not raisings(mesh.run_to(795))
+    mesh.fault("wipe", 0, for_s=10)
+    assert not raisings(mesh.run_to(1_200))
+
+
+@pytest.mark.parametrize("raise_after, is_told", [(4, True), (5, False)])
+def test_its_count_reaches_from_one_text_into_the_next(raise_after, is_told):
+    """The old text's last window lacks its probe. The new text needs none, and has three matches."""
+    mesh = columns_of("base", "rain soil", seconds=1_200).running(query("wet"))
+    mesh.base.alarms.set_rule(mesh.simulation.now_ms, "wet", Rule(place=["gauge"], raise_after=raise_after))
+    mesh.measure(soil=97)
+    mesh.run_to(310).base.desk.replace(310_000, summary("wet", WET.replace("node", "node AS gauge")))
+    mesh.run_to(380).fault("partition", 2, for_s=600)
+    rain(mesh, 390, 510)
+    assert not raisings(mesh.run_to(795))
+    mesh.fault("wipe", 0, for_s=10)
+    assert bool(raisings(mesh.run_to(1_200))) == is_told
+
+
+@known_issue("wipe-tells-a-flood-again")
+def test_a_flood_that_had_cleared_is_not_told_again_because_another_node_is_dead():
+    (mesh := watched()).fault("crash", 2)
+    rain(mesh, 330, 420)
+    assert len(raisings(mesh.run_to(600))) == 1
+    mesh.fault("wipe", 0, for_s=10)
+    promised(not (again := raisings(mesh.run_to(1_200))), again)
