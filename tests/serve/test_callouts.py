@@ -2,6 +2,7 @@
 
 import asyncio
 import email.policy
+import re
 import time
 from contextlib import closing
 from dataclasses import replace
@@ -9,7 +10,9 @@ from datetime import datetime, timedelta
 
 import pytest
 
+from meshjoin.serve.alarms import Message
 from meshjoin.serve.callouts import alertmanager, senders
+from meshjoin.serve.callouts.wording import digest
 from meshjoin.serve.errors import Refused
 from tests.support.alerts import let_couriers_look, seconds_until_quiet
 from tests.support.floods import Floods
@@ -348,3 +351,29 @@ def test_an_alerts_end_is_not_left_to_a_receiver_that_passed_it_while_it_wanted_
     mesh.api.set_receiver("duty", "webhook", hook.url)
     heir = mesh.call(lambda base, _: base.alarms.receivers.current["duty"])
     assert not alertmanager._will_end(heir, mesh.events()[-1].alarm)
+
+
+def test_a_restart_of_alertmanager_between_two_deliveries_begins_the_time_anew(mesh, manager):
+    mesh.live("w..")
+    mesh.deliver()
+    let_couriers_look()
+    mesh.advance(300)
+    let_couriers_look()
+    mesh.stop_service()  # so that no delivery fails
+    manager.close()
+    manager.start()
+    eventually(lambda: manager.firing("wet") == [])
+    mesh.start_service()
+    eventually(lambda: manager.firing("wet"))
+    assert 330 < seconds_until_quiet(mesh, manager, "wet") <= 370
+
+
+@pytest.mark.parametrize("floods", ["www", "wsx", "xsw"])
+def test_a_mail_names_each_flood_that_an_open_alarm_has_taken_in(mesh, floods):
+    mesh.live("?..?..?..w")
+    for window, flood in zip((0, 3, 6), floods, strict=True):
+        mesh.report(window, flood)
+    events = [*mesh.api.alarm_events()]
+    assert [each.change for each in events] == ["raised", *["escalated"] * 3]
+    _, body = digest(Message(id="1", mesh="basin", events=events[1:]))
+    assert len(set(re.findall(r"(?:since|at) ([-\d :,]+\d) ", body))) == 4, body

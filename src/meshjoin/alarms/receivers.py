@@ -38,6 +38,7 @@ class StoredReceiver(Choice):
     paged: int  # an Alertmanager has had the time to tell people of the events up to this one
     fired: tuple[tuple[int, int, float], ...] = ()
     """Later events, each with how long it has had them: in the mesh's ms, and in real seconds."""
+    started_unix_s: float = 0  # an Alertmanager's latest start, as far as is known
 
     @property
     def is_well(self) -> bool | None:
@@ -98,7 +99,7 @@ class Receivers:
                 fields |= {"added": max(old.added, old.paged), "done": done, "paged": min(old.paged, done)}
                 fields["sending"] = done  # with other events, it is another message
             if is_changed or self.url_of(old) != url:
-                fields["fired"] = ()
+                fields |= {"fired": (), "started_unix_s": 0}
         else:
             last = self._store.read(records.last_event)
             done = min((alarm.alarm - 1 for alarm in alarms), default=last)

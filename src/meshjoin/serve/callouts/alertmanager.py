@@ -18,7 +18,7 @@ from meshjoin.alarms import records
 from meshjoin.alarms.model import LAST_NUMBER, OPEN, Alarm, Event
 from meshjoin.alarms.receivers import FormerReceiver, StoredReceiver
 from meshjoin.serve.callouts.courier import Courier, Outbox
-from meshjoin.serve.callouts.senders import ALERT_LIFE, FIRING, PAGING, send_alerts
+from meshjoin.serve.callouts.senders import ALERT_LIFE, FIRING, PAGING, send_alerts, started_unix_s
 
 LEAST_PAGING_S = 35.0  # of real time, since an emulated mesh's clock may be fast
 NOTE_EVERY_MS = 10_000  # so a restart loses no more of that time
@@ -54,12 +54,28 @@ class AlertCourier(_ToAlertmanager):
         has_moved = super()._step(receiver)
         if not has_moved and receiver.sending <= receiver.done:
             self._bring_up_to_date(receiver)
-        if self._failures:  # the time begins anew, as Alertmanager may have forgotten all
-            self._deliveries.clear()
-            self._shown, self._fired_before = (-1, -1), ()
+        if self._failures:
+            self._begin_anew()
         if not self._fired_before:
             self._note_times(receiver)
         return has_moved
+
+    def _begin_anew(self) -> None:
+        """Alertmanager may have forgotten all."""
+        self._deliveries.clear()
+        self._shown, self._fired_before = (-1, -1), ()
+
+    def _has_kept_running(self, receiver: StoredReceiver) -> bool:
+        """It can restart between two deliveries, and then waits anew before it pages."""
+        said_s: list[float] = []
+        if not self._try(receiver, lambda url, wait_s: said_s.append(started_unix_s(url, wait_s))):
+            return False
+        if has_restarted := 0 < receiver.started_unix_s < said_s[0]:
+            self._begin_anew()
+            self._repeated_s = -math.inf
+        if receiver.started_unix_s < said_s[0]:
+            self._note(receiver, started_unix_s=said_s[0], fired=() if has_restarted else receiver.fired)
+        return not has_restarted
 
     def _note_times(self, receiver: StoredReceiver) -> None:
         now_ms, now_s = self._outbox.host.now_ms, time.monotonic()
@@ -84,7 +100,11 @@ class AlertCourier(_ToAlertmanager):
         if is_repeat:
             firing += filter(receiver.wants, self._board.read(records.open_alarms))
         if is_repeat or firing or ended:
-            if not self._show(receiver, firing, [*ended.values()]):
+            if (is_repeat or firing) and not self._show(receiver, firing, []):
+                return
+            if not self._has_kept_running(receiver):
+                return
+            if ended and not self._show(receiver, [], [*ended.values()]):
                 return
             if not receiver.is_well:
                 self._note(receiver, failure=None, has_taken=True)

@@ -3,12 +3,15 @@
 An address is a secret, and libraries quote it in their errors. So a failure is told in our own words.
 """
 
+import json
 import logging
 import secrets
 from collections.abc import Callable, Sequence
+from contextlib import AbstractContextManager
 from datetime import UTC, datetime, timedelta
 from email.utils import parsedate_to_datetime
 from functools import partial
+from itertools import islice
 from queue import Empty, SimpleQueue
 from typing import Any
 
@@ -25,6 +28,7 @@ from meshjoin.serve.mqtt import AT_LEAST_ONCE, client_for
 
 CONNECT_S = 20
 ALERTS_AT_ONCE = 500
+LONGEST_STATUS_KB = 4_096  # it holds Alertmanager's configuration
 FIRING = Change.RAISED, Change.ESCALATED
 ALERT_LIFE = timedelta(days=1)
 """Left to itself, Alertmanager would call an alert resolved five minutes after the base had died."""
@@ -129,14 +133,28 @@ def to_alertmanager(url: str, message: Message, wait_s: float) -> None:
 
 def send_alerts(url: str, firing: Sequence[Alarm], ended: Sequence[Alarm], wait_s: float) -> None:
     """Their times are by Alertmanager's own clock, since it is by that that they end."""
-    base = httpx.URL(url)
-    endpoint = base.copy_with(path=base.path.rstrip("/").removesuffix("/api/v2/alerts") + "/api/v2/alerts")
+    endpoint = _endpoint(url, "alerts")
     now = _time_in(_post(endpoint, [], {}, wait_s))
     spans = [(each, now, now + (ALERT_LIFE if each.state in OPEN else PAGING)) for each in firing]
     spans += [(each, now - CLOCK_SLACK, now - CLOCK_SLACK) for each in ended]
     alerts = [alert for span in spans for alert in _alerts(*span)]
     for first in range(0, len(alerts), ALERTS_AT_ONCE):
         _post(endpoint, alerts[first : first + ALERTS_AT_ONCE], {}, wait_s)
+
+
+def started_unix_s(url: str, wait_s: float) -> float:
+    """When that Alertmanager started, by its own clock. It is 0 if it does not say, as a proxy may not."""
+    with _request("GET", _endpoint(url, "status"), wait_s) as answer:
+        text = b"".join(islice(answer.iter_bytes(1024), LONGEST_STATUS_KB)) if answer.is_success else b""
+    try:
+        return datetime.fromisoformat(json.loads(text)["uptime"]).timestamp()
+    except (ValueError, LookupError, TypeError):
+        return 0
+
+
+def _endpoint(url: str, name: str) -> httpx.URL:
+    base = httpx.URL(url)
+    return base.copy_with(path=base.path.rstrip("/").removesuffix("/api/v2/alerts") + f"/api/v2/{name}")
 
 
 SENDERS: dict[Kind, Callable[[str, Message, float], None]] = {
@@ -164,13 +182,18 @@ def _alerts(alarm: Alarm, start: datetime, end: datetime) -> list[dict[str, Any]
     return [{"labels": labels | each, **rest} for each in own]
 
 
-def _post(url: httpx.URL, body: object, headers: dict[str, str], wait_s: float) -> httpx.Headers:
-    """It follows no redirection, and reads no more of the answer than its headers."""
+def _request(
+    method: str, url: httpx.URL, wait_s: float, **parts: Any
+) -> AbstractContextManager[httpx.Response]:
+    """It follows no redirection, and uses no proxy."""
     verify = url.scheme == "https" and httpx.create_ssl_context()  # heeds SSL_CERT_FILE
     timeout = httpx.Timeout(wait_s, connect=CONNECT_S)
-    with httpx.stream(
-        "POST", url, json=body, headers=headers, timeout=timeout, trust_env=False, verify=verify
-    ) as answer:
+    return httpx.stream(method, url, timeout=timeout, trust_env=False, verify=verify, **parts)
+
+
+def _post(url: httpx.URL, body: object, headers: dict[str, str], wait_s: float) -> httpx.Headers:
+    """It reads no more of the answer than its headers."""
+    with _request("POST", url, wait_s, json=body, headers=headers) as answer:
         if not answer.is_success:
             raise NotTaken(f"it answered {answer.status_code}")
         return answer.headers

@@ -8,6 +8,7 @@ from meshjoin.alarms.model import OPEN, RANKS, Change
 from meshjoin.serve.alarms import Alarm, Event, Message
 
 MOST_LINES = 20
+MOST_TIMES = 8  # of one alarm's escalations, in its line
 LONGEST_NAME = 120
 EXERCISE = " (exercise)"
 RAISING = Change.RAISED, Change.ESCALATED, Change.UNSHELVED
@@ -63,11 +64,36 @@ def digest(message: Message) -> tuple[str, str]:
         place = f"“{place}”"
     title = f"{what}: {first.alarm.severity} {first.alarm.rule} at {place}"
     title += EXERCISE * bool(first.alarm.exercise)
-    lines = [f"{_changes(story)}: {sentence(story[-1].alarm)}" for story in stories[:MOST_LINES]]
+    lines = [
+        f"{_changes(story)}: {sentence(story[-1].alarm)}{_earlier_news(story)}"
+        for story in stories[:MOST_LINES]
+    ]
     if len(stories) > MOST_LINES:
         lines.append(f"... and {len(stories) - MOST_LINES:,} more.")
     lines += ["", f"From {one_line(message.mesh)}, message {message.id}"]
     return title if len(stories) == 1 else f"{tally}. {title}", "\n".join(lines)
+
+
+def _earlier_news(story: Sequence[Event]) -> str:
+    """What its escalations were about, where the last state no longer says. Each may be another flood."""
+    times: dict[tuple[int, int], str] = {}
+    for before, event in zip([None, *story], story, strict=False):
+        if event.change == Change.ESCALATED:
+            known = _escalations(before.alarm) if before else {}
+            times |= {key: text for key, text in _escalations(event.alarm).items() if key not in known}
+    last = story[-1].alarm
+    has_eased = last.last_severity not in (None, last.severity) and last.severity_value is not None
+    named_ms = last.since_ms, last.last_match_ms, last.again_ms, last.severity_ms if has_eased else None
+    others = [times[key] for key in sorted(times) if key[1] not in named_ms]
+    more = f" and {len(others) - MOST_TIMES:,} more" * (len(others) > MOST_TIMES)
+    return f"; also {', '.join(others[:MOST_TIMES])}{more}" if others else ""
+
+
+def _escalations(alarm: Alarm) -> dict[tuple[int, int], str]:
+    """The latest of each kind, by keys that sort the worst first, and then by time."""
+    worse = [(alarm.severity, alarm.severity_at, alarm.severity_ms)] * bool(alarm.earlier_severities)
+    again = [(each, alarm.again_at, alarm.again_ms) for each in alarm.repeated_severities[-1:]]
+    return {(-RANKS[word], ms): f"{word} at {_when(at, ms)}" for word, at, ms in (*worse, *again) if ms}
 
 
 def _rank_raised(story: Sequence[Event]) -> int:
