@@ -247,3 +247,18 @@ def test_a_text_that_was_replaced_unseen_is_not_dropped(page, mesh, client):
     press(page, "Drop")
     expect(page.locator("#banner")).to_contain_text("another text")
     assert client.query("flood").state == "running"
+
+
+def test_a_short_pause_shows_as_a_gap_and_is_not_said_to_go_on(page, mesh, client):
+    sql = HEAVY.replace("TUMBLING (SIZE 30 SECONDS)", "HOPPING (SIZE 5 MINUTES, ADVANCE BY 30 SECONDS)")
+    mesh.http("PUT", "/api/v1/alarm-rules/heavy", json={"sql": sql, "place": ["node"]}).raise_for_status()
+    mesh.rain()
+    mesh.advance(WARMUP_S + 380)
+    client.pause("heavy")
+    mesh.advance(60)
+    client.resume("heavy")
+    mesh.advance(60)
+    page.goto(mesh.access.console_url)
+    expect(page.locator("#places .place").first).to_contain_text("no window since it began again")
+    mesh.advance(120)
+    expect(page.locator("button.query", has_text="heavy").locator("i.window.nodata")).to_have_count(1)

@@ -102,8 +102,10 @@ export function timeline(windows, { chosen, choose } = {}) {
     const remarks = [report.revision && `revision ${report.revision}`, isOutdated(report) && "of an earlier text"];
     const title = `${span(report)}: ${[text, ...remarks.filter(Boolean)].join(", ")}`;
     const isChosen = Boolean(chosen) && keyOf(report) === keyOf(chosen);
+    const query = state.queries.find(({ name, version }) => name === report.query && version === report.version);
+    const hasSkippedHops = report.window_end_ms - lastEndMs > 1.5 * query?.advance_ms;
     return [
-      lastEndMs < report.window_start_ms &&
+      (lastEndMs < report.window_start_ms || hasSkippedHops) &&
         h("i.window.nodata", { title: `No data from ${clock(lastEndMs)}` }),
       choose
         ? h(`button.${classes}`, { title, "aria-pressed": isChosen, onclick: () => choose(report) })
