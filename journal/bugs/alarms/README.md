@@ -5,6 +5,7 @@
 | [alarm-names-the-wrong-measure](alarm-names-the-wrong-measure.md) | An alarm gave the new rule's value under the old rule's name | None. |
 | [alert-outlives-a-fast-clock](alert-outlives-a-fast-clock.md) | An alert did not end if the base's clock was ahead of Alertmanager's | None. |
 | [alertmanager-is-never-sent-the-raising](alertmanager-is-never-sent-the-raising.md) | Alertmanager got an alarm only as an alert that had ended | None. |
+| [alertmanager-restarts-unnoticed](alertmanager-restarts-unnoticed.md) | A restart of Alertmanager left a brief alarm too little time to page | One more request every 30 s. |
 | [cap-exercise-turns-actual](cap-exercise-turns-actual.md) | An exercise's CAP message became Actual when the emulator stopped | A window that overlaps an exercise at all is one. |
 | [changed-rule-is-not-judged](changed-rule-is-not-judged.md) | A changed rule did not judge the newest window | None. |
 | [clock-set-back-makes-alertmanager-page-nobody](clock-set-back-makes-alertmanager-page-nobody.md) | With the machine's clock set back, Alertmanager paged nobody | One more request for each delivery. |
@@ -19,11 +20,13 @@
 | [fleet-changes-put-off-silent-node-alarm](fleet-changes-put-off-silent-node-alarm.md) | Each change of the fleet or restart put off a silent node's alarm | Each round's commit has a number more for each node. |
 | [greeting-exceeds-500-events](greeting-exceeds-500-events.md) | A greeting had no bound | None. |
 | [hung-gateway-counts-as-working](hung-gateway-counts-as-working.md) | A gateway that only pinged counted as working | None. |
-| [in-subquery-clears-a-place-with-no-gauge](in-subquery-clears-a-place-with-no-gauge.md) | Under `IN`, an alarm clears when its place's only gauge is retired (open) | None. |
+| [in-subquery-clears-a-place-with-no-gauge](in-subquery-clears-a-place-with-no-gauge.md) | Under `IN`, an alarm cleared when its place's only gauge was retired | Under those other forms, a retired gauge keeps other places' open alarms unknown too. |
 | [late-alarm-pages-nobody](late-alarm-pages-nobody.md) | Through Alertmanager on its defaults, a late alarm paged nobody | A short alarm's alert ends up to 6 minutes late, and a restart or a failed delivery begins that time anew. |
 | [late-extreme-flood-is-swallowed](late-extreme-flood-is-swallowed.md) | An extreme flood caused no event if a later, milder alarm was open | An old flood that is no worse than the place's open alarm has no event of its own. |
 | [late-flood-at-an-unread-place-is-cleared](late-flood-at-an-unread-place-is-cleared.md) | A late flood at a place that was no longer read got the all-clear | None. |
 | [late-flood-keeps-its-mildest-severity](late-flood-keeps-its-mildest-severity.md) | A flood that was learnt by revisions kept the severity of its mildest window | An `escalated` event can follow `cleared`. |
+| [lost-partner-clears-an-alarm](lost-partner-clears-an-alarm.md) | A self-join's alarm cleared when the place's only partner was retired | None. |
+| [mail-leaves-a-flood-unnamed](mail-leaves-a-flood-unnamed.md) | A mail that gathered three floods of one place left one unnamed | None. |
 | [moved-gauge-takes-its-alarm-along](moved-gauge-takes-its-alarm-along.md) | A gauge that was moved took its alarm along | None. |
 | [moved-gauges-flood-is-told-at-its-new-station](moved-gauges-flood-is-told-at-its-new-station.md) | A moved gauge's late flood was told of its new station | Each worse window of that flood is another alarm. |
 | [narrowed-alertmanager-keeps-firing](narrowed-alertmanager-keeps-firing.md) | An Alertmanager that was narrowed, moved or removed went on firing for a day | A removed address is kept, encrypted, and may be called for up to a day. |
@@ -44,18 +47,22 @@
 | [retiring-a-gauge-gives-the-all-clear](retiring-a-gauge-gives-the-all-clear.md) | Retiring a flooded gauge gave the all-clear | Where a place's columns are no node's, one lost source keeps all those alarms open until they are withdrawn. |
 | [retried-greeting-loses-raising](retried-greeting-loses-raising.md) | A greeting that was tried again lost the alarms that had ended meanwhile | None. |
 | [retyped-place-clears-a-live-flood](retyped-place-clears-a-live-flood.md) | A change of a column's type gave the all-clear in a flood | A look-up for each cell of a place that is read from the store. |
-| [revived-sensor-clears-a-flood](revived-sensor-clears-a-flood.md) | A sensor that stops for some minutes gives the all-clear when it works again (open) | None. |
+| [revived-sensor-clears-a-flood](revived-sensor-clears-a-flood.md) | A sensor that had stopped for some minutes gave the all-clear when it worked again | An alarm stays open until its window has passed the lapse. |
 | [rule-overwrites-a-colleagues](rule-overwrites-a-colleagues.md) | Saving a rule or dropping a query silently undid a colleague's change | None. |
 | [second-acknowledgement-loses-its-note](second-acknowledgement-loses-its-note.md) | A second acknowledgement was confirmed, and its note was not kept | None. |
 | [second-flood-is-untold-if-it-clears-first](second-flood-is-untold-if-it-clears-first.md) | Nobody was called for a second flood if its alarm cleared before the calm was proved | An open alarm also escalates for an old flood that is no worse, and for a match after 120 unknown windows. |
-| [sensor-that-dies-unseen-clears-a-flood](sensor-that-dies-unseen-clears-a-flood.md) | A sensor that dies while its node is cut off gives the all-clear (open) | None. |
+| [sensor-that-dies-unseen-clears-a-flood](sensor-that-dies-unseen-clears-a-flood.md) | A sensor that died while its node was cut off gave the all-clear | A few bytes on the air for each lapse. |
 | [shower-after-a-late-calm-pages](shower-after-a-late-calm-pages.md) | One match after a calm that was proved late escalated the alarm | None. |
 | [slow-mail-server-gets-one-mail-for-ever](slow-mail-server-gets-one-mail-for-ever.md) | A slow receiver got one message for ever | A mail server that hangs holds its own mail for 2 minutes or more, where it was 15 s. |
 | [stale-removal-withdraws-unseen-flood](stale-removal-withdraws-unseen-flood.md) | The removal of a rule covered what its maker had not seen | `alarm remove` needs `--event` while alarms are open. |
 | [stopped-sensor-clears-a-total](stopped-sensor-clears-a-total.md) | A sensor that stopped in a flood gave the all-clear | Such an alarm stays open until the sensor reads again. |
 | [twin-gateways-go-unnoticed](twin-gateways-go-unnoticed.md) | Nothing warned of two devices that dial as one gateway | None. |
 | [unnamed-act-covers-the-unseen](unnamed-act-covers-the-unseen.md) | An act that named no event covered an escalation that its maker had not seen | A bare `alarm ack N` is refused for an alarm that has got worse, even if its maker has seen that. |
+| [unread-windows-clear-a-late-flood](unread-windows-clear-a-late-flood.md) | Windows that had not read a place helped to clear its late flood | None. |
 | [upgrade-raises-an-actual-advisory-alarm](upgrade-raises-an-actual-advisory-alarm.md) | After an upgrade, an extreme exercise was raised as a real advisory | Such a flood may be told as worse than it was. |
+| [wipe-forgets-another-texts-matches](wipe-forgets-another-texts-matches.md) | After a wipe, a run of matches did not reach from one text into the next | None. |
+| [wipe-joins-two-showers](wipe-joins-two-showers.md) | After a wipe, separate showers raised an alarm | None. |
+| [wipe-tells-a-flood-again](wipe-tells-a-flood-again.md) | After a wipe, a flood that had cleared is told again (open) | None. |
 | [wrong-cc-blocks-alarm-mail](wrong-cc-blocks-alarm-mail.md) | A mistyped cc repeated one mail for ever | Each copy needs a receiver of its own. |
 | [widened-receiver-is-not-greeted](widened-receiver-is-not-greeted.md) | A receiver that was widened heard nothing of the floods under way | Some events come again. |
 | [second-flood-hides-under-acknowledgement](second-flood-hides-under-acknowledgement.md) | A second flood hid under the first one's acknowledgement | None. |

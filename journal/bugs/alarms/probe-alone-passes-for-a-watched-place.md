@@ -12,4 +12,4 @@
 
 **Cost.** After a restart, the earlier text's sources are traced once more, on the base's loop. That was not timed.
 
-**Still open.** [With `IN`](in-subquery-clears-a-place-with-no-gauge.md).
+It did not reach [`IN`](in-subquery-clears-a-place-with-no-gauge.md), or [self-joins](lost-partner-clears-an-alarm.md).

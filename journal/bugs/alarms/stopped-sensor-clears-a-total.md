@@ -8,6 +8,6 @@
 
 **Fix.** So does one in which the sensor stopped, while `mesh.dead_sensor` is open for it. The swarm's model no longer demands a clearing by such a window.
 
-**Test.** `tests/stories/test_mesh_alarms.py`: `test_a_total_that_falls_because_its_sensor_has_stopped_gives_no_all_clear`.
+**Test.** `tests/stories/test_lapses.py`. [Lapses](../../decisions/lapses.md) have since replaced this fix.
 
 **Cost.** Such an alarm stays open until the sensor reads again. From then on its totals count, though they lack the time between.

@@ -15,4 +15,5 @@
 | [pinned-window-misses-its-revision](pinned-window-misses-its-revision.md) | A pinned window missed its revision | None. |
 | [search-acknowledges-other-places](search-acknowledges-other-places.md) | Acknowledge all took places that were not searched for | `Mill` no longer finds `Upper Mill`, if a station is called Mill. |
 | [search-with-more-words-finds-other-places](search-with-more-words-finds-other-places.md) | A search for `catchment A warning` found every catchment | None. |
+| [short-pause-is-misreported](short-pause-is-misreported.md) | A short pause left no gap, and was said to go on | None. |
 | [stale-page-acts-unseen](stale-page-acts-unseen.md) | A page's act covered what it had never shown | An operator's act on alarms may now hold 1 MiB, so that 5,000 still fit. |

@@ -11,7 +11,7 @@
 **Test.** `tests/stories/test_wiped_readers.py::test_matches_from_before_the_wipe_still_count_towards_an_alarm`
 
 **Cost.** A few more windows are fetched. If a source is away meanwhile, they come afresh to every reader on its return (`wipe-repeats-a-window`).
-By reading, the rule does not see quiet windows between two such groups, so it can join two showers. Nor does a group reach back into an earlier text of the query.
+At first the rule [joined two showers](../alarms/wipe-joins-two-showers.md), and a group [kept to one text](../alarms/wipe-forgets-another-texts-matches.md).
 
 **Tried and failed.** Nothing.
 
