@@ -258,7 +258,7 @@ def test_an_alertmanager_that_has_forgotten_is_told_again(mesh, client, tmp_path
     monkeypatch.setattr(alertmanager, "LEAST_PAGING_S", 0)
     with closing(Alertmanager(tmp_path)) as manager:
         client.set_receiver("pager", "alertmanager", manager.url)
-        ids = {alarm.id for alarm in storm(mesh, client, for_s=100)}
+        ids = {alarm.id for alarm in storm(mesh, client, for_s=100) if alarm.rule == "flood"}
         for _ in range(2):
             manager.close()
             manager.start()
