@@ -68,6 +68,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [lost-store](decisions/lost-store.md) | what a base can find out when its store is lost whole |
 | [windows-across-releases](decisions/windows-across-releases.md) | a window keeps the meaning that it has published |
 | [alarm-spells](decisions/alarm-spells.md) | every match that counts belongs to an alarm that is as severe |
+| [lapses](decisions/lapses.md) | how the base knows that a sensor stopped within a window |
 | [serving](decisions/serving.md), [console](decisions/console.md) | the API and the console |
 | [alarms](decisions/alarms.md), [beginning-at-once](decisions/beginning-at-once.md) | what raises and clears an alarm, and how people are told; no waiting for a long window |
 | [replays](decisions/replays.md) | turning replays away when the nonce does not come from the clock |
