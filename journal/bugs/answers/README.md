@@ -42,6 +42,7 @@
 | [star-gives-a-name](star-gives-a-name.md) | A name that a star's `RENAME` gave was taken for another, and complete windows were wrong | Such a subquery's conditions on the outer table are left to the base. |
 | [star-like-hides-provisional](star-like-hides-provisional.md) | After an item that stands for several columns, a total that lacked a gauge was not provisional | More rows of such queries are provisional while a source is missing. |
 | [static-join-names-strangers](static-join-names-strangers.md) | A join on a condition that no node can test named nodes that are no source | Planning such a query lists its pairs of stations, and the plan gains up to two columns. |
+| [static-sum-is-taken-for-rain](static-sum-is-taken-for-rain.md) | After a change, a total of a static value was filled from that of the rain | None. |
 | [table-change-misses-replaced-text](table-change-misses-replaced-text.md) | A change of a lookup table did not reach a replaced text that was still reporting | Such a successor is judged again even if it does not read the table, and its refusal refuses the table. |
 | [table-changes-its-types](table-changes-its-types.md) | One word in a lookup table's key failed every window | A change of type must be declared, and a query whose cast would fail is refused. |
 | [table-poisons-queries](table-poisons-queries.md) | A table with a nameless column was confirmed, and then broke every new query and killed the base | Such tables are refused. |

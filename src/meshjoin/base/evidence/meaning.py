@@ -23,7 +23,6 @@ import numpy as np
 
 from meshjoin.query.algebra import arithmetic, fields
 from meshjoin.query.code import Op
-from meshjoin.query.compile import compile_program, static_columns_of
 from meshjoin.query.join import Join
 from meshjoin.query.logical import NO_VALUE, Fold, Term, Totals
 from meshjoin.query.model import Constant, Expr, Operation, Static
@@ -223,9 +222,8 @@ def _by_pair(
         .T
         for (join, _), own in zip((one, other), names, strict=True)
     ]
-    programs = {compile_program(expr, static_columns_of(expr)) for _, expr in (one, other)}
     found = [same] * len(ends[0])
-    differing = np.flatnonzero((values[0] != values[1]).any(axis=1) if len(programs) == 1 else ends[0] >= 0)
+    differing = np.flatnonzero((values[0] != values[1]).any(axis=1) if one[1] == other[1] else ends[0] >= 0)
     results: dict[tuple, T] = {}
     for at, ones, others in zip(
         differing.tolist(), *(each[differing].tolist() for each in values), strict=True
