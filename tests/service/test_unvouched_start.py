@@ -11,9 +11,14 @@ from meshjoin.serve.client import Client
 from meshjoin.serve.errors import ApiError
 from meshjoin.serve.service import serve
 from meshjoin.serve.users import AccessWithUsers
+from meshjoin.service.config import Api, Gateways
+from meshjoin.service.folder import Folder
+from meshjoin.service.main import Service
+from meshjoin.service.restored import DOUBTED_NAME
 from meshjoin.store.errors import AwaitsGateway
 from tests.service.test_lost_fleet import LIMITED, change, hear, load, node_4, run, submit, times_s
 from tests.service.test_rollback import go_back, snapshot_of
+from tests.support.copies import lose_every_copy
 from tests.support.deployments import free_port, once
 from tests.support.mesh import TOTAL
 from tests.support.sites import Gateway, life_of, new_site
@@ -39,10 +44,11 @@ def move(life):
     change(life, lambda fleet: fleet.move(4, (300, -40)))
 
 
-def test_a_lost_move_keeps_its_time_however_late_the_gateway_comes(site):
+def test_a_lost_move_keeps_its_time_if_the_gateway_takes_some_seconds_to_dial(site):
     gateway = lose(site, move)
     with life_of(site, 400) as life:
-        run(life, 400, 600)
+        run(life, 400, 410)
+        life._speak()
         assert not life.base.store.last_report and "until a gateway" in life.warnings
         with pytest.raises(AwaitsGateway):
             load(life, 8)
@@ -50,6 +56,38 @@ def test_a_lost_move_keeps_its_time_however_late_the_gateway_comes(site):
         load(life, 8)
         submit(life, LIMITED)
         assert (node_4(life).x, times_s(life)) == (300, [100])
+
+
+def test_a_base_that_no_gateway_dials_reports_on_time_and_obeys_its_owner(site):
+    with life_of(site, 400) as life:
+        for at_s in range(400, 461):
+            run(life, at_s, at_s + 1)
+            life._speak()
+        assert life.base.catalog.running[0].next_start_ms >= 390_000
+        load(life, 8)
+
+
+def start_empty(site):
+    lose_every_copy(site)
+    folder, ports = Folder.open(site), {"api": Api(port=free_port()), "gateways": Gateways(port=free_port())}
+    vars(folder)["config"] = folder.config.model_copy(update=ports)
+    Service(folder, start_empty=True).close()
+
+
+def restore_one_of_several_with_its_log(site):
+    (site / DOUBTED_NAME).touch()  # which is all that is left of the restore, once the log has won
+
+
+@pytest.mark.parametrize("how", [start_empty, restore_one_of_several_with_its_log])
+def test_a_base_that_knows_of_its_loss_waits_however_late_the_gateway_comes(site, how):
+    gateway = lose(site, move)
+    how(site)
+    with life_of(site, 400) as life:
+        life.at(410)._speak()
+        run(life, 410, 700)
+        assert not life.base.store.last_report and "until a gateway" in life.warnings
+        life.meet(gateway)
+        assert node_4(life).x == 300 and "until a gateway" not in life.warnings
 
 
 @pytest.mark.parametrize("does_it_dial", [True, False])
@@ -102,7 +140,8 @@ def test_no_user_changes_anything_until_a_gateway_has_vouched_for_the_users(site
         tokens = life.add_user("ada"), life.add_user("bea")
     gateway = lose(site, lambda life: life.access.remove(life.base.store, "ada"))
     with life_of(site, 400) as life:
-        run(life, 400, 900)
+        life.at(410)._speak()
+        run(life, 410, 900)
         with served(life) as access:
             ada, bea = (Client(access.url, token) for token in tokens)
             [alarm] = [each for each in bea.alarms() if "gateway" in each.rule]

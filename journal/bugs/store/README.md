@@ -131,8 +131,10 @@
 | [full-disk-ends-the-base](full-disk-ends-the-base.md) | An active base whose disk had filled exited, and did not stand by | None. |
 | [disk-from-before-founding-runs-alone](disk-from-before-founding-runs-alone.md) | A machine that went back to before it had standbys ran alone | The others lose their gateway once, for seconds. |
 | [new-log-displaces-a-moved-one](new-log-displaces-a-moved-one.md) | A restored base began a new log where its old one had yet to be mounted | One more step to replace a disk. |
-| [snapshot-reports-by-the-old-fleet](snapshot-reports-by-the-old-fleet.md) | After a snapshot, a base reported by the old fleet (open in part) | No reports after a start, until a gateway connects. |
+| [snapshot-reports-by-the-old-fleet](snapshot-reports-by-the-old-fleet.md) | After a snapshot, a base reported by the old fleet (open in part) | Up to 10 s at a start, if a gateway is down. |
 | [paused-member-waits-on-a-stale-report](paused-member-waits-on-a-stale-report.md) | A member of etcd could wait for a machine that had since died | None. |
 | [proxy-passes-for-a-machine](proxy-passes-for-a-machine.md) | Behind a proxy, temporary tokens were never renewed | A second to probe a frozen process. |
+| [empty-start-reports-by-the-first-fleet](empty-start-reports-by-the-first-fleet.md) | After `--start-empty`, windows lacked a gauge that had been added | No reports until a gateway connects. |
+| [stale-log-skips-the-wait-for-a-gateway](stale-log-skips-the-wait-for-a-gateway.md) | So they did when one of several bases was restored with its old log | The same. |
 | [memory-snapshot-keeps-its-vote](memory-snapshot-keeps-its-vote.md) | A machine that was taken back with its memory kept its vote (open in part) | A write a second for each member. |
 | [restored-audit-lacks-a-middle-term](restored-audit-lacks-a-middle-term.md) | A restored audit log lacked another base's term | The file is written anew. |

@@ -6,15 +6,18 @@
 
 **Cause.** Only a base that knew of its restore [waited](restored-base-reports-by-the-old-fleet.md), and only for one gateway.
 
-**Fix.** A lone base that has ever heard its mesh waits at every start. It goes on once every gateway has shown its deposit, or 6 s after the first has. A change that needs them waits for them in the first 20 s, so an ordinary restart refuses nothing.
+**Fix.** A lone base that has ever heard its mesh waits at every start. It goes on once every gateway has shown its deposit, or 6 s after the first has. If none comes in 10 s it goes on too, unless it knows of a restore. A change that needs them waits for them in the first 20 s, so an ordinary restart refuses nothing.
 
 **Still open.** Each of these pairs leaves the disk and all that arrives the same, for as long as one likes:
 
 | one history | the other | so |
 |---|---|---|
+| the only wire is cut, and the base restarts | before that a node is moved, and the disk goes back | the first owes its reports by their deadlines, naming every source. Those bind the windows in the second |
 | gateway B is destroyed, and the base restarts | while A's wire is cut a node is moved. Then the disk goes back, B's wire is cut and A's repaired | the first owes reports, since one lost gateway must not end them. Those bind the windows in the second |
 | a new deployment is being set up, and has no gateway yet | it has run, and its disk has gone back to then | the first must take tables and nodes |
 
 **Test.** `tests/service/test_unvouched_start.py`. What is open is the expected failure in `tests/service/test_lost_fleet.py`.
 
-**Cost.** A base that restarts with every wire down makes no reports until one is back, and refuses those changes. The reports would have named every source, and the gateway's alarm is still raised. With one of several gateways down, the first windows after a restart are opened 6 s later.
+**Cost.** With a gateway down, the first windows after a restart are opened 6 to 10 s later. Their deadlines stand.
+
+**Tried and failed.** `b3525b7e` waited for the first gateway without limit, which closes the first row. A plain restart with the wire cut then stopped all reports, which breaks the deadline for a common fault to serve a rare one.

@@ -89,6 +89,8 @@ class Desk(CatalogApi):
         """While it is set, nothing is priced against the mesh's budgets on the loop: see `Unpriced`."""
         self.host_warnings: Callable[[], list[str]] = list
         """Of what only the base's own process can see, such as its wires."""
+        self.may_lack_users = False
+        """Their removals, that is: no gateway has yet vouched for the store."""
 
     def begin_planning(
         self, texts: Sequence[str], is_priced_here: bool = False, table: TableVersion | None = None

@@ -53,6 +53,10 @@ MOST_RECENT = 64
 STALLED_AFTER_S = 30.0
 VIEWERS_AT_ONCE = 20  # half of the framework's threads
 DIALLING_S = 20.0  # after a start, in which a change that needs a gateway waits for one
+UNSURE_OF_THE_USERS = (
+    "this base's store may be an old copy, which lacks a user's removal. "
+    "Nothing has changed: use the owner's token, or repeat this once a gateway has connected"
+)
 UNSURE_OF_THE_TIME = "this base cannot date a change until a gateway or NTP bears its machine's clock out"
 
 
@@ -239,7 +243,8 @@ class Backend:
             if self.has_ended():  # since the guard let it in
                 raise HTTPException(409, HAS_ENDED)
             if request.is_by_a_user:
-                base.desk.require_whole_fleet()
+                if base.desk.may_lack_users:
+                    raise AwaitsGateway(UNSURE_OF_THE_USERS)
                 self._reload_users()  # a gateway's receipt may only just have removed some
             if not request.is_entitled():
                 raise HTTPException(401, "this token has been removed", {"WWW-Authenticate": "Bearer"})
@@ -261,15 +266,19 @@ class Backend:
                 try:
                     return self.judge(texts, in_its_turn) if texts else self.host.call(in_its_turn)
                 except AwaitsGateway:
-                    if not self._await_gateways():
+                    if not self._await_gateways(request.is_by_a_user):
                         raise
         finally:
             self._queries.forget()
             self._matches.forget()
 
-    def _await_gateways(self) -> bool:
-        """Returns whether they have vouched for the store."""
-        while self.host.call(lambda base, _: base.desk.may_lack_fleet):
+    def _await_gateways(self, is_by_a_user: bool) -> bool:
+        """Returns whether the base has ceased to."""
+
+        def waits(base: Base, _: int) -> bool:
+            return base.desk.may_lack_fleet or (is_by_a_user and base.desk.may_lack_users)
+
+        while self.host.call(waits):
             if time.monotonic() >= self._dialled_s:
                 return False
             time.sleep(FOLLOW_EVERY_S)

@@ -162,7 +162,10 @@ class Loop(BaseLoop):
         self._date_notices()
         # Any start of a lone base may be on a snapshot. Several bases have their quorum's word.
         may_be_old = not folder.roster and has_heard_its_mesh(self._base.store)
-        self._base.doubt_fleet(may_be_old or bool(self._base.store.state(MAY_LACK_FLEET)))
+        is_restored = bool(self._base.store.state(MAY_LACK_FLEET))
+        self._is_unvouched = may_be_old or is_restored
+        self._held_until_ms = TS_LIMIT_MS if is_restored else now_ms + DIALLING_MS
+        self._base.doubt_fleet(self._is_unvouched)
         self._take(first)
         if not folder.roster and self._base.store.read(stored_users):
             self._await_a_deposit(dialled_s)
@@ -224,6 +227,7 @@ class Loop(BaseLoop):
         ]
 
     def _take(self, item: Any) -> None:
+        self._base.desk.may_lack_users = self._is_unvouched
         super()._take(item)
         match item:
             case (session, g.Keeps(deposit)) if session in self._sessions:
@@ -284,17 +288,24 @@ class Loop(BaseLoop):
         self._trust_the_store()
 
     def _trust_the_store(self) -> None:
-        """Once every gateway has shown what it keeps, or has had time to. The first may be behind itself."""
-        if not ((base := self._base).desk.may_lack_fleet and self._shown_ms):
+        """Once every gateway has shown what it keeps, or has had time to. The first may be behind itself.
+
+        If none comes, windows are owed all the same, unless the store is known to be old."""
+        if not self._is_unvouched:
             return
-        first_ms = min(self._shown_ms.values())
-        if self._gateways.keys() <= self._shown_ms.keys() or self.now_ms >= first_ms + OTHERS_DIAL_MS:
+        base, first_ms = self._base, min(self._shown_ms.values(), default=None)
+        if first_ms is None:
+            base.doubt_fleet(
+                self.now_ms < self._held_until_ms or (base.desk.may_lack_fleet and bool(self._sessions))
+            )
+        elif self._gateways.keys() <= self._shown_ms.keys() or self.now_ms >= first_ms + OTHERS_DIAL_MS:
             with suppress(StoreError):
                 if base.store.state(MAY_LACK_FLEET):  # the time is now known
                     base.store.skip_to(self.now_ms * NUMBERS_PER_MS + self._numbers_lead)
                     base.store.put_state(MAY_LACK_FLEET, False)
+                    base.windows.back_ms = first_ms  # no deadline has run until then
                 base.doubt_fleet(False)
-                base.windows.back_ms = first_ms  # no deadline has run until then
+                self._is_unvouched = base.desk.may_lack_users = False
 
     def _rebuild(self) -> None:
         super()._rebuild()

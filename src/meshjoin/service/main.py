@@ -28,6 +28,7 @@ from meshjoin.serve.users import AccessWithUsers
 from meshjoin.service.credentials import server_tls
 from meshjoin.service.folder import UNIT_NAME, Folder
 from meshjoin.service.loop import Loop
+from meshjoin.service.restored import start_empty_store
 from meshjoin.service.standby import StandbyLoop
 from meshjoin.service.systemd import Watchdog, require_mounts
 from meshjoin.standby.roster import KEY_NAME, Roster
@@ -61,7 +62,7 @@ class Service:
                     "one of several bases copies another's store by itself: leave out --start-empty"
                 )
             if start_empty and not (commit_log and commit_log.exists()):  # which would be a copy
-                folder.open_store(may_create=True).close()
+                start_empty_store(folder)
             if commit_log:
                 _move_log(folder, commit_log)
             held.enter_context(reserve_port(LOOPBACK, config.api.port))

@@ -1,7 +1,7 @@
 """What a base does first with a store that has come from a backup, and that no log has brought up to date."""
 
 import sqlite3
-from contextlib import suppress
+from contextlib import closing, suppress
 from typing import Any
 
 from meshjoin.node.log import horizon_ms
@@ -40,10 +40,18 @@ def take_up_backup(store: Store, folder: Folder) -> None:
             since_ms = max(store.written_ms, folder.deployment.settings.switched_on_ms)
             store.put_state(_OWED_SINCE, {query.name: since_ms for query in folder.queries})
             store.put_state(BACKUPS_ENDED, [*(store.state(BACKUPS_ENDED) or ()), since_ms])
+        if mark or (folder.path / DOUBTED_NAME).exists():
             store.put_state(MAY_LACK_FLEET, has_heard_its_mesh(store))  # or it may have no gateway yet
         store.write("DELETE FROM state WHERE key = ?", [RESTORED])
     for name in VOUCHED_NAME, DOUBTED_NAME:
         (folder.path / name).unlink(missing_ok=True)
+
+
+def start_empty_store(folder: Folder) -> None:
+    """Unless a copy is left. Whatever became of the fleet, only the gateways know."""
+    with closing(folder.open_store(may_create=True)) as store:
+        if not store.written_ms:
+            store.put_state(MAY_LACK_FLEET, True)
 
 
 def has_heard_its_mesh(store: Store) -> bool:
