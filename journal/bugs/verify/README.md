@@ -9,6 +9,7 @@
 | [outside-checker-takes-an-error-for-a-drop](outside-checker-takes-an-error-for-a-drop.md) | The outside checker took a server's error for "no such query" | None. |
 | [outside-doctor-needs-a-quick-client](outside-doctor-needs-a-quick-client.md) | The outside test failed whenever the client that downloads rows was slow | None. |
 | [overflow-story-leant-on-luck](overflow-story-leant-on-luck.md) | The story of a sum that overflows its path depended on which wave came first | None. |
+| [ray-asks-for-cloud-metadata](ray-asks-for-cloud-metadata.md) | The tests' Ray cluster asked the clouds' metadata addresses | None. |
 | [swarm-hides-a-wrong-answer](swarm-hides-a-wrong-answer.md) | The swarm's line for a trial could hide a wrong answer behind lateness | None. |
 | [tests-that-race](tests-that-race.md) | Some tests raced with the machine's speed, or with each other | None. |
 | [tests-without-limits](tests-without-limits.md) | A test could hang for ever, and an expected failure excused anything | None. |

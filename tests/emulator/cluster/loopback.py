@@ -25,6 +25,8 @@ class Loopback:
         self.address = f"{HEAD}:{self._port}"
         self.env = os.environ | {"RAY_AUTH_MODE": "token", "RAY_AUTH_TOKEN": secrets.token_hex(32)}
         self._folder = folder
+        # Without this file in its home, a head asks the clouds' metadata addresses, even with no usage stats.
+        (folder / "ray_bootstrap_config.yaml").write_text("{}")
         self.running: dict[str, subprocess.Popen] = {}
 
     def disk(self, machine: str) -> Path:
@@ -38,7 +40,7 @@ class Loopback:
             [*ray, *SMALL, *role, *options],
             env=self.env
             | HEALTH_CHECKS
-            | {"MESHJOIN_STATE": str(self.disk(machine)), "PYTHONUNBUFFERED": "1"},
+            | {"MESHJOIN_STATE": str(self.disk(machine)), "PYTHONUNBUFFERED": "1", "HOME": str(self._folder)},
             stdout=subprocess.PIPE,
             text=True,
             start_new_session=True,
