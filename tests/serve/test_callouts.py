@@ -377,3 +377,10 @@ def test_a_mail_names_each_flood_that_an_open_alarm_has_taken_in(mesh, floods):
     assert [each.change for each in events] == ["raised", *["escalated"] * 3]
     _, body = digest(Message(id="1", mesh="basin", events=events[1:]))
     assert len(set(re.findall(r"(?:since|at) ([-\d :,]+\d) ", body))) == 4, body
+
+
+def test_a_mail_names_the_worst_floods_though_they_are_over(mesh, monkeypatch):
+    monkeypatch.setattr(f"{CALLOUTS}.wording.MOST_LINES", 2)
+    mesh.live("x..x..a")
+    _, body = digest(Message(id="1", mesh="basin", events=[*mesh.api.alarm_events()]))
+    assert body.count("extreme wet at") == 2 and "and 1 more" in body

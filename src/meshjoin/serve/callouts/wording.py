@@ -46,15 +46,14 @@ def sentence(alarm: Alarm) -> str:
 
 
 def digest(message: Message) -> tuple[str, str]:
-    """A title and a body, with a line for each alarm. Those that are new and still open come first,
-    after the very worst news, which may be of a flood that is over."""
+    """A title and a body, with a line for each alarm. The worst news comes first, even of a flood that is
+    over, since no later message will name that."""
     if not message.events:
         return "A test, not an alarm", f"The alarms of {one_line(message.mesh)} will come this way."
     by_alarm: dict[int, list[Event]] = {}
     for event in message.events:
         by_alarm.setdefault(event.alarm.alarm, []).append(event)
     stories = sorted(by_alarm.values(), key=_importance)
-    stories.insert(0, stories.pop(stories.index(max(stories, key=_rank_raised))))
     counts = Counter(change for story in stories for change in {event.change for event in story})
     tally, first = ", ".join(f"{counts[each]:,} {each}" for each in Change if counts[each]), stories[0][-1]
     is_over = first.alarm.state not in OPEN and _rank_raised(stories[0]) >= 0
@@ -101,8 +100,8 @@ def _rank_raised(story: Sequence[Event]) -> int:
 
 
 def _importance(story: Sequence[Event]) -> tuple[object, ...]:
-    is_new, alarm = any(event.change in RAISING for event in story), story[-1].alarm
-    return not is_new, alarm.state not in OPEN, alarm.urgency
+    alarm = story[-1].alarm
+    return -_rank_raised(story), alarm.state not in OPEN, alarm.urgency
 
 
 def _changes(story: Sequence[Event]) -> str:
