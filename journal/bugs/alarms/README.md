@@ -27,6 +27,7 @@
 | [late-flood-keeps-its-mildest-severity](late-flood-keeps-its-mildest-severity.md) | A flood that was learnt by revisions kept the severity of its mildest window | An `escalated` event can follow `cleared`. |
 | [lost-partner-clears-an-alarm](lost-partner-clears-an-alarm.md) | A self-join's alarm cleared when the place's only partner was retired | None. |
 | [mail-leaves-a-flood-unnamed](mail-leaves-a-flood-unnamed.md) | A mail that gathered three floods of one place left one unnamed | None. |
+| [mail-leaves-out-extreme-floods](mail-leaves-out-extreme-floods.md) | A mail named 19 advisories, and left out two extreme floods | None. |
 | [moved-gauge-takes-its-alarm-along](moved-gauge-takes-its-alarm-along.md) | A gauge that was moved took its alarm along | None. |
 | [moved-gauges-flood-is-told-at-its-new-station](moved-gauges-flood-is-told-at-its-new-station.md) | A moved gauge's late flood was told of its new station | Each worse window of that flood is another alarm. |
 | [narrowed-alertmanager-keeps-firing](narrowed-alertmanager-keeps-firing.md) | An Alertmanager that was narrowed, moved or removed went on firing for a day | A removed address is kept, encrypted, and may be called for up to a day. |
@@ -52,6 +53,7 @@
 | [second-acknowledgement-loses-its-note](second-acknowledgement-loses-its-note.md) | A second acknowledgement was confirmed, and its note was not kept | None. |
 | [second-flood-is-untold-if-it-clears-first](second-flood-is-untold-if-it-clears-first.md) | Nobody was called for a second flood if its alarm cleared before the calm was proved | An open alarm also escalates for an old flood that is no worse, and for a match after 120 unknown windows. |
 | [sensor-that-dies-unseen-clears-a-flood](sensor-that-dies-unseen-clears-a-flood.md) | A sensor that died while its node was cut off gave the all-clear | A few bytes on the air for each lapse. |
+| [shortened-alarm-loses-a-flood](shortened-alarm-loses-a-flood.md) | Shortening an alarm's window left minutes in no window, and a flood there untold | The flood is told only when the old window ends. One that both texts have can be told twice. |
 | [shower-after-a-late-calm-pages](shower-after-a-late-calm-pages.md) | One match after a calm that was proved late escalated the alarm | None. |
 | [slow-mail-server-gets-one-mail-for-ever](slow-mail-server-gets-one-mail-for-ever.md) | A slow receiver got one message for ever | A mail server that hangs holds its own mail for 2 minutes or more, where it was 15 s. |
 | [stale-removal-withdraws-unseen-flood](stale-removal-withdraws-unseen-flood.md) | The removal of a rule covered what its maker had not seen | `alarm remove` needs `--event` while alarms are open. |

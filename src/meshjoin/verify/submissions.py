@@ -128,7 +128,8 @@ class History:
             submission = texts[number][part]
             mine = [report for report in reports if _answers(report, submission)]
             try:
-                version = self._version(texts[number], part, _replacements(wholes[number:]), mine)
+                version = self._version(texts[number], part, later := _replacements(wholes[number:]), mine)
+                kept_ms = {self._kept_ms(each, wholes[number]) for each in later}
             except NotAQuestion as error:
                 detail = f"{submission.name} was admitted, but has no true answer: {error}"
                 self._complain(Promise.EXACT, detail)
@@ -144,7 +145,8 @@ class History:
                 replace(version, question=replace(version.question, owed_starts_ms=unanswered))
             )
             answered_ms = max([answered_ms, *(report.window_start for report in mine)])
-            answered_end_ms = max([answered_end_ms, *(report.window_end for report in mine)])
+            ends_ms = (report.window_end for report in mine if report.window_start not in kept_ms)
+            answered_end_ms = max([answered_end_ms, *ends_ms])
 
     def _by_text(self, submissions: Sequence[Submission]) -> list[list[Submission]]:
         """Each that was submitted, followed by those that continue it over new tables."""
@@ -166,7 +168,7 @@ class History:
         owed = allowed = question.owed_starts_ms
         if later:
             # It stands in until a replacement takes over, unless the name is stopped before that.
-            firsts_ms = [self._taken_from_ms(each, question) for each in later]
+            firsts_ms = [self._taken_from_ms(each, whole) for each in later]
             owed = _before(self._asked(submission, later[-1].dropped_ms).owed_starts_ms, min(firsts_ms))
             allowed = max(owed, _before(allowed, firsts_ms[0]), key=len)
         if part:
@@ -234,10 +236,24 @@ class History:
             owed, lambda ms: ms >= reported_ms or outages.surely_unreported_at_wipe(end_of(ms))
         ), allowed
 
-    def _taken_from_ms(self, new: Submission, old: Question) -> int:
+    def _taken_from_ms(self, new: Submission, old: Submission) -> int:
         """The old text gives up the windows that start from then on."""
-        asked = self._asked(new, None)
-        return old.ending_from_ms(asked.end_of(asked.first_ms)) if new.at_once else asked.first_ms
+        if (kept_ms := self._kept_ms(new, old)) is not None:
+            return kept_ms + 1
+        asked, before = self._asked(new, None), self._asked(old, None)
+        return before.ending_from_ms(asked.end_of(asked.first_ms)) if new.at_once else asked.first_ms
+
+    def _kept_ms(self, new: Submission, old: Submission) -> int | None:
+        """The start of a window that the old text must finish beside the new, to leave no gap."""
+        asked, before = self._asked(new, None), self._asked(old, None)
+        for start_ms in from_first(before.owed_starts_ms, lambda ms: before.end_of(ms) >= asked.first_ms)[:1]:
+            if (
+                new.at_once
+                and start_ms < asked.first_ms
+                and before.end_of(start_ms) >= asked.end_of(asked.first_ms)
+            ):
+                return start_ms
+        return None
 
     def _asked(self, submission: Submission, until_ms: int | None) -> Question:
         query = ScheduledQuery(submission.name, submission.sql, submission.submitted_ms, until_ms)

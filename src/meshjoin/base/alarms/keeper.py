@@ -34,6 +34,7 @@ from meshjoin.base.alarms.places import (
     site_of,
 )
 from meshjoin.base.catalog import Catalog, Entry, NoSuchQuery
+from meshjoin.base.catalog.handover import last_needed_ms
 from meshjoin.base.evidence.ledger import Ledger
 from meshjoin.base.overview import Overview
 from meshjoin.base.results.answers import Rows
@@ -148,10 +149,15 @@ class Alarms:
             if (old.place, old.severity_column) != (rule.place, rule.severity_column):
                 self._keep_former(name, old)
             is_running = entry.record.state == "running"
-            if is_running and newest and (report := newest[0]).window_end >= max(from_ms, unbroken_ms):
+            if is_running and newest and (end_ms := newest[0].window_end) >= max(from_ms, unbroken_ms):
+                report = newest[0]
                 text = self._catalog.entry(report.query_id).with_leavers(report.window_start)
                 self._judge(
-                    Cause(now_ms, report.report), text, report, self._sight(rule, text, lambda: newest[1])
+                    Cause(now_ms, report.report),
+                    text,
+                    report,
+                    self._sight(rule, text, lambda: newest[1]),
+                    end_ms,
                 )
 
     def _keep_former(self, name: str, rule: Rule) -> None:
@@ -196,16 +202,24 @@ class Alarms:
     # Reports, and the mesh
 
     def speaks(self, report: Report) -> bool:
-        """A replaced text may report on beside its successor, which alone counts from its first window."""
-        catalog, text = self._catalog, self._catalog.entry(report.query_id)
+        """For the time at which its window ends."""
+        return self._counts_until_ms(report) == report.window_end
+
+    def _counts_until_ms(self, report: Report) -> int:
+        """A replaced text may report on beside its successor, which alone counts from its first window: then
+        this is -1. But one window may have time that no other has. It counts as ending with that time."""
+        catalog, text, end_ms = self._catalog, self._catalog.entry(report.query_id), report.window_end
         for later in catalog.named(report.query):
             is_later = (later.renews or later.id) > (text.record.renews or text.record.id)
             if later.admitted and is_later and later.submitted_ms < report.window_end:
                 windows = read_windows(later.sql, text.deployment.settings.start_unix_ms)
-                first_ms = windows.end_of(catalog.first_start_ms(later, windows))
+                first_ms = windows.end_of(start_ms := catalog.first_start_ms(later, windows))
                 if first_ms <= min(report.window_end, later.dropped_ms or first_ms):
-                    return False
-        return True
+                    end_ms = min(end_ms, start_ms)
+        is_needed = (
+            end_ms == report.window_end or last_needed_ms(catalog, text, end_ms) == report.window_start
+        )
+        return end_ms if is_needed else -1
 
     def prepare(self, key: Hashable, entry: Entry, rows: Rows) -> None:
         """On any thread: the slow part of `note_report` with the same key."""
@@ -214,15 +228,12 @@ class Alarms:
 
     def note_report(self, key: Hashable, entry: Entry, rows: Rows, report: Report) -> None:
         """Inside the transaction that adds it."""
-        if (
-            (known := self._rules.get(entry.record.name))
-            and report.window_end >= known[1]
-            and self.speaks(report)
-        ):
+        known = self._rules.get(entry.record.name)
+        if known and (end_ms := self._counts_until_ms(report)) >= known[1]:
             sighting = self._sightings.get(key)
             if not sighting or sighting.rule != known[0] or sighting.failure:
                 sighting = self._sight(known[0], entry, rows)
-            self._judge(Cause(report.reported_at, report.report), entry, report, sighting)
+            self._judge(Cause(report.reported_at, report.report), entry, report, sighting, end_ms)
 
     def dead_sensors(self) -> dict[int, int]:
         """By node: since when."""
@@ -273,9 +284,9 @@ class Alarms:
     def _dry(self, rule: Rule, entry: Entry) -> Sighting:
         return self._sight(rule, entry, lambda: entry.answerer.schema.empty_table())
 
-    def _judge(self, cause: Cause, entry: Entry, report: Report, sighting: Sighting) -> None:
+    def _judge(self, cause: Cause, entry: Entry, report: Report, sighting: Sighting, end_ms: int) -> None:
         name, rule, query = entry.record.name, sighting.rule, entry.query
-        window, length_ms = (report.window_end, report.query_id), report.window_end - report.window_start
+        window, length_ms = (end_ms, report.query_id), report.window_end - report.window_start
         past = Past(
             any(each.place != rule.place for each in self._former.get(name, ())),
             self.exercises.touch,

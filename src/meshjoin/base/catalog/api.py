@@ -14,6 +14,7 @@ from typing import Protocol
 
 from meshjoin.base.catalog.admission import Admit, Decision, Objection, decide
 from meshjoin.base.catalog.budget import base_objections
+from meshjoin.base.catalog.handover import last_needed_ms
 from meshjoin.base.catalog.queries import Catalog, Entry, ended_by
 from meshjoin.base.catalog.tables import TableChange, lookup_named, undeclared_change
 from meshjoin.deployment import Lookup
@@ -330,6 +331,8 @@ class CatalogApi:
                 if new.record.at_once:
                     taken_ms = windows.first_ending_from(new.query.windows.end_of(new.next_start_ms))
                     end_ms = max(windows.end_of(windows.last_before(taken_ms)), new.record.submitted_ms + 1)
+                    if (last_ms := last_needed_ms(self.catalog, old, new.next_start_ms)) is not None:
+                        end_ms = max(end_ms, windows.end_of(last_ms))  # or shorter windows would leave a gap
                 ended.append(ended_by(old.record, end_ms))
         return ended
 

@@ -1,0 +1,51 @@
+"""An alarm whose windows are shortened leaves no time unwatched."""
+
+import pytest
+
+from meshjoin.alarms import records
+from meshjoin.alarms.model import Rule
+from tests.support.mesh import columns_of, summary
+
+PEAK = "SELECT node, max(mm) AS mm FROM rain WHERE mm > 8 GROUP BY node"
+TUMBLING, HOPPING = "TUMBLING (SIZE {} MINUTES)", "HOPPING (SIZE 20 MINUTES, ADVANCE BY 10 MINUTES)"
+
+
+def replace(mesh, at_s, minutes):
+    assert (
+        mesh.run_to(at_s)
+        .base.desk.replace(1000 * at_s, summary("wet", PEAK, TUMBLING.format(minutes)))
+        .admitted
+    )
+
+
+def shortened_after_a_flood(window):
+    mesh = columns_of("base", "rain rain", seconds=2_400).running(summary("wet", PEAK, window))
+    mesh.base.alarms.set_rule(mesh.simulation.now_ms, "wet", Rule(place=["node"], clear_after=1))
+    mesh.run_to(1_820).measure(at=[1], rain=60)
+    mesh.run_to(2_000).measure(rain=0)
+    replace(mesh, 2_020, 1)
+    return mesh
+
+
+def told(mesh):
+    events = [(each.alarm.nodes[0], each.change) for each in mesh.run_to(2_600).archive.read(records.events)]
+    assert not mesh.verdict(operated=True).violations
+    return events
+
+
+@pytest.mark.parametrize("window", [TUMBLING.format(10), HOPPING])
+@pytest.mark.parametrize("then", [None, "crash", "wipe", 2, 5])
+def test_the_old_text_finishes_its_window_and_its_flood_is_told(window, then):
+    mesh = shortened_after_a_flood(window)
+    if isinstance(then, int):
+        replace(mesh, 2_100, minutes=then)
+    elif then:
+        mesh.run_to(2_250).fault(then, 0, for_s=10)
+    assert told(mesh) == [(1, "raised"), (1, "cleared")]
+
+
+def test_that_window_clears_no_alarm_of_the_new_text():
+    mesh = shortened_after_a_flood(TUMBLING.format(10))
+    mesh.base.desk.replace(2_020_000, summary("wet", PEAK.replace("8", "3"), TUMBLING.format(2)))
+    mesh.measure(at=[2], rain=5)
+    assert told(mesh) == [(2, "raised"), (1, "raised"), (1, "cleared")]
