@@ -29,3 +29,10 @@ The base takes a lapse as a span whose readings it has all of. So the store's fo
 So a lapse must also be a twentieth of the window, or else twice the shortest. A lapse can be cut by the edges of rounds, panes and slabs, and a piece that is too short is not told. So only one of four times the shortest is sure to count: two minutes, at a sample every 10 s.
 
 **Cost.** With no lapse, no bit on the air changes. A lapse takes about 5 bytes on each link, and in a rolling join it does so at each hop of the window, until it has passed. An alarm stays open until its window has no lapse.
+
+## Columns
+
+A nullable column lapses in the same way, and also in any round or window in which all its values are NULL. The base takes that as a band whose column holds only NULL, so again no format of the store changes.
+A node tells only of columns that have had a value in its log, so a station that lacks one costs nothing.
+
+Here alone a lapse goes beside its subtotal, just ahead of it in the same answer. To end the subtotal there would have days of readings fetched for a total of another column. If that one fact were lost and its neighbour not, the window would pass for quiet.

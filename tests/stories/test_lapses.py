@@ -1,10 +1,12 @@
 """A sensor that stops in a flood gives no all-clear, however the base learns of its windows."""
 
+from dataclasses import replace
+
 import pytest
 
 from meshjoin.alarms import records
 from meshjoin.alarms.model import Rule
-from tests.support.mesh import STORM, columns_of, summary
+from tests.support.mesh import STORM, Mesh, columns_of, deployment_of, summary
 
 GAUGE = 2
 TOTAL = "SELECT node, sum(mm) FROM rain GROUP BY node HAVING sum(mm) > 400"
@@ -71,3 +73,42 @@ def test_a_new_rule_knows_of_a_lapse_whose_evidence_has_been_let_go():
 def test_a_sensor_that_skips_two_samples_keeps_no_alarm_open():
     (mesh := flood(TOTAL, TUMBLING, 1_500, 1_520)).measure(rain=0)
     assert story(mesh.run_to(1_860)) == ["raised", "cleared"]
+
+
+NULL = -3_276.8
+
+
+def with_nullable_rain(select, window, strategy="auto"):
+    deployment = deployment_of("base", "relay", "rain soil rain", seconds=3_000)
+    tables = dict(deployment.settings.tables)
+    tables["rain"] = replace(tables["rain"], columns=(replace(tables["rain"].columns[0], nullable=True),))
+    mesh = Mesh(replace(deployment, settings=replace(deployment.settings, tables=tables)))
+    mesh.running(summary("wet", select, window), strategy=strategy, until_s=0).measure(**STORM)
+    mesh.measure(at=[4], rain=NULL)
+    mesh.run_to(240).base.alarms.set_rule(240_000, "wet", Rule(clear_after=1))
+    assert story(mesh.run_to(1_320)) == ["raised"]
+    return mesh
+
+
+@pytest.mark.parametrize("is_cut_off", [False, True])
+@pytest.mark.parametrize(
+    "select, window, strategy",
+    [
+        ("SELECT node, mm FROM rain WHERE mm > 5", "TUMBLING (SIZE 30 SECONDS)", "auto"),
+        (TOTAL.replace("GROUP", "WHERE mm IS NOT NULL GROUP"), TUMBLING, "auto"),
+        (JOINED, SLABBED, "path"),
+        (TOTAL, TUMBLING, "ship-all"),
+    ],
+    ids=["filter", "one pane", "slabs", "readings"],
+)
+def test_a_measure_that_turns_null_gives_no_all_clear_but_one_that_always_was_does(
+    select, window, strategy, is_cut_off
+):
+    (mesh := with_nullable_rain(select, window, strategy)).measure(at=[GAUGE], rain=NULL)
+    if is_cut_off:
+        mesh.run_to(1_325).fault("partition", GAUGE, for_s=800)
+    mesh.run_to(1_620).measure(at=[GAUGE], rain=9)
+    assert story(mesh.run_to(2_390))[:2] == ["raised", "unknown"] and "cleared" not in story(mesh)
+    mesh.measure(at=[GAUGE], rain=0)
+    assert story(mesh.run_to(3_060))[-1] == "cleared" and "escalated" not in story(mesh)
+    mesh.keeps_every_promise()

@@ -98,7 +98,9 @@ class Offline:
             for n in nodes
         )
         for n, batch in zip(nodes, (first, *others), strict=True):
-            whole = SimpleNamespace(vouch=lambda *span, n=n: [Stretch(*span[:2], self.log(n, *span[:2]))])
+            whole = SimpleNamespace(
+                vouch=lambda *span, n=n: [Stretch(*span[:2], self.log(n, *span[:2]))], nulls={}
+            )
             own = Digests(whole, Memory(32_768).contexts).due(plan, plan.number_of[n], end_ms, end_ms)
             add_digests(plan, batch, *own)
         for other in others:

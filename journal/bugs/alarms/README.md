@@ -37,6 +37,7 @@
 | [new-place-raises-the-wrong-catchment](new-place-raises-the-wrong-catchment.md) | A flood at gauge 1 raised an alarm for catchment 1 | In a join, a place that was only renamed is null for the earlier text. |
 | [new-receiver-is-not-told-of-open-alarms](new-receiver-is-not-told-of-open-alarms.md) | A receiver that was made anew was greeted under an old id, or not at all | Ids are 13 characters longer. |
 | [new-rule-column-blinds-the-old-text](new-rule-column-blinds-the-old-text.md) | A rule that named a new text's column ignored the earlier text's floods | An alarm whose place is partly null may stay unknown until it is withdrawn. |
+| [null-readings-clear-a-flood](null-readings-clear-a-flood.md) | A measure that turned NULL gave the all-clear | About 5 bytes with each batch of a source whose column has failed. `status` and `mesh.dead_sensor` still go by whole readings. |
 | [old-text-clears-the-new-texts-alarm](old-text-clears-the-new-texts-alarm.md) | A replaced text cleared its successor's alarm | None. |
 | [place-name-is-decoded-in-mail-subject](place-name-is-decoded-in-mail-subject.md) | Mail programs decoded a place's name in the subject | None. |
 | [place-with-no-gauge-left-is-cleared](place-with-no-gauge-left-is-cleared.md) | A district whose last gauge was given to another got the all-clear | One more query over the stations for each such text. |

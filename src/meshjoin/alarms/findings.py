@@ -86,6 +86,7 @@ class Finding(NamedTuple):
     told: dict[Place, Page]  # a page of the same spell that covers the match, to save looking for one
     spanned: set[Place]  # with no match here, between two matches that were taken for one spell
     lapsed: Sequence[int] = ()  # the nodes that have a lapse in it. A new rule may come after their evidence
+    nulled: Sequence[Sequence[int]] = ()  # each node with a lapse of a column, and whether that is throughout
 
     def doubt_of(self, place: Place) -> str | None:
         return None if place in self.matches else self.doubts.get(tuple(place[at] for at in self.traced))
@@ -100,6 +101,7 @@ class Finding(NamedTuple):
         places, doubts = [*self.matches], [*self.doubts.items()]
         pages = {"place": _naming(rule), "pages": [*self.pages.items()], "told": [*self.told.items()]}
         pages |= {"lapsed": self.lapsed} if self.lapsed else {}
+        pages |= {"nulled": self.nulled} if self.nulled else {}
         told = [*self.matches.values()], _grading(rule), pages, sorted(self.spanned, key=repr)
         return json.dumps([*self[:3], places, self.traced, doubts, *told])
 
@@ -132,7 +134,7 @@ class Finding(NamedTuple):
             end_ms, query_id, follows_ms, matches, traced, doubts, {}, {}, {*map(place_of, spanned)}
         )
         if isinstance(marks, dict):
-            finding = finding._replace(lapsed=marks.get("lapsed", ()))
+            finding = finding._replace(lapsed=marks.get("lapsed", ()), nulled=marks.get("nulled", ()))
             for pages, stored in (finding.pages, marks["pages"]), (finding.told, marks["told"]):
                 pages |= {place_of(place): Page(alarm, Severity(word)) for place, (alarm, word) in stored}
         elif places or doubts:

@@ -24,6 +24,7 @@ from meshjoin.wire.lapses import (
     longest,
     read_lapses,
     shortest_lapse_ms,
+    telling,
     united,
     write_lapses,
 )
@@ -147,7 +148,9 @@ class Digests:
         )
         least_ms = shortest_lapse_ms(plan.shape_of(source).period_ms)
         lapses = longest(united([each for own in pieces for each in own.lapses]))
-        lapses = tuple([each for each in lapses if each[1] - each[0] >= least_ms])
+        lapses = telling(
+            tuple([e for e in lapses if e[1] - e[0] >= min(least_ms, max(end_ms - from_ms, 2_000))])
+        )
         whole = Own((left, right, _joined_up(holes)), any(own.has_readings for own in pieces), lapses)
         return whole, pieces[-1].parts[:HOLES] if slice_ms else ()
 
@@ -197,7 +200,11 @@ class Digests:
         )
         least_ms = min(shortest_lapse_ms(plan.shape_of(source).period_ms), end_ms - start_ms)
         lapses = tuple(
-            [each for s in stretches for each in lapses_in(s.readings, s.start_ms, s.end_ms, least_ms)]
+            [
+                each
+                for s in stretches
+                for each in lapses_in(s.readings, s.start_ms, s.end_ms, least_ms, self._log.nulls)
+            ]
         )
         at_edges = [each for each in lapses if each[0] == start_ms or each[1] == end_ms]
         return Own((left, right, holes), bool(readings), united([*at_edges, *longest(lapses)]))

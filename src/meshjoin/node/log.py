@@ -23,8 +23,8 @@ from typing import NamedTuple
 
 from meshjoin.deployment import NARROW_BITS, WIDE_BITS, Table, Values
 from meshjoin.net.dissemination import plan_area_bytes
-from meshjoin.net.ports import Flash
-from meshjoin.wire.lapses import Lapses, lapses_in, shortest_lapse_ms
+from meshjoin.net.ports import NEVER, Flash
+from meshjoin.wire.lapses import Lapses, lapses_in, shortest_lapse_ms, telling
 from meshjoin.wire.model import Reading
 
 _MARK, _BOOT, _BLANK, _READING = range(4)
@@ -44,16 +44,14 @@ class Stretch(NamedTuple):
     readings: list[Reading]
 
 
-def lapses_of(stretch: Stretch, period_ms: int) -> Lapses:
-    return lapses_in(stretch.readings, stretch.start_ms, stretch.end_ms, shortest_lapse_ms(period_ms))
-
-
 def cut_at(stretch: Stretch, lapses: Lapses) -> list[Stretch]:
-    """Each of them is in a part with no reading. Oldest first."""
+    """No part with a reading is partly in one of them. Oldest first."""
     if not lapses:
         return [stretch]
     parts: list[Stretch] = []
-    edges_ms = [stretch.start_ms, *(ms for lapse in lapses for ms in lapse), stretch.end_ms]
+    edges_ms = sorted(
+        {stretch.start_ms, *(ms for each in lapses for ms in (each[0], each[1])), stretch.end_ms}
+    )
     for start_ms, end_ms in pairwise(edges_ms):
         first, last = bisect_left(stretch.readings, (start_ms,)), bisect_left(stretch.readings, (end_ms,))
         if parts and first == last and not parts[-1].readings:
@@ -117,7 +115,9 @@ class Log:
         lap_ms = horizon_ms(table, flash_bytes) // most_records_per_period(table)
         self._longest_pause_ms = _LAPS // 2 * lap_ms  # half, since boots take up records too
         self._no_values = (0,) * len(table.columns)
-        newest, position = max(self._ring.intact(), default=(None, -1))
+        self._unmeasured = {at: column.null for at, column in enumerate(table.columns) if column.nullable}
+        self.nulls: dict[int, int] = {}  # of the columns that have had a value: only those can lapse
+        newest, position = max(self._intact(), default=(None, -1))
         self._written = (newest.lap if newest else 0) * self._ring.capacity + position + 1
         if newest and newest.kind == _MARK:
             self._written -= 2
@@ -179,6 +179,23 @@ class Log:
                 until_ms, may_have_lost = record.ts, record.kind == _BOOT
         return 0, until_ms, True
 
+    def lapses(self, stretch: Stretch, start_ms: int = 0, end_ms: int = NEVER) -> Lapses:
+        """In that part of it."""
+        start_ms, end_ms = max(start_ms, stretch.start_ms), min(end_ms, stretch.end_ms)
+        return telling(
+            lapses_in(stretch.readings, start_ms, end_ms, shortest_lapse_ms(self._period_ms), self.nulls)
+        )
+
+    def _intact(self) -> Iterator[tuple[_Record, int]]:
+        for record, position in self._ring.intact():
+            self._note_measured(record)
+            yield record, position
+
+    def _note_measured(self, record: _Record) -> None:
+        if self._unmeasured and record.kind == _READING:
+            for at in [at for at, null in self._unmeasured.items() if record.values[at] != null]:
+                self.nulls[at] = self._unmeasured.pop(at)
+
     def _keep_mark_after_a_pause(self, now_ms: int) -> None:
         if self._newest.kind == _MARK and now_ms - self._newest.ts > self._period_ms:
             self._append(self._newest.ts, _BLANK, self._no_values)
@@ -191,6 +208,7 @@ class Log:
         lap, position = divmod(number, self._ring.capacity)
         self._newest = _Record(ts, kind, values, lap % _LAPS)
         self._ring.write(position, self._newest)
+        self._note_measured(self._newest)
 
     def _seek(self, time_ms: int) -> int:
         """The number that follows a record of that time or soon after. Damage only makes it a later one."""

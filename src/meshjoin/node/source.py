@@ -17,7 +17,7 @@ from meshjoin.net.transport import Transport
 from meshjoin.node.digests import Digests, own_digests_bytes
 from meshjoin.node.fragments import Fragments, load_alone
 from meshjoin.node.join import add_digests, add_lapses, start_batch
-from meshjoin.node.log import Log, Stretch, cut_at, lapses_of
+from meshjoin.node.log import Log, Stretch, cut_at
 from meshjoin.node.subtotals import (
     LAST_MOMENT_MS,
     earlier_ends_ms,
@@ -30,7 +30,7 @@ from meshjoin.node.waves import pack
 from meshjoin.wire import band, series
 from meshjoin.wire.batch import Batch, Readings
 from meshjoin.wire.facts import held_bytes
-from meshjoin.wire.lapses import Lapses, lapses_in, longest, shortest_lapse_ms
+from meshjoin.wire.lapses import Lapses, longest
 from meshjoin.wire.messages import (
     DIGESTS,
     READINGS,
@@ -228,9 +228,9 @@ class Source:
 
     def _lapses(self, plan: Fragments, due: Stretch) -> Lapses:
         """The round's own, and the longest of each due window. One with no reading shows by itself."""
-        if not lapses_of(due, self._period_ms):
+        if not (self.log.nulls or self.log.lapses(due)):
             return ()
-        least_ms, round_ = shortest_lapse_ms(self._period_ms), (due.end_ms - plan.round_ms, due.end_ms)
+        round_ = due.end_ms - plan.round_ms, due.end_ms
         windows = {
             (start_ms, start_ms + size_ms)
             for role in plan.roles(self._number)
@@ -240,7 +240,7 @@ class Source:
         found: Lapses = ()
         for span in windows | {round_}:
             if any(span[0] <= ts < span[1] for ts, _ in due.readings):
-                lapses = lapses_in(due.readings, max(span[0], due.start_ms), span[1], least_ms)
+                lapses = self.log.lapses(due, span[0], span[1])
                 found += lapses if span == round_ else longest(lapses)
         return found
 
@@ -342,8 +342,9 @@ class Source:
                 yield Hole(self._node, *self.log.hole_at(stretch.end_ms, now_ms))
             until_ms = stretch.start_ms
             if stretch.readings and band.contains(request.band, band.around(v for _, v in stretch.readings)):
-                for part in reversed(cut_at(stretch, lapses_of(stretch, self._period_ms))):
-                    bounds = request.band if part.readings else band.NOTHING
+                for part in reversed(cut_at(stretch, lapses := self.log.lapses(stretch))):
+                    has_lapsed = not part.readings or any(e[0] <= part.start_ms < e[1] for e in lapses)
+                    bounds = band.around(v for _, v in part.readings) if has_lapsed else request.band
                     yield Bounded(self._node, part.start_ms, part.end_ms, bounds)
             else:
                 yield from self._pieces(stretch)

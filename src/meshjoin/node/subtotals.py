@@ -15,11 +15,11 @@ from collections.abc import Iterator
 from meshjoin.net.timing import next_multiple
 from meshjoin.node.fragments import Fragments
 from meshjoin.node.join import start_batch
-from meshjoin.node.log import Log, Stretch, cut_at, lapses_of
+from meshjoin.node.log import Log, Stretch, cut_at
 from meshjoin.wire.band import NOTHING, around
 from meshjoin.wire.batch import Batch, Output
 from meshjoin.wire.facts import held_bytes
-from meshjoin.wire.lapses import longest
+from meshjoin.wire.lapses import ALL, longest
 from meshjoin.wire.messages import Bounded, Fact, Hole, Subtotal, Subtotals
 from meshjoin.wire.model import Reading
 from meshjoin.wire.panes import RowWriter
@@ -107,7 +107,8 @@ def _facts_of_span(
         while until_ms > max(start_ms, span[0]):
             window_ms = next_multiple(until_ms - 1, size_ms) - size_ms
             at, from_ms = bisect_left(readings, (window_ms,)), max(window_ms, start_ms)
-            for part in reversed(_parts(plan, source, Stretch(from_ms, until_ms, readings[at:]))):
+            yield from _lapses_of_columns(node, log, stretch := Stretch(from_ms, until_ms, readings[at:]))
+            for part in reversed(_parts(log, stretch)):
                 if part.readings:
                     row = _row(plan, source, (number, window_ms), part.readings)
                     yield Subtotal(node, part.start_ms, part.end_ms, plan.checksum, number, row)
@@ -118,9 +119,18 @@ def _facts_of_span(
             return
 
 
-def _parts(plan: Fragments, source: int, stretch: Stretch) -> list[Stretch]:
+def _parts(log: Log, stretch: Stretch) -> list[Stretch]:
     """Of a stretch of one window. No subtotal may span its longest lapse, or the base might miss that."""
-    return cut_at(stretch, longest(lapses_of(stretch, plan.shape_of(source).period_ms)))
+    return cut_at(stretch, tuple([each for each in longest(log.lapses(stretch)) if each[2] == ALL]))
+
+
+def _lapses_of_columns(node: int, log: Log, stretch: Stretch) -> Iterator[Bounded]:
+    """These only go beside the subtotal. To leave them out of it would have all their readings fetched."""
+    for start_ms, end_ms, column in longest(log.lapses(stretch)) if log.nulls else ():
+        if column != ALL:
+            yield Bounded(
+                node, start_ms, end_ms, around(v for ts, v in stretch.readings if start_ms <= ts < end_ms)
+            )
 
 
 def _row(plan: Fragments, source: int, output: Output, readings: list[Reading]) -> tuple[int, ...]:
@@ -151,7 +161,7 @@ class _Runs:
     def extend(self, fact: Fact, plan: Fragments) -> bool:
         """Unless it is not about a whole window."""
         match fact:
-            case Bounded():
+            case Bounded() if not fact.band:
                 number = None
             case Subtotal() if fact.end_ms - fact.start_ms == plan.running[fact.fragment].window_ms:
                 number = fact.fragment
@@ -199,10 +209,11 @@ def subtotals(plan: Fragments, source: int, log: Log, end_ms: int, now_ms: int) 
         afters_ms = window[0], *(each.end_ms for each in stretches)
         newest = list(zip(afters_ms, stretches, strict=False))[-MOST_STRETCHES:]
         for after_ms, stretch in newest:
-            start_ms, parts = stretch.start_ms, _parts(plan, source, stretch)
+            start_ms, parts = stretch.start_ms, _parts(log, stretch)
             if after_ms < start_ms <= end_ms - plan.round_ms and start_ms not in holes_until_ms:
                 holes_until_ms.add(start_ms)
                 yield Hole(node, *log.hole_at(after_ms, now_ms))
+            yield from _lapses_of_columns(node, log, stretch)
             for from_ms, until_ms, readings in parts:
                 if len(parts) > 1 and not readings:
                     yield Bounded(node, from_ms, until_ms, NOTHING)

@@ -1,71 +1,100 @@
-"""Lapses: spans in which a node ran, and its sensor took no reading for several samples on end.
+"""Lapses: spans in which a node ran, and its sensor took no reading for several samples on end, or gave only
+NULL in one column.
 
 A total, a flag or a band looks the same for a gauge that has stopped as for one that is dry. So whatever
 stands for a source's readings either has its lapses in it, or ends where one begins. The base cannot then
 have the one without the other. See journal/decisions/lapses.md.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
 from meshjoin.wire.bits import BitReader, BitWriter
 from meshjoin.wire.model import Reading
+from meshjoin.wire.series import MAX_COLUMNS
 
 LEAST_SAMPLES, LEAST_MS = 3, 30_000  # a sound sensor may skip fewer
 LAPSE_BYTES = 6  # of RAM
+ALL = -1  # in place of a column: there is no reading
 
-Lapses = tuple[tuple[int, int], ...]
-"""The start and end of each, on whole seconds. They are in order, and none touches another."""
+Lapse = tuple[int, int, int]
+"""Its start and end, on whole seconds, and its column."""
+Lapses = tuple[Lapse, ...]
+Nulls = Mapping[int, int]
+"""By column: what stands for NULL in it."""
 
 
 def shortest_lapse_ms(period_ms: int) -> int:
     return max(LEAST_SAMPLES * period_ms, LEAST_MS)
 
 
-def lapses_between(times_ms: Iterable[int], start_ms: int, end_ms: int, least_ms: int) -> Lapses:
-    """Those are the times of all the readings in that span."""
+def lapses_between(
+    times_ms: Iterable[int], start_ms: int, end_ms: int, least_ms: int, column: int = ALL
+) -> Lapses:
+    """Those are the times of all the readings in that span, or of all with a value in that column."""
     found = []
     for ts in [*times_ms, end_ms]:
         if ts - start_ms >= least_ms:
             first_ms, last_ms = start_ms + -start_ms % 1000, ts - ts % 1000
             if last_ms - first_ms >= max(least_ms, 1):
-                found.append((first_ms, last_ms))
+                found.append((first_ms, last_ms, column))
         start_ms = ts + 1
     return tuple(found)
 
 
-def lapses_in(readings: Sequence[Reading], start_ms: int, end_ms: int, least_ms: int) -> Lapses:
-    times_ms = [ts for ts, _ in readings if start_ms <= ts < end_ms]
-    return lapses_between(times_ms, start_ms, end_ms, least_ms)
+def lapses_in(readings: Sequence[Reading], start_ms: int, end_ms: int, least_ms: int, nulls: Nulls) -> Lapses:
+    """A column that is NULL in each reading of the span has lapsed, however short that is."""
+    inside = [each for each in readings if start_ms <= each[0] < end_ms]
+    found = lapses_between([ts for ts, _ in inside], start_ms, end_ms, least_ms)
+    for column, null in nulls.items():
+        times_ms = [ts for ts, values in inside if values[column] != null]
+        found += lapses_between(
+            times_ms, start_ms, end_ms, 1 if inside and not times_ms else least_ms, column
+        )
+    return found
 
 
 def longest(lapses: Lapses) -> Lapses:
-    """One is enough to show that a window lacks samples."""
-    return tuple(sorted(lapses, key=lambda lapse: lapse[1] - lapse[0])[-1:])
+    """Of each column. One is enough to show that a window lacks samples."""
+    return tuple({each[2]: each for each in sorted(lapses, key=lambda lapse: lapse[1] - lapse[0])}.values())
 
 
-def united(lapses: Iterable[tuple[int, int]]) -> Lapses:
-    found: list[tuple[int, int]] = []
-    for start_ms, end_ms in sorted(lapses):
-        if found and start_ms <= found[-1][1]:
-            found[-1] = found[-1][0], max(found[-1][1], end_ms)
+def telling(lapses: Lapses) -> Lapses:
+    """Without those of a column that are only for want of readings."""
+    blank = [each for each in lapses if each[2] == ALL]
+    return tuple([e for e in lapses if e[2] == ALL or not any(b[0] <= e[0] and e[1] <= b[1] for b in blank)])
+
+
+def united(lapses: Iterable[Lapse]) -> Lapses:
+    """By column, and then in order. None touches another of its column."""
+    found: list[Lapse] = []
+    for column, start_ms, end_ms in sorted([(each[2], each[0], each[1]) for each in lapses]):
+        if found and column == found[-1][2] and start_ms <= found[-1][1]:
+            found[-1] = found[-1][0], max(found[-1][1], end_ms), column
         else:
-            found.append((start_ms, end_ms))
+            found.append((start_ms, end_ms, column))
     return tuple(found)
 
 
 def write_lapses(out: BitWriter, lapses: Lapses, until_ms: int) -> None:
-    """There is at least one, and none ends after that moment."""
+    """They are `united`, there is at least one, and none ends after that moment."""
     out.golomb(len(lapses) - 1)
-    for start_ms, end_ms in reversed(lapses):
+    for start_ms, end_ms, column in reversed(lapses):
         out.golomb((until_ms - end_ms) // 1000, 6)
+        if column == ALL:
+            until_ms = start_ms
+        else:
+            out.golomb(0, 6)  # which is the length of no other
+            out.golomb(column)
         out.golomb((end_ms - start_ms) // 1000 - 1, 6)
-        until_ms = start_ms
 
 
 def read_lapses(source: BitReader, until_ms: int) -> Lapses:
-    found, start_s = [], until_ms // 1000
+    found, until_s = [], until_ms // 1000
     for _ in range(source.count(0, source.left) + 1):
-        end_s = start_s - source.count(6, start_s)
-        start_s = end_s - 1 - source.count(6, end_s - 1)
-        found.append((1000 * start_s, 1000 * end_s))
+        end_s, column = until_s - source.count(6, until_s), ALL
+        if extra_s := source.count(6, end_s - 1):
+            until_s = end_s - 1 - extra_s
+        else:
+            column, extra_s = source.count(0, MAX_COLUMNS), source.count(6, end_s - 1)
+        found.append((1000 * (end_s - 1 - extra_s), 1000 * end_s, column))
     return tuple(found[::-1])

@@ -13,6 +13,7 @@ from meshjoin.base.evidence.rounds import Coverage, Stretch
 from meshjoin.query.model import TS_LIMIT_MS
 from meshjoin.query.windowing import HOUR_MS
 from meshjoin.store.store import Store
+from meshjoin.wire.lapses import ALL
 from meshjoin.wire.plan import Mode
 from tests.support.mesh import deployment_of, join_of, summary
 
@@ -112,5 +113,5 @@ def test_a_lapse_outlasts_the_readings_around_it(tmp_path):
         each.keep_panes(store, [LongTotal(KEY, sources, 0, TS_LIMIT_MS)])
         each.forget_before(9 * HOUR_MS)
         assert not each.ledger.readings_of(1, 0, 9 * HOUR_MS)
-        assert each.ledger.lapses(1, 0, END_MS) == (lapse,)
+        assert each.ledger.lapses(1, 0, END_MS) == ((*lapse, ALL),)
     store.close()

@@ -4,7 +4,7 @@ A report's alarms are written in its own transaction, so no kill can part them. 
 beforehand, beside the loop. An operator's change is one commit, or raises and changes nothing.
 """
 
-from collections.abc import Callable, Collection, Hashable, Iterator, Mapping
+from collections.abc import Callable, Collection, Hashable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from functools import cache, partial
 from itertools import pairwise
@@ -22,6 +22,7 @@ from meshjoin.alarms.receivers import Receivers
 from meshjoin.alarms.register import Cause, Register
 from meshjoin.alarms.timeline import Timeline
 from meshjoin.base.alarms.equipment import DEAD_SENSOR, Equipment
+from meshjoin.base.alarms.lapses import lapsed_sources, nulled_sources
 from meshjoin.base.alarms.places import (
     UNWATCHED,
     Names,
@@ -29,7 +30,6 @@ from meshjoin.base.alarms.places import (
     Origins,
     Reach,
     Sighting,
-    lapsed_sources,
     may_be_blind,
     site_of,
 )
@@ -284,15 +284,17 @@ class Alarms:
     def _dry(self, rule: Rule, entry: Entry) -> Sighting:
         return self._sight(rule, entry, lambda: entry.answerer.schema.empty_table())
 
+    def _past(self, name: str, rule: Rule) -> Past:
+        had_other_places = any(each.place != rule.place for each in self._former.get(name, ()))
+        return Past(had_other_places, self.exercises.touch, self._catalog.wipe.ended_ms)
+
     def _judge(self, cause: Cause, entry: Entry, report: Report, sighting: Sighting, end_ms: int) -> None:
         name, rule, query = entry.record.name, sighting.rule, entry.query
         window, length_ms = (end_ms, report.query_id), report.window_end - report.window_start
-        past = Past(
-            any(each.place != rule.place for each in self._former.get(name, ())),
-            self.exercises.touch,
-            self._catalog.wipe.ended_ms,
+        timeline, matches = (
+            Timeline(self._store, name, rule, self._past(name, rule), window),
+            sighting.matches,
         )
-        timeline, matches = Timeline(self._store, name, rule, past, window), sighting.matches
         if is_exercise := self.exercises.touch(report.window_start, report.window_end):
             matches = {place: match._replace(exercise=True) for place, match in matches.items()}
         if (earlier := timeline.get(0)) and report.failure and not query.is_summary:
@@ -301,31 +303,38 @@ class Alarms:
         lapsed = sorted(
             lapsed_sources(entry, report, self._ledger()).union(earlier.lapsed if earlier else ())
         )
-        doubts = sighting.doubts(
-            report, lapsed, alarms, self._blindness(entry, sighting, alarms, length_ms, is_exercise)
-        )
+        known_nulled = ((node, is_whole) for node, is_whole in (earlier.nulled if earlier else ()))
+        nulled = sorted(nulled_sources(entry, report, self._ledger()).union(known_nulled))
+        why_blind = self._blindness(entry, sighting, alarms, length_ms, is_exercise, nulled)
+        doubts = sighting.doubts(report, lapsed, alarms, why_blind)
         before_ms = query.windows.end_of(query.windows.last_before(report.window_start))
         is_running = any(each.record.name == name for each in self._catalog.running)
         known, _ = self._rules.get(name, (None, 0))
 
         @cache
-        def view_of(end_ms: int, query_id: int) -> Callable[[Collection[Place]], dict[Place, str]]:
+        def view_of(
+            end_ms: int, query_id: int, *nulled: Sequence[int]
+        ) -> Callable[[Collection[Place]], dict[Place, str]]:
             text = self._catalog.entry(query_id)
             start_ms = text.query.windows.first_ending_from(end_ms)
             text = text.with_leavers(start_ms)
             dry = self._dry(rule, text)
-            why_blind = self._blindness(text, dry, alarms, length_ms, self.exercises.touch(start_ms, end_ms))
+            why_blind = self._blindness(
+                text, dry, alarms, length_ms, self.exercises.touch(start_ms, end_ms), nulled
+            )
             return partial(dry.unwatched, why_blind=why_blind)
 
         def why_unwatched(finding: Finding, place: Place, alarm: Alarm) -> str | None:
             alarms[place] = alarm
-            return view_of(finding.end_ms, finding.query_id)([place]).get(place)
+            return view_of(finding.end_ms, finding.query_id, *map(tuple, finding.nulled))([place]).get(place)
 
         judge = Judge(
             self._register, cause, name, rule, timeline, partial(_site, entry, sighting), why_unwatched
         )
         judge.take(
-            Finding(*window, before_ms, matches, *doubts, {}, {}, set(), lapsed), is_running, rule != known
+            Finding(*window, before_ms, matches, *doubts, {}, {}, set(), lapsed, nulled),
+            is_running,
+            rule != known,
         )
 
     def _blindness(
@@ -335,6 +344,7 @@ class Alarms:
         alarms: Mapping[Place, Alarm],
         length_ms: int,
         is_exercise: bool,
+        nulled: Sequence[Sequence[int]],
     ) -> Callable[[Place, bool], str | None]:
         """As `Sighting.doubts` takes it."""
         name = entry.record.name
@@ -353,6 +363,18 @@ class Alarms:
                 sighting.uses_without_a_source(place) - then.uses_without_a_source(place, with_leavers=True)
             )
 
+        @cache
+        def nulled_since(end_ms: int) -> set[int]:
+            """A station that lacked the column all through that window had no part in its alarm."""
+            then = self._store.read(
+                lambda db: records.findings(
+                    db, name, sighting.rule, self._past(name, sighting.rule), ">", (end_ms, -1), 1
+                )
+            )
+            return {node for node, _ in nulled} - {
+                node for each in then for node, is_whole in each.nulled if is_whole
+            }
+
         def why_blind(place: Place, is_traced: bool) -> str | None:
             if (alarm := alarms[place]).exercise is False and is_exercise:
                 return "its readings are those of an exercise"
@@ -362,7 +384,9 @@ class Alarms:
             is_blind = is_traced and has_lost_a_partner(place, text_at(alarm.last_match_ms))
             if (sighting.reach.is_loose or not is_traced) and first != entry.record.id:
                 is_blind |= may_be_blind(alarm, narrowing(first))
-            return UNWATCHED if is_blind else None
+            if is_blind:
+                return UNWATCHED
+            return sighting.why_nulled(place, nulled_since(alarm.since_ms)) if nulled else None
 
         return why_blind
 

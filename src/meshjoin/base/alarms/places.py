@@ -12,7 +12,6 @@ from meshjoin.alarms.findings import MOST_PLACES, Columns, Match, Place, Site, m
 from meshjoin.alarms.model import Alarm, Cell, Rule
 from meshjoin.base.catalog import Entry
 from meshjoin.base.catalog.fleet import RETIRED
-from meshjoin.base.evidence.ledger import Ledger
 from meshjoin.base.results.answers import PROVISIONAL, reason_for
 from meshjoin.deployment import Deployment, Station
 from meshjoin.query.answers.answerer import Answerer
@@ -20,7 +19,6 @@ from meshjoin.query.model import fold_case
 from meshjoin.store.store import Report
 
 MOST_NAMED = 5
-LAPSE_SHARE = 20  # of a window, one part in so many
 UNWATCHED = "the query no longer reads any source for this place"
 
 Names = tuple[str | None, ...]
@@ -162,6 +160,13 @@ class Sighting:
 
         return {place: why for place in places if (why := why_not(place))}
 
+    def why_nulled(self, place: Place, nodes: Collection[int]) -> str | None:
+        """If any of those, which have measured only NULL, could matter to it."""
+        traced, by_node, everywhere, *_ = self.reach
+        key = tuple(place[at] for at in traced)
+        own = [n for n in nodes if by_node is None or n in everywhere or key in by_node.get(n, ())]
+        return _lacking(own, dict.fromkeys(own, "a measure has turned NULL")) if own else None
+
     def uses_without_a_source(self, place: Place, with_leavers: bool = False) -> Counter[str]:
         """By table: how many of its traced uses have none for that place."""
         key, gone = tuple(place[at] for at in self.reach.traced), () if with_leavers else self.leavers
@@ -199,26 +204,6 @@ class Narrowing(NamedTuple):
 def sources_of(entry: Entry) -> list[Station]:
     indices = {at for join in entry.joins for at in join.stations.tolist()}.difference(entry.left_ms)
     return [entry.deployment.stations[at] for at in sorted(indices)]
-
-
-def lapsed_sources(entry: Entry, report: Report, ledger: Ledger) -> set[int]:
-    """The nodes that the report does not name, though their sensors took no reading in a part of its window.
-
-    Over hours, a sensor that skips a sample now and then is sure to have a short lapse, and its alarm would
-    never clear. So in a long window, one counts only from twice that length."""
-    length_ms, named, lapsed = (
-        report.window_end - report.window_start,
-        {*report.missing, *report.no_reading},
-        set(),
-    )
-    for station in sources_of(entry) if length_ms > min(ledger.lapse_ms) else ():
-        if (node := station.node) not in named:
-            at, added_ms = entry.deployment.index_of[node], entry.deployment.fleet.added_ms[node]
-            least_ms = min(length_ms // LAPSE_SHARE, 2 * ledger.lapse_ms[at])
-            lapses = ledger.lapses(at, max(report.window_start, added_ms), report.window_end)
-            if any(end_ms - start_ms >= least_ms for start_ms, end_ms in lapses):
-                lapsed.add(node)
-    return lapsed
 
 
 def may_be_blind(alarm: Alarm, narrowing: Narrowing) -> bool:

@@ -18,6 +18,7 @@ from meshjoin.wire import series
 from meshjoin.wire.band import NOTHING, around, contains
 from meshjoin.wire.batch import Batch, Readings, since
 from meshjoin.wire.bits import Malformed
+from meshjoin.wire.lapses import Lapses
 from meshjoin.wire.messages import Bounded, Digested, Hole, Logged, Subtotal, Subtotals
 from meshjoin.wire.model import Model
 from meshjoin.wire.panes import read_rows
@@ -118,8 +119,7 @@ class Intake:
         """Raises Malformed."""
         plan = edition.plan
         rounds, lapses = opened(fact, plan)
-        for lapse in lapses:
-            self._dossier.add_readings(station, *lapse, ())
+        self._take_lapses(station, lapses)
         for end_ms, given, sections in rounds:
             rolled = tuple(
                 each if output in given else each._replace(parts=())
@@ -169,8 +169,7 @@ class Intake:
         for source, from_ms in blank_from_ms.items():
             dossier.add_readings(station_of[source], from_ms, end_ms, ())
         for source, lapses in batch.lapses.items():
-            for lapse in lapses:
-                dossier.add_readings(station_of[source], *lapse, ())
+            self._take_lapses(station_of[source], lapses)
         quiet = (
             members(batch.covered & ~batch.held & ~batch.wanted)
             if any(f.mode == Mode.BAND for f in ran.values())
@@ -210,6 +209,13 @@ class Intake:
         if end_ms % plan.round_ms == 0:
             dossier.add_batch(coverage)
         return Taken(coverage, blank, readings, shipped_bits, [station_of[s] for s in members(batch.untimed)])
+
+    def _take_lapses(self, station: int, lapses: Lapses) -> None:
+        """Raises Malformed."""
+        for lapse in lapses:
+            if lapse[2] >= self._dossier.ledger.columns[station]:
+                raise Malformed("a lapse of no column")
+            self._dossier.narrow(station, self._dossier.ledger.span_of(station, lapse))
 
     def _take_slice(
         self, edition: Edition, number: int, start_ms: int, sections: Sections, station_of: Mapping[int, int]

@@ -18,8 +18,8 @@ from meshjoin.deployment import Deployment
 from meshjoin.net.ports import NEVER
 from meshjoin.planner import boxes as box
 from meshjoin.query.boxes import Readings
-from meshjoin.wire.band import Band, meet
-from meshjoin.wire.lapses import Lapses, lapses_between, shortest_lapse_ms
+from meshjoin.wire.band import NOTHING, Band, meet
+from meshjoin.wire.lapses import ALL, Lapse, Lapses, Nulls, lapses_between, shortest_lapse_ms, united
 from meshjoin.wire.model import Reading
 
 REMEMBERED_CHANGES = 20_000
@@ -46,6 +46,11 @@ class Ledger:
             shortest_lapse_ms(tables[s.kind].period_ms) if s.kind in tables else NEVER
             for s in deployment.stations
         ]
+        nulls = {
+            name: {at: c.null for at, c in enumerate(table.columns) if c.nullable}
+            for name, table in tables.items()
+        }
+        self.nulls: list[Nulls] = [nulls.get(station.kind, {}) for station in deployment.stations]
         self.unbounded = box.unbounded(deployment)
         self.floor_ms = floor_ms
         self.version = 0
@@ -129,16 +134,35 @@ class Ledger:
             found.append(Span(at_ms, end_ms, self.anything[station]))
         return found
 
-    def lapses(self, station: int, start_ms: int, end_ms: int) -> Lapses:
-        """As far as they lie in that span, and are known."""
-        spans, times, least_ms = self._spans[station], self._times[station], self.lapse_ms[station]
+    def span_of(self, station: int, lapse: Lapse) -> Span:
+        """What that says of the source's readings."""
+        start_ms, end_ms, column = lapse
+        bounds = enumerate(self.anything[station])  # a column's least value stands for NULL
+        unseen = tuple((least, least if at == column else most) for at, (least, most) in bounds)
+        return Span(start_ms, end_ms, NOTHING if column == ALL else unseen)
+
+    def lapses(self, station: int, start_ms: int, end_ms: int, column: int = ALL) -> Lapses:
+        """As far as they lie in that span, and are known. The column must be nullable."""
+        spans, times, width = self._spans[station], self._times[station], self.width
+        least_ms, null = self.lapse_ms[station], self.nulls[station].get(column)
+        if column != ALL:
+            least_ms = min(least_ms, end_ms - start_ms)
+        within = spans[
+            bisect_right(spans, start_ms, key=_end_of) : bisect_left(spans, end_ms, key=_end_of) + 1
+        ]
+        whole = (s for s in within if not s.lost and (not s.unseen or s.unseen[column][1] == null))
         found: Lapses = ()
-        first, last = bisect_right(spans, start_ms, key=_end_of), bisect_left(spans, end_ms, key=_end_of)
-        for span in spans[first : last + 1]:
-            from_ms, until_ms = max(span.start_ms, start_ms), min(span.end_ms, end_ms)
-            if not (span.unseen or span.lost) and until_ms - from_ms >= least_ms:
-                taken = times[bisect_left(times, from_ms) : bisect_left(times, until_ms)]
-                found += lapses_among(taken, from_ms, until_ms, least_ms)
+        for from_ms, until_ms, _ in united(
+            (max(s.start_ms, start_ms), min(s.end_ms, end_ms), column) for s in whole
+        ):
+            if until_ms - from_ms >= least_ms:
+                first, last = bisect_left(times, from_ms), bisect_left(times, until_ms)
+                taken = np.array(times[first:last])
+                if column != ALL:
+                    taken = taken[
+                        np.array(self._values[station][first * width + column : last * width : width]) != null
+                    ]
+                found += lapses_among(taken, from_ms, until_ms, least_ms, column)
         return found
 
     def readings_of(self, station: int, start_ms: int, end_ms: int) -> list[Reading]:
@@ -192,14 +216,16 @@ class Ledger:
             del self._changes[: 3 * REMEMBERED_CHANGES]
 
 
-def lapses_among(times_ms: "array[int] | np.ndarray", start_ms: int, end_ms: int, least_ms: int) -> Lapses:
+def lapses_among(times_ms: np.ndarray, start_ms: int, end_ms: int, least_ms: int, column: int) -> Lapses:
     """As `lapses_between`, but quick for a day's readings too."""
     if len(times_ms) <= FEW_READINGS:
-        return lapses_between(times_ms.tolist(), start_ms, end_ms, least_ms)
+        return lapses_between(times_ms.tolist(), start_ms, end_ms, least_ms, column)
     edges_ms = np.concatenate([[start_ms - 1], times_ms, [end_ms]])
     gaps = (edges_ms[at : at + 2].tolist() for at in np.flatnonzero(np.diff(edges_ms) > least_ms))
     return tuple(
-        each for last_ms, next_ms in gaps for each in lapses_between((), last_ms + 1, next_ms, least_ms)
+        each
+        for last_ms, next_ms in gaps
+        for each in lapses_between((), last_ms + 1, next_ms, least_ms, column)
     )
 
 

@@ -23,8 +23,7 @@ from meshjoin.planner.placement import BlockKey
 from meshjoin.query.boxes import Readings
 from meshjoin.query.windowing import HOUR_MS
 from meshjoin.store.store import Store
-from meshjoin.wire.band import NOTHING
-from meshjoin.wire.lapses import Lapses
+from meshjoin.wire.lapses import ALL, Lapses
 from meshjoin.wire.plan import Mode
 
 READINGS_AT_ONCE_MS = 3 * HOUR_MS
@@ -91,11 +90,16 @@ def thin(ledger: Ledger, rounds: Rounds, totals: Sequence[LongTotal], hour_ms: i
     span, kept = (hour_ms, hour_ms + HOUR_MS), _sources(totals)
     kept[ledger.readings(*span, most=1).station] = False
     kept |= _uncovered(rounds, totals, hour_ms)
-    lapses = {at: ledger.lapses(at, *span) for at in np.flatnonzero(_sources(totals) & ~kept).tolist()}
+    thinned = np.flatnonzero(_sources(totals) & ~kept).tolist()
+    lapses = [
+        (at, each)
+        for at in thinned
+        for column in (ALL, *ledger.nulls[at])
+        for each in ledger.lapses(at, *span, column)
+    ]
     ledger.forget(np.flatnonzero(~kept).tolist(), *span)
-    for station, own in lapses.items():
-        for lapse in own:
-            ledger.narrow(station, Span(*lapse, NOTHING))
+    for station, lapse in lapses:
+        ledger.narrow(station, ledger.span_of(station, lapse))
     rounds.keep_only({total.key for total in totals}, *span)
 
 
@@ -140,14 +144,14 @@ class SavedPanes:
         for from_ms, until_ms in pairwise(
             [start_ms, *hours_ms[:: READINGS_AT_ONCE_MS // HOUR_MS][1:], end_ms]
         ):
-            left_out = [np.empty((0, 2), np.int64)]
+            left_out = [np.empty((0, 2 + ledger.width), np.int64)]
             for rows in self._store.readings_since(from_ms, ledger.width, until_ms):
                 rows = rows[(from_ms <= rows[:, 1]) & (rows[:, 1] < until_ms)]
                 places = (rows[:, 1] - hours_ms[0]) // HOUR_MS, rows[:, 0]
                 kept[places] = uncovered[places]
                 for station, ts, *values in rows[uncovered[places]].tolist():
                     ledger.add_readings(station, [(ts, tuple(values))])
-                left_out.append(rows[~uncovered[places] & sources[rows[:, 0]], :2])
+                left_out.append(rows[~uncovered[places] & sources[rows[:, 0]]])
             gaps |= _gaps(ledger, np.concatenate(left_out))
             yield
         for station, span in self._spans:
@@ -156,22 +160,33 @@ class SavedPanes:
                 if kept[hours_ms.index(hour_ms), station]:
                     first_ms, last_ms = max(from_ms, hour_ms), min(until_ms, hour_ms + HOUR_MS)
                     ledger.narrow(station, Span(first_ms, last_ms, *span[2:]))
-                elif not (span.unseen or span.lost):
-                    for first_ms, last_ms in gaps.get((station, hour_ms), ()):
+                elif span.unseen:
+                    for column in (
+                        at for at, null in ledger.nulls[station].items() if span.unseen[at][1] == null
+                    ):
+                        lapse = max(from_ms, hour_ms), min(until_ms, hour_ms + HOUR_MS), column
+                        ledger.narrow(station, ledger.span_of(station, lapse))
+                elif not span.lost:
+                    for first_ms, last_ms, column in gaps.get((station, hour_ms), ()):
                         if (first_ms := max(first_ms, from_ms)) < (last_ms := min(last_ms, until_ms)):
-                            ledger.narrow(station, Span(first_ms, last_ms, NOTHING))
+                            ledger.narrow(station, ledger.span_of(station, (first_ms, last_ms, column)))
 
 
 def _gaps(ledger: Ledger, rows: np.ndarray) -> dict[tuple[int, int], Lapses]:
-    """By station and hour: where these rows of station and time leave room for a lapse."""
+    """By station and hour: where these rows of station, time and values leave room for a lapse."""
     if not len(rows):
         return {}
     stride_ms = next_multiple(int(rows[:, 1].max()), HOUR_MS)
-    keys, gaps = np.sort(rows[:, 0] * stride_ms + rows[:, 1]), {}
-    for own in np.split(keys, np.flatnonzero(np.diff(keys // HOUR_MS)) + 1):
-        station, hour_ms = divmod(int(own[0] - own[0] % HOUR_MS), stride_ms)
-        if found := lapses_among(own % stride_ms, hour_ms, hour_ms + HOUR_MS, ledger.lapse_ms[station]):
-            gaps[station, hour_ms] = found
+    keys, gaps = rows[:, 0] * stride_ms + rows[:, 1], dict[tuple[int, int], Lapses]()
+    order = np.argsort(keys)
+    for own in np.split(rows[order], np.flatnonzero(np.diff(keys[order] // HOUR_MS)) + 1):
+        station, hour_ms = key = int(own[0, 0]), int(own[0, 1] - own[0, 1] % HOUR_MS)
+        times = {ALL: own[:, 1]} | {
+            at: own[own[:, 2 + at] != null, 1] for at, null in ledger.nulls[station].items()
+        }
+        for column, taken in times.items():
+            if found := lapses_among(taken, hour_ms, hour_ms + HOUR_MS, ledger.lapse_ms[station], column):
+                gaps[key] = gaps.get(key, ()) + found
     return gaps
 
 

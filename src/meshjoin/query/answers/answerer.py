@@ -109,6 +109,13 @@ class Answerer:
             if isinstance(column := item.unalias(), exp.Column) and fold_case(column.name) in static
         }
 
+    @cached_property
+    def deciding_names(self) -> set[str]:
+        """Of the columns that may decide whether there is a row: all but those that are only shown."""
+        return {
+            fold_case(each.name) for each in self.tree.find_all(exp.Column) if each.parent is not self.tree
+        }
+
     def columns_showing(self, name: str) -> list[str]:
         """The columns of the answer that are some table's `node`, or a reading's `ts`."""
         origins = zip(self.schema, self._origins, strict=True)

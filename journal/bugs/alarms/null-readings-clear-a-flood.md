@@ -1,0 +1,13 @@
+# A measure that turned NULL gave the all-clear
+
+**How it showed.** A probe's saturation turned NULL for good in a flood, while its temperature went on. The alarm cleared.
+
+**Found by.** An independent check, on real processes.
+
+**Cause.** A reading counted as a sample, whatever was NULL in it. NULL fails every predicate, so the source looked dry.
+
+**Fix.** A column can have [lapses](../../decisions/lapses.md#columns) of its own. One in a column that decides the rows keeps an alarm unknown, unless the source lacked that column all through the window that raised it.
+
+**Test.** `tests/stories/test_lapses.py`: `test_a_measure_that_turns_null_gives_no_all_clear_but_one_that_always_was_does`.
+
+**Cost.** About 5 bytes with each batch of a source whose column has failed. `status` and `mesh.dead_sensor` still go by whole readings.
