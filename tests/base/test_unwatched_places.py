@@ -193,3 +193,26 @@ def test_windows_that_did_not_read_a_place_do_not_help_to_clear_its_late_flood()
     mesh.run_to(830).measure(**DRY)
     assert "wet" in [each.rule for each in mesh.run_to(1_110).base.store.read(records.open_alarms)]
     assert told_of(mesh)[-1] == ("Mill", "cleared", "extreme")
+
+
+@pytest.mark.parametrize(
+    "select, unknown",
+    [
+        ("SELECT node AS p FROM rain WHERE mm > 5 UNION ALL SELECT node FROM soil WHERE saturation > 90", 3),
+        ("SELECT x AS p FROM rain WHERE mm > 5 UNION ALL SELECT x FROM soil WHERE saturation > 90", 360),
+        (
+            """WITH r AS (SELECT x AS p, sum(mm) AS total FROM rain GROUP BY 1),
+            s AS (SELECT x AS p, avg(saturation) AS wet FROM soil GROUP BY 1)
+            SELECT p FROM r JOIN s USING (p) WHERE total > 8 AND wet > 90""",
+            360,
+        ),
+    ],
+    ids=["union by node", "union by site", "totals"],
+)
+def test_a_gauge_that_is_retired_elsewhere_keeps_only_its_own_place_unknown(select, unknown):
+    mesh = Mesh(deployment_of("base", "rain soil", "rain soil", seconds=900))
+    mesh.running(summary("wet", select)).measure(**STORM)
+    mesh.base.alarms.set_rule(mesh.simulation.now_ms, "wet", Rule(place=["p"]))
+    change(mesh.run_to(400), lambda fleet: fleet.retire(3))
+    mesh.run_to(700).measure(**DRY)
+    assert [each.place["p"] for each in mesh.run_to(900).base.store.read(records.open_alarms)] == [unknown]

@@ -46,6 +46,7 @@
 | [repeated-acknowledgement-covers-escalation](repeated-acknowledgement-covers-escalation.md) | An act covered an escalation that its maker had never seen | A user who names no event cannot make the very same act again after an escalation. |
 | [restart-clears-lost-gateway](restart-clears-lost-gateway.md) | A restart cleared the alarm of a gateway that was still lost | An only gateway that hears nobody for a minute is now an alarm too. |
 | [restarts-keep-an-alert-firing](restarts-keep-an-alert-firing.md) | Frequent takeovers kept ended alerts firing | A commit every 10 s while an alert is younger than six minutes. |
+| [retired-stranger-keeps-alarms-open](retired-stranger-keeps-alarms-open.md) | Retiring one gauge kept other places' alarms open for good | None. A place from the far side of a `LEFT JOIN` is still guessed at, on the safe side. |
 | [retiring-a-gauge-gives-the-all-clear](retiring-a-gauge-gives-the-all-clear.md) | Retiring a flooded gauge gave the all-clear | Where a place's columns are no node's, one lost source keeps all those alarms open until they are withdrawn. |
 | [retried-greeting-loses-raising](retried-greeting-loses-raising.md) | A greeting that was tried again lost the alarms that had ended meanwhile | None. |
 | [retyped-place-clears-a-live-flood](retyped-place-clears-a-live-flood.md) | A change of a column's type gave the all-clear in a flood | A look-up for each cell of a place that is read from the store. |

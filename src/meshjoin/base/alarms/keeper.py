@@ -24,6 +24,7 @@ from meshjoin.alarms.timeline import Timeline
 from meshjoin.base.alarms.equipment import DEAD_SENSOR, Equipment
 from meshjoin.base.alarms.lapses import lapsed_sources, nulled_sources
 from meshjoin.base.alarms.places import (
+    NARROWED,
     UNWATCHED,
     Names,
     Narrowing,
@@ -381,11 +382,11 @@ class Alarms:
             if _site(entry, sighting, place).is_other_than(alarm) or not sighting.reach.is_possible(place):
                 return UNWATCHED
             first = text_at(alarm.since_ms)
-            is_blind = is_traced and has_lost_a_partner(place, text_at(alarm.last_match_ms))
-            if (sighting.reach.is_loose or not is_traced) and first != entry.record.id:
-                is_blind |= may_be_blind(alarm, narrowing(first))
-            if is_blind:
+            if is_traced and has_lost_a_partner(place, text_at(alarm.last_match_ms)):
                 return UNWATCHED
+            is_a_guess = sighting.reach.is_loose or not is_traced
+            if is_a_guess and first != entry.record.id and may_be_blind(alarm, narrowing(first)):
+                return NARROWED
             return sighting.why_nulled(place, nulled_since(alarm.since_ms)) if nulled else None
 
         return why_blind

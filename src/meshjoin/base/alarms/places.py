@@ -15,11 +15,13 @@ from meshjoin.base.catalog.fleet import RETIRED
 from meshjoin.base.results.answers import PROVISIONAL, reason_for
 from meshjoin.deployment import Deployment, Station
 from meshjoin.query.answers.answerer import Answerer
+from meshjoin.query.answers.apart import separating_columns
 from meshjoin.query.model import fold_case
 from meshjoin.store.store import Report
 
 MOST_NAMED = 5
 UNWATCHED = "the query no longer reads any source for this place"
+NARROWED = "the query no longer reads a source that this place may need"
 
 Names = tuple[str | None, ...]
 Origins = Mapping[str, Sequence[str]]
@@ -193,12 +195,14 @@ class Narrowing(NamedTuple):
     before: list[Station]
     now: list[Station]
     lost: list[Station]  # with no successor on the same spot
+    separating: Mapping[str, str]  # of the later text: see `separating_columns`
 
     @classmethod
     def between(cls, earlier: Entry, later: Entry) -> "Narrowing":
         before, now = sources_of(earlier), sources_of(later)
         spots = {(each.kind, each.x, each.y) for each in now}
-        return cls(before, now, [each for each in before if (each.kind, each.x, each.y) not in spots])
+        lost = [each for each in before if (each.kind, each.x, each.y) not in spots]
+        return cls(before, now, lost, separating_columns(later.answerer) if lost else {})
 
 
 def sources_of(entry: Entry) -> list[Station]:
@@ -208,15 +212,19 @@ def sources_of(entry: Entry) -> list[Station]:
 
 def may_be_blind(alarm: Alarm, narrowing: Narrowing) -> bool:
     """For rows that cannot be traced to their sources: whether the place may have needed a lost one."""
-    before, now, lost = narrowing
+    before, now, lost, separating = narrowing
     if alarm.nodes:
         own = [each for each in before if each.node in alarm.nodes]
         is_gone = {each.node for each in own}.difference(each.node for each in now)
+        if "node" in (separating.get(fold_case(name)) for name in alarm.place):
+            return bool(is_gone)
         return bool(is_gone or {each.kind for each in lost}.difference(each.kind for each in own))
 
     def stands_there(station: Station, if_unsaid: bool) -> bool:
         static = {name.lower(): place_of([value])[0] for name, value in station.static.items()}
-        cells = zip(map(str.lower, alarm.place), place_of(alarm.place.values()), strict=True)
+        static |= {name: getattr(station, name) for name in {"x", "y"}.intersection(separating.values())}
+        names = (separating.get(fold_case(name), name.lower()) for name in alarm.place)
+        cells = zip(names, place_of(alarm.place.values()), strict=True)
         return all(static[name] == cell if name in static else if_unsaid for name, cell in cells)
 
     kinds = {each.kind for each in lost if stands_there(each, True)}

@@ -1,0 +1,13 @@
+# Retiring one gauge kept other places' alarms open for good
+
+**How it showed.** The query was a union of two tables, or a join of their totals by catchment. The reason given was false: that no source was read for the place.
+
+**Found by.** An independent check, on real processes.
+
+**Cause.** Such rows are not traced, so the keeper guessed. It took any lost node of another kind for a partner, and knew a static column only by its own name.
+
+**Fix.** It knows which columns keep stations apart in those two forms, through aliases. Where it must still guess, the reason says that the place *may* need the lost source. To follow aliases in every form was rejected: a total that is joined to another catchment's would get a false all-clear.
+
+**Test.** `tests/base/test_unwatched_places.py`: `test_a_gauge_that_is_retired_elsewhere_keeps_only_its_own_place_unknown`.
+
+**Cost.** None. A place from the far side of a `LEFT JOIN` is still guessed at, on the safe side.
