@@ -11,3 +11,5 @@
 **Test.** `tests/service/test_new_season.py`, the last two.
 
 **Cost.** One restart of the base on that date.
+
+**Independent check.** The first version crashed every standby, which asks for that date before it has started. No test with standbys had been run on it.

@@ -6,6 +6,7 @@ moment: the gateways keep what has not been committed, and the nodes' logs keep 
 """
 
 import logging
+import math
 from collections.abc import Callable
 from concurrent.futures import Future
 from contextlib import suppress
@@ -50,6 +51,7 @@ class BaseLoop:
     _base: Base
     _clock: Clock
     now_ms = 0
+    next_season_ms = math.inf
 
     def __init__(self, deployment: Deployment, store_path: Path) -> None:
         self.deployment, self.store_path = deployment, store_path
