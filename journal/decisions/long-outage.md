@@ -45,4 +45,4 @@ The first turn grew with the outage. At 20 s it causes a takeover, which is proj
 - Windows that are not blank take milliseconds each, as before. So are those that a gateway has kept, and all that a base has heard while its disk was full.
 - Each round still goes through all the incomplete windows a few times. A restart before they are revised judges them all.
 - The emulator could not keep up with 288 nodes on that machine, so their revisions were not seen on the wall clock.
-- Sources that stay out of reach do not hold the judging back, or the others' logs could wrap unasked. So, as after any wide damage, memory grows with the windows times those sources: `dark-mesh-fills-memory`. With 880 of 900 nodes away, an independent check saw 430 MB more in four minutes. To shelve such windows early would stop their ageing. Nothing was tried.
+- Sources that stay out of reach do not hold the judging back, or the others' logs could wrap unasked. Their windows [rest](../bugs/lateness/dark-mesh-fills-memory.md).

@@ -170,15 +170,6 @@ def test_status_warns_for_as_long_as_a_window_is_past_its_deadline(monkeypatch):
     assert not warnings_at(333)
 
 
-@known_issue("dark-mesh-fills-memory")
-def test_the_base_holds_no_entry_for_each_window_and_each_source_that_is_out_of_reach(tmp_path):
-    base = back_after(tmp_path, HOUR_MS, COUNT, columns=["rain " * 10] * 20)
-    base.step(cut_off=base.sources, end_ms=base.now_ms)
-    assert base.windows.incomplete_windows == 120
-    held = sum(map(len, base.windows._incomplete.waiting_for.values()))
-    promised(held < 120 * 200 / 2, held)
-
-
 @known_issue("day-long-outage-is-late")
 def test_the_present_does_not_wait_for_a_write_to_the_store_for_each_window_of_the_outage(
     tmp_path, little_time

@@ -3,7 +3,7 @@
 Nothing here decides when. That is left to `Windows`.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from itertools import chain
 from typing import NamedTuple
@@ -15,15 +15,13 @@ from meshjoin.base.evidence.dossier import Dossier
 from meshjoin.base.evidence.intake import Running
 from meshjoin.base.evidence.omissions import Omissions, find_omissions
 from meshjoin.base.evidence.proof import Unsettled, missed_by_being_down, stations_in, without_stand_ins
-from meshjoin.base.repair.needs import (
-    Needs,
-    gathered,
-)
+from meshjoin.base.repair.needs import Need, Needs, gathered
 from meshjoin.base.results.answers import may_pass
 from meshjoin.base.results.case import Case
 from meshjoin.base.results.leavers import Leavers
 from meshjoin.base.results.lost_slices import LostSlices
 from meshjoin.base.results.naming import Naming
+from meshjoin.base.results.packed import PackedNeeds
 from meshjoin.base.results.publisher import Statement
 from meshjoin.base.results.shortcuts import NamesFor, Shortcuts
 from meshjoin.deployment import BASE
@@ -62,7 +60,7 @@ class Window:
     end_ms: int
     latest: Report | None = None
     unsettled: list[Unsettled | None] = field(default_factory=list)  # by block
-    needs: Needs = field(default_factory=dict)  # of the sources that may yet settle them
+    needs: Mapping[int, Need] = field(default_factory=dict)  # of the sources that may yet settle them
     holed: list[int] = field(default_factory=list)  # those of them whose logs are known to have a hole in it
     involved: np.ndarray | None = None  # the stations whose word could change what is unsettled
     judged_at: int = -1  # the version of the dossier's news
@@ -75,6 +73,9 @@ class Window:
     is_lost: bool = False  # in a wipe, and not yet reported afresh. Its `latest` is then a stand-in
     stand_in: int = 0  # the number of the one that it was opened for
     is_lead_in: bool = False  # it was final, but its matches may have yet to count towards an alarm
+    is_heavy: bool = False  # many sources that were away have owed it minutes of readings
+    names: bytes | None = None  # while it rests: those of `latest`, which then lacks them
+    _spared_partners: bool = False
 
     @property
     def is_judged(self) -> bool:
@@ -87,6 +88,17 @@ class Window:
     @property
     def awaited(self) -> list[int]:
         return [*self.needs, *[BASE] * self.is_owed_a_try]
+
+    @property
+    def spares_partners(self) -> bool:
+        """A source of some unsettled pair is not waited for."""
+        spared = (len(stations_in(*pairs[:2])) > len(pairs.wanted) for pairs in self.unsettled if pairs)
+        return any(spared) if self.unsettled else self._spared_partners
+
+    def forget_pairs(self) -> None:
+        """It must then be judged again before any statement."""
+        self._spared_partners = self.spares_partners
+        self.unsettled, self.holed, self.involved, self.running = [], [], None, None
 
 
 class Examiner:
@@ -154,7 +166,8 @@ class Examiner:
         """For digests of a block that the mesh has since stopped running."""
         keys = keyed_blocks(window.entry.plan_id, window.entry.query).keys()
         has_stopped = not keys <= (self.running or {}).keys()
-        return has_stopped and any(need.asks & DIGESTS for need in window.needs.values())
+        needs = window.needs.distinct if isinstance(window.needs, PackedNeeds) else window.needs.values()
+        return has_stopped and any(need.asks & DIGESTS for need in needs)
 
     def has_news(self, window: Window, stations: np.ndarray | list[int] | None) -> bool:
         return stations is None or bool((self._dossier.news.changed_at[stations] > window.judged_at).any())

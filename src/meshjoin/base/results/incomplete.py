@@ -1,17 +1,68 @@
-"""The windows in memory whose latest report is not their last, and which source each of them waits for."""
+"""The windows in memory whose latest report is not their last, and which source each of them waits for.
 
-from collections.abc import Iterable
+A window that has been judged takes memory for each source that it lacks, and for each of their pairs. While
+a mesh is dark there are tens of thousands. So all but the latest *rest*: they keep only their needs and their
+report, packed, and are judged afresh before any revision.
+"""
+
+from collections import Counter
+from collections.abc import Collection, Iterable, Iterator
+from functools import cache
+from itertools import chain
+
+import numpy as np
 
 from meshjoin.base.results.examiner import Examiner, Standing, Window
+from meshjoin.base.results.packed import PackedNeeds, numbers_in, place_in, with_names, without_names
+
+MOST_AWAKE = 1_000  # windows
+MOST_AWAKE_NEEDS = 400_000  # of all those together
 
 
 class Incomplete:
-    def __init__(self, examiner: Examiner, windows: Iterable[Window]) -> None:
+    def __init__(self, examiner: Examiner) -> None:
         self._examiner = examiner
-        self.open = dict.fromkeys(windows)
-        self.unrevised = dict(self.open)  # those whose evidence has changed since their latest report
-        self.waiting_for: dict[int, dict[Window, None]] = {}  # by station
-        self._indexed: set[Window] = set()  # all of those
+        self.open: dict[Window, None] = {}
+        self.unrevised: dict[Window, None] = {}  # those whose evidence has changed since their latest report
+        self._awake: dict[Window, None] = {}  # in the order in which they were judged
+        self._awake_needs = 0
+        self._awake_for: dict[int, dict[Window, None]] = {}  # by station
+        self._resting: dict[bytes, dict[Window, None]] = {}  # by all the stations that they wait for
+        self._resting_for = Counter[int]()  # by station: how many of those sets it is in
+        self._unnamed: dict[Window, frozenset[int]] = {}  # whom one at rest waits for, and does not name
+
+    def add(self, windows: Collection[Window]) -> None:
+        """That have yet to be judged."""
+        for window in windows:
+            _pack_names(window)
+        self.open |= dict.fromkeys(windows)
+
+    def note_unrevised(self, windows: Iterable[Window]) -> None:
+        self.unrevised |= dict.fromkeys(windows)
+
+    @property
+    def awaited(self) -> Collection[int]:
+        return dict.fromkeys(chain(self._awake_for, self._resting_for))
+
+    def waiting_for(self, station: int) -> list[Window]:
+        return [*chain.from_iterable(self._sets_with(station)), *self._awake_for.get(station, ())]
+
+    def last_waiting_for(self, station: int) -> Window:
+        return next(reversed(self._awake_for.get(station) or next(self._sets_with(station))))
+
+    def waits(self, is_counted: np.ndarray) -> int:
+        """The windows, each as often as it waits for one of those stations."""
+        awake = sum(len(windows) for station, windows in self._awake_for.items() if is_counted[station])
+        resting = (len(own) * is_counted[np.array(numbers_in(s))].sum() for s, own in self._resting.items())
+        return awake + int(sum(resting))
+
+    def not_naming(self, stations: Collection[int]) -> Iterator[Window]:
+        """Some of them that they wait for."""
+        unnamed = cache(_unnamed_in)
+        for station in stations:
+            yield from (window for window in self._awake_for.get(station, ()) if station in unnamed(window))
+        if among := frozenset(stations):
+            yield from (window for window, own in self._unnamed.items() if not own.isdisjoint(among))
 
     def has_news(self, window: Window) -> bool:
         return not window.is_judged or self._examiner.has_news(window, list(window.needs))
@@ -20,18 +71,65 @@ class Incomplete:
         """Finds the window's unsettled pairs, unless nothing has been heard from any source in them."""
         if not window.is_answering and self._examiner.has_news(window, window.involved):
             self.index(window, is_waiting=False)
+            if window.latest and window.names:
+                window.latest, window.names = with_names(window.latest, window.names), None
             self._examiner.find_needs(window, standing)
             self.index(window, is_waiting=window in self.open)
 
     def index(self, window: Window, is_waiting: bool) -> None:
-        waiting_for = self.waiting_for
-        if is_waiting:
-            self._indexed.add(window)
+        if is_waiting and window.is_judged:
+            self._awake_needs += len(window.needs) * (window not in self._awake)
+            self._awake[window] = None
             for station in window.needs:
-                waiting_for.setdefault(station, {})[window] = None
-        elif window in self._indexed:
-            self._indexed.remove(window)
+                self._awake_for.setdefault(station, {})[window] = None
+        elif window in self._awake:
+            del self._awake[window]
+            self._awake_needs -= len(window.needs)
             for station in window.needs:
-                del (windows := waiting_for[station])[window]
+                del (windows := self._awake_for[station])[window]
                 if not windows:
-                    del waiting_for[station]
+                    del self._awake_for[station]
+        elif isinstance(needs := window.needs, PackedNeeds) and window in self._resting.get(
+            needs.stations, ()
+        ):
+            self._unnamed.pop(window, None)
+            del (windows := self._resting[needs.stations])[window]
+            if not windows:
+                del self._resting[needs.stations]
+                self._resting_for -= Counter(iter(needs))
+
+    def rest(self) -> None:
+        """Not between a window's judging and its statement."""
+        for window in list(self._awake) if self._is_crowded else ():
+            if self._is_crowded and window.latest and not window.is_answering:
+                self.index(window, is_waiting=False)
+                if unnamed := _unnamed_in(window):
+                    self._unnamed[window] = unnamed
+                _pack_names(window)
+                window.needs = needs = PackedNeeds(window.needs)
+                window.forget_pairs()
+                if needs.stations not in self._resting:
+                    self._resting_for.update(iter(needs))
+                self._resting.setdefault(needs.stations, {})[window] = None
+
+    @property
+    def _is_crowded(self) -> bool:
+        return len(self._awake) > MOST_AWAKE or self._awake_needs > MOST_AWAKE_NEEDS
+
+    def _sets_with(self, station: int) -> Iterator[dict[Window, None]]:
+        """Of resting windows, the newest first."""
+        for stations, windows in reversed(self._resting.items()) if station in self._resting_for else ():
+            if place_in(stations, station) is not None:
+                yield windows
+
+
+def _pack_names(window: Window) -> None:
+    if window.latest:
+        window.latest, window.names = without_names(window.latest)
+
+
+def _unnamed_in(window: Window) -> frozenset[int]:
+    if not window.latest:
+        return frozenset()
+    stations, named = window.entry.deployment.stations, set(window.latest.missing)
+    return frozenset(station for station in window.needs if stations[station].node not in named)

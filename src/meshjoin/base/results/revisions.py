@@ -40,7 +40,10 @@ class Revisions:
         self.unjudged = deque[Window]()  # those that were reported as blank, oldest first
         self._unrevised_before = 0  # how many, before the latest turn
         self._retrying: set[Window] = set()  # those that are owed a try, which is not yet due
-        self._debtors, self._debts = Sweep[int](turn), dict[int, tuple[int, Need | None]]()  # likewise
+        self._debtors, self._debts = (
+            Sweep[int](turn),
+            dict[int, tuple[int, Need | None]](),
+        )  # each with a version of the news
         self._spoken: dict[int, None] = {}  # stations whose news has yet to be held against the open windows
         self._to_judge = deque[Window]()
         self._blocks: set[BlockKey] = set()  # that the mesh ran when the open windows last had a turn
@@ -58,21 +61,14 @@ class Revisions:
 
     def note_news(self, now_ms: int, standing: Standing) -> None:
         """Finds the windows that may have something new to say."""
-        news = self._dossier.news
+        news, incomplete = self._dossier.news, self._incomplete
         self._spoken |= dict.fromkeys(np.flatnonzero(news.changed_at > self._seen_version).tolist())
         for station in self._turn.share_of(list(self._spoken)):
             del self._spoken[station]
-            changed_at, waiting = news.of(station), self._incomplete.waiting_for.get(station, ())
-            self._incomplete.unrevised |= {
-                w: None for w in waiting if changed_at(w.start_ms, w.end_ms) > w.judged_at
-            }
-        for station in np.flatnonzero(standing.cut_off & ~self._was_cut_off).tolist():
-            node = self._deployment.stations[station].node  # it can now be named, in place of a partner
-            self._incomplete.unrevised |= {
-                w: None
-                for w in self._incomplete.waiting_for.get(station, ())
-                if w.latest and node not in w.latest.missing
-            }
+            changed_at, waiting = news.of(station), incomplete.waiting_for(station)
+            incomplete.note_unrevised(w for w in waiting if changed_at(w.start_ms, w.end_ms) > w.judged_at)
+        nameable = np.flatnonzero(standing.cut_off & ~self._was_cut_off).tolist()  # in place of a partner
+        incomplete.note_unrevised(incomplete.not_naming(nameable))
         self._seen_version, self._was_cut_off = news.version, standing.cut_off
         self._note_retries(now_ms)
         self._note_stopped_blocks()
@@ -101,19 +97,16 @@ class Revisions:
         return self._retelling.in_order(ready)
 
     def needs(self, standing: Standing) -> Needs:
-        news, needs = self._dossier.news, {}
-        for station in self._debtors.go_on(s for s in self._incomplete.waiting_for if standing.reachable[s]):
+        news, incomplete, needs = self._dossier.news, self._incomplete, {}
+        for station in self._debtors.go_on(s for s in incomplete.awaited if standing.reachable[s]):
             # A window that was judged before the source's latest word on it may have what it seems to lack.
-            changed_at, first = (
-                news.of(station),
-                self._retelling.first_of(self._incomplete.waiting_for[station]),
-            )
+            changed_at, first = news.of(station), self._retelling.first_of(incomplete.waiting_for(station))
             fresh = {w.needs[station] for w in first if w.judged_at >= changed_at(w.start_ms, w.end_ms)}
             self._debts[station] = news.version, oldest_run(fresh) if fresh else None
-        for station, windows in self._incomplete.waiting_for.items():
+        for station in incomplete.awaited:
             version, need = self._debts.get(station, (0, None))
             if not standing.reachable[station]:
-                needs[station] = next(reversed(windows)).needs[station]
+                needs[station] = incomplete.last_waiting_for(station).needs[station]
             elif need and news.changed_at[station] <= version:
                 needs[station] = need
         return needs
@@ -121,9 +114,7 @@ class Revisions:
     def take_up_blanks(self, standing: Standing) -> None:
         """Only as fast as their sources answer."""
         if self.unjudged and all(window.is_judged for window in self._incomplete.unrevised):
-            asked = sum(
-                len(each) for at, each in self._incomplete.waiting_for.items() if standing.reachable[at]
-            )
+            asked = self._incomplete.waits(standing.reachable)
             taken = min(REVISED_AT_ONCE, len(self.unjudged)) * (asked < MOST_ASKED)
             windows = (self.unjudged.popleft() for _ in range(taken))
             self._incomplete.unrevised |= {window: None for window in windows if not window.is_judged}

@@ -1,6 +1,6 @@
 """Whom a window that has no report yet still waits for, and which of those its report may rightly name."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from itertools import chain, compress
 from typing import NamedTuple
 
@@ -13,7 +13,6 @@ from meshjoin.base.repair.needs import (
     NOTHING_LACKING,
     Lacking,
     Need,
-    Needs,
     gathered,
 )
 from meshjoin.base.results.examiner import Examiner, Standing, Window
@@ -22,7 +21,7 @@ from meshjoin.base.results.examiner import Examiner, Standing, Window
 class Wait(NamedTuple):
     deadline_ms: int
     is_last_chance: bool
-    needs: Needs
+    needs: Mapping[int, Need]
     may_name: list[bool]  # in the order of `needs`
 
     def without(self, has_spoken: np.ndarray) -> "Wait":
@@ -63,7 +62,7 @@ class Waits:
             awaited = set(stations[~may_name].tolist())
             partners = self._examiner.partners_needs(window, awaited)
             if standing.reachable[list(awaited)].any() or len(partners) <= self._most_in_vain:
-                needs = needs | partners
+                needs = {**needs, **partners}
             excuses += [False] * (len(needs) - len(excuses))
         return Wait(deadline_ms, left_ms < LAST_CHANCE_SHARE * allowed_ms, needs, excuses)
 

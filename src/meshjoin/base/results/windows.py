@@ -15,8 +15,6 @@ from contextlib import suppress
 from dataclasses import replace
 from itertools import chain
 
-import numpy as np
-
 from meshjoin.base.catalog import Catalog, Entry
 from meshjoin.base.evidence.dossier import Dossier
 from meshjoin.base.evidence.panes import LongTotal
@@ -94,7 +92,9 @@ class Windows:
             ledger = self.dossier.ledger  # or word of that time is lost
             ledger.floor_ms = min(ledger.floor_ms, max(start_ms, store.floor.readings_ms))
         self.examiner = Examiner(workload, self.dossier)
-        self._incomplete = incomplete = Incomplete(self.examiner, windows)
+        self._incomplete = incomplete = Incomplete(self.examiner)
+        incomplete.add(windows)
+        incomplete.note_unrevised(windows)
         self._first = FirstReports(
             catalog, publisher, self.deadlines, self.dossier, self.examiner, incomplete, turn, self._has_read
         )
@@ -163,7 +163,7 @@ class Windows:
         if self._reload:
             with suppress(StoreError):
                 windows = dict.fromkeys(map(self._window_of, self._reload.next_piece()))
-                self._incomplete.open |= windows
+                self._incomplete.add(windows)
                 self._incomplete.unrevised |= {window: None for window in windows if not window.entry.is_long}
                 # The panes come last, as only those are read that are not in memory.
                 if self._reload.is_done and self._reload.has_panes(self._reading_panes, is_hurried=False):
@@ -247,7 +247,7 @@ class Windows:
         for window in self._incomplete.open:
             if window.start_ms <= aged_ms and not window.is_ageing and not window.is_answering:
                 window.is_ageing = True
-                if any(each and len(np.union1d(*each[:2])) > len(each.wanted) for each in window.unsettled):
+                if window.spares_partners:
                     window.involved, self._incomplete.unrevised[window] = None, None
 
     def _note_held(self, now_ms: int) -> None:
@@ -263,12 +263,10 @@ class Windows:
             for entry in {window.entry for window in self._incomplete.open}
         }
         gone = {
-            station
-            for station in self._incomplete.waiting_for
-            if self._deployment.stations[station].is_absent
+            station for station in self._incomplete.awaited if self._deployment.stations[station].is_absent
         }
         orphans = {
-            w for station in gone for w in self._incomplete.waiting_for[station] if w.needs.keys() <= gone
+            w for station in gone for w in self._incomplete.waiting_for(station) if w.needs.keys() <= gone
         }
         old = [
             w
@@ -306,7 +304,7 @@ class Windows:
         if ends_ms := [window.end_ms for window in windows if not window.entry.is_long]:
             self.dossier.recall(from_ms - KEPT_MS, max(ends_ms) + KEPT_MS)
         self.keep_panes(windows)
-        self._incomplete.open |= windows
+        self._incomplete.add(windows)
         self._incomplete.unrevised |= windows
         self._reopened = set(windows)
 
@@ -319,7 +317,7 @@ class Windows:
 
     def _open_lost(self, now_ms: int) -> None:
         if self.retelling.has_work and (windows := dict.fromkeys(self.retelling.open_more(now_ms))):
-            self._incomplete.open |= windows
+            self._incomplete.add(windows)
             self._incomplete.unrevised |= windows
             self.dossier.forget_before(self._floor_ms(now_ms, self._incomplete.open))
             self.keep_panes()
@@ -412,6 +410,7 @@ class Windows:
                 for window in statements.values():
                     window.is_answering = True
                 self.publish_answered(now_ms, standing)
+        self._incomplete.rest()
 
     def _statement(self, window: Window, standing: Standing, is_last_word: bool) -> Statement | None:
         if not window.is_judged:
