@@ -108,3 +108,13 @@ def test_a_question_keeps_what_the_base_has_of_a_source_that_is_cut_off():
     mesh.run_until(lambda: past.get(number).ended_ms, within_s=600)
     assert mesh.archive.answer_to(number).to_pylist() == [{"n": 60 + 30, "provisional": True}]
     assert (past.get(number).excluded, past.get(number).gaps) == ([], [(2, 600_000, 900_000)])
+
+
+def test_a_long_fetch_for_old_windows_does_not_use_up_a_questions_patience(monkeypatch):
+    mesh = line_of("base", "soil soil rain", seconds=900).running(FLASH_FLOOD).run_to(400)
+    past = mesh.base.past
+    monkeypatch.setattr(Windows, "has_backlog", True)
+    monkeypatch.setattr(mesh.base.windows, "catch_up", lambda *_: {1: Need(0, 30_000, frozenset())})
+    number = past.ask(mesh.simulation.now_ms, Asked("SELECT ts FROM soil", 200_000, 300_000)).id
+    mesh.run_until(lambda: past.get(number).ended_ms, within_s=600)
+    assert (past.get(number).missing, past.get(number).rows) == ([], 20)

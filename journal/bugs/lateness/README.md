@@ -19,6 +19,7 @@
 | [last-chance-waits-its-turn](last-chance-waits-its-turn.md) | A window had no last chance while an earlier one waited for two dead sources | The first window shares its last seconds with the next. |
 | [late-wave-is-lost](late-wave-is-lost.md) | A load that the air could carry made window after window late, with no fault | Late waves are acknowledged. |
 | [long-absence-caught-up-slowly](long-absence-caught-up-slowly.md) | A source that came back after 14 hours was still named ten minutes later | Eight bytes of the base's memory for each node and each five minutes of open windows. |
+| [long-fetch-starves-a-question](long-fetch-starves-a-question.md) | A long fetch made a question name a healthy source | A revision can wait for one more answer. |
 | [long-roll-call-starves-requests](long-roll-call-starves-requests.md) | A roll call that lasted for minutes kept all requests to a trickle | A survey that runs while windows fall due takes longer. |
 | [long-window-join-is-late](long-window-join-is-late.md) | Probes that slept through a long window could not be fetched by its deadline, which is only partly mended | The followers of such a join speak in every round, which admission prices. |
 | [long-window-never-finished](long-window-never-finished.md) | The base asked for the same span for ever, and always got the same newest readings | In such a span, readings that could not have matched are fetched too. |

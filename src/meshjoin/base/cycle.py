@@ -144,4 +144,8 @@ class Cycle:
         is_fetching = self.monitor.reach.reachable[list(lacking.urgent | lacking.excused)].any()
         is_free = has_time and (not is_fetching or self.past.is_starved(now_ms))
         past = self.past.step(now_ms, self.repair.standing(now_ms)) if is_free else {}
+        if self.past.is_overdue:
+            backlog |= {
+                station: need for station, need in past.items() if self.monitor.reach.reachable[station]
+            }
         return past | backlog

@@ -206,6 +206,11 @@ class Questions:
         waits_from_ms = self._work.stepped_ms if self._work else self._unfinished[0].asked_ms
         return now_ms - waits_from_ms >= LONGEST_PAUSE_MS
 
+    @property
+    def is_overdue(self) -> bool:
+        """Half its patience has gone. Its sources may not have been asked, if they owe old windows."""
+        return self._work is not None and 2 * self._work.idle_ms >= self._unfinished[0].asked.patience_ms
+
     def step(self, now_ms: int, standing: Standing) -> Needs:
         """Call it when no live window needs the air, or it is starved. Returns what to ask the sources."""
         if self._unfinished:
