@@ -39,6 +39,17 @@ With the older windows falling due in turn, and ten alarms: eight hours on 2 nod
 
 The first turn grew with the outage. At 20 s it causes a takeover, which is projected at 16 days for 40 queries, or 40 hours for 400. The successor allows twice as long, so it would not have repeated for ever. The watchdog's 120 s would have, at six times those lengths.
 
+## Alarms first
+
+Order is promised only within a query. So while an alarm's windows are blank, it has 30 shares of those 2,000 for each that another query has. The whole backlog takes no longer.
+With one alarm among ten queries and a day's outage, the alarm comes to its last hour within 5,760 reports. With even shares that takes about 27,600 (`test_an_alarm_comes_to_the_present_long_before_the_other_queries`).
+
+## Why the promise cannot be kept for any length
+
+P14 and P15 were marked as weakened for this. They have their old wording again, and this is a known issue instead.
+A first report that names nobody needs its window's readings. A listing of all the readings of 900 sources, one in 10 s, owes 2.6 million after eight hours. At one bit each that is 324 KB, and a base takes at most about 48 KB in its minute.
+Writing grows with the outage too. In a profile of 288 nodes, a fifth of publishing went on the names' JSON, and a seventh on reading the last report's number. To save both would not double the limit, so that was not built.
+
 ## What is left
 
 - A report takes about 0.7 ms to write to both copies. So over some 60,000 windows are late, or 35,000 with hundreds of nodes and alarms: `day-long-outage-is-late`.

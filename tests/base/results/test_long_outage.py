@@ -170,6 +170,19 @@ def test_status_warns_for_as_long_as_a_window_is_past_its_deadline(monkeypatch):
     assert not warnings_at(333)
 
 
+def test_an_alarm_comes_to_the_present_long_before_the_other_queries(tmp_path, little_time):
+    others = [query(f"other{number}") for number in range(9)]
+    base = back_after(tmp_path, 24 * HOUR_MS, *others, FLASH_FLOOD)
+    base.windows._publisher._alarms = alarms = Alarms(
+        base.deployment, base.store, base.catalog, bytes(16), 0, lambda: base.windows.dossier.ledger
+    )
+    alarms.set_rule(0, "flash_flood", Rule())
+    base.windows.open_ended(base.now_ms, base.now_ms, standing := base.standing())
+    while base.catalog.entry(10).next_start_ms < base.now_ms - HOUR_MS:
+        base.windows.settle(base.now_ms, standing)
+        assert base.store.last_report < 2 * 2_880
+
+
 @known_issue("day-long-outage-is-late")
 def test_the_present_does_not_wait_for_a_write_to_the_store_for_each_window_of_the_outage(
     tmp_path, little_time

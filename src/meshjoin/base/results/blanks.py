@@ -49,6 +49,11 @@ class Blanks:
             and window.end_ms <= min(model.until_ms, self._blank_until_ms(window))
         )
 
+    def serves_next(self, entry: Entry) -> bool:
+        """Most likely: the text's first window that has no report."""
+        model = self._models.get(entry)
+        return model is not None and entry.query.windows.end_of(entry.next_start_ms) <= model.until_ms
+
     def statement(self, window: Window) -> Statement:
         """It must have a model."""
         return replace(self._models[window.entry].statement, start_ms=window.start_ms)

@@ -21,6 +21,7 @@ from meshjoin.base.results.waits import Wait, Waits, lacking_in
 from meshjoin.base.turn import Sweep, Turn
 
 OPENED_AT_ONCE = 2_000  # of an outage's windows, since each turn goes through all that are open
+ALARM_SHARES = 30  # of those, for each that another query has
 
 
 class FirstReports:
@@ -81,10 +82,13 @@ class FirstReports:
         """Returns whether any waits for its evidence to be read."""
         put_off, self._crowded = set[str](), set()  # by name, since a query's texts report in turn
         behind: set[bool] = set()  # by `is_long`: each kind of evidence is hurried once in a step
+        shares = {entry: ALARM_SHARES if self._goes_ahead(entry) else 1 for entry in self.live}
+        all_shares = sum(shares.values())
         for entry in texts:
             end_of, name, windows = entry.query.windows.end_of, entry.query.name.lower(), self.live[entry]
             start_ms = entry.start_after(windows[-1].start_ms) if windows else entry.next_start_ms
-            most = 1 + OPENED_AT_ONCE // len(self.live) + 2 * MOST_BEHIND * self._publisher.overruns(entry)
+            most = 1 + OPENED_AT_ONCE * shares[entry] // all_shares
+            most += 2 * MOST_BEHIND * self._publisher.overruns(entry)
             while end_of(start_ms) <= end_ms and self._catalog.owes(entry, start_ms):
                 if len(windows) >= most and end_of(start_ms) < self._deadlines.hurried_before_ms:
                     self._crowded.add(name)
@@ -96,6 +100,11 @@ class FirstReports:
                 windows.append(Window(entry, start_ms, end_of(start_ms)))
                 start_ms = entry.start_after(start_ms)
         return bool(put_off)
+
+    def _goes_ahead(self, entry: Entry) -> bool:
+        """An alarm that is behind, while its windows are blank. Slower ones would leave the loop idle."""
+        is_behind = entry.query.windows.end_of(entry.next_start_ms) < self._deadlines.hurried_before_ms
+        return is_behind and self._publisher.is_alarm(entry) and self.blanks.serves_next(entry)
 
     def open_more(self) -> None:
         texts = [entry for entry in self.live if entry.query.name.lower() in self._crowded]

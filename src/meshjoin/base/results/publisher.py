@@ -143,6 +143,8 @@ class Evidence:
 
 
 class Alarms(Protocol):
+    def is_alarm(self, name: str) -> bool: ...
+
     def prepare(self, key: Hashable, entry: Entry, rows: Rows) -> None: ...
 
     def note_report(self, key: Hashable, entry: Entry, rows: Rows, report: Report) -> None: ...
@@ -177,6 +179,9 @@ class Publisher:
     def has_reported(self, entry: Entry) -> bool:
         """Since the base started. Until then, nothing shows how long its answers take."""
         return entry.record.id in self._took_ms
+
+    def is_alarm(self, entry: Entry) -> bool:
+        return bool(self._alarms and self._alarms.is_alarm(entry.record.name))
 
     def overruns(self, entry: Entry) -> bool:
         """Its latest try at a first report did."""
