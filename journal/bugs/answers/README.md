@@ -36,6 +36,7 @@
 | [question-calls-hole-late](question-calls-hole-late.md) | A question about a span with a reboot waited out its patience, and called the hole `late` | None. |
 | [question-reuses-an-old-table](question-reuses-an-old-table.md) | A question that was asked after a table had changed was answered from the old table | A retry that crosses a change of any table makes a second question. |
 | [replayed-wave](replayed-wave.md) | A lost wave that was replayed four rounds later was taken for the present round | With rounds under 7.5 s, a relative wave is dropped after four rounds in a queue, where it used to wait 30 s. |
+| [retired-nodes-partners-wrap](retired-nodes-partners-wrap.md) | A retired node's partners were not fetched before their logs wrapped | Partners are asked once, minutes after a dead node is retired. |
 | [rewritten-queries-differ](rewritten-queries-differ.md) | Three kinds of query got other rows from the mesh than from DuckDB | The queries that are no longer pushed down send their readings instead of totals. |
 | [rows-after-a-restart](rows-after-a-restart.md) | `query watch --rows` died when the base restarted | `rows` and `answer` take two minutes to give up on a base that has gone. |
 | [sealed-frame-crashes-base](sealed-frame-crashes-base.md) | One frame under the right key, with a huge number in it, raised an exception in the base | None. |

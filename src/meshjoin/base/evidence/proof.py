@@ -66,6 +66,19 @@ def find_unsettled(join: Join, view: View, reluctance: np.ndarray) -> Unsettled 
     return Unsettled(left[waits], right[waits], on_left[waits], on_right[waits]) if waits.any() else None
 
 
+def wanted_and_partners(join: Join, view: View, pairs: Unsettled) -> np.ndarray:
+    """A partner is worth asking only if the source that the pair waits on may yet answer, and what the
+    partner holds back could match. If its bounds rule that out, it would only ever repeat them."""
+    is_open = (pairs.waits_on_left & view.askable[pairs.left]) | (
+        pairs.waits_on_right & view.askable[pairs.right]
+    )
+    holding = np.union1d(
+        join.left[join.may_match(view.unseen, view.either, None, view.span)],
+        join.right[join.may_match(view.either, view.unseen, None, view.span)],
+    )
+    return np.union1d(pairs.wanted, np.intersect1d([pairs.left[is_open], pairs.right[is_open]], holding))
+
+
 def without_stand_ins(by_block: list[Unsettled], named: np.ndarray) -> np.ndarray:
     """A source may have been named in place of its partner, and the partner later for another pair. Nothing
     more is awaited from the first, so no revision would ever clear it."""

@@ -14,7 +14,13 @@ from meshjoin.base.catalog import Entry
 from meshjoin.base.evidence.dossier import Dossier
 from meshjoin.base.evidence.intake import Running
 from meshjoin.base.evidence.omissions import Omissions, find_omissions
-from meshjoin.base.evidence.proof import Unsettled, missed_by_being_down, stations_in, without_stand_ins
+from meshjoin.base.evidence.proof import (
+    Unsettled,
+    missed_by_being_down,
+    stations_in,
+    wanted_and_partners,
+    without_stand_ins,
+)
 from meshjoin.base.repair.needs import Need, Needs, gathered
 from meshjoin.base.results.answers import may_pass
 from meshjoin.base.results.case import Case
@@ -131,7 +137,7 @@ class Examiner:
         involved += [join.stations for join in sums]
         window.involved = stations_in(*involved)
         more, others = self.leavers.needs(
-            window.entry, (window.start_ms, window.end_ms), standing.reachable, cases
+            window.entry, (window.start_ms, window.end_ms), standing.reachable, cases, window.is_ageing
         )
         if others:
             window.needs = gathered([*window.needs.items(), *more.items()])
@@ -304,20 +310,8 @@ def _digests(running: Running, key: BlockKey, start_ms: int, end_ms: int) -> boo
 
 
 def _to_ask(case: Case, pairs: Unsettled, with_partners: bool) -> list[int]:
-    """A partner is worth asking only if the source that the pair waits on may yet answer, and what the
-    partner holds back could match. If its bounds rule that out, it would only ever repeat them."""
     if not with_partners:
         return pairs.wanted.tolist()
     if case.digested:
         return np.union1d(pairs.left, pairs.right).tolist()
-    join, view = case.join, case.view
-    is_open = (pairs.waits_on_left & view.askable[pairs.left]) | (
-        pairs.waits_on_right & view.askable[pairs.right]
-    )
-    holding = np.union1d(
-        join.left[join.may_match(view.unseen, view.either, None, view.span)],
-        join.right[join.may_match(view.either, view.unseen, None, view.span)],
-    )
-    return np.union1d(
-        pairs.wanted, np.intersect1d([pairs.left[is_open], pairs.right[is_open]], holding)
-    ).tolist()
+    return wanted_and_partners(case.join, case.view, pairs).tolist()

@@ -26,7 +26,7 @@ from meshjoin.base.evidence.intake import held_key
 from meshjoin.base.evidence.ledger import Span
 from meshjoin.base.evidence.meaning import Conversion, converted
 from meshjoin.base.evidence.omissions import Omissions, find_omissions
-from meshjoin.base.evidence.proof import find_unsettled, missed_by_being_down
+from meshjoin.base.evidence.proof import find_unsettled, missed_by_being_down, wanted_and_partners
 from meshjoin.base.evidence.views import View, _summarise
 from meshjoin.base.repair.needs import Need, Needs, gathered
 from meshjoin.base.results.case import Case
@@ -77,16 +77,22 @@ class Leavers:
         self._drained = WeakSet[Entry]()
 
     def needs(
-        self, entry: Entry, span: tuple[int, int], reachable: np.ndarray, cases: Sequence[Case]
+        self,
+        entry: Entry,
+        span: tuple[int, int],
+        reachable: np.ndarray,
+        cases: Sequence[Case],
+        with_partners: bool,
     ) -> tuple[Needs, list[int]]:
         """And the stations whose word could change them."""
         if rolling := self._rolling(entry, cases):
-            return rolling.needs(reachable)
+            return rolling.needs(reachable, with_partners)
         needs, involved = [], []
         for part, view in self._views(entry, span):
             if pairs := find_unsettled(part.join, view, 1 + 4 * ~reachable):
                 involved += [*pairs.left.tolist(), *pairs.right.tolist()]
-                for station in pairs.wanted.tolist():
+                asked = wanted_and_partners(part.join, view, pairs) if with_partners else pairs.wanted
+                for station in asked.tolist():
                     if lacking := view.span_to_ask_for(station):
                         is_banded = station != part.station and view.may_be_bounded(station)
                         needs.append((station, Need(*lacking, frozenset([part.join] * is_banded))))

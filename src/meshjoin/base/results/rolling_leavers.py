@@ -14,6 +14,7 @@ from meshjoin.base.catalog import Entry
 from meshjoin.base.catalog.fleet import RETIRED
 from meshjoin.base.evidence.heirs import pass_alike
 from meshjoin.base.evidence.omissions import Omissions
+from meshjoin.base.evidence.proof import stations_in
 from meshjoin.base.evidence.rolling import RollingView
 from meshjoin.base.evidence.rounds import Said
 from meshjoin.base.evidence.views import View, outside
@@ -68,10 +69,11 @@ class RollingLeavers:
         self._view = RollingView(join, raw, digests, slices)
         self._case = case._replace(join=join, view=raw, rolling=self._view)
 
-    def needs(self, reachable: np.ndarray) -> tuple[Needs, list[int]]:
+    def needs(self, reachable: np.ndarray, with_partners: bool) -> tuple[Needs, list[int]]:
         """And the stations whose word could change them."""
         needs, case = {}, self._case
-        for station in pairs.wanted.tolist() if (pairs := case.unsettled(1 + 4 * ~reachable)) else ():
+        pairs = case.unsettled(1 + 4 * ~reachable)
+        for station in (stations_in(*pairs[:2]) if with_partners else pairs.wanted).tolist() if pairs else ():
             is_banded = station not in self._text.left_ms and not case.view.has_lost[station]
             own = case if self._has_digest[station] else case._replace(has_digests=False, shortcuts=None)
             if need := own.need(station, is_banded):

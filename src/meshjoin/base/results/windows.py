@@ -244,10 +244,13 @@ class Windows:
         logs_ms = (horizon_ms(table, flash_bytes) // most_records_per_period(table) for table in tables)
         safe_ms = int(min(logs_ms, default=0) * AGEING_SHARE)
         aged_ms = now_ms - safe_ms - now_ms % max(min(AGEING_STEP_MS, safe_ms // 8), 1)
-        for window in self._incomplete.open:
-            if window.start_ms <= aged_ms and not window.is_ageing and not window.is_answering:
+        self._age(window for window in self._incomplete.open if window.start_ms <= aged_ms)
+
+    def _age(self, windows: Iterable[Window]) -> None:
+        for window in windows:
+            if not window.is_ageing and not window.is_answering:
                 window.is_ageing = True
-                if window.spares_partners:
+                if window.spares_partners or window.entry.leavers_since(window.start_ms):
                     window.involved, self._incomplete.unrevised[window] = None, None
 
     def _note_held(self, now_ms: int) -> None:
@@ -274,6 +277,7 @@ class Windows:
             if w.end_ms <= (now_ms - KEPT_MS if w in orphans else oldest_ms[w.entry]) and not w.is_answering
             if w.latest or not w.is_lost
         ]
+        self._age(old)  # on the shelf none would
         stuck = []
         for window in self._turn.share_of(old):
             if window in self._incomplete.unrevised or self._incomplete.has_news(window):
