@@ -113,8 +113,6 @@ def test_windows_that_waited_for_the_broker_reach_it_after_a_wipe(tmp_path):
         assert waiting
         mesh.strike_base("wipe", 10)
         broker.start()
-        # The publisher asks on a thread of its own, and virtual time would not wait for that.
-        eventually(lambda: mesh.advance(1) or mesh.call(lambda base, _: base.store.read(Remade.of).stand_ins))
         mesh.advance(300)
         [newest] = client.latest()
         eventually(lambda: newest.id in {report["id"] for report in consumer.reports()})
@@ -366,3 +364,15 @@ def test_the_cursor_that_a_copy_of_the_base_has_left_makes_it_skip_nothing(tmp_p
             url, results = f"mqtt://{LOOPBACK}:{broker.port}/basin", Backend(mesh, mesh.access, None).results
             Publisher(Broker.parse(url), results, mesh.folder).finish(threading.Event())
         eventually(lambda: own < {report["report"] for report in consumer.reports()})
+
+
+def test_what_a_wipe_took_from_the_broker_is_asked_for_however_late_its_thread_runs(tmp_path, monkeypatch):
+    monkeypatch.setattr(Publisher, "run", lambda _, stop: stop.wait())
+    with (
+        closing(Mosquitto(tmp_path)) as broker,
+        closing(VirtualMesh(tmp_path / "run", Broker.parse(f"mqtt://{LOOPBACK}:{broker.port}"))) as mesh,
+    ):
+        mesh.advance(WARMUP_S + 170)
+        mesh.strike_base("wipe", 10)
+        mesh.advance(300)
+        assert mesh.call(lambda base, _: base.store.read(Remade.of).stand_ins)

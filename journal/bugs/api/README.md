@@ -5,6 +5,7 @@
 | [added-rows-pass-for-the-window](added-rows-pass-for-the-window.md) | A file of a revision's added rows passed for its whole window | `window_status` has two more values, and is now also in Parquet's metadata and at the head of GeoJSON. |
 | [alert-misses-windows](alert-misses-windows.md) | The metric that the guide said to alert on missed half the windows with matches | Alerts must move to the counters. |
 | [base-crashes-as-it-starts](base-crashes-as-it-starts.md) | A base could crash just after its start, as it filled a cache in the deployment that was being sent to the planner | None. |
+| [broker-asks-too-late](broker-asks-too-late.md) | What a wipe took from the broker was asked for only when its thread ran | None. |
 | [broker-drops-a-long-queue](broker-drops-a-long-queue.md) | A consumer that was set up as the guide said lost reports after 12 minutes away | A queue with no limit grows for a consumer that never returns. |
 | [broker-hangs-up-on-a-large-report](broker-hangs-up-on-a-large-report.md) | A broker's refusal of a large report was logged only as a disconnection | A link that breaks twice during one report is logged in the same way. |
 | [broker-refuses-reports](broker-refuses-reports.md) | Reports that the MQTT broker refused were counted as delivered | A broker that speaks only 3.1.1 gets nothing: the log says so, and the backlog grows. |

@@ -112,6 +112,11 @@ class Publisher:
         stop.set()
         running.join()
 
+    def ask_for_lost(self) -> None:
+        """For what a wipe took before the broker had it. A run can end too soon for `run` to do that."""
+        with suppress(Removed):
+            self._arrears.owed(self.acknowledged, "", BATCH_REPORTS)
+
     def run(self, stop: threading.Event) -> None:
         stored = self._results.archive.state(BROKER_CURSOR) or 0  # if it is, or ever was, one of several
         self.acknowledged = max(self.acknowledged, stored)

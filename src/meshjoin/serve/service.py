@@ -103,6 +103,8 @@ def serve(
         active: list[Callable[[threading.Event], None]] = [call_out]
         if publisher:
             active.append(publisher.run)
+        if publisher and not shared:  # only a run is ever wiped
+            publisher.ask_for_lost()
         if keep_ms:
             active.append(partial(keep_up, backend, publisher, audit, keep_ms))
 
