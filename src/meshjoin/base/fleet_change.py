@@ -4,13 +4,14 @@ Every text that reads a table which has changed goes on as a new one, from its f
 minutes or more from now, just as for a lookup table. The others are left alone.
 """
 
-from collections.abc import Iterator, Mapping
+import json
+from collections.abc import Collection, Iterator, Mapping
 from functools import partial
 from typing import NamedTuple
 
 from meshjoin.base.catalog.budget import fits_a_window
 from meshjoin.base.catalog.fleet import FLEET, contents_of
-from meshjoin.base.catalog.queries import Planned, plan_and_price
+from meshjoin.base.catalog.queries import Entry, Planned, ended_by, plan_and_price
 from meshjoin.base.catalog.tables import TableChange
 from meshjoin.base.program import Base
 from meshjoin.deployment import Deployment, Lookup, Station
@@ -18,32 +19,43 @@ from meshjoin.query.logical import Query
 from meshjoin.query.model import QueryError
 from meshjoin.store.tables import FIRST_WIDTH
 
-LAST_MOVED = "last moved"  # a key of the state: when each node was last given a place, even its own
+RESTATED = "fleet restated"  # a key of the state: by `fact_key`, when it was last set to what it was already
 
 
 class Proposal(NamedTuple):
     deployment: Deployment  # as it would be
     texts: dict[str, str]  # that would be renewed, each with its query's name
     tables_version: int
-    queries: dict[str, Query]  # by text, once `objection` has planned them
+    queries: dict[str, Query]  # by text, once `objections` has planned them
 
     def covers(self, later: "Proposal") -> bool:
         """Whether what was found of this one holds for that."""
         return self.tables_version == later.tables_version and later.texts.keys() <= self.texts.keys()
 
     def objection(self) -> str | None:
-        """The slow part, which any thread may do. Energy is no ground: the nodes are there in any case."""
+        return next((why for _, why in self.objections()), None)
+
+    def objections(self) -> Iterator[tuple[str, str]]:
+        """Each text that could not go on, and why. This is the slow part, which any thread may do.
+
+        Energy is no ground: the nodes are there in any case."""
         for sql, name in self.texts.items():
             planned = plan_and_price(sql, self.deployment)
             # What an earlier release let a text run with is no fault of the change.
             before = partial(plan_and_price, sql, self.deployment.as_of(self.tables_version))
             outcome = planned.flaw if planned.flaw and not before().flaw else planned.outcome
+            problem = f"{name} could not run on that fleet"
             if isinstance(outcome, QueryError):
-                return f"{name} could not run on that fleet: {outcome}"
-            if _is_too_dear(planned) and not _is_too_dear(before()):
-                return f"{name} could not run on that fleet: the base could not work out its windows in time"
-            self.queries[sql] = outcome[0].query
-        return None
+                yield sql, f"{problem}: {outcome}"
+            elif _is_too_dear(planned) and not _is_too_dear(before()):
+                yield sql, f"{problem}: the base could not work out its windows in time"
+            else:
+                self.queries[sql] = outcome[0].query
+
+
+def fact_key(node: int, name: str | tuple[str]) -> str:
+    """Of a node's place or battery, or of a column, whose name is in a tuple."""
+    return json.dumps([node, name])
 
 
 def _is_too_dear(planned: Planned) -> bool:
@@ -64,14 +76,18 @@ def carry_out(
     planned: Mapping[str, Query] = {},
     at_ms: int | None = None,
     state: Mapping[str, object] = {},
+    unfit: Collection[str] = (),
 ) -> TableChange:
     """Raises StoreError, and then nothing has changed. Otherwise the base must be rebuilt at once.
 
-    It may be dated back to `at_ms`, if nothing has been reported since. `state` is committed with it."""
+    It may be dated back to `at_ms`, if nothing has been reported since. `state` is committed with it.
+    The `unfit` texts stop then. A query whose newest text is one of them is paused."""
     at_ms = now_ms if at_ms is None else at_ms
     table, before, store = base.catalog.next_version(at_ms, FLEET, lookup), base.deployment, base.store
-    renewed = base.desk.texts_reading(at_ms, set(changed_tables(before, lookup)))
-    records, first_windows_ms = base.desk.renewals(at_ms, renewed, table)
+    texts = base.desk.texts_reading(at_ms, set(changed_tables(before, lookup)))
+    stopped = _stopped(texts, unfit)
+    records, first_windows_ms = base.desk.renewals(at_ms, [e for e in texts if e not in stopped], table)
+    records += [ended_by(e.record, at_ms)._replace(paused=e.record.state == "running") for e in stopped]
     moved = {new.node for old, new in _pairs(before, lookup) if old and (old.x, old.y) != (new.x, new.y)}
     base.save(now_ms)
     with store.transaction(now_ms):
@@ -87,6 +103,11 @@ def carry_out(
         store.raise_catalog_version()
     base.is_outgrown, base.renewed = True, {(sql, table.version): query for sql, query in planned.items()}
     return TableChange(table.version, first_windows_ms)
+
+
+def _stopped(texts: Collection[Entry], unfit: Collection[str]) -> list[Entry]:
+    paused = {e.record.name for e in texts if e.record.sql in unfit and e.record.state == "running"}
+    return [each for each in texts if each.record.sql in unfit or each.record.name in paused]
 
 
 def _pairs(deployment: Deployment, lookup: Lookup) -> Iterator[tuple[Station | None, Station]]:

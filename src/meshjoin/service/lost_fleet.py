@@ -12,7 +12,7 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
 from meshjoin.base.catalog.fleet import FLEET, as_lookup, contents_of
-from meshjoin.base.fleet_change import LAST_MOVED, carry_out, changed_tables, propose
+from meshjoin.base.fleet_change import RESTATED, carry_out, changed_tables, fact_key, propose
 from meshjoin.base.program import Base
 from meshjoin.deployment import GATEWAY, Lookup, Station, Table
 from meshjoin.store.store import NUMBERS_PER_MS, Store
@@ -38,9 +38,7 @@ def lost_changes(base: Base, kept: Sequence[Change], left_out: int) -> list[Lost
     """Of those that a gateway has kept, in their order. So many came before them."""
     own, first = _versions(base.store), base.deployment.fleet.first
     taken_back = dict(base.store.state(FIRST_MADE) or ())
-    set_ms: dict[tuple[int, object], int] = {
-        (int(node), "place"): at_ms for node, at_ms in (base.store.state(LAST_MOVED) or {}).items()
-    }
+    set_ms: dict[str, int] = dict(base.store.state(RESTATED) or {})
     kept_ms = {made_ms for made_ms, _ in kept}
     shared = max((e.version for ms, e in own if ms in kept_ms and e.version not in taken_back), default=0)
     heirs: list[tuple[int, int, int]] = []  # when each node replaced which
@@ -48,12 +46,12 @@ def lost_changes(base: Base, kept: Sequence[Change], left_out: int) -> list[Lost
         # A restored base may have doubted the clock, but took its numbers from it.
         if each.version > shared and each.version not in taken_back:
             made_ms = max(made_ms, each.version // NUMBERS_PER_MS)
-        for key in ((node, name) for node, facts in news.items() for name in facts):
+        for key in (fact_key(node, name) for node, facts in news.items() for name in facts):
             set_ms[key] = max(made_ms, set_ms.get(key, 0))
         heirs += [(made_ms, *pair) for pair in replaced.items()]
 
     def unless_overruled(node: int, facts: Facts, made_ms: int) -> Facts:
-        return {name: value for name, value in facts.items() if set_ms.get((node, name), 0) <= made_ms}
+        return {name: facts[name] for name in facts if set_ms.get(fact_key(node, name), 0) <= made_ms}
 
     known = {made_ms for made_ms, _ in own}
     before = (each for made_ms, each in own[:left_out] if kept and made_ms < kept[0][0])
@@ -74,7 +72,9 @@ def lost_changes(base: Base, kept: Sequence[Change], left_out: int) -> list[Lost
 
 
 def make_again(base: Base, now_ms: int, lost: Lost) -> None:
-    """Raises StoreError. The base may then be outgrown."""
+    """Raises StoreError. The base may then be outgrown.
+
+    It was confirmed, so no query can refuse it. A text that objects was not running then, and stops."""
     store, deployment = base.store, base.deployment
     tables = [table for table in lost.tables if table.name not in deployment.settings.tables]
     kinds = {"base", "relay", GATEWAY, *deployment.settings.tables, *(table.name for table in tables)}
@@ -87,14 +87,13 @@ def make_again(base: Base, now_ms: int, lost: Lost) -> None:
         return
     at_ms = min(_earliest_ms(base, lost.made_ms, lookup), now_ms)
     proposal, when = propose(base, at_ms, lookup), f"{deployment.settings.time_of(lost.made_ms):%F %T} UTC"
-    if objection := proposal.objection():
-        store.note_lost(f"The store has lost the change of the fleet at {when}. Repeat it: {objection}")
-        return
+    unfit = dict(proposal.objections())
     first_made = [*(store.state(FIRST_MADE) or ()), (store.next_table_version, lost.made_ms)]
-    carry_out(base, now_ms, lookup, proposal.queries, at_ms, {FIRST_MADE: first_made})
+    carry_out(base, now_ms, lookup, proposal.queries, at_ms, {FIRST_MADE: first_made}, unfit)
     late = f" It counts as made at {deployment.settings.time_of(at_ms):%F %T} UTC." * (at_ms != lost.made_ms)
     store.note_lost(
         f"The store had lost the change of the fleet at {when}, and has it back from a gateway.{late}"
+        + "".join(f" A text has been stopped, since {why}." for why in unfit.values())
     )
 
 
@@ -102,15 +101,20 @@ def _earliest_ms(base: Base, made_ms: int, lookup: Lookup) -> int:
     """Its own time, unless something later stands in the way.
 
     A text that is renewed takes up every table that has been loaded, and every other change of the fleet,
-    and none of those may apply too early. A query that has been stopped is not renewed at all."""
+    and none of those that came after its submission may apply too early. A query that has been stopped is
+    not renewed at all."""
     catalog, changed = base.catalog, set(changed_tables(base.deployment, lookup))
     from_ms = max(made_ms, base.store.last_reported_ms())
-    read = {name for each in base.desk.texts_reading(from_ms, changed) for name in each.answerer.tables}
+    submitted_ms = {each.id: each.submitted_ms for each in catalog.records}
+    texts = {
+        e: submitted_ms[e.record.renews or e.record.id] for e in base.desk.texts_reading(from_ms, changed)
+    }
     running, times_ms = {each.record.name for each in catalog.running}, [from_ms]
-    for version, name, loaded_ms, table in base.store.table_versions():
-        if name != FLEET:
-            times_ms.append(loaded_ms * (name.lower() in read))
-        elif loaded_ms > from_ms and read & {*changed_tables(base.deployment.as_of(version - 1), table)}:
+    for version, name, loaded_ms, table in (e for e in base.store.table_versions() if e.loaded_ms > from_ms):
+        new = (
+            {*changed_tables(base.deployment.as_of(version - 1), table)} if name == FLEET else {name.lower()}
+        )
+        if any(since_ms < loaded_ms and new.intersection(e.answerer.tables) for e, since_ms in texts.items()):
             times_ms.append(loaded_ms)
     for each in catalog.owing:
         if each.record.name not in running and not changed.isdisjoint(each.answerer.tables):

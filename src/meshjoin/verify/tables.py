@@ -21,13 +21,13 @@ def check_tables(
     if submission is None or submission.renews == 0:
         return
     tree = shape.parse(version.question.select)
+    first = next((each for each in record.history or () if each.id == submission.renews), submission)
+    since_ms = max(first.submitted_ms, submission.submitted_ms)  # a renewal may have been dated back
     for table in record.tables:
         loaded_ms, what = table["loaded_ms"], f"the table {table['name']} of {seconds(table['loaded_ms'])}"
         if table["version"] <= submission.tables_version:
             is_its_cause = bool(submission.renews) and table["version"] == submission.tables_version
-            is_early = loaded_ms > submission.submitted_ms and shape.tables_in(
-                tree, changed[table["version"]]
-            )
+            is_early = loaded_ms > since_ms and shape.tables_in(tree, changed[table["version"]])
             if is_early or (is_its_cause and loaded_ms != submission.submitted_ms):
                 detail = f"{submission.name}: takes up {what} at {seconds(submission.submitted_ms)}"
                 yield Violation(Promise.EXACT, detail)

@@ -12,7 +12,7 @@ from fastapi import APIRouter, HTTPException, Response
 
 from meshjoin.base.catalog.fleet import FLEET, as_lookup, contents_of
 from meshjoin.base.catalog.queries import INSTALL_MS
-from meshjoin.base.fleet_change import LAST_MOVED, Proposal, carry_out, changed_tables, propose
+from meshjoin.base.fleet_change import RESTATED, Proposal, carry_out, changed_tables, propose
 from meshjoin.base.program import Base
 from meshjoin.deployment import FOR_EVER_MS, GATEWAY, Deployment, Lookup
 from meshjoin.scenario.manifest import sensor_table
@@ -61,24 +61,20 @@ def change_fleet(backend: Served, order: f.FleetOrder) -> f.FleetChange:
 
     def commit(proposal: Proposal, base: Base, now_ms: int) -> f.FleetChange | None:
         lookup, state = _change(base, now_ms, order.steps, origin)
-        moved = {str(s.node): now_ms for s in order.steps if isinstance(s, f.Move) and _place(s, origin)}
-        last_moved = (base.store.state(LAST_MOVED) or {}) | moved
+        if _needs_whole_fleet(base, order.steps, lookup):
+            base.desk.require_whole_fleet()
         if not lookup.rows:
-            if moved:  # this store may have lost a move, which that overrules
-                base.store.put_state(LAST_MOVED, last_moved)
+            if RESTATED in state:  # this store may have lost a change, which that overrules
+                base.store.put_state(RESTATED, state[RESTATED])
             changed_ms = [
                 each.loaded_ms + INSTALL_MS for each in base.store.table_versions() if each.name == FLEET
             ]
             return f.FleetChange(
                 version=None, applies_from_ms=max(changed_ms, default=0), first_windows_ms={}
             )
-        if set(changed_tables(base.deployment, lookup)) - {FLEET, GATEWAY}:  # a new one may end the wait
-            base.desk.require_whole_fleet()
         if not proposal.covers(propose(base, now_ms, lookup)):
             return None
-        version, first_windows_ms, _ = carry_out(
-            base, now_ms, lookup, proposal.queries, now_ms, state | {LAST_MOVED: last_moved}
-        )
+        version, first_windows_ms, _ = carry_out(base, now_ms, lookup, proposal.queries, now_ms, state)
         return f.FleetChange(
             version=version, applies_from_ms=now_ms + INSTALL_MS, first_windows_ms=first_windows_ms
         )
@@ -100,6 +96,17 @@ def change_fleet(backend: Served, order: f.FleetOrder) -> f.FleetChange:
     return change.model_copy(update={"unfit": misfits_on(host)})
 
 
+def _needs_whole_fleet(base: Base, steps: Sequence[f.Step], lookup: Lookup) -> bool:
+    """A battery does not. Nor does a gateway that comes or goes, unless a text would show it: no lost change
+    could then be dated before this one."""
+    changed = set(changed_tables(base.deployment, lookup))
+    return (
+        any(isinstance(step, f.Move | f.AddTable) for step in steps)
+        or not changed <= {FLEET, GATEWAY}
+        or any(changed.intersection(each.answerer.tables) for each in base.catalog.owing)
+    )
+
+
 def _change(
     base: Base, now_ms: int, steps: Sequence[f.Step], origin: Origin | None
 ) -> tuple[Lookup, dict[str, object]]:
@@ -116,7 +123,10 @@ def _change(
         return as_lookup([]), {}
     edits = _edits(deployment, now_ms, steps, origin)
     added = [node for node, each in edits.stations.items() if not each.is_absent and node not in present]
-    return edits.lookup, {MADE_ONCE: made | {digest: (now_ms, added)}} if edits.happens_once else {}
+    state: dict[str, object] = {MADE_ONCE: made | {digest: (now_ms, added)}} if edits.happens_once else {}
+    if edits.restated:
+        state[RESTATED] = (base.store.state(RESTATED) or {}) | dict.fromkeys(edits.restated, now_ms)
+    return edits.lookup, state
 
 
 def _would_give(
