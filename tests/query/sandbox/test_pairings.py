@@ -191,3 +191,55 @@ def test_nor_does_a_subquery_hide_a_tie_where_there_is_no_join(select):
 )
 def test_and_an_order_that_settles_it_is_admitted_there(select):
     assert not tie_in(select)
+
+
+SLOTS = "(SELECT node, {} AS ts, sum(mm) AS mm FROM rain GROUP BY node, {})"
+RISE = "SELECT node, ts, mm - lag(mm) OVER (PARTITION BY node ORDER BY ts) FROM "
+THEN_SOIL = f"{TOTALS} UNION ALL SELECT node, saturation FROM soil"
+
+
+@pytest.mark.parametrize(
+    ("select", "is_tied"),
+    [
+        (f"FROM {BOTH} ORDER BY node LIMIT 2", True),
+        (f"{BOTH[1:-1]} ORDER BY node LIMIT 2", True),
+        (f"WITH t AS {BOTH} SELECT node, last(v) FROM t GROUP BY node", True),
+        (f"FROM ({THEN_SOIL}) ORDER BY node LIMIT 2", True),
+        ("FROM (FROM rain WHERE mm > 9 UNION FROM rain WHERE mm < 1) ORDER BY node LIMIT 2", True),
+        ("FROM (FROM rain WHERE mm > 9 UNION FROM rain WHERE mm < 1) ORDER BY node, ts LIMIT 2", False),
+        (f"SELECT r.node, r.ts, mm {PAIRS} UNION ALL FROM {BOTH} ORDER BY node, ts LIMIT 2", False),
+        (f"SELECT r.node, r.ts, mm {PAIRS} EXCEPT FROM {BOTH} ORDER BY node, ts LIMIT 2", False),
+        (f"SELECT s.node, s.ts, mm {PAIRS} UNION ALL FROM {BOTH} ORDER BY node, ts LIMIT 2", True),
+        (f"{BOTH[1:-1]} ORDER BY 1, ts LIMIT 2", False),
+        (f"SELECT node, last(v ORDER BY ts) FROM {BOTH} GROUP BY node", False),
+        (f"SELECT node, max(v) AS most FROM {BOTH} GROUP BY node ORDER BY most, node LIMIT 2", False),
+        (f"FROM ({THEN_SOIL}) ORDER BY total, node LIMIT 2", False),
+        (f"{THEN_SOIL} ORDER BY total, node LIMIT 2", False),
+        (f"FROM (SELECT node, mm FROM rain INTERSECT {TOTALS}) ORDER BY node LIMIT 2", False),
+        (
+            f"FROM ({TOTALS} UNION BY NAME SELECT max(mm) AS m, node FROM rain GROUP BY 2) ORDER BY m, node LIMIT 2",
+            False,
+        ),
+        (
+            "SELECT 'r' AS k, r.node, r.ts, mm FROM rain r UNION SELECT 's', s.node, s.ts, saturation FROM soil s "
+            "ORDER BY node, ts LIMIT 2",
+            False,
+        ),
+    ],
+)
+def test_a_tie_within_one_part_of_a_union_is_found(select, is_tied):
+    assert bool(tie_in(select)) == is_tied
+
+
+@pytest.mark.parametrize(
+    ("time", "slot", "is_tied"),
+    [
+        ("min(ts)", "ts // 10000", False),
+        ("max(ts)", "ts // 10000", False),
+        ("min(ts)", "ts // 10000 + mm", True),
+        ("min(ts) FILTER (mm > 5)", "ts // 10000", True),
+        ("count(ts)", "ts // 10000", True),
+    ],
+)
+def test_the_first_time_of_a_slot_tells_it_from_the_others(time, slot, is_tied):
+    assert bool(tie_in(RISE + SLOTS.format(time, slot))) == is_tied

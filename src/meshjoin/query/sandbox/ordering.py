@@ -10,7 +10,7 @@ other reading may change DuckDB's plan, and so break them another way: see `stea
 
 from collections.abc import Collection, Iterator, Mapping
 from dataclasses import dataclass, field, replace
-from functools import cache
+from functools import cache, cached_property
 
 import pyarrow as pa
 
@@ -42,6 +42,7 @@ class Columns:
     tables: Mapping[str, pa.Table] = field(default_factory=dict)  # then also `nodes` and the lookup tables
     owners: Mapping[tuple[str, str], str] = field(default_factory=dict)  # by name and alias: see `Joined`
     has_join: bool = True  # anywhere in the query. With none, rows are always met in one order
+    is_in_union: bool = False  # then no other is looked into: each might double the work
 
 
 def check_ordering(query: Node, columns: Columns) -> None:
@@ -113,10 +114,14 @@ class Block:
 
     def settles(self, keys: list[Node], values: list[Node], before_grouping: bool = False) -> bool:
         """Whether rows that agree in all the keys must agree in all the values."""
+        if not self._each_part_settles(keys, values):
+            return False
+        is_one_group = self._is_grouped and not before_grouping
+        if is_one_group and len(self._query.get("group_sets", [])) <= 1:
+            keys = [*keys, *(group for group in self.groups if any(_dates(key, group) for key in keys))]
         names = {column_name(key) for key in keys}
         has_node = not names.isdisjoint(self._columns.identifying)
         shapes = [_shape(key) for key in keys]
-        is_one_group = self._is_grouped and not before_grouping
         loose = [
             column for value in (self.groups if is_one_group else values) for column in _loose(value, shapes)
         ]
@@ -135,15 +140,46 @@ class Block:
 
         return (is_one_group and all(map(is_fixed, self.groups))) or all(map(is_fixed, values))
 
+    def _each_part_settles(self, keys: list[Node], values: list[Node]) -> bool:
+        """Rows that tie within one part of a UNION tie in the whole. Between parts, it has the doubt."""
+        return all(
+            part._fixes_items(self._items_of(part, keys), self._items_of(part, values))
+            for part in self._parts
+            if part._is_plain
+        )
+
+    @cached_property
+    def _parts(self) -> list["Block"]:
+        """Of a UNION by position."""
+        selects = _united(self._query) if self._query["type"] != "SELECT_NODE" else ()
+        return [Block(each, replace(self._columns, is_in_union=True), self._defined) for each in selects]
+
+    def _items_of(self, part: "Block", items: list[Node]) -> list[Node]:
+        """Those in the same places. Beside a star, only the first part's are known."""
+        meant = [*items, *(each for item in items if column_name(item) for each in self._shown_as(item))]
+        if part.outputs is self.outputs:
+            return meant
+        if any(each["class"] == "STAR" for each in (*self.outputs, *part.outputs)):
+            return []
+        shapes = list(map(_shape, meant))
+        return [its for own, its in zip(self.outputs, part.outputs, strict=False) if _shape(own) in shapes]
+
     def may_have(self, name: str) -> bool:
         return bool(self._shown_as(_column(name)))
 
     def _fixes(self, known: frozenset[str], name: str) -> bool:
         keys = [each for key in sorted(known) for each in self._shown_as(_column(key))]
+        values = self._shown_as(_column(name)) if name else self.outputs
+        return self._each_part_settles(keys, values) if self._parts else self._fixes_items(keys, values)
+
+    def _fixes_items(self, keys: list[Node], items: list[Node]) -> bool:
         modifiers = {modifier["type"]: modifier for modifier in self._query.get("modifiers", [])}
-        if modifiers.get("LIMIT_MODIFIER", {}).get("limit", {}).get("literal", {}).get("text") == "1":
+        if (
+            not items
+            or modifiers.get("LIMIT_MODIFIER", {}).get("limit", {}).get("literal", {}).get("text") == "1"
+        ):
             return True
-        ways = [self._shown_as(_column(name)) if name else self.outputs]
+        ways = [items]
         if on := modifiers.get("DISTINCT_MODIFIER", {}).get("distinct_on_targets"):
             ways.append(list(map(self.resolved, on)))
         if numbering := _first_of_each(self._query.get("qualify", {})):
@@ -162,7 +198,7 @@ class Block:
     @property
     def _is_plain(self) -> bool:
         """It numbers no rows, by which an outer query could keep one of each node."""
-        has_table = bool(self._pairing.measured or self._pairing.others)
+        has_table = bool(self._pairing.measured or self._pairing.others or self._parts)
         return has_table and not any(part.get("class") == "WINDOW" for part in own_parts(self._query))
 
     def _joined(self, table: Node) -> Joined | None:
@@ -173,7 +209,8 @@ class Block:
             return Opaque(list(map(fold_case, renamed)))
         if inner := next((node for node in walk(table.get("subquery") or common) if "cte_map" in node), None):
             others = {key: value for key, value in self._defined.items() if key != name}
-            if inner["type"] == "SELECT_NODE":
+            is_opaque = self._columns.has_join or self._columns.is_in_union or inner.get("modifiers")
+            if inner["type"] == "SELECT_NODE" or not is_opaque:
                 return Block(inner, self._columns, others)
             first = next(node for node in _branches(inner) if node["type"] == "SELECT_NODE")
             return Opaque([_alias(each) or column_name(each) for each in first["select_list"]])
@@ -237,6 +274,25 @@ def _branches(query: Node) -> Iterator[Node]:
     yield query
     for branch in query.get("children", [query["left"]] if "left" in query else []):
         yield from _branches(branch)
+
+
+def _united(query: Node) -> Iterator[Node]:
+    """The SELECTs whose rows are all in its answer."""
+    if query["type"] == "SELECT_NODE":
+        yield query
+    elif query.get("setop_type") == "UNION":
+        for part in query.get("children") or [query["left"], query["right"]]:
+            if part["type"] == "SELECT_NODE" or not part.get("modifiers"):
+                yield from _united(part)
+
+
+def _dates(key: Node, group: Node) -> bool:
+    """Whether it is the first or last `ts` of a group that goes by that alone. No two of those share it."""
+    times = [argument["expression"] for argument in key.get("arguments", [])]
+    is_extreme = key["class"] == "FUNCTION" and function_name(key) in ("min", "max") and not key.get("filter")
+    return (
+        is_extreme and list(map(column_name, times)) == ["ts"] and not any(_loose(group, [_shape(times[0])]))
+    )
 
 
 def own_parts(node: Node) -> Iterator[Node]:

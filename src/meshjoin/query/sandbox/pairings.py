@@ -42,7 +42,7 @@ class Pairing:
         other: Callable[[Node], Joined | None],
     ) -> "Pairing":
         measured, others = {}, {}
-        for table in _multiplying(select.get("from_table", {})) if tables else ():
+        for table in _multiplying(select["from_table"]) if tables and "from_table" in select else ():
             name, alias = fold_case(table.get("table_name", "")), _alias_of(table)
             if joined := other(table):
                 others[alias] = joined
