@@ -237,6 +237,7 @@ def test_a_later_move_overrules_it(restored, gateway):
         (lambda life: submit(life, TOTAL), [100], {"total": 540_000}),
         (lambda life: submit(life, PROBES), [100], {"probes": 540_000}),
         (lambda life: load(life, 8), [100], {}),
+        (lambda life: (load(life, 8), submit(life, LIMITED)), [100], {"limited": 540_000}),
         (lambda life: change(life, lambda fleet: fleet.add(60, "gateway", (50, 50))), [400, 100], {}),
     ],
 )
@@ -254,6 +255,7 @@ def test_it_keeps_its_time_whatever_else_has_been_repeated(restored, gateway, re
 def test_and_so_it_does_for_a_query_whose_table_has_been_loaded_since(restored, gateway):
     load(restored, 8)
     submit(restored, LIMITED)
+    load(restored.at(410), 9)
     restored.meet(gateway)
     assert node_4(restored).x == 300
     promised(times_s(restored) == [100], restored.notices)

@@ -96,6 +96,7 @@ def test_a_text_that_cannot_run_on_it_does_not_keep_it_away(tmp_path, first, the
         life.meet(gateway)
         assert (times_s(life), node_4(life).static["plot"]) == ([10, 100, 110], "Weir")
         assert "numbered could not run on that fleet" in life.notices
+        assert ("query numbered" in life.warnings) == (state == "paused")
     with life_of(tmp_path / "again", 410, gateway) as life:
         run(life, 410, 415)
         assert life.base.catalog.latest("numbered").state == state

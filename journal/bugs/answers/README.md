@@ -83,6 +83,8 @@
 | [edited-settings-change-the-past](edited-settings-change-the-past.md) | An edited precision or origin changed rows that had been published | An origin cannot be corrected after the first start. |
 | [unpivot-loses-place-and-time](unpivot-loses-place-and-time.md) | `node` and `ts` gained no place or time through `UNPIVOT`, or an alias that was used again | Those rows have more columns. |
 | [at-once-forgets-stored-readings](at-once-forgets-stored-readings.md) | A query that began at once left out readings that the base had stored | One more read of the store for each load. |
+| [union-hides-an-open-order](union-hides-an-open-order.md) | A `UNION` hid an order that left ties | Those texts are refused. |
+| [first-time-of-a-slot-is-taken-to-tie](first-time-of-a-slot-is-taken-to-tie.md) | An order by the first time of each slot was refused | None. |
 | [with-hides-an-open-order](with-hides-an-open-order.md) | `WITH` hid an order that left ties | Those texts are refused. |
 | [last-gauge-of-a-threshold-loses-its-rows](last-gauge-of-a-threshold-loses-its-rows.md) | A retired gauge lost its rows if those that stayed shared one threshold | One more fragment in the plan, for that leaver's windows. |
 | [restart-believes-a-slow-clock](restart-believes-a-slow-clock.md) | A base that restarted believed a clock that had leapt back | 503 while the only gateway disagrees. |

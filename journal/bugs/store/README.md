@@ -111,6 +111,9 @@
 | [status-is-well-with-a-member-cut-off](status-is-well-with-a-member-cut-off.md) | `standby status` exited with 0 while a member was cut off | A deployment with a gateway on a serial port no longer gets exit code 0, since that machine cannot be lost. |
 | [stuck-learner-keeps-the-third-machine-out](stuck-learner-keeps-the-third-machine-out.md) | A learner that never started kept the third machine out | If two machines join at once, a slow one may have to begin again. |
 | [abandoned-log-lets-a-removed-user-in](abandoned-log-lets-a-removed-user-in.md) | A log that the base had gone on without let a removed user in | One more small file in the folder. |
+| [lost-column-undoes-a-correction](lost-column-undoes-a-correction.md) | A lost change of a column undid a later correction | Such a move waits for a gateway. |
+| [revived-query-vetoes-a-fleet-change](revived-query-vetoes-a-fleet-change.md) | A query that a restore revived kept a change of the fleet from coming back | That query is paused. |
+| [new-gateway-misdates-a-fleet-change](new-gateway-misdates-a-fleet-change.md) | A gateway that was added after a restore put off a lost change of the fleet | With a query of `nodes`, that waits for a gateway. |
 | [lost-move-undoes-a-later-move](lost-move-undoes-a-later-move.md) | A lost move undid a later move back | A move that changes nothing is a commit. |
 | [new-having-after-a-battery-change-cuts-long-totals](new-having-after-a-battery-change-cuts-long-totals.md) | A new battery and then a new HAVING cost a long total its earlier panes | The evidence of the windows that are under way is stored once more at each such change. |
 | [old-backup-drops-users-silently](old-backup-drops-users-silently.md) | An earlier release's backup came back with no users, and no word of it | With such a backup and such a log, users still need `--keep-users`. |

@@ -10,6 +10,6 @@
 
 **Test.** `tests/service/test_lost_fleet.py::test_a_change_that_would_put_it_off_is_refused_until_then_even_after_a_restart`, `test_it_keeps_its_time_whatever_else_has_been_repeated`
 
-**Cost.** No question can be asked until a gateway connects. A new gateway still puts the move off if a query reads the table `nodes`.
+**Cost.** No question can be asked until a gateway connects. A query of the table `nodes` was [dealt with later](new-gateway-misdates-a-fleet-change.md).
 
 **Tried and failed.** Nothing.

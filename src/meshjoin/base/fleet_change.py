@@ -76,18 +76,21 @@ def carry_out(
     planned: Mapping[str, Query] = {},
     at_ms: int | None = None,
     state: Mapping[str, object] = {},
-    unfit: Collection[str] = (),
+    unfit: Mapping[str, str] = {},
 ) -> TableChange:
     """Raises StoreError, and then nothing has changed. Otherwise the base must be rebuilt at once.
 
     It may be dated back to `at_ms`, if nothing has been reported since. `state` is committed with it.
-    The `unfit` texts stop then. A query whose newest text is one of them is paused."""
+    The `unfit` texts stop then. A query whose newest text is one of them is paused, with that reason."""
     at_ms = now_ms if at_ms is None else at_ms
     table, before, store = base.catalog.next_version(at_ms, FLEET, lookup), base.deployment, base.store
     texts = base.desk.texts_reading(at_ms, set(changed_tables(before, lookup)))
     stopped = _stopped(texts, unfit)
     records, first_windows_ms = base.desk.renewals(at_ms, [e for e in texts if e not in stopped], table)
-    records += [ended_by(e.record, at_ms)._replace(paused=e.record.state == "running") for e in stopped]
+    for old in (each.record for each in stopped):
+        records.append(
+            ended_by(old, at_ms)._replace(paused=old.state == "running", reason=unfit.get(old.sql))
+        )
     moved = {new.node for old, new in _pairs(before, lookup) if old and (old.x, old.y) != (new.x, new.y)}
     base.save(now_ms)
     with store.transaction(now_ms):

@@ -92,7 +92,9 @@ class Rollback:
         """What is otherwise there, unless it is known to have been set since."""
         own, theirs = self._present(), receipt.digests
         names = {name for name in own | (theirs or {}) if theirs is None or own.get(name) != theirs.get(name)}
-        touched = {name for name in names - self._first_queries if own.get(name) != self._at_first.get(name)}
+        latest = {each.name: each for each in self._store.queries() if each.admitted}.values()
+        by_itself = self._first_queries | {f"query {e.name}" for e in latest if e.paused and e.reason}
+        touched = {name for name in names - by_itself if own.get(name) != self._at_first.get(name)}
         added_s = {f"user {user.name}": user.added.timestamp() for user in self._store.read(stored_users)}
         names -= {name for name, at_s in added_s.items() if at_s > receipt.unix_s or name in touched}
         return names if names & added_s.keys() else names - touched  # a removed user may have touched them
