@@ -217,12 +217,13 @@ THEN_SOIL = f"{TOTALS} UNION ALL SELECT node, saturation FROM soil"
         (f"{THEN_SOIL} ORDER BY total, node LIMIT 2", False),
         (f"FROM (SELECT node, mm FROM rain INTERSECT {TOTALS}) ORDER BY node LIMIT 2", False),
         (
-            f"FROM ({TOTALS} UNION BY NAME SELECT max(mm) AS m, node FROM rain GROUP BY 2) ORDER BY m, node LIMIT 2",
+            f"FROM ({TOTALS} UNION BY NAME SELECT max(mm) AS m, node FROM rain GROUP BY 2) "
+            "ORDER BY m, node LIMIT 2",
             False,
         ),
         (
-            "SELECT 'r' AS k, r.node, r.ts, mm FROM rain r UNION SELECT 's', s.node, s.ts, saturation FROM soil s "
-            "ORDER BY node, ts LIMIT 2",
+            "SELECT 'r' AS k, r.node, r.ts, mm FROM rain r UNION SELECT 's', s.node, s.ts, saturation "
+            "FROM soil s ORDER BY node, ts LIMIT 2",
             False,
         ),
     ],
