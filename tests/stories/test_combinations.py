@@ -9,3 +9,8 @@ from tests.support.combinations import problems
 @pytest.mark.parametrize("seed", [*range(1, 13), 25, 1069, 3037, 11_000, 11_007, 50_056, 60_105])
 def test_every_report_is_exact_and_every_window_is_completed(seed):
     assert not problems(seed)
+
+
+@pytest.mark.slow
+def test_a_leaver_that_gives_digests_for_an_old_text_has_said_nothing_for_a_new_one():
+    assert not problems(70_574)

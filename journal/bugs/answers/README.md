@@ -19,6 +19,7 @@
 | [interval-beside-a-window-function](interval-beside-a-window-function.md) | An `INTERVAL` beside a window function that is ordered by `ts` became milliseconds | A text is bound once more for each such interval, and may have at most 40 of them. |
 | [join-by-type](join-by-type.md) | A join of one of DuckDB's internal types was admitted, and returned corrupt values | None. |
 | [leaver-is-blamed-for-its-partner](leaver-is-blamed-for-its-partner.md) | A retired gauge was left out whole for its partner's gap | The partner is named, and its other rows are provisional. |
+| [leavers-digest-passes-for-empty](leavers-digest-passes-for-empty.md) | A retired gauge's readings vanished from a join's last revision, unnamed | None. |
 | [long-summary-hides-a-dead-sensor](long-summary-hides-a-dead-sensor.md) | Flags and totals of several rounds never listed a dead sensor in `no_reading` | A bit or a few in a batch that has a blank source as such a window ends. |
 | [lost-write-at-the-oldest-record](lost-write-at-the-oldest-record.md) | A write that the flash confirmed and did not keep can make overwritten readings pass for a pause | The format of the flash changes, but not the size of a record. |
 | [name-with-two-meanings](name-with-two-meanings.md) | A name that DuckDB binds to something else was pushed down, and complete windows were wrong | Such conditions are left to the base. |

@@ -124,6 +124,7 @@ class Intake:
             rolled = tuple(
                 each if output in given else each._replace(parts=())
                 for output in plan.rolling_windows(end_ms)
+                if plan.sides(output[0], plan.number_of[fact.node])  # a leaver is silent in a newer text
                 for each in self._rolled(edition, *output, sections, {plan.number_of[fact.node]: station})
             )
             coverage = Coverage(end_ms - plan.round_ms, end_ms, {}, (station,), (), {}, {}, {}, (), rolled)
