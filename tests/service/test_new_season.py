@@ -9,10 +9,12 @@ import pytest
 from meshjoin.serve.client import Client
 from meshjoin.serve.routes import exports
 from meshjoin.service.folder import CONFIG_NAME, Folder
+from meshjoin.service.restored import start_empty_store
 from tests.support.commands import meshjoin
+from tests.support.copies import lose_every_copy
 from tests.support.deployments import commands, once, ports, showers
 from tests.support.releases import KILLED_MS, unpack
-from tests.support.sites import life_of, new_site
+from tests.support.sites import Gateway, life_of, new_site
 
 
 def commission(site, at_s):
@@ -102,3 +104,13 @@ def test_a_running_base_takes_that_date_up_when_it_comes_and_misses_no_window(tm
         assert log.read_text().count("Commands meshjoin status") == 3
         ends_ms = [each.window_end_ms for each in client.reports(query="flash_flood") if not each.revision]
         assert ends_ms == list(range(ends_ms[0], ends_ms[-1] + 1, 30_000))
+
+
+def test_a_base_that_starts_empty_does_not_wait_for_the_next_season(tmp_path):
+    next_start_ms(site := new_site(tmp_path), 1_000)
+    commission(site, 90_000)
+    lose_every_copy(site)
+    start_empty_store(Folder.open(site))
+    with life_of(site, 2_000, Gateway()) as life, life.base.store.transaction(life.now_ms):
+        owed_ms = life.base.catalog.owing[0].next_start_ms
+    assert next_start_ms(site, 3_000) == owed_ms < 2_200_000

@@ -8,6 +8,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
+from datetime import timedelta
 from functools import partial
 from random import Random
 
@@ -466,3 +467,16 @@ def test_an_older_release_commits_nothing_once_a_standby_has_begun_to_migrate(ba
         b.start().caught_up()
     with pytest.raises(Deposed):
         a.follower.append(SharedEntry(Entry.after(head.position, 0, b""), head.version, 0))
+
+
+def test_a_standby_knows_when_the_first_season_began_so_that_its_exports_reach_back(bases):
+    a, b, _ = bases
+    b.stop()
+    with closing(a.folder.open_store()) as store:
+        a.folder.keep_warm_up(store)
+    later = b.folder.config.commissioned + timedelta(days=1)
+    folder = Folder(b.folder.path, b.folder.config.model_copy(update={"commissioned": later}))
+    loop = StandbyLoop(folder, folder.roster)
+    with closing(loop.follower):
+        loop.start()
+    assert loop.deployment.settings.first_switched_on_ms == a.folder.deployment.settings.switched_on_ms

@@ -11,6 +11,7 @@
 | [dead-sensor-starves-questions](dead-sensor-starves-questions.md) | One sensor that was dead from the start kept every question waiting for ever | In air that is always full, a question takes one turn of the backlog in a minute. |
 | [dead-source-lengthens-floods](dead-source-lengthens-floods.md) | One dead source made a whole district send the same readings again and again | If such a source lives after all, it needs a routed request or a later flood for its older readings. |
 | [dense-mesh-never-settles](dense-mesh-never-settles.md) | Where a hundred nodes all heard each other, the roll was called every 4.6 s for ever | If two calls in a row are lost in busy air, the third comes 4.6 s later than it did. |
+| [empty-start-waits-for-next-season](empty-start-waits-for-next-season.md) | With the next season's date entered, `--start-empty` reported nothing until then | Until the date, batteries count as new at `start`. If the mesh has never run, its windows name every source. |
 | [first-answer-after-a-restart-is-late](first-answer-after-a-restart-is-late.md) | A query's first report after a restart of the base came just past its deadline | In a live run, such a window waits for its sources for 49 s, where it was 58 s. |
 | [gone-source-of-dropped-query](gone-source-of-dropped-query.md) | A gauge whose query was dropped while it slept came back unnoticed | None beyond that. |
 | [hellos-are-given-full-frames](hellos-are-given-full-frames.md) | On a slow radio with long frames, a mesh of 60 had no tree when its first windows fell due | None. |

@@ -139,14 +139,21 @@ class Folder:
         if stored_ms == settings.warmup_ms:
             return
         if stored_ms is not None and stored_ms <= store.written_ms:
-            self.deployment = replace(self.deployment, settings=replace(settings, first_warmup_ms=stored_ms))
+            self.deployment = warmed_up_at(self.deployment, stored_ms)
         else:
             with suppress(StoreError):
                 store.put_state(WARMED_UP, settings.warmup_ms)
 
-    def keep_season(self, store: Store, now_ms: int) -> float:
-        """After `keep_warm_up`. The running season stays until a new one's date has come. Returns its end."""
+    def keep_season(self, store: Store, now_ms: int, has_run: bool) -> float:
+        """After `keep_warm_up`. The running season stays until a new one's date has come. Returns its end.
+
+        If the deployment `has_run`, and its store has forgotten since when, that is taken to be `start`."""
         settings = self.deployment.settings
+        if has_run and settings.first_warmup_ms is None and now_ms < settings.switched_on_ms:
+            self.deployment = warmed_up_at(self.deployment, settings.age_ms(settings.warmup_ms))
+            settings = self.deployment.settings
+            with suppress(StoreError):
+                store.put_state(WARMED_UP, settings.first_warmup_ms)
         if settings.first_warmup_ms is None:
             return math.inf
         if settings.switched_on_ms <= now_ms:
@@ -155,8 +162,7 @@ class Folder:
                     store.put_state(_SEASON, settings.switched_on_ms)
             return math.inf
         running = self.switched_on_at(store.state(_SEASON) or settings.first_switched_on_ms)
-        kept = replace(running.settings, first_warmup_ms=settings.first_warmup_ms)
-        self.deployment = replace(running, settings=kept)
+        self.deployment = warmed_up_at(running, settings.first_warmup_ms)
         return settings.switched_on_ms
 
     def mark_the_rest(self, store: Store) -> None:
@@ -210,6 +216,13 @@ class Folder:
         with closing(self.open_store(may_create=True)):
             disk.sync(*(self.path / "deployment").rglob("*"), self.path / "deployment")
         disk.put(self.path / CONFIG_NAME, self.config.as_toml().encode())
+
+
+def warmed_up_at(deployment: Deployment, first_ms: int | None) -> Deployment:
+    settings = deployment.settings
+    if first_ms is None or first_ms == (settings.first_warmup_ms or settings.warmup_ms):
+        return deployment
+    return replace(deployment, settings=replace(settings, first_warmup_ms=first_ms))
 
 
 def _as_known(scenario: Scenario, folder: Path) -> Scenario:

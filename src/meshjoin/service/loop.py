@@ -123,7 +123,7 @@ class Loop(BaseLoop):
         self.now_ms = now_ms = self._clock.now_ms()
         folder = self._folder
         with closing(folder.open_store()) as store:
-            self.next_season_ms = folder.keep_season(store, now_ms)
+            self.next_season_ms = folder.keep_season(store, now_ms, bool(store.state(MAY_LACK_FLEET)))
             self.deployment = with_changes(folder.deployment, store.table_versions())
             if self._is_first_life:  # so that it is not taken for a return from an outage
                 with suppress(StoreError), store.transaction(now_ms):

@@ -27,7 +27,7 @@ from meshjoin.service.alone import allow_alone
 from meshjoin.service.base_loop import Stopping
 from meshjoin.service.clock import WallClock
 from meshjoin.service.deposit import Deposit
-from meshjoin.service.folder import CONFIG_NAME, Folder
+from meshjoin.service.folder import CONFIG_NAME, WARMED_UP, Folder, warmed_up_at
 from meshjoin.service.listening import record_address
 from meshjoin.service.loop import Loop
 from meshjoin.standby.barrier import Barrier
@@ -165,6 +165,7 @@ class StandbyLoop(Loop):
         """Planning the queries would be nine tenths of a takeover."""
         if (position := self.follower.position) != self._noted[0]:
             store = self._folder.open_store()  # which also checks that the folder is the deployment's
+            self.deployment = warmed_up_at(self.deployment, store.state(WARMED_UP))
             if (version := (store.catalog_version, store.next_table_version)) != self._noted[1]:
                 before = self.deployment
                 self.deployment = with_changes(before, store.table_versions())
