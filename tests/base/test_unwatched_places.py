@@ -6,6 +6,7 @@ import pytest
 
 from meshjoin.alarms import records
 from meshjoin.alarms.model import Rule
+from meshjoin.emulator.board import MESHJOIN
 from tests.support.fleet import change
 from tests.support.growing import alarms_at, growing
 from tests.support.mesh import DRY, STORM, Mesh, deployment_of, summary
@@ -216,3 +217,51 @@ def test_a_gauge_that_is_retired_elsewhere_keeps_only_its_own_place_unknown(sele
     change(mesh.run_to(400), lambda fleet: fleet.retire(3))
     mesh.run_to(700).measure(**DRY)
     assert [each.place["p"] for each in mesh.run_to(900).base.store.read(records.open_alarms)] == [unknown]
+
+
+@pytest.mark.parametrize("limit", ["", "ORDER BY 1 LIMIT 9"], ids=["traced", "untraced"])
+@pytest.mark.parametrize("old", ["dead", "retired early", "sound"])
+def test_a_new_gauge_gives_no_all_clear_for_the_time_before_it(old, limit):
+    deployment = deployment_of("base", "rain rain", seconds=2_400)
+    base, first, second = deployment.stations
+    mesh = Mesh(replace(deployment, stations=(base, first, replace(second, y=first.y))))
+    mesh.with_software(replace(MESHJOIN, base="tests.support.fleet:WithoutTheLast"))
+    mesh.not_sampling(1, 1_000, 9_000 * (old == "dead")).not_sampling(2, 0, 1_400)
+    select = f"SELECT x FROM rain GROUP BY x HAVING sum(mm) > 400 {limit}"
+    mesh.running(summary("wet", select, "HOPPING (SIZE 10 MINUTES, ADVANCE BY 1 MINUTES)")).measure(**STORM)
+    mesh.base.alarms.set_rule(mesh.simulation.now_ms, "wet", Rule(place=["x"]))
+    if old == "retired early":
+        change(mesh.run_to(1_000), lambda fleet: fleet.retire(1))
+    change(mesh.run_to(1_400), lambda fleet: fleet.replace(1, 2))
+
+    def told(until_s):
+        return [
+            e.change for e in mesh.run_to(until_s).base.store.read(records.events) if e.alarm.rule == "wet"
+        ]
+
+    assert "cleared" not in told(2_100) and ("unknown" in told(2_100)) == (old != "sound")
+    mesh.measure(**DRY)
+    assert told(2_500)[-1] == "cleared"
+
+
+@pytest.mark.parametrize(
+    "rest, is_needed",
+    [
+        ("LEFT JOIN soil s ON s.x = r.x WHERE mm > 5", False),
+        ("WHERE mm > 5 OR EXISTS (FROM soil s WHERE s.x = r.x AND saturation > 90)", False),
+        ("WHERE mm > 5 AND NOT EXISTS (FROM soil s WHERE s.x = r.x AND saturation < 9)", False),
+        ("WHERE mm > 5 AND EXISTS (FROM soil s WHERE s.x = r.x)", True),
+        ("LEFT JOIN soil s ON s.x = r.x WHERE mm > 5 AND saturation > 90", True),
+    ],
+)
+def test_a_table_that_a_new_text_adds_blinds_a_place_only_if_it_is_needed(rest, is_needed):
+    mesh = Mesh(deployment_of("base", "rain", "rain soil"))
+    mesh.running(summary("wet", "SELECT node FROM rain WHERE mm > 5")).measure(**STORM)
+    mesh.base.alarms.set_rule(mesh.simulation.now_ms, "wet", Rule(place=["node"]))
+    assert (
+        mesh.run_to(300)
+        .base.desk.replace(300_000, summary("wet", f"SELECT r.node FROM rain r {rest}"))
+        .admitted
+    )
+    mesh.run_to(415).measure(**DRY)
+    assert [each.nodes for each in mesh.run_to(700).base.store.read(records.open_alarms)] == [[1]] * is_needed

@@ -112,3 +112,8 @@ def test_a_measure_that_turns_null_gives_no_all_clear_but_one_that_always_was_do
     mesh.measure(at=[GAUGE], rain=0)
     assert story(mesh.run_to(3_060))[-1] == "cleared" and "escalated" not in story(mesh)
     mesh.keeps_every_promise()
+
+
+def test_the_last_seconds_of_a_long_lapse_count_too():
+    mesh = flood(TOTAL.replace("400", "40"), "TUMBLING (SIZE 1 MINUTES)", 1_320, 1_640)
+    assert story(mesh.run_to(1_800)) == ["raised", "unknown", "known"]

@@ -12,6 +12,7 @@
 | [dormant-node-is-silent-at-once](dormant-node-is-silent-at-once.md) | A dormant node's first failed ping could raise its alarm | A dormant node that has died is an alarm five minutes later than before. |
 | [dropped-draft-raises-alarms](dropped-draft-raises-alarms.md) | A dropped draft raised alarms for a later query of its name | None. |
 | [eased-alarm-turns-severe-untold](eased-alarm-turns-severe-untold.md) | An alarm that was answered after it had eased turned severe again untold | A value that wavers about a threshold asks once more, if it was answered below it. |
+| [end-of-a-lapse-clears-a-flood](end-of-a-lapse-clears-a-flood.md) | The window with the last seconds of a long lapse gave the all-clear | None. |
 | [ended-alarm-hides-a-new-flood](ended-alarm-hides-a-new-flood.md) | An alarm that had ended took in a flood that came after it | None. |
 | [exercise-passes-for-real](exercise-passes-for-real.md) | An emulator on another machine gave Actual alerts | The gateway's protocol has one more message, which real gateways never send. |
 | [failing-receiver-is-cleared-untold](failing-receiver-is-cleared-untold.md) | Setting a failing receiver again cleared its alarm | None. |
@@ -44,6 +45,7 @@
 | [probe-alone-passes-for-a-watched-place](probe-alone-passes-for-a-watched-place.md) | A join's alarm cleared when the place's only gauge was retired | After a restart, the earlier text's sources are traced once more, on the base's loop. |
 | [refused-rule-starts-its-query](refused-rule-starts-its-query.md) | A request to set a rule could fail after its first commit | If a report comes during the request, its rows are read on the base's loop. |
 | [repeated-acknowledgement-covers-escalation](repeated-acknowledgement-covers-escalation.md) | An act covered an escalation that its maker had never seen | A user who names no event cannot make the very same act again after an escalation. |
+| [replaced-dead-gauge-clears-a-flood](replaced-dead-gauge-clears-a-flood.md) | Replacing a dead gauge gave the all-clear in a flood | A new place's first alarm cannot clear until its gauge has served a whole window. |
 | [restart-clears-lost-gateway](restart-clears-lost-gateway.md) | A restart cleared the alarm of a gateway that was still lost | An only gateway that hears nobody for a minute is now an alarm too. |
 | [restarts-keep-an-alert-firing](restarts-keep-an-alert-firing.md) | Frequent takeovers kept ended alerts firing | A commit every 10 s while an alert is younger than six minutes. |
 | [retired-stranger-keeps-alarms-open](retired-stranger-keeps-alarms-open.md) | Retiring one gauge kept other places' alarms open for good | None. A place from the far side of a `LEFT JOIN` is still guessed at, on the safe side. |
@@ -64,6 +66,7 @@
 | [unnamed-act-covers-the-unseen](unnamed-act-covers-the-unseen.md) | An act that named no event covered an escalation that its maker had not seen | A bare `alarm ack N` is refused for an alarm that has got worse, even if its maker has seen that. |
 | [unread-windows-clear-a-late-flood](unread-windows-clear-a-late-flood.md) | Windows that had not read a place helped to clear its late flood | None. |
 | [upgrade-raises-an-actual-advisory-alarm](upgrade-raises-an-actual-advisory-alarm.md) | After an upgrade, an extreme exercise was raised as a real advisory | Such a flood may be told as worse than it was. |
+| [wider-text-never-clears](wider-text-never-clears.md) | After a text gained an optional table, places with no source of it never cleared | None. |
 | [wipe-forgets-another-texts-matches](wipe-forgets-another-texts-matches.md) | After a wipe, a run of matches did not reach from one text into the next | None. |
 | [wipe-joins-two-showers](wipe-joins-two-showers.md) | After a wipe, separate showers raised an alarm | None. |
 | [wipe-tells-a-flood-again](wipe-tells-a-flood-again.md) | After a wipe, a flood that had cleared is told again (open) | None. |

@@ -86,9 +86,13 @@ class AlarmTrial:
         span = report.window_start, report.window_end
         for node in nodes & self._scenario.readings.keys():
             ts, kind = self._scenario.readings[node].ts, deployment.stations[deployment.index_of[node]].kind
-            gap_ms = np.diff([max(span[0], 0) - 1, *ts[slice(*ts.searchsorted(span))], span[1]]).max() - 1
+            first, last = ts.searchsorted(span)
+            gaps_ms = np.diff([max(span[0], 0) - 1, *ts[first:last], span[1]]) - 1
+            gap_ms = gaps_ms.max()
+            if gaps_ms[0] >= deployment.settings.tables[kind].period_ms:  # it is measured from its own start
+                gaps_ms[0] += span[0] - (ts[first - 1] if first else 0)
             least_ms = max(3 * deployment.settings.tables[kind].period_ms, 30_000)
-            if gap_ms >= np.clip((span[1] - span[0]) // 20, least_ms, 2 * least_ms):
+            if gaps_ms.max() >= np.clip((span[1] - span[0]) // 20, least_ms, 2 * least_ms):
                 may.add(node)
             if gap_ms >= SURE_LAPSES * least_ms:
                 must.add(node)

@@ -31,6 +31,7 @@ from meshjoin.base.alarms.places import (
     Origins,
     Reach,
     Sighting,
+    begins_late,
     may_be_blind,
     site_of,
 )
@@ -291,7 +292,7 @@ class Alarms:
 
     def _judge(self, cause: Cause, entry: Entry, report: Report, sighting: Sighting, end_ms: int) -> None:
         name, rule, query = entry.record.name, sighting.rule, entry.query
-        window, length_ms = (end_ms, report.query_id), report.window_end - report.window_start
+        window, span = (end_ms, report.query_id), (report.window_start, report.window_end)
         timeline, matches = (
             Timeline(self._store, name, rule, self._past(name, rule), window),
             sighting.matches,
@@ -306,7 +307,7 @@ class Alarms:
         )
         known_nulled = ((node, is_whole) for node, is_whole in (earlier.nulled if earlier else ()))
         nulled = sorted(nulled_sources(entry, report, self._ledger()).union(known_nulled))
-        why_blind = self._blindness(entry, sighting, alarms, length_ms, is_exercise, nulled)
+        why_blind = self._blindness(entry, sighting, alarms, span, is_exercise, nulled)
         doubts = sighting.doubts(report, lapsed, alarms, why_blind)
         before_ms = query.windows.end_of(query.windows.last_before(report.window_start))
         is_running = any(each.record.name == name for each in self._catalog.running)
@@ -321,7 +322,7 @@ class Alarms:
             text = text.with_leavers(start_ms)
             dry = self._dry(rule, text)
             why_blind = self._blindness(
-                text, dry, alarms, length_ms, self.exercises.touch(start_ms, end_ms), nulled
+                text, dry, alarms, (start_ms, end_ms), self.exercises.touch(start_ms, end_ms), nulled
             )
             return partial(dry.unwatched, why_blind=why_blind)
 
@@ -343,26 +344,21 @@ class Alarms:
         entry: Entry,
         sighting: Sighting,
         alarms: Mapping[Place, Alarm],
-        length_ms: int,
+        span: tuple[int, int],
         is_exercise: bool,
         nulled: Sequence[Sequence[int]],
     ) -> Callable[[Place, bool], str | None]:
         """As `Sighting.doubts` takes it."""
         name = entry.record.name
         narrowing = cache(lambda query_id: Narrowing.between(self._catalog.entry(query_id), entry))
+        successors = cache(lambda query_id: narrowing(query_id).successors())
         text_from = cache(lambda ms: self._store.read(lambda db: records.text_from(db, name, ms)))
-        earlier = cache(lambda query_id: self._dry(sighting.rule, self._catalog.entry(query_id)))
 
-        def text_at(end_ms: int) -> int:
-            """That which ran as the window began."""
-            return entry.record.id if (found := text_from(end_ms - length_ms)) is None else found
-
-        def has_lost_a_partner(place: Place, last: int) -> bool:
-            """Since it matched under that text. A probe watches nothing without the gauges that it needs."""
-            then = sighting if last == entry.record.id else earlier(last)
-            return bool(
-                sighting.uses_without_a_source(place) - then.uses_without_a_source(place, with_leavers=True)
-            )
+        @cache
+        def matched(end_ms: int) -> Sighting:
+            """Of the text that had that window, with its leavers."""
+            text = self._catalog.entry(entry.record.id if (found := text_from(end_ms)) is None else found)
+            return self._dry(sighting.rule, text.with_leavers(text.query.windows.first_ending_from(end_ms)))
 
         @cache
         def nulled_since(end_ms: int) -> set[int]:
@@ -381,12 +377,16 @@ class Alarms:
                 return "its readings are those of an exercise"
             if _site(entry, sighting, place).is_other_than(alarm) or not sighting.reach.is_possible(place):
                 return UNWATCHED
-            first = text_at(alarm.since_ms)
-            if is_traced and has_lost_a_partner(place, text_at(alarm.last_match_ms)):
+            if is_traced and sighting.has_lost_a_partner(place, matched(alarm.last_match_ms)):
                 return UNWATCHED
-            is_a_guess = sighting.reach.is_loose or not is_traced
-            if is_a_guess and first != entry.record.id and may_be_blind(alarm, narrowing(first)):
-                return NARROWED
+            needed = [nodes for _, nodes in sighting.sources_at(place)] if is_traced else []
+            first = text_from(alarm.since_ms - (span[1] - span[0]))
+            if (sighting.reach.is_loose or not is_traced) and first not in (None, entry.record.id):
+                if may_be_blind(alarm, narrowing(first)):
+                    return NARROWED
+                needed += successors(first)
+            if any(begins_late(entry, span[0], nodes) for nodes in needed):
+                return "for a part of the window it had no source"
             return sighting.why_nulled(place, nulled_since(alarm.since_ms)) if nulled else None
 
         return why_blind

@@ -6,7 +6,6 @@ clear. So in a long window, one counts only from twice that length.
 
 from collections.abc import Iterator
 
-from meshjoin.base.alarms.places import sources_of
 from meshjoin.base.catalog import Entry
 from meshjoin.base.evidence.ledger import Ledger
 from meshjoin.deployment import Station
@@ -43,12 +42,22 @@ def nulled_sources(entry: Entry, report: Report, ledger: Ledger) -> set[tuple[in
 
 def _unnamed(entry: Entry, report: Report) -> Iterator[Station]:
     named = {*report.missing, *report.no_reading}
-    return (station for station in sources_of(entry) if station.node not in named)
+    stations = map(
+        entry.deployment.stations.__getitem__, {at for j in entry.joins for at in j.stations.tolist()}
+    )
+    return (station for station in stations if station.node not in named)
 
 
 def _longest_ms(entry: Entry, report: Report, ledger: Ledger, node: int, column: int) -> int:
     """Or 0, if none counts."""
     at, added_ms = entry.deployment.index_of[node], entry.deployment.fleet.added_ms[node]
     least_ms = min((report.window_end - report.window_start) // LAPSE_SHARE, 2 * ledger.lapse_ms[at])
-    lapses = ledger.lapses(at, max(report.window_start, added_ms), report.window_end, column)
-    return max((ms for start_ms, end_ms, _ in lapses if (ms := end_ms - start_ms) >= least_ms), default=0)
+    from_ms, until_ms = report.window_start, min(report.window_end, entry.left_ms.get(at, report.window_end))
+    earlier_ms = 2 * ledger.lapse_ms[at] * (column == ALL)  # the end of a long one counts too
+    inside_ms = (
+        end_ms - max(start_ms, from_ms)
+        for start_ms, end_ms, _ in ledger.lapses(at, max(from_ms - earlier_ms, added_ms), until_ms, column)
+        if end_ms - start_ms >= least_ms
+    )
+    period_ms = entry.deployment.settings.tables[entry.deployment.stations[at].kind].period_ms
+    return max((ms for ms in inside_ms if ms >= period_ms or column != ALL), default=0)

@@ -16,8 +16,10 @@ from meshjoin.base.results.answers import PROVISIONAL, reason_for
 from meshjoin.deployment import Deployment, Station
 from meshjoin.query.answers.answerer import Answerer
 from meshjoin.query.answers.apart import separating_columns
+from meshjoin.query.answers.station_joins import Use
 from meshjoin.query.model import fold_case
 from meshjoin.store.store import Report
+from meshjoin.wire.lapses import LEAST_MS
 
 MOST_NAMED = 5
 UNWATCHED = "the query no longer reads any source for this place"
@@ -35,9 +37,7 @@ class Reach(NamedTuple):
     by_node: Mapping[int, Collection[Place]] | None = None  # the cells at those positions
     everywhere: Collection[int] = ()  # the sources of which that is not known
     possible: tuple[Sequence[int], Collection[Place]] = (), {()}  # failing that: positions, and their cells
-    uses: Sequence[
-        tuple[str, Mapping[Place, Collection[int]]]
-    ] = ()  # for each of a table: its nodes, by cells
+    uses: Sequence[tuple[Use, Mapping[Place, Collection[int]]]] = ()  # each with its nodes, by cells
     is_loose: bool = False  # so a source that is traced to a place may not watch it
 
     @classmethod
@@ -48,8 +48,8 @@ class Reach(NamedTuple):
         if found := answerer.reach(columns):
             traced, by_use, everywhere = found
             by_node, uses = defaultdict[int, set[Place]](set), []
-            for table, met in by_use:
-                uses.append((table, by_place := defaultdict[Place, list[int]](list)))
+            for use, met in by_use:
+                uses.append((use, by_place := defaultdict[Place, list[int]](list)))
                 for node, cells in met.items():
                     for key in map(place_of, cells):
                         by_node[node].add(key)
@@ -157,7 +157,9 @@ class Sighting:
         is_traced = bool(by_node is not None and traced and not everywhere)
 
         def why_not(place: Place) -> str | None:
-            is_unread = is_traced and self.uses_without_a_source(place).total() == len(self.reach.uses)
+            is_unread = is_traced and all(
+                n in self.leavers for _, nodes in self.sources_at(place) for n in nodes
+            )
             return why_blind(place, is_traced) or (UNWATCHED if is_unread else None)
 
         return {place: why for place in places if (why := why_not(place))}
@@ -169,12 +171,30 @@ class Sighting:
         own = [n for n in nodes if by_node is None or n in everywhere or key in by_node.get(n, ())]
         return _lacking(own, dict.fromkeys(own, "a measure has turned NULL")) if own else None
 
-    def uses_without_a_source(self, place: Place, with_leavers: bool = False) -> Counter[str]:
-        """By table: how many of its traced uses have none for that place."""
-        key, gone = tuple(place[at] for at in self.reach.traced), () if with_leavers else self.leavers
-        return Counter(
-            table for table, nodes in self.reach.uses if all(n in gone for n in nodes.get(key, ()))
+    def sources_at(self, place: Place) -> list[tuple[Use, Collection[int]]]:
+        """For each use of a table that is traced. They include the leavers."""
+        key = tuple(place[at] for at in self.reach.traced)
+        return [(use, nodes.get(key, ())) for use, nodes in self.reach.uses]
+
+    def has_lost_a_partner(self, place: Place, matched: "Sighting") -> bool:
+        """Since that window. A probe watches nothing without the gauges that it needs, or has had."""
+        bare = [use for use, nodes in self.sources_at(place) if all(node in self.leavers for node in nodes)]
+        then = matched.sources_at(place)
+        lost = Counter(use.source.table for use in bare) - Counter(
+            use.source.table for use, nodes in then if not nodes
         )
+        return any(use.source.table in lost for use, nodes in then if nodes) or any(
+            use.is_needed and use.source.table in lost for use in bare
+        )
+
+
+def begins_late(entry: Entry, start_ms: int, nodes: Collection[int]) -> bool:
+    """Whether the window that starts then has a time before any of these came into service."""
+    deployment = entry.deployment
+    nodes = [node for node in nodes if not deployment.stations[deployment.index_of[node]].is_absent]
+    left_ms = {node: entry.left_ms.get(deployment.index_of[node]) for node in nodes}
+    added_ms = min((deployment.fleet.added_ms[node] for node in nodes if left_ms[node] is None), default=0)
+    return added_ms >= max([start_ms, *filter(None, left_ms.values())]) + LEAST_MS
 
 
 def _with_station_columns(rows: pa.Table, answerer: Answerer, lacked: Origins) -> pa.Table:
@@ -203,6 +223,13 @@ class Narrowing(NamedTuple):
         spots = {(each.kind, each.x, each.y) for each in now}
         lost = [each for each in before if (each.kind, each.x, each.y) not in spots]
         return cls(before, now, lost, separating_columns(later.answerer) if lost else {})
+
+    def successors(self) -> list[list[int]]:
+        """For each spot on which a new node has come to stand: the nodes that were there, and that are."""
+        known, by_spot = {each.node for each in self.before}, defaultdict(list)
+        for each in (*self.before, *(each for each in self.now if each.node not in known)):
+            by_spot[each.kind, each.x, each.y].append(each.node)
+        return [nodes for nodes in by_spot.values() if nodes[0] in known and nodes[-1] not in known]
 
 
 def sources_of(entry: Entry) -> list[Station]:

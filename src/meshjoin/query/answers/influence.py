@@ -32,7 +32,7 @@ _PLAIN_TYPES = (*exp.DataType.NUMERIC_TYPES, *exp.DataType.TEXT_TYPES, exp.DataT
 
 Met = dict[int, set[tuple[object, ...]]]
 """By node: the keys that it can meet."""
-Reach = tuple[list[int], list[tuple[str, Met]], set[int]]
+Reach = tuple[list[int], list[tuple[Use, Met]], set[int]]
 
 
 @dataclass(frozen=True)
@@ -45,7 +45,7 @@ class _Key:
 class Influence:
     def __init__(self, tree: exp.Expr, scopes: Scopes, sandbox: Sandbox, prepared: Prepared) -> None:
         self._keys, uses = _trace(tree, scopes) if sandbox.is_steady(prepared) else ([], [])
-        self._by_use: list[tuple[str, Met]] = []  # each with its table
+        self._by_use: list[tuple[Use, Met]] = []
         self.is_loose = any(use.is_loose for use in uses)
         """Then a node may be traced to many keys that it can never meet."""
         traced = set()
@@ -59,7 +59,7 @@ class Influence:
             except (QueryError, QueryFailed):
                 continue
             traced.add(id(use.source.node))
-            self._by_use.append((use.source.table, defaultdict(set)))
+            self._by_use.append((use, defaultdict(set)))
             for node, key in zip(met[0].to_pylist(), _keys_of(met, range(1, met.num_columns)), strict=True):
                 self._by_use[-1][1][node].add(key)
         seen = {fold_case(table.name) for _, table in scopes.uses()}
@@ -75,8 +75,8 @@ class Influence:
         traced = [at for at, column in enumerate(columns) if column in keys]
         kept = [keys.index(columns[at]) for at in traced]
         by_use = [
-            (table, {node: {tuple(key[at] for at in kept) for key in each} for node, each in met.items()})
-            for table, met in self._by_use
+            (use, {node: {tuple(key[at] for at in kept) for key in each} for node, each in met.items()})
+            for use, met in self._by_use
         ]
         return traced, by_use, self._everywhere
 

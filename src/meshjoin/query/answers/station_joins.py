@@ -15,6 +15,8 @@ from meshjoin.query.sql.dialect import printed
 from meshjoin.query.sql.scalars import columns_of, is_scalar
 from meshjoin.query.sql.scope import NODES, Reference, Role, Scope, Scopes, Source, has_only
 
+_COMPARISONS = exp.EQ, exp.NEQ, exp.GT, exp.GTE, exp.LT, exp.LTE, exp.Between
+
 
 @dataclass(frozen=True)
 class Use:
@@ -24,6 +26,7 @@ class Use:
     clauses: str
     pairs_readings: bool = True  # False for a subquery that looks at no reading of the outer SELECT
     is_loose: bool = False  # a condition that may choose its partners has been left out
+    is_needed: bool = True  # no row can do without it
 
 
 class StationJoin:
@@ -55,7 +58,13 @@ class StationJoin:
                 has_more |= any(
                     _may_pair_stations(each) for each in links if not is_static(each, [*firm, source])
                 )
-                yield Use(source, clauses, sees_readings or source in scope.sources, is_loose or has_more)
+                yield Use(
+                    source,
+                    clauses,
+                    sees_readings or source in scope.sources,
+                    is_loose or has_more,
+                    _is_needed(source, scope),
+                )
 
     def _loose_sources(self) -> Iterator[tuple[Source, list[Conjunct], bool]]:
         """Those under an outer join or in a subquery, each with what a reading must meet to count, and
@@ -75,6 +84,20 @@ class StationJoin:
 def is_static(conjunct: Conjunct, tables: Collection[Source]) -> bool:
     references = conjunct.references()
     return is_scalar(conjunct.node) and all(r and r.is_static and r.source in tables for r in references)
+
+
+def _is_needed(source: Source, scope: Scope) -> bool:
+    """Whether that SELECT is sure to have no row without a reading of this use."""
+    select = source.node.parent_select
+    if select is not scope.select:
+        test = select and select.find_ancestor(exp.Exists, exp.In, exp.EQ, exp.Not)
+        return not isinstance(test, exp.Not) and any(each is test for each in scope.conjuncts)
+    tests = (each for each in required_of(scope) if isinstance(each.node, _COMPARISONS))
+    is_tested = any(
+        reference and reference.source is source for each in tests for reference in each.references()
+    )
+    is_semi = isinstance(join := source.node.parent, exp.Join) and join.kind == "SEMI"
+    return source.role is Role.REQUIRED or is_semi or is_tested
 
 
 def _comparison_with(inner: Scope) -> exp.Expr | None:
