@@ -9,6 +9,7 @@ from meshjoin.alarms.model import Rule
 from meshjoin.emulator.board import MESHJOIN
 from tests.support.fleet import change
 from tests.support.growing import alarms_at, growing
+from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import DRY, STORM, Mesh, deployment_of, summary
 
 HALF_MINUTE = "TUMBLING (SIZE 30 SECONDS)"
@@ -265,3 +266,17 @@ def test_a_table_that_a_new_text_adds_blinds_a_place_only_if_it_is_needed(rest, 
     )
     mesh.run_to(415).measure(**DRY)
     assert [each.nodes for each in mesh.run_to(700).base.store.read(records.open_alarms)] == [[1]] * is_needed
+
+
+@known_issue("retired-stranger-keeps-alarms-open")
+def test_a_place_from_the_far_side_of_a_left_join_clears_though_a_stranger_is_retired():
+    mesh = Mesh(deployment_of("base", "rain soil", "rain soil", seconds=900))
+    mesh.running(
+        summary("wet", "SELECT s.node FROM rain r LEFT JOIN soil s ON s.x = r.x WHERE mm > 5")
+    ).measure(**STORM)
+    mesh.base.alarms.set_rule(mesh.simulation.now_ms, "wet", Rule(place=["node"]))
+    change(mesh.run_to(400), lambda fleet: fleet.retire(3))
+    mesh.run_to(700).measure(**DRY)
+    left = [each.nodes for each in mesh.run_to(900).base.store.read(records.open_alarms)]
+    assert [4] in left
+    promised([2] not in left, left)

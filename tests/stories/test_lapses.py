@@ -2,10 +2,14 @@
 
 from dataclasses import replace
 
+import numpy as np
 import pytest
 
 from meshjoin.alarms import records
 from meshjoin.alarms.model import Rule
+from meshjoin.deployment import Column
+from meshjoin.scenario.model import Trace
+from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import STORM, Mesh, columns_of, deployment_of, summary
 
 GAUGE = 2
@@ -117,3 +121,28 @@ def test_a_measure_that_turns_null_gives_no_all_clear_but_one_that_always_was_do
 def test_the_last_seconds_of_a_long_lapse_count_too():
     mesh = flood(TOTAL.replace("400", "40"), "TUMBLING (SIZE 1 MINUTES)", 1_320, 1_640)
     assert story(mesh.run_to(1_800)) == ["raised", "unknown", "known"]
+
+
+@known_issue("wiped-node-hides-a-null-measure")
+def test_nor_does_one_whose_node_has_lost_its_flash():
+    mesh = with_nullable_rain("SELECT node, mm FROM rain WHERE mm > 5", "TUMBLING (SIZE 30 SECONDS)")
+    mesh.measure(at=[GAUGE], rain=NULL)
+    assert story(mesh.run_to(1_500)) == ["raised", "unknown"]
+    mesh.fault("wipe", GAUGE, for_s=5)
+    promised("cleared" not in (told := story(mesh.run_to(1_900))), told)
+
+
+def test_a_column_that_a_station_never_had_excuses_no_other(monkeypatch):
+    def with_no_level(ts, values):
+        return Trace(ts, np.column_stack([values[:, 0], np.full(len(ts), -32_768, np.int16)]))
+
+    monkeypatch.setattr("tests.support.mesh.Trace", with_no_level)
+    deployment = deployment_of("base", "rain")
+    rain = replace(
+        deployment.settings.tables["rain"], columns=(Column("mm", 5, 1, True), Column("level", 5, 1, True))
+    )
+    mesh = Mesh(replace(deployment, settings=replace(deployment.settings, tables={"rain": rain})))
+    mesh.running(summary("wet", "SELECT node, mm, level FROM rain WHERE mm > 8 OR level > 3")).measure(rain=9)
+    mesh.base.alarms.set_rule(mesh.simulation.now_ms, "wet", Rule(place=["node"]))
+    mesh.run_to(420).measure(rain=NULL)
+    assert story(mesh.run_to(700)) == ["raised", "unknown"]

@@ -10,4 +10,6 @@
 
 **Test.** `tests/base/test_unwatched_places.py`: `test_a_gauge_that_is_retired_elsewhere_keeps_only_its_own_place_unknown`.
 
-**Cost.** None. A place from the far side of a `LEFT JOIN` is still guessed at, on the safe side.
+**Cost.** None.
+
+**Still open.** Other forms, such as a place from the far side of a `LEFT JOIN`, are still guessed at, on the safe side. A test of that is expected to fail.

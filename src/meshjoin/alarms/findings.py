@@ -86,7 +86,7 @@ class Finding(NamedTuple):
     told: dict[Place, Page]  # a page of the same spell that covers the match, to save looking for one
     spanned: set[Place]  # with no match here, between two matches that were taken for one spell
     lapsed: Sequence[int] = ()  # the nodes that have a lapse in it. A new rule may come after their evidence
-    nulled: Sequence[Sequence[int]] = ()  # each node with a lapse of a column, and whether that is throughout
+    nulled: Sequence[Sequence[int]] = ()  # as `nulled_sources` gives them
 
     def doubt_of(self, place: Place) -> str | None:
         return None if place in self.matches else self.doubts.get(tuple(place[at] for at in self.traced))

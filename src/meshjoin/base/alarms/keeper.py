@@ -305,7 +305,7 @@ class Alarms:
         lapsed = sorted(
             lapsed_sources(entry, report, self._ledger()).union(earlier.lapsed if earlier else ())
         )
-        known_nulled = ((node, is_whole) for node, is_whole in (earlier.nulled if earlier else ()))
+        known_nulled = map(tuple, earlier.nulled if earlier else ())
         nulled = sorted(nulled_sources(entry, report, self._ledger()).union(known_nulled))
         why_blind = self._blindness(entry, sighting, alarms, span, is_exercise, nulled)
         doubts = sighting.doubts(report, lapsed, alarms, why_blind)
@@ -368,9 +368,8 @@ class Alarms:
                     db, name, sighting.rule, self._past(name, sighting.rule), ">", (end_ms, -1), 1
                 )
             )
-            return {node for node, _ in nulled} - {
-                node for each in then for node, is_whole in each.nulled if is_whole
-            }
+            lacked = {(node, *column) for each in then for node, is_whole, *column in each.nulled if is_whole}
+            return {node for node, _, *column in nulled if (node, *column) not in lacked}
 
         def why_blind(place: Place, is_traced: bool) -> str | None:
             if (alarm := alarms[place]).exercise is False and is_exercise:

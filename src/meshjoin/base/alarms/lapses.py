@@ -25,15 +25,15 @@ def lapsed_sources(entry: Entry, report: Report, ledger: Ledger) -> set[int]:
     }
 
 
-def nulled_sources(entry: Entry, report: Report, ledger: Ledger) -> set[tuple[int, int]]:
-    """The nodes that gave only NULL in a column that decides its rows, and whether they did throughout."""
+def nulled_sources(entry: Entry, report: Report, ledger: Ledger) -> set[tuple[int, ...]]:
+    """Each node that gave only NULL in a deciding column, whether it did throughout, and that column."""
     length_ms, names = report.window_end - report.window_start, entry.answerer.deciding_names
     columns = {
         kind: [at for at, each in enumerate(table.columns) if each.nullable and fold_case(each.name) in names]
         for kind, table in entry.deployment.settings.tables.items()
     }
     return {
-        (station.node, longest_ms == length_ms)
+        (station.node, longest_ms == length_ms, column)
         for station in (_unnamed(entry, report) if any(columns.values()) else ())
         for column in columns[station.kind]
         if (longest_ms := _longest_ms(entry, report, ledger, station.node, column))
