@@ -77,6 +77,16 @@ def test_a_dead_sensor_is_listed_though_it_works_again_before_the_round_ends(sel
     assert [last_report(mesh, end_s).no_reading for end_s in (900, 1_350, 1_800)] == [(), (1,), ()]
 
 
+@pytest.mark.parametrize(("dead_s", "end_s"), [((880, 1_350), 1_350), ((1_350, 9_000), 1_800)])
+def test_or_it_stops_or_starts_in_mid_round_and_the_base_adds_up_its_windows(dead_s, end_s):
+    mesh = columns_of("base", "rain rain soil", seconds=1_600).not_sampling(1, *dead_s)
+    mesh.running(
+        total("q", 450, "SELECT node, median(mm) FROM rain WHERE mm > 8 GROUP BY 1"), SHORTENS_ROUNDS
+    )
+    mesh.keeps_every_promise()
+    assert last_report(mesh, end_s).no_reading == (1,)
+
+
 def test_a_long_total_gets_past_a_short_span_that_was_answered_with_bounds():
     mesh = columns_of("base", "rain", seconds=96_000)
     mesh.running(summary("wet", "SELECT node, ts, mm FROM rain WHERE mm > 1")).measure(rain=5)

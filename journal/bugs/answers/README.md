@@ -42,6 +42,7 @@
 | [rows-after-a-restart](rows-after-a-restart.md) | `query watch --rows` died when the base restarted | `rows` and `answer` take two minutes to give up on a base that has gone. |
 | [sealed-frame-crashes-base](sealed-frame-crashes-base.md) | One frame under the right key, with a huge number in it, raised an exception in the base | None. |
 | [standby-exports-lose-earlier-seasons](standby-exports-lose-earlier-seasons.md) | After a new `commissioned`, a standby's exports lacked all before that date | None. |
+| [sensor-stops-in-mid-round](sensor-stops-in-mid-round.md) | A sensor that stopped or started in mid-round passed for dry | A few bytes when a sensor stops or starts. |
 | [star-gives-a-name](star-gives-a-name.md) | A name that a star's `RENAME` gave was taken for another, and complete windows were wrong | Such a subquery's conditions on the outer table are left to the base. |
 | [star-like-hides-provisional](star-like-hides-provisional.md) | After an item that stands for several columns, a total that lacked a gauge was not provisional | More rows of such queries are provisional while a source is missing. |
 | [static-join-names-strangers](static-join-names-strangers.md) | A join on a condition that no node can test named nodes that are no source | Planning such a query lists its pairs of stations, and the plan gains up to two columns. |

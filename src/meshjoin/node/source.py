@@ -30,7 +30,7 @@ from meshjoin.node.waves import pack
 from meshjoin.wire import band, series
 from meshjoin.wire.batch import Batch, Readings
 from meshjoin.wire.facts import held_bytes
-from meshjoin.wire.lapses import Lapses, longest
+from meshjoin.wire.lapses import ALL, Lapses, longest, shortest_lapse_ms
 from meshjoin.wire.messages import (
     DIGESTS,
     READINGS,
@@ -78,6 +78,7 @@ class Source:
         self._sent = 0, 0, 0  # the span of the readings in its latest answer, and when that went
         self._timed_until_ms = 0
         self._round_values = self._sent_ahead_ms = 0  # taken in this round; up to when they have gone
+        self._read_ms = self._resumed_ms = 0  # its latest reading, and the latest that followed a lapse
         self._band: band.Band | None = None
         self._unconfirmed_ms: int | None = None  # when the band was issued, until the base has been told
         self._woken = self._needed = (
@@ -134,6 +135,10 @@ class Source:
 
     def on_sample(self, now_ms: int, values: Values | None) -> None:
         self.log.append(now_ms, values)
+        if values:
+            if now_ms - self._read_ms >= shortest_lapse_ms(self._period_ms):
+                self._resumed_ms = now_ms
+            self._read_ms = now_ms
         if values and self._plan and (new := self._plan.followers(self._number, values) & ~self._woken):
             self._woken |= new
             # In a crowd each lead would wake each follower, where the base needs one order for each.
@@ -216,6 +221,8 @@ class Source:
         is_banded = any(role.fragment.mode == Mode.BAND for role in plan.roles(number))
         batch = start_batch(plan, number, end_ms, readings, held if is_banded else None)
         add_lapses(batch, number, self._lapses(plan, stretches[0]))
+        if batch.blank or self._resumed_ms >= end_ms - plan.round_ms:
+            add_lapses(batch, number, self._lapse_across(end_ms - plan.round_ms, end_ms, now_ms))
         if end_ms <= self._timed_until_ms:
             batch.wanted |= batch.held
         if plan.rolling_windows(end_ms):
@@ -243,6 +250,14 @@ class Source:
                 lapses = self.log.lapses(due, span[0], span[1])
                 found += lapses if span == round_ else longest(lapses)
         return found
+
+    def _lapse_across(self, start_ms: int, end_ms: int, now_ms: int) -> Lapses:
+        """That round's start, if it has just begun or ended. Its part in one round may be too short to count,
+        and a window that the node knows nothing of may begin or end there."""
+        from_ms = max(start_ms - 2 * shortest_lapse_ms(self._period_ms), 0)
+        stretch = self.log.read(from_ms, end_ms, now_ms)[-1]
+        lapses = self.log.lapses(stretch) if stretch.readings else ()
+        return tuple(each for each in lapses if each[0] < start_ms < each[1] and each[2] == ALL)
 
     def _round_again(self, now_ms: int, page: FloodedRequest) -> Packed | None:
         """With no band, since it may have had another then. A follower that the base has had to call for is
