@@ -12,7 +12,8 @@ from meshjoin.cli.query import _watched
 from meshjoin.serve.client import Client
 from meshjoin.serve.errors import Gone, NotFound
 from meshjoin.serve.moments import moment_ms
-from tests.support.exporting import cells, exported, rewrite, series, valley
+from tests.support.exporting import MINUTE, TOTALS, cells, exported, rewrite, series, valley
+from tests.support.mesh import summary
 
 BEGAN = datetime(2026, 3, 1, tzinfo=UTC)
 
@@ -72,3 +73,16 @@ def test_a_watch_does_not_call_a_report_lost_that_was_removed_as_old(capsys, err
     mesh = SimpleNamespace(watch=lambda *_: [later], report=report)
     assert list(_watched(mesh, "q", 5, rows=False)) == [(later, [])]
     assert ("has lost" in capsys.readouterr().err) == (error is NotFound)
+
+
+def test_a_dropped_window_is_unreported_though_shorter_ones_have_begun_before_its_end():
+    mesh = valley(window="TUMBLING (SIZE 5 MINUTES)")
+    (desk := mesh.run_to(700).base.desk).drop(700_000, "q")
+    assert desk.submit(700_000, summary("q", TOTALS, MINUTE), at_once=True).admitted
+    rows = cells(exported(mesh.run_to(1_000), 540, 900), "window_start_ms", "window_end_ms", "window_status")
+    assert sorted(set(rows)) == [
+        (300_000, 600_000, "complete"),
+        (600_000, 900_000, "unreported"),
+        (780_000, 840_000, "complete"),
+        (840_000, 900_000, "complete"),
+    ]

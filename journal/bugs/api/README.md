@@ -106,3 +106,4 @@
 | [base-crashes-on-other-pythons](base-crashes-on-other-pythons.md) | No base could start on conda-forge's Python | None. |
 | [standbys-cannot-reach-each-other](standbys-cannot-reach-each-other.md) | With `[https]`, standbys answered every change with 503 | No TLS proxy between bases. |
 | [fleet-takes-too-many-tables](fleet-takes-too-many-tables.md) | The fleet took more sensor tables than a packet can name | None. |
+| [export-skips-a-dropped-window](export-skips-a-dropped-window.md) | An export had no row for the time that a drop had cost | None. |

@@ -169,7 +169,7 @@ class History:
         if later:
             # It stands in until a replacement takes over, unless the name is stopped before that.
             firsts_ms = [self._taken_from_ms(each, whole) for each in later]
-            owed = _before(self._asked(submission, later[-1].dropped_ms).owed_starts_ms, min(firsts_ms))
+            owed = _before(self._asked(whole, later[-1].dropped_ms).owed_starts_ms, min(firsts_ms))
             allowed = max(owed, _before(allowed, firsts_ms[0]), key=len)
         if part:
             owed, allowed = (_taken_by(submission, question, each) for each in (owed, allowed))

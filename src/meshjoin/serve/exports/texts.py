@@ -28,21 +28,25 @@ def terms_of(
     terms, texts = {}, defaultdict(list)  # each text with its renewals, for a new table or fleet
     for record in records:
         texts[record.renews or record.id].append(record)
-    taken_start_ms = taken_end_ms = until_ms + 1  # by the later texts
+    later: list[tuple[int, int | None]] = []  # the first window of each: its end only if it began at once
     for text, *renewals in reversed(texts.values()):
         own = windows[text.id]
         first_ms = first_start_ms(settings, own, text.submitted_ms, text.at_once)
-        last_ms = min(own.end_of(own.last_before(taken_start_ms)), taken_end_ms - 1)
+        last_ms = min([until_ms, *(_last_end_ms(own, *each) for each in later)])
         for record in reversed([text, *renewals]):
             from_ms = own.end_of(max(first_ms, own.first_ending_from(record.submitted_ms + INSTALL_MS)))
             after_ms = 0 if record is records[0] else from_ms - 1
             terms[record.id] = after_ms, min(max(last_ms, record.dropped_ms or 0), until_ms)
             last_ms = min(last_ms, after_ms)
-        if text.at_once:
-            taken_end_ms = min(taken_end_ms, own.end_of(first_ms))
-        else:
-            taken_start_ms = min(taken_start_ms, first_ms)
+        later.append((first_ms, own.end_of(first_ms) if text.at_once else None))
     return terms
+
+
+def _last_end_ms(own: Windowing, start_ms: int, end_ms: int | None) -> int:
+    """Before a later text's first window. If that takes over by its end, none may be left out before it."""
+    if end_ms is None:
+        return own.end_of(own.last_before(start_ms))
+    return max(end_ms - 1, own.end_of(min(own.first_ending_from(start_ms), own.last_before(start_ms))))
 
 
 def is_number(kind: pa.DataType) -> bool:
