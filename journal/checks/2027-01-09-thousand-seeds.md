@@ -15,7 +15,4 @@ A failing seed's first three complaints were read, and none was of a false or re
 
 **At `a52fd728`,** with its own verifier, seeds 6 and 7 were run again. Both have false totals, of [a window that ends in mid-round](../bugs/answers/complete-total-lacks-a-reading.md).
 
-## Leads that nobody followed
-
-- While an open window needs something of a source, a question's need of that source waits (`base/cycle.py`). Both known causes of an endless need are mended, but a long fetch still holds a question up.
-- If a leaver is switched off before its readings have come, and the base joins them, its partners are not asked before their logs wrap.
+Two leads were later shown and mended: [a long fetch starved a question](../bugs/lateness/long-fetch-starves-a-question.md), and [a retired node's partners were not fetched](../bugs/answers/retired-nodes-partners-wrap.md).

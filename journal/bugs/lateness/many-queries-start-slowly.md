@@ -8,7 +8,7 @@
 
 **Fix.** A deployment keeps its running texts' plans in `base.sqlite.plans`. Each holds only for the same program, tables and fleet. For 400 texts on 6,000 nodes, the catalog now takes 0.3 s where it took 18.1 s, in one run each. Their answerers take 8 s more, as before. The run itself was not repeated.
 
-The first start after an upgrade must still plan them all, since the new release may plan them otherwise. So must one after a restore, and any start plans the texts whose windows go by a calendar. That is what is left of the known issue.
+The first start after an upgrade must still plan them all, since the new release may plan them otherwise. So must one after a restore. That is what is left of the known issue. A plan by a calendar is kept without its windows, which are read again, since a zone's rules may be corrected.
 
 **Test.** `tests/base/catalog/test_kept_plans.py`
 

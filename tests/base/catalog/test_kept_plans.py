@@ -12,8 +12,9 @@ from meshjoin.base import program
 from meshjoin.base.catalog import kept_plans, queries
 from meshjoin.base.catalog.kept_plans import KeptPlans
 from meshjoin.deployment import Lookup
+from meshjoin.planner.workload import Workload
 from tests.support.known_issues import known_issue, promised
-from tests.support.mesh import FLAGS, FLASH_FLOOD, STORM, TOTAL, line_of, query, summary
+from tests.support.mesh import FLAGS, FLASH_FLOOD, STORM, TOTAL, deployment_of, line_of, query, summary
 from tests.support.offline import Offline
 
 PAIRS = query("pairs", "DISTINCT r.node, s.node").replace(
@@ -53,6 +54,19 @@ def base(tmp_path):
     base = Offline(tmp_path, ("rain soil",), *TEXTS)
     KeptPlans(base._path).keep(base.catalog.owing)
     return base
+
+
+def test_one_by_a_calendar_is_kept_unless_its_zones_rules_now_give_another_grid(tmp_path, monkeypatch):
+    window = "TUMBLING (SIZE 1 DAY, OFFSET 9 HOURS, TIME ZONE 'Europe/London')"
+    undated = deployment_of("base", "rain soil", seconds=10**6)
+    dated = replace(undated, settings=replace(undated.settings, start_unix_ms=1_800_000_000_000))
+    monkeypatch.setattr("tests.support.offline.workload_of", lambda: Workload(dated))
+    base = Offline(tmp_path, (), summary("day", "SELECT sum(mm) FROM rain", window))
+    (plans := KeptPlans(base._path)).keep(base.catalog.owing)
+    [kept] = plans.read(base.deployment, []).values()
+    assert kept.own_windows and kept == base.catalog.entry(1).query
+    monkeypatch.setattr(kept_plans, "read_windows", lambda *_: replace(kept.windows, offset_ms=60_000))
+    assert not plans.read(base.deployment, [])
 
 
 def test_they_hold_only_for_the_same_fleet_tables_and_program(base, monkeypatch):

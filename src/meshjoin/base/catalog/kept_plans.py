@@ -8,7 +8,7 @@ import io
 import pickle
 from collections.abc import Sequence
 from contextlib import suppress
-from dataclasses import fields, is_dataclass
+from dataclasses import fields, is_dataclass, replace
 from functools import cache
 from hashlib import sha256
 from importlib.metadata import version
@@ -49,26 +49,39 @@ class KeptPlans:
             data = self._path.read_bytes()
             if data[:DIGEST_BYTES] == self._digest(data[DIGEST_BYTES:]):
                 return {
-                    (query.sql, at): query
+                    (query.sql, at): dated
                     for query, at, basis in _Unpickler(io.BytesIO(data[DIGEST_BYTES:])).load()
                     if basis == basis_at(at)
-                    if query.windows == read_windows(query.sql, deployment.settings.start_unix_ms)
+                    if (dated := _with_windows(query, deployment))
                 }
         return {}
 
     def keep(self, texts: list[Entry]) -> None:
-        """But for those whose windows go by a calendar, since a time zone's rules may be corrected."""
+        """Without their calendars, since a time zone's rules may be corrected."""
         if texts != self._texts:
             self._texts, bases = [*texts], {id(e.deployment): basis for e, basis in self._bases.items()}
             for each in texts:
                 bases[id(each.deployment)] = bases.get(id(each.deployment)) or _basis(each.deployment)
-            self._bases = {each: bases[id(each.deployment)] for each in texts if not each.query.own_windows}
-            data = pickle.dumps([(e.query, e.record.tables_version, b) for e, b in self._bases.items()])
+            self._bases = {each: bases[id(each.deployment)] for each in texts}
+            data = pickle.dumps(
+                [
+                    (replace(e.query, own_windows=None), e.record.tables_version, b)
+                    for e, b in self._bases.items()
+                ]
+            )
             with suppress(OSError):
                 disk.put(self._path, self._digest(data) + data, 0o600, durably=False)
 
     def _digest(self, data: bytes) -> bytes:
         return sha256(self._mark + data).digest()
+
+
+def _with_windows(query: Query, deployment: Deployment) -> Query | None:
+    """As its text now gives them. None if they lie on another grid than it was planned for."""
+    windows = read_windows(query.sql, deployment.settings.start_unix_ms)
+    if windows.grid != query.grid:
+        return None
+    return query if windows == query.grid else replace(query, own_windows=windows)
 
 
 def _basis(deployment: Deployment) -> bytes:
