@@ -1,16 +1,36 @@
-# After a long partition in a cloudburst, a narrow mesh stays late
+# After a long partition in a cloudburst, a narrow mesh stayed late
 
 **How it showed.** Seed 8100160 has 57 nodes in a gorge, 30% loss, 8 KB of RAM, rolling joins and `filter-only`. A partition ends at 638 s, and 55 window ends from then on are late. `ae9edbaa` does the same.
 
 **Found by.** Fresh seeds of the swarm.
 
-**Cause.** Only partly traced. The answers of about 20 sources stand in queues, and hundreds of frames are rejected. The base takes many of those sources for unreachable, and calls them again about every 7 s, which adds more answers.
+**Cause.** Two, which fed each other.
 
-**Fix.** None, and none was tried. Calls that go unanswered while the air is full should come ever more rarely.
+1. Windows of three and five minutes lacked up to 330 s of readings from each of some 25 sources that had been cut off. They could have named them, but the base used that right only for over 50.
+   So the old readings were urgent, and went in one request with the last 40 s, which a shorter window could not do without. A call asks all that it names for the longest span that any of them lacks.
+2. Some window was always in its last chance, so those sources were called every 6.4 s for minutes. Each call put the same answers into the queues again.
 
-**Test.** `tests/lab/test_open_trials.py`, an expected failure.
+**Fix.** Once over 12 sources that were away each owe a long window more than a deadline's readings, it leaves all that were away to the backlog, which is paced (`base/results/waits.py`).
+And when a call leaves over 12 lacking that are within reach, the pause before the next doubles, up to three times (`base/repair/calls.py`).
 
-**Cost.** None.
+| tried | late window ends |
+|---|---|
+| nothing | 55 |
+| the pauses alone | 27 |
+| no calls at all after the return | 9 |
+| sources are excused only for as long as they owe over 50 minutes together | 48 |
+| every source that was away is excused from every long window, and no pauses | 1 |
+| pauses, and a source is excused while it owes over two minutes | 1, 16, 12; 6, 18, 3 |
+| **the fix** | 0, 0, 0; 0, 0, 0 |
+
+The last two rows are of the trial cut short at 840 s, with three seeds for the air. After the semicolon, its five-minute query advances by a minute instead of 10 s, with which the old code had 27 late ends.
+In those six, the fix's longest wait for the 45-second query was 48 s. The excuse has to last: when it lapsed as the debt shrank, the remainder jammed the mesh again.
+
+**Test.** The saved trial 8100160, and `tests/base/repair/test_vain_calls.py`.
+
+**Cost.** After such a return, a long window may name at first some sources that it could have fetched. Where over 12 answers really are lost, the next call comes later.
+One rule or the other came into play in 25 of the 50 large saved trials. All 50 held, in the one run of them. Their energy was not compared with the old code's.
+In the shortened trial that advances by a minute, the radios spent 36 J where they had spent 66.
 
 ## Every seed of that run
 

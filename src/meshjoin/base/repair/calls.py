@@ -45,6 +45,7 @@ PROBED_SHARE = 0.5  # the same for a suspect, which is most likely dead, and wou
 FLOWING_TRIES = 70  # in which more than a few sources come, while a queue drains
 FEW_FAILURES = 4  # in half a minute, that give no cause to expect more
 DEAF_CALLS = 2  # that a source ignores, before it is taken to be cut off
+MOST_DOUBLINGS = 3  # of the pause between calls whose answers do not come
 UNNOTICED_MS = 10_000  # for which a gateway may have been lost before the base knows
 UNSENT_SHARE = 0.2  # of a round, in which waves are missing only because they are still being gathered
 STRANDED = 2 * CROWD  # sources behind failed nodes, that are worth a replay
@@ -88,6 +89,8 @@ class Calls:
         self._reach: Reach | None = None
         self._listened_ms = 0  # when the latest flood went that has had its time
         self._serial = self.replayed_ms = self._replay_settled_ms = 0
+        self._overdue: list[int] = []  # that the latest call has named
+        self._vain_calls = 0  # in a row, before that one
         self.is_flowing = False
         self.roll_call_ms: int | None = None
         """When one began that is not over."""
@@ -321,6 +324,8 @@ class Calls:
         if is_replay:
             self.replayed_ms, self._replay_settled_ms = now_ms, now_ms + self._crossing_ms(2)
         named = sorted(self._pages.named_by(pages, needs | lacking.earliest) & needs.keys())
+        self._vain_calls = min(self._vain_calls + 1, MOST_DOUBLINGS - 1) * self._was_in_vain(states)
+        self._overdue = [] if crowd else named
         self._named |= {s: self._lacked[s].round_end_ms(self.controller.round_ms) for s in named}
         self._awaited_until_ms[named] = now_ms + AWAITED_CROSSINGS * (self._until_ms - now_ms)
         self._routed_ms[named], self._is_reopened[named] = -1, False
@@ -337,9 +342,15 @@ class Calls:
         is_cause[State.DEAF] = is_wave_in and self.sent_ms < self.round.end_ms
         is_cause[State.IN_CROWD] = True
         is_cause[State.OVERDUE] = is_last_chance or 2 * (now_ms - self.sent_ms) >= self.controller.round_ms
+        if self._was_in_vain(states):
+            is_cause[State.OVERDUE] &= now_ms - self.sent_ms >= self._crossing_ms(1) << (self._vain_calls + 1)
         is_cause &= ~self.confirmed_cut_off()
         is_cause[State.HIDDEN] = is_wave_in or is_last_chance
         return [station for station, state in states.items() if is_cause[state, station]]
+
+    def _was_in_vain(self, states: dict[int, State]) -> bool:
+        """So many that are within reach do not all lose their answers. Those stand in a queue."""
+        return sum(s in states and self.monitor.reach.reachable[s] for s in self._overdue) > FEW_SOURCES
 
     def _crossing_ms(self, pages: int) -> int:
         deepest = self.monitor.reach.mesh.deepest

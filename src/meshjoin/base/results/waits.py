@@ -8,6 +8,7 @@ import numpy as np
 
 from meshjoin.base.repair.needs import (
     CROWD,
+    FEW_SOURCES,
     LAST_CHANCE_SHARE,
     MANY_SOURCES,
     NOTHING_LACKING,
@@ -16,6 +17,7 @@ from meshjoin.base.repair.needs import (
     gathered,
 )
 from meshjoin.base.results.examiner import Examiner, Standing, Window
+from meshjoin.wire.messages import READINGS
 
 
 class Wait(NamedTuple):
@@ -76,7 +78,17 @@ class Waits:
         may_name &= ~standing.reachable[stations]
         may_name |= was_away & (was_away.sum() > MANY_SOURCES)  # a few are not worth the risk
         may_name |= (is_holed & self._are_many_holed) | (from_ms < self._watching_ms)
+        if from_ms < window.end_ms:  # their past would take the air from windows that may not name them
+            has_been_away = standing.away_ms[stations] >= from_ms
+            window.is_heavy = window.is_heavy or _is_owed_much(window, has_been_away)
+            may_name |= has_been_away & window.is_heavy
         return may_name
+
+
+def _is_owed_much(window: Window, is_counted: np.ndarray) -> bool:
+    deadline_ms = window.entry.deployment.settings.deadline_ms
+    raw = (n for n in compress(window.needs.values(), is_counted) if n.asks & READINGS and not n.shortcut)
+    return sum(need.end_ms - need.start_ms > deadline_ms for need in raw) > FEW_SOURCES
 
 
 def lacking_in(waits: list[Wait]) -> Lacking:
