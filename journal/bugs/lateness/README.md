@@ -31,6 +31,7 @@
 | [new-query-moves-long-totals](new-query-moves-long-totals.md) | A new query made an hourly total late, with no fault | Beside such a listing, each source sends its totals once more. |
 | [next-season-stops-the-planner](next-season-stops-the-planner.md) | A season's date that was entered ahead of time stopped planning and repair until then | One restart of the base on that date. |
 | [noisy-backlog-never-answered](noisy-backlog-never-answered.md) | A piece of an answer was cut by its number of values, so noisy readings fitted no small queue or packet | Such a backlog takes more requests, and each piece pays for a span and a first value. |
+| [old-plan-is-asked-for-ever](old-plan-is-asked-for-ever.md) | A source with an old plan was asked for the same digests twice a second | Its digests can come 3 s later. |
 | [orders-waste-harsh-air](orders-waste-harsh-air.md) | In air with spells, evening out wear cost more than it saved | In harsh air, wear is evened out later. |
 | [outage-inflates-the-usual-delay](outage-inflates-the-usual-delay.md) | After an outage, sources were left unasked as slow until 18 s before the deadline | None that was seen. |
 | [overruns-pile-up](overruns-pile-up.md) | A query that overran in every window would have exhausted the base | A few windows at the end of a long run of overruns get their answer only in a revision. |

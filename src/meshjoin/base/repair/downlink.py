@@ -56,6 +56,7 @@ LONGEST_QUEUED_MS = 45_000
 PARENT_WAIT_MS = 30_000  # for its answer. A loss that is not reported is rarer than a long queue
 WAVE_WAIT_MS = 15_000  # on top of that, if the answer is to come with the next wave
 BURST_SWELL = 4  # times the usual size of an answer. Noise alone may double it
+STUCK_REPEATS, STUCK_REST_MS = 4, 3_000  # of a request for digests that its answers do not settle
 DEAREST = 12.0  # price, so that no route goes very far round
 
 
@@ -81,6 +82,17 @@ class _Flight:
     def parents(self) -> dict[int, Order]:
         """Those of its orders that give one, and have not been answered."""
         return {s: self.orders[s] for s in self.routes if self.orders[s].parent is not None}
+
+
+class _Answered(NamedTuple):
+    request: Request
+    at_ms: int
+    repeats: int
+
+    @property
+    def is_stuck(self) -> bool:
+        """Its source most likely has an old plan, which lacks the block whose digests are wanted."""
+        return self.repeats >= STUCK_REPEATS and bool(self.request.asks & DIGESTS)
 
 
 class Outgoing(NamedTuple):
@@ -117,7 +129,7 @@ class Downlink:
         self._hop_ms, self._hop_spread_ms = 2.0 * self._try_ms, 0.5 * self._try_ms
         self._flights: dict[int, _Flight] = {}  # by the time of issue, which names a dispatch
         self._recent: dict[int, _Flight] = {}  # the same, for those whose orders may yet be found undelivered
-        self._last_answered: dict[int, Request] = {}
+        self._last_answered: dict[int, _Answered] = {}
         self.repeated_until_ms: dict[int, int] = {}
         """By station: the end of the latest request that it has answered twice in a row."""
         self.issued_ms = self._shrunk_ms = self.answered_ms = 0
@@ -195,6 +207,8 @@ class Downlink:
         dispatch_bytes = min(
             self._dispatch_bytes, self._window_bytes if is_urgent else self._spare_window_bytes / 2
         )
+        stuck_ms = self._stuck_ms(orders)
+        orders = {s: o for s, o in orders.items() if now_ms >= stuck_ms.get(s, -NEVER) + STUCK_REST_MS}
         if not orders or room_bytes < dispatch_bytes / 3:
             return []
         price, outgoing = (
@@ -224,16 +238,23 @@ class Downlink:
                 gateway = gateway_to(ways, self._deployment.index_of[node])
                 flight = self._launch(now_ms, gateway, own, orders, size_bytes, is_probe)
                 flight.is_urgent, flight.is_probe = is_urgent, is_probe
+                # Two plans may share their few bits. Any others make the nodes on the way compare plans.
+                check = plan_check ^ (not stuck_ms.keys().isdisjoint(own))
                 outgoing.append(
                     Outgoing(
                         node,
-                        Dispatch(self.issued_ms, plan_check, is_probe, branch),
+                        Dispatch(self.issued_ms, check, is_probe, branch),
                         flight.orders,
                         self._spent_mj(flight),
                         self._node_of[gateway],
                     )
                 )
         return outgoing
+
+    def _stuck_ms(self, orders: Mapping[int, Order]) -> dict[int, int]:
+        """When each last answered, of those that keep answering that very request."""
+        last = ((station, self._last_answered.get(station)) for station in orders)
+        return {s: a.at_ms for s, a in last if a and a.is_stuck and a.request == orders[s].request}
 
     def is_bursting(self, station: int) -> bool:
         """By the size of its table's latest answers."""
@@ -310,9 +331,10 @@ class Downlink:
                 if not (is_evidence and fact[1] < request.end_ms and request.start_ms < fact[2]):  # type: ignore
                     continue
                 self._weigh(station, fact)
-                if self._last_answered.get(station) == request:
+                last = self._last_answered.get(station)
+                if repeats := last.repeats + 1 if last and last.request == request else 0:
                     self.repeated_until_ms[station] = request.end_ms
-                self._last_answered[station] = request
+                self._last_answered[station] = _Answered(request, now_ms, repeats)
             if not flight.is_urgent:
                 self._pace(now_ms - flight.sent_ms, flight.size_bytes[station])
             del flight.routes[station]
