@@ -13,7 +13,6 @@ from meshjoin.scenario.model import ScheduledQuery
 from meshjoin.wire import messages as m
 from meshjoin.wire.frame import BROADCAST
 from tests.support.admission import PROBES
-from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import FLASH_FLOOD, STORM, columns_of, summary
 
 
@@ -93,19 +92,45 @@ def test_copies_from_nearer_its_source_do_not_keep_a_host_from_passing_a_flood_o
     assert transport.is_busy(BROADCAST) == is_passed_on
 
 
-def names_nobody_wrongly(mesh):
-    violations = mesh.verdict().violations
-    assert all(each.detail.endswith("reachable and whole") for each in violations)
-    promised(not violations, violations)
-
-
 def pairs_of_gauges(columns):
     return columns_of("base", *["rain rain"] * columns, "gateway", seconds=240).in_zones_of(4)
 
 
-@known_issue("scale-violations")
 def test_a_node_that_is_down_is_not_probed_only_from_the_gateway_that_heard_it_last():
     mesh = pairs_of_gauges(5).running(summary("q", "SELECT node, ts, mm FROM rain"))
     mesh.run_to(288).fault("partition", *range(2, 12), for_s=60)
     mesh.run_to(308).fault("partition", *range(7, 12), for_s=900)
-    names_nobody_wrongly(mesh)
+    mesh.keeps_every_promise()
+
+
+@pytest.mark.parametrize(
+    ("shape", "seed", "asleep_s", "sleepers", "parted_s"),
+    [((8, 2), 78, 295, (13, 16), 316), ((9, 4), 30, 292, (1, 6, 9, 17, 25, 30, 33), 311)],
+)
+def test_a_river_bank_is_found_again_when_the_relays_that_led_to_its_gateway_wake(
+    shape, seed, asleep_s, sleepers, parted_s
+):
+    columns, rows = shape
+    mesh = valley(*shape).in_zones_of(4).running(summary("q", "SELECT node, ts, mm FROM rain"), seed=seed)
+    mesh.run_to(asleep_s).fault("sleep", *sleepers, for_s=60)
+    mesh.run_to(parted_s).fault("partition", *range(1, columns * rows + 2, rows), for_s=900)
+    mesh.keeps_every_promise()
+
+
+def test_nobody_is_given_up_while_a_neighbour_that_is_being_asked_may_turn_up_on_another_side():
+    mesh = valley(6, 2).running(FLASH_FLOOD, seed=310)
+    mesh.measure(**STORM)
+    mesh.run_to(280).fault("partition", *range(1, 14, 2), for_s=900)
+    mesh.run_to(295).fault("sleep", 4, 7, for_s=60)
+    mesh.keeps_every_promise()
+
+
+def test_a_dead_source_between_two_gateways_costs_a_probe_from_each_in_a_round_and_no_more_calls():
+    mesh = pairs_of_gauges(5).running(summary("q", "SELECT node, ts, mm FROM rain"))
+    mesh.run_to(250).fault("crash", 5)
+    said = mesh.run_to(390).transcript()
+    mesh.run_to(420)
+    assert not any(isinstance(message, m.FloodedRequest) for _, message in said)
+    probes = [frame.src for frame, message in said if isinstance(message, m.Dispatch) and message.probe]
+    assert (probes.count(0), probes.count(11)) == (1, 1)
+    assert list(mesh.reports(360)[0].missing) == [5]

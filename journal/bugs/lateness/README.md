@@ -72,7 +72,8 @@
 | [long-total-holds-up-a-takeover](long-total-holds-up-a-takeover.md) | After a start, a total of days held up every query while its panes were read | The compressed records are in memory meanwhile. |
 | [many-queries-start-slowly](many-queries-start-slowly.md) | A base with 400 queries took 31 s to start | A file of plans beside the store. |
 | [many-reboots-are-fetched-raw](many-reboots-are-fetched-raw.md) | After eight reboots in one long window, its earlier part was fetched as readings | Protocol: a request can name a fragment. |
-| [scale-violations](scale-violations.md) | With gateways on both sides of a partition, living sources along it were named, which is partly mended | Calls for a silent node are dearer, and its first report can come some 13 s later. |
+| [scale-violations](scale-violations.md) | With gateways on both sides of a partition, living sources along it were named | Calls for a silent node are dearer, and its first report can come some 13 s later. |
+| [probed-from-one-side](probed-from-one-side.md) | Nodes that came back beyond a partition were probed only from the wrong side | A dead source between gateways costs a probe from each, in every round that needs it. |
 | [split-zone-crashes-the-planner](split-zone-crashes-the-planner.md) | The planner crashed if no link joined two partners of one zone | None. |
 | [stall-marks-queries-slow](stall-marks-queries-slow.md) | A stall of the base set healthy queries aside as slow | None. |
 | [short-stalls-put-off-every-deadline](short-stalls-put-off-every-deadline.md) | Short stalls put every deadline off for ever | After a long stall, a window has only the time that it had left, so it may name a source that another minute would have brought. |

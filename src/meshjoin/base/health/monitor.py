@@ -37,6 +37,13 @@ class Reach(NamedTuple):
     severed: np.ndarray  # every fair way to it leads through a node that acknowledged nothing when last tried
     lost: np.ndarray  # in the area of a node that has failed its probes for longer than a spell could last
     astride: np.ndarray  # near what seems to be a partition with a gateway on each side
+    untried: dict[int, list[int]]  # see `Sides.untried`
+    ajar: np.ndarray  # those of them that are not GONE
+
+    @property
+    def is_unsealed(self) -> np.ndarray:
+        """A way to it has yet to be tried from another gateway's side."""
+        return np.isin(self.beyond, self.beyond[self.ajar])
 
 
 class Presence(NamedTuple):
@@ -156,6 +163,9 @@ class Monitor:
         count, _ = self._failures.get((station, neighbour), (0, 0))
         self._failures[station, neighbour] = count + 1, now_ms
         self._version += 1
+        if probed:
+            root = station if self.detector.is_root[station] else int(self.sides.heard_by[station])
+            self.sides.note_failed_probe(neighbour, root)
         quality = self.topology.mesh.quality
         is_trusted = quality[station, neighbour] * quality[neighbour, station] * TRUSTED_ETX >= 1
         if is_trusted or (neighbour not in self.topology.hellos and self.detector.heard_ms[neighbour] < 0):
@@ -191,7 +201,8 @@ class Monitor:
         detector.apply(now_ms, everyone, Event.NEW_ROUND)
         self.topology.forgive(now_ms)
         kept = {link: (1, ms) for link, (_, ms) in self._failures.items() if now_ms - ms < FAILURES_KEPT_MS}
-        self._version += kept != self._failures
+        self.sides.begin_round()
+        self._version += kept != self._failures or self.entrances is not None
         self._failures = kept
         for each in (self, *self.parts.values()):
             each._counted_from_ms = now_ms
@@ -235,6 +246,9 @@ class Monitor:
             severed = ~reachable & ~mesh.rooted(is_fair & acknowledges[mesh.src] & acknowledges[mesh.dst])
         detector, area = self.detector, areas(is_hopeful & ~reachable, outer)
         is_dead = detector.found_down_since() & (detector.down_ms - detector.suspected_ms > LONGEST_SPELL_MS)
+        beyond, ajar = areas(~reachable, outer), np.zeros(mesh.size, bool)
+        untried = self.sides.untried(mesh, mesh.tries < TRUSTED_ETX, reachable, beyond)
+        ajar[list(untried)] = True
         return Reach(
             mesh,
             etx,
@@ -243,10 +257,12 @@ class Monitor:
             ~joined_to(reachable, is_hopeful, outer),
             area,
             border,
-            areas(~reachable, outer),
+            beyond,
             severed,
             ~reachable & np.isin(area, area[is_dead]),
             self._astride(mesh),
+            untried,
+            ajar & (state != GONE),
         )
 
     def _astride(self, mesh: Mesh) -> np.ndarray:

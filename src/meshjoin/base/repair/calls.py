@@ -135,7 +135,18 @@ class Calls:
         detector = self.monitor.detector
         has_ignored = (self._ignored > 0) & (detector.heard_ms < self._called_ms)
         was_probed = (detector.state >= DOWN) & self.monitor.is_probe_conclusive
-        return self.monitor.reach.cut_off & (was_probed | has_ignored)
+        return self.monitor.reach.cut_off & (was_probed | has_ignored) & ~self._may_have_another_side()
+
+    def _may_have_another_side(self) -> np.ndarray:
+        """A mask. A side is untried, or a source that is still being asked may show that there is one."""
+        reach, end_ms = self.monitor.reach, self.round.end_ms
+        if len(reach.mesh.roots) == 1:
+            return np.zeros_like(reach.ajar)
+        if (~reach.reachable).sum() > CROWD:  # too many to probe, so a call of this round will do
+            is_deaf = (self._ignored >= DEAF_CALLS) & (self._listened_ms >= end_ms)
+            return reach.is_unsealed & ~is_deaf & (self._called_ms < end_ms)
+        is_unheard = reach.reachable & (self.monitor.detector.heard_ms < end_ms)
+        return reach.is_unsealed | is_unheard[list(self._lacked)].any()
 
     def may_yet_answer(self, now_ms: int) -> np.ndarray:
         """A mask. With several roots, a first answer may have to find out which lie beyond a partition."""
@@ -266,7 +277,7 @@ class Calls:
         is_overdue = (routed_ms >= 0) & (now_ms - routed_ms > stalled_ms) | is_cut_off
         was_down = monitor.detector.found_down_since()[stations]
         is_hopeful = (ignored < DEAF_CALLS) & (is_last_chance | ~was_down | (ignored == 0) & is_cut_off)
-        is_hopeful |= self._is_reopened[stations]
+        is_hopeful |= self._is_reopened[stations] | (is_last_chance and monitor.reach.is_unsealed[stations])
         is_call_loud = (monitor.detector.state[list(self._named)] == ALIVE).sum() > CROWD
         is_awaited = is_call_loud & (now_ms < self._awaited_until_ms[stations])
         table = {

@@ -140,6 +140,9 @@ def orders_for(
             hidden.append(station)
     in_the_way = reach.border & np.isin(reach.area, reach.area[hidden])
     in_the_way &= in_the_way.sum() <= (CROWD if is_asked[hidden].all() else most_probes)
+    if reach.untried:
+        ajar = reach.ajar & np.isin(reach.beyond, reach.beyond[list(needs)])
+        in_the_way |= ajar & (ajar.sum() <= CROWD)
     return dict.fromkeys(np.flatnonzero(in_the_way).tolist(), Order(ping=True)) | orders
 
 

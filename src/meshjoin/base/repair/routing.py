@@ -1,6 +1,6 @@
 """Source routes for a set of orders: trees that share a trunk, and spare the nodes whose energy is dear."""
 
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from itertools import pairwise
 
 import numpy as np
@@ -14,7 +14,7 @@ from meshjoin.wire.messages import Branch, Order
 TRUNK_SHARE = 0.3  # of its cost at the lowest price, for a link that the dispatch takes anyway
 TARGET_SHARE = 0.5  # for a link into a node that gets an order anyway
 TRUNKS = 3
-OTHER_SIDE_PRICE, OTHER_ROOT_PRICE = 4, 1e3  # times its cost, for a link that may lie beyond a partition
+OTHER_SIDE_PRICE, OTHER_ROOT_PRICE = 20, 1e3  # times its cost, for a link that may lie beyond a partition
 LAST_RESORT = 1e4  # times its cost, for a link that may work one way only, and twice over out of a suspect
 
 
@@ -50,6 +50,20 @@ def from_one_side(reach: Reach, root: int, entrances: np.ndarray) -> Reach:
     return reach._replace(
         link_etx=np.where(mesh.is_root[mesh.src] & (mesh.src != root), etx * OTHER_ROOT_PRICE, etx)
     )
+
+
+def from_every_side(
+    orders: Mapping[int, Order], reach: Reach, entrances: np.ndarray | None
+) -> Iterator[tuple[Mapping[int, Order], np.ndarray | None]]:
+    """The orders, and then a ping from each further side that is untried. With each lot, its entrances."""
+    untried = {station: roots for station, roots in reach.untried.items() if station in orders}
+    if not untried:
+        yield orders, entrances
+    for turn in range(max(map(len, untried.values()), default=0)):
+        root_of = {station: roots[turn] for station, roots in untried.items() if turn < len(roots)}
+        sides = np.full(reach.mesh.size, UNKNOWN) if entrances is None else entrances.copy()
+        sides[list(root_of)] = list(root_of.values())
+        yield dict.fromkeys(root_of, Order(ping=True)) if turn else orders, sides
 
 
 def gateway_to(reach: Reach, first_hop: int) -> int:

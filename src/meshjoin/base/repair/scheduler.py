@@ -34,7 +34,7 @@ from meshjoin.base.repair.needs import (
 )
 from meshjoin.base.repair.pages import MOST_READ
 from meshjoin.base.repair.rest import Rest
-from meshjoin.base.repair.routing import routes_down
+from meshjoin.base.repair.routing import from_every_side, routes_down
 from meshjoin.base.round import Phase, Round
 from meshjoin.gateway.interface import Gateway
 from meshjoin.net.timing import next_multiple
@@ -305,9 +305,11 @@ class Scheduler:
         reach = reach._replace(
             link_etx=reach.link_etx * np.where(is_doubted[reach.mesh.dst], DOUBTED_PRICE, 1)
         )
-        dispatches = self.downlink.send(
-            now_ms, orders, reach, price, self._plan_check, spare_bytes, is_unheard, self.monitor.entrances
-        )
+        dispatches = []
+        for each, entrances in from_every_side(orders, reach, self.monitor.entrances):
+            dispatches += self.downlink.send(
+                now_ms, each, reach, price, self._plan_check, spare_bytes, is_unheard, entrances
+            )
         return self._put_on_air(now_ms, dispatches)
 
     @property
