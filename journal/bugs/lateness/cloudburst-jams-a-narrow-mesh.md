@@ -42,3 +42,11 @@ Each ran once, on `ae9edbaa` or on one of two later versions with the mends of [
 | with gateways, from 8200001 | 150 | [8200003](scale-violations.md) and [8200095](split-zone-crashes-the-planner.md), both mended |
 | odd, from 8300001 | 75 | [8300017](../verify/verify-wants-a-sensor-for-where-false.md), the verifier's fault |
 | hard, from 8400001, with no rehearsed fault | 10 | 8400006 has 21 late window ends and revisions later than 600 s, and 8400020 has 7 late ends. In both, the waves of rolling joins queue in harsh air, and requests add to the queue. 8400070 is late too, and was not traced |
+
+The first six hard seeds from 9400001 ran later, once each and with no rehearsed fault, on `89b633a7`, which lacks the fix. Four held.
+9400034 has a mast and rolling joins, and two late ends. In 9400027 the base is rolled back, wiped and crashed, and windows from before the wipe are reported six minutes late. Neither was traced.
+
+8400020 was traced at the base, on that commit. A district of about 130 returns at 1300 s, in harsh air. Two calls then ask for 120 s and 150 s of its readings.
+Hardly any of the wave of 1320 s comes before 1350 s. The base sends some 600 requests in the 20 s before that, and later waves are slow too.
+The wave has about 4 KB, and at its peak the base took in 180 bytes of it a second beside those answers, so this is no proof that no engine could be on time.
+It resembles the first cause above, but the three late hard seeds were not run with the fix.
