@@ -46,7 +46,16 @@ Of the second model's 8, three fail for an untold flood, and five only because t
 
 All 19 scripts that first showed the bugs of alarms hold at `be733345` with the commit after it.
 
+## After lapses were added
+
+All 19 scripts held at `6178866c`. Soon after it, three bases went through ten kills of the active one, with two gauges cut off for seven minutes. Five floods gave four alarms, as one escalated an open alarm.
+Both webhooks, the broker, the mail and a real Alertmanager on its defaults had each alarm at its worst, and the mail named the fifth flood. Alertmanager's page for that fifth was not checked. No alert fired at the end.
+
+[The 28 alerts that had not ended](2027-01-09-more-bugs.md) were most likely in their six minutes' hold, as that checker allows one. A fresh record of three machines had 15 such, each within 358 s of its last raising or escalation. It flagged no event, so those three remain untraced.
+
 ## Leads that were left
+
+The last two have since been mended: [the gap](../bugs/alarms/shortened-alarm-loses-a-flood.md), and [the restart](../bugs/alarms/alertmanager-restarts-unnoticed.md).
 
 - A node that has missed a flood of messages may answer with no word of its sensor, which the base takes for a working one. 18 simulated combinations of a fault and a change cleared no `mesh.dead_sensor`.
 - If an alarm's window is shortened, the part of the old one that had passed is judged by neither text. The manual says which windows a replaced text counts for. Nothing was tried.

@@ -30,6 +30,8 @@ So a lapse must also be a twentieth of the window, or else twice the shortest. A
 
 **Cost.** With no lapse, no bit on the air changes. A lapse takes about 5 bytes on each link, and in a rolling join it does so at each hop of the window, until it has passed. An alarm stays open until its window has no lapse.
 
+On 60 `ragged` nodes with seed 5, under `path`, a rolling total and a rolling join of ten minutes lasted 489 days before and after. With 40% of samples skipped, they went from 489 to 479. The 37 saved trials that held, and have lapses, still held.
+
 ## Columns
 
 A nullable column lapses in the same way, and also in any round or window in which all its values are NULL. The base takes that as a band whose column holds only NULL, so again no format of the store changes.

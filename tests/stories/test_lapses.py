@@ -51,7 +51,8 @@ def test_only_a_window_with_all_its_minutes_clears_a_flood(select, window, strat
     mesh = flood(select, window, 1_320, until_s, strategy=strategy)
     if fault:
         mesh.fault(*fault, for_s=800)
-    assert story(mesh.run_to(2_390))[:2] == ["raised", "unknown"] and "cleared" not in story(mesh)
+    matches_again = until_s < 2_400 and window != TUMBLING
+    assert story(mesh.run_to(2_390)) == ["raised", "unknown", *["known"] * matches_again]
     mesh.measure(rain=0)
     assert until_s < 2_400 or "cleared" not in story(mesh.run_to(2_880))
     assert story(mesh.run_to(3_060))[-1] == "cleared"
@@ -146,3 +147,9 @@ def test_a_column_that_a_station_never_had_excuses_no_other(monkeypatch):
     mesh.base.alarms.set_rule(mesh.simulation.now_ms, "wet", Rule(place=["node"]))
     mesh.run_to(420).measure(rain=NULL)
     assert story(mesh.run_to(700)) == ["raised", "unknown"]
+
+
+@known_issue("short-lapse-clears-a-flood")
+def test_a_window_that_lacks_only_its_last_two_samples_gives_no_all_clear():
+    mesh = flood(TOTAL.replace("400", "40"), "TUMBLING (SIZE 1 MINUTES)", 1_360, 9_000)
+    promised("cleared" not in (told := story(mesh.run_to(1_500))), told)

@@ -4,6 +4,7 @@ import pytest
 
 from meshjoin.alarms import records
 from meshjoin.alarms.model import Rule
+from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import columns_of, summary
 
 PEAK = "SELECT node, max(mm) AS mm FROM rain WHERE mm > 8 GROUP BY node"
@@ -49,3 +50,13 @@ def test_that_window_clears_no_alarm_of_the_new_text():
     mesh.base.desk.replace(2_020_000, summary("wet", PEAK.replace("8", "3"), TUMBLING.format(2)))
     mesh.measure(at=[2], rain=5)
     assert told(mesh) == [(2, "raised"), (1, "raised"), (1, "cleared")]
+
+
+@known_issue("shortened-alarm-tells-a-flood-twice")
+def test_a_flood_that_both_texts_have_is_told_once():
+    mesh = shortened_after_a_flood(TUMBLING.format(10))
+    mesh.run_to(2_225).measure(at=[2], rain=60)
+    mesh.run_to(2_275).measure(rain=0)
+    events = told(mesh)
+    assert (2, "raised") in events
+    promised(events.count((2, "raised")) == 1, events)
