@@ -39,7 +39,7 @@ class Shortcuts(NamedTuple):
     def of(self, station: int, view: View) -> Shortcut | None:
         """For the newest long span of which nothing is known. For one with bounds, it might repeat those."""
         anything, (start_ms, end_ms) = view.ledger.anything[station], view.span
-        unknown = (span[:2] for span in view.lacking(station) if span.unseen == anything and not span.lost)
+        unknown = (span[:2] for span in view.lacking(station) if span.unseen is anything and not span.lost)
         spans = [span for span in merged_spans([*unknown]) if span[1] - span[0] > SHORT_WINDOW_MS]
         if not spans or not (ways := as_summed(self.workload, self.query, self.query.blocks[self.key[1]])):
             return None
