@@ -6,19 +6,14 @@ from itertools import pairwise
 from random import Random
 from unittest.mock import Mock, patch
 
-import numpy as np
 import pytest
 
 from meshjoin.backup.folder import back_up, restore
-from meshjoin.base.catalog.fleet import FLEET, as_lookup
-from meshjoin.base.fleet_change import carry_out
+from meshjoin.base.catalog.fleet import as_lookup
 from meshjoin.deployment import DAY_MS, Lookup, Station
 from meshjoin.gateway import messages as g
 from meshjoin.gateway.messages import DEPOSIT_BYTES
-from meshjoin.serve.fleet_edits import Edits
-from meshjoin.serve.fleet_schemas import FleetOrder
 from meshjoin.serve.questions import Asking
-from meshjoin.serve.routes import fleet as routes
 from meshjoin.serve.routes import past
 from meshjoin.service.deposit import Deposit
 from meshjoin.service.folder import Folder
@@ -28,36 +23,10 @@ from meshjoin.store.errors import AwaitsGateway
 from meshjoin.store.store import NUMBERS_PER_MS
 from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import TOTAL, summary
+from tests.support.site_changes import LIMITED, change, hear, load, node_4, order, run, submit, times_s
 from tests.support.sites import Gateway, life_of, new_site
 
 PROBES = summary("probes", "SELECT count(*) AS n FROM soil")
-LIMITED = summary("limited", "SELECT count(*) AS n FROM soil s, limits l WHERE s.saturation > l.most")
-
-
-def change(life, how):
-    how(edits := Edits(life.base.deployment, life.now_ms))
-    carry_out(life.base, life.now_ms, edits.lookup)
-    life._rebuild()
-
-
-def load(life, most):
-    assert not life.base.desk.load_table(life.now_ms, "limits", Lookup(("most",), ((most,),))).reason
-
-
-def submit(life, sql):
-    assert life.base.desk.submit(life.now_ms, sql).admitted
-
-
-def hear(life):
-    life.base.store.add_readings(np.array([[4, 5_000, 1]], np.int64))
-
-
-def node_4(life):
-    return next(each for each in life.deployment.stations if each.node == 4)
-
-
-def times_s(life):
-    return [each.loaded_ms // 1000 for each in life.base.store.table_versions() if each.name == FLEET]
 
 
 @pytest.fixture
@@ -102,17 +71,6 @@ def test_nor_does_it_after_a_second_restore(restored, gateway, tmp_path):
     with life_of(tmp_path / "third", 500, gateway) as life:
         life.meet(other)
         assert (node_4(life).x, node_4(life).fitted_j) == (300, 30_000)
-
-
-def order(life, *steps):
-    def call(function):
-        return function(life.base, life.now_ms)
-
-    with patch.multiple(routes, LULL_AWAITED_S=0, misfits_on=lambda _: {}):
-        backend = Mock(change=call, host=Mock(call=call, deployment=life.deployment))
-        routes.change_fleet(backend, FleetOrder(steps=list(steps)))
-    if life.base.is_outgrown:
-        life._rebuild()
 
 
 def ask(life):
@@ -186,11 +144,6 @@ def test_a_gateway_that_was_added_after_the_backup_may_show_that_it_was(tmp_path
         if has_kept_it:
             change(life, lambda fleet: fleet.retire(60))
             assert isinstance(life.judge(hello), g.Goodbye)
-
-
-def run(life, from_s, to_s):
-    for at_s in range(from_s, to_s):
-        life.at(at_s).base.step(life.now_ms)
 
 
 @pytest.mark.parametrize("has_heard", [True])

@@ -9,9 +9,9 @@ from fastapi import HTTPException
 
 from meshjoin.backup.folder import back_up, restore
 from meshjoin.store.errors import AwaitsGateway
-from tests.service.test_lost_fleet import hear, node_4, order, run, submit, times_s
 from tests.support.deployments import showers
 from tests.support.mesh import summary
+from tests.support.site_changes import hear, node_4, order, run, submit, times_s
 from tests.support.sites import Gateway, life_of, new_site
 
 COUNTED = summary("counted", "SELECT count(*) AS n FROM nodes n LEFT JOIN soil s ON s.node = n.node")

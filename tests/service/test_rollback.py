@@ -20,22 +20,13 @@ from tests.support.copies import lose_every_copy
 from tests.support.deployments import commands, once, ports, showers
 from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import TOTAL, query
+from tests.support.site_snapshots import go_back, snapshot_of
 from tests.support.sites import Gateway, life_of, new_site
 
 
 @pytest.fixture
 def site(tmp_path):
     return new_site(tmp_path)
-
-
-def snapshot_of(site):
-    return {path: path.read_bytes() for path in site.iterdir() if path.is_file()}
-
-
-def go_back(site, snapshot):
-    lose_every_copy(site)
-    for path, data in snapshot.items():
-        path.write_bytes(data)
 
 
 def test_the_gateway_tells_what_is_lost_until_it_has_been_repeated(site):

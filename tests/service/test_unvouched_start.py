@@ -16,11 +16,11 @@ from meshjoin.service.folder import Folder
 from meshjoin.service.main import Service
 from meshjoin.service.restored import DOUBTED_NAME
 from meshjoin.store.errors import AwaitsGateway
-from tests.service.test_lost_fleet import LIMITED, change, hear, load, node_4, run, submit, times_s
-from tests.service.test_rollback import go_back, snapshot_of
 from tests.support.copies import lose_every_copy
 from tests.support.deployments import free_port, once
 from tests.support.mesh import TOTAL
+from tests.support.site_changes import LIMITED, change, hear, load, node_4, run, submit, times_s
+from tests.support.site_snapshots import go_back, snapshot_of
 from tests.support.sites import Gateway, life_of, new_site
 
 

@@ -17,8 +17,8 @@ from meshjoin.standby.roster import is_listening
 from meshjoin.standby.term import uptime_s
 from meshjoin.standby.vigil import Uptime
 from tests.standby.members import founded
-from tests.standby.test_two_bases import Pair
 from tests.support.deployments import PATIENCE_S, once
+from tests.support.two_bases import Pair
 
 
 @pytest.mark.slow

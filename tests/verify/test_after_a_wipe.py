@@ -3,9 +3,9 @@
 import pytest
 
 from meshjoin.base.results.retelling import Retelling
-from tests.stories.test_wiped_readers import in_a_storm, reader_at
 from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import FLASH_FLOOD
+from tests.support.wiped_readers import in_a_storm, reader_at
 
 
 @known_issue("verify-trusts-a-wiped-base")

@@ -12,37 +12,17 @@ from meshjoin.base.results import deadlines, first_reports, windows
 from meshjoin.base.results.blanks import Blanks
 from meshjoin.base.results.examiner import Examiner
 from meshjoin.base.results.publisher import Publisher
-from meshjoin.planner.workload import Workload
 from meshjoin.query.answers.answerer import Answerer
 from meshjoin.serve.backend import _status_of
 from meshjoin.store.store import Store
-from tests.support import offline
 from tests.support.known_issues import known_issue, promised
-from tests.support.mesh import FLAGS, FLASH_FLOOD, STORM, TOTAL, deployment_of, line_of, query, summary
-from tests.support.offline import END_MS, START_MS, Offline
-
-HOUR_MS = 3_600_000
-COUNT = summary("count", "SELECT count(*) AS n FROM rain")
-TIMED = summary("timed", "SELECT node, sum(mm) AS mm FROM rain WHERE ts >= 600000 GROUP BY node")
-CLOSE = query("close", "r.node, s.ts", "r.mm > 8 AND abs(r.ts - s.ts) < 9000")
-ROLLING = TOTAL.replace("QUERY total", "QUERY rolling").replace(
-    "TUMBLING (SIZE 30 SECONDS)", "HOPPING (SIZE 10 MINUTES, ADVANCE BY 1 MINUTE)"
-)
-TEXTS = FLASH_FLOOD, FLAGS, TOTAL, COUNT, TIMED, CLOSE, ROLLING
+from tests.support.long_outages import CLOSE, COUNT, HOUR_MS, TEXTS, back_after
+from tests.support.mesh import FLAGS, FLASH_FLOOD, STORM, TOTAL, line_of, query, summary
+from tests.support.offline import END_MS, START_MS
 
 
 def counting(owner, name):
     return patch.object(owner, name, autospec=True, side_effect=getattr(owner, name))
-
-
-def back_after(folder, away_ms, *texts, columns=("rain soil",)):
-    workload = Workload(deployment_of("base", *columns, seconds=10**6))
-    folder.mkdir(exist_ok=True)
-    with patch.object(offline, "workload_of", lambda *_: workload):
-        base = Offline(folder, (), *texts)
-    base.now_ms = START_MS + away_ms
-    base.restart()
-    return base
 
 
 @pytest.fixture

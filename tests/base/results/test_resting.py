@@ -8,7 +8,7 @@ import pytest
 from meshjoin.base.catalog import Entry
 from meshjoin.base.results import incomplete, windows
 from meshjoin.base.results.examiner import Examiner
-from tests.base.results.test_long_outage import COUNT, HOUR_MS, TEXTS, back_after
+from tests.support.long_outages import COUNT, HOUR_MS, TEXTS, back_after
 from tests.support.mesh import FLASH_FLOOD, STORM, TOTAL, line_of
 
 

@@ -1,0 +1,57 @@
+"""What an operator does to a deployment's base in this process."""
+
+from unittest.mock import Mock, patch
+
+import numpy as np
+
+from meshjoin.base.catalog.fleet import FLEET
+from meshjoin.base.fleet_change import carry_out
+from meshjoin.deployment import Lookup
+from meshjoin.serve.fleet_edits import Edits
+from meshjoin.serve.fleet_schemas import FleetOrder
+from meshjoin.serve.routes import fleet as routes
+from tests.support.mesh import summary
+
+LIMITED = summary("limited", "SELECT count(*) AS n FROM soil s, limits l WHERE s.saturation > l.most")
+
+
+def change(life, how):
+    how(edits := Edits(life.base.deployment, life.now_ms))
+    carry_out(life.base, life.now_ms, edits.lookup)
+    life._rebuild()
+
+
+def load(life, most):
+    assert not life.base.desk.load_table(life.now_ms, "limits", Lookup(("most",), ((most,),))).reason
+
+
+def submit(life, sql):
+    assert life.base.desk.submit(life.now_ms, sql).admitted
+
+
+def hear(life):
+    life.base.store.add_readings(np.array([[4, 5_000, 1]], np.int64))
+
+
+def node_4(life):
+    return next(each for each in life.deployment.stations if each.node == 4)
+
+
+def times_s(life):
+    return [each.loaded_ms // 1000 for each in life.base.store.table_versions() if each.name == FLEET]
+
+
+def order(life, *steps):
+    def call(function):
+        return function(life.base, life.now_ms)
+
+    with patch.multiple(routes, LULL_AWAITED_S=0, misfits_on=lambda _: {}):
+        backend = Mock(change=call, host=Mock(call=call, deployment=life.deployment))
+        routes.change_fleet(backend, FleetOrder(steps=list(steps)))
+    if life.base.is_outgrown:
+        life._rebuild()
+
+
+def run(life, from_s, to_s):
+    for at_s in range(from_s, to_s):
+        life.at(at_s).base.step(life.now_ms)
