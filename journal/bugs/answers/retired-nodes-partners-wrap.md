@@ -11,3 +11,5 @@
 **Test.** `tests/stories/test_retired_partners.py`
 
 **Cost.** To retire a dead node no longer spares its partners that one fetch.
+
+**The soak test** failed on the first version, which asked the partners of every window that was shelved. By then their logs had wrapped, so the revisions named them. Only windows that wait for retired nodes alone do so now.

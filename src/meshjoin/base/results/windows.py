@@ -277,7 +277,7 @@ class Windows:
             if w.end_ms <= (now_ms - KEPT_MS if w in orphans else oldest_ms[w.entry]) and not w.is_answering
             if w.latest or not w.is_lost
         ]
-        self._age(old)  # on the shelf none would
+        self._age(window for window in old if window in orphans)  # on the shelf none would
         stuck = []
         for window in self._turn.share_of(old):
             if window in self._incomplete.unrevised or self._incomplete.has_news(window):
