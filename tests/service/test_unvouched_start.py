@@ -1,7 +1,7 @@
 """Any start of a lone base may be on a snapshot of its disk. Only its gateways can tell."""
 
 import threading
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 import pytest
 
@@ -18,6 +18,7 @@ from meshjoin.service.restored import DOUBTED_NAME
 from meshjoin.store.errors import AwaitsGateway
 from tests.support.copies import lose_every_copy
 from tests.support.deployments import free_port, once
+from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import TOTAL
 from tests.support.site_changes import LIMITED, change, hear, load, node_4, run, submit, times_s
 from tests.support.site_snapshots import go_back, snapshot_of
@@ -154,3 +155,33 @@ def test_no_user_changes_anything_until_a_gateway_has_vouched_for_the_users(site
                 ada.submit(TOTAL)
             assert not life.base.catalog.latest("total")
             assert bea.submit(TOTAL).admitted
+
+
+@known_issue("returned-change-waits-for-a-later")
+def test_a_base_that_knows_of_its_loss_waits_some_seconds_for_a_gateway_that_it_has_never_heard_of(site):
+    restore_one_of_several_with_its_log(site)
+    with life_of(site, 400, Gateway()) as life:
+        life.at(403)._speak()
+        promised(life.base.desk.may_lack_fleet, "it went by the gateways of the old store")
+
+
+@known_issue("waiting-shelve-undoes-a-later-act")
+def test_a_shelving_that_waited_for_the_gateways_undoes_no_later_acknowledgement(site, monkeypatch):
+    with life_of(site, 20) as life:
+        token = life.add_user("bea")
+    with life_of(site, 400) as life:
+        life.at(410)._speak()
+        run(life, 410, 900)
+
+        def meanwhile(*_):
+            bea.acknowledge(alarm)
+            life.call(lambda *_: life.meet(Gateway()))
+            return True
+
+        monkeypatch.setattr("meshjoin.serve.backend.Backend._await_gateways", meanwhile)
+        with served(life) as access:
+            bea = Client(access.url, token)
+            [alarm] = [each for each in bea.alarms() if "gateway" in each.rule]
+            with suppress(ApiError):
+                shelved = Client(access.url, token).shelve(alarm, for_s=600)
+                promised(shelved.state != "shelved", shelved)
