@@ -183,5 +183,5 @@ def test_a_shelving_that_waited_for_the_gateways_undoes_no_later_acknowledgement
             bea = Client(access.url, token)
             [alarm] = [each for each in bea.alarms() if "gateway" in each.rule]
             with suppress(ApiError):
-                shelved = Client(access.url, token).shelve(alarm, for_s=600)
+                [shelved] = Client(access.url, token).shelve(alarm, for_s=600)
                 promised(shelved.state != "shelved", shelved)

@@ -50,3 +50,5 @@ The first six hard seeds from 9400001 ran later, once each and with no rehearsed
 Hardly any of the wave of 1320 s comes before 1350 s. The base sends some 600 requests in the 20 s before that, and later waves are slow too.
 The wave has about 4 KB, and at its peak the base took in 180 bytes of it a second beside those answers, so this is no proof that no engine could be on time.
 It resembles the first cause above, but the three late hard seeds were not run with the fix.
+
+**Still open.** Trial 8100160 held with `216d06ec` on its own branch, but failed in the first full run beside the other fixes, at `f3845051`. That was not traced, so it stays in `still_failing/`.
