@@ -2,11 +2,13 @@
 
 import threading
 from contextlib import contextmanager
+from unittest.mock import Mock
 
 import pytest
 
 from meshjoin.gateway import messages as g
 from meshjoin.serve.access import Access
+from meshjoin.serve.backend import Backend
 from meshjoin.serve.client import Client
 from meshjoin.serve.errors import ApiError
 from meshjoin.serve.service import serve
@@ -87,6 +89,9 @@ def test_a_base_that_knows_of_its_loss_waits_however_late_the_gateway_comes(site
         run(life, 410, 700)
         assert not life.base.store.last_report and "until a gateway" in life.warnings
         life.meet(gateway)
+        life.at(life.now_ms // 1000 + 5)._speak()
+        assert "until a gateway" in life.warnings, "it may know nothing of a gateway that has yet to dial"
+        life.at(life.now_ms // 1000 + 1)._speak()
         assert node_4(life).x == 300 and "until a gateway" not in life.warnings
 
 
@@ -154,3 +159,13 @@ def test_no_user_changes_anything_until_a_gateway_has_vouched_for_the_users(site
                 ada.submit(TOTAL)
             assert not life.base.catalog.latest("total")
             assert bea.submit(TOTAL).admitted
+
+
+def test_a_shelving_never_waits_for_a_gateway_since_a_later_act_could_overtake_it(site, monkeypatch):
+    monkeypatch.setattr(Backend, "_await_gateways", wait := Mock(return_value=False))
+    with life_of(site, 400) as life:
+        token = life.add_user("ada")
+        run(life, 400, 900)
+        with served(life) as access, pytest.raises(ApiError, match="once a gateway"):
+            (ada := Client(access.url, token)).shelve(ada.alarms()[0], for_s=600)
+    wait.assert_not_called()
