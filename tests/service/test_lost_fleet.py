@@ -67,7 +67,7 @@ def gateway():
 
 @pytest.fixture
 def has_heard():
-    """Otherwise it waits for no gateway, just like a base whose disk has gone back."""
+    """Otherwise it waits for no gateway, since it may have none yet."""
     return False
 
 
@@ -210,8 +210,8 @@ def test_a_change_that_would_put_it_off_is_refused_until_then_even_after_a_resta
         hear(life)
     back_up(site, tmp_path / "backup.zip")
     restore(tmp_path / "backup.zip", again := tmp_path / "again")
-    for at_s, is_met in (400, False), (500, False), (600, True), (700, True):
-        with life_of(again, at_s, gateway if at_s == 600 else None) as life:
+    for at_s, is_met in (400, False), (500, False), (600, True), (700, False), (800, True):
+        with life_of(again, at_s, gateway if is_met else None) as life:
             order(life, {"do": "battery", "node": 4})
             order(life, {"do": "add", "node": at_s, "kind": "gateway", "x": at_s, "y": 0})
             for how in (
@@ -231,21 +231,20 @@ def test_a_later_move_overrules_it(restored, gateway):
 
 
 @pytest.mark.parametrize(
-    "repeat",
+    ("repeat", "changed_s", "new_ms"),
     [
-        lambda life: submit(life, TOTAL),
-        lambda life: submit(life, PROBES),
-        lambda life: load(life, 8),
-        lambda life: change(life, lambda fleet: fleet.add(60, "gateway", (50, 50))),
+        (lambda life: submit(life, TOTAL), [100], {"total": 540_000}),
+        (lambda life: submit(life, PROBES), [100], {"probes": 540_000}),
+        (lambda life: load(life, 8), [100], {}),
+        (lambda life: change(life, lambda fleet: fleet.add(60, "gateway", (50, 50))), [400, 100], {}),
     ],
 )
-def test_it_keeps_its_time_whatever_else_has_been_repeated(restored, gateway, repeat):
+def test_it_keeps_its_time_whatever_else_has_been_repeated(restored, gateway, repeat, changed_s, new_ms):
     repeat(restored)
-    own_s = times_s(restored)
-    first_ms = {each.record.name: each.next_start_ms for each in restored.base.catalog.running}
     restored.meet(gateway)
-    assert times_s(restored) == [*own_s, 100]
-    assert {each.record.name: each.next_start_ms for each in restored.base.catalog.running} == first_ms
+    assert times_s(restored) == changed_s
+    first_ms = {each.record.name: each.next_start_ms for each in restored.base.catalog.running}
+    assert first_ms == {"flash_flood": 240_000} | new_ms
     for each in restored.base.catalog.owing:
         assert "soil" not in each.answerer.tables or each.deployment.stations[4].x == 300
 

@@ -23,6 +23,7 @@ from meshjoin.store.errors import NotActive
 
 HAS_ENDED = "the run has ended, so nothing can be changed"
 PREVIEW_PATH = "/api/v1/preview"  # a POST that changes nothing
+ACKNOWLEDGE_PATH = "/api/v1/alarms/acknowledge"
 CATALOG_PATHS = ("/api/v1/queries", "/api/v1/tables", "/api/v1/questions")  # changed only through the store
 DATED_PATHS = (*CATALOG_PATHS, "/api/v1/fleet", "/api/v1/alarm-rules")  # the time decides which windows
 SECRET_PATH = "/receiver"  # its bodies hold passwords, even if the rest of the path is mistyped
@@ -35,6 +36,7 @@ class Asked(NamedTuple):
     is_audited: bool = True  # or it must leave the store as it is
     is_dated: bool = True
     is_entitled: Callable[[], bool] = lambda: True
+    is_by_a_user: bool = False  # whose right to make it rests on the store
 
 
 UNASKED = Asked()
@@ -63,7 +65,11 @@ class Auditor:
             is_audited = await run_in_threadpool(self._audit.record, "asked", **facts, body=text)
         except NotActive as error:
             return await not_active(str(error))(scope, receive, send)
-        asked.set(Asked(is_audited, is_dated, lambda: self._access.role_in(request.headers) == role))
+        # The alarm that no gateway is connected must be acknowledged too. That ends and hides nothing.
+        is_by_a_user = bool(holder and holder.user) and scope["path"] != ACKNOWLEDGE_PATH
+        asked.set(
+            Asked(is_audited, is_dated, lambda: self._access.role_in(request.headers) == role, is_by_a_user)
+        )
         if not is_audited and not scope["path"].startswith(CATALOG_PATHS):
             reason = f"{NOT_AUDITED}. This request was not carried out: try again when there is room"
             return await problem(507, reason)(scope, receive, send)

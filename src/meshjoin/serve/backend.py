@@ -35,7 +35,7 @@ from meshjoin.serve.turns import PAGES_AT_ONCE, Turns
 from meshjoin.serve.users import AccessWithUsers
 from meshjoin.store.borrowed import Borrowed
 from meshjoin.store.copies import Copies
-from meshjoin.store.errors import NotActive, UnreadableStore
+from meshjoin.store.errors import AwaitsGateway, NotActive, UnreadableStore
 from meshjoin.store.store import QueryRecord, Report
 from meshjoin.store.tables import CATALOG_VERSION
 
@@ -52,6 +52,7 @@ PLAN_REST = 9  # explaining takes seconds on a large mesh, so it may have a tent
 MOST_RECENT = 64
 STALLED_AFTER_S = 30.0
 VIEWERS_AT_ONCE = 20  # half of the framework's threads
+DIALLING_S = 20.0  # after a start, in which a change that needs a gateway waits for one
 UNSURE_OF_THE_TIME = "this base cannot date a change until a gateway or NTP bears its machine's clock out"
 
 
@@ -120,6 +121,7 @@ class Backend:
         self.pages = {role: asyncio.Semaphore(PAGES_AT_ONCE) for role in Role}
         self._previewing, self.judging, self._reloading = (threading.Lock() for _ in range(3))
         self._rested_s = 0.0
+        self._dialled_s = time.monotonic() + DIALLING_S
         self.viewers = asyncio.Semaphore(VIEWERS_AT_ONCE)
         self.changes = 0  # that it has been told of
         self._clock = host.now_ms, time.monotonic()
@@ -149,6 +151,9 @@ class Backend:
         self._matches.forget()
         self._statuses.forget()
         self.changes += 1
+        self._reload_users()
+
+    def _reload_users(self) -> None:
         if isinstance(self.access, AccessWithUsers):
             with self._reloading:
                 self.access.load_users(self.archive.state)
@@ -233,6 +238,9 @@ class Backend:
         def in_its_turn(base: Base, now_ms: int) -> T:
             if self.has_ended():  # since the guard let it in
                 raise HTTPException(409, HAS_ENDED)
+            if request.is_by_a_user:
+                base.desk.require_whole_fleet()
+                self._reload_users()  # a gateway's receipt may only just have removed some
             if not request.is_entitled():
                 raise HTTPException(401, "this token has been removed", {"WWW-Authenticate": "Bearer"})
             if request.is_dated and base.may_lag:
@@ -249,10 +257,23 @@ class Backend:
             if not self.host.call(lambda base, now_ms: base.orders.retry(now_ms)):  # they wait for room
                 break
         try:
-            return self.judge(texts, in_its_turn) if texts else self.host.call(in_its_turn)
+            while True:
+                try:
+                    return self.judge(texts, in_its_turn) if texts else self.host.call(in_its_turn)
+                except AwaitsGateway:
+                    if not self._await_gateways():
+                        raise
         finally:
             self._queries.forget()
             self._matches.forget()
+
+    def _await_gateways(self) -> bool:
+        """Returns whether they have vouched for the store."""
+        while self.host.call(lambda base, _: base.desk.may_lack_fleet):
+            if time.monotonic() >= self._dialled_s:
+                return False
+            time.sleep(FOLLOW_EVERY_S)
+        return True
 
     def queries(self) -> list[schemas.Query]:
         """One for each name: the last that was confirmed under it, or else the last that was refused."""

@@ -23,7 +23,13 @@ from meshjoin.service.deposit import Deposit
 from meshjoin.service.drills import EmulatorHandle, ask_emulator_of, has_emulator
 from meshjoin.service.folder import Folder
 from meshjoin.service.lost_fleet import changes_in, lost_changes, make_again
-from meshjoin.service.restored import MAY_LACK_FLEET, note_given_queries, take_up_backup, unstored_queries
+from meshjoin.service.restored import (
+    MAY_LACK_FLEET,
+    has_heard_its_mesh,
+    note_given_queries,
+    take_up_backup,
+    unstored_queries,
+)
 from meshjoin.service.rollback import Receipt, Rollback
 from meshjoin.service.shared_records import complete_audit
 from meshjoin.store.abandoned import give_up_earlier_log
@@ -32,6 +38,7 @@ from meshjoin.wire.frame import CLOCK_SKEW_MS
 
 EPOCH = "epoch"
 LAST_EPOCH = 2**62  # that is passed, so that the next ones still fit a message
+OTHERS_DIAL_MS = 6_000  # after the first gateway. One that is running tries at least this often
 
 
 class Loop(BaseLoop):
@@ -46,6 +53,7 @@ class Loop(BaseLoop):
         self._strangers = WeakKeyDictionary[g.Peer, int]()  # the sessions of gateways that the fleet lacks
         self._heard_out: set[int] = set()  # those of them that have been heard out
         self._welcomed: set[int] = set()  # gateways, in this life
+        self._shown_ms: dict[int, int] = {}  # when each of them first showed what it keeps
         self._known: Mapping[tuple[str, int], Query] = {}  # the texts that it has planned as a standby
         self._open()
 
@@ -146,7 +154,9 @@ class Loop(BaseLoop):
         self._rollback = Rollback(self._base.store, epoch, names, bool(folder.roster))
         self._lone_epochs = range(0) if folder.roster else range(alone_since(folder.path, epoch), epoch)
         self._date_notices()
-        self._base.doubt_fleet(bool(self._base.store.state(MAY_LACK_FLEET)))
+        # Any start of a lone base may be on a snapshot. Several bases have their quorum's word.
+        may_be_old = not folder.roster and has_heard_its_mesh(self._base.store)
+        self._base.doubt_fleet(may_be_old or bool(self._base.store.state(MAY_LACK_FLEET)))
         self._take(first)
         if not folder.roster and self._base.store.read(stored_users):
             self._await_a_deposit(dialled_s)
@@ -200,7 +210,7 @@ class Loop(BaseLoop):
                 self._first_undated = 0
 
     def _warnings(self) -> list[str]:
-        held = ["this base was restored, so it reports no window until a gateway has told it the fleet"]
+        held = ["this base's store may be an old copy, so it reports no window until a gateway has connected"]
         return [
             *super()._warnings(),
             *held * self._base.desk.may_lack_fleet,
@@ -214,14 +224,14 @@ class Loop(BaseLoop):
                 try:
                     self._catch_up(Deposit.opened(deposit, self._deposit_key))
                     self._deposits[session] = deposit
+                    self._note_shown(session)
                 except StoreError:
                     self._unread.add(session)
                     session.end("the base cannot yet store what it keeps")
             case (session, g.Keeps() | g.State() as message) if session in self._strangers:
                 self._hear_out(session, message)
             case (session, g.State()) if session in self._sessions and session not in self._unread:
-                with suppress(StoreError):  # a gateway need keep nothing
-                    self._trust_the_fleet()
+                self._note_shown(session)  # a gateway need keep nothing
 
     def _meet(self, session: g.Peer, hello: g.Hello) -> None:
         if hello.node in self.deployment.index_of:
@@ -249,7 +259,6 @@ class Loop(BaseLoop):
             make_again(self._base, self.now_ms, lost)
             if self._base.is_outgrown:
                 self._rebuild()
-        self._trust_the_fleet()
         if deposit.receipt and self._rollback.is_shown_by(deposit.receipt):
             self._base.orders.carry_out(self.now_ms)
             self._base.store.skip_to(self.now_ms * NUMBERS_PER_MS + self._numbers_lead)
@@ -263,13 +272,23 @@ class Loop(BaseLoop):
             self._base.store.put_state(EPOCH, epoch)
             self._rollback.epoch = epoch
 
-    def _trust_the_fleet(self) -> None:
-        """Raises StoreError."""
-        if (base := self._base).desk.may_lack_fleet:
-            base.store.skip_to(self.now_ms * NUMBERS_PER_MS + self._numbers_lead)  # the time is now known
-            base.store.put_state(MAY_LACK_FLEET, False)
-            base.doubt_fleet(False)
-            base.windows.back_ms = self.now_ms  # no deadline has run meanwhile
+    def _note_shown(self, session: g.Peer) -> None:
+        if session in self._sessions:  # or its own deposit has retired it
+            self._shown_ms.setdefault(self._sessions[session], self._clock.now_ms())
+        self._trust_the_store()
+
+    def _trust_the_store(self) -> None:
+        """Once every gateway has shown what it keeps, or has had time to. The first may be behind itself."""
+        if not ((base := self._base).desk.may_lack_fleet and self._shown_ms):
+            return
+        first_ms = min(self._shown_ms.values())
+        if self._gateways.keys() <= self._shown_ms.keys() or self.now_ms >= first_ms + OTHERS_DIAL_MS:
+            with suppress(StoreError):
+                if base.store.state(MAY_LACK_FLEET):  # the time is now known
+                    base.store.skip_to(self.now_ms * NUMBERS_PER_MS + self._numbers_lead)
+                    base.store.put_state(MAY_LACK_FLEET, False)
+                base.doubt_fleet(False)
+                base.windows.back_ms = first_ms  # no deadline has run until then
 
     def _rebuild(self) -> None:
         super()._rebuild()
@@ -282,6 +301,7 @@ class Loop(BaseLoop):
             for gateway in self._gateways.values():
                 gateway.tell_progress(self.now_ms)
         super()._speak()
+        self._trust_the_store()
         self._date_notices()
         with suppress(StoreError):
             self._leave_deposits()

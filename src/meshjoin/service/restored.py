@@ -40,13 +40,13 @@ def take_up_backup(store: Store, folder: Folder) -> None:
             since_ms = max(store.written_ms, folder.deployment.settings.switched_on_ms)
             store.put_state(_OWED_SINCE, {query.name: since_ms for query in folder.queries})
             store.put_state(BACKUPS_ENDED, [*(store.state(BACKUPS_ENDED) or ()), since_ms])
-            store.put_state(MAY_LACK_FLEET, _has_heard_its_mesh(store))  # or it may have no gateway yet
+            store.put_state(MAY_LACK_FLEET, has_heard_its_mesh(store))  # or it may have no gateway yet
         store.write("DELETE FROM state WHERE key = ?", [RESTORED])
     for name in VOUCHED_NAME, DOUBTED_NAME:
         (folder.path / name).unlink(missing_ok=True)
 
 
-def _has_heard_its_mesh(store: Store) -> bool:
+def has_heard_its_mesh(store: Store) -> bool:
     return bool(store.last_chunk or store.state("hellos"))
 
 

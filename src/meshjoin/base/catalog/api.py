@@ -337,7 +337,7 @@ class CatalogApi:
         """A lost change of the fleet could not keep its time after a new table, fleet or stop."""
         if self.may_lack_fleet:
             raise AwaitsGateway(
-                "this base was restored from a backup, and may lack changes of the fleet. "
+                "this base's store may be an old copy, which lacks changes of the fleet or the users. "
                 "Nothing has changed: repeat this once a gateway has connected"
             )
 
