@@ -151,7 +151,7 @@ class Loop(BaseLoop):
             self._base.orders.carry_out(now_ms)
             self._rebuild()
         names, epoch = (query.name for query in texts), self._stored_epoch
-        self._rollback = Rollback(self._base.store, epoch, names, bool(folder.roster))
+        self._rollback = Rollback(self._base.store, epoch, names, folder.roster)
         self._lone_epochs = range(0) if folder.roster else range(alone_since(folder.path, epoch), epoch)
         self._date_notices()
         # Any start of a lone base may be on a snapshot. Several bases have their quorum's word.

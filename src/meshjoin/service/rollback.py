@@ -13,6 +13,7 @@ from typing import NamedTuple
 from meshjoin.deployment import DAY_MS
 from meshjoin.serve.users import remove_users, stored_users
 from meshjoin.service.inventory import Digests, Inventory
+from meshjoin.standby.roster import Roster
 from meshjoin.store.lineage import life_of_commit
 from meshjoin.store.store import Store
 
@@ -29,6 +30,7 @@ class Receipt(NamedTuple):
     unix_s: int
     digests: Digests | None  # None if the gateway had no room for them
     is_of_several: bool = False  # bases
+    cluster: str = ""  # of their log
 
 
 class _Found(NamedTuple):
@@ -40,10 +42,10 @@ class _Found(NamedTuple):
 
 
 class Rollback:
-    def __init__(self, store: Store, epoch: int, first_queries: Iterable[str], is_of_several: bool) -> None:
+    def __init__(self, store: Store, epoch: int, first_queries: Iterable[str], roster: Roster | None) -> None:
         """Those queries are submitted by the base itself, so they are no operator's later word."""
         self._first_queries = {f"query {name}" for name in first_queries}
-        self._is_of_several = is_of_several
+        self._bases = bool(roster), roster.cluster if roster else ""
         self._store, self.epoch, self._inventory = store, epoch, Inventory()
         self._at_first = self._digests = store.read(self._inventory.of)
         self._found = _Found(*store.state(_FOUND) or (0, 0, 0, {}))
@@ -55,7 +57,7 @@ class Rollback:
         store, digests = self._store, self._as_last_set(now_ms)
         if not self._receipt or self._receipt.digests != digests or now_ms >= self._renew_ms:
             life = self._life_of(number := store.position.number)
-            self._receipt = Receipt(self.epoch, number, life, int(time.time()), digests, self._is_of_several)
+            self._receipt = Receipt(self.epoch, number, life, int(time.time()), digests, *self._bases)
             self._renew_ms = now_ms + RENEW_EVERY_MS
         return self._receipt
 

@@ -26,6 +26,7 @@ from meshjoin.serve.access import Access
 from meshjoin.service.alone import allow_alone
 from meshjoin.service.base_loop import Stopping
 from meshjoin.service.clock import WallClock
+from meshjoin.service.deposit import Deposit
 from meshjoin.service.folder import CONFIG_NAME, Folder
 from meshjoin.service.listening import record_address
 from meshjoin.service.loop import Loop
@@ -35,12 +36,14 @@ from meshjoin.standby.follower import LOOK_EVERY_S, Follower
 from meshjoin.standby.log import Sight
 from meshjoin.standby.roster import CERTIFICATE_NAME, Roster
 from meshjoin.standby.term import LEASE_S, Term
-from meshjoin.store.errors import NotActive
+from meshjoin.store.errors import NotActive, UnreadableStore
+from meshjoin.store.store import Store
 
 DIALLING_S = 2.0  # several times as long as a gateway takes to dial again
 COMMITS_LAG_MS = 30_000  # by which their times may be behind, as they arrive
 BELIEFS_EVERY_S = 3.0
 BELIEFS_REST = 30  # times as long as it took to leave them, so they have a thirtieth of the loop at most
+LOG_WENT_BACK = "log that went back"  # a key of the state: the id of that cluster
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -52,6 +55,7 @@ class StandbyLoop(Loop):
 
     def __init__(self, folder: Folder, roster: Roster) -> None:
         self._is_welcoming = self._is_active = False
+        self._cluster = roster.cluster
         self._dialled_s: dict[int, float] = {}  # by gateway
         super().__init__(folder)
         record_address(folder.path / CONFIG_NAME, folder.config.gateways)
@@ -191,6 +195,7 @@ class StandbyLoop(Loop):
         self._is_welcoming = True
         if not super().start():
             return
+        self._require_whole_log(self._base.store)
         self._hand_answerers_to(self._base.catalog, before)
         self._beliefs, is_warm = Beliefs(self._base, self._folder.key), False
         left = term.beliefs()
@@ -207,6 +212,21 @@ class StandbyLoop(Loop):
             "warm" if is_warm else "cold",
             time.monotonic() - began_s,
         )
+
+    def _catch_up(self, deposit: Deposit) -> None:
+        """If this very log has lost commits, another base's store may have them. New ones would bury them."""
+        receipt, store = deposit.receipt, self._base.store
+        if receipt and receipt.cluster == self._cluster != "" and self._rollback.is_shown_by(receipt):
+            store.put_state(LOG_WENT_BACK, self._cluster)
+            self._require_whole_log(store)
+        super()._catch_up(deposit)
+
+    def _require_whole_log(self, store: Store) -> None:
+        if store.state(LOG_WENT_BACK) == self._cluster:
+            raise UnreadableStore(
+                "the bases' log has lost commits that a gateway has seen, so no base will serve from it. "
+                "Begin again from the folder that has most: see docs/standby.md, When something is lost"
+            )
 
     def _speak(self) -> None:
         if self._beliefs.controller is not self._base.controller:

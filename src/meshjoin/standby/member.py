@@ -114,12 +114,12 @@ class Member:
                     return self._may_vote
                 reports = listener.reports
                 wait, heard = wait_for(own, is_sole_voter, reports), list(filter(None, reports.values()))
-                if wait and self._has_paused and self._may_vote and len(heard) == 1:
-                    if self._vigil.has_lost_no_time(heard[0].name, heard[0].uptime):
+                if wait and self._has_paused and self._may_vote and heard:
+                    if all(self._vigil.has_lost_no_time(each.name, each.uptime) for each in heard):
                         return True
-                    wait = Wait(
-                        f"it has heard only from {heard[0].name}, and {heard[0].name} may have gone back"
-                    )
+                    if len(heard) == 1:
+                        name = heard[0].name
+                        wait = Wait(f"it has heard only from {name}, and {name} may have gone back")
                 if wait:
                     self._may_vote &= not all(reports.values())
                     self._has_paused &= self._may_vote

@@ -13,7 +13,7 @@ from pydantic import BaseModel, ConfigDict, Field, model_validator
 
 BASES_NAME, ROSTER_NAME, KEY_NAME, CERTIFICATE_NAME = "bases", "bases.toml", "tls.pem", "certificate.pem"
 KEPT_COMMITS = 2_000  # some hours. A base that has been away for longer copies another's store
-CONNECT_S = 4.0
+CONNECT_S, HANG_UP_S = 4.0, 1.0
 
 Port = Annotated[int, Field(ge=1, le=65_535)]
 
@@ -36,12 +36,34 @@ class Machine(BaseModel):
         return f"https://{self.host}:{port}"
 
 
+def takes_connections(host: str, port: int, within_s: float = CONNECT_S) -> bool | None:
+    """None if its machine is silent. The kernel answers, so a busy or frozen process does.
+
+    So would a proxy with nothing behind it, but that hangs up when it is greeted."""
+    try:
+        line = socket.create_connection((host, port), within_s)
+    except OSError as error:
+        return False if isinstance(error, ConnectionRefusedError) else None
+    with line:
+        try:
+            line.settimeout(HANG_UP_S)
+            line.sendall(_greeting())
+            return bool(line.recv(1))
+        except OSError as error:
+            return isinstance(error, TimeoutError)
+
+
+def _greeting() -> bytes:
+    """The first message of TLS. A whole handshake would ask a base for its store."""
+    with suppress(ssl.SSLWantReadError):
+        tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        tls.wrap_bio(ssl.MemoryBIO(), said := ssl.MemoryBIO(), server_hostname="meshjoin").do_handshake()
+    return said.read()
+
+
 def is_listening(url: str) -> bool:
-    """The kernel answers, so a busy or frozen process is."""
     address = urlsplit(url)
-    with suppress(OSError), socket.create_connection((address.hostname, address.port or 0), CONNECT_S):
-        return True
-    return False
+    return bool(takes_connections(address.hostname or "", address.port or 0))
 
 
 def lost_roster(folder: Path) -> OSError:

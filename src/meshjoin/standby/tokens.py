@@ -4,12 +4,11 @@ They end once every base that has them has stopped. etcd lists those bases, and 
 to its `copy_port` has stopped. So a base that starts strikes its name off before it listens there.
 """
 
-import socket
 from typing import NamedTuple
 
 from meshjoin.standby.etcd import NoAnswer, get, is_unchanged, no_change, put
 from meshjoin.standby.log import TOKENS, EtcdLog, packed
-from meshjoin.standby.roster import Machine, Roster
+from meshjoin.standby.roster import Machine, Roster, takes_connections
 
 CONNECT_S = 1.0
 
@@ -62,8 +61,4 @@ class SharedTokens:
 
 
 def _may_run(machine: Machine) -> bool:
-    try:
-        socket.create_connection((machine.host, machine.copy_port), CONNECT_S).close()
-    except OSError as error:
-        return not isinstance(error, ConnectionRefusedError)
-    return True
+    return takes_connections(machine.host, machine.copy_port, CONNECT_S) is not False

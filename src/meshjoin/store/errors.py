@@ -31,7 +31,7 @@ class NotActive(StoreError):
 
 
 class AwaitsGateway(StoreError):
-    """A restored store may lack changes of the fleet that this one must follow. Nothing has changed."""
+    """The store may be an old copy, which lacks changes that this one must follow. Nothing has changed."""
 
 
 class Removed(Exception):
