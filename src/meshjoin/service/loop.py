@@ -1,5 +1,6 @@
 """A deployment's loop: it takes an epoch, sets its clock, and says which gateways may speak to it."""
 
+import logging
 import time
 from collections.abc import Mapping
 from contextlib import closing, suppress
@@ -39,6 +40,8 @@ from meshjoin.wire.frame import CLOCK_SKEW_MS
 EPOCH = "epoch"
 LAST_EPOCH = 2**62  # that is passed, so that the next ones still fit a message
 OTHERS_DIAL_MS = 6_000  # after the first gateway. One that is running tries at least this often
+
+log = logging.getLogger(__name__)
 
 
 class Loop(BaseLoop):
@@ -144,7 +147,8 @@ class Loop(BaseLoop):
         note_given_queries(self._base.store, folder)
         texts = unstored_queries(self._base.store, folder, now_ms)
         for query, since_ms in texts.items():
-            self._base.submit(now_ms, query.sql, since_ms)
+            if (decision := self._base.submit(now_ms, query.sql, since_ms)) and not decision.admitted:
+                log.warning("%s of queries.sql is refused: %s", query.name, decision.reason)
         if (
             min(texts.values(), default=now_ms) < now_ms
         ):  # it was built to take no evidence from that far back
