@@ -40,7 +40,8 @@ def test_no_base_serves_from_a_log_that_lacks_what_a_gateway_has_seen(tmp_path):
                 elif isinstance(message, g.Keep):
                     receipt = Deposit.opened(message.deposit, key).receipt._replace(number=10**9)
                     session.send([g.Keeps(Deposit(receipt=receipt).sealed(key))])
-            assert "The store has gone back" not in (said := members.log.read_text())
+            said = members.log.read_text()
+            assert "The store has gone back" not in said
             return said.count("no base will serve") == 2
 
         with closing(Wires(inbox := SimpleQueue())) as gateway:
