@@ -131,5 +131,8 @@
 | [full-disk-ends-the-base](full-disk-ends-the-base.md) | An active base whose disk had filled exited, and did not stand by | None. |
 | [disk-from-before-founding-runs-alone](disk-from-before-founding-runs-alone.md) | A machine that went back to before it had standbys ran alone | The others lose their gateway once, for seconds. |
 | [new-log-displaces-a-moved-one](new-log-displaces-a-moved-one.md) | A restored base began a new log where its old one had yet to be mounted | One more step to replace a disk. |
+| [snapshot-reports-by-the-old-fleet](snapshot-reports-by-the-old-fleet.md) | After a snapshot, a base reported by the old fleet (open in part) | No reports after a start, until a gateway connects. |
+| [paused-member-waits-on-a-stale-report](paused-member-waits-on-a-stale-report.md) | A member of etcd could wait for a machine that had since died | None. |
+| [proxy-passes-for-a-machine](proxy-passes-for-a-machine.md) | Behind a proxy, temporary tokens were never renewed | A second to probe a frozen process. |
 | [memory-snapshot-keeps-its-vote](memory-snapshot-keeps-its-vote.md) | A machine that was taken back with its memory kept its vote (open in part) | A write a second for each member. |
 | [restored-audit-lacks-a-middle-term](restored-audit-lacks-a-middle-term.md) | A restored audit log lacked another base's term | The file is written anew. |
