@@ -7,6 +7,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from meshjoin.verify.choices import combined
 from meshjoin.verify.verdict import verify
 from meshjoin.verify.violation import Promise
 from tests.support.known_issues import known_issue, promised
@@ -131,11 +132,59 @@ def test_so_may_the_partitions_of_a_window_function_or_of_an_asof_join(select):
     assert not is_true(3, 4)
 
 
-@known_issue("verify-blames-a-tie")
 def test_and_though_their_choices_are_added_up():
     is_true = judge_of(f"SELECT node, sum(wettest) OVER () AS wettest FROM ({WETTEST})")
     assert is_true(6, 6) and not is_true(7, 7)
-    promised(is_true(8, 8), "a true answer is called false")
+    assert is_true(8, 8)
+
+
+def test_or_multiplied():
+    is_true = judge_of(f"SELECT node, product(wettest) OVER () AS wettest FROM ({WETTEST})")
+    assert is_true(15, 15) and not is_true(12, 12) and not is_true(9, 15)
+
+
+def test_a_mean_of_more_choices_than_could_all_be_tried_is_found():
+    values = {group: [7 * group, 7 * group + 2, 9 * group + 4] for group in range(40)}
+
+    def answer(choices):
+        ranks = {each.remainder: each.rank for each in choices[1:]}
+        return [(sum(own[ranks.get(group, 1) - 1] for group, own in values.items()) / 40,)]
+
+    total, ties = sum(own[group % 3] for group, own in values.items()), dict.fromkeys(values, 3)
+    for stated, is_true in ([(total / 40,)], True), ([((total + 1) / 40,)], False):
+        assert (stated in combined(answer, ties, stated)) == is_true
+
+
+def test_distinct_leaves_the_same_choice():
+    is_true = judge_of(WETTEST.replace("arg_max(", "arg_max(DISTINCT "))
+    assert is_true(3, 5) and is_true(5, 3) and not is_true(3, 4)
+
+
+def test_a_ranking_may_have_the_tied_in_any_order():
+    is_true = judge_of(WETTEST.replace("s.saturation)", "s.saturation, 7)"))  # each has nine rows
+    assert is_true([3] * 7, [5, 3, 5, 3, 3, 5, 5])
+    assert not is_true([3] * 7, [3] * 6 + [4]) and not is_true([3] * 7, [3] * 6)
+
+
+def test_but_no_row_twice_and_none_out_of_its_place():
+    tables = "(SELECT DISTINCT node FROM rain) r, (SELECT DISTINCT node, saturation FROM soil) s"
+    is_true = judge_of(f"SELECT r.node, min_by(s.node, -saturation, 3) AS wettest FROM {tables} GROUP BY 1")
+    assert is_true([3, 5, 4], [5, 3, 4])
+    assert not is_true([3, 5, 4], [3, 3, 4]) and not is_true([3, 5, 4], [3, 4, 5])
+
+
+def test_an_asof_join_need_not_name_the_tables_of_its_columns():
+    is_true = judge_of("""WITH s AS (SELECT DISTINCT g.node AS gauge, p.node, p.saturation FROM rain g, soil p)
+        SELECT DISTINCT r.node, s.node AS wettest
+        FROM rain r ASOF JOIN s ON gauge = r.node AND mm + 95 >= saturation""")
+    assert is_true(3, 5) and is_true(5, 3) and not is_true(3, 4)
+
+
+@known_issue("verify-blames-a-tie")
+def test_a_ranking_with_ties_may_be_used_further():
+    is_true = judge_of(WETTEST.replace("s.saturation)", "s.saturation, 2)[2]"))
+    assert not is_true(4, 4)
+    promised(is_true(3, 3) and is_true(5, 5), "a true answer is called false")
 
 
 def test_a_row_that_was_not_provisional_may_not_be_traded_for_another_of_the_tied():

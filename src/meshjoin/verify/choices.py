@@ -2,16 +2,21 @@
 
 There are too many combinations to try. So the groups are halved again and again, by a hash of their rows, and
 each half keeps the choice that brings the answer nearest. Whatever this finds is a true answer. It finds one
-if each row hangs on one choice, and may not if several choices are added up.
+if each row hangs on one choice. Where several are added up, `combined` goes by what each adds to the answer.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from decimal import Decimal
+from itertools import product
+from math import prod
 from typing import NamedTuple
 
 from meshjoin.verify.truth import Row
 from meshjoin.verify.values import beyond
 
 MOST_HALVINGS, MOST_RUNS = 24, 2_000
+MOST_COMBINATIONS, MOST_TOTALS = 256, 50_000
+ONE_GROUP = 1 << 62  # a modulus that tells every group from the others
 
 
 class Choice(NamedTuple):
@@ -48,3 +53,40 @@ def nearest(
         if may_help and modulus < 1 << MOST_HALVINGS:
             halves += [(2 * modulus, remainder), (2 * modulus, modulus + remainder)]
     return best
+
+
+def combined(
+    answer: Callable[[Sequence[Choice]], list[Row]], ties: Mapping[int, int], stated: Sequence[Row]
+) -> Iterator[list[Row]]:
+    """True answers that may be the stated one. `ties` has the number of each group's values, by its hash."""
+    options = [[Choice(rank + 1, ONE_GROUP, group) for rank in range(count)] for group, count in ties.items()]
+    if sum(ties.values()) <= MOST_RUNS and (choices := _adding_up(answer, options, stated)):
+        yield answer(choices)
+    if prod(ties.values()) <= MOST_COMBINATIONS:
+        yield from (answer([Choice(1), *each]) for each in product(*options))
+
+
+def _adding_up(
+    answer: Callable[[Sequence[Choice]], list[Row]],
+    options: Sequence[Sequence[Choice]],
+    stated: Sequence[Row],
+) -> tuple[Choice, ...]:
+    """One of each group's options, such that their separate effects come nearest to the stated totals."""
+    first = _totals(answer([Choice(1)]))
+    reached: dict[tuple[float, ...], tuple[Choice, ...]] = {first: (Choice(1),)}
+    for own in options:
+        effects = {_totals(answer([Choice(1), choice])): choice for choice in own}
+        if len(reached) > MOST_TOTALS:
+            return ()
+        reached = {
+            tuple(round(a + b - c, 9) for a, b, c in zip(totals, alone, first, strict=False)): (*made, choice)
+            for totals, made in reached.items()
+            for alone, choice in effects.items()
+        }
+    wanted = _totals(stated)
+    return reached[min(reached, key=lambda each: sum(abs(a - b) for a, b in zip(each, wanted, strict=False)))]
+
+
+def _totals(rows: Sequence[Row]) -> tuple[float, ...]:
+    columns = zip(*rows, strict=True)
+    return tuple(sum(float(v) for v in column if isinstance(v, int | float | Decimal)) for column in columns)

@@ -6,6 +6,7 @@ candidates beside it. Where it goes further, the query is run with each choice i
 groups, and then `choices` lets them differ.
 """
 
+import re
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import replace
@@ -14,12 +15,13 @@ from typing import Any
 from sqlglot import exp
 
 from meshjoin.verify import shape
-from meshjoin.verify.choices import Choice, nearest, rank_by
+from meshjoin.verify.choices import ONE_GROUP, Choice, combined, nearest, rank_by
 from meshjoin.verify.question import NotAQuestion
 from meshjoin.verify.truth import Meaning, Row, Truth, Variant
 from meshjoin.verify.values import beyond
 
 MOST_CHOICES = 32  # that are tried from each end of the tied values, unless the call is a whole column
+MOST_GROUPS = 64  # with a tie, whose choices are followed into a total
 
 _EXTREME_OF = {
     **dict.fromkeys(("arg_min", "argmin", "min_by"), "min"),
@@ -40,14 +42,15 @@ def with_ties_as_in(
     variant: Variant | None = None,
 ) -> list[Row]:
     """`rows` are that window's. Each becomes one of `stated`, if they differ only in how a tie is broken."""
-    has_ties = _calls_in(meaning.tree) or any(map(_asof_keys, meaning.tree.walk()))
-    if not has_ties or not (beyond(stated, rows) or beyond(rows, stated)):
+    may_tie = any(_is_extreme(each) or _is_asof(each) for each in meaning.tree.walk())
+    if not may_tie or not (beyond(stated, rows) or beyond(rows, stated)):
         return rows
 
     def run(sql: str, lists: int) -> list[Row]:
         changed = replace(meaning, sql=sql, types=(*meaning.types, *["LIST"] * lists), by_partner=None)
         return truth.window_rows(changed, start_ms, variant)
 
+    meaning = replace(meaning, tree=_in_plain_form(run, meaning.tree))
     if columns := _choices(meaning.tree):
         with suppress(NotAQuestion):
             return _row_by_row(run, meaning, columns, stated) if beyond(stated, rows) else rows
@@ -59,17 +62,38 @@ def with_ties_as_in(
     return rows
 
 
+def _in_plain_form(run: _Run, tree: exp.Query) -> exp.Query:
+    """DISTINCT does nothing to one extreme. And a column is of an ASOF's table if it can be named so."""
+    for each in list((tree := tree.copy()).walk()):
+        if _is_extreme(each) and isinstance(first := each.expressions[0], exp.Distinct):
+            if len(arguments := first.expressions + each.expressions[1:]) == 2:
+                each.set("expressions", arguments)
+        elif _is_asof(each) and (on := each.args.get("on")):
+            for column in [column for column in on.find_all(exp.Column) if not column.table]:
+                column.set("table", exp.to_identifier(each.alias_or_name, quoted=True))
+                try:
+                    run(f"FROM ({shape.written(tree)}) LIMIT 0", 0)
+                except NotAQuestion:
+                    column.set("table", None)
+    return tree
+
+
 def _row_by_row(
     run: _Run, meaning: Meaning, columns: dict[int, exp.Expr], stated: Sequence[Row]
 ) -> list[Row]:
     def candidates(item: exp.Expr) -> str:
         if _is_choice(item):
             return _tied(item)
+        if _is_ranking(item):
+            order = "list_sort" if _EXTREME_OF[item.name.lower()] == "min" else "list_reverse_sort"
+            return f"{order}({_pairs(item)[0]})"
         return f"[{', '.join(shape.written(_choosing(item, [Choice(rank)])) for rank in _ranks())}]"
 
     width, unmatched, found = len(meaning.types), list(stated), []
     for row in run(shape.with_columns(meaning.tree, list(map(candidates, columns.values()))), len(columns)):
         ties = dict(zip(columns, row[width:], strict=True))
+        for at in (at for at, item in columns.items() if _is_ranking(item)):
+            ties[at] = [each[at] for each in unmatched if _ranks_alike(each[at], row[at], ties[at])]
         if (same := next((each for each in unmatched if _may_be(row[:width], ties, each)), None)) is not None:
             unmatched.remove(same)
         found.append(same or row[:width])
@@ -80,6 +104,8 @@ def _under_each_choice(run: _Run, tree: exp.Query, stated: Sequence[Row]) -> Ite
     def answer(choices: Sequence[Choice]) -> list[Row]:
         return run(shape.written(_choosing(tree, choices)), 0)
 
+    if not (_calls_in(tree) or any(map(_asof_keys, tree.walk()))):
+        return
     by_rank: dict[int, list[Row]] = {}
     for rank in _ranks():
         with suppress(NotAQuestion):
@@ -89,6 +115,38 @@ def _under_each_choice(run: _Run, tree: exp.Query, stated: Sequence[Row]) -> Ite
     if len(by_rank) > 1 and not beyond(stated, (row for rows in by_rank.values() for row in rows)):
         with suppress(NotAQuestion):
             yield nearest(answer, list(by_rank), stated)
+    with suppress(NotAQuestion):
+        yield from combined(answer, _groups_with_ties(run, tree), stated)
+
+
+def _groups_with_ties(run: _Run, tree: exp.Query) -> dict[int, int]:
+    """How many values tie, by the group's hash. No row need show a group, so each makes one run fail."""
+    found: dict[int, int] = {}
+    while len(found) <= MOST_GROUPS:
+        try:
+            run(shape.written(_choosing(tree, [Choice(0), *(Choice(1, ONE_GROUP, g) for g in found)])), 0)
+            return found
+        except NotAQuestion as error:
+            if not (told := re.search(r"group (\d+) ties (\d+)", str(error))) or int(told[1]) in found:
+                raise
+            found[int(told[1])] = int(told[2])
+    return {}
+
+
+def _rank(choices: Sequence[Choice], hashed: str, count: str) -> str:
+    """As SQL. A tie that is left to the rank 0 is an error, which says whose it is."""
+    rank, told = rank_by(choices, hashed), f"concat('group ', {hashed} % {ONE_GROUP}, ' ties ', {count})"
+    return (
+        rank if choices[0].rank else f"(CASE WHEN {rank} = 0 AND {count} > 1 THEN error({told}) ELSE 1 END)"
+    )
+
+
+def _ranks_alike(values: Any, true: Any, ranked: list[dict[str, Any]]) -> bool:
+    """Whether each of these values is of another row, and that has the key of its place in the ranking."""
+    if not (isinstance(values, list) and isinstance(true, list) and len(values) == len(true)):
+        return False
+    pairs = [(each["k"], each["v"]) for each in ranked]
+    return len(values) <= len(pairs) and not beyond(zip((k for k, _ in pairs), values, strict=False), pairs)
 
 
 def _may_be(row: Row, ties: dict[int, list[Any] | None], other: Row) -> bool:
@@ -105,23 +163,39 @@ def _choices(tree: exp.Query) -> dict[int, exp.Expr]:
     if tree.is_star or tree.find(exp.Columns) or any(map(tree.args.get, _MAY_DEPEND_ON_THE_CHOICE)):
         return {}
     items = {at: item.unalias() for at, item in enumerate(tree.selects) if any(map(_is_choice, item.walk()))}
+    for at, item in enumerate(each.unalias() for each in tree.selects):
+        if _is_ranking(call := item.this if isinstance(item, exp.Filter) else item) and _reads_a_join(tree):
+            items[at] = call
     return {} if any(item.find(exp.Window) for item in items.values()) else items
 
 
 def _calls_in(tree: exp.Expr) -> list[exp.Expr]:
+    return [call for call in tree.walk() if _is_choice(call) and _reads_a_join(call.parent_select)]
+
+
+def _reads_a_join(select: exp.Select | None) -> bool:
     """Within one table the order of rows is documented, so there is no choice."""
-    joined = {common.alias.lower() for common in tree.find_all(exp.CTE) if common.find(exp.Join)}
-
-    def reads_a_join(select: exp.Select | None) -> bool:
-        tables = select.find_all(exp.Table) if select else ()
-        return bool(select and select.find(exp.Join)) or any(each.name.lower() in joined for each in tables)
-
-    return [call for call in tree.walk() if _is_choice(call) and reads_a_join(call.parent_select)]
+    if select is None:
+        return False
+    joined = {common.alias.lower() for common in select.root().find_all(exp.CTE) if common.find(exp.Join)}
+    return bool(select.find(exp.Join)) or any(t.name.lower() in joined for t in select.find_all(exp.Table))
 
 
-def _is_choice(call: exp.Expr) -> bool:
-    is_call = isinstance(call, exp.Anonymous) and call.name.lower() in _EXTREME_OF
-    return is_call and len(call.expressions) == 2 and not call.find(exp.Order, exp.Distinct)
+def _is_extreme(call: exp.Expr) -> bool:
+    return isinstance(call, exp.Anonymous) and call.name.lower() in _EXTREME_OF
+
+
+def _is_choice(call: exp.Expr, arguments: int = 2) -> bool:
+    return _is_extreme(call) and len(call.expressions) == arguments and not call.find(exp.Order, exp.Distinct)
+
+
+def _is_ranking(call: exp.Expr) -> bool:
+    """It lists the values of so many rows."""
+    return _is_choice(call, arguments=3)
+
+
+def _is_asof(join: exp.Expr) -> bool:
+    return isinstance(join, exp.Join) and join.method == "ASOF" and join.side in ("", "LEFT")
 
 
 def _with_its_filter(call: exp.Expr) -> exp.Expr:
@@ -139,14 +213,15 @@ def _over(call: exp.Expr) -> str:
 
 def _asof_keys(join: exp.Expr) -> list[exp.Expr]:
     """Of an ASOF join: the rows of its table tie if they are alike in these."""
-    if not (isinstance(join, exp.Join) and join.method == "ASOF" and join.side in ("", "LEFT")):
+    if not _is_asof(join):
         return []
     if not (on := join.args.get("on")):
         return join.args.get("using") or []
     sides = [side for test in on.find_all(exp.Predicate) for side in test.iter_expressions()]
     tables = [{column.table.lower() for column in side.find_all(exp.Column)} for side in sides]
-    own = [side for side, read in zip(sides, tables, strict=True) if read == {join.alias_or_name.lower()}]
-    return [] if any("" in read for read in tables) else own
+    name = join.alias_or_name.lower()
+    own = [side for side, read in zip(sides, tables, strict=True) if read == {name}]
+    return [] if any(read >= {name, ""} for read in tables) else own
 
 
 def _ranks() -> Iterator[int]:
@@ -158,16 +233,14 @@ def _choosing(part: exp.Expr, choices: Sequence[Choice]) -> exp.Expr:
     open_to_choice, copy = {id(call) for call in _calls_in(part.root())}, exp.paren(part)
     for original, each in reversed(list(zip(part.walk(), copy.this.walk(), strict=True))):
         if id(original) in open_to_choice:
-            rank = rank_by(choices, f"sum(hash({_rows_read_by(original)})){_over(each)}")
             tied = f"list_distinct({_tied(each)})"
+            rank = _rank(choices, f"sum(hash({_rows_read_by(original)})){_over(each)}", f"len({tied})")
             ordered = f"if({rank} > 0, list_sort({tied}), list_reverse_sort({tied}))"
             _with_its_window(each).replace(exp.var(f"({ordered}[:abs({rank})][-1])"))
         elif keys := ", ".join(map(shape.written, _asof_keys(original))):
-            rank, name = rank_by(choices, f"hash({keys})"), shape.quoted(each.alias_or_name)
-            place, tied = (
-                f"row_number() OVER (PARTITION BY {keys} ORDER BY {name})",
-                f"count(*) OVER (PARTITION BY {keys})",
-            )
+            name, tied = shape.quoted(each.alias_or_name), f"count(*) OVER (PARTITION BY {keys})"
+            place = f"row_number() OVER (PARTITION BY {keys} ORDER BY {name})"
+            rank = _rank(choices, f"hash({keys})", tied)
             chosen = f"if({rank} > 0, {place}, {tied} + 1 - {place}) = least(abs({rank}), {tied})"
             each.set("this", exp.var(f"(FROM {shape.written(each.this)} QUALIFY {chosen}) AS {name}"))
     return copy.this
@@ -180,11 +253,14 @@ def _rows_read_by(call: exp.Expr) -> str:
 
 
 def _tied(call: exp.Expr) -> str:
-    """As SQL. Like the call, it passes over a row in which either argument is NULL."""
-    value, key = (f"({shape.written(argument)})" for argument in call.expressions)
+    (pairs, extreme), pair = _pairs(call), shape.hidden("pair")
+    return f"[{pair}['v'] FOR {pair} IN {pairs} IF {pair}['k'] = {extreme}]"
+
+
+def _pairs(call: exp.Expr) -> tuple[str, str]:
+    """As SQL: its keys with their values, and the extreme key. Like the call, it passes over any NULL."""
+    value, key = (f"({shape.written(argument)})" for argument in call.expressions[:2])
     where = _with_its_filter(call).expression
     condition = f" AND ({shape.written(where.this)})" if where else ""
     counted = f"FILTER ({value} IS NOT NULL AND {key} IS NOT NULL{condition}){_over(call)}"
-    extreme = f"{_EXTREME_OF[call.name.lower()]}({key}) {counted}"
-    pair = shape.hidden("pair")
-    return f"[{pair}['v'] FOR {pair} IN list({{v: {value}, k: {key}}}) {counted} IF {pair}['k'] = {extreme}]"
+    return f"list({{k: {key}, v: {value}}}) {counted}", f"{_EXTREME_OF[call.name.lower()]}({key}) {counted}"
