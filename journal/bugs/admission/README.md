@@ -60,3 +60,4 @@
 | [lasting-bursts-are-not-priced](lasting-bursts-are-not-priced.md) | Queries kept their price for steady links, though bursts of loss had shown before their first window | Two faults that come over a minute apart, before a query's first window, count as bursts. |
 | [wearing-air-is-priced-in-part](wearing-air-is-priced-in-part.md) | In bursts of seconds, air time was priced as on steady links, and a query that sent nothing was free | With small batteries, wearing air refuses every query. |
 | [fetch-is-not-priced](fetch-is-not-priced.md) | A query that only just fitted missed the season on steady links | More queries are refused needlessly on small batteries. |
+| [listed-values-are-priced-many-times](listed-values-are-priced-many-times.md) | A join was refused though its `UNION` only shared the readings out by `IN` | None. |

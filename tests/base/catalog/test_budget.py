@@ -514,6 +514,14 @@ def test_nor_does_one_whose_parts_share_the_readings_by_value(submit):
         ("mm BETWEEN {0} AND 12", False),
         ("mm NOT BETWEEN {0} AND {0}.9", False),
         ("mm > {0} OR mm < {0}.5", False),
+        ("mm = {0} OR (mm > {0}.2 AND mm < {0}.8)", True),
+        ("NOT (mm < {0} OR mm > {0}.9)", True),
+        ("mm IN ({0}, 99) AND mm <> 99", True),
+        ("mm IN ({0}, 99)", False),
+        ("mm NOT IN ({0}, {0}.5)", False),
+        ("mm IN ({0}, mm)", False),
+        ("mm = {0} OR floor(mm) = 3", False),
+        ("NOT (mm <> {0} AND floor(mm) <> 3)", False),
     ],
 )
 def test_named_bands_count_once_unless_a_reading_can_be_in_several(submit, band, admitted):
@@ -523,9 +531,16 @@ def test_named_bands_count_once_unless_a_reading_can_be_in_several(submit, band,
     assert decision.admitted if admitted else "the base (node 0) would need" in str(decision.reason), decision
 
 
-@known_issue("union-is-priced-many-times")
 def test_so_do_parts_that_list_their_values(submit):
     parts = " UNION ALL ".join(f"FROM rain WHERE mm IN ({n}, {n}.5)" for n in range(12))
+    select = f"SELECT {COLUMNS} FROM ({parts}) r JOIN soil s {NEAR}"
+    decision = submit(select, "TUMBLING (SIZE 5 MINUTES)", deployment=villages(1, 12))
+    promised(decision.admitted, decision.reason)
+
+
+@known_issue("union-is-priced-many-times")
+def test_and_parts_that_only_arithmetic_shows_to_be_apart(submit):
+    parts = " UNION ALL ".join(f"FROM rain WHERE abs(mm - {n}) < 0.5" for n in range(12))
     select = f"SELECT {COLUMNS} FROM ({parts}) r JOIN soil s {NEAR}"
     decision = submit(select, "TUMBLING (SIZE 5 MINUTES)", deployment=villages(1, 12))
     promised(decision.admitted, decision.reason)

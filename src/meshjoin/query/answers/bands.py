@@ -6,6 +6,7 @@ Only prices depend on this.
 
 from collections.abc import Iterator, Sequence
 from decimal import Decimal
+from functools import reduce
 from itertools import combinations
 
 from sqlglot import exp
@@ -13,13 +14,13 @@ from sqlglot import exp
 from meshjoin.deployment import Deployment
 from meshjoin.query.model import fold_case
 from meshjoin.query.sql.scalars import is_scalar
-from meshjoin.query.sql.scope import conjuncts_of, has_only
+from meshjoin.query.sql.scope import has_only
 
 Edge = tuple[Decimal, int]
 """A number, and whether the edge lies just below it (-1), on it or just above it."""
+Span = tuple[Edge, Edge]
 
-_LOWER: dict[type, int] = {exp.GT: 1, exp.GTE: 0, exp.EQ: 0}
-_UPPER: dict[type, int] = {exp.LT: -1, exp.LTE: 0, exp.EQ: 0}
+_ALL: Span = (Decimal("-inf"), 0), (Decimal("inf"), 0)
 
 
 def merge_bands(tree: exp.Expr, deployment: Deployment) -> None:
@@ -44,9 +45,11 @@ def _parts_of(query: exp.Expr) -> Iterator[exp.Expr]:
 
 
 def _are_bands(parts: Sequence[exp.Expr], deployment: Deployment) -> bool:
-    return all(_picks_by_value(part, deployment) for part in parts) and all(
-        _outline(one) == _outline(other) and (_lies_below(one, other) or _lies_below(other, one))
-        for one, other in combinations(parts, 2)
+    if not all(_picks_by_value(part, deployment) and _outline(part) == _outline(parts[0]) for part in parts):
+        return False
+    return all(
+        any(not _common(one[value], other[value]) for value in one.keys() & other.keys())
+        for one, other in combinations([_values_passing(part.args["where"].this) for part in parts], 2)
     )
 
 
@@ -70,16 +73,53 @@ def _outline(part: exp.Expr) -> list[exp.Expr | None]:
     return [part.args["from_"], *(None if isinstance(item, exp.Literal) else item for item in shown)]
 
 
-def _lies_below(one: exp.Expr, other: exp.Expr) -> bool:
-    lower = list(_edges(other, _LOWER, "low"))
-    return any(a == b and top < bottom for a, top in _edges(one, _UPPER, "high") for b, bottom in lower)
+def _values_passing(test: exp.Expr, is_negated: bool = False) -> dict[exp.Expr, list[Span]]:
+    """By what it compares with numbers: the spans outside of which it cannot hold."""
+    if isinstance(test, exp.Paren | exp.Not):
+        return _values_passing(test.this, is_negated != isinstance(test, exp.Not))
+    if isinstance(test, exp.And | exp.Or):
+        parts = [_values_passing(each, is_negated) for each in test.flatten()]
+        join = _common if isinstance(test, exp.And) != is_negated else _either
+        values = {value for part in parts for value in part}
+        return {value: reduce(join, (part.get(value, [_ALL]) for part in parts)) for value in values}
+    if (spans := _spans(test)) is None or not is_scalar(test.this):
+        return {}
+    return {test.this: _outside(spans) if is_negated else spans}
 
 
-def _edges(part: exp.Expr, sides: dict[type, int], end_of_between: str) -> Iterator[tuple[exp.Expr, Edge]]:
-    for test in conjuncts_of(part.args["where"].this):
-        number = test.expression if type(test) in sides else test.args.get(end_of_between)
-        if number and number.is_number and is_scalar(test.this):
-            yield test.this, (Decimal(number.to_py()), sides.get(type(test), 0))
+def _spans(test: exp.Expr) -> list[Span] | None:
+    """Exactly those in which a comparison with numbers holds."""
+    operands = [each for each in test.iter_expressions() if each is not test.this]
+    if not operands or not all(each.is_number for each in operands) or test.args.get("symmetric"):
+        return None
+    numbers = [Decimal(each.to_py()) for each in operands]
+    if isinstance(test, exp.In | exp.EQ | exp.NEQ):
+        points = [((number, 0), (number, 0)) for number in sorted(set(numbers))]
+        return _outside(points) if isinstance(test, exp.NEQ) else points
+    if isinstance(test, exp.Between):
+        low, high = (Decimal(test.args[end].to_py()) for end in ("low", "high"))
+        return [((low, 0), (high, 0))] * (low <= high)
+    if isinstance(test, exp.GT | exp.GTE):
+        return [((numbers[0], int(isinstance(test, exp.GT))), _ALL[1])]
+    if isinstance(test, exp.LT | exp.LTE):
+        return [(_ALL[0], (numbers[0], -isinstance(test, exp.LT)))]
+    return None
+
+
+def _outside(spans: list[Span]) -> list[Span]:
+    gaps, low = [], _ALL[0]
+    for (first, below), (last, above) in sorted(spans):
+        gaps.append((low, (first, below - 1)))
+        low = max(low, (last, above + 1))
+    return [(low, high) for low, high in (*gaps, (low, _ALL[1])) if low <= high]
+
+
+def _common(some: list[Span], others: list[Span]) -> list[Span]:
+    return _outside(_outside(some) + _outside(others))
+
+
+def _either(some: list[Span], others: list[Span]) -> list[Span]:
+    return some + others
 
 
 def _chosen(items: Sequence[exp.Expr], tests: Sequence[exp.Expr]) -> exp.Expr:
