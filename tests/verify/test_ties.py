@@ -174,7 +174,7 @@ def test_but_no_row_twice_and_none_out_of_its_place():
 
 
 def test_an_asof_join_need_not_name_the_tables_of_its_columns():
-    is_true = judge_of("""WITH s AS (SELECT DISTINCT g.node AS gauge, p.node, p.saturation FROM rain g, soil p)
+    is_true = judge_of("""WITH s AS (SELECT DISTINCT g.node AS gauge, p.node, saturation FROM rain g, soil p)
         SELECT DISTINCT r.node, s.node AS wettest
         FROM rain r ASOF JOIN s ON gauge = r.node AND mm + 95 >= saturation""")
     assert is_true(3, 5) and is_true(5, 3) and not is_true(3, 4)
