@@ -61,3 +61,4 @@
 | [wearing-air-is-priced-in-part](wearing-air-is-priced-in-part.md) | In bursts of seconds, air time was priced as on steady links, and a query that sent nothing was free | With small batteries, wearing air refuses every query. |
 | [fetch-is-not-priced](fetch-is-not-priced.md) | A query that only just fitted missed the season on steady links | More queries are refused needlessly on small batteries. |
 | [listed-values-are-priced-many-times](listed-values-are-priced-many-times.md) | A join was refused though its `UNION` only shared the readings out by `IN` | None. |
+| [brief-bursts-show-too-late](brief-bursts-show-too-late.md) | Bursts of half a second showed only after the first windows | Some lopsided meshes refuse a query that only just fits. |

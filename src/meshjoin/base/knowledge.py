@@ -40,8 +40,8 @@ class MeshKnowledge:
 
     def spells(self) -> Spells:
         end_ms, controller = self.round.end_ms, self.controller
-        if controller.parent and self.topology.take_news_of_bursts():
-            self.monitor.air.note_surveyed_spells(max(end_ms, 0))
+        if controller.parent and (surveyed := self.topology.take_news_of_bursts()):
+            self.monitor.air.note_surveyed_spells(max(end_ms, 0), surveyed)
         speakers = int((controller.statistics.spoke_ms >= max(end_ms - controller.round_ms, 0)).sum())
         return self.monitor.air.spells(end_ms, speakers, controller.round_ms)
 

@@ -21,7 +21,8 @@ WEARING_WITHIN_MS = 60_000  # or two rounds. Given minutes, even the brief ones 
 UNTESTED_MS = 3_600_000  # after wearing air, until a few sources can show calm. Before, it takes half as many
 
 State = int | tuple[int | None, int, int] | None
-"""When the air was declared harsh. If it is wearing, also when that last showed, and how many spoke."""
+"""When the air was declared harsh. If it is wearing, also when that last showed, and how many spoke. None did
+if the survey has only hinted at bursts."""
 
 
 class Spells(IntEnum):
@@ -32,8 +33,8 @@ class Spells(IntEnum):
 
 
 class Air:
-    def __init__(self, nodes: int, warmup_ms: int = 0) -> None:
-        self._warmup_ms = warmup_ms
+    def __init__(self, nodes: int, warmup_ms: int = 0, whole: "Air | None" = None) -> None:
+        self._warmup_ms, self._whole = warmup_ms, whole
         self.is_harsh = False
         """As the mesh was last told."""
         self._told_ms = self._harsh_since_ms = 0
@@ -43,9 +44,10 @@ class Air:
         self._troubled_ms = set[int]()  # when lately it looked wearing
         self._wearing_ms = self._wearing_speakers = 0  # when it last was, and the most that spoke in it
         self._untested_ms = 0  # since then: when too few last spoke to show calm, or the base began to listen
+        self._is_suspect = False  # the survey hinted at brief bursts, and no traffic has yet shown calm
 
     def of_part(self, nodes: int) -> "Air":
-        part = Air(nodes, self._warmup_ms)
+        part = Air(nodes, self._warmup_ms, self)
         part.follow(self)
         return part
 
@@ -58,11 +60,18 @@ class Air:
     def note_spell(self, now_ms: int, station: int) -> None:
         self._spells[station] = now_ms
 
-    def note_surveyed_spells(self, surveyed_ms: int) -> None:
-        """They are taken to be wearing until a few sources have shown calm."""
-        self._wearing_ms = max(self._wearing_ms, surveyed_ms)
+    def note_surveyed_spells(self, surveyed_ms: int, spells: Spells = Spells.WEARING) -> None:
+        """They are taken to go on until a few sources have shown calm."""
         self._untested_ms = max(self._untested_ms, surveyed_ms)
-        self._wearing_speakers = max(self._wearing_speakers, 2 * self._fewest_witnesses)
+        self._is_suspect = spells < Spells.WEARING
+        if not self._is_suspect:
+            self._wearing_ms = max(self._wearing_ms, surveyed_ms)
+            self._wearing_speakers = max(self._wearing_speakers, 2 * self._fewest_witnesses)
+
+    @property
+    def is_wearing(self) -> bool:
+        """As the survey or the whole mesh's traffic last showed."""
+        return self._whole.is_wearing if self._whole else bool(self._wearing_speakers)
 
     def has_spells(self, now_ms: int) -> bool:
         """It is harsh, or half as many nodes as that takes have met a spell."""
@@ -83,7 +92,7 @@ class Air:
                 self._wearing_ms, self._wearing_speakers = now_ms, max(speakers, met, self._wearing_speakers)
                 self._untested_ms = now_ms if speakers < met else self._untested_ms
                 return Spells.WEARING
-        witnesses = self._wearing_speakers / 2
+        witnesses = self._wearing_speakers / 2 or self._is_suspect * self._fewest_witnesses
         if now_ms - self._wearing_ms >= UNTESTED_MS:
             witnesses = min(witnesses, self._fewest_witnesses)
         if speakers < witnesses:
@@ -91,6 +100,9 @@ class Air:
         if self._wearing_speakers and self._untested_ms >= max(self._wearing_ms, now_ms - CALM_MS):
             return Spells.WEARING
         self._wearing_speakers = 0
+        self._is_suspect &= self._untested_ms >= now_ms - CALM_MS or self.has_spells(now_ms)
+        if self._is_suspect:
+            return Spells.LASTING
         if not self.is_harsh:
             return Spells.NONE
         return Spells.LASTING if later >= self._enough else Spells.SOME
@@ -98,12 +110,14 @@ class Air:
     @property
     def state(self) -> State:
         told_ms = self._told_ms if self.is_harsh else None
-        return (told_ms, self._wearing_ms, self._wearing_speakers) if self._wearing_speakers else told_ms
+        has_finding = self._wearing_speakers or self._is_suspect
+        return (told_ms, self._wearing_ms, self._wearing_speakers) if has_finding else told_ms
 
     def resume(self, now_ms: int, state: State) -> None:
         """A base that starts learns it from its store, or from its neighbours."""
         if isinstance(state, Sequence):
             (told_ms, self._wearing_ms, self._wearing_speakers), self._untested_ms = state, now_ms
+            self._is_suspect = not self._wearing_speakers
         else:
             told_ms = state
         if told_ms is not None and now_ms - told_ms < HARSH_MS:

@@ -13,21 +13,33 @@ from collections.abc import Iterable
 from meshjoin.wire.messages import QUALITY_STEPS, Hello
 
 STEADY_DISPERSION = 1.35  # scattered losses give 1, and lopsided links or bursts of half a second up to this
+BRIEF_DISPERSION = 1.18  # midway between the mean of those links, and that of those bursts
 STANDARD_ERRORS, FEWEST_LINKS = 2, 24
 FEWEST_RUNS = 10  # of two losses in a row, that bursts could add to those of chance
 SCATTERED_SHARE = 0.15  # of those, that show
 
 
 def shows_bursts(hellos: Iterable[Hello]) -> bool:
-    """By Pearson's chi-squared for each link's two counts."""
+    mean, error = _dispersion(hellos)
+    return mean > STEADY_DISPERSION + error
+
+
+def hints_at_bursts(hellos: Iterable[Hello]) -> bool:
+    """Brief ones. Some lopsided links look the same, and only traffic can tell."""
+    mean, error = _dispersion(hellos)
+    return mean > max(BRIEF_DISPERSION, 1 + error)
+
+
+def _dispersion(hellos: Iterable[Hello]) -> tuple[float, float]:
+    """The mean of Pearson's chi-squared for each link's two counts, and what chance could add to it."""
     counts = {(src, hello.node): count for hello in hellos if hello.surveyed for src, count in hello.heard}
     frames, squares = 2 * QUALITY_STEPS, []
     for (src, dst), there in counts.items():
         if src < dst and (back := counts.get((dst, src))) and (heard := there + back) < frames:
             squares.append((there - back) ** 2 * (frames - 1) / (heard * (frames - heard)))
-    links = len(squares)
-    by_chance = STEADY_DISPERSION * links + STANDARD_ERRORS * math.sqrt(2 * links)
-    return links >= FEWEST_LINKS and sum(squares) > by_chance
+    if (links := len(squares)) < FEWEST_LINKS:
+        return 1, math.inf
+    return sum(squares) / links, STANDARD_ERRORS * math.sqrt(2 / links)
 
 
 def are_losses_scattered(frames: Iterable[tuple[int, int]], survey_ms: int) -> bool:

@@ -8,7 +8,8 @@ from typing import Any
 
 import numpy as np
 
-from meshjoin.base.health.survey import are_losses_scattered, shows_bursts
+from meshjoin.base.health.air import Spells
+from meshjoin.base.health.survey import are_losses_scattered, hints_at_bursts, shows_bursts
 from meshjoin.deployment import Deployment
 from meshjoin.planner.mesh import WEAK, Mesh
 from meshjoin.wire.messages import QUALITY_STEPS, Hello
@@ -93,12 +94,14 @@ class Topology:
             self.undercounted = sorted({index_of[node] for _, node in frames if node in index_of})
         self._may_show_bursts &= not are_losses_scattered(frames, survey_ms)
 
-    def take_news_of_bursts(self) -> bool:
-        """True at most once: when enough of the survey has come, and it shows bursts of loss."""
+    def take_news_of_bursts(self) -> Spells:
+        """Given only once: when enough of the survey has come."""
         if not (self._may_show_bursts and self.is_mostly_known):
-            return False
+            return Spells.NONE
         self._may_show_bursts = False
-        return shows_bursts(self.hellos.values())
+        if shows_bursts(self.hellos.values()):
+            return Spells.WEARING
+        return Spells.LASTING if hints_at_bursts(self.hellos.values()) else Spells.NONE
 
     def degrade(self, now_ms: int, one: int, other: int, quality: int) -> None:
         self._cap(now_ms, one, other, quality / QUALITY_STEPS)
