@@ -132,7 +132,7 @@ So eight wrong admissions fewer cost eleven more needless refusals. No query was
 |---|---|---|
 | 8156 | 28 | The base had 22 of 109 hellos when the warm-up ended, so bursts of 3 s showed after the first windows. Two queries ran on, with a warning |
 | 9165, 10120 | 149, 55 | Bursts of half a second made the air harsh only after the first windows. Over its last ten minutes, 10120 lasts 137 days |
-| 10174 | 177 | Steady links at 5 kbit/s. It was not traced, and is listed as `price-can-fall-short` |
+| 10174 | 177 | Steady links at 5 kbit/s. It has since been [traced and mended](../bugs/admission/luckiest-mixture-sets-the-price.md) |
 
 Of the eight with no query at `f144e65a`, five hold at `be733345`. Several of the rest spend most in the minutes just after the warm-up, which a run of 16 minutes takes for the season's rate.
 Over their last ten minutes 9100, 9136, 10122 and 10150 last 191 to 316 days, but 9082 lasts 107 and 10079 lasts 125. 10513, of 250 nodes, was not examined.

@@ -122,8 +122,7 @@ def test_a_slow_mesh_whose_queries_are_all_refused_lasts_the_season_in_bursts_of
         promised(verdict.energy.days >= 180, verdict.energy.days)
 
 
-@known_issue("price-can-fall-short")
 def test_what_only_just_fits_a_slow_radio_on_steady_links_lasts_the_season(tmp_path):
     _, verdict = play(draw(10174, tmp_path), tmp_path / "run")
     assert verdict.delivery.windows
-    promised(verdict.energy.days >= 180, verdict.energy.days)
+    assert verdict.energy.days >= 180

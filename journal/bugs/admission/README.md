@@ -62,3 +62,4 @@
 | [fetch-is-not-priced](fetch-is-not-priced.md) | A query that only just fitted missed the season on steady links | More queries are refused needlessly on small batteries. |
 | [listed-values-are-priced-many-times](listed-values-are-priced-many-times.md) | A join was refused though its `UNION` only shared the readings out by `IN` | None. |
 | [brief-bursts-show-too-late](brief-bursts-show-too-late.md) | Bursts of half a second showed only after the first windows | Some lopsided meshes refuse a query that only just fits. |
+| [luckiest-mixture-sets-the-price](luckiest-mixture-sets-the-price.md) | A query was admitted on the luckiest mixture of trees | More queries are refused needlessly on small batteries. |

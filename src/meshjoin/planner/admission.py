@@ -41,6 +41,7 @@ SPELL_UPKEEPS, HARSH_UPKEEPS = 4.3, 8.6  # times that upkeep, however seldom it 
 SPELL_WAVES = 3  # times dearer on sound links, where only spells make them wait for acknowledgements
 BUSY_MARGIN = 1.5  # on a relay of many frames: long waves are repeated more, and noise adds to their bits
 BUSY_UPKEEPS = (2.9, 5)  # the margin rises to that as the forecast grows from so many times the upkeep
+TURNS_MARGIN = 1.15  # where trees must take turns: relays never wear as evenly as in the best mixture
 SOUND_LINKS = 0.75  # the share that must be good, for that to be enough
 BURST_CROSSINGS = 1.5  # the dearest burst upsets the round's timing, and some of it is sent again
 STEADY_ROUNDS = 0.8  # that every round may take. The rest is for catching up after a slow wave
@@ -218,7 +219,7 @@ def _energy(mesh: Mesh, season: Traffic, wear: Wear, has_no_history: bool) -> Ob
     if wear.is_harsh:
         change += IN_SPELLS
     elif wear.has_spells:
-        change += ". Links have lately failed in spells: if a fault did that, try again five minutes after it"
+        change += ". Links seem to fail in spells: if a fault did that, try again five minutes after it"
     if has_no_history:
         change += ". With no history/, every reading is taken to pass its filters and to match"
     return Objection(
@@ -241,13 +242,14 @@ def _radio_mw(mesh: Mesh, season: Traffic, used_j: np.ndarray, wear: Wear) -> It
     link = link_cost(settings.radio, *[max(1 - settings.radio.loss, 0.01)] * 2)
     upkeep_mw = UPKEEP_FRAMES * (link.send_frame + link.hear_frame) / (settings.deadline_ms / 2) * 1000
     repairs_mw = upkeep_mw * (HARSH_UPKEEPS if wear.is_harsh else SPELL_UPKEEPS * wear.has_spells)
-    for cost in mixtures(mesh, traffic, used_j, wear.is_harsh):
+    turns_margin = TURNS_MARGIN if margin == WET_MARGIN else 1  # the wider margins have room for it
+    for turns, cost in enumerate(mixtures(mesh, traffic, used_j, wear.is_harsh)):
         forecast_mw = cost.energy_mj / season.round_ms * 1000
         orders_mw = np.minimum(upkeep_mw, UPKEEP_TIMES * forecast_mw)
         is_repaired = wear.is_harsh | (forecast_mw > 0)  # no node rations its news while any query runs
         quiet_mw = np.hypot(margin * forecast_mw, np.maximum(orders_mw, repairs_mw * is_repaired))
         busy_margin = np.interp(forecast_mw, np.multiply(BUSY_UPKEEPS, upkeep_mw), (WET_MARGIN, BUSY_MARGIN))
-        yield np.maximum(quiet_mw, busy_margin * forecast_mw)
+        yield np.maximum(quiet_mw, busy_margin * forecast_mw) * (turns_margin if turns else 1)
 
 
 def _air(
