@@ -4,6 +4,9 @@ from dataclasses import replace
 
 import pytest
 
+from meshjoin.base.health.air import Air
+from meshjoin.base.health.topology import Topology
+from meshjoin.emulator.virtual import Simulation
 from meshjoin.scenario.model import ScheduledQuery
 from tests.planner.drawn_trials import draw, play
 from tests.support.admission import PROBES
@@ -31,3 +34,11 @@ def test_a_query_that_comes_when_the_rations_are_spent_is_on_time():
     assert mesh.base.repair.zones[0].scheduler.rest.is_due(599_000)
     mesh.keeps_every_promise()
     assert mesh.reports()
+
+
+def test_the_base_rests_though_only_the_survey_has_shown_the_bursts(tmp_path, monkeypatch):
+    monkeypatch.setattr(Air, "note_spell", lambda *_: None)
+    monkeypatch.setattr(Topology, "poorer_links", 0)
+    simulation = Simulation(draw(9082, tmp_path).scenario, tmp_path / "run", "auto", 9082)
+    simulation.run_until(300_000)
+    assert simulation.base.repair.zones[0].scheduler.rest.is_due(300_000)

@@ -63,3 +63,4 @@
 | [listed-values-are-priced-many-times](listed-values-are-priced-many-times.md) | A join was refused though its `UNION` only shared the readings out by `IN` | None. |
 | [brief-bursts-show-too-late](brief-bursts-show-too-late.md) | Bursts of half a second showed only after the first windows | Some lopsided meshes refuse a query that only just fits. |
 | [luckiest-mixture-sets-the-price](luckiest-mixture-sets-the-price.md) | A query was admitted on the luckiest mixture of trees | More queries are refused needlessly on small batteries. |
+| [idle-mesh-never-rests](idle-mesh-never-rests.md) | A mesh with no query went on mending its tree, or pleading for one | An idle mesh's tree stays unfinished for longer. |

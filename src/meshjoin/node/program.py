@@ -44,6 +44,7 @@ LEAST_BATTERY_NEWS_MJ = 80.0  # of which a report takes half a per cent
 SPELL_NEWS_MS = 100_000  # at least, between one node's reports of a link that was silent for a spell
 FIRST_SPELL_NEWS_MS = 5_000  # the same, until the base has said that the air is harsh
 FIRST_PLEA_MS, LAST_PLEA_MS = 30_000, 120_000  # between requests for a parent, doubling
+IDLE_PLEA_MS = 1_920_000  # up to which that goes on while no query runs, as the base may be resting
 FIRST_PLEA_TRIES = 20  # after a late start, or after a first route has been found
 COMMISSIONING_MS = 240_000  # after the survey, before a node asks for one
 
@@ -409,6 +410,9 @@ class Node:
             except Malformed:
                 plan = None
             self._ration.is_idle = plan is not None and not plan.running
+            if not self._ration.is_idle and self._plea_gap_ms > LAST_PLEA_MS:
+                self._plea_gap_ms = LAST_PLEA_MS
+                self._plead_at_ms = now_ms + (self._plead_at_ms - now_ms) % LAST_PLEA_MS
             self.collection.follow(now_ms, plan)
             if self._source:
                 self._source.follow(plan)
@@ -476,12 +480,13 @@ class Node:
 
     def _plead(self, now_ms: int) -> None:
         """Until it has a parent, and ever more rarely. If that goes unheeded, the base may lack its links."""
-        is_unheeded = self._plea_gap_ms == LAST_PLEA_MS
+        is_unheeded = self._plea_gap_ms >= LAST_PLEA_MS
         hello: list[m.Fact] = [self._hello()] if is_unheeded and not self._discovery.is_surveyed else []
         if not self._ration.is_spent(now_ms, Use.PLEAS):
             self._detours.post(now_ms, [m.Unplaced(self._node), *hello])
         self._plead_at_ms = now_ms + self._plea_gap_ms
-        self._plea_gap_ms = min(2 * self._plea_gap_ms, LAST_PLEA_MS)
+        can_wait = self._ration.is_idle and self._discovery.is_surveyed
+        self._plea_gap_ms = min(2 * self._plea_gap_ms, IDLE_PLEA_MS if can_wait else LAST_PLEA_MS)
         if hello:
             self._look_at_ms = min(self._look_at_ms, now_ms + 1)
 
