@@ -134,6 +134,7 @@ class Record:
     undone_ms: Sequence[tuple[int, int]] = ()  # of a deployment: from each backup until it was restored
     given_queries: Sequence[str] | None = None  # of a deployment: the names in its queries.sql
     taken_back: Sequence[int] = ()  # the versions of the changes of the fleet that a gateway gave back
+    dates_from_1970: bool = False  # all its reports are of a release whose SQL knew no calendar
 
     @cached_property
     def tables(self) -> list[dict[str, Any]]:
@@ -220,6 +221,7 @@ def read_record(folder: Path) -> Record:
         asked_again=asked_again,
         may_come_again_ms=may_come_again_ms,
         given_queries=run.get("given_queries"),
+        dates_from_1970=run.get("dates_from_1970", False),
         taken_back=run.get("taken_back", ()),
         first_fleet=run.get("first_fleet"),
         base_alone_ms=run.get("base_alone_ms", ()),

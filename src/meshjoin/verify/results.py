@@ -30,6 +30,9 @@ class ResultCheck:
     def __init__(
         self, scenario: Scenario, record: Record, frames: Frames, outages: Outages, threads: int
     ) -> None:
+        if record.dates_from_1970:
+            settings = replace(scenario.deployment.settings, start_unix_ms=None)
+            scenario = replace(scenario, deployment=replace(scenario.deployment, settings=settings))
         self._record, self._outages, self._threads = record, outages, threads
         self._scenario, self._deployment = scenario, scenario.deployment
         self._tables_version = 0 if record.first_fleet is None else -1
