@@ -21,7 +21,7 @@ MOST_SPANS = 20  # each start of a base begins one
 
 class Bookmark:
     def __init__(self, client: Client, prefix: str, run_id: str) -> None:
-        self._client, self._topic = client, f"{TOPIC}/{prefix}/{run_id}"
+        self._client, self._topic = client, f"{prefix}/{TOPIC}/{run_id}"
         self._spans: list[tuple[int, int]] = []  # of consecutive numbers: the first and the last
 
     def note_taken(self, number: int) -> None:
