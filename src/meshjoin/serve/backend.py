@@ -242,9 +242,9 @@ class Backend:
         def in_its_turn(base: Base, now_ms: int) -> T:
             if self.has_ended():  # since the guard let it in
                 raise HTTPException(409, HAS_ENDED)
+            if base.desk.may_lack_users:
+                raise AwaitsGateway(UNSURE_OF_THE_USERS)
             if request.is_by_a_user:
-                if base.desk.may_lack_users:
-                    raise AwaitsGateway(UNSURE_OF_THE_USERS)
                 self._reload_users()  # a gateway's receipt may only just have removed some
             if not request.is_entitled():
                 raise HTTPException(401, "this token has been removed", {"WWW-Authenticate": "Bearer"})
@@ -266,7 +266,7 @@ class Backend:
                 try:
                     return self.judge(texts, in_its_turn) if texts else self.host.call(in_its_turn)
                 except AwaitsGateway:
-                    if not self._await_gateways(request.is_by_a_user):
+                    if not self._await_gateways(True):
                         raise
         finally:
             self._queries.forget()

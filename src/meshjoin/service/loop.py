@@ -227,7 +227,7 @@ class Loop(BaseLoop):
         ]
 
     def _take(self, item: Any) -> None:
-        self._base.desk.may_lack_users = self._is_unvouched
+        self._base.desk.may_lack_users = self._is_unvouched or not self._deposits
         super()._take(item)
         match item:
             case (session, g.Keeps(deposit)) if session in self._sessions:
