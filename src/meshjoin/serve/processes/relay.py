@@ -102,11 +102,7 @@ class Relay:
         if TICKET_HEADER in headers or passed.scope["path"].startswith(PREVIEW_PATH):
             return await self._ask(passed)
         headers[TICKET_HEADER] = NO_TICKET
-        while (answer := await self._ask(passed)).status == NEEDS_TICKET:
-            if has_hung_up():
-                return HAS_GONE
-            headers[TICKET_HEADER] = Headers(raw=answer.headers)[TICKET_HEADER]
-        return answer
+        return await self._ask(passed)
 
     async def _share(self, scope: Scope, passed: Passed) -> Answer:
         """One client waits for a new answer. Meanwhile others get the last, unless a change came since."""
