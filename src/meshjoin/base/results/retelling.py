@@ -43,7 +43,9 @@ class Retelling:
         asked, watched = self._store.read(Asked.of), self._watched_texts()
         for query_id, at_ms in asked.texts:
             self._note_reader(at_ms, query_id)
-        for query_id in {each for query_ids, _ in watched for each in query_ids} - self._asked_ms.keys():
+        wiped_ms = self._catalog.wipe.ended_ms
+        texts = {r.id for r in self._catalog.records if r.admitted and r.submitted_ms < wiped_ms}
+        for query_id in texts - self._asked_ms.keys():
             self._note_reader(self._catalog.wipe.ended_ms, query_id)
         in_transit, awaited = (why.keys_in(self._catalog.wipe) for why in Unasked)
         self._lead_ins = in_transit | {key for texts in watched for key in self._beside_the_unjudged(*texts)}
