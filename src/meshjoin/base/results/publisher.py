@@ -37,7 +37,7 @@ from meshjoin.base.results.workers import AtOnce, Workers
 from meshjoin.query.boxes import Readings
 from meshjoin.query.logical import Partials
 from meshjoin.query.sandbox.process import QueryFailed
-from meshjoin.store.store import Report, Store
+from meshjoin.store.store import NUMBERS_PER_MS, Report, Store
 from meshjoin.store.tables import Gap
 from meshjoin.store.wiped import Key, Unasked, is_reported
 
@@ -225,7 +225,7 @@ class Publisher:
                     self._alarms.note_report(statement.answer_key, statement.text, rows, report)
         for statement, report in reports.items():
             job, entry = self._jobs.pop(statement), statement.entry
-            if report and statement.is_next:
+            if statement.is_next:
                 entry.next_start_ms = entry.start_after(statement.start_ms)
                 self._took_ms[entry.record.id] = now_ms - job.submitted_ms
         return reports
@@ -327,6 +327,8 @@ class Publisher:
         )
         if statement.retold:
             return self._retold(report, statement.retold)
+        if missing and not before and statement.end_ms < self._store.first_number // NUMBERS_PER_MS:
+            return None  # a life that a rollback took may have had it complete
         return None if before and _news(before) == _news(report) and not answer.is_changed else report
 
     def _is_for_alarms(self, statement: Statement) -> bool:
