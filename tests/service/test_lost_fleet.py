@@ -153,8 +153,9 @@ def test_no_window_is_reported_by_the_old_fleet_however_late_the_gateway_comes(r
     assert not restored.base.store.last_report and restored.base.windows.next_deadline_ms is None
     assert "until a gateway" in restored.warnings
     restored.meet(gateway)
+    restored.at(606)._speak()  # another might have dialled until then
     assert times_s(restored) == [400, 100] and "until a gateway" not in restored.warnings
-    run(restored, 600, 635)
+    run(restored, 606, 635)
     assert restored.base.windows.next_deadline_ms > 640_000
 
 

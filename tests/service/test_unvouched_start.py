@@ -1,7 +1,7 @@
 """Any start of a lone base may be on a snapshot of its disk. Only its gateways can tell."""
 
 import threading
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 
 import pytest
 
@@ -18,7 +18,6 @@ from meshjoin.service.restored import DOUBTED_NAME
 from meshjoin.store.errors import AwaitsGateway
 from tests.support.copies import lose_every_copy
 from tests.support.deployments import free_port, once
-from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import TOTAL
 from tests.support.site_changes import LIMITED, change, hear, load, node_4, run, submit, times_s
 from tests.support.site_snapshots import go_back, snapshot_of
@@ -88,6 +87,9 @@ def test_a_base_that_knows_of_its_loss_waits_however_late_the_gateway_comes(site
         run(life, 410, 700)
         assert not life.base.store.last_report and "until a gateway" in life.warnings
         life.meet(gateway)
+        life.at(life.now_ms // 1000 + 5)._speak()
+        assert "until a gateway" in life.warnings, "it may know nothing of a gateway that has yet to dial"
+        life.at(life.now_ms // 1000 + 1)._speak()
         assert node_4(life).x == 300 and "until a gateway" not in life.warnings
 
 
@@ -157,16 +159,14 @@ def test_no_user_changes_anything_until_a_gateway_has_vouched_for_the_users(site
             assert bea.submit(TOTAL).admitted
 
 
-@known_issue("returned-change-waits-for-a-later")
 def test_a_base_that_knows_of_its_loss_waits_some_seconds_for_a_gateway_that_it_has_never_heard_of(site):
     restore_one_of_several_with_its_log(site)
     with life_of(site, 400, Gateway()) as life:
         life.at(403)._speak()
-        promised(life.base.desk.may_lack_fleet, "it went by the gateways of the old store")
+        assert life.base.desk.may_lack_fleet, "it went by the gateways of the old store"
 
 
-@known_issue("waiting-shelve-undoes-a-later-act")
-def test_a_shelving_that_waited_for_the_gateways_undoes_no_later_acknowledgement(site, monkeypatch):
+def test_a_shelving_never_waits_for_a_gateway_since_a_later_act_could_overtake_it(site, monkeypatch):
     with life_of(site, 20) as life:
         token = life.add_user("bea")
     with life_of(site, 400) as life:
@@ -182,6 +182,5 @@ def test_a_shelving_that_waited_for_the_gateways_undoes_no_later_acknowledgement
         with served(life) as access:
             bea = Client(access.url, token)
             [alarm] = [each for each in bea.alarms() if "gateway" in each.rule]
-            with suppress(ApiError):
-                [shelved] = Client(access.url, token).shelve(alarm, for_s=600)
-                promised(shelved.state != "shelved", shelved)
+            with pytest.raises(ApiError, match="once a gateway"):
+                Client(access.url, token).shelve(alarm, for_s=600)

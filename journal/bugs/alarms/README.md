@@ -66,7 +66,7 @@
 | [unnamed-act-covers-the-unseen](unnamed-act-covers-the-unseen.md) | An act that named no event covered an escalation that its maker had not seen | A bare `alarm ack N` is refused for an alarm that has got worse, even if its maker has seen that. |
 | [unread-windows-clear-a-late-flood](unread-windows-clear-a-late-flood.md) | Windows that had not read a place helped to clear its late flood | None. |
 | [upgrade-raises-an-actual-advisory-alarm](upgrade-raises-an-actual-advisory-alarm.md) | After an upgrade, an extreme exercise was raised as a real advisory | Such a flood may be told as worse than it was. |
-| [waiting-shelve-undoes-a-later-act](waiting-shelve-undoes-a-later-act.md) | A shelving that waits for the gateways overrules a later act (open) | None. |
+| [waiting-shelve-undoes-a-later-act](waiting-shelve-undoes-a-later-act.md) | A shelving that waited for the gateways overruled a later act | It is refused meanwhile. |
 | [wider-text-never-clears](wider-text-never-clears.md) | After a text gained an optional table, places with no source of it never cleared | None. |
 | [wipe-forgets-another-texts-matches](wipe-forgets-another-texts-matches.md) | After a wipe, a run of matches did not reach from one text into the next | None. |
 | [wipe-joins-two-showers](wipe-joins-two-showers.md) | After a wipe, separate showers raised an alarm | None. |

@@ -2,7 +2,7 @@
 
 | entry | what went wrong | what the fix cost |
 |---|---|---|
-| [no-wait-for-an-added-gateway](no-wait-for-an-added-gateway.md) | A restored base does not wait for a gateway that was added after the backup (open) | None. |
+| [no-wait-for-an-added-gateway](no-wait-for-an-added-gateway.md) | A restored base did not wait for a gateway that was added after the backup | 6 s after a restore. |
 | [wipe-forgets-the-start-of-a-flood](wipe-forgets-the-start-of-a-flood.md) | A wipe forgot the matches that had yet to count towards an alarm | A few more windows are fetched. |
 | [flipped-type-passes-the-scan](flipped-type-passes-the-scan.md) | A flipped bit that turned text into bytes passed the scan | The scan goes once more through the tables that have text. |
 | [copy-moves-the-brokers-bookmark](copy-moves-the-brokers-bookmark.md) | A copy of a base could make the real one skip reports that it had never sent | A backlog is repeated if a later start has written over its spans, or it covers over 20 starts. |

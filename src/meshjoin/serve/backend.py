@@ -266,7 +266,8 @@ class Backend:
                 try:
                     return self.judge(texts, in_its_turn) if texts else self.host.call(in_its_turn)
                 except AwaitsGateway:
-                    if not self._await_gateways(request.is_by_a_user):
+                    # Acts on alarms are not kept in order, so a later one would overtake one that waited.
+                    if not (request.is_dated and self._await_gateways(request.is_by_a_user)):
                         raise
         finally:
             self._queries.forget()

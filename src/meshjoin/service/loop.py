@@ -294,11 +294,13 @@ class Loop(BaseLoop):
         if not self._is_unvouched:
             return
         base, first_ms = self._base, min(self._shown_ms.values(), default=None)
+        # A store that is known to be old may lack gateways, too.
+        have_all_shown = self._held_until_ms < TS_LIMIT_MS and self._gateways.keys() <= self._shown_ms.keys()
         if first_ms is None:
             base.doubt_fleet(
                 self.now_ms < self._held_until_ms or (base.desk.may_lack_fleet and bool(self._sessions))
             )
-        elif self._gateways.keys() <= self._shown_ms.keys() or self.now_ms >= first_ms + OTHERS_DIAL_MS:
+        elif have_all_shown or self.now_ms >= first_ms + OTHERS_DIAL_MS:
             with suppress(StoreError):
                 if base.store.state(MAY_LACK_FLEET):  # the time is now known
                     base.store.skip_to(self.now_ms * NUMBERS_PER_MS + self._numbers_lead)
