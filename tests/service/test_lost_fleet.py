@@ -165,8 +165,8 @@ def test_a_change_that_would_put_it_off_is_refused_until_then_even_after_a_resta
     back_up(site, tmp_path / "backup.zip")
     restore(tmp_path / "backup.zip", again := tmp_path / "again")
     for at_s, is_met in (400, False), (500, False), (600, True), (700, True):
-        with life_of(again, at_s, gateway if is_met else None) as life:
-            life.at(at_s + 6)._speak()  # the gateways that have been added never dial
+        with life_of(again, at_s, gateway if at_s == 600 else None) as life:
+            life.at(at_s + 11)._speak()  # the gateways that have been added never dial
             order(life, {"do": "battery", "node": 4})
             order(life, {"do": "add", "node": at_s, "kind": "gateway", "x": at_s, "y": 0})
             for how in (
