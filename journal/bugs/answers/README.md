@@ -87,6 +87,7 @@
 | [unpivot-loses-place-and-time](unpivot-loses-place-and-time.md) | `node` and `ts` gained no place or time through `UNPIVOT`, or an alias that was used again | Those rows have more columns. |
 | [at-once-forgets-stored-readings](at-once-forgets-stored-readings.md) | A query that began at once left out readings that the base had stored | One more read of the store for each load. |
 | [union-hides-an-open-order](union-hides-an-open-order.md) | A `UNION` hid an order that left ties | Those texts are refused. |
+| [set-operations-hide-ties](set-operations-hide-ties.md) | A set operation or a column's number hid a tie, which the strategy then broke | Those texts are refused. The base joins a window with a `LIMIT` once more. |
 | [first-time-of-a-slot-is-taken-to-tie](first-time-of-a-slot-is-taken-to-tie.md) | An order by the first time of each slot was refused | None. |
 | [with-hides-an-open-order](with-hides-an-open-order.md) | `WITH` hid an order that left ties | Those texts are refused. |
 | [last-gauge-of-a-threshold-loses-its-rows](last-gauge-of-a-threshold-loses-its-rows.md) | A retired gauge lost its rows if those that stayed shared one threshold | One more fragment in the plan, for that leaver's windows. |

@@ -1,10 +1,8 @@
 import pytest
 
-from meshjoin.query.answers.answerer import Answerer
 from meshjoin.query.model import QueryError
-from meshjoin.query.pushdown.driver import plan_query
 from tests.query.sandbox.sample import SANDBOX
-from tests.support.catchments import BASIN
+from tests.support.ties import BOTH, TOTALS, tie_in
 
 PAIRS = "FROM rain r JOIN soil s ON ST_DWithin(r.pos, s.pos, 300)"
 SHOWN = f"SELECT r.node, r.ts, mm, s.node AS probe, s.ts AS probe_ts, saturation {PAIRS}"
@@ -66,11 +64,6 @@ def test_an_order_that_settles_all_that_is_shown_is_let_through(select):
 
 FIRST_THREE = "ORDER BY r.node, r.ts LIMIT 3"
 BY_CATCHMENT = "s ON s.catchment = r.catchment"
-
-
-def tie_in(rest):
-    sql = f"CREATE QUERY q AS {rest} WINDOW TUMBLING (SIZE 1 MINUTE)"
-    return Answerer(plan_query(sql, BASIN), BASIN).open_tie()
 
 
 @pytest.mark.parametrize(
@@ -152,8 +145,6 @@ def test_and_none_is_imagined_there(select):
 
 
 WET = "WITH wet AS (SELECT * FROM rain WHERE mm > 2) "
-BOTH = "(SELECT node, ts, mm AS v FROM rain UNION ALL SELECT node, ts, saturation FROM soil)"
-TOTALS = "(SELECT node, sum(mm) AS total FROM rain GROUP BY node)"
 
 
 @pytest.mark.parametrize(

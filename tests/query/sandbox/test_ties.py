@@ -2,30 +2,12 @@
 
 from functools import partial
 
-import numpy as np
 import pytest
 
-from meshjoin.query.answers.answerer import Answerer
-from meshjoin.query.boxes import Readings
-from meshjoin.query.pushdown.driver import plan_query
 from tests.query.sandbox.sample import SANDBOX
-from tests.support.catchments import BASIN
-from tests.support.mesh import summary
+from tests.support.ties import JOIN, PROBES, answers
 
-GAUGES, PROBES = (1, 3, 5), (2, 4)
-WET = [(n, ts, 100 if n in GAUGES else 990) for n in GAUGES + PROBES for ts in (1_000, 2_000)]
-JOIN = "FROM rain r JOIN soil s ON r.ts = s.ts WHERE r.mm > 8 AND s.saturation > 95"
 SPAN = "CASE r.node WHEN 1 THEN INTERVAL 1 DAY ELSE to_hours(10 * r.node) END"
-
-
-def answers(select, run=None):
-    """With no dry readings, with many of a gauge, and with many of a probe."""
-    found, answerer = set(), Answerer(plan_query(summary("q", select), BASIN), BASIN)
-    for dry in (), (1,), (2,):
-        rows = np.array(sorted(WET + [(node, ts, 0) for node in dry for ts in range(3_000, 5_000)]))
-        answer = (run or answerer.answer)(Readings(rows[:, 0], rows[:, 1], rows[:, 2:]))
-        found.add(tuple(value for row in answer.to_pylist() for value in row.values()))
-    return found
 
 
 @pytest.mark.parametrize(

@@ -2,23 +2,37 @@
 
 LIMIT, DISTINCT ON, `first`, `list`, `row_number`, `lag` and their like need an ORDER BY that leaves no
 tie between rows that differ. That cannot always be told from the text, so the doubt goes to the query
-wherever its order names a node, but for what `pairings` can tell.
+wherever its order names a node, but for what `pairings` and `set_operations` can tell.
 `arg_max` and `arg_min` are let through too. What ties remain are
 broken the same way for the same readings, since the sandbox sorts its tables and uses one thread. Any
-other reading may change DuckDB's plan, and so break them another way: see `steadiness`.
+other reading may change DuckDB's plan, and so break them another way: see `ties` and `steadiness`.
 """
 
 from collections.abc import Collection, Iterator, Mapping
 from dataclasses import dataclass, field, replace
-from functools import cache, cached_property
+from functools import cache
+from itertools import takewhile
 
 import pyarrow as pa
 
 from meshjoin.query.model import fold_case
 from meshjoin.query.sandbox.calls import is_row_wise
 from meshjoin.query.sandbox.joined import Opaque, StaticTable
+from meshjoin.query.sandbox.layout import Layout, Schema, column_of, place_of
 from meshjoin.query.sandbox.pairings import Joined, Pairing, star_table
-from meshjoin.query.sandbox.tree import Node, Refusal, children, column_name, function_name, walk
+from meshjoin.query.sandbox.set_operations import Places, SetOperation
+from meshjoin.query.sandbox.tree import (
+    Node,
+    Refusal,
+    children,
+    column_name,
+    function_name,
+    is_column,
+    is_unnest,
+    keeps_one_row,
+    shape_of,
+    walk,
+)
 
 _ORDERED_AGGREGATES = {
     *("first", "last", "any_value", "arbitrary", "mode"),
@@ -26,7 +40,7 @@ _ORDERED_AGGREGATES = {
 }
 _NEVER_ORDERED = {"json_group_array", "json_group_object", "json_group_structure", "variant_group_array"}
 _ORDERED_WINDOWS = {"row_number", "ntile", "lag", "lead", "first_value", "last_value", "nth_value", "fill"}
-_COSMETIC = ("alias", "query_location", "query_location_length")
+_NO_KEY, _ANY_COLUMN = {"class": "CONSTANT"}, {"class": "POSITIONAL_REFERENCE"}
 
 
 @dataclass(frozen=True)
@@ -42,52 +56,78 @@ class Columns:
     tables: Mapping[str, pa.Table] = field(default_factory=dict)  # then also `nodes` and the lookup tables
     owners: Mapping[tuple[str, str], str] = field(default_factory=dict)  # by name and alias: see `Joined`
     has_join: bool = True  # anywhere in the query. With none, rows are always met in one order
-    is_in_union: bool = False  # then no other is looked into: each might double the work
+    met: dict[Layout, "Block | SetOperation"] = field(default_factory=dict)  # each is looked into once
 
 
-def check_ordering(query: Node, columns: Columns) -> None:
-    """Raises Refusal."""
+def check_ordering(query: Node, columns: Columns, schema: Schema | None = None) -> None:
+    """Raises Refusal. With a schema, it looks into joins, subqueries and set operations."""
     only_counted = [node["subquery"]["node"] for node in walk(query) if node.get("subquery_type") == "EXISTS"]
     commons = (common for node in walk(query) for common in node.get("cte_map", {}).get("map", []))
     defined = {fold_case(common["key"]): common["value"] for common in commons}
-    columns = replace(
-        columns, has_join=any("ref_type" in part or "subquery_type" in part for part in walk(query))
-    )
+    has_join = any("ref_type" in part or "subquery_type" in part for part in walk(query))
+    columns = replace(columns, has_join=has_join, met={})
+    whole = schema and Layout(query, schema, defined, {})
     for node in walk(query):
         if "cte_map" in node:
-            block = Block(node, columns, defined)
-            block.check_calls()
+            block = _rows_of(whole.of(node), columns) if whole else Block(node, columns)
+            if isinstance(block, Block):
+                block.check_calls()
             if not any(node is other for other in only_counted):
-                block.check_modifiers()
+                _check_modifiers(node, block)
+
+
+def goes_by_order(query: Node) -> bool:
+    """Whether it has anything that `check_ordering` would ask an order of."""
+    return any(
+        part.get("type") == "LIMIT_MODIFIER"
+        or "distinct_on_targets" in part
+        or function_name(part) in _ORDERED_AGGREGATES | _ORDERED_WINDOWS
+        or (part.get("class") == "WINDOW" and counts_rows(part))
+        for part in walk(query)
+    )
+
+
+def _rows_of(layout: Layout, columns: Columns) -> "Block | SetOperation":
+    if layout not in columns.met:
+        columns.met[layout] = (
+            SetOperation(layout, lambda part: _rows_of(part, columns), columns.measured)
+            if layout.parts
+            else Block(layout.query, columns, layout)
+        )
+    return columns.met[layout]
+
+
+def _check_modifiers(query: Node, rows: "Block | SetOperation") -> None:
+    modifiers = {modifier["type"]: modifier for modifier in query.get("modifiers", [])}
+    order = keys_of(modifiers.get("ORDER_MODIFIER", {}).get("orders", []))
+    if any(key["class"] == "STAR" for key in order):  # ORDER BY ALL
+        return
+    if (limit := modifiers.get("LIMIT_MODIFIER")) and not rows.is_settled_by(order):
+        raise Refusal(limit, _ties("LIMIT", "ORDER BY"))
+    on = modifiers.get("DISTINCT_MODIFIER", {}).get("distinct_on_targets", [])
+    if on and not rows.is_settled_by([*on, *order]):
+        raise Refusal(on[0], _ties("DISTINCT ON", "ORDER BY"))
 
 
 class Block:
-    """One SELECT, or one set operation, without the queries inside it."""
+    """One SELECT, without the queries inside it. With no layout, a set operation passes for its first."""
 
-    def __init__(self, query: Node, columns: Columns, defined: Mapping[str, Node] = {}) -> None:
-        """`defined` is what WITH has named."""
-        self._query, self._columns, self._defined = query, columns, defined
+    def __init__(self, query: Node, columns: Columns, layout: Layout | None = None) -> None:
+        self._query, self._columns, self._layout = query, columns, layout
         self._pairing = Pairing.of(query, columns.measured, columns.identifying, self._looked_into)
         self.owner, self.fixes = "", cache(self._fixes)  # it may itself be `Joined`
         first = next(node for node in _branches(query) if node["type"] == "SELECT_NODE")
         self.outputs: list[Node] = first.get("select_list", [])
-        self.groups = [self.resolved(key) for key in query.get("group_expressions", [])]
+        self.groups = [self._read(key, is_group=True) for key in query.get("group_expressions", [])]
         if query.get("aggregate_handling") == "FORCE_AGGREGATES":  # GROUP BY ALL
             self.groups = [output for output in self.outputs if not _has_aggregate(output)]
         self._is_grouped = bool(self.groups) or any(map(_has_aggregate, self.outputs))
         tables = [node for node in own_parts(query) if node.get("type") == "BASE_TABLE"]
         self._reads_sensors = any(fold_case(node["table_name"]) in columns.sensor_tables for node in tables)
 
-    def check_modifiers(self) -> None:
-        modifiers = {modifier["type"]: modifier for modifier in self._query.get("modifiers", [])}
-        order = [self.resolved(key) for key in keys_of(modifiers.get("ORDER_MODIFIER", {}).get("orders", []))]
-        if any(key["class"] == "STAR" for key in order):  # ORDER BY ALL
-            return
-        if (limit := modifiers.get("LIMIT_MODIFIER")) and not self.settles(order, self.outputs):
-            raise Refusal(limit, _ties("LIMIT", "ORDER BY"))
-        on = modifiers.get("DISTINCT_MODIFIER", {}).get("distinct_on_targets", [])
-        if on and not self.settles([*map(self.resolved, on), *order], self.outputs):
-            raise Refusal(on[0], _ties("DISTINCT ON", "ORDER BY"))
+    def is_settled_by(self, order: list[Node]) -> bool:
+        keys = list(map(self.resolved, order))
+        return any(key["class"] == "STAR" for key in keys) or self.settles(keys, self.outputs)
 
     def check_calls(self) -> None:
         for call in own_parts(self._query):
@@ -109,29 +149,28 @@ class Block:
                 *keys_of(call.get("orders", []) + call.get("arg_orders", [])),
             ]
             beside = [output for output in self.outputs if all("start" not in part for part in walk(output))]
-            if not self.settles([self.resolved(key) for key in keys], [*values, *beside] or [call]):
+            if not self.settles([self._read(key) for key in keys], [*values, *beside] or [call]):
                 raise Refusal(call, _ties(name, "an ORDER BY inside OVER (...)"))
 
     def settles(self, keys: list[Node], values: list[Node], before_grouping: bool = False) -> bool:
         """Whether rows that agree in all the keys must agree in all the values."""
-        if not self._each_part_settles(keys, values):
-            return False
         is_one_group = self._is_grouped and not before_grouping
         if is_one_group and len(self._query.get("group_sets", [])) <= 1:
             keys = [*keys, *(group for group in self.groups if any(_dates(key, group) for key in keys))]
         names = {column_name(key) for key in keys}
         has_node = not names.isdisjoint(self._columns.identifying)
-        shapes = [_shape(key) for key in keys]
+        shapes = [shape_of(key) for key in keys]
         loose = [
             column for value in (self.groups if is_one_group else values) for column in _loose(value, shapes)
         ]
-        if any(self._pairing.leaves_open(keys, column) for column in loose):
-            return all(_shape(value) in shapes for value in values)
+        is_split = not before_grouping and any(shape_of(each) not in shapes for each in self._splits(values))
+        if is_split or any(self._pairing.leaves_open(keys, column) for column in loose):
+            return all(shape_of(value) in shapes for value in values)
         if has_node and ("ts" in names or not self._reads_sensors):
             return True
 
         def is_fixed(node: Node) -> bool:
-            if _shape(node) in shapes:
+            if shape_of(node) in shapes:
                 return True
             if name := column_name(node):
                 return has_node and name in self._columns.static
@@ -140,50 +179,35 @@ class Block:
 
         return (is_one_group and all(map(is_fixed, self.groups))) or all(map(is_fixed, values))
 
-    def _each_part_settles(self, keys: list[Node], values: list[Node]) -> bool:
-        """Rows that tie within one part of a UNION tie in the whole. Between parts, it has the doubt."""
-        return all(
-            part._fixes_items(self._items_of(part, keys), self._items_of(part, values))
-            for part in self._parts
-            if part._is_plain
-        )
-
-    @cached_property
-    def _parts(self) -> list["Block"]:
-        """Of a UNION by position."""
-        selects = _united(self._query) if self._query["type"] != "SELECT_NODE" else ()
-        return [Block(each, replace(self._columns, is_in_union=True), self._defined) for each in selects]
-
-    def _items_of(self, part: "Block", items: list[Node]) -> list[Node]:
-        """Those in the same places. Beside a star, only the first part's are known."""
-        meant = [*items, *(each for item in items if column_name(item) for each in self._shown_as(item))]
-        if part.outputs is self.outputs:
-            return meant
-        if any(each["class"] == "STAR" for each in (*self.outputs, *part.outputs)):
+    def _splits(self, values: list[Node]) -> list[Node]:
+        """What makes several rows of one reading or group. Only a look with a layout heeds it."""
+        if not self._layout:
             return []
-        shapes = list(map(_shape, meant))
-        return [its for own, its in zip(self.outputs, part.outputs, strict=False) if _shape(own) in shapes]
+        unnested = [value for value in values if any(map(is_unnest, own_parts({"value": value})))]
+        return [*unnested, *(self.groups if len(self._query.get("group_sets", [])) > 1 else ())]
 
     def may_have(self, name: str) -> bool:
-        return bool(self._shown_as(_column(name)))
+        return bool(self._shown_as(column_of(name)))
 
     def _fixes(self, known: frozenset[str], name: str) -> bool:
-        keys = [each for key in sorted(known) for each in self._shown_as(_column(key))]
-        values = self._shown_as(_column(name)) if name else self.outputs
-        return self._each_part_settles(keys, values) if self._parts else self._fixes_items(keys, values)
+        keys = [each for key in sorted(known) for each in self._shown_as(column_of(key))]
+        return self._fixes_items(keys, self._shown_as(column_of(name)) if name else self.outputs)
+
+    def fixes_places(self, keys: Places, values: Places) -> bool:
+        items = (self._layout and self._layout.items) or []
+        if any(place >= len(items) for place in values):
+            return keeps_one_row(self._query)
+        return self._fixes_items([items[at] for at in keys if at < len(items)], [items[at] for at in values])
 
     def _fixes_items(self, keys: list[Node], items: list[Node]) -> bool:
         modifiers = {modifier["type"]: modifier for modifier in self._query.get("modifiers", [])}
-        if (
-            not items
-            or modifiers.get("LIMIT_MODIFIER", {}).get("limit", {}).get("literal", {}).get("text") == "1"
-        ):
+        if not items or keeps_one_row(self._query):
             return True
         ways = [items]
         if on := modifiers.get("DISTINCT_MODIFIER", {}).get("distinct_on_targets"):
             ways.append(list(map(self.resolved, on)))
         if numbering := _first_of_each(self._query.get("qualify", {})):
-            ways.append(list(map(self.resolved, numbering.get("partitions", []))))
+            ways.append(list(map(self._read, numbering.get("partitions", []))))
         return any(self.settles(keys, values) or self._are_of_fixed_rows(keys, values) for values in ways)
 
     def _are_of_fixed_rows(self, keys: list[Node], values: list[Node]) -> bool:
@@ -193,27 +217,23 @@ class Block:
     def _looked_into(self, table: Node) -> Joined | None:
         """With no join, the doubt goes to the query wherever its rows cannot be followed to their table."""
         joined = self._joined(table)
-        return joined if self._columns.has_join or (isinstance(joined, Block) and joined._is_plain) else None
+        is_followed = joined._is_plain if isinstance(joined, Block) else isinstance(joined, SetOperation)
+        return joined if self._columns.has_join or is_followed else None
 
     @property
     def _is_plain(self) -> bool:
         """It numbers no rows, by which an outer query could keep one of each node."""
-        has_table = bool(self._pairing.measured or self._pairing.others or self._parts)
+        has_table = bool(self._pairing.measured or self._pairing.others)
         return has_table and not any(part.get("class") == "WINDOW" for part in own_parts(self._query))
 
     def _joined(self, table: Node) -> Joined | None:
         """None for a sensor table."""
+        assert self._layout
         name = fold_case(table.get("table_name", ""))
-        common = self._defined.get(name, {})
-        if renamed := table.get("column_name_alias") or common.get("aliases"):
+        if renamed := table.get("column_name_alias") or self._layout.defined.get(name, {}).get("aliases"):
             return Opaque(list(map(fold_case, renamed)))
-        if inner := next((node for node in walk(table.get("subquery") or common) if "cte_map" in node), None):
-            others = {key: value for key, value in self._defined.items() if key != name}
-            is_opaque = self._columns.has_join or self._columns.is_in_union or inner.get("modifiers")
-            if inner["type"] == "SELECT_NODE" or not is_opaque:
-                return Block(inner, self._columns, others)
-            first = next(node for node in _branches(inner) if node["type"] == "SELECT_NODE")
-            return Opaque([_alias(each) or column_name(each) for each in first["select_list"]])
+        if inner := self._layout.behind(table):
+            return _rows_of(inner, self._columns)
         if name in self._columns.tables:
             owner = self._columns.owners.get((name, fold_case(table.get("alias") or name)), "")
             return StaticTable(self._columns.tables[name], owner)
@@ -229,20 +249,27 @@ class Block:
 
     def resolved(self, key: Node) -> Node:
         """The item of the select list that a key names by its alias or number, or else the key."""
+        if self._layout and (place := place_of(key)) is not None:
+            items = self._layout.items or [*takewhile(lambda each: each["class"] != "STAR", self.outputs)]
+            return items[place] if 0 <= place < len(items) else _NO_KEY
         for number, output in enumerate(self.outputs, start=1):
             is_alias = len(key.get("column_names", [])) == 1 and column_name(key) == _alias(output)
             if is_alias or key.get("literal", {}).get("text") == str(number):
                 return output
         return key
 
+    def _read(self, key: Node, is_group: bool = False) -> Node:
+        """In GROUP BY and OVER, `#2` is a column of FROM, and those come before aliases."""
+        if not self._layout:
+            return self.resolved(key)
+        is_read = self._layout.reads(column_name(key)) or key["class"] == "POSITIONAL_REFERENCE"
+        meant = key if is_read or not (is_group or is_column(key)) else self.resolved(key)
+        return _ANY_COLUMN if meant is _NO_KEY else meant
+
 
 def counts_rows(window: Node) -> bool:
     """Whether its frame may part rows that tie."""
     return "ROWS" in window["start"] + window["end"]
-
-
-def _column(name: str) -> Node:
-    return {"class": "COLUMN_REF", "type": "COLUMN_REF", "column_names": [name]}
 
 
 def _first_of_each(qualify: Node) -> Node | None:
@@ -255,8 +282,8 @@ def _first_of_each(qualify: Node) -> Node | None:
 
 def _loose(value: Node, shapes: list[object]) -> Iterator[Node]:
     """The columns and stars in a value, outside any part that is itself a key."""
-    if _shape(value) not in shapes and "cte_map" not in value:
-        if value.get("class") in ("COLUMN_REF", "STAR"):
+    if shape_of(value) not in shapes and "cte_map" not in value:
+        if is_column(value) or value.get("class") == "STAR":
             yield value
         else:
             yield from (column for child in children(value) for column in _loose(child, shapes))
@@ -276,22 +303,14 @@ def _branches(query: Node) -> Iterator[Node]:
         yield from _branches(branch)
 
 
-def _united(query: Node) -> Iterator[Node]:
-    """The SELECTs whose rows are all in its answer."""
-    if query["type"] == "SELECT_NODE":
-        yield query
-    elif query.get("setop_type") == "UNION":
-        for part in query.get("children") or [query["left"], query["right"]]:
-            if part["type"] == "SELECT_NODE" or not part.get("modifiers"):
-                yield from _united(part)
-
-
 def _dates(key: Node, group: Node) -> bool:
     """Whether it is the first or last `ts` of a group that goes by that alone. No two of those share it."""
     times = [argument["expression"] for argument in key.get("arguments", [])]
     is_extreme = key["class"] == "FUNCTION" and function_name(key) in ("min", "max") and not key.get("filter")
     return (
-        is_extreme and list(map(column_name, times)) == ["ts"] and not any(_loose(group, [_shape(times[0])]))
+        is_extreme
+        and list(map(column_name, times)) == ["ts"]
+        and not any(_loose(group, [shape_of(times[0])]))
     )
 
 
@@ -313,12 +332,3 @@ def _alias(output: Node) -> str:
 def _has_aggregate(node: Node) -> bool:
     calls = (part for part in [node, *own_parts(node)] if part.get("class") == "FUNCTION")
     return not all(map(is_row_wise, calls))
-
-
-def _shape(value: object) -> object:
-    """Equal for expressions that differ only in case, place and alias."""
-    if isinstance(value, dict):
-        if value.get("class") == "COLUMN_REF":
-            return [fold_case(name) for name in value["column_names"]]
-        return {key: _shape(part) for key, part in value.items() if key not in _COSMETIC}
-    return [_shape(part) for part in value] if isinstance(value, list) else value

@@ -10,7 +10,7 @@ from functools import cached_property
 from typing import Protocol
 
 from meshjoin.query.model import fold_case
-from meshjoin.query.sandbox.tree import Node, column_name, function_name, walk
+from meshjoin.query.sandbox.tree import Node, alias_of, column_name, function_name, is_column, joins_in, walk
 
 
 class Joined(Protocol):
@@ -43,7 +43,7 @@ class Pairing:
     ) -> "Pairing":
         measured, others = {}, {}
         for table in _multiplying(select["from_table"]) if tables and "from_table" in select else ():
-            name, alias = fold_case(table.get("table_name", "")), _alias_of(table)
+            name, alias = fold_case(table.get("table_name", "")), alias_of(table)
             if joined := other(table):
                 others[alias] = joined
             elif name in tables and "column_name_alias" not in table:
@@ -84,7 +84,7 @@ class Pairing:
 
     def _equal_to(self, alias: str) -> Iterator[tuple[str, list[tuple[str, str]]]]:
         """Its columns that a condition equates with something, each with the columns that make that up."""
-        joins = [join for join in _joins(self.select["from_table"]) if _binds(join, alias)]
+        joins = [join for join in joins_in(self.select["from_table"]) if _binds(join, alias)]
         for name in {fold_case(name) for join in joins for name in join.get("using_columns", [])}:
             for other in (*self.measured, *self.others):
                 if other != alias and self._may_have(alias, name) and self._may_have(other, name):
@@ -94,7 +94,7 @@ class Pairing:
         ):
             for own, equal in (sides, sides[::-1]):
                 if column_name(own := _shifted(own)) and alias in self._owners(own, with_static=True):
-                    columns = [part for part in walk(equal) if column_name(part)]
+                    columns = [part for part in walk(equal) if is_column(part)]
                     owners = [(t, column_name(c)) for c in columns for t in self._owners(c, with_static=True)]
                     yield column_name(own), owners
 
@@ -127,7 +127,7 @@ class Pairing:
 
     @cached_property
     def _shared(self) -> set[str]:
-        joins = list(_joins(self.select["from_table"]))
+        joins = list(joins_in(self.select["from_table"]))
         return {fold_case(name) for join in joins for name in join.get("using_columns", [])}
 
 
@@ -142,17 +142,13 @@ def _binds(join: Node, alias: str) -> bool:
     kept = {"LEFT": ["left"], "RIGHT": ["right"], "FULL": ["left", "right"], "OUTER": ["left", "right"]}
     sides = (join[side] for side in kept.get(join["join_type"], ()))
     return join["join_type"] != "ANTI" and all(
-        _alias_of(t) != alias for side in sides for t in _multiplying(side)
+        alias_of(t) != alias for side in sides for t in _multiplying(side)
     )
-
-
-def _alias_of(table: Node) -> str:
-    return fold_case(table.get("alias") or table.get("table_name") or str(id(table)))
 
 
 def _shifted(side: Node) -> Node:
     """The column of which it is a sum with constants, as in `ts - 10000`, or else itself."""
-    columns = [part for part in walk(side) if column_name(part)]
+    columns = [part for part in walk(side) if is_column(part)]
     is_sum = all(function_name(part) in ("", "+", "-") for part in walk(side))
     return columns[0] if is_sum and len(columns) == 1 else side
 
@@ -171,11 +167,6 @@ def _conjuncts(condition: Node) -> Iterator[Node]:
         yield from (part for child in condition["children"] for part in _conjuncts(child))
     else:
         yield condition
-
-
-def _joins(table: Node) -> Iterator[Node]:
-    if table.get("type") == "JOIN":
-        yield from (table, *_joins(table["left"]), *_joins(table["right"]))
 
 
 def _multiplying(table: Node) -> Iterator[Node]:

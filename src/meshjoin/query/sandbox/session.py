@@ -8,6 +8,7 @@ import re
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
+from functools import cached_property
 from itertools import count
 from typing import Any
 from weakref import WeakValueDictionary
@@ -21,6 +22,7 @@ from meshjoin.query.model import QueryError, fold_case, suggestion
 from meshjoin.query.sandbox.advice import advise
 from meshjoin.query.sandbox.casts import check_possible
 from meshjoin.query.sandbox.codes import check_casts, pointed_codes
+from meshjoin.query.sandbox.layout import Schema
 from meshjoin.query.sandbox.ordering import Columns, check_ordering
 from meshjoin.query.sandbox.process import TIME_LIMIT_S, QueryFailed, ask
 from meshjoin.query.sandbox.screening import check_joins, screen
@@ -162,10 +164,20 @@ class Sandbox:
             check_ordering(
                 prepared.tree,
                 replace(self._columns, measured=self._measured, tables=self._static, owners=owners),
+                self._schema,
             )
         except Refusal as refusal:
             return _placed(prepared.select, statement, refusal.offset_bytes, refusal.problem)
         return None
+
+    @cached_property
+    def _schema(self) -> Schema:
+        columns = self.columns_of([*self._sensors, *self._static])
+        never_null = {
+            name: {"node", "ts", *(fold_case(each.name) for each in table.columns if not each.nullable)}
+            for name, table in self._sensors.items()
+        }
+        return Schema({table: [name for name, _ in some] for table, some in columns.items()}, never_null)
 
     def bad_cast_in(self, prepared: Prepared, statement: str) -> QueryError | None:
         """Earlier versions admitted those too. A plan that is too large to read is let through."""

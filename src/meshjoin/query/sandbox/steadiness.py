@@ -12,7 +12,7 @@ from dataclasses import dataclass
 from meshjoin.query.model import fold_case
 from meshjoin.query.sandbox.calls import is_row_wise
 from meshjoin.query.sandbox.ordering import Block, Columns, counts_rows, keys_of, own_parts
-from meshjoin.query.sandbox.tree import Node, column_name, function_name, walk
+from meshjoin.query.sandbox.tree import Node, column_name, function_name, is_unnest, walk
 
 _BLIND_TO_ORDER = {
     *("count", "count_star", "count_if", "countif", "min", "max", "bool_and", "bool_or"),
@@ -116,13 +116,14 @@ def _path(node: Node) -> tuple[str, ...]:
 def _renames_or_multiplies(part: Node) -> bool:
     """Then a key called ts may be another column, or several rows may share it."""
     is_renaming = bool(part.keys() & {"replace_list", "rename_list"} or part.get("columns"))
-    return is_renaming or function_name(part) in ("unnest", "unlist")
+    return is_renaming or is_unnest(part)
 
 
 def _picks_among_equals(part: Node) -> bool:
     return part.get("ref_type") in ("ASOF", "NEAREST") or part.get("type") in (
         "COLLATE",
         "RECURSIVE_CTE_NODE",
+        "POSITIONAL_REFERENCE",  # `#2` is one column in ORDER BY, and another in the select list
     )
 
 

@@ -4,13 +4,14 @@ DuckDB would take the row that it meets first. That follows from its plan, so fr
 and so from which readings the strategy has left at home. Within one table the order of rows is fixed.
 
 Other ties cannot be settled in the text. A query that `may_tie` is answered from the needed readings alone.
+That takes in LIMIT and its like: `ordering` gives some the benefit of the doubt, and earlier releases more.
 """
 
 import re
 from collections.abc import Iterator
 
 from meshjoin.query.model import fold_case
-from meshjoin.query.sandbox.ordering import own_parts
+from meshjoin.query.sandbox.ordering import goes_by_order, own_parts
 from meshjoin.query.sandbox.tree import Node, column_name, function_name, walk
 
 _MACROS = {  # of the worker
@@ -29,7 +30,8 @@ def may_tie(query: Node, untied: str | None) -> bool:
         return True
     calls = {part["query_location"] for part in parts if _CHOOSER.fullmatch(function_name(part))}
     settled = sum((untied or "").count(name.decode()) for name in set(_MACROS.values()))
-    return len(calls) > settled and any("ref_type" in part or "subquery_type" in part for part in parts)
+    has_plans = any(part.keys() & {"ref_type", "subquery_type", "setop_type"} for part in parts)
+    return has_plans and (len(calls) > settled or goes_by_order(query))
 
 
 def with_ties_broken(select: str, query: Node) -> str:

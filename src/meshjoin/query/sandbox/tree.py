@@ -12,6 +12,7 @@ from meshjoin.query.model import fold_case
 Node = dict[str, Any]
 
 _NOWHERE = 2**64 - 1
+_COSMETIC = ("alias", "query_location", "query_location_length")
 _SCHEMAS = ("main", "system", "pg_catalog")
 
 
@@ -58,3 +59,35 @@ def function_name(node: Node) -> str:
 def column_name(node: Node) -> str:
     """Without its table. Empty for anything but a column."""
     return fold_case(node["column_names"][-1]) if node.get("class") == "COLUMN_REF" else ""
+
+
+def is_column(node: Node) -> bool:
+    """By its name, or by its place as in `#2`."""
+    return node.get("class") in ("COLUMN_REF", "POSITIONAL_REFERENCE")
+
+
+def is_unnest(node: Node) -> bool:
+    return function_name(node) in ("unnest", "unlist")
+
+
+def keeps_one_row(query: Node) -> bool:
+    limits = (each for each in query.get("modifiers", ()) if each["type"] == "LIMIT_MODIFIER")
+    return any(each.get("limit", {}).get("literal", {}).get("text") == "1" for each in limits)
+
+
+def alias_of(table: Node) -> str:
+    return fold_case(table.get("alias") or table.get("table_name") or str(id(table)))
+
+
+def joins_in(table: Node) -> Iterator[Node]:
+    if table.get("type") == "JOIN":
+        yield from (table, *joins_in(table["left"]), *joins_in(table["right"]))
+
+
+def shape_of(value: object) -> object:
+    """Equal for expressions that differ only in case, place and alias."""
+    if isinstance(value, dict):
+        if value.get("class") == "COLUMN_REF":
+            return [fold_case(name) for name in value["column_names"]]
+        return {key: shape_of(part) for key, part in value.items() if key not in _COSMETIC}
+    return [shape_of(part) for part in value] if isinstance(value, list) else value

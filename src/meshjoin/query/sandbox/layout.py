@@ -1,0 +1,220 @@
+"""Which columns a query shows, in their order, and where the values of each come from.
+
+Whatever cannot be told for certain from the text is None.
+"""
+
+from collections.abc import Collection, Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from functools import cached_property
+from typing import NamedTuple
+
+from meshjoin.query.model import fold_case
+from meshjoin.query.sandbox.tree import Node, alias_of, column_name, function_name, is_unnest, joins_in, walk
+
+MOST_KINDS = 64  # each WITH that names the one before it twice may double them
+_OF_EVERY_GROUP = "min", "max", "sum", "avg"  # not NULL, unless all its values are
+
+
+class Origin(NamedTuple):
+    """A column of one use of a sensor table, or a constant, or neither."""
+
+    table: str = ""
+    column: str = ""
+    use: tuple[str, ...] = ()  # the aliases that lead to it
+    constant: str | int | None = None
+    is_null: bool | None = None
+
+
+UNKNOWN, NULL = Origin(), Origin(is_null=True)
+Kind = tuple[Origin, ...]  # of rows: a UNION has one for each of its parts
+
+
+@dataclass(frozen=True)
+class Schema:
+    """Lower-case names, by table."""
+
+    columns: Mapping[str, Sequence[str]]
+    never_null: Mapping[str, Collection[str]]  # of each sensor table
+
+
+class _Source(NamedTuple):
+    alias: str
+    names: Sequence[str]
+    kinds: Sequence[Kind]
+
+
+class Layout:
+    """Of one SELECT or set operation. `defined` is what WITH has named."""
+
+    def __init__(
+        self, query: Node, schema: Schema, defined: Mapping[str, Node], met: dict[object, "Layout"]
+    ) -> None:
+        self.query, self.defined, self._schema, self._met = query, defined, schema, met
+
+    def of(self, query: Node, without: str = "") -> "Layout":
+        """Of a query inside it, which may be the one that a name stands for. Each is worked out once."""
+        defined = {name: each for name, each in self.defined.items() if name != without}
+        layout = Layout(query, self._schema, defined, self._met)
+        return self._met.setdefault((id(query), *defined), layout)
+
+    def behind(self, table: Node) -> "Layout | None":
+        """Of a subquery in FROM, or of what WITH has given that name."""
+        name = fold_case(table.get("table_name", ""))
+        parts = walk(table.get("subquery") or self.defined.get(name, {}))
+        return next((self.of(part, name) for part in parts if "cte_map" in part), None)
+
+    @cached_property
+    def parts(self) -> list["Layout"]:
+        """Of a set operation."""
+        return [self.of(part) for part in self.query.get("children", ()) if "setop_type" in self.query]
+
+    @cached_property
+    def items(self) -> list[Node] | None:
+        """The select list, with its stars written out."""
+        written = [self._written_out(item) for item in self.query.get("select_list", ())]
+        return [item for some in written for item in some or ()] if written and all(written) else None
+
+    @cached_property
+    def names(self) -> list[str] | None:
+        """Empty for a column that is named after its text."""
+        if not self.parts:
+            return [
+                fold_case(item.get("alias", "")) or column_name(item) for item in self.items or ()
+            ] or None
+        if self.query["setop_type"] != "UNION_BY_NAME":
+            return self.parts[0].names
+        names = [name for part in self.parts for name in part.names or [""]]
+        return list(dict.fromkeys(names)) if all(names) else None
+
+    def places_in(self, part: "Layout") -> list[int | None]:
+        """Of each of its columns in that part. None if the part lacks it."""
+        own, its = self.names or [], part.names or []
+        if self.query["setop_type"] != "UNION_BY_NAME":
+            return list(range(len(own)))
+        return [its.index(name) if name in its else None for name in own]
+
+    @cached_property
+    def kinds(self) -> list[Kind]:
+        """Each of its rows is of one of them."""
+        if self.parts:
+            shown = self.parts if self.query["setop_type"].startswith("UNION") else self.parts[:1]
+            kinds = [kind for part in shown for kind in self.kinds_from(part)]
+        else:
+            kinds = [tuple(self._origin(item, row) for item in self.items or ()) for row in self._rows()]
+        kinds = list(dict.fromkeys(kinds))
+        return kinds if len(kinds) <= MOST_KINDS else [(UNKNOWN,) * len(self.names or ())]
+
+    def kinds_from(self, part: "Layout") -> list[Kind]:
+        places = self.places_in(part)
+        if len(part.names or ()) != sum(place is not None for place in places):
+            return [(UNKNOWN,) * len(places)]
+        return [tuple(NULL if at is None else kind[at] for at in places) for kind in part.kinds]
+
+    def reads(self, name: str) -> bool:
+        """Whether FROM is known to have that column."""
+        return any(name in source.names for source in self._sources or ())
+
+    @cached_property
+    def _sources(self) -> list[_Source] | None:
+        sources = [self._source(table) for table in _tables(self.query.get("from_table", {}))]
+        return list(filter(None, sources)) if all(sources) else None
+
+    def _source(self, table: Node) -> _Source | None:
+        name = fold_case(table.get("table_name", ""))
+        if inner := self.behind(table):
+            names: Sequence[str] | None = inner.names
+            kinds = inner.kinds
+        else:
+            names = self._schema.columns.get(name)
+            kinds = [tuple(self._stored(name, column) for column in names or ())]
+        if not names:
+            return None
+        for renamed in self.defined.get(name, {}).get("aliases", ()), table.get("column_name_alias", ()):
+            names = [*map(fold_case, renamed), *names[len(renamed) :]]
+        return _Source(alias_of(table), names, kinds) if all(names) and len({*names}) == len(names) else None
+
+    def _stored(self, table: str, column: str) -> Origin:
+        if table not in self._schema.never_null:
+            return UNKNOWN
+        return Origin(table, column, is_null=False if column in self._schema.never_null[table] else None)
+
+    def _written_out(self, item: Node) -> list[Node] | None:
+        stars = [part for part in walk(item) if part.get("class") == "STAR"]
+        if any(each.get("columns") for each in stars) or is_unnest(item):
+            return None
+        if item["class"] != "STAR":
+            return [item]
+        table = fold_case(item.get("relation_name", ""))
+        joins = [] if table else list(joins_in(self.query.get("from_table", {})))
+        is_altered = item.keys() & {"replace_list", "rename_list", "qualified_exclude_list", "expr"}
+        if is_altered or any(each["ref_type"] == "NATURAL" for each in joins):
+            return None
+        sources, left_out = self._sources or [], {*map(fold_case, item.get("exclude_list", ()))}
+        shared = [fold_case(name) for each in joins for name in each.get("using_columns", ())]
+        paths = [
+            (name,) if name in shared or len(sources) == 1 else (source.alias, name)
+            for source in sources
+            for name in source.names
+            if table in ("", source.alias) and name not in left_out
+        ]
+        if any(paths.count((name,)) != shared.count(name) + 1 for name in shared):
+            return None
+        return [column_of(*path) for path in dict.fromkeys(paths)]
+
+    def _rows(self) -> Iterator[list[tuple[str, str, Origin]]]:
+        """The columns of FROM, for each kind of its rows. An outer join or a ROLLUP may blank any."""
+        sources, joins = self._sources or [], joins_in(self.query.get("from_table", {}))
+        if len(self.query.get("group_sets", ())) > 1 or any(
+            each["join_type"] not in ("INNER", "SEMI", "ANTI") for each in joins
+        ):
+            sources = []
+        for number in range(len(sources[0].kinds) if len(sources) == 1 else 1):
+            yield [
+                (alias, name, origin if len(kinds) == 1 or len(sources) == 1 else UNKNOWN)
+                for alias, names, kinds in sources
+                for name, origin in zip(names, kinds[number], strict=False)
+            ]
+
+    def _origin(self, item: Node, row: list[tuple[str, str, Origin]]) -> Origin:
+        match item.get("literal"):
+            case {"kind": "NULL_LITERAL"}:
+                return NULL
+            case {"kind": "STRING", "text": text}:
+                return Origin(constant=text, is_null=False)
+            case {"kind": "INTEGER", "text": text} if text.isdigit():
+                return Origin(constant=int(text), is_null=False)
+        if item["class"] == "FUNCTION" and function_name(item) in _OF_EVERY_GROUP:
+            is_whole = self.query.get("group_expressions") and not item.get("filter")
+            added = self._origin(item["arguments"][0]["expression"], row)
+            return Origin(is_null=False) if is_whole and added.is_null is False else UNKNOWN
+        path = [fold_case(each) for each in item.get("column_names", ())]
+        found = (
+            origin._replace(use=(alias, *origin.use)) if origin.table else origin
+            for alias, name, origin in row
+            if path in ([name], [alias, name])
+        )
+        return next(found, UNKNOWN)
+
+
+def column_of(*path: str) -> Node:
+    return {"class": "COLUMN_REF", "type": "COLUMN_REF", "column_names": list(path)}
+
+
+def place_of(key: Node) -> int | None:
+    """Counted from 0, if a key of ORDER BY or DISTINCT ON is a number, as in `2` or `#2`."""
+    if key.get("class") == "POSITIONAL_REFERENCE":
+        return int(key["index"]) - 1
+    literal = key.get("literal", {})
+    return (
+        int(literal["text"]) - 1 if literal.get("kind") == "INTEGER" and literal["text"].isdigit() else None
+    )
+
+
+def _tables(table: Node) -> Iterator[Node]:
+    """Those whose columns a join shows."""
+    if table.get("type") != "JOIN":
+        yield table
+    else:
+        yield from _tables(table["left"])
+        if table["join_type"] not in ("SEMI", "ANTI"):
+            yield from _tables(table["right"])
