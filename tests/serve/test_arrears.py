@@ -100,15 +100,16 @@ def test_a_frozen_watch_gets_again_the_reports_whose_rows_it_missed_and_nobody_e
 
 
 @pytest.mark.parametrize("path", ["rows", "download"])
-def test_any_other_client_that_misses_a_reports_rows_has_its_window_reported_afresh(mesh, client, path):
-    lost = overtake_and_wipe(mesh)[0]
-    [last] = client.latest()
-    assert "afresh" in mesh.http("GET", f"/api/v1/reports/{lost.report}/{path}").json()["reason"]
+def test_any_other_client_that_misses_a_reports_rows_gets_them_and_nobody_gets_a_repeat(mesh, client, path):
+    rows = list(client.rows((lost := next(client.reports())).report, "report"))
+    had = overtake_and_wipe(mesh)
+    assert "ask again" in mesh.http("GET", f"/api/v1/reports/{lost.report}/{path}").json()["reason"]
     mesh.strike_base("crash", 10)
+    assert "Retry-After" in mesh.http("GET", f"/api/v1/reports/{lost.report}/{path}").headers
     mesh.advance(90)
-    [again] = (r for r in client.reports(after=last.report) if r.window_start_ms < last.window_start_ms)
-    assert again.window_start_ms == lost.window_start_ms
-    assert len(list(client.rows(again.report, "report"))) == lost.total_rows > 0
+    assert mesh.http("GET", f"/api/v1/reports/{lost.report}/{path}").is_success
+    assert list(client.rows(lost.report, "report")) == rows != []
+    assert_each_window_comes_once(client, had)
 
 
 def test_a_client_of_the_latest_reports_gets_the_revisions_that_were_to_come_and_nothing_else_again(

@@ -1,6 +1,7 @@
 """A base that returns with an empty or an old store must not take what the mesh remembers for its own."""
 
 import numpy as np
+import pyarrow.parquet as pq
 import pytest
 
 from meshjoin.scenario.model import ScheduledQuery
@@ -216,7 +217,11 @@ def test_a_window_whose_report_is_wiped_before_anyone_reads_it_is_reported_again
     mesh.run_to(329).run_until(lambda: mesh.reports(300), within_s=60)
     mesh.fault("wipe", 0, for_s=10)
     mesh.keeps_every_promise()
-    assert mesh.reports(300), "the window at 300 s reaches nobody"
+    [again] = pq.read_table(mesh.folder / "stand-ins/reports.parquet").to_pylist()
+    assert (again["window_start"], again["status"]) == (300_000, "complete") and again[
+        "reported_at"
+    ] < 520_000
+    assert len(pq.read_table(mesh.folder / "stand-ins/rows/flash_flood.parquet")) == 9
 
 
 @pytest.mark.parametrize("is_dropped", [False, True])

@@ -8,15 +8,27 @@ import pytest
 from meshjoin.alarms import records
 from meshjoin.alarms.model import Rule
 from meshjoin.base.results import retelling
+from meshjoin.base.results.archive import Archive
+from meshjoin.emulator.run_folder import STORE_NAME
 from meshjoin.scenario.model import ScheduledQuery
-from meshjoin.serve.arrears import Arrears
+from meshjoin.serve.arrears import Arrears, Lost
 from meshjoin.store.errors import Removed
 from meshjoin.verify.verdict import verify
 from tests.support.known_issues import known_issue, promised
-from tests.support.mesh import DRY, FLASH_FLOOD, TOTAL, complete, query, summary
+from tests.support.mesh import DRY, FLASH_FLOOD, STORM, TOTAL, complete, line_of, query, summary
 from tests.support.wiped_readers import Reader, firsts_s, in_a_storm, reader_at
 
 SLIDING = "HOPPING (SIZE 10 MINUTES, ADVANCE BY 1 MINUTE)"
+
+
+def rows_of_lost(mesh, report, whole_window=True):
+    """The report whose rows a reader is given, or why there is none."""
+    archive = Archive(mesh.folder / STORE_NAME, mesh.deployment)
+    arrears = Arrears(archive, lambda lack: lack(mesh.base, mesh.simulation.now_ms), bool)
+    try:
+        return arrears.with_rows_of(report.report, whole_window)
+    except Lost as error:
+        return str(error)
 
 
 def wiped(mesh, at_s, for_s=10):
@@ -38,16 +50,13 @@ def test_readers_at_any_places_each_get_every_window_once_and_in_order(limit):
     assert firsts_s(mesh.reports())[0] == 570
 
 
-@known_issue("wipe-repeats-a-window")
 def test_a_report_of_the_last_moment_comes_again_only_for_those_that_lack_it():
     mesh = in_a_storm(FLASH_FLOOD)
     slow = reader_at(mesh, 329)
     mesh.run_until(lambda: mesh.reports(300), within_s=60)
     quick = reader_at(mesh, mesh.now_s)
     wiped(mesh, mesh.now_s)
-    Arrears(mesh.archive, lambda lack: lack(mesh.base, mesh.simulation.now_ms), bool).note_missed(
-        quick.got[-1].report
-    )
+    rows_of_lost(mesh, quick.got[-1])
     assert slow.catch_up().has_each_window_once()
     is_spared = quick.catch_up().has_each_window_once()
     mesh.keeps_every_promise()
@@ -244,8 +253,8 @@ def test_matches_from_before_the_wipe_still_count_towards_an_alarm(is_cut_off, r
 
 def test_a_flood_that_it_had_judged_is_not_raised_again_because_somebody_asks_for_lost_rows():
     mesh, lost = watched_shower(is_cut_off=False)
-    Arrears(mesh.archive, lambda lack: lack(mesh.base, 611_000), lambda: False).note_missed(lost.report)
-    assert mesh.run_to(900).reports(lost.window_start // 1000)[-1].total_rows and not floods(mesh)
+    rows_of_lost(mesh, lost)
+    assert rows_of_lost(mesh.run_to(900), lost).total_rows and not floods(mesh)
 
 
 @pytest.mark.parametrize("is_dropped", [False, True])
@@ -315,6 +324,48 @@ def test_a_reader_that_had_that_window_does_not_get_it_again():
     mesh.run_to(1_200)
     assert all(report.status == "complete" for report in ahead.catch_up().got if report.window_end < 500_000)
     promised(ahead.has_each_window_once(), ahead.firsts_s())
+
+
+@pytest.mark.parametrize("harm", [None, "crash", "rollback", "wipe"])
+def test_nor_has_it_taken_back_if_only_one_of_two_sources_returns(harm):
+    mesh = line_of("base", "rain rain rain", seconds=1_800).running(summary("mm", "SELECT sum(mm) FROM rain"))
+    mesh.measure(**STORM)
+    behind, ahead = reader_at(mesh, 290), reader_at(mesh, 500)
+    wiped(mesh, 500).run_to(700).fault("sleep", 2, for_s=300)
+    mesh.fault("crash", 3)
+    mesh.run_to(760)
+    assert behind.catch_up().got[1].missing == [2, 3]
+    if harm:
+        mesh.fault(harm, 0, for_s=10)
+    mesh.run_to(1_400)
+    assert all(report.status == "complete" for report in ahead.catch_up().got if report.window_end < 500_000)
+    mesh.keeps_every_promise()
+
+
+@pytest.mark.parametrize("is_log_lost", [False, True])
+def test_lost_rows_go_only_to_whoever_asks_and_only_if_they_are_the_same(is_log_lost):
+    mesh = in_a_storm(FLASH_FLOOD)
+    other = reader_at(mesh, 500)
+    if is_log_lost:
+        mesh.fault("wipe", 3, for_s=5)
+    lost = other.got[2]
+    assert "ask again" in rows_of_lost(wiped(mesh, 500), lost)
+    assert other.catch_up().has_each_window_once()
+    given = rows_of_lost(mesh, lost, whole_window=False)
+    if is_log_lost:
+        assert "stands in" in given
+    else:
+        assert mesh.archive.rows(given).to_pylist() == other.rows[lost.report]
+    mesh.keeps_every_promise()
+
+
+def test_no_stand_in_passes_for_one_revision_of_its_window():
+    mesh = in_a_storm(FLASH_FLOOD)
+    mesh.run_to(290).fault("sleep", 3, for_s=150)
+    first, last = mesh.run_to(700).reports(300)
+    rows_of_lost(wiped(mesh, 700), first)
+    assert rows_of_lost(mesh.run_to(900), last).total_rows == 9
+    assert "stands in" in rows_of_lost(mesh, first) and "stands in" in rows_of_lost(mesh, last, False)
 
 
 def test_a_reader_of_one_query_has_no_other_made_again():

@@ -70,7 +70,7 @@ class Confirmed:
         if news.wiped_ms > self.wipe.ended_ms:
             self.wipe = self.wipe._replace(ended_ms=news.wiped_ms, outliving=set(news.outliving))
         if news.numberings:
-            self.wipe = self.wipe._replace(lost=news.lost, numberings=news.numberings)
+            self.wipe = self.wipe._replace(lost=news.lost, numberings=news.numberings, unasked=news.unasked)
         self.wipe.reported_ms.update(news.reported_ms)
         self.wipe.unsettled_ms.update(news.unsettled_ms)
         self._queries |= {row[0]: row for row in news.queries}
@@ -98,7 +98,7 @@ class Confirmed:
             changed = [row for row in stored.queries if row != self._queries.get(row[0])]
             questions = [row for row in stored.questions if row != self._questions.get(row[0])]
             news = stored._replace(queries=changed, questions=questions)
-            self.add(news._replace(reported_ms=(), unsettled_ms=(), lost="", numberings=()))
+            self.add(news._replace(reported_ms=(), unsettled_ms=(), lost="", numberings=(), unasked=()))
 
     def lacking_in(self, stored: CatalogCopy) -> CatalogCopy | None:
         if stored.version >= self.version and not self.wipe.is_later_than(stored.wipe):

@@ -51,6 +51,7 @@ OUR_FILES = (
     *(f"{STORE_NAME}.lock", "writer.id"),
     *("base.backups", "base.backups/#.copy", "base.backups/#.log"),
     *("queries.json", "tables.json", "admission.json", "reports.parquet", "report.html"),
+    *("stand-ins", "stand-ins/reports.parquet", "stand-ins/rows"),
     *("api.json", "audit.jsonl", "service.jsonl", "service.jsonl.#", "mqtt.cursor", "clients.cursor"),
 )
 """What a run, its service and `meshjoin report` leave in the folder. `#` is a number, and `*` any name.
@@ -119,7 +120,7 @@ def _row_files(path: Path) -> set[Path]:
         records = json.loads((path / "queries.json").read_text())
         texts.update(record["name"] for record in records if record["admitted"])
     stems = (f"{name}.{n + 1}" if n else name for name, count in texts.items() for n in range(count))
-    return {path / "rows" / f"{stem}.parquet" for stem in stems}
+    return {path / rows / f"{stem}.parquet" for stem in stems for rows in ("rows", "stand-ins/rows")}
 
 
 def _readings_file(path: Path, table: str) -> Path:
@@ -341,7 +342,8 @@ class RunFolder:
     def _sync_records(self) -> None:
         """Not the store: it syncs itself, and closing a handle on it would drop this process's locks."""
         patterns = "*.parquet", "*.csv", "*.json", "found.bin", "rows", "rows/*", "readings", "readings/*"
-        disk.sync(*(path for pattern in patterns for path in self.path.glob(pattern)), self.path)
+        remade = "stand-ins", "stand-ins/**/*"
+        disk.sync(*(path for pattern in patterns + remade for path in self.path.glob(pattern)), self.path)
 
     def _write_facts(self, more: Mapping[str, object]) -> None:
         disk.put(self.path / "run.json", f"{json.dumps({**self._facts, **more}, indent=2)}\n".encode())

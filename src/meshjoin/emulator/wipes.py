@@ -12,9 +12,19 @@ import numpy as np
 
 from meshjoin.store.file import require_whole
 from meshjoin.store.tables import Report, Wipe, reports_back_from, wipe_of
-from meshjoin.store.wiped import Asked, Key, awaited, is_reported, keys_of, packed, unpacked
+from meshjoin.store.wiped import (
+    Asked,
+    Key,
+    Unasked,
+    awaited,
+    is_reported,
+    keys_of,
+    packed,
+    stand_ins,
+    unpacked,
+)
 
-IN_TRANSIT_MS = 1_000  # a first report as new as this counts as not made, so its window is still owed
+IN_TRANSIT_MS = 1_000  # a report as new as this may have reached nobody
 
 
 class Remade(NamedTuple):
@@ -34,20 +44,29 @@ class Remade(NamedTuple):
 
 def with_all_lost(wipe: Wipe, given_out: int, at_ms: int, db: sqlite3.Connection | None) -> Wipe:
     """What earlier wipes took stays lost, in the same places."""
-    unsettled = keys_of(wipe.unsettled_ms) | Remade.of(db).awaited
+    unsettled, still_awaited = (
+        keys_of(wipe.unsettled_ms),
+        Unasked.AWAITED.keys_in(wipe) | Remade.of(db).awaited,
+    )
+    made = {(each.query_id, each.window_start) for each in stand_ins(db, "true")} if db else set()
+    in_transit = Unasked.IN_TRANSIT.keys_in(wipe) - made
     reported_ms, rows = dict(wipe.reported_ms), []
     for report in _all_reports(db) if db else ():
         rows.append((report.report, *(key := (report.query_id, report.window_start))))
-        is_next = report.window_start > reported_ms.get(report.query_id, -1)
-        if is_next and report.reported_at > at_ms - IN_TRANSIT_MS:
-            continue
+        still_awaited.discard(key)
         unsettled.discard(key) if report.final else unsettled.add(key)
+        if report.reported_at > at_ms - IN_TRANSIT_MS:
+            if not report.final:  # so it repeats no last word, if its window is simply still owed
+                continue
+            in_transit.add(key)
         reported_ms[report.query_id] = max(report.window_start, reported_ms.get(report.query_id, 0))
+    unsettled = {key for key in unsettled if key[1] <= reported_ms.get(key[0], -1)}
     lost = np.concatenate([unpacked(wipe.lost), np.array(rows, np.int64).reshape(-1, 3)])
     return wipe._replace(
         reported_ms=reported_ms,
         unsettled_ms=_by_query(unsettled, wipe),
         lost=packed(lost),
+        unasked=Unasked.IN_TRANSIT.rows(in_transit) + Unasked.AWAITED.rows(still_awaited),
         numberings=[*wipe.numberings, (max(given_out + 1, wipe.next_number), len(lost))] if len(lost) else (),
     )
 
@@ -59,7 +78,7 @@ def with_some_lost(wipe: Wipe, before: Remade, after: Remade) -> Wipe:
         not 0 < before.first_report < wipe.next_number + count
     )  # each second of a wipe leaves a million
     return wipe._replace(
-        unsettled_ms=_by_query(keys_of(wipe.unsettled_ms) | (before.awaited - after.awaited), wipe),
+        unasked=[*wipe.unasked, *Unasked.AWAITED.rows(before.awaited - after.awaited)],
         numberings=[*wipe.numberings, (wipe.next_number, count) if has_room else wipe.numberings[-1]],
     )
 

@@ -25,15 +25,23 @@ class Lack:
 
     query_ids: tuple[int, ...]
     place: int
-    missed: Key | None = None
+    until: int | None = None  # the first place that is not lacked
 
     def __call__(self, base: Base, now_ms: int) -> None:
-        base.windows.retelling.ask(now_ms, self.query_ids, self.place, self.missed)
+        base.windows.retelling.ask(now_ms, self.query_ids, self.place, self.until)
 
 
 class Owed(NamedTuple):
     stand_ins: list[Report]
     is_awaited: bool = False  # the next has yet to be made, and no later report may overtake it
+
+
+class Lost(Exception):
+    """A wipe took that report's rows. The text says where its window is to be had."""
+
+    def __init__(self, number: int, advice: str, may_return: bool = False) -> None:
+        super().__init__(f"report {number} was lost with the store: {advice}")
+        self.may_return = may_return
 
 
 class Arrears:
@@ -123,11 +131,23 @@ class Arrears:
             self._ask_once(Lack(ids, len(self._lost)))
         return ids
 
-    def note_missed(self, number: int) -> bool:
-        """A reader has asked in vain for that report's rows. Returns whether its window comes afresh."""
-        if key := None if self._has_ended() else self._lost.window_of(number):
-            self._ask_once(Lack(key[:1], len(self._lost), key))
-        return bool(key)
+    def with_rows_of(self, number: int, whole_window: bool) -> Report | None:
+        """The stand-in that has the very rows of that report, if a wipe took it. Raises Lost if none has."""
+        lost = self._lost
+        if (place := lost.place_of(number)) is None:
+            return None
+        *earlier, last = lost.places_of(key := lost.key_at(place))
+        self._ask_once(Lack(key[:1], len(lost)))
+        if not lost.has_stand_in[last] or self._is_reported(key):
+            raise Lost(number, "its window is reported afresh")
+        if not (stand_in := self._archive.report(lost.number_at(last))):
+            if self._has_ended():
+                raise Lost(number, "the run has ended")
+            self._keep_asking(Lack(key[:1], last, last + 1))
+            raise Lost(number, "its window is being made again, so ask again", may_return=True)
+        if stand_in.status != "complete" or number != lost.numbers[last] or (earlier and not whole_window):
+            raise Lost(number, f"report {stand_in.report} stands in for its window")
+        return stand_in
 
     def _ids_of(self, query: str) -> tuple[int, ...]:
         return tuple(query_id for query_id, name in self._texts if query.lower() in ("", name))

@@ -251,7 +251,7 @@ class Client(AlarmCalls, ExportCalls, MapCalls):
         return is_lost
 
     def _of_rows(self, report: int, part: str, **parameters: Any) -> bytes:
-        """Where a watch can go back for a lost report, its window need not come afresh for everyone."""
+        """A watch goes back for a lost report by itself."""
         is_watched = report in self._in_hand
         parameters |= {"lost": False} if is_watched else {}
         try:
@@ -272,6 +272,7 @@ class Client(AlarmCalls, ExportCalls, MapCalls):
         while offset is not None:
             answer = patiently(partial(self._of_rows, report, "rows", scope=scope, offset=offset))
             page = self._parsed(schemas.Rows, answer)
+            report = page.report.report  # which may be a stand-in's
             yield from (dict(zip(page.columns, row, strict=True)) for row in page.rows)
             offset = page.next_offset
 

@@ -68,7 +68,7 @@ FIRST_WIDTH = "first width"  # of readings, once a wider table has been added
 ALARM_RULES = "alarm rules"
 FLOOR = "floor"  # a key of the state
 AS_ASKED = "id", "asked", "asked_ms", "tables_version", "cost", "warning", "overridden"  # of a question
-_OF_A_WIPE = "wiped_ms", "reported_ms", "outliving", "unsettled_ms", "lost", "numberings"
+_OF_A_WIPE = "wiped_ms", "reported_ms", "outliving", "unsettled_ms", "lost", "numberings", "unasked"
 
 Row = tuple[Any, ...]
 
@@ -195,11 +195,12 @@ class CatalogCopy(NamedTuple):
     alarm_rules: Sequence[Row] = ()
     lost: str = ""  # these too are as in `Wipe`
     numberings: Sequence[Sequence[int]] = ()
+    unasked: Sequence[Sequence[int]] = ()
 
     @property
     def wipe(self) -> "Wipe":
         parts = dict(self.reported_ms), set(self.outliving), dict(self.unsettled_ms)
-        return Wipe(self.wiped_ms, *parts, self.lost, self.numberings)
+        return Wipe(self.wiped_ms, *parts, self.lost, self.numberings, self.unasked)
 
     def with_wipe(self, wipe: "Wipe") -> "CatalogCopy":
         return self._replace(**dict(zip(_OF_A_WIPE, wipe.as_state(), strict=True)))
@@ -214,6 +215,7 @@ class Wipe(NamedTuple):
     unsettled_ms: dict[int, Sequence[int]]  # in order: the windows of which a revision was still to come
     lost: str  # every report that wipes have taken: see `wiped.packed`
     numberings: Sequence[Sequence[int]]  # of their stand-ins, after each loss: the first number, and how many
+    unasked: Sequence[Sequence[int]]  # the windows whose stand-ins need no reader: see `wiped.Unasked`
 
     @property
     def next_number(self) -> int:
@@ -225,7 +227,7 @@ class Wipe(NamedTuple):
 
     def as_state(self) -> Row:
         parts = list(self.reported_ms.items()), sorted(self.outliving), list(self.unsettled_ms.items())
-        return self.ended_ms, *parts, self.lost, self.numberings
+        return self.ended_ms, *parts, self.lost, self.numberings, self.unasked
 
 
 class Floor(NamedTuple):

@@ -14,11 +14,12 @@ import sqlite3
 import zlib
 from base64 import b64decode, b64encode
 from collections.abc import Iterable, Mapping, Sequence
+from enum import IntEnum
 from typing import NamedTuple
 
 import numpy as np
 
-from meshjoin.store.tables import Report, Wipe, state_of
+from meshjoin.store.tables import Report, Wipe, state_of, wipe_of
 
 ASKED = "asked again"  # a key of the state
 
@@ -30,11 +31,23 @@ class Asked(NamedTuple):
     """By readers, since the wipe."""
 
     texts: Sequence[Sequence[int]] = ()  # the id of each that has had a reader, and since when
-    afresh: Sequence[Sequence[int]] = ()  # the keys of the windows whose lost rows were asked for
 
     @classmethod
     def of(cls, db: sqlite3.Connection) -> "Asked":
-        return cls(*state_of(db, ASKED) or ())
+        return cls(*(state_of(db, ASKED) or ())[:1])
+
+
+class Unasked(IntEnum):
+    """Why a stand-in is made though no reader's cursor lacks it."""
+
+    IN_TRANSIT = 0  # it came just before the wipe, so that its alarms may have reached nobody
+    AWAITED = 1  # an earlier stand-in lacked a source, and its readers have gone on
+
+    def keys_in(self, wipe: Wipe) -> set[Key]:
+        return {(query_id, start_ms) for query_id, start_ms, why in wipe.unasked if why == self}
+
+    def rows(self, keys: Iterable[Key]) -> list[tuple[int, int, int]]:
+        return [(*key, self.value) for key in sorted(keys)]
 
 
 class LostReports:
@@ -52,7 +65,7 @@ class LostReports:
         return len(self.numbers)
 
     def is_still_owed(self, key: Key) -> bool:
-        """Its report came only just before the wipe."""
+        """Its report came only just before the wipe, and was not its last."""
         return key[1] > self._reported_ms.get(key[0], -1)
 
     def key_at(self, place: int) -> Key:
@@ -69,11 +82,15 @@ class LostReports:
                 return cursor - first + 1
         return int(self.numbers.searchsorted(cursor, "right"))
 
-    def window_of(self, number: int) -> Key | None:
+    def place_of(self, number: int) -> int | None:
         """If a lost report had that number, or a stand-in may have."""
         place = self.place_after(number) - 1
         is_stand_in = any(first <= number < first + count for first, count in self._numberings)
-        return self.key_at(place) if is_stand_in or (place >= 0 and self.numbers[place] == number) else None
+        return place if is_stand_in or (place >= 0 and self.numbers[place] == number) else None
+
+    def places_of(self, key: Key) -> list[int]:
+        """Of all the reports on that window."""
+        return np.flatnonzero((self.query_ids == key[0]) & (self._starts_ms == key[1])).tolist()
 
 
 def keys_of(starts_ms: Mapping[int, Iterable[int]]) -> set[Key]:
@@ -112,4 +129,4 @@ def open_stand_ins(db: sqlite3.Connection) -> list[Report]:
 def awaited(db: sqlite3.Connection) -> set[Key]:
     """The windows of which a reader may be owed more, though its cursor has passed them."""
     unfinished = {(each.query_id, each.window_start) for each in stand_ins(db, "NOT final")}
-    return unfinished | {(query_id, start_ms) for query_id, start_ms in Asked.of(db).afresh}
+    return unfinished | Unasked.AWAITED.keys_in(wipe_of(db))

@@ -24,7 +24,7 @@ from meshjoin.base.catalog.tables import with_tables
 from meshjoin.base.results.answers import ADDED, PROVISIONAL, listing, unpacked
 from meshjoin.base.results.batches import PassingReadings, count_pairs, unpack_batches
 from meshjoin.base.results.chunks import OF_A_REPORT, readings_in
-from meshjoin.base.results.run_files import write_results
+from meshjoin.base.results.run_files import write_reports, write_results
 from meshjoin.deployment import Deployment
 from meshjoin.query.answers.answerer import Answerer
 from meshjoin.query.answers.pair_listing import PairListing
@@ -381,6 +381,8 @@ class Archive:
 
     def export(self, run_folder: Path) -> None:
         write_results(run_folder, self.queries(), self.table_versions(), self._pages(), self.rows)
+        if remade := self._read(lambda db: stand_ins(db, "true")):
+            write_reports(run_folder / "stand-ins", [remade], self.rows)
 
     def _pages(self) -> Iterator[list[Report]]:
         page = self.reports()

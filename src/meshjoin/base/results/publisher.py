@@ -14,7 +14,7 @@ The failure belongs to that one statement: its revisions, and the other windows,
 from collections.abc import Callable, Hashable, Mapping, Sequence
 from concurrent.futures import Future, wait
 from dataclasses import dataclass, replace
-from functools import partial
+from functools import cached_property, partial
 from typing import NamedTuple, Protocol
 from weakref import WeakKeyDictionary
 
@@ -39,7 +39,7 @@ from meshjoin.query.logical import Partials
 from meshjoin.query.sandbox.process import QueryFailed
 from meshjoin.store.store import Report, Store
 from meshjoin.store.tables import Gap
-from meshjoin.store.wiped import is_reported
+from meshjoin.store.wiped import Key, Unasked, is_reported
 
 LEAST_LEAD_MS = 1_000  # for a window that is dearer than the one before, or a sandbox that has to start
 RETRYING_MS = (
@@ -54,7 +54,7 @@ class Retold(NamedTuple):
     """Of a window that a wipe took: see `retelling`."""
 
     number: int = 0  # of the stand-in that it is to get. With none, it is reported afresh
-    replaces: Report | None = None  # its stand-in, if there is something new to say
+    replaces: Report | None = None  # its stand-in, which lacks a source
     is_lead_in: bool = False  # so its alarm rule judges it again
 
 
@@ -220,7 +220,7 @@ class Publisher:
                 reports[statement] = report = (
                     self._report(now_ms, statement, answer, newest.get(name, 0)) if answer else None
                 )
-                if answer and report and statement.retold and statement.retold.number:
+                if answer and report and statement.retold and statement.retold.number == report.report:
                     self._store.add_stand_in(report, answer.stored)
                 elif answer and report:
                     self._store.add_report(report, answer.stored)
@@ -342,12 +342,18 @@ class Publisher:
         return start_ms > wipe.reported_ms.get(id_, -1) or start_ms in wipe.unsettled_ms.get(id_, ())
 
     def _retold(self, report: Report, retold: Retold) -> Report | None:
-        """Readers may have asked for one window in two ways."""
-        if self._store.read(partial(is_reported, key=(report.query_id, report.window_start))):
+        """A window that was final goes to all readers only if it is complete, as some may hold it so."""
+        key, is_whole = (report.query_id, report.window_start), report.status == "complete"
+        if self._store.read(partial(is_reported, key=key)):
             return None
-        if retold.number:
+        if retold.number and not (is_whole and key in self._awaited):
             return report._replace(report=retold.number, follows=0, follows_in_query=0)
-        return None if retold.replaces and _news(retold.replaces) == _news(report) else report
+        return report if is_whole or not retold.replaces else None
+
+    @cached_property
+    def _awaited(self) -> set[Key]:
+        """Nothing is retold before the store has been told of its wipe."""
+        return Unasked.AWAITED.keys_in(self._catalog.wipe)
 
 
 def _answer(

@@ -1,9 +1,8 @@
-"""Which of the windows that a wipe took are made again, and when. None is, until a reader turns up.
+"""Which of the windows that a wipe took are made again, and when. Few are, until a reader turns up.
 
 One whose final word a reader lacks gets a stand-in: see `store.wiped`. Any other is reported *afresh*, to
-all: if a revision was still to come, if its query was dropped before it had a report, or if its lost rows are
-asked for. Both kinds are fetched like incomplete windows, but behind those. The reader that lacks least goes
-first.
+all: if a revision was still to come, or if its query was dropped before it had a report. Both kinds are
+fetched like incomplete windows, but behind those. The reader that lacks least goes first.
 """
 
 from bisect import bisect_left, bisect_right
@@ -20,7 +19,7 @@ from meshjoin.base.catalog import Catalog
 from meshjoin.base.results.examiner import Standing, Window
 from meshjoin.base.results.shelf import TURN_MS
 from meshjoin.store.store import Store, StoreError
-from meshjoin.store.wiped import ASKED, Asked, Key, LostReports, is_reported
+from meshjoin.store.wiped import ASKED, Asked, Key, LostReports, Unasked, is_reported
 
 AT_ONCE = 400  # windows of each kind
 
@@ -38,7 +37,7 @@ class Retelling:
         """Again, once the store has been told of a wipe."""
         self._lost = lost = LostReports(self._catalog.wipe)
         self._asked_from = np.full(len(lost), -1)  # by place: that of the nearest reader which lacks it
-        self._is_left = lost.has_stand_in.copy()
+        self._is_left, self._may_be_lacked = lost.has_stand_in.copy(), False
         self._asked_ms: dict[int, int] = {}  # by the id of a text
         self._afresh: set[Key] = set()  # that have yet to be opened
         asked, watched = self._store.read(Asked.of), self._watched_texts()
@@ -46,13 +45,10 @@ class Retelling:
             self._note_reader(at_ms, query_id)
         for query_id in {each for query_ids, _ in watched for each in query_ids} - self._asked_ms.keys():
             self._note_reader(self._catalog.wipe.ended_ms, query_id)
-        self._missed = {(query_id, start_ms) for query_id, start_ms in asked.afresh}
-        self._afresh |= self._missed
-        self._lead_ins = {key for texts in watched for key in self._beside_the_unjudged(*texts)}
-        for place in np.flatnonzero(lost.has_stand_in) if self._lead_ins else ():
-            if lost.key_at(int(place)) in self._lead_ins:
-                self._asked_from[place] = len(lost)
-        self._is_saved, self._may_be_lacked = len(self._asked_ms) == len(asked.texts), bool(self._lead_ins)
+        in_transit = Unasked.IN_TRANSIT.keys_in(self._catalog.wipe)
+        self._lead_ins = in_transit | {key for texts in watched for key in self._beside_the_unjudged(*texts)}
+        self._want(self._lead_ins)
+        self._is_saved = len(self._asked_ms) == len(asked.texts)
 
     def _watched_texts(self) -> list[tuple[list[int], int]]:
         """An alarm rule is a reader, which had judged all that was published. Each has its query's texts, and
@@ -87,17 +83,12 @@ class Retelling:
     def has_work(self) -> bool:
         return bool(self.untold or self._afresh) or self._may_be_lacked or not self._is_saved
 
-    def ask(self, now_ms: int, query_ids: Collection[int], place: int, missed: Key | None = None) -> None:
-        """For a reader of these texts. It asks again for as long as it waits, so its place is not saved.
-        `missed` is a window whose lost rows it has asked for."""
+    def ask(self, now_ms: int, query_ids: Collection[int], place: int, until: int | None = None) -> None:
+        """For a reader of these texts. It asks again for as long as it waits, so its place is not saved."""
         is_lacked = np.isin(self._lost.query_ids, list(query_ids)) & (self._asked_from < place)
-        self._asked_from[place:][is_lacked[place:]], self._may_be_lacked = place, True
+        self._asked_from[place:until][is_lacked[place:until]], self._may_be_lacked = place, True
         for query_id in set(query_ids) - self._asked_ms.keys():
             self._note_reader(now_ms, query_id)
-        if missed and missed not in self._missed and not self._lost.is_still_owed(missed):
-            self._missed.add(missed)
-            self._afresh.add(missed)
-            self._is_saved = False
         self._save()
 
     def open_more(self, now_ms: int) -> list[Window]:
@@ -148,6 +139,14 @@ class Retelling:
         self._asked_ms[query_id], self._is_saved = now_ms, False
         starts_ms = *self._catalog.wipe.unsettled_ms.get(query_id, ()), *self._catalog.cut_short(query_id)
         self._afresh.update((query_id, start_ms) for start_ms in starts_ms)
+        self._want({key for key in Unasked.AWAITED.keys_in(self._catalog.wipe) if key[0] == query_id})
+
+    def _want(self, keys: Collection[Key]) -> None:
+        """Their stand-ins, whatever any cursor says."""
+        lost = self._lost
+        for place in np.flatnonzero(self._is_left & np.isin(lost.query_ids, [key[0] for key in keys])):
+            if lost.key_at(int(place)) in keys:
+                self._asked_from[place], self._may_be_lacked = len(lost), True
 
     def _next_stand_ins(self) -> Iterator[Window]:
         places = np.flatnonzero(self._is_left & (self._asked_from >= 0))
@@ -185,7 +184,7 @@ class Retelling:
     def _save(self) -> None:
         if not self._is_saved:
             with suppress(StoreError):
-                self._store.put_state(ASKED, Asked(list(self._asked_ms.items()), sorted(self._missed)))
+                self._store.put_state(ASKED, Asked(list(self._asked_ms.items())))
                 self._is_saved = True
 
 

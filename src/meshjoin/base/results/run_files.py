@@ -52,8 +52,12 @@ def write_results(
         for r in sorted(latest.values())
     ]
     (run_folder / "admission.json").write_text(json.dumps(decisions, indent=1) + "\n")
-    rows = _RowFiles(run_folder / "rows")
-    with pq.ParquetWriter(run_folder / "reports.parquet", REPORT_COLUMNS) as writer:
+    write_reports(run_folder, pages, rows_of)
+
+
+def write_reports(folder: Path, pages: Iterable[list[Report]], rows_of: Callable[[Report], pa.Table]) -> None:
+    rows = _RowFiles(folder / "rows")
+    with pq.ParquetWriter(folder / "reports.parquet", REPORT_COLUMNS) as writer:
         for page in pages:
             fields = [report._asdict() | {"status": report.status} for report in page]
             writer.write_table(pa.Table.from_pylist(fields, REPORT_COLUMNS))
@@ -66,7 +70,7 @@ class _RowFiles:
     """A Parquet file for each query. One that was replaced by another select list gets a second file."""
 
     def __init__(self, folder: Path) -> None:
-        folder.mkdir(exist_ok=True)
+        folder.mkdir(parents=True, exist_ok=True)
         self._folder = folder
         self._writers: dict[tuple[str, pa.Schema], pq.ParquetWriter] = {}
         self._waiting: dict[tuple[str, int], list[pa.Table]] = {}

@@ -20,6 +20,7 @@ from starlette.types import Scope as Connection
 
 from meshjoin.base.results.archive import PAGE_REPORTS
 from meshjoin.query.statements import NAME
+from meshjoin.serve import arrears
 from meshjoin.serve.access import Role
 from meshjoin.serve.backend import FOLLOW_EVERY_S, Backend
 from meshjoin.serve.downloads import WRITERS, file_name, status_of
@@ -58,14 +59,17 @@ def _numbered(backend: Served, number: Number) -> store.Report:
     raise HTTPException(404, f"there is no report {number}")
 
 
-def _with_rows(backend: Served, number: Number, lost: Lost = True) -> store.Report:
-    if lost and not backend.archive.report(number) and backend.arrears.note_missed(number):
-        raise HTTPException(404, f"report {number} was lost with the store: its window is reported afresh")
+def _with_rows(backend: Backend, number: int, lost: bool, scope: Scope) -> store.Report:
+    if lost and not backend.archive.report(number):
+        try:
+            if stand_in := backend.arrears.with_rows_of(number, scope == "window"):
+                return stand_in
+        except arrears.Lost as error:
+            raise HTTPException(404, str(error), {"Retry-After": "5"} if error.may_return else None) from None
     return _numbered(backend, number)
 
 
 Numbered = Annotated[store.Report, Depends(_numbered)]
-WithRows = Annotated[store.Report, Depends(_with_rows)]
 
 
 @router.get("/reports", response_model=list[Report], responses=REMOVED)
@@ -174,12 +178,16 @@ def get_matches(backend: Served, report: Numbered) -> Matches:
 def get_rows(
     backend: Served,
     role: Annotated[Role, ANY_TOKEN],
-    report: WithRows,
+    number: Number,
     scope: ScopeOfRows = "window",
     offset: Annotated[int, Query(ge=0, le=LARGEST_NUMBER)] = 0,
     limit: Annotated[int, Query(ge=1, le=LARGEST_PAGE_ROWS)] = 1_000,
+    lost: Lost = True,
 ) -> Response:
-    """The rows of a report never change, and nor does their order."""
+    """The rows of a report never change, and nor does their order.
+
+    After a wipe the first page may be a stand-in's: ask for the others by the number in its `report`."""
+    report = _with_rows(backend, number, lost and not offset, scope)
 
     def prepare() -> tuple[Rows, pa.Table]:
         table = backend.results.table(report.report, scope)
@@ -203,10 +211,12 @@ def get_rows(
 def download_rows(
     backend: Served,
     role: Annotated[Role, ANY_TOKEN],
-    report: WithRows,
+    number: Number,
     format: Format = "csv",
     scope: ScopeOfRows = "window",
+    lost: Lost = True,
 ) -> Response:
+    report = _with_rows(backend, number, lost, scope)
     results, writer = backend.results, WRITERS[format]
     described = results.describe(report)
     status = status_of(described, scope)
