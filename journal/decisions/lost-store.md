@@ -36,7 +36,7 @@ Each row gives two histories that leave every survivor the same, and that need d
 | `log-wraps` | a source measures one value while cut off, and overwrites it | it measured another | its flash holds fewer bits than it has measured |
 | `store-grows` | a node is destroyed | it is switched off, and returns next year with its log | its windows must be kept for the second. Only the operator knows, and says so by retiring it. The attempt `3eff294a` lets `keep_days` win: the store stops growing, and nothing waits for a node that returns, so `test_a_window_that_waits_for_a_node_keeps_all_that_it_needs_and_so_does_its_revision` fails. To keep only a log's length of windows fails too, since the node may have run on any of those days |
 | `removed-user-acts-before-a-gateway` | the base stops and starts again, with the wires down | in between it runs and removes a user, and its disk goes back | until a gateway speaks, the disk and all that arrives are the same. Her token must work in the first, where she may be the duty officer |
-| `returned-change-waits-for-a-later` | the same | in between a node is moved | the first owes reports by their deadline, and must take changes. Those bind windows to the fleet on the disk |
+| `returned-change-waits-for-a-later` | the same | in between a node is moved | the first owes reports by their deadline, so the base can [wait only so long](../bugs/store/snapshot-reports-by-the-old-fleet.md) |
 | `latent-damage` | a row holds one value, is overwritten by noise in the log, and the store is lost | it held another, with the same checksum, and gets the same noise | no bit that is left depends on which. Only a third copy helps, which a standby is |
 | `lost-store-takes-back-complete-windows` | a source measures one value, and then its log and the store both lose it | it measured another | only a client still knows. [More](../bugs/store/lost-store-takes-back-complete-windows.md) |
 
@@ -45,13 +45,12 @@ The rest is about a run whose base the emulator wipes. Six more "proofs" stood h
 | entry | one history | the other | so |
 |---|---|---|---|
 | `wipe-repeats-a-window`, for a source that is away | reader A has a window complete. B gets its stand-in, which lacks a source. Both read on to N, A leaves, and the source returns | the same, but B leaves | one request comes, for what follows N. B is owed the window, and to A it is a repeat. To hold B below N until the source returns would keep it from every new report, perhaps for ever |
-| the same, for lost rows | the broker's only subscriber asks for a lost report's rows | somebody else asks, and the subscriber had them | the base sees one request, and has one topic for all subscribers |
 
 `viewer-releases-a-place` had no such pair, and [is fixed](../bugs/api/viewer-releases-a-place.md). The [unreadable first page](../bugs/store/failed-read-fails-the-watch.md) had gone with an earlier change.
 
 ## The independent check of those arguments
 
-| entry | verdict | what is left to try, and is not built |
+| entry | verdict | what was left to try |
 |---|---|---|
 | `log-wraps`, `latent-damage` | sound | |
 | `returned-change-waits-for-a-later` | not sound: a report may be delayed | hold reports and changes until a gateway connects, at every start. And wait for every gateway, since the first may have an old deposit |
@@ -60,6 +59,17 @@ The rest is about a run whose base the emulator wipes. Six more "proofs" stood h
 | `lost-store-takes-back-complete-windows` | partly: a wiped base knows which windows were final | send nobody an incomplete repeat of those. Whoever lacks its rows would then not get those that survive |
 | `store-grows` | partly | remove what no waiting window needs. Reports go in the order of their numbers, so that takes a chain with gaps |
 | `rollback-that-no-gateway-saw`, `removed-user-acts-before-a-gateway`, `lost-store-loses-changes` | sound only if the service must go on with no gateway | refuse named users' changes until one connects. The owner's token would still work |
+
+What came of that:
+
+| suggestion | outcome |
+|---|---|
+| hold reports at every start | [built, for 10 s](../bugs/store/snapshot-reports-by-the-old-fleet.md). Without a limit it stopped the reports of a plain restart |
+| refuse named users' changes | [built](../bugs/store/removed-user-acts-before-the-receipt.md) |
+| lost rows for the asker alone, and no incomplete repeat | [built for wipes](../bugs/store/wipe-repeats-final-windows.md). For rollbacks it [failed](../bugs/store/lost-store-takes-back-complete-windows.md) |
+| confirm a change only while a gateway can take its receipt | built in `6d3665e5`, and rejected. A deployment with no gateway yet could not even drop a query, so two tests of `test_doubted_time.py` fail. Nor could one whose gateways are destroyed add another |
+| remove what no waiting window needs | not built, as the store would still grow without bound. Each new window over the dead node's table waits for it, and needs its partners' readings |
+| bring small changes back from the deposit | not built |
 
 ## What is left by choice
 

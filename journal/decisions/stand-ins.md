@@ -15,19 +15,30 @@ It guessed from names, open streams, what it had sent and who had left. Too few 
 
 Report numbers jump at each start, by a million for each second away. The windows that are made again, *stand-ins*, take numbers in that gap, in the order of the lost reports.
 A lost number then maps to a place among them, a stand-in's number is such a place, and any later number is past them all. So the base keeps nothing about readers, and no reader sees what another asked for.
-The run's folder holds no stand-ins, so it still goes on "from the first window that had no report".
+The run's folder keeps the stand-ins apart, so it still goes on "from the first window that had no report".
 
 The emulator, as the operator, gives back each lost report's number and window, and says which windows were open. It gave back their starts before. No row, name or status survives.
 
 ## What goes to every reader
 
-A stand-in cannot be revised, since its reader's cursor moves on. So four kinds of window are reported afresh, in the store's own sequence:
+A stand-in cannot be revised, since its reader's cursor moves on. So three kinds of window are reported afresh, in the store's own sequence:
 
 - one that was still open at the wipe, and the last ones of a query that was dropped by then. Everyone lacks those. They come once their query has any reader;
-- one whose stand-in lacked a source that then returns;
-- one whose lost rows somebody asks for. That is how a subscriber of MQTT, which has no cursor, gets them.
+- one whose stand-in lacked a source, once it is complete.
 
-The last two are what is left of `wipe-repeats-a-window`. [More could be tried](lost-store.md#the-independent-check-of-those-arguments).
+The last is what is left of `wipe-repeats-a-window`, and [no reader that presents only a number can be spared it](lost-store.md#what-no-design-can-do). A mark on the repeat would not help: only a client that remembers its windows could use it, and that one needs none.
+Two more kinds [have been ended](../bugs/store/wipe-repeats-final-windows.md).
+
+## With no reader
+
+`7f35ebad` reports the open windows, and a dropped query's last ones, unasked. The tests of `wipe-before-the-first-reader` and `wipe-ends-a-dropped-query` then pass, and three saved trials with a wipe still hold. It was rejected, because the contract says the opposite:
+
+- A query "goes on from the first window that had no report". On `creek-empty-disk`, with its first sleepers away from 600 s, the referee finds extra windows in five queries. Without the change every promise holds. The radio takes 16.2 J instead of 15.7.
+- A dropped query "owes nothing more", and two cases of `test_a_query_that_is_dropped_by_the_end_of_a_wipe_owes_nothing_more` fail.
+
+To write those windows into a folder of their own would satisfy the referee. That is not built.
+
+`wipe-reports-out-of-turn` still showed in that attempt. New windows could wait for the old ones, but only until their deadline, which is not built either. Beyond that nothing helps: one dead gauge can leave days of windows open, and the channel cannot bring their readings in three minutes. They must then come out of turn, or make new ones late, or name sources that have a route.
 
 ## Wrong turns
 
@@ -57,4 +68,4 @@ Fifteen complete windows came afresh with fewer rows, as sources had lost their 
 - Nothing is fetched before a reader comes. One that comes only after the run's end gets 410, where a named one used to find its windows waiting.
 - Store version 13. The list of lost reports is in the store and in `resume.log`.
 - `meshjoin verify` does not see stand-ins, and takes the base's word for what readers asked, so it would miss a base that forgot a request. The contract's referee objects to what is reported afresh, as it did.
-- An independent check found that this had loosened tests and the verifier. They demand again what they did, and what then fails is a known issue: a run with no reader, the order of what comes afresh, and the last second's repeat.
+- An independent check found that this had loosened tests and the verifier. They demand again what they did, and what then fails is a known issue: a run with no reader, and the order of what comes afresh.

@@ -12,6 +12,6 @@
 
 **Cost.** None.
 
-**Tried and failed.** Nothing was built. To refuse every change that has no ticket would end it, and would break every program that uses plain HTTP as the manual shows it.
+**Tried and failed.** `dfe5b962` answers every change that has no ticket with 428. That ends it, but no program that uses plain HTTP as the manual shows it can then change anything.
 
 **Independent check.** The two histories are sound for plain HTTP as it is. To go on taking such changes is a choice.

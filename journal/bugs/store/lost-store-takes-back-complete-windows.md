@@ -18,7 +18,10 @@ A source that is merely away is named for the same reason, and the window is com
 
 A source that has only crashed, even just after the window, [can vouch for it again](../answers/crash-takes-back-a-word.md).
 
-A wipe has the same effect on [the windows that it brings back](wipe-trusts-what-was-sent.md) for a reader that is behind, if another already holds them.
+A wipe [no longer has this effect](wipe-repeats-final-windows.md), since that base is told which windows were final.
+
+After a rollback it cannot know. In one history the gauge's readings arrive, the window is complete, and then gauge and store lose them. In the other the gauge loses them just before it would have sent them. Once the relays have rebooted, store and mesh are the same in both.
+The second owes a report that names the gauge, with the other sources' rows and alarms, whether or not any client calls. To withhold it was built in `15ac2f7b`: five windows of the test below were never reported, even where the source came back.
 
 **Test.** `tests/stories/test_base_disk.py::test_a_complete_window_stays_complete_though_its_source_and_the_store_both_lose_it`, expected to fail
 

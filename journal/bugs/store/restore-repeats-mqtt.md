@@ -12,4 +12,7 @@
 
 **Cost.** One more topic. Where the broker refuses it, the repeats remain. A broker that never answers a subscription costs such a start 5 s.
 
-**Tried and failed.** Under the prefix, the message would have reached every consumer of `PREFIX/#`. At QoS 1, a broker that hangs up on it would have held up all reports. Neither was built.
+**Tried and failed.** `0705a57f` put the message under the prefix, which such a broker allows. The consumer of `PREFIX/#` took it for a report, and failed. At QoS 1, a broker that hangs up on it would have held up all reports, so that was not built.
+
+**Still open.** Let the broker take reports and nothing else, and the wires be down. In one history the disk is lost just after the backup. In the other the backlog is sent first. The restored base has the same folder and hears the same in both, and must send the backlog in the first.
+With a gateway connected, its receipt could carry the spans that were sent. That would narrow it, and is not built.

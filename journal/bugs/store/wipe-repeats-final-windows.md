@@ -1,0 +1,19 @@
+# After a wipe, all readers got windows again that were final, some with fewer rows
+
+**How it showed.** A reader that was caught up got a second first report if the window was of the wipe's last second, or if anybody asked for its lost rows. With a source away, that report was incomplete. So was one that replaced a stand-in when only some sources had returned.
+
+**Found by.** An independent check of the proofs, which found them unsound for these cases.
+
+**Cause.** Three kinds of window were reported afresh to all, where one reader or none lacked them.
+
+**Fix.** A window that was final goes to all only once it is complete, and only to finish a stand-in.
+
+- A final report of the last second gets a stand-in unasked, which its alarm rule judges. The run's folder now has the stand-ins.
+- A request for lost rows has that window's stand-in made. It is answered from that, if the stand-in is complete and the lost report was the last word. What a revision added cannot be told, so that 404 names the stand-in.
+- The operator keeps the windows of unfinished stand-ins apart from those that were open, so a second loss does not send them to all either.
+
+**Test.** In `tests/stories/test_wiped_readers.py`: `test_a_report_of_the_last_moment_comes_again_only_for_those_that_lack_it`, `test_nor_has_it_taken_back_if_only_one_of_two_sources_returns` and the two after it.
+
+**Cost.** A reader whose stand-in lacked two sources hears nothing more if only one returns, and must ask a question for those rows. A subscriber must ask for lost rows twice. The record of a wipe has one more part.
+
+**Tried and failed.** To fetch the unfinished ones with no reader put windows into the run's folder that the verifier does not allow.
