@@ -218,9 +218,8 @@ def test_a_window_whose_report_is_wiped_before_anyone_reads_it_is_reported_again
     mesh.fault("wipe", 0, for_s=10)
     mesh.keeps_every_promise()
     [again] = pq.read_table(mesh.folder / "stand-ins/reports.parquet").to_pylist()
-    assert (again["window_start"], again["status"]) == (300_000, "complete") and again[
-        "reported_at"
-    ] < 520_000
+    assert (again["window_start"], again["status"]) == (300_000, "complete")
+    assert again["reported_at"] < 520_000
     assert len(pq.read_table(mesh.folder / "stand-ins/rows/flash_flood.parquet")) == 9
 
 

@@ -6,8 +6,13 @@
 
 **Cause.** Only the base records what readers asked, and the verifier reads no stand-ins.
 
-**Fix.** None yet: it is listed as `verify-trusts-a-wiped-base`. Stand-ins' rows could be judged like any others. To demand them takes a record of readers' requests, in the mesh's time, that the base's loop does not write.
+**Fix.** The verifier reads `stand-ins/`, and judges their names and rows like any report's. It demands two kinds:
 
-**Test.** `tests/verify/test_after_a_wipe.py`, which is expected to fail.
+- Those that need no reader, by the operator's own record of the wipe, within a deadline. Without this, [keeping final windows from all readers](../store/wipe-repeats-final-windows.md) would have loosened it: a window whose stand-in lacked a source was demanded after a second loss, and would only have been allowed.
+- Those that a reader lacks. The API notes each text's furthest request before it hands that on. There may be days of them, so they have no deadline, but five minutes may not pass without one.
 
-**Cost.** None.
+A request that the API never noted leaves the same folder as no request. Only a client's own record can tell those apart, as in `tests/outside`.
+
+**Test.** `tests/verify/test_after_a_wipe.py`.
+
+**Cost.** One commit for each request that reaches further back than all before it. A base that restarts now goes on with a reader's stand-ins, even if that reader has left.

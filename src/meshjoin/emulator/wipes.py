@@ -6,6 +6,7 @@ told.
 import sqlite3
 import sys
 from collections import defaultdict
+from collections.abc import Iterator
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -15,11 +16,13 @@ from meshjoin.store.tables import Report, Wipe, reports_back_from, wipe_of
 from meshjoin.store.wiped import (
     Asked,
     Key,
+    LostReports,
     Unasked,
     awaited,
     is_reported,
     keys_of,
     packed,
+    requests,
     stand_ins,
     unpacked,
 )
@@ -93,8 +96,22 @@ def facts_of(db: sqlite3.Connection | None) -> dict[str, Any]:
         "asked_again": [(id_, at_ms, wipe.reported_ms.get(id_, -1)) for id_, at_ms in asked_ms.items()],
         "owed_again": [each for each in _by_query(owed, wipe).items() if each[1]],
         "may_come_again": [each for each in _by_query(awaited(db), wipe).items() if each[1]],
+        "stand_ins_wanted": [each for each in _wanted(db, wipe, asked_ms) if each[-1]],
     }
     return {name: value for name, value in facts.items() if value}
+
+
+def _wanted(
+    db: sqlite3.Connection, wipe: Wipe, asked_ms: dict[int, int]
+) -> Iterator[tuple[int, int, bool, list[int]]]:
+    """Each has a text's id, since when, whether for a reader, and the windows' starts."""
+    for query_id, starts_ms in _by_query(Unasked.IN_TRANSIT.keys_in(wipe), wipe).items():
+        yield query_id, wipe.ended_ms, False, starts_ms
+    for query_id, starts_ms in _by_query(Unasked.AWAITED.keys_in(wipe), wipe).items():
+        yield query_id, asked_ms.get(query_id, 0), False, starts_ms * (query_id in asked_ms)
+    lost = LostReports(wipe)
+    for query_id, (first, at_ms) in requests(db).items():
+        yield query_id, at_ms, True, [lost.key_at(place)[1] for place in lost.lacked_from(first, [query_id])]
 
 
 def _all_reports(db: sqlite3.Connection) -> list[Report]:

@@ -2,19 +2,19 @@
 
 import time
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import cached_property
 from typing import NamedTuple
-
-import numpy as np
 
 from meshjoin.base.catalog.queries import first_start_ms
 from meshjoin.base.program import Base
 from meshjoin.base.results.archive import Archive
 from meshjoin.query.sql.statement import read_windows
 from meshjoin.store.errors import Removed
+from meshjoin.store.store import Store, StoreError
 from meshjoin.store.tables import Report, Wipe
-from meshjoin.store.wiped import Key, LostReports, is_reported, keys_of
+from meshjoin.store.wiped import REQUESTS, Key, LostReports, is_reported, keys_of, requests
 
 ASK_EVERY_S = 1.0
 
@@ -28,7 +28,17 @@ class Lack:
     until: int | None = None  # the first place that is not lacked
 
     def __call__(self, base: Base, now_ms: int) -> None:
+        if self.until is None:
+            self._note(base.store, now_ms)
         base.windows.retelling.ask(now_ms, self.query_ids, self.place, self.until)
+
+    def _note(self, store: Store, now_ms: int) -> None:
+        """For a base that restarts, and for the verifier. A reader that waits asks again."""
+        with suppress(StoreError):
+            noted = store.read(requests)
+            if ids := [each for each in self.query_ids if each not in noted or self.place < noted[each][0]]:
+                noted |= dict.fromkeys(ids, (self.place, now_ms))
+                store.put_state(REQUESTS, [(query_id, *each) for query_id, each in noted.items()])
 
 
 class Owed(NamedTuple):
@@ -154,8 +164,8 @@ class Arrears:
 
     def _numbers(self, after: int, ids: tuple[int, ...]) -> Iterator[int]:
         """Of the stand-ins that follow. None is needed for a window that has been reported afresh."""
-        lost, first = self._lost, self._lost.place_after(after)
-        for place in first + np.flatnonzero(lost.has_stand_in[first:] & np.isin(lost.query_ids[first:], ids)):
+        lost = self._lost
+        for place in lost.lacked_from(lost.place_after(after), ids):
             if not self._is_reported(lost.key_at(int(place))):
                 yield lost.number_at(int(place))
 

@@ -3,8 +3,8 @@
 The base is told the number and the window of each lost report, and nothing that the mesh had said. Their
 order gives each a *place*. A stand-in's number is its place, counted from just above every lost number, and
 so below every later report's. A reader's cursor therefore says by itself which stand-ins it lacks: whether it
-is a lost number, a stand-in's or a later one. Nothing need be kept about any reader, and none sees another's
-stand-ins.
+is a lost number, a stand-in's or a later one. Nothing need be kept about any one reader, and none sees
+another's stand-ins.
 
 Stand-ins lie outside the chain of the store's reports. Like those that they replace, none is followed by any.
 """
@@ -22,6 +22,7 @@ import numpy as np
 from meshjoin.store.tables import Report, Wipe, state_of, wipe_of
 
 ASKED = "asked again"  # a key of the state
+REQUESTS = "requests for stand-ins"  # likewise
 
 Key = tuple[int, int]
 """Of a window: the id of its query, and its start."""
@@ -35,6 +36,11 @@ class Asked(NamedTuple):
     @classmethod
     def of(cls, db: sqlite3.Connection) -> "Asked":
         return cls(*(state_of(db, ASKED) or ())[:1])
+
+
+def requests(db: sqlite3.Connection) -> dict[int, tuple[int, int]]:
+    """By the id of a text: the first place that any of its readers has lacked, and since when."""
+    return {query_id: (place, at_ms) for query_id, place, at_ms in state_of(db, REQUESTS) or ()}
 
 
 class Unasked(IntEnum):
@@ -87,6 +93,10 @@ class LostReports:
         place = self.place_after(number) - 1
         is_stand_in = any(first <= number < first + count for first, count in self._numberings)
         return place if is_stand_in or (place >= 0 and self.numbers[place] == number) else None
+
+    def lacked_from(self, place: int, query_ids: Sequence[int]) -> np.ndarray:
+        """The places of the stand-ins that a reader of these texts lacks."""
+        return place + np.flatnonzero(self.has_stand_in[place:] & np.isin(self.query_ids[place:], query_ids))
 
     def places_of(self, key: Key) -> list[int]:
         """Of all the reports on that window."""

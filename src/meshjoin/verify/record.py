@@ -25,6 +25,7 @@ Integers = NDArray[np.int64]
 Mask = NDArray[np.bool_]
 
 EVERYONE = -1  # the addressee of a broadcast
+STAND_INS = "stand-ins"  # a folder with reports and rows of its own
 FLEET = "nodes"  # the name under which tables.json has changes of the fleet
 
 
@@ -64,6 +65,15 @@ class Report(NamedTuple):
     @property
     def title(self) -> str:
         return f"{self.query}, window to {seconds(self.window_end)}, revision {self.revision}"
+
+
+class Wanted(NamedTuple):
+    """The windows of one text that are to have stand-ins."""
+
+    query_id: int
+    since_ms: int
+    is_for_a_reader: bool
+    starts_ms: Sequence[int]
 
 
 class Admission(NamedTuple):
@@ -125,9 +135,11 @@ class Record:
     owed_again_ms: Mapping[int | None, list[int]]  # by query id: the windows that a wipe left open
     outlived_wipe: frozenset[int | None]  # the ids of the queries that owe their windows, even if dropped
     may_come_again_ms: Mapping[int | None, list[int]] = field(default_factory=dict)
-    """By query id: the windows whose lost rows were asked for, or whose stand-ins lacked a source."""
+    """By query id: the windows whose stand-ins lacked a source."""
     asked_again: Mapping[int | None, tuple[int, int]] = field(default_factory=dict)
     """By query id: when a reader first came after the wipe, and the start of the last window before that."""
+    stand_ins: Sequence[Report] = ()
+    stand_ins_wanted: Sequence[Wanted] = ()
     first_fleet: list[int] | None = None  # the nodes that the base knew at first, if not all
     base_alone_ms: Sequence[int] = ()  # the starts of the outages of node 0 in which its gateway went on
     unwired_ms: list[tuple[int, int]] | None = None  # of a deployment: when no gateway had a session
@@ -154,7 +166,7 @@ class Record:
         return {report for column in columns for report in column.unique().to_pylist()}
 
     def queries_with_rows(self) -> list[str]:
-        return sorted({path.name.split(".")[0] for path in self.folder.glob("rows/*.parquet")})
+        return sorted({path.name.split(".")[0] for path in self._all_row_files})
 
     def sampled(self, from_ms: int, to_ms: int) -> set[int]:
         """The nodes that saved a reading from `from_ms` until just before `to_ms`."""
@@ -173,7 +185,13 @@ class Record:
         return integers(saved["node"]), integers(saved["ts"])
 
     def _row_files(self, query: str) -> list[Path]:
-        return sorted(p for p in self.folder.glob("rows/*.parquet") if p.name.split(".")[0] == query)
+        return [path for path in self._all_row_files if path.name.split(".")[0] == query]
+
+    @property
+    def _all_row_files(self) -> list[Path]:
+        return sorted(
+            path for part in (".", STAND_INS) for path in (self.folder / part).glob("rows/*.parquet")
+        )
 
 
 def read_record(folder: Path) -> Record:
@@ -190,6 +208,7 @@ def read_record(folder: Path) -> Record:
         owed_again_ms = dict(run.get("owed_again", ()))
         may_come_again_ms = dict(run.get("may_come_again", ()))
         asked_again = {id_: (at_ms, last_ms) for id_, at_ms, last_ms in run.get("asked_again", ())}
+        wanted = [Wanted._make(each) for each in run.get("stand_ins_wanted", ())]
         outlived_wipe = frozenset(run.get("outlived_wipe", ()))
     except (KeyError, TypeError) as error:
         raise ScenarioError.at(folder, None, f"one of its JSON files is malformed: {error}") from None
@@ -219,6 +238,8 @@ def read_record(folder: Path) -> Record:
         outlived_wipe=outlived_wipe,
         asked_again=asked_again,
         may_come_again_ms=may_come_again_ms,
+        stand_ins=_reports_apart(folder / STAND_INS),
+        stand_ins_wanted=wanted,
         given_queries=run.get("given_queries"),
         taken_back=run.get("taken_back", ()),
         first_fleet=run.get("first_fleet"),
@@ -235,6 +256,10 @@ def _read_history(path: Path) -> list[Submission] | None:
     return [
         Submission(**{key: entry[key] for key in Submission._fields if key in entry}) for entry in entries
     ]
+
+
+def _reports_apart(folder: Path) -> list[Report]:
+    return _read_reports(folder / "reports.parquet") if folder.exists() else []
 
 
 def _read_reports(path: Path) -> list[Report]:

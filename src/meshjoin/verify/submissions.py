@@ -17,7 +17,7 @@ from string import whitespace
 from meshjoin.scenario.model import Scenario, ScheduledQuery
 from meshjoin.verify.outages import Outages
 from meshjoin.verify.question import SETTLING_MS, NotAQuestion, Question, from_first, understand
-from meshjoin.verify.record import Record, Report, Submission
+from meshjoin.verify.record import Record, Report, Submission, Wanted
 from meshjoin.verify.violation import Promise, Violation, seconds
 
 
@@ -42,6 +42,8 @@ class Version:
     submitted_ms: int = 0
     asked_ms: int = 0  # when a reader first came after the wipe
     on_request_ms: frozenset[int] = frozenset()  # the starts of the windows that come only for a reader
+    stand_ins: Sequence[Report] = ()
+    wanted: Sequence[Wanted] = ()
 
 
 class History:
@@ -52,6 +54,7 @@ class History:
         self._scenario, self._operated, self._outages = scenario, operated, outages
         self._owed_again_ms, self._outlived_wipe = record.owed_again_ms, record.outlived_wipe
         self._asked_again, self._may_come_again_ms = record.asked_again, record.may_come_again_ms
+        self._stand_ins, self._wanted = record.stand_ins, record.stand_ins_wanted
         submissions = _as_scheduled(scenario, record) if record.history is None else record.history
         self.budget_overridden = operated and any(submission.overridden for submission in submissions)
         self.paused_when_due = {
@@ -207,6 +210,8 @@ class History:
             submission.submitted_ms,
             asked_ms,
             on_request_ms,
+            [report for report in self._stand_ins if _answers(report, submission)],
+            [wanted for wanted in self._wanted if wanted.query_id == submission.id],
         )
 
     def _went_with_the_wipe(self, last: Submission) -> bool:

@@ -19,7 +19,7 @@ from meshjoin.base.catalog import Catalog
 from meshjoin.base.results.examiner import Standing, Window
 from meshjoin.base.results.shelf import TURN_MS
 from meshjoin.store.store import Store, StoreError
-from meshjoin.store.wiped import ASKED, Asked, Key, LostReports, Unasked, is_reported
+from meshjoin.store.wiped import ASKED, Asked, Key, LostReports, Unasked, is_reported, requests
 
 AT_ONCE = 400  # windows of each kind
 
@@ -45,6 +45,8 @@ class Retelling:
             self._note_reader(at_ms, query_id)
         for query_id in {each for query_ids, _ in watched for each in query_ids} - self._asked_ms.keys():
             self._note_reader(self._catalog.wipe.ended_ms, query_id)
+        for query_id, (place, _) in self._store.read(requests).items():
+            self._asked_from[lost.lacked_from(place, [query_id])], self._may_be_lacked = place, True
         in_transit = Unasked.IN_TRANSIT.keys_in(self._catalog.wipe)
         self._lead_ins = in_transit | {key for texts in watched for key in self._beside_the_unjudged(*texts)}
         self._want(self._lead_ins)
@@ -84,7 +86,7 @@ class Retelling:
         return bool(self.untold or self._afresh) or self._may_be_lacked or not self._is_saved
 
     def ask(self, now_ms: int, query_ids: Collection[int], place: int, until: int | None = None) -> None:
-        """For a reader of these texts. It asks again for as long as it waits, so its place is not saved."""
+        """For a reader of these texts. It asks again for as long as it waits."""
         is_lacked = np.isin(self._lost.query_ids, list(query_ids)) & (self._asked_from < place)
         self._asked_from[place:until][is_lacked[place:until]], self._may_be_lacked = place, True
         for query_id in set(query_ids) - self._asked_ms.keys():
