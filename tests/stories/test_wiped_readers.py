@@ -342,6 +342,21 @@ def test_nor_has_it_taken_back_if_only_one_of_two_sources_returns(harm):
     mesh.keeps_every_promise()
 
 
+@known_issue("stand-in-waits-for-all-sources")
+def test_but_the_reader_whose_stand_in_lacked_both_gets_the_rows_of_that_one():
+    mesh = line_of("base", "rain rain rain", seconds=1_800).running(summary("mm", "SELECT sum(mm) FROM rain"))
+    mesh.measure(**STORM)
+    behind = reader_at(mesh, 290)
+    wiped(mesh, 500).run_to(700).fault("sleep", 2, for_s=300)
+    mesh.fault("crash", 3)
+    mesh.run_to(760)
+    stand_in = behind.catch_up().got[1]
+    assert stand_in.missing == [2, 3]
+    mesh.run_to(1_700)
+    *_, last = (report for report in behind.catch_up().got if report.window_start == stand_in.window_start)
+    promised(last.missing == [3], last)
+
+
 @pytest.mark.parametrize("is_log_lost", [False, True])
 def test_lost_rows_go_only_to_whoever_asks_and_only_if_they_are_the_same(is_log_lost):
     mesh = in_a_storm(FLASH_FLOOD)

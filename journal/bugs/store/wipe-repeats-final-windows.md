@@ -14,6 +14,10 @@
 
 **Test.** In `tests/stories/test_wiped_readers.py`: `test_a_report_of_the_last_moment_comes_again_only_for_those_that_lack_it`, `test_nor_has_it_taken_back_if_only_one_of_two_sources_returns` and the two after it.
 
-**Cost.** A reader whose stand-in lacked two sources hears nothing more if only one returns, and must ask a question for those rows. A subscriber must ask for lost rows twice. The record of a wipe has one more part.
+**Cost.** What is left, below. A subscriber must ask for lost rows twice. The record of a wipe has one more part.
 
-**Tried and failed.** To fetch the unfinished ones with no reader put windows into the run's folder that the verifier does not allow.
+## What is left
+
+A reader whose stand-in lacked two sources hears nothing more if only one returns: `stand-in-waits-for-all-sources`. Before this fix it did, and every other reader had a complete window taken back. That was the worse bug.
+
+No base can serve both. A holds the window complete, and B holds that stand-in. Both read on to N, one of them leaves, and the source returns. One request comes, for what follows N, and it is the same whichever has left. B is owed an incomplete report, which would take rows from A.
