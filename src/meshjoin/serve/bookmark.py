@@ -2,13 +2,14 @@
 
 A backup that is taken while reports wait for the broker has an old cursor. So a base that works off a backlog
 leaves the numbers that were taken in a retained message, and one that starts with a backlog looks there
-first. The topic lies outside the prefix, so that no consumer meets it. A broker that refuses it only gets
-more repeats.
+first. The topic lies outside the prefix, so that no consumer meets it. A broker may refuse it, so a
+deployment also leaves those numbers with its gateways, in its receipt.
 
 The last number alone would not do: a copy of the base may have sent other reports, under higher numbers.
 """
 
 import json
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from queue import Empty, SimpleQueue
 
@@ -19,21 +20,34 @@ ANSWER_S = 5.0
 MOST_SPANS = 20  # each start of a base begins one
 
 
+Span = tuple[int, int]
+"""Of consecutive numbers: the first and the last."""
+
+
+def merged(spans: Iterable[Sequence[int]]) -> list[Span]:
+    """The latest, in order."""
+    joined: list[Span] = []
+    for first, last in sorted(map(tuple, spans)):
+        if joined and first <= joined[-1][1] + 1:
+            joined[-1] = joined[-1][0], max(joined[-1][1], last)
+        else:
+            joined.append((first, last))
+    return joined[-MOST_SPANS:]
+
+
 class Bookmark:
     def __init__(self, client: Client, prefix: str, run_id: str) -> None:
         self._client, self._topic = client, f"{TOPIC}/{prefix}/{run_id}"
-        self._spans: list[tuple[int, int]] = []  # of consecutive numbers: the first and the last
+        self.spans: list[Span] = []
 
     def note_taken(self, number: int) -> None:
-        goes_on = self._spans and self._spans[-1][1] == number - 1
-        first = self._spans.pop()[0] if goes_on else number
-        self._spans = [*self._spans, (first, number)][-MOST_SPANS:]
+        self.spans = merged([*self.spans, (number, number)])
 
     def leave(self) -> None:
         """At most once, since a broker may hang up on it each time."""
-        self._client.publish(self._topic, json.dumps(self._spans), retain=True)
+        self._client.publish(self._topic, json.dumps(self.spans), retain=True)
 
-    def read(self) -> list[tuple[int, int]]:
+    def read(self) -> None:
         """If there is one, it comes before the answer to the second request."""
         client, heard = self._client, SimpleQueue[bytes]()
         client.on_message = lambda _client, _data, message: heard.put(bytes(message.payload))
@@ -41,7 +55,6 @@ class Bookmark:
         client.subscribe(self._topic)
         client.unsubscribe(self._topic)
         with suppress(Empty, ValueError, TypeError, OverflowError):
-            self._spans = sorted(
+            self.spans = merged(
                 (int(first), int(last)) for first, last in json.loads(heard.get(timeout=ANSWER_S))
             )
-        return self._spans

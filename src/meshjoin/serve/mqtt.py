@@ -27,7 +27,7 @@ from paho.mqtt.enums import CallbackAPIVersion, MQTTProtocolVersion
 
 from meshjoin import disk
 from meshjoin.serve.arrears import Arrears
-from meshjoin.serve.bases import BROKER_CURSOR, BROKER_NAME, SharedCursor, acknowledged_in
+from meshjoin.serve.bases import BROKER_CURSOR, BROKER_NAME, BROKER_SPANS, SharedCursor, acknowledged_in
 from meshjoin.serve.bookmark import Bookmark
 from meshjoin.serve.broker import Broker
 from meshjoin.serve.logs import log
@@ -42,6 +42,7 @@ LONGEST_RECONNECT_S = 5
 KEEP_ALIVE_S = 10  # a broker that says nothing is given up after twice this
 AFTER_REFUSAL_S = 2
 REFUSING_HANG_UPS = 2  # on one report. The first may be an outage
+GATEWAY_WAIT_S = 20  # before a backlog is sent. One that is running has dialled by then
 LAST_WAIT_S = 30  # after a run's end: several tries to reconnect
 
 
@@ -124,7 +125,8 @@ class Publisher:
         self._client.connect_async(self._broker.host, self._broker.port, KEEP_ALIVE_S)
         self._client.loop_start()
         if self._results.archive.count_after(self.acknowledged) > BATCH_REPORTS:
-            self._skip_to_the_bookmark(stop)
+            self._read_the_bookmark(stop)
+            self._skip_taken()
         while not stop.is_set():
             batch = self._next_batch()
             if not (batch and self.connected):
@@ -133,16 +135,27 @@ class Publisher:
                 is_taken = all(self._deliver(report, stop) for report in batch)
                 self._save()
                 if len(batch) == BATCH_REPORTS:
-                    self._bookmark.leave()
+                    self._leave_the_bookmark()
+                    self._skip_taken()  # a gateway may have come since
                 stop.wait(0 if is_taken else AFTER_REFUSAL_S)
         self._client.disconnect()
         self._client.loop_stop()
 
-    def _skip_to_the_bookmark(self, stop: threading.Event) -> None:
-        while not self.connected:
+    def _read_the_bookmark(self, stop: threading.Event) -> None:
+        until_s, shared = time.monotonic() + GATEWAY_WAIT_S, self._shared
+        while not self.connected or (shared and time.monotonic() < until_s and shared.awaits_a_gateway()):
             if stop.wait(POLL_S):
                 return
-        spans, archive = self._bookmark.read(), self._results.archive
+        self._bookmark.read()
+
+    def _leave_the_bookmark(self) -> None:
+        self._bookmark.leave()
+        if self._shared:
+            self._shared.leave(self._bookmark.spans)
+
+    def _skip_taken(self) -> None:
+        archive = self._results.archive
+        spans = [*self._bookmark.spans, *(archive.state(BROKER_SPANS) or ())]
 
         def is_taken(report: Report) -> bool:
             return any(first <= report.report <= last for first, last in spans)

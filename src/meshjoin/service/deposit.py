@@ -45,9 +45,12 @@ class Deposit(NamedTuple):
         fit = [len(_packed([each])) <= most_bytes for each in changes]  # or it would push all others out
         while len(data := _packed(list(compress(changes[left_out:], fit[left_out:])))) > most_bytes:
             left_out += 1 + (len(changes) - left_out) // 8
-        if len(rest := _packed((self.receipt, left_out))) > room_bytes - len(data) and self.receipt:
-            rest = _packed((self.receipt._replace(digests=None), left_out))
-        data += rest
+        receipt = self.receipt
+        if receipt and len(_packed((receipt, left_out))) > room_bytes - len(data):
+            receipt = receipt._replace(taken=None)
+        if receipt and len(_packed((receipt, left_out))) > room_bytes - len(data):
+            receipt = receipt._replace(digests=None)
+        data += _packed((receipt, left_out))
         return hmac.digest(key, data, "sha256") + data
 
 

@@ -15,6 +15,7 @@ from meshjoin.gateway import messages as g
 from meshjoin.gateway.remote import DIALLING_MS
 from meshjoin.query.logical import Query
 from meshjoin.query.model import TS_LIMIT_MS
+from meshjoin.serve.bases import note_spans
 from meshjoin.serve.host import NoEmulator
 from meshjoin.serve.users import stored_users
 from meshjoin.service.alone import alone_since, stop_for_good
@@ -273,6 +274,7 @@ class Loop(BaseLoop):
             self._base.orders.carry_out(self.now_ms)
             self._base.store.skip_to(self.now_ms * NUMBERS_PER_MS + self._numbers_lead)
             self._rollback.note(self.now_ms, deposit.receipt)
+        note_spans(self._base.store, (deposit.receipt and deposit.receipt.taken) or ())
         if (epoch := self._epoch) != self._rollback.epoch:
             if not self._is_emulated:  # the start whose epoch it has passed took numbers from that clock
                 ahead_ms = (

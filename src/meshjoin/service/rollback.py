@@ -6,11 +6,12 @@ A receipt is left after its commit, so it can be out of date, but is never false
 """
 
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from datetime import UTC, datetime
 from typing import NamedTuple
 
 from meshjoin.deployment import DAY_MS
+from meshjoin.serve.bases import BROKER_SPANS
 from meshjoin.serve.users import remove_users, stored_users
 from meshjoin.service.inventory import Digests, Inventory
 from meshjoin.standby.roster import Roster
@@ -31,6 +32,7 @@ class Receipt(NamedTuple):
     digests: Digests | None  # None if the gateway had no room for them
     is_of_several: bool = False  # bases
     cluster: str = ""  # of their log
+    taken: Sequence[Sequence[int]] | None = None  # by the MQTT broker: see `serve.bookmark`
 
 
 class _Found(NamedTuple):
@@ -50,16 +52,18 @@ class Rollback:
         self._at_first = self._digests = store.read(self._inventory.of)
         self._found = _Found(*store.state(_FOUND) or (0, 0, 0, {}))
         self._receipt: Receipt | None = None
+        self._taken = store.state(BROKER_SPANS)
         self._seen, self._renew_ms = store.position, 0
 
     def receipt(self, now_ms: int) -> Receipt:
         """The same one, until there is cause for another. Raises StoreError."""
         store, digests = self._store, self._as_last_set(now_ms)
-        if not self._receipt or self._receipt.digests != digests or now_ms >= self._renew_ms:
+        last, taken = self._receipt, self._taken
+        if not last or (last.digests, last.taken) != (digests, taken) or now_ms >= self._renew_ms:
             life = self._life_of(number := store.position.number)
-            self._receipt = Receipt(self.epoch, number, life, int(time.time()), digests, *self._bases)
-            self._renew_ms = now_ms + RENEW_EVERY_MS
-        return self._receipt
+            last = Receipt(self.epoch, number, life, int(time.time()), digests, *self._bases, taken)
+            self._receipt, self._renew_ms = last, now_ms + RENEW_EVERY_MS
+        return last
 
     def is_shown_by(self, receipt: Receipt) -> bool:
         """Unless that has been dealt with."""
@@ -119,6 +123,7 @@ class Rollback:
 
     def _present(self) -> Digests:
         if (position := self._store.position) != self._seen:
+            self._taken = self._store.state(BROKER_SPANS)
             self._digests, self._seen = self._store.read(self._inventory.of), position
         return self._digests
 
