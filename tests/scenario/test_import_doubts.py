@@ -5,7 +5,7 @@ from unittest.mock import Mock
 import pytest
 
 from meshjoin.scenario.importer import readings
-from meshjoin.scenario.importer.sources import Gaps
+from meshjoin.scenario.importer.sources import DateOrder, Gaps
 from meshjoin.scenario.model import ScenarioError
 from tests.support.importing import TWO_GAUGES, at_the_mill, imported, measured, times
 
@@ -147,3 +147,66 @@ def test_a_flag_is_not_given_to_a_skipped_column_on_a_guess(tmp_path):
 def test_a_skipped_comment_does_not_take_the_flags_with_it(tmp_path, start):
     text = at_the_mill(f"mm,{start} flag,{start} comment", "1,good,", "55,bad,blocked", "2,good,")
     assert kept(tmp_path, text, drop_flags=["bad"], skipped=[f"{start}_comment"]) == {"mm": ["1", "2"]}
+
+
+@pytest.mark.parametrize(
+    "title",
+    [
+        "All times are Eastern Time",
+        "Times are Pacific Time (PT)",
+        "Mill (Central European Time)",
+        "Times in IST",
+        "Time: ACST",
+        "All times LST",
+        "Zeitangaben in Mitteleuropäischer Zeit",
+    ],
+)
+def test_a_title_that_says_something_of_the_times_needs_a_zone(tmp_path, title):
+    with pytest.raises(ScenarioError, match=r"Mill\.csv:1: this speaks of a zone.*--zone"):
+        first_clock(tmp_path, f"{title}\n{july()}")
+    assert first_clock(tmp_path, f"{title}\n{july()}", zone="+01:00") == "11:00"
+
+
+@pytest.mark.parametrize(
+    "title",
+    ["All times are UTC", "Time series of rain", "Download time: 09:30", "MET STATION EAST, LAST TEST"],
+)
+def test_an_ordinary_title_does_not(tmp_path, title):
+    assert first_clock(tmp_path, f"{title}\n{july()}") == "12:00"
+
+
+@pytest.mark.parametrize(
+    ("dates", "day"), [(None, "2001-03-26"), ("dmy", "2001-03-26"), ("ymd", "2026-03-01")]
+)
+def test_the_order_of_dates_holds_for_a_month_in_letters(tmp_path, dates, day):
+    files = {"Mill.csv": "time,mm\n26-Mar-01 12:00,1\n26-Mar-01 12:10,1\n"}
+    scenario, *_ = imported(tmp_path, TWO_GAUGES, files, dates=dates and DateOrder(dates))
+    assert times(scenario, layout="%Y-%m-%d")[0] == day
+
+
+@pytest.mark.parametrize(
+    ("head", "problem"),
+    [
+        ("Time (UTC),temp,mm", "header"),
+        ("Time (UTC+1),mm,temp", "header"),
+        ("mm,temp,Time (UTC)", "header"),
+        ("All times EST\nTime (UTC),mm,temp", "title"),
+    ],
+)
+def test_a_second_head_that_differs_is_no_bad_line_to_leave_out(tmp_path, head, problem):
+    text = july("Time (UTC),mm,temp", "1,13") + july(head, "13,1", day=2)
+    with pytest.raises(ScenarioError, match=rf"Mill\.csv:4: this {problem} differs.*file of its own"):
+        first_clock(tmp_path, text, skip_bad_lines=True)
+
+
+def test_nor_is_another_loggers_title(tmp_path):
+    def download(station, day):
+        return july(f"TOA5,{station}\nTIMESTAMP,mm\nTS,mm\n,Tot", day=day)
+
+    with pytest.raises(ScenarioError, match=r"Mill\.csv:7: this title differs"):
+        first_clock(tmp_path, download("Mill", 1) + download("Weir", 2), skip_bad_lines=True)
+    assert first_clock(tmp_path, download("Mill", 1) + download("Mill", 2), skip_bad_lines=True) == "12:00"
+
+
+def test_a_footer_between_equal_headers_may_be_left_out(tmp_path):
+    assert first_clock(tmp_path, f"{july()}End of page\n{july(day=2)}", skip_bad_lines=True) == "12:00"

@@ -252,7 +252,7 @@ def test_a_mail_server_may_take_longer_than_apprise_would_wait(mesh):
         assert len(mailbox.mails) == 1
 
 
-def test_a_digest_that_is_too_long_for_its_service_is_cut_short(mesh, monkeypatch):
+def test_a_digest_that_is_too_long_for_its_service_comes_in_parts(mesh, monkeypatch):
     class Small(Mailbox):
         async def handle_DATA(self, server, session, envelope):
             body = email.message_from_bytes(envelope.content, policy=email.policy.default).get_body()
@@ -264,8 +264,28 @@ def test_a_digest_that_is_too_long_for_its_service_is_cut_short(mesh, monkeypatc
     with closing(Small()) as mailbox:
         mesh.api.set_receiver("duty", "apprise", mailbox.url)
         mesh.live("x")
-        eventually(lambda: mailbox.mails or mesh.api.receivers()[0].failure)
-        assert "extreme" in mailbox.text
+        eventually(lambda: "message" in mailbox.text or mesh.api.receivers()[0].failure)
+        assert "extreme" in mailbox.text and "message" in mailbox.text, "its first words, and its last"
+
+
+def test_a_passing_failure_cuts_no_digest_short(mesh, hook, monkeypatch):
+    monkeypatch.setattr("apprise.plugins.custom_json.NotifyJSON.body_maxlen", 40)
+    mesh.api.set_receiver("hook", "webhook", hook.url)
+    mesh.live("x")
+    mesh.deliver()
+    message, url = Message(**hook.taken[-1]), hook.url.replace("http", "json", 1)
+    hook.tries.clear()
+    hook.taken.clear()
+    monkeypatch.setattr(
+        hook.may_answer, "wait", lambda: setattr(hook, "status", 503 if len(hook.tries) == 1 else 200)
+    )
+    with pytest.raises(senders.NotTaken):
+        senders.to_apprise(url, message, 20)
+    hook.taken.clear()
+    senders.to_apprise(url, message, 20)
+    assert "".join("".join(each["message"] for each in hook.taken).split()) == "".join(
+        digest(message)[1].split()
+    )
 
 
 def test_a_webhook_that_is_always_slow_is_given_longer(mesh, hook, monkeypatch):

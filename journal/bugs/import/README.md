@@ -8,8 +8,11 @@
 | [feature-id-is-dropped](feature-id-is-dropped.md) | A GeoJSON feature's id was dropped in silence | Such a table has one more column. |
 | [import-misreads-times](import-misreads-times.md) | The import moved readings to other times in silence | Dates by the week's number, and other separators than `T` or a space, are no longer read. |
 | [nameless-column-dropped](nameless-column-dropped.md) | The values in a CSV column with no name were left out in silence | A file that pandas wrote with its index is refused, with advice. |
+| [order-of-dates-is-ignored](order-of-dates-is-ignored.md) | `--dates ymd` was ignored for a month in letters | None. |
 | [parquet-doubles-rounded](parquet-doubles-rounded.md) | Readings that came as doubles in a Parquet file were rounded in silence | A file with the noise of arithmetic in it, such as 0.30000000000000004, is refused until its owner has rounded it. |
 | [polygons-in-degrees](polygons-in-degrees.md) | Polygons in degrees held no station, and parts that overlapped left one out | On a mesh with an origin, a table in metres that lies within 360 by 90 m of the base must now name its units. |
+| [regions-time-passes-for-utc](regions-time-passes-for-utc.md) | "Eastern Time" in a title passed for UTC | Some harmless titles need `--zone UTC`. |
+| [second-head-is-left-out](second-head-is-left-out.md) | A second header was left out as a bad line | Such a file must be split. |
 | [tiny-hardware-traceback](tiny-hardware-traceback.md) | Settings that no node can run with ended the run with a traceback | A scenario needs 512 bytes of RAM, 512 of flash and a payload of 16. |
 | [unclosed-quote-drops-lookup-rows](unclosed-quote-drops-lookup-rows.md) | A stray quote in a CSV file swallowed the rows after it | A note of several lines is refused if it opens with a line break, or a line has the commas to reach its column, or its row has more cells than the header. |
 | [bracketed-time-header-is-refused](bracketed-time-header-is-refused.md) | A time's header with a remark in brackets was not found | None. |

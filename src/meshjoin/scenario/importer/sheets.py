@@ -21,7 +21,7 @@ from numpy.typing import NDArray
 
 from meshjoin.scenario.importer.formats import SPELLINGS, Format, format_of
 from meshjoin.scenario.importer.sources import Sources, is_among
-from meshjoin.scenario.importer.zones import zone_in
+from meshjoin.scenario.importer.zones import other_zone_in, zone_in
 from meshjoin.scenario.model import ScenarioError
 
 SEPARATORS = ",;\t|"
@@ -33,6 +33,8 @@ ENCODING_ADVICE = "name its encoding, as with --encoding cp1252 or --encoding ut
 BRACKETS = re.compile(r"[(\[][^)\]]*[)\]]")
 _LAYOUT = re.compile(r"(?i)(?:[ymdhs]+[-/.: T]?){2,}(?<![(\[]ms)(?<!T)|ISO[ -]?8601|24 ?h(?:ours?|rs?)?")
 _DATE = re.compile(r"\s*\d+[-/.]\w+[-/.]\d")
+_IN_A_HEADER = "(?i)time|dat|lat"
+_NUMBER_OR_DATE = re.compile(r"[-+]?\d|[A-Za-z]{3,9} \d\d?,? \d{4}")
 _LAST_IS_A_NUMBER = re.compile(r'[,;\t|][ "]*-?[\d.,]+[ "]*$')
 
 Rows = NDArray[np.int64]
@@ -159,7 +161,7 @@ def _head(path: Path, file: TextIO, key: str) -> tuple[list[str], str]:
         head.append(line)
         if "\0" in line:
             raise ScenarioError.at(path, len(head), f"holds a NUL: if it is text, {ENCODING_ADVICE}")
-        if line.startswith("# ") or not re.search("(?i)time|dat|lat", line):
+        if line.startswith("# ") or not re.search(_IN_A_HEADER, line):
             continue
         splits = {
             each: next(csv.reader([line], delimiter=each, skipinitialspace=True)) for each in SEPARATORS
@@ -230,7 +232,8 @@ def _sheets(path: Path, file: TextIO, key: str, skipped: Collection[str]) -> Ite
                     columns.flush()
             headers = [each.strip() for each in header]
             parts = header_line, headers, under, columns.finished(), np.array(lines, np.int64), skipped
-            yield _checked(Sheet(path, form, separator, above, *parts))
+            _require_one_head(sheet := Sheet(path, form, separator, above, *parts), key, bool(following))
+            yield _checked(sheet)
     except csv.Error as error:
         problem = f"a quote is not closed where its cell ends ({error})"
         raise ScenarioError.at(path, last + 1, problem) from None
@@ -252,6 +255,30 @@ def _fitted(path: Path, lines: range, record: list[str], width: int, separator: 
 def filled_rows(sheet: Sheet) -> Mask:
     """A spreadsheet leaves lines of nothing but separators."""
     return np.logical_or.reduce([cells.is_filled() for cells in sheet.columns])
+
+
+def _require_one_head(sheet: Sheet, key: str, is_followed: bool) -> None:
+    """Another header or title gives the lines under it another meaning, so it is no bad line to leave out."""
+    if (place := _place_of(key, sheet.headers)) is None:
+        return
+    keys, advice = sheet.columns[place], "Put each table in a file of its own"
+    for cells in sheet.columns:
+        likely = np.flatnonzero(pc.match_substring_regex(cells.texts, _IN_A_HEADER).to_numpy(False))
+        named = [code for code in likely.tolist() if _place_of(key, [cells.texts[code].as_py()]) is not None]
+        for row in np.flatnonzero(cells.having(named)).tolist() if named else ():
+            if not _NUMBER_OR_DATE.match(keys[row]) and _is_header([c[row] for c in sheet.columns], key):
+                raise sheet.error(row, f"this header differs from that in line {sheet.header_line}. {advice}")
+    for row in range(len(sheet.lines) - 1, -1, -1) if is_followed else ():
+        if _NUMBER_OR_DATE.match(keys[row]):
+            break
+        title = [each[row] for each in sheet.columns]
+        is_read = sheet.format.station_in_head or sheet.format.zone_in_head or other_zone_in(" ".join(title))
+        if is_read and not {*title} <= {"", *_cells_of(sheet.above, sheet.separator)}:
+            raise sheet.error(row, f"this title differs from the file's first. {advice}")
+
+
+def _cells_of(text: str, separator: str) -> Iterator[str]:
+    return (cell.strip() for row in csv.reader(text.splitlines(), delimiter=separator) for cell in row)
 
 
 def _checked(sheet: Sheet) -> Sheet:

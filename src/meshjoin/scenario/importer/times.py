@@ -63,6 +63,8 @@ def _pattern(shape: str, order: DateOrder) -> _Pattern | None:
         if not date:
             return None
         pattern = date.expand(template)
+        if order == DateOrder.YMD and pattern.endswith("%y"):  # as in 26-Mar-01
+            pattern = date[1].join(("%y", "%b", "%d"))
     clock = _CLOCK.fullmatch(shape, date.end())
     if not clock or (clock["clock"] and not clock["before"] and pattern != "%Y%m%d"):
         return None
@@ -126,7 +128,7 @@ def _date_order(sheet: Sheet, stamps: Cells, sources: Sources, remarks: Remarks)
         if (date := _UNORDERED.match(shape))
     ]
     if not parts:
-        return DateOrder.YMD
+        return stated or DateOrder.DMY
     days = pa.concat_arrays(parts).unique()
     usual = [DateOrder.DMY] if "." in days[0].as_py() else list(DateOrder)  # dots go with the day first
     orders = [stated] if stated else sheet.format.date_orders or usual

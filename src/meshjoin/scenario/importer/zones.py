@@ -41,6 +41,10 @@ _LOCAL_TIME = (
 _SOME_ZONE = (
     r"time ?zone|standard time|zeitzone|tijdzone|tids?[sz]on|fuseau|[fh]uso h?or[aá]rio|zona horaria"
     r"|strefa czasowa|časové pásmo|saat dilimi|zona waktu|часов(?:ой|ий) пояс|时区|時區|タイムゾーン|시간대"
+    # Whatever is said of all the times may be a zone. So may a region's time, or a word such as IST.
+    r"|\ball time(?:s|stamps)\b|\btime(?:s|stamps) (?:are|in|given|shown)\b|zeitangaben|alle zeiten"
+    r"|(?:eastern|western|central|european|atlantic|pacific|mountain) time|europäische\w* zeit"
+    r"|\btime(?:s|stamps?)?\b(?: is| in)?\W{1,3}(?-i:[A-Z]{1,4}T)\b"
 )
 # Beside UTC, these make it the zone that a clock is measured from, and not the one that it shows.
 _DISTANCE = (

@@ -86,12 +86,10 @@ def to_apprise(url: str, message: Message, wait_s: float) -> None:
     if is_smtp:  # Apprise has one timeout for the whole dialogue, and one verdict for all recipients
         service.socket_connect_timeout = max(service.socket_connect_timeout, wait_s)
         service.cc = service.bcc = set()
+    if service.overflow_mode == "upstream" and len(f"{title}\r\n{body}".encode()) > service.body_maxlen:
+        service.overflow_mode = "split"  # or the service might refuse it, or cut it short
     notify = partial(services.notify, body, title, kind, body_format="text")
-    is_taken = notify()
-    if not is_taken and len(title) + len(body) > service.body_maxlen:  # it may never take so much
-        service.overflow_mode = "truncate"
-        is_taken = notify()
-    if not is_taken:
+    if not notify():
         raise NotTaken("it could not be reached, or refused the message. `apprise -vv -b test URL` says why")
     for address in copies:
         service.targets = [(False, address)]
