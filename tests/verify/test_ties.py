@@ -180,11 +180,37 @@ def test_an_asof_join_need_not_name_the_tables_of_its_columns():
     assert is_true(3, 5) and is_true(5, 3) and not is_true(3, 4)
 
 
-@known_issue("verify-blames-a-tie")
 def test_a_ranking_with_ties_may_be_used_further():
     is_true = judge_of(WETTEST.replace("s.saturation)", "s.saturation, 2)[2]"))
     assert not is_true(4, 4)
     promised(is_true(3, 3) and is_true(5, 5), "a true answer is called false")
+
+
+RANKED = """SELECT r.node, {} AS wettest
+    FROM (SELECT DISTINCT node FROM rain) r, (SELECT DISTINCT node, saturation FROM soil) s GROUP BY 1"""
+
+
+@pytest.mark.parametrize("outer", ["{}", "FROM ({})"])
+def test_but_still_with_no_row_twice_and_none_out_of_its_place(outer):
+    joined = RANKED.format("array_to_string(max_by(s.node, saturation, 3), '')")
+    is_true = judge_of(outer.format(joined))
+    assert is_true("354", "534") and is_true("534", "534")
+    assert not is_true("354", "334") and not is_true("345", "354")
+
+
+@pytest.mark.parametrize("call", ["s.node.arg_max(s.saturation)", "(s.node + 0).min_by(-s.saturation)"])
+def test_a_call_may_follow_its_value(call):
+    is_true = judge_of(WETTEST.replace("arg_max(s.node, s.saturation)", call))
+    assert is_true(3, 5) and is_true(5, 3) and not is_true(3, 4)
+
+
+@known_issue("verify-blames-a-tie")
+def test_a_query_may_use_several_places_of_a_ranking_in_which_many_rows_tie():
+    is_true = judge_of(
+        WETTEST.replace("arg_max(s.node, s.saturation)", "max_by(s.node, saturation, 4)::TEXT")
+    )
+    assert not is_true("[3, 3, 3, 4]", "[3, 3, 3, 3]")
+    promised(is_true("[3, 5, 3, 5]", "[3, 3, 3, 3]"), "a true answer is called false")
 
 
 def test_a_row_that_was_not_provisional_may_not_be_traded_for_another_of_the_tied():

@@ -43,4 +43,5 @@
 | [verify-blames-a-query-taken-out-of-its-file](verify-blames-a-query-taken-out-of-its-file.md) | `meshjoin verify` failed a deployment whose operator had taken a query out of `queries.sql` | One small commit at a start that finds a new name. |
 | [verify-wants-windows-before-their-text](verify-wants-windows-before-their-text.md) | `meshjoin verify` asked for windows from before their text was submitted | None. |
 | [verify-blames-a-total-of-ties](verify-blames-a-total-of-ties.md) | `meshjoin verify` called a right total of tied choices false | A false window with ties takes longer to fault. |
+| [verify-blames-a-used-ranking](verify-blames-a-used-ranking.md) | `meshjoin verify` called a right answer false if it used a ranking with ties, or wrote `value.arg_max(key)` | None. |
 | [verify-trusts-a-wiped-base](verify-trusts-a-wiped-base.md) | `meshjoin verify` passes a wiped base that fails its readers | Stand-ins are judged, and demanded. |

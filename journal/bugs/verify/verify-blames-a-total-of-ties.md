@@ -14,5 +14,5 @@ What it finds is then run as SQL, so no false answer can pass by it. No row need
 
 **Cost.** A window with ties that is really false takes a further run for each group, each tied value and each of those combinations.
 
-**Still open.** A ranking that the query goes on to use (`test_a_ranking_with_ties_may_be_used_further`), and `value.arg_max(key)`. Neither was tried.
+**Still open.** [Some rankings](verify-blames-a-used-ranking.md) that the query goes on to use.
 Nor are over 64 groups or 50,000 totals followed, or over 256 combinations that do not add up. SQL can state any function of the choices, so there only trying them all would be sure.

@@ -10,6 +10,7 @@ import re
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import replace
+from functools import partial
 from typing import Any
 
 from sqlglot import exp
@@ -27,6 +28,7 @@ _EXTREME_OF = {
     **dict.fromkeys(("arg_min", "argmin", "min_by"), "min"),
     **dict.fromkeys(("arg_max", "argmax", "max_by"), "max"),
 }
+_SCHEMAS = ("main", "system.main")
 _MAY_DEPEND_ON_THE_CHOICE = ("distinct", "having", "qualify", "limit", "offset")
 
 _Run = Callable[[str, int], list[Row]]
@@ -63,8 +65,13 @@ def with_ties_as_in(
 
 
 def _in_plain_form(run: _Run, tree: exp.Query) -> exp.Query:
-    """DISTINCT does nothing to one extreme. And a column is of an ASOF's table if it can be named so."""
+    """`value.arg_max(key)` is the usual call, and DISTINCT does nothing to one extreme. A column is of an
+    ASOF's table if it can be named so."""
     for each in list((tree := tree.copy()).walk()):
+        if _is_extreme(each) and isinstance(dot := each.parent, exp.Dot) and each.arg_key == "expression":
+            if shape.written(dot.this).lower() not in _SCHEMAS:
+                each.set("expressions", [dot.this, *each.expressions])
+            dot.replace(each)
         if _is_extreme(each) and isinstance(first := each.expressions[0], exp.Distinct):
             if len(arguments := first.expressions + each.expressions[1:]) == 2:
                 each.set("expressions", arguments)
@@ -85,8 +92,7 @@ def _row_by_row(
         if _is_choice(item):
             return _tied(item)
         if _is_ranking(item):
-            order = "list_sort" if _EXTREME_OF[item.name.lower()] == "min" else "list_reverse_sort"
-            return f"{order}({_pairs(item)[0]})"
+            return _ranked(item)
         return f"[{', '.join(shape.written(_choosing(item, [Choice(rank)])) for rank in _ranks())}]"
 
     width, unmatched, found = len(meaning.types), list(stated), []
@@ -162,15 +168,15 @@ def _choices(tree: exp.Query) -> dict[int, exp.Expr]:
         return {}
     if tree.is_star or tree.find(exp.Columns) or any(map(tree.args.get, _MAY_DEPEND_ON_THE_CHOICE)):
         return {}
-    items = {at: item.unalias() for at, item in enumerate(tree.selects) if any(map(_is_choice, item.walk()))}
+    items = {at: item.unalias() for at, item in enumerate(tree.selects) if any(map(_chooses, item.walk()))}
     for at, item in enumerate(each.unalias() for each in tree.selects):
-        if _is_ranking(call := item.this if isinstance(item, exp.Filter) else item) and _reads_a_join(tree):
+        if _is_ranking(call := item.this if isinstance(item, exp.Filter) else item) and at in items:
             items[at] = call
     return {} if any(item.find(exp.Window) for item in items.values()) else items
 
 
 def _calls_in(tree: exp.Expr) -> list[exp.Expr]:
-    return [call for call in tree.walk() if _is_choice(call) and _reads_a_join(call.parent_select)]
+    return [call for call in tree.walk() if _chooses(call) and _reads_a_join(call.parent_select)]
 
 
 def _reads_a_join(select: exp.Select | None) -> bool:
@@ -192,6 +198,10 @@ def _is_choice(call: exp.Expr, arguments: int = 2) -> bool:
 def _is_ranking(call: exp.Expr) -> bool:
     """It lists the values of so many rows."""
     return _is_choice(call, arguments=3)
+
+
+def _chooses(call: exp.Expr) -> bool:
+    return _is_choice(call) or (_is_ranking(call) and _reads_a_join(call.parent_select))
 
 
 def _is_asof(join: exp.Expr) -> bool:
@@ -233,10 +243,9 @@ def _choosing(part: exp.Expr, choices: Sequence[Choice]) -> exp.Expr:
     open_to_choice, copy = {id(call) for call in _calls_in(part.root())}, exp.paren(part)
     for original, each in reversed(list(zip(part.walk(), copy.this.walk(), strict=True))):
         if id(original) in open_to_choice:
-            tied = f"list_distinct({_tied(each)})"
-            rank = _rank(choices, f"sum(hash({_rows_read_by(original)})){_over(each)}", f"len({tied})")
-            ordered = f"if({rank} > 0, list_sort({tied}), list_reverse_sort({tied}))"
-            _with_its_window(each).replace(exp.var(f"({ordered}[:abs({rank})][-1])"))
+            hashed = f"sum(hash({_rows_read_by(original)})){_over(each)}"
+            sql = (_turned if _is_ranking(each) else _chosen)(each, partial(_rank, choices, hashed))
+            _with_its_window(each).replace(exp.var(f"({sql})"))
         elif keys := ", ".join(map(shape.written, _asof_keys(original))):
             name, tied = shape.quoted(each.alias_or_name), f"count(*) OVER (PARTITION BY {keys})"
             place = f"row_number() OVER (PARTITION BY {keys} ORDER BY {name})"
@@ -244,6 +253,30 @@ def _choosing(part: exp.Expr, choices: Sequence[Choice]) -> exp.Expr:
             chosen = f"if({rank} > 0, {place}, {tied} + 1 - {place}) = least(abs({rank}), {tied})"
             each.set("this", exp.var(f"(FROM {shape.written(each.this)} QUALIFY {chosen}) AS {name}"))
     return copy.this
+
+
+def _chosen(call: exp.Expr, rank_among: Callable[[str], str]) -> str:
+    tied = f"list_distinct({_tied(call)})"
+    rank = rank_among(f"len({tied})")
+    return f"if({rank} > 0, list_sort({tied}), list_reverse_sort({tied}))[:abs({rank})][-1]"
+
+
+def _turned(call: exp.Expr, rank_among: Callable[[str], str]) -> str:
+    """A ranking in which each run of tied rows is turned round by the rank, backwards if that is negative.
+
+    So any of the tied can come to any of their places."""
+    ranked, length = _ranked(call), shape.written(call.expressions[2])
+    pair, other, at = map(shape.hidden, ("pair", "other", "at"))
+    size = f"len([1 FOR {other} IN {ranked} IF {other}['k'] = {pair}['k']])"
+    first = f"list_position([{other}['k'] FOR {other} IN {ranked}], {pair}['k'])"
+    rank = rank_among(f"list_max([{size} FOR {pair} IN {ranked}[:{length}]])")
+    place = f"{first} + (abs({rank}) + if({rank} > 0, {at} - {first}, {size} + {first} - {at})) % {size}"
+    return f"list_transform({ranked}[:{length}], lambda {pair}, {at}: {ranked}[{place}]['v'])"
+
+
+def _ranked(call: exp.Expr) -> str:
+    order = "list_sort" if _EXTREME_OF[call.name.lower()] == "min" else "list_reverse_sort"
+    return f"{order}({_pairs(call)[0]})"
 
 
 def _rows_read_by(call: exp.Expr) -> str:
