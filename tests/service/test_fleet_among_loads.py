@@ -4,10 +4,14 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from itertools import count
 from time import monotonic
+from unittest.mock import Mock
 
 import pytest
 
+from meshjoin.base import desk
+from meshjoin.base.catalog import queries
 from meshjoin.base.fleet_change import Proposal, carry_out
+from meshjoin.deployment import Lookup
 from meshjoin.serve.backend import Backend
 from meshjoin.serve.client import Client
 from meshjoin.serve.fleet_schemas import FleetOrder
@@ -63,3 +67,45 @@ def test_it_ends_though_a_load_comes_whenever_it_is_planned_and_the_loop_plans_n
         probe = next(each.node for each in mesh.deployment.stations if each.kind == "soil")
         change = fleet.change_fleet(backend, FleetOrder(steps=[{"do": "retire", "node": probe}]))
         assert change.version and sql in plans
+
+
+@pytest.fixture
+def limited(tmp_path, monkeypatch):
+    monkeypatch.setattr(fleet, "LULL_AWAITED_S", 0)
+    monkeypatch.setattr(fleet, "FOR_EVER_MS", 0)
+    with closing(VirtualMesh(tmp_path)) as mesh, mesh.client() as client:
+        mesh.advance(WARMUP_S)
+        client.load_table("limits", "mm\n8\n")
+        assert client.submit(flood("limited", "(SELECT min(mm) FROM limits)")).admitted
+        yield mesh
+
+
+def test_a_change_of_the_fleet_waits_for_a_load_that_is_being_judged(limited, monkeypatch):
+    backend, were_locked = Backend(limited, limited.access, None), []
+
+    def noting_the_lock(*arguments):
+        were_locked.append(backend.judging.locked())
+        return carry_out(*arguments)
+
+    monkeypatch.setattr(fleet, "carry_out", noting_the_lock)
+    assert fleet.change_fleet(backend, FleetOrder(steps=[{"do": "battery", "node": 4}])).version
+    assert were_locked == [True]
+
+
+def test_a_load_whose_plans_a_returning_change_has_outdated_plans_nothing_on_the_loop(limited, monkeypatch):
+    backend, plan_and_price, beside = Backend(limited, limited.access, None), desk.plan_and_price, []
+
+    def bring_back(base, now_ms):
+        """As a gateway does with the fleet's table, it takes no turn among the requests."""
+        base.desk.load_table(now_ms, "other", Lookup(("n",), ((1,),)))
+
+    def planning(sql, deployment):
+        if not beside:
+            limited.call(bring_back)
+        beside.append(sql)
+        return plan_and_price(sql, deployment)
+
+    monkeypatch.setattr(desk, "plan_and_price", planning)
+    monkeypatch.setattr(queries, "plan_and_price", on_the_loop := Mock(wraps=plan_and_price))
+    assert list(load_table(backend, "limits", TableFile(text="mm\n9\n")).first_windows_ms) == ["limited"]
+    on_the_loop.assert_not_called()

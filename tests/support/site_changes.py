@@ -1,5 +1,6 @@
 """What an operator does to a deployment's base in this process."""
 
+from threading import Lock
 from unittest.mock import Mock, patch
 
 import numpy as np
@@ -46,7 +47,7 @@ def order(life, *steps):
         return function(life.base, life.now_ms)
 
     with patch.multiple(routes, LULL_AWAITED_S=0, misfits_on=lambda _: {}):
-        backend = Mock(change=call, host=Mock(call=call, deployment=life.deployment))
+        backend = Mock(judging=Lock(), change=call, host=Mock(call=call, deployment=life.deployment))
         routes.change_fleet(backend, FleetOrder(steps=list(steps)))
     if life.base.is_outgrown:
         life._rebuild()

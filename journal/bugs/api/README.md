@@ -28,6 +28,7 @@
 | [frozen-explainer](frozen-explainer.md) | A stopped planning process hung every plan, and then the whole API | A look at `/proc` five times a second, while a plan is being made. |
 | [idle-connections](idle-connections.md) | Silent connections with no token locked the API | Under the usual limit of 1,024 files, 256 viewers and 128 operators can be connected at once. |
 | [leave-is-dropped](leave-is-dropped.md) | A busy base dropped a viewer's request to leave | None. |
+| [load-is-planned-on-the-loop](load-is-planned-on-the-loop.md) | A table load beside a change of the fleet held up the base | A change of the fleet waits for a load or a submission that is under way. |
 | [many-viewers-keep-the-broker-away](many-viewers-keep-the-broker-away.md) | Beside a thousand viewers, the base could not reconnect to its broker | It leans on how the library's loop is written, and holds for any use of the library in the base's process. |
 | [mqtt-backlog-dropped](mqtt-backlog-dropped.md) | Reports that still waited for the MQTT broker at a run's end were never sent | A run whose broker is away ends 30 s later. |
 | [mqtt-guide-takes-lost-reports](mqtt-guide-takes-lost-reports.md) | A consumer that followed the guide took lost reports after those that replaced them | None. |

@@ -9,6 +9,7 @@ import threading
 import time
 from collections.abc import Callable, Hashable
 from concurrent.futures import Future, wait
+from contextlib import suppress
 from functools import lru_cache
 from math import inf
 from typing import Any, NoReturn, TypeVar
@@ -58,6 +59,10 @@ UNSURE_OF_THE_USERS = (
     "Nothing has changed: use the owner's token, or repeat this once a gateway has connected"
 )
 UNSURE_OF_THE_TIME = "this base cannot date a change until a gateway or NTP bears its machine's clock out"
+
+
+class _Outdated(Exception):
+    """The plans that were made beside the loop, which must not make them again itself."""
 
 
 class Recent:
@@ -218,7 +223,12 @@ class Backend:
         That stops short at each price that it lacks, and is called again once another process has worked it
         out. One request at a time, and after each call the loop is left alone for as long as it was held."""
 
+        def begin(base: Base, now_ms: int) -> tuple[int, Planning]:
+            return base.catalog.tables_version, texts(base, now_ms)
+
         def with_the_plans(base: Base, now_ms: int) -> T:
+            if base.catalog.tables_version != version:  # a gateway has brought back a change of the fleet
+                raise _Outdated
             base.catalog.planned, base.desk.prices, began_s = dict(planned), prices, time.monotonic()
             try:
                 return function(base, now_ms)
@@ -227,13 +237,16 @@ class Backend:
                 self._rested_s = 2 * time.monotonic() - began_s
 
         with self.judging:
-            planned, prices = self.host.call(texts)(), Prices()
             while True:
-                time.sleep(max(self._rested_s - time.monotonic(), 0))
-                try:
-                    return self.host.call(with_the_plans)
-                except Unpriced as lacking:
-                    prices |= lacking.finish()
+                version, planning = self.host.call(begin)
+                planned, prices = planning(), Prices()
+                with suppress(_Outdated):
+                    while True:
+                        time.sleep(max(self._rested_s - time.monotonic(), 0))
+                        try:
+                            return self.host.call(with_the_plans)
+                        except Unpriced as lacking:
+                            prices |= lacking.finish()
 
     def change(self, function: Callable[[Base, int], T], texts: Texts | None = None) -> T:
         """Changes queries on the base's loop, perhaps by judging texts. Whoever reads them next sees it."""

@@ -88,10 +88,9 @@ def change_fleet(backend: Served, order: f.FleetOrder) -> f.FleetChange:
     proposal, until_s = planned(), time.monotonic() + LULL_AWAITED_S
     while time.monotonic() < until_s and not host.call(lambda base, _: base.is_between_rounds):
         time.sleep(LOOK_EVERY_S)
-    change = backend.change(partial(commit, proposal))
-    while not change:  # a table or a text has come in between, and now the next must wait its turn
-        with backend.judging:
-            change = backend.change(partial(commit, planned()))
+    with backend.judging:  # or it would outdate the plans of a request that is being judged
+        while not (change := backend.change(partial(commit, proposal))):
+            proposal = planned()  # a table or a text has come in between
     backend.note_change()
     return change.model_copy(update={"unfit": misfits_on(host)})
 
