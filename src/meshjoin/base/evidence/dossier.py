@@ -9,6 +9,7 @@ No window is judged in the time between, but for long totals, which have their `
 
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from functools import partial
 from itertools import chain
 from typing import NamedTuple, Protocol
 
@@ -223,8 +224,18 @@ class Dossier:
         if (kept := self._rolling.get((key, span))) is None or (kept.join, kept.raw) != (join, raw):
             if len(self._rolling) >= CACHED_VIEWS:
                 self._rolling.clear()
-            kept = self._rolling[key, span] = RollingView(join, raw, evidence, self.slices(key))
+            filtered = partial(self._filtered, key, span)
+            kept = self._rolling[key, span] = RollingView(join, raw, evidence, self.slices(key), filtered)
         return kept
+
+    def _filtered(self, key: BlockKey, span: tuple[int, int]) -> View:
+        """The ledger, with the rounds in which the base joined the block, and got all that passed."""
+        vouchers = [
+            Voucher(*each.span_of(key), each.read & ~self._mask(each.peaks), {})
+            for each in self._rounds.vouching(key, *span)
+            if each.blocks[key][0] == Mode.FILTER
+        ]
+        return View(self._span_view(*span), vouchers, {}) if vouchers else self.view(NO_BLOCK, *span)
 
     def slices(self, key: BlockKey) -> list[Said]:
         return self._rounds.slices.get(key, [])

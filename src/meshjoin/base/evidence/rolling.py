@@ -35,8 +35,17 @@ from meshjoin.wire.sections import HOLES
 class RollingView:
     """Masks are by station."""
 
-    def __init__(self, join: Join, raw: View, evidence: Sequence[Said], slices: Sequence[Said]) -> None:
-        """`raw` is what the ledger alone says of the window."""
+    def __init__(
+        self,
+        join: Join,
+        raw: View,
+        evidence: Sequence[Said],
+        slices: Sequence[Said],
+        filtered: Callable[[], View] | None = None,
+    ) -> None:
+        """`raw` is what the ledger alone says of the window. `filtered` also knows where it lacks only
+        readings that fail, as from before the join moved into the mesh."""
+        self._filtered = filtered
         self.join, self.raw, size = join, raw, len(join.sources)
         self.covered, self.withheld = np.zeros((2, size), bool)
         self._is_spent = np.zeros(size, bool)  # its partners' digests may have been dropped on the way
@@ -210,5 +219,6 @@ class RollingView:
     def _salvage(self) -> Salvage:
         doubts = {station: spans for station, spans in self._gaps.items() if not self._is_spent[station]}
         doubts |= {s: [self.raw.span] for s in np.union1d(*self._open_pairs).tolist() if not self.known[s]}
-        digests, gaps = salvage(self.join, self.raw, self._slices, doubts, self._barred)
+        ledger = self._filtered() if doubts and self._filtered else self.raw
+        digests, gaps = salvage(self.join, ledger, self._slices, doubts, self._barred)
         return Salvage(digests, self._gaps | gaps)
