@@ -15,8 +15,10 @@ from decimal import Decimal
 from random import Random
 from typing import NamedTuple
 
+from meshjoin.base.catalog.tables import with_tables
 from meshjoin.deployment import Lookup
 from meshjoin.query.statements import statement_name
+from meshjoin.verify.outages import SLACK_MS, Outages
 from meshjoin.verify.record import read_record
 from meshjoin.wire.frame import Frame
 from meshjoin.wire.messages import Message, Reply
@@ -64,6 +66,7 @@ LATECOMERS = (
     "SELECT node, ts, mm FROM rain WHERE mm > @ + 1",
 )
 FIRST_WITH_PARTNERS, FIRST_RESHAPED, FIRST_LATE = 10_000, 50_000, 60_000  # earlier seeds keep their meaning
+REBOOTS = "crash", "wipe", "rollback"
 MOST_REPEATS = 20  # of one answer to one request
 
 
@@ -217,12 +220,35 @@ def _limits(mm: dict[int, float]) -> Lookup:
 
 
 def _hidden_dead_sensors(mesh: Mesh) -> Iterator[str]:
-    """The first query is a total of one table, and the first two gauges are never retired."""
-    record = read_record(mesh.folder)
+    """The first query is a total of one table, and the first two gauges are never retired.
+
+    So it is complete only with their word for all of a window, unless one has no threshold. Of that one the
+    base can know nothing if it was away, or if it rebooted and so may have lost readings."""
+    record, outages = (
+        read_record(mesh.folder),
+        Outages(mesh.scenario, mesh.simulation.world.outages, SLACK_MS),
+    )
     for report in (each for each in mesh.reports() if (each.query, each.status) == ("q0", "complete")):
-        idle = set(GAUGES[:2]) - record.sampled(report.window_start, report.window_end)
-        if hidden := idle - set(report.no_reading):
-            yield f"q0, window to {report.window_end // 1000} s: does not list {hidden}, with no reading"
+        span, title = (report.window_start, report.window_end), f"q0, window to {report.window_end // 1000} s"
+        away = outages.maybe_cut_off(report.window_end, report.reported_at)
+        unneeded = _without_threshold(mesh, report.query_id)
+        unknown = {n for n in unneeded if away[n] or outages.log_in_doubt(n, *span, report.reported_at)}
+        if hidden := set(GAUGES[:2]) - record.sampled(*span) - unknown - set(report.no_reading):
+            yield f"{title}: does not list {hidden}, with no reading"
+        rebooted = {
+            node
+            for fault in mesh.simulation.world.outages
+            if fault.kind in REBOOTS and span[0] < fault.start_ms < span[1]
+            for node in fault.nodes
+        }
+        if guessed := rebooted & unneeded & set(report.no_reading):
+            yield f"{title}: lists {guessed} with no reading, whose log may have lost some"
+
+
+def _without_threshold(mesh: Mesh, query_id: int) -> set[int]:
+    text = mesh.archive.query(query_id)
+    tables = with_tables(mesh.deployment, mesh.archive.table_versions(), text.tables_version).lookups
+    return {node for node, most in tables["limits"].rows if most is None and OWN_LIMIT in text.sql}
 
 
 if __name__ == "__main__":
