@@ -98,3 +98,5 @@
 | [second-lookup-row-changes-the-plan](second-lookup-row-changes-the-plan.md) | A station that alone had two rows in a lookup table changed the others' plan (narrowed) | Such texts have new blocks, with terms for each row. |
 | [long-total-asks-for-ever](long-total-asks-for-ever.md) | A total of over a day asked a gauge for the same minute for ever | None. |
 | [unowed-window-is-fetched-for-ever](unowed-window-is-fetched-for-ever.md) | A window that would never be reported was fetched ahead without end | None. |
+| [upgrade-voids-a-totals-panes](upgrade-voids-a-totals-panes.md) | An upgrade cost a dead gauge its part of a total over a lookup table | An upgraded query keeps its old plan until it is renewed. |
+| [join-moves-and-forgets-a-dry-spell](join-moves-and-forgets-a-dry-spell.md) | A join that moved into the mesh forgot that a dead gauge had been dry | One more look through a window's rounds. |

@@ -20,7 +20,7 @@
 
 **Test.** The last five of `tests/stories/test_inheritance.py`, `tests/stories/test_leavers.py::test_or_though_a_term_changes_its_scale_and_is_always_zero_for_one_gauge`, and `tests/query/pushdown/test_rules.py::test_a_term_is_folded_though_some_stations_lack_a_cell_of_it`. A case that demanded that such a sum be left to the base has gone.
 
-**Cost.** Those texts have new blocks, so an upgrade proves their open windows again.
+**Cost.** Those texts have new blocks, [once they are renewed](upgrade-voids-a-totals-panes.md).
 
 **Tried and failed.** To let a term's own greatest value stand for NULL in a least. That depends on the fleet too, so the leaver was excluded again.
 

@@ -14,7 +14,7 @@
 
 **Test.** `tests/stories/test_inheritance.py`: `test_a_leaver_counts_though_it_alone_has_two_rows_in_a_lookup_table` and `test_a_dead_gauges_word_outlasts_another_gauges_second_row`. `tests/query/pushdown/test_lookup_rows.py` holds drawn texts against DuckDB.
 
-**Cost.** A text over a table with several rows for a station may have a new block. An upgrade then proves its open windows again, from the logs. Its sources send terms for each row, where they sent every reading. No other text changes.
+**Cost.** A text over a table with several rows for a station may have a new block, [once it is renewed](upgrade-voids-a-totals-panes.md). Its sources send terms for each row, where they sent every reading. No other text changes.
 
 **Not built.** To prove the leaver's windows from every source's readings: that would fetch the whole window from the whole mesh, and cost each dead source its panes.
 

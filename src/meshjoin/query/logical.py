@@ -137,6 +137,7 @@ class Query:
     notes: tuple[str, ...]
     fidelity: Fidelity
     own_windows: Windowing | None = None  # if they are not the grid's
+    has_old_rules: bool = False  # see `plan_by_old_rules`
 
     @property
     def grid(self) -> Windowing:

@@ -30,7 +30,7 @@ from meshjoin.query.boxes import Readings
 from meshjoin.query.join import Join
 from meshjoin.query.logical import Matches, Query
 from meshjoin.query.model import TS_LIMIT_MS, QueryError
-from meshjoin.query.pushdown.driver import as_refusals, plan_query
+from meshjoin.query.pushdown.driver import as_refusals, plan_by_old_rules, plan_query
 from meshjoin.query.sandbox.process import allowance
 from meshjoin.query.sql.statement import read_windows
 from meshjoin.query.windowing import Windowing
@@ -41,6 +41,7 @@ INSTALL_MS = 120_000
 none that ends sooner than this after it was loaded, and so it is with a query that begins at once."""
 
 LAST_HEIR = "last heir"  # a key of the state: see `Catalog.note_inherited`
+LAST_OLD_TEXT = "last text by old rules"  # another: its id, if the store has been upgraded
 
 KEPT_PLANS = 1_000
 """Nobody may hold an ended text's entry, and yet the loop may need it for each window or report."""
@@ -132,12 +133,18 @@ def answerer_with(answerer: Answerer, leavers: Iterable[int]) -> Answerer:
     """The same one, if its text cannot be planned with them."""
     deployment = with_leavers(answerer.deployment, leavers)
     try:
-        query = plan_query(answerer.query.sql, deployment, is_admitted=True)
+        query = _planned_again(answerer.query.sql, deployment, answerer.query.has_old_rules)
         if query.over_partials and not answerer.query.over_partials:  # the others' readings are what comes
             query = replace(query, blocks=(replace(query.blocks[0], result=Matches()),), over_partials=None)
         return Answerer(query, deployment)
     except QueryError:
         return answerer
+
+
+def _planned_again(sql: str, deployment: Deployment, has_old_rules: bool) -> Query:
+    if has_old_rules:
+        return plan_by_old_rules(sql, deployment)
+    return plan_query(sql, deployment, is_admitted=True)
 
 
 class Planned(NamedTuple):
@@ -203,6 +210,7 @@ class Catalog:
         self._records = {record.id: record for record in self._store.queries()}
         self._tables = self._store.table_versions()
         self._last_heir: int = self._store.state(LAST_HEIR) or 0
+        self._last_old_text: int = self._store.state(LAST_OLD_TEXT) or 0
         self.wipe = self._store.wipe
         for query_id, entry in self._entries.items():
             entry.record = self._records[query_id]
@@ -280,16 +288,18 @@ class Catalog:
         """The same object, for as long as anybody holds it."""
         if not (entry := self._entries.get(query_id)):
             record = self._records[query_id]
-            query = self._plan_of(record.sql, record.tables_version)
+            query = self._plan_of(record)
             entry = self._entry_of(record, query, self._deployment_of(record.tables_version))
             self._entries[query_id] = entry
         return entry
 
-    def _plan_of(self, sql: str, tables_version: int) -> Query:
-        if (key := (sql, tables_version)) not in self._known:
+    def _plan_of(self, record: QueryRecord) -> Query:
+        key, has_old_rules = (record.sql, record.tables_version), record.id <= self._last_old_text
+        if key not in self._known or self._known[key].has_old_rules != has_old_rules:
             if len(self._known) >= KEPT_PLANS:
                 del self._known[next(iter(self._known))]
-            self._known[key] = plan_query(sql, self._deployment_of(tables_version), is_admitted=True)
+            deployment = self._deployment_of(record.tables_version)
+            self._known[key] = _planned_again(record.sql, deployment, has_old_rules)
         return self._known[key]
 
     def draft(self, record: QueryRecord, end_ms: int = TS_LIMIT_MS) -> Entry:

@@ -44,8 +44,8 @@ MOST_ROWS = 4  # of one station. Each makes every station's code longer
 class Constants:
     """One statement's constants. `derived` gathers the columns that have been worked out, by name."""
 
-    def __init__(self, deployment: Deployment, sandbox: Sandbox) -> None:
-        self.deployment, self.sandbox = deployment, sandbox
+    def __init__(self, deployment: Deployment, sandbox: Sandbox, has_old_rules: bool = False) -> None:
+        self.deployment, self.sandbox, self.has_old_rules = deployment, sandbox, has_old_rules
         self.statics = statics_of(deployment)
         self.derived: dict[str, Derived] = {}
         self.failed_cast: QueryFailed | None = None
@@ -105,10 +105,14 @@ class TableConstants:
             self.lookups, self._row_counts = Lookups(source), {}
         self.tables = {source, *self.lookups.tables}
         self.has_one_row_each = all(count == 1 for count in self._row_counts.values())
+        self.is_repeated_by_base = constants.has_old_rules and not self.has_one_row_each
+        """Nodes count a match once, and the base repeats their partials for each row."""
 
     @cached_property
     def rows(self) -> list["TableConstants"]:
         """Itself, as it is for each row in turn. With too many, it knows none of the lookups' columns."""
+        if self.is_repeated_by_base:
+            return [self]
         try:
             most = 0 if self.has_one_row_each else max(map(len, self._repeats.values()))
         except CannotLower:

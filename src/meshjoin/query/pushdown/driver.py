@@ -51,6 +51,14 @@ def plan_query(sql: str, deployment: Deployment, is_admitted: bool = False) -> Q
         return _plan(sql, deployment, is_admitted)
 
 
+def plan_by_old_rules(sql: str, deployment: Deployment) -> Query:
+    """For a text that a store of up to version 11 admitted, whose evidence serves no other blocks.
+
+    Those rules know no column of a lookup table in which a station has several rows, and fold no NULL."""
+    with as_refusals(sql):
+        return _plan(sql, deployment, is_admitted=True, has_old_rules=True)
+
+
 @contextmanager
 def as_refusals(sql: str) -> Iterator[None]:
     """Whatever else a statement's text can raise in a pass over it becomes a QueryError."""
@@ -67,7 +75,7 @@ def as_refusals(sql: str) -> Iterator[None]:
         raise QueryError.at(sql, 0, "the query has syntax that cannot be planned") from None
 
 
-def _plan(sql: str, deployment: Deployment, is_admitted: bool) -> Query:
+def _plan(sql: str, deployment: Deployment, is_admitted: bool, has_old_rules: bool = False) -> Query:
     sandbox = sandbox_of(deployment)
     statement = read_statement(sql, sandbox.binds, deployment.settings.start_unix_ms, is_admitted)
     windows, grid = statement.windows, statement.windows.grid
@@ -81,7 +89,8 @@ def _plan(sql: str, deployment: Deployment, is_admitted: bool) -> Query:
     is_summary = not is_listing(prepared.tree) or any(part is not statement.tree for part in inner)
     if not (is_admitted or is_summary) and is_distinct(prepared.tree):
         sandbox.check_spellings(prepared, statement.text)
-    scopes, constants = Scopes(statement.tree, deployment, sandbox.binds), Constants(deployment, sandbox)
+    scopes = Scopes(statement.tree, deployment, sandbox.binds)
+    constants = Constants(deployment, sandbox, has_old_rules)
     fidelity = fidelity_of(statement)
     covers = list(_covers(scopes, constants)) if fidelity >= Fidelity.CONDITIONS else []
     unruled = _unruled_tables(scopes, covers, prepared, deployment)
@@ -125,6 +134,7 @@ def _plan(sql: str, deployment: Deployment, is_admitted: bool) -> Query:
         notes=tuple(dict.fromkeys([*(note for block in blocks for note in describe(block)), *reasons])),
         fidelity=fidelity,
         own_windows=None if windows == grid else windows,
+        has_old_rules=has_old_rules,
     )
 
 

@@ -85,11 +85,13 @@ class Grouping:
             raise NotApplicable(f"{printed(next(filter(None, nodes)))} is not a plain expression")
         return references
 
-    def side_of(self, columns: list[Reference]) -> int:
+    def side_of(self, columns: list[Reference], counts_rows: bool = False) -> int:
         """The side whose stations fix all these columns."""
         sides = self.cover.sides
         for side, stations in enumerate(sides):
-            if all(r.is_static and r.source in stations.tables for r in columns):
+            others_repeat = any(other.is_repeated_by_base for other in sides if other is not stations)
+            is_fixed = all(r.is_static and r.source in stations.tables for r in columns)
+            if is_fixed and not (counts_rows and others_repeat):
                 return side
         raise NotApplicable("the answer needs more than the static columns of one table and totals over them")
 
@@ -142,7 +144,7 @@ def partial_column(stations: TableConstants, name: str) -> str:
 
 
 def needs_lookups(stations: TableConstants, columns: list[Reference]) -> bool:
-    return any(r.source is not stations.source for r in columns)
+    return stations.is_repeated_by_base or any(r.source is not stations.source for r in columns)
 
 
 def shows_rows(stations: TableConstants, columns: list[Reference]) -> bool:

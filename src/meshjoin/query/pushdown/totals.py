@@ -77,7 +77,7 @@ def totals(grouping: Grouping, constants: Constants) -> Summary:
                     f"nodes cannot work out their share of {printed(aggregate.node)}"
                 ) from None
             columns += kept
-    side = grouping.side_of(columns)
+    side = grouping.side_of(columns, counts_rows=True)
     terms = _Terms(grouping, side, columns)
     types = _types([aggregate for aggregate, _ in folded], grouping, constants)
     try:
@@ -197,7 +197,10 @@ def _if_known(value: Value, rows: Rows, grouping: Grouping) -> Expr:
         *conjuncts(conjunction(block.static, *block.own, block.joint)),
         *conjuncts(by_rows[rows]),
     }
-    for each in (flags := [each for each in conjuncts(value.known) if each not in assured]):
+    flags = [each for each in conjuncts(value.known) if each not in assured]
+    if flags and grouping.cover.sides[0].constants.has_old_rules:
+        raise CannotLower
+    for each in flags:
         match each:
             case Operation(Op.FALSE) | Operation(Op.NE, (Static(), Constant(0))):
                 pass

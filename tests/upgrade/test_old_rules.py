@@ -1,0 +1,79 @@
+"""A text that the release admitted keeps its blocks, and so its evidence, until it is renewed."""
+
+from contextlib import closing
+
+import pytest
+
+from meshjoin.base.catalog import queries
+from meshjoin.query.pushdown.driver import plan_by_old_rules
+from meshjoin.store.store import Store
+from tests.query.pushdown.basin import DEPLOYMENT, plan
+from tests.stories.test_inheritance import BY_FACTOR, calibrated, factors, left_out
+from tests.support.fleet import change
+from tests.support.releases import unpack
+from tests.support.rolling_joins import NEAR
+
+CREWS, PAIRS = "JOIN crews c ON c.zone = r.zone", "rain r JOIN soil s ON ST_DWithin(r.pos, s.pos, 5)"
+DIGESTS_OF_A52FD72 = {
+    f"SELECT r.node, sum(mm), count(*), min(mm) FROM rain r {CREWS} GROUP BY 1": "bcf3add4f0f7ac4a",
+    f"SELECT c.crew, sum(mm * c.size) FROM rain r {CREWS} WHERE mm > 1 GROUP BY 1": "f342a54516346ad1",
+    f"SELECT DISTINCT r.node FROM rain r {CREWS} WHERE mm > c.size": "a0c59582fc9044f3",
+    f"SELECT r.node, r.ts FROM rain r {CREWS} WHERE mm > c.size": "a0c59582fc9044f3",
+    f"SELECT sum(mm) FROM {PAIRS} {CREWS}": "122ff711cf91fa70",
+    f"SELECT s.node, sum(mm) FROM {PAIRS} {CREWS} GROUP BY 1": "c18576e49a7efd69",
+    "SELECT sum(mm * bank) FROM rain": "5dca399e75aa971c",
+}
+WET = BY_FACTOR.replace("GROUP", "WHERE mm > 9.3 GROUP")
+TEXTS = {
+    "repeated": f"SELECT r.node, sum(mm), count(*) FROM rain r {BY_FACTOR}",
+    "weighed": f"SELECT r.node, sum(mm * factor) FROM rain r {WET}",
+    "repeated join": f"SELECT r.node, sum(mm * saturation) {NEAR} {BY_FACTOR}",
+    "weighed join": f"SELECT r.node, sum(mm * factor) {NEAR} {WET}",
+}
+ROWS = (1, 1.05), (1, 1.2), (2, None), (3, 1.1)
+
+
+@pytest.mark.parametrize(("select", "digest"), DIGESTS_OF_A52FD72.items())
+def test_the_old_rules_give_the_very_blocks_that_the_release_gave(select, digest):
+    now = plan(select)
+    assert plan_by_old_rules(now.sql, DEPLOYMENT).blocks[0].digest == digest != now.blocks[0].digest
+
+
+def test_an_upgrade_notes_the_releases_last_text(tmp_path):
+    unpack("a52fd72", tmp_path)
+    with closing(Store(tmp_path / "killed" / "base.sqlite", durable=False, now_ms=0)) as store:
+        assert store.state(queries.LAST_OLD_TEXT) == max(each.id for each in store.queries() if each.admitted)
+
+
+def upgraded(select, monkeypatch):
+    """In mid-window, after gauge 1 has been destroyed."""
+    with monkeypatch.context() as release:
+        release.setattr(queries, "plan_query", lambda sql, mesh, **_: plan_by_old_rules(sql, mesh))
+        mesh = calibrated(select, *ROWS)
+        mesh.run_to(500).measure(rain=0)
+        mesh.run_to(1_000).measure(rain=9)
+        mesh.run_to(1_260).fault("crash", 1)
+        mesh.run_to(1_400).base.store.put_state(queries.LAST_OLD_TEXT, mesh.base.catalog.latest("q").id)
+    mesh.fault("crash", 0, for_s=10)
+    return mesh.run_to(1_500)
+
+
+def check_that_it_keeps_its_part(mesh):
+    assert left_out(mesh) in ([(1, 1_200_000, 2_100_000)], [(1, 1_230_000, 2_100_000)])
+
+
+@pytest.mark.parametrize("select", TEXTS.values(), ids=TEXTS)
+def test_a_dead_gauge_keeps_its_part_of_an_open_window(select, monkeypatch):
+    check_that_it_keeps_its_part(upgraded(select, monkeypatch))
+
+
+@pytest.mark.parametrize("select", TEXTS.values(), ids=TEXTS)
+@pytest.mark.parametrize("renewal", ["table", "fleet"])
+def test_and_hands_it_on_to_todays_blocks(select, renewal, monkeypatch):
+    mesh = upgraded(select, monkeypatch)
+    if renewal == "table":
+        assert mesh.base.desk.load_table(1_500_000, "factors", factors(*ROWS, (3, 1.5))).version
+    else:
+        change(mesh, lambda fleet: fleet.retire(3))
+    assert not mesh.base.catalog.running[-1].query.has_old_rules
+    check_that_it_keeps_its_part(mesh)
