@@ -77,3 +77,10 @@ def test_and_hands_it_on_to_todays_blocks(select, renewal, monkeypatch):
         change(mesh, lambda fleet: fleet.retire(3))
     assert not mesh.base.catalog.running[-1].query.has_old_rules
     check_that_it_keeps_its_part(mesh)
+
+
+@pytest.mark.parametrize("items", ["DISTINCT r.node", "r.node, r.ts, s.node AS probe, s.ts AS soil_ts"])
+def test_a_listing_by_the_old_rules_is_read_back_rightly(items, monkeypatch):
+    select = f"SELECT {items} {NEAR} JOIN factors ON gauge = r.node WHERE mm > 8.9 * factor"
+    mesh = upgraded(select, monkeypatch)
+    assert not mesh.verdict(operated=True).violations and mesh.reports()[-1].total_rows
