@@ -6,6 +6,7 @@ from decimal import Decimal
 import pytest
 
 from meshjoin.deployment import Lookup
+from tests.support.calibration import BY_FACTOR, calibrated, factors, left_out
 from tests.support.days import HOUR, slow_mesh
 from tests.support.fleet import change
 from tests.support.known_issues import known_issue, promised
@@ -121,24 +122,6 @@ def test_or_a_new_text_whose_window_ends_before_the_base_has_read_all(monkeypatc
     assert mesh.run_to(7_300).reports(HOUR)[-1].gaps == ((1, 4_800_000, 2_000 * HOUR),)
 
 
-def factors(*rows):
-    return Lookup(("gauge", "factor"), tuple((node, by and Decimal(f"{by:.3f}")) for node, by in rows))
-
-
-def calibrated(select, *rows):
-    mesh = columns_of("base", "rain rain rain soil", seconds=2_400).noisy(9)
-    mesh.deployment = replace(mesh.deployment, lookups={"factors": factors(*rows)})
-    mesh.running(summary("q", select, "HOPPING (SIZE 30 MINUTES, ADVANCE BY 5 MINUTES)"), strategy="path")
-    mesh.measure(**STORM)
-    return mesh
-
-
-def left_out(mesh):
-    violations, report = mesh.verdict(operated=True).violations, mesh.reports(300)[-1]
-    return [*violations, *report.excluded, *report.gaps]
-
-
-BY_FACTOR = "JOIN factors ON gauge = r.node GROUP BY 1"
 CORRECTED = f"SELECT r.node, sum(mm * factor), min(mm * factor), count(factor) FROM rain r {BY_FACTOR}"
 WEIGHED = f"SELECT r.node, sum(mm * factor * saturation) {NEAR} {BY_FACTOR}"
 

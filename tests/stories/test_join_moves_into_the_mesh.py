@@ -1,6 +1,6 @@
 """A join that the base has made goes on by digests, in mid-window."""
 
-from tests.stories.test_inheritance import BY_FACTOR, calibrated, left_out
+from tests.support.calibration import BY_FACTOR, calibrated, left_out
 from tests.support.rolling_joins import NEAR
 
 

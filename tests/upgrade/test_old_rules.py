@@ -8,7 +8,7 @@ from meshjoin.base.catalog import queries
 from meshjoin.query.pushdown.driver import plan_by_old_rules
 from meshjoin.store.store import Store
 from tests.query.pushdown.basin import DEPLOYMENT, plan
-from tests.stories.test_inheritance import BY_FACTOR, calibrated, factors, left_out
+from tests.support.calibration import BY_FACTOR, calibrated, factors, left_out
 from tests.support.fleet import change
 from tests.support.releases import unpack
 from tests.support.rolling_joins import NEAR

@@ -45,5 +45,4 @@
 | [verify-blames-a-total-of-ties](verify-blames-a-total-of-ties.md) | `meshjoin verify` called a right total of tied choices false | A false window with ties takes longer to fault. |
 | [verify-blames-a-used-ranking](verify-blames-a-used-ranking.md) | `meshjoin verify` called a right answer false if it used a ranking with ties, or wrote `value.arg_max(key)` | None. |
 | [verify-trusts-a-wiped-base](verify-trusts-a-wiped-base.md) | `meshjoin verify` passes a wiped base that fails its readers | Stand-ins are judged, and demanded. |
-| [verify-trusts-a-wiped-base](verify-trusts-a-wiped-base.md) | `meshjoin verify` passes a wiped base that fails its readers | Open. |
 | [checker-wants-a-guess-of-no-reading](checker-wants-a-guess-of-no-reading.md) | The combinations' checker wanted a gauge in `no_reading` of which the base could know nothing | None. |
