@@ -17,3 +17,15 @@ The nodes' queues and the air are still priced for one cluster, so more can make
 
 **Tried and failed.** Pricing the air with every wet gauge in its burst refuses the five queries of a cloudburst on 900 nodes: 82 gauges would need 39.5 s of each round of 30. So that stays open as `many-clusters-fill-the-air`, which an independent check found unlisted.
 Four clusters of twelve gauges on one road were admitted, and had no late window at 15 times their rate, four at 20 and five at 23 (`tests/planner/test_prices.py::test_so_are_the_bursts_of_four_clusters_at_once`).
+
+A second attempt held a burst of every source to a looser limit, as is done for the base's budgets. No limit tells the late from those that must be admitted:
+
+| | one cluster's price, in s of a round of 30 | every source's | late windows, if all burst |
+|---|---|---|---|
+| two clusters at 35 times their rate; three at 23; four at 15 | 23; 24; 26 | 25; 30; 34 | none |
+| three at 28; four at 17, 20 and 23 | 26; 27 to 30 | 34; 36 to 42 | 3; 2 to 5 |
+| the brief's cloudburst on 900 nodes, with 32 KB and with 8 | 25; 29 | 71; 75 | not run |
+| the saved trials of 900 nodes that have bursts | 15 to 36 | 23 to 88 | not run |
+
+Counting only the sources that send in history's worst weather leaves those cloudbursts at 35 and 67. `burst` is said of a whole table, so admission is given the same for a storm over one cluster as for one over all.
+To tell them apart, a deployment would have to say how many clusters can burst at once.
