@@ -26,7 +26,7 @@ No fix was timed, and the days were not measured for the changes to repair. Chan
 - Hard seed 9400027 reports windows from before a wipe 385 s late, after a rollback, a wipe and a crash of the base.
 - Ties are admitted between the parts of a `UNION`, under `EXCEPT`, and with `GROUP BY #1`. [Since mended](../bugs/answers/set-operations-hide-ties.md).
 - An alarm's `since` stays late after earlier windows are revised. A lapse of a NULL column can be lost while its subtotal arrives.
-- `verify` faults the pause of a query that objects to a returning change of the fleet.
+- `verify` faults the pause of a query that objects to a returning change of the fleet. [Since mended](../bugs/verify/verify-blames-a-forced-pause.md).
 - An upgrade gives totals over several lookup rows new blocks, so they may lose panes that are older than the logs.
 - Twice under heavy load, a standby stayed `absent` for 120 s after a start.
 - `test_a_change_that_would_put_it_off_is_refused_until_then_even_after_a_restart` has lost its case of a restart with no gateway, and has gained a wait of 6 s.

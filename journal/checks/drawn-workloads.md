@@ -137,6 +137,22 @@ So eight wrong admissions fewer cost eleven more needless refusals. No query was
 Of the eight with no query at `f144e65a`, five hold at `be733345`. Several of the rest spend most in the minutes just after the warm-up, which a run of 16 minutes takes for the season's rate.
 Over their last ten minutes 9100, 9136, 10122 and 10150 last 191 to 316 days, but 9082 lasts 107 and 10079 lasts 125. 10513, of 250 nodes, was not examined.
 
+**Fresh again, with all those prices,** at `74134a38`:
+
+| seeds | 11000-11179, 11500-11519 |
+|---|---|
+| workloads (queries) | 200 (587) |
+| with a rolling join; bursty; lopsided; a retirement | 115; 71; 65; 60 |
+| with a refusal | 112 |
+| whose first refused query would have fitted; for no more than 200 days | 50; 19 |
+| windows | 6,717 |
+| late, inexact, or past a node's memory | 0 |
+| short of the season, with a query running | 0 |
+| short of it, with every query refused | 4 |
+
+So none was wrongly admitted, and there were 50 needless refusals against 36, though on other seeds. The four with no query are 11055, 11111, 11500 and 11501, at 82 to 108 days.
+All have bursts of 3 s (`spells-feed-on-their-own-news`), but two have radios of 20 kbit/s. They were not traced.
+
 **Test.** `tests/planner/test_drawn_workloads.py::test_what_is_admitted_is_complete_in_time_and_lasts_the_season`
 
 **Cost.** None.

@@ -12,4 +12,4 @@
 
 **Cost.** After such a wipe, windows that start less than two minutes after the run stopped are not reported. That release did not owe them, but `verify` holds the run to the present rule and faults it (`verify-blames-old-reports`). It also dates the scenario's queries by the scenario, and so before their table. The rolled-back run verifies.
 
-**Tried and failed,** for the dates of `verify-blames-old-reports`. In `00b29cc5` an old folder's upgrade notes that its dates were in 1970, and the verifier then uses no calendar. The test still failed, and why was not traced.
+**Tried and failed,** for the dates of `verify-blames-old-reports`. In `00b29cc5` an old folder's upgrade notes that its dates were in 1970, and the verifier then uses no calendar. The test still failed. That has [since been traced and mended](../verify/verify-blames-old-reports.md).

@@ -96,6 +96,7 @@ class Submission(NamedTuple):
     paused: bool = False
     renews: int | None = 0  # the submission that it continues over a new table. 0 in an earlier release's
     at_once: bool = False  # it begins, and takes over, by the ends of windows and not by their starts
+    reason: str | None = None  # why it was refused, or why the base itself stopped it
 
 
 @dataclass(frozen=True, eq=False)
@@ -146,6 +147,7 @@ class Record:
     undone_ms: Sequence[tuple[int, int]] = ()  # of a deployment: from each backup until it was restored
     given_queries: Sequence[str] | None = None  # of a deployment: the names in its queries.sql
     taken_back: Sequence[int] = ()  # the versions of the changes of the fleet that a gateway gave back
+    dates_from_1970: bool = False  # all its reports are of a release whose SQL knew no calendar
 
     @cached_property
     def tables(self) -> list[dict[str, Any]]:
@@ -242,6 +244,7 @@ def read_record(folder: Path) -> Record:
         stand_ins_wanted=wanted,
         given_queries=run.get("given_queries"),
         taken_back=run.get("taken_back", ()),
+        dates_from_1970=run.get("dates_from_1970", False),
         first_fleet=run.get("first_fleet"),
         base_alone_ms=run.get("base_alone_ms", ()),
         unwired_ms=run.get("unwired_ms"),

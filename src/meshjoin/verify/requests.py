@@ -37,8 +37,10 @@ def check_requests(scenario: Scenario, record: Record) -> Iterator[Violation]:
         ("changes of the fleet", tables.count(FLEET), r"\w+ /api/v1/fleet.*"),
         ("new tables", len(tables) - tables.count(FLEET), r"\w+ /api/v1/tables.*"),
     ]
+    forced = _forced_stops(record, admitted)
     for name, times_ms in _stops(scenario, admitted).items():
-        path, count = f"/api/v1/queries/{re.escape(name)}", sum(ms >= audited_ms for ms in times_ms)
+        path = f"/api/v1/queries/{re.escape(name)}"
+        count = sum(ms >= audited_ms and (name, ms) not in forced for ms in times_ms)
         changes.append((f"stops of {name}", count, f"DELETE {path}|POST {path}/pause"))
     for what, count, pattern in changes:
         if count > (requests := _not_refused(audit, pattern)):
@@ -72,6 +74,12 @@ def _stops(scenario: Scenario, admitted: Sequence[Submission]) -> dict[str, set[
             if all(ms > at_ms for ms in causes_ms):
                 stops[name].add(at_ms)
     return stops
+
+
+def _forced_stops(record: Record, admitted: Sequence[Submission]) -> set[tuple[str, int | None]]:
+    """A text that cannot run on a change that a gateway has given back stops at its date, and says why."""
+    dates_ms = {entry["loaded_ms"] for entry in record.tables if entry["version"] in record.taken_back}
+    return {(e.name.lower(), e.dropped_ms) for e in admitted if e.reason and e.dropped_ms in dates_ms}
 
 
 def _not_refused(audit: Sequence[tuple[str, Any]], pattern: str) -> int:

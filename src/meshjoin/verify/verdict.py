@@ -131,7 +131,7 @@ def verify(
     history = History(scenario, record, operated, outages)
     must_last = not history.budget_overridden and settled_days is None
     violations = (
-        *ResultCheck(scenario, record, frames, outages, threads).check(history),
+        *ResultCheck(_as_dated(scenario, record), record, frames, outages, threads).check(history),
         *budgets.check_saved(scenario, record, outages),
         *budgets.check_memory(scenario, record),
         *budgets.check_admission(scenario, record, outages, history.paused_when_due),
@@ -172,6 +172,14 @@ def delivery_of(reports: Sequence[Report]) -> Delivery:
         len(reports) - len(firsts),
         *np.percentile(delays_ms, [50, 99, 100]).tolist(),
     )
+
+
+def _as_dated(scenario: Scenario, record: Record) -> Scenario:
+    """As the SQL of the release that made its reports saw it."""
+    if not record.dates_from_1970:
+        return scenario
+    settings = replace(scenario.deployment.settings, start_unix_ms=None)
+    return replace(scenario, origin=None, deployment=replace(scenario.deployment, settings=settings))
 
 
 def _without_the_forgotten(scenario: Scenario, record: Record, wiped_until_ms: int) -> Scenario:

@@ -33,6 +33,7 @@ def migrate(step: Step) -> None:
     (step.draft / KEPT_NAME).write_bytes(as_kept(scenario))
     if scenario.deployment.lookups and not _is_read_alike(scenario):
         warn(step.scenario / "tables", None, KEEPS_ITS_TABLES)
+    step.facts["dates_from_1970"] = True  # for the verifier. A run that is resumed writes its facts afresh
     now = fingerprint(scenario)
     if "fingerprint" in step.facts:
         step.facts["fingerprint"] = now
