@@ -7,7 +7,7 @@ fetched like incomplete windows, but behind those. The reader that lacks least g
 
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection, Iterator
 from contextlib import suppress
 from functools import partial
 from itertools import islice
@@ -124,6 +124,12 @@ class Retelling:
             return now_ms >= max(ready_ms, self.untold[window] + self._deadline_ms // 4)
         patience_ms = self._deadline_ms // 2 if window.stand_in else TURN_MS
         return now_ms >= max(ready_ms, self._moved_ms) + patience_ms
+
+    def overdue(self, now_ms: int, due_ms: Callable[[Window], int]) -> Iterator[Window]:
+        """A window that is reported afresh has a deadline like any other, and is revised afterwards. One that
+        was opened only after that waits for its sources, or all that a wipe took would be open at once."""
+        afresh = (w for w in self.untold if _is_untold(w) and not (w.stand_in or w.is_answering))
+        return self.in_order(window for window in afresh if self.untold[window] < due_ms(window) <= now_ms)
 
     def in_order(self, ready: Iterator[Window]) -> Iterator[Window]:
         """Without those that would be reported afresh before an earlier window of their text."""

@@ -330,6 +330,17 @@ class Windows:
         """Publishes the first reports that are ready or due. Returns what the others lack."""
         return self._first.settle(now_ms, standing, lambda ready: self._publish(now_ms, ready, standing))
 
+    def overdue_afresh(self, now_ms: int) -> list[Window]:
+        return list(self.retelling.overdue(now_ms, self.deadlines.afresh_due_ms))
+
+    def report_as_they_are(self, now_ms: int, windows: list[Window], standing: Standing) -> None:
+        def judged() -> Iterator[Window]:
+            for window in self._turn.share_of(windows):
+                self._incomplete.judge(window, standing)
+                yield window
+
+        self._publish(now_ms, judged(), standing)
+
     def use_reserve(self, now_ms: int, standing: Standing) -> None:
         """Revises a window that was reported early, when a base with no standby would have reported it."""
         self._publish(now_ms, self._first.out_of_reserve(now_ms, standing), standing)
