@@ -1,7 +1,9 @@
 """What clients of the API get after a wipe. None has told the base anything before it."""
 
+import csv
 import json
 from contextlib import closing
+from urllib.parse import urlencode
 
 import pytest
 
@@ -137,6 +139,24 @@ def test_the_command_that_watches_misses_no_window_between_two_starts(mesh, monk
     last, [first_ms] = starts_ms(0, 1)
     overtake_and_wipe(mesh)
     assert meanwhile(mesh, starts_ms, last, 8)[1] == [first_ms + 30_000 * n for n in range(1, 9)]
+
+
+def test_an_export_has_the_windows_of_its_span_made_again_and_no_others(mesh, client):
+    def export(**span):
+        answer = mesh.http("GET", f"/api/v1/results/flood?{urlencode(span)}")
+        rows = [row | {"report": ""} for row in csv.DictReader(answer.text.splitlines())]
+        return rows, FETCHING in answer.headers
+
+    mesh.advance(90)
+    first, *_, last, _ = client.reports()
+    span = {"from_ms": first.window_end_ms, "to_ms": last.window_end_ms}
+    before, _ = export(**span)
+    wipe(mesh)
+    [lacking], is_fetching = export(**span)
+    assert is_fetching and lacking["window_status"] == "unreported"
+    mesh.advance(90)
+    assert export(**span) == (before, False) and len(before) > 1
+    assert export(to_ms=first.window_end_ms)[1]
 
 
 def test_the_console_waits_for_no_lost_window(mesh):

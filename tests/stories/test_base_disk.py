@@ -109,12 +109,18 @@ def test_a_text_that_was_replaced_before_a_wipe_still_reports_until_its_successo
     assert verify(mesh.scenario, mesh.folder, mesh.simulation.world.outages, operated=True).violations == ()
 
 
+def in_the_folder_s(mesh):
+    reports = pq.read_table(mesh.folder / "reports.parquet").to_pylist()
+    return [report["window_start"] // 1000 for report in reports if not report["revision"]]
+
+
 @pytest.mark.parametrize(("drop_s", "owed_s"), [(450, []), (500, []), (501, [390, 420, 450])])
 def test_a_query_that_is_dropped_by_the_end_of_a_wipe_owes_nothing_more(drop_s, owed_s):
     mesh = line_of("base", "relay", "soil", "rain")
     wiped_at(mesh.running(ScheduledQuery("flash_flood", FLASH_FLOOD, 0, 1000 * drop_s)), 410, for_s=90)
     mesh.keeps_every_promise()
-    assert first_reports_s(mesh.reports()) == owed_s
+    assert in_the_folder_s(mesh) == owed_s
+    assert first_reports_s(mesh.reports()) == list(range(390, drop_s - 29, 30))
 
 
 def test_a_query_that_was_paused_before_a_wipe_still_reports_the_windows_that_had_ended():
@@ -134,13 +140,15 @@ def test_it_does_so_though_it_is_dropped_just_after_the_return(before):
     assert first_reports_s(mesh.run_to(700).reports()) == [390]
 
 
-def test_a_window_that_went_with_one_wipe_does_not_come_back_with_the_next():
+def test_a_window_that_went_with_one_wipe_is_kept_apart_after_the_next():
     mesh = line_of("base", "relay", "soil", "rain").running(FLASH_FLOOD)
     mesh.run_to(420).base.desk.drop(420_000, "flash_flood")
     wiped_at(mesh, 420, for_s=10)
     assert mesh.run_to(440).base.desk.submit(440_000, FLASH_FLOOD).admitted
     wiped_at(mesh, 450, for_s=10)
-    assert first_reports_s(mesh.run_to(700).reports())[0] == 570
+    assert first_reports_s(mesh.run_to(700).reports())[:2] == [390, 570]
+    mesh.verdict(operated=True)
+    assert in_the_folder_s(mesh)[0] == 570
 
 
 def rolled_back_while(kind):
@@ -177,7 +185,6 @@ def test_a_complete_window_stays_complete_if_all_stop_just_after_it_and_the_stor
     assert mesh.reports(300)[-1].status == "complete"
 
 
-@known_issue("wipe-before-the-first-reader")
 def test_a_window_that_was_incomplete_at_a_wipe_is_still_revised():
     mesh = line_of("base", "relay", "soil", "rain", seconds=900).running(FLASH_FLOOD)
     mesh.measure(**STORM)
@@ -185,7 +192,7 @@ def test_a_window_that_was_incomplete_at_a_wipe_is_still_revised():
     assert mesh.run_to(500).story_of(300) == [(0, {3: "unreachable"})]
     mesh.fault("wipe", 0, for_s=10)
     mesh.keeps_every_promise()
-    promised(mesh.story_of(300)[-1:] == [complete(rows=9)], mesh.story_of(300))
+    assert mesh.story_of(300)[-1:] == [complete(rows=9)]
 
 
 def test_windows_that_are_reported_again_after_the_store_was_deleted_by_hand_are_not_called_late():

@@ -3,6 +3,9 @@
 import json
 from random import Random
 
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
 import pytest
 
 from meshjoin.alarms import records
@@ -146,19 +149,40 @@ def test_a_rollback_before_the_wipe_costs_a_reader_no_window():
     mesh.keeps_every_promise()
 
 
-@known_issue("wipe-ends-a-dropped-query")
 def test_a_query_that_is_dropped_by_a_wipes_end_reports_its_last_window_unasked():
     mesh = wiped(in_a_storm(ScheduledQuery("flash_flood", FLASH_FLOOD, drop_ms=600_000)), 600, for_s=40)
     mesh.keeps_every_promise()
-    promised(firsts_s(mesh.reports()) == [570], firsts_s(mesh.reports()))
+    assert firsts_s(mesh.reports()) == [570]
 
 
-@known_issue("wipe-reports-out-of-turn")
 def test_the_windows_that_a_wipe_left_open_come_before_the_new_ones():
     mesh, reader = cut_off_at_a_wipe()
     mesh.run_to(900)
     reader.catch_up()
-    promised((firsts := firsts_s(mesh.reports())) == sorted(firsts), firsts)
+    assert (firsts := firsts_s(mesh.reports())) == sorted(firsts)
+
+
+@pytest.mark.parametrize("harm", [None, "crash", "rollback", "wipe"])
+def test_they_do_so_though_the_new_ones_are_ready_first(harm):
+    """The gauge is back, so new windows need no repair."""
+    mesh = in_a_storm(FLASH_FLOOD, TOTAL, seconds=1_500)
+    mesh.run_to(290).fault("sleep", 3, for_s=615)
+    wiped(mesh, 900)
+    if harm:
+        mesh.fault(harm, 0, for_s=10)
+    mesh.keeps_every_promise()
+    for name in "flash_flood", "total":
+        assert (firsts := firsts_s(mesh.reports(), name)) == list(range(270, firsts[-1] + 1, 30))
+
+
+@known_issue("wipe-reports-out-of-turn")
+def test_and_though_there_are_more_than_can_be_fetched_by_the_first_deadline(monkeypatch):
+    monkeypatch.setattr(retelling, "AT_ONCE", 1)
+    mesh = in_a_storm(FLASH_FLOOD, seconds=5_400)
+    mesh.run_to(290).fault("sleep", 3, for_s=3_915)
+    firsts = firsts_s(wiped(mesh, 4_200).run_to(5_400).reports())
+    assert mesh.reports(4_170)[0].reported_at <= 4_390_000
+    promised(firsts == sorted(firsts), firsts)
 
 
 def test_the_verifier_demands_the_windows_of_a_query_that_outlived_the_wipe():
@@ -265,7 +289,8 @@ def test_a_reader_that_comes_after_the_end_is_told_of_windows_that_were_to_come_
         wiped(mesh, 590, for_s=40)
     else:
         mesh, reader = cut_off_at_a_wipe()
-    ended = Arrears(mesh.run_to(700).archive, print, lambda: True)
+    assert not mesh.reports()
+    ended = Arrears(mesh.archive, print, lambda: True)
     with pytest.raises(Removed) as told:
         ended.owed(last := reader.got[-1].report, "", 100)
     assert not any(ended.owed(int(str(told.value).split()[-1]), "", 100))
@@ -273,22 +298,29 @@ def test_a_reader_that_comes_after_the_end_is_told_of_windows_that_were_to_come_
     assert not any(ended.owed(last, "", 100))
 
 
-def test_the_verifier_demands_that_and_allows_it_only_if_a_reader_has_asked():
-    def complaints(mesh, **facts):
-        path = mesh.folder / "run.json"
-        path.write_text(json.dumps(json.loads(path.read_text()) | facts))
+def test_the_verifier_demands_that_in_time_and_allows_it_only_apart_and_where_it_was_owed():
+    mesh, _ = cut_off_at_a_wipe(1_200)
+    mesh.keeps_every_promise()
+    facts = json.loads((mesh.folder / "run.json").read_text())
+    new, afresh = (pq.read_table(mesh.folder / part / "reports.parquet") for part in (".", "afresh"))
+
+    def complaints(new=new, afresh=afresh, **changes):
+        (mesh.folder / "run.json").write_text(json.dumps(facts | changes))
+        pq.write_table(new, mesh.folder / "reports.parquet")
+        pq.write_table(afresh, mesh.folder / "afresh/reports.parquet")
         return str(verify(mesh.scenario, mesh.folder, mesh.simulation.world.outages).violations)
 
-    (asked, reader), (unasked, _) = cut_off_at_a_wipe(1_200), cut_off_at_a_wipe(1_200)
-    asked.run_to(800)
-    reader.catch_up()
-    asked.keeps_every_promise(), unasked.keeps_every_promise()
-    facts = json.loads((asked.folder / "run.json").read_text())
-    assert "never reported" in complaints(unasked, **{k: facts[k] for k in ("asked_again", "owed_again")})
-    [[query_id, starts_ms]], [[_, _, last_ms]] = facts["owed_again"], facts["asked_again"]
-    assert "late" in complaints(asked, asked_again=[[query_id, 511_000, last_ms]])
-    assert "not owed" in complaints(asked, owed_again=[[query_id, starts_ms[1:]]])
-    assert "not owed" in complaints(asked, asked_again=[], owed_again=[])
+    [[query_id, starts_ms]] = facts["owed_again"]
+    assert not any(each in complaints() for each in ("never reported", " late", "not owed"))
+    assert "never reported" in complaints(afresh=afresh.slice(0, 0))
+    later = pc.add(afresh["reported_at"], 180_000)
+    assert " late" in complaints(afresh=afresh.set_column(4, "reported_at", later))
+    assert "not owed" in complaints(owed_again=[[query_id, starts_ms[1:]]])
+    assert "not owed" in complaints(owed_again=[])
+    both = pa.concat_tables([afresh, new])
+    assert "not owed" in complaints(both, afresh.slice(0, 0)) and "not owed" in complaints(
+        new.slice(0, 0), both
+    )
 
 
 def made_again_while(kind):

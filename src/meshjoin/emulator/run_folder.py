@@ -41,6 +41,7 @@ KEY_NAME = "mesh.key"
 NODES_NAME = "nodes"
 FAILURES_NAME = "failures.log"
 _COPIES = [copy + state for copy in (STORE_NAME, "base.commits") for state in ("", ".new", ".replaced")]
+AFTER_A_WIPE = "stand-ins", "afresh"  # folders with reports and rows of their own
 OUR_FILES = (
     *("run.json", KEY_NAME, LOG_NAME, "resume.synced", FAILURES_NAME, "found.bin", KEPT_NAME),
     *(DRAFT_NAME, f"{DRAFT_NAME}/*", READY_NAME, f"{READY_NAME}/*"),
@@ -51,7 +52,7 @@ OUR_FILES = (
     *(f"{STORE_NAME}.lock", "writer.id"),
     *("base.backups", "base.backups/#.copy", "base.backups/#.log"),
     *("queries.json", "tables.json", "admission.json", "reports.parquet", "report.html"),
-    *("stand-ins", "stand-ins/reports.parquet", "stand-ins/rows"),
+    *(f"{folder}{part}" for folder in AFTER_A_WIPE for part in ("", "/reports.parquet", "/rows")),
     *("api.json", "audit.jsonl", "service.jsonl", "service.jsonl.#", "mqtt.cursor", "clients.cursor"),
 )
 """What a run, its service and `meshjoin report` leave in the folder. `#` is a number, and `*` any name.
@@ -120,7 +121,7 @@ def _row_files(path: Path) -> set[Path]:
         records = json.loads((path / "queries.json").read_text())
         texts.update(record["name"] for record in records if record["admitted"])
     stems = (f"{name}.{n + 1}" if n else name for name, count in texts.items() for n in range(count))
-    return {path / rows / f"{stem}.parquet" for stem in stems for rows in ("rows", "stand-ins/rows")}
+    return {path / folder / "rows" / f"{stem}.parquet" for stem in stems for folder in (".", *AFTER_A_WIPE)}
 
 
 def _readings_file(path: Path, table: str) -> Path:
@@ -342,7 +343,7 @@ class RunFolder:
     def _sync_records(self) -> None:
         """Not the store: it syncs itself, and closing a handle on it would drop this process's locks."""
         patterns = "*.parquet", "*.csv", "*.json", "found.bin", "rows", "rows/*", "readings", "readings/*"
-        remade = "stand-ins", "stand-ins/**/*"
+        remade = tuple(f"{folder}{part}" for folder in AFTER_A_WIPE for part in ("", "/**/*"))
         disk.sync(*(path for pattern in patterns + remade for path in self.path.glob(pattern)), self.path)
 
     def _write_facts(self, more: Mapping[str, object]) -> None:

@@ -14,12 +14,10 @@ import numpy as np
 from meshjoin.store.file import require_whole
 from meshjoin.store.tables import Report, Wipe, reports_back_from, wipe_of
 from meshjoin.store.wiped import (
-    Asked,
     Key,
     LostReports,
     Unasked,
     awaited,
-    is_reported,
     keys_of,
     packed,
     requests,
@@ -87,28 +85,23 @@ def with_some_lost(wipe: Wipe, before: Remade, after: Remade) -> Wipe:
 
 
 def facts_of(db: sqlite3.Connection | None) -> dict[str, Any]:
-    """For run.json: what readers have asked of the base since its last wipe."""
+    """For run.json: what the base was told of its last wipe, and what readers have asked since."""
     if not db:
         return {}
-    wipe, asked_ms = wipe_of(db), {query_id: at_ms for query_id, at_ms in Asked.of(db).texts}
-    owed = {key for key in keys_of(wipe.unsettled_ms) if key[0] in asked_ms or is_reported(db, key)}
+    wipe = wipe_of(db)
     facts = {
-        "asked_again": [(id_, at_ms, wipe.reported_ms.get(id_, -1)) for id_, at_ms in asked_ms.items()],
-        "owed_again": [each for each in _by_query(owed, wipe).items() if each[1]],
+        "owed_again": [each for each in wipe.unsettled_ms.items() if each[1]],
         "may_come_again": [each for each in _by_query(awaited(db), wipe).items() if each[1]],
-        "stand_ins_wanted": [each for each in _wanted(db, wipe, asked_ms) if each[-1]],
+        "stand_ins_wanted": [each for each in _wanted(db, wipe) if each[-1]],
     }
-    return {name: value for name, value in facts.items() if value}
+    given = {name: value for name, value in facts.items() if value}
+    return given | {"reported_at_wipe": list(wipe.reported_ms.items())}
 
 
-def _wanted(
-    db: sqlite3.Connection, wipe: Wipe, asked_ms: dict[int, int]
-) -> Iterator[tuple[int, int, bool, list[int]]]:
+def _wanted(db: sqlite3.Connection, wipe: Wipe) -> Iterator[tuple[int, int, bool, list[int]]]:
     """Each has a text's id, since when, whether for a reader, and the windows' starts."""
-    for query_id, starts_ms in _by_query(Unasked.IN_TRANSIT.keys_in(wipe), wipe).items():
+    for query_id, starts_ms in _by_query({(row[0], row[1]) for row in wipe.unasked}, wipe).items():
         yield query_id, wipe.ended_ms, False, starts_ms
-    for query_id, starts_ms in _by_query(Unasked.AWAITED.keys_in(wipe), wipe).items():
-        yield query_id, asked_ms.get(query_id, 0), False, starts_ms * (query_id in asked_ms)
     lost = LostReports(wipe)
     for query_id, (first, at_ms) in requests(db).items():
         yield query_id, at_ms, True, [lost.key_at(place)[1] for place in lost.lacked_from(first, [query_id])]

@@ -30,7 +30,7 @@ class Lack:
     def __call__(self, base: Base, now_ms: int) -> None:
         if self.until is None:
             self._note(base.store, now_ms)
-        base.windows.retelling.ask(now_ms, self.query_ids, self.place, self.until)
+        base.windows.retelling.ask(self.query_ids, self.place, self.until)
 
     def _note(self, store: Store, now_ms: int) -> None:
         """For a base that restarts, and for the verifier. A reader that waits asks again."""
@@ -61,7 +61,6 @@ class Arrears:
         self, archive: Archive, ask: Callable[[Lack], object], has_ended: Callable[[], bool]
     ) -> None:
         self._archive, self._ask, self._has_ended = archive, ask, has_ended
-        self._known: set[Lack] = set()  # that the base keeps in its store
         self._recent, self._recent_until_s = set[Lack](), 0.0
 
     @cached_property
@@ -81,7 +80,7 @@ class Arrears:
 
     def owed(self, after: int, query: str, limit: int) -> Owed:
         """The next, which go before all the store's reports. Raises Removed if it is too late to make one."""
-        if not (ids := self.note_reader(query)):
+        if not (ids := self._ids_of(query)):
             return Owed([])
         page: list[Report] = []
         for number in self._numbers(after, ids):
@@ -135,11 +134,15 @@ class Arrears:
             return unmade[-1]
         return self._wipe.next_number if self._lacks_afresh(after, self._ids_of(query)) else after
 
-    def note_reader(self, query: str) -> tuple[int, ...]:
-        """Wherever it is, it lacks the last word on some windows. Returns the ids of its texts."""
-        if ids := self._ids_of(query):
-            self._ask_once(Lack(ids, len(self._lost)))
-        return ids
+    def ask_for_span(self, query_id: int, first_ms: int, last_ms: int) -> bool:
+        """For an export of the windows that start in this span. Returns whether any is being made again."""
+        lost, ids = self._lost, (query_id,)
+        places = (at for at in lost.lacked_from(0, ids).tolist() if first_ms <= lost.key_at(at)[1] <= last_ms)
+        unmade = [at for at in places if not self._archive.report(lost.number_at(at))]
+        unmade = [at for at in unmade if not (self._has_ended() or self._is_reported(lost.key_at(at)))]
+        if unmade:
+            self._keep_asking(Lack(ids, unmade[0], unmade[-1] + 1))
+        return bool(unmade)
 
     def with_rows_of(self, number: int, whole_window: bool) -> Report | None:
         """The stand-in that has the very rows of that report, if a wipe took it. Raises Lost if none has."""
@@ -147,7 +150,6 @@ class Arrears:
         if (place := lost.place_of(number)) is None:
             return None
         *earlier, last = lost.places_of(key := lost.key_at(place))
-        self._ask_once(Lack(key[:1], len(lost)))
         if not lost.has_stand_in[last] or self._is_reported(key):
             raise Lost(number, "its window is reported afresh")
         if not (stand_in := self._archive.report(lost.number_at(last))):
@@ -171,11 +173,6 @@ class Arrears:
 
     def _is_reported(self, key: Key) -> bool:
         return any(self._archive.read(lambda db: [is_reported(db, key)]))
-
-    def _ask_once(self, lack: Lack) -> None:
-        if lack not in self._known and not self._has_ended():
-            self._ask(lack)
-            self._known.add(lack)
 
     def _keep_asking(self, lack: Lack) -> None:
         if time.monotonic() > self._recent_until_s:

@@ -15,27 +15,16 @@ import zlib
 from base64 import b64decode, b64encode
 from collections.abc import Iterable, Mapping, Sequence
 from enum import IntEnum
-from typing import NamedTuple
+from math import inf
 
 import numpy as np
 
-from meshjoin.store.tables import Report, Wipe, state_of, wipe_of
+from meshjoin.store.tables import QueryRecord, Report, Wipe, state_of, wipe_of
 
-ASKED = "asked again"  # a key of the state
-REQUESTS = "requests for stand-ins"  # likewise
+REQUESTS = "requests for stand-ins"  # a key of the state
 
 Key = tuple[int, int]
 """Of a window: the id of its query, and its start."""
-
-
-class Asked(NamedTuple):
-    """By readers, since the wipe."""
-
-    texts: Sequence[Sequence[int]] = ()  # the id of each that has had a reader, and since when
-
-    @classmethod
-    def of(cls, db: sqlite3.Connection) -> "Asked":
-        return cls(*(state_of(db, ASKED) or ())[:1])
 
 
 def requests(db: sqlite3.Connection) -> dict[int, tuple[int, int]]:
@@ -101,6 +90,28 @@ class LostReports:
     def places_of(self, key: Key) -> list[int]:
         """Of all the reports on that window."""
         return np.flatnonzero((self.query_ids == key[0]) & (self._starts_ms == key[1])).tolist()
+
+
+def went_with_the_wipe(record: QueryRecord, named: Iterable[QueryRecord], wipe: Wipe) -> bool:
+    """Its query was dropped before the wipe's end. `named` are all the submissions under its name.
+    One that was only replaced or paused goes on, whatever becomes of it afterwards."""
+    if record.dropped_ms is None or record.dropped_ms > wipe.ended_ms:
+        return False
+    for later in named:
+        if later.admitted and later.id > record.id and later.submitted_ms < (record.dropped_ms or 0):
+            record = later
+    has_ended = record.dropped_ms is not None and record.dropped_ms <= wipe.ended_ms
+    return has_ended and record.id not in wipe.outliving
+
+
+def afresh_up_to_ms(records: Sequence[QueryRecord], wipe: Wipe) -> dict[int, float]:
+    """By the id of a text: its reports in the chain came afresh if their windows start by then."""
+    ended = (
+        each.id
+        for each in records
+        if went_with_the_wipe(each, (r for r in records if r.name.lower() == each.name.lower()), wipe)
+    )
+    return {**wipe.reported_ms, **dict.fromkeys(ended if wipe.ended_ms else (), inf)}
 
 
 def keys_of(starts_ms: Mapping[int, Iterable[int]]) -> set[Key]:

@@ -25,7 +25,7 @@ Integers = NDArray[np.int64]
 Mask = NDArray[np.bool_]
 
 EVERYONE = -1  # the addressee of a broadcast
-STAND_INS = "stand-ins"  # a folder with reports and rows of its own
+STAND_INS, AFRESH = "stand-ins", "afresh"  # folders with reports and rows of their own
 FLEET = "nodes"  # the name under which tables.json has changes of the fleet
 
 
@@ -137,8 +137,9 @@ class Record:
     outlived_wipe: frozenset[int | None]  # the ids of the queries that owe their windows, even if dropped
     may_come_again_ms: Mapping[int | None, list[int]] = field(default_factory=dict)
     """By query id: the windows whose stand-ins lacked a source."""
-    asked_again: Mapping[int | None, tuple[int, int]] = field(default_factory=dict)
-    """By query id: when a reader first came after the wipe, and the start of the last window before that."""
+    reported_at_wipe_ms: Mapping[int | None, int] | None = None
+    """By query id: the start of its last window before the wipe. None in an earlier release's run."""
+    afresh: frozenset[int] = frozenset()  # the numbers of the reports that are kept apart
     stand_ins: Sequence[Report] = ()
     stand_ins_wanted: Sequence[Wanted] = ()
     first_fleet: list[int] | None = None  # the nodes that the base knew at first, if not all
@@ -192,7 +193,7 @@ class Record:
     @property
     def _all_row_files(self) -> list[Path]:
         return sorted(
-            path for part in (".", STAND_INS) for path in (self.folder / part).glob("rows/*.parquet")
+            path for part in (".", STAND_INS, AFRESH) for path in (self.folder / part).glob("rows/*.parquet")
         )
 
 
@@ -209,12 +210,13 @@ def read_record(folder: Path) -> Record:
         history = _read_history(folder / "queries.json")
         owed_again_ms = dict(run.get("owed_again", ()))
         may_come_again_ms = dict(run.get("may_come_again", ()))
-        asked_again = {id_: (at_ms, last_ms) for id_, at_ms, last_ms in run.get("asked_again", ())}
+        reported_at_wipe_ms = dict(run["reported_at_wipe"]) if "reported_at_wipe" in run else None
         wanted = [Wanted._make(each) for each in run.get("stand_ins_wanted", ())]
         outlived_wipe = frozenset(run.get("outlived_wipe", ()))
     except (KeyError, TypeError) as error:
         raise ScenarioError.at(folder, None, f"one of its JSON files is malformed: {error}") from None
     memory = read_rows(folder / "memory.csv", ["node", "peak_ram_bytes", "peak_flash_bytes"])
+    afresh = _reports_apart(folder / AFRESH)
     return Record(
         folder=folder,
         strategy=strategy,
@@ -229,7 +231,7 @@ def read_record(folder: Path) -> Record:
         program_failures=run.get("program_failures", 0),
         admissions=admissions,
         history=history,
-        reports=_read_reports(folder / "reports.parquet"),
+        reports=sorted([*_read_reports(folder / "reports.parquet"), *afresh], key=lambda each: each.report),
         has_gaps="gaps" in pq.read_schema(folder / "reports.parquet").names,
         saved=_read_parquet(folder / "saved.parquet", ["node", "ts"]),
         peaks_bytes={
@@ -238,7 +240,8 @@ def read_record(folder: Path) -> Record:
         },
         owed_again_ms=owed_again_ms,
         outlived_wipe=outlived_wipe,
-        asked_again=asked_again,
+        reported_at_wipe_ms=reported_at_wipe_ms,
+        afresh=frozenset(report.report for report in afresh),
         may_come_again_ms=may_come_again_ms,
         stand_ins=_reports_apart(folder / STAND_INS),
         stand_ins_wanted=wanted,

@@ -53,7 +53,7 @@ class ResultCheck:
             if stray := record.reports_with_rows(name) - own:
                 yield Violation(Promise.EXACT, f"{name}: has rows under report {min(stray)}, not its own")
         for version in (_kept(each, record.removed_before_ms) for each in history.versions):
-            yield from windows.check_order(version)
+            yield from windows.check_order(version, record.afresh)
             yield from windows.check_revisions(version.reports)
             yield from windows.check_deadlines(version, settings, self._outages)
             yield from stand_ins.check_made(version, record, settings, self._outages)
@@ -208,7 +208,7 @@ def _kept(version: Version, from_ms: int) -> Version:
 
 def _with_all_windows(version: Version) -> Version:
     """With those that are owed again."""
-    on_request_ms = version.on_request_ms.intersection(report.window_start for report in version.reports)
-    if not (again_ms := version.again_starts_ms | on_request_ms):
+    afresh_ms = version.afresh_ms.intersection(report.window_start for report in version.reports)
+    if not (again_ms := version.again_starts_ms | afresh_ms):
         return version
     return replace(version, allowed_starts_ms=sorted({*again_ms, *version.allowed_starts_ms}))

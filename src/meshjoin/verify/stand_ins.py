@@ -26,7 +26,7 @@ def as_versions(version: Version) -> Iterator[Version]:
             reports=reports,
             revised_until_ms=0,
             again_starts_ms=frozenset(),
-            on_request_ms=frozenset(starts_ms),
+            afresh_ms=frozenset(starts_ms),
         )
 
 

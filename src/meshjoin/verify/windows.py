@@ -5,7 +5,7 @@ These checks need only the reports. Who may be named is in `naming`, and the row
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from itertools import chain, pairwise
 
 from meshjoin.deployment import Settings
@@ -50,20 +50,23 @@ def check_publication(
         yield Violation(Promise.IN_ORDER, f"{query}: has {count} reports, but was not admitted")
 
 
-def check_order(version: Version) -> Iterator[Violation]:
-    reports = version.reports
+def check_order(version: Version, apart: Collection[int] = ()) -> Iterator[Violation]:
+    """The reports with the numbers in `apart` are in the folder for those that came afresh."""
+    reports, among_new_ms = version.reports, version.again_starts_ms - version.afresh_ms
     for report in reports:
-        is_allowed = report.window_start in version.allowed_starts_ms
-        is_allowed |= report.window_start in version.on_request_ms and report.reported_at >= version.asked_ms
-        if not (
-            is_allowed or report.window_start in version.again_starts_ms
-        ) or report.window_end != version.question.end_of(report.window_start):
+        if report.report in apart:
+            is_allowed = report.window_start in version.afresh_ms
+        else:
+            is_allowed = (
+                report.window_start in version.allowed_starts_ms or report.window_start in among_new_ms
+            )
+        if not is_allowed or report.window_end != version.question.end_of(report.window_start):
             yield Violation(Promise.IN_ORDER, f"{report.title}: this window is not owed")
         if report.reported_at < report.window_end:
             yield Violation(Promise.IN_ORDER, f"{report.title}: came before the window ended")
-    in_turn = (r for r in reports if r.revision == 0 and r.window_start not in version.on_request_ms)
+    in_turn = (r for r in reports if r.revision == 0 and r.window_start not in version.afresh_ms)
     again = (r for r in reports if r.revision == 0 and r.window_start in version.again_starts_ms)
-    for earlier, later in chain(pairwise(in_turn), pairwise(again) if version.asked_ms else ()):
+    for earlier, later in chain(pairwise(in_turn), pairwise(again) if version.afresh_ms else ()):
         if later.window_start <= earlier.window_start:
             yield Violation(Promise.IN_ORDER, f"{later.title}: came after {earlier.title}")
 
@@ -88,14 +91,13 @@ def check_deadlines(version: Version, settings: Settings, outages: Outages) -> I
     last_reported_ms = max(windows, default=-1)
     for start_ms in sorted({*version.again_starts_ms, *question.owed_starts_ms}):
         end_ms = question.end_of(start_ms)
-        asked_ms = version.asked_ms * (start_ms in version.on_request_ms)
-        due_ms = outages.base_has_had_ms(
-            max(asked_ms, outages.deadline_from_ms(end_ms)), settings.deadline_ms
-        )
+        due_ms = outages.base_has_had_ms(outages.deadline_from_ms(end_ms), settings.deadline_ms)
         if start_ms in windows:
             if (first := windows[start_ms][0]).reported_at > due_ms:
                 yield Violation(Promise.ON_TIME, f"{first.title}: {seconds(first.reported_at - due_ms)} late")
-        elif due_ms <= settings.finish_ms or (start_ms < last_reported_ms and not asked_ms):
+        elif due_ms <= settings.finish_ms or (
+            start_ms < last_reported_ms and start_ms not in version.afresh_ms
+        ):
             yield _never_reported(version, end_ms)
 
 

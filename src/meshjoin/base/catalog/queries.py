@@ -35,6 +35,7 @@ from meshjoin.query.sandbox.process import allowance
 from meshjoin.query.sql.statement import read_windows
 from meshjoin.query.windowing import Windowing
 from meshjoin.store.store import CatalogCopy, QueryRecord, Store, TableVersion
+from meshjoin.store.wiped import went_with_the_wipe
 
 INSTALL_MS = 120_000
 """A query owes no window that starts sooner than this after it was submitted. A changed table applies to
@@ -434,15 +435,8 @@ class Catalog:
         return entry
 
     def _went_with_the_wipe(self, record: QueryRecord) -> bool:
-        """A query that was dropped before a wipe's end owes no new window, until a reader asks.
-        One that was only replaced or paused goes on, whatever becomes of it afterwards."""
-        if record.dropped_ms is None or record.dropped_ms > self.wipe.ended_ms:
-            return False
-        for later in self.named(record.name):
-            if later.admitted and later.id > record.id and later.submitted_ms < (record.dropped_ms or 0):
-                record = later
-        has_ended = record.dropped_ms is not None and record.dropped_ms <= self.wipe.ended_ms
-        return has_ended and record.id not in self.wipe.outliving
+        """Its last windows are then reported afresh, and it owes no others."""
+        return bool(self.wipe.ended_ms) and went_with_the_wipe(record, self.named(record.name), self.wipe)
 
     def _is_over(self, record: QueryRecord) -> bool:
         """It surely owes nothing, so a start need not plan it. A season may leave thousands of those."""

@@ -58,7 +58,7 @@ from meshjoin.store.tables import (
     unpack_readings,
     wipe_of,
 )
-from meshjoin.store.wiped import stand_ins
+from meshjoin.store.wiped import afresh_up_to_ms, stand_ins
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -380,7 +380,18 @@ class Archive:
         return sorted(named & answerer.deployment.index_of.keys())
 
     def export(self, run_folder: Path) -> None:
-        write_results(run_folder, self.queries(), self.table_versions(), self._pages(), self.rows)
+        """What a wipe took is kept apart, so that each query goes on from its first unreported window."""
+        up_to_ms, afresh = afresh_up_to_ms(self.queries(), self.wipe()), list[Report]()
+
+        def new_in(page: list[Report]) -> list[Report]:
+            afresh.extend(each for each in page if each.window_start <= up_to_ms.get(each.query_id, -1))
+            return [each for each in page if each.window_start > up_to_ms.get(each.query_id, -1)]
+
+        write_results(
+            run_folder, self.queries(), self.table_versions(), map(new_in, self._pages()), self.rows
+        )
+        if afresh:
+            write_reports(run_folder / "afresh", [afresh], self.rows)
         if remade := self._read(lambda db: stand_ins(db, "true")):
             write_reports(run_folder / "stand-ins", [remade], self.rows)
 

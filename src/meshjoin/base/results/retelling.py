@@ -1,14 +1,13 @@
-"""Which of the windows that a wipe took are made again, and when. Few are, until a reader turns up.
+"""Which of the windows that a wipe took are made again, and when.
 
-One whose final word a reader lacks gets a stand-in: see `store.wiped`. Any other is reported *afresh*, to
-all: if a revision was still to come, or if its query was dropped before it had a report. Both kinds are
-fetched like incomplete windows, but behind those. The reader that lacks least goes first.
+One that was final gets a stand-in, once a reader lacks it: see `store.wiped`. Any other is reported *afresh*,
+to all and unasked: if a revision was still to come, or if its query was dropped before it had a report. Both
+kinds are fetched like incomplete windows, but behind those. The reader that lacks least goes first.
 """
 
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterator
-from contextlib import suppress
 from functools import partial
 from itertools import islice
 
@@ -18,8 +17,8 @@ from meshjoin.alarms import records
 from meshjoin.base.catalog import Catalog
 from meshjoin.base.results.examiner import Standing, Window
 from meshjoin.base.results.shelf import TURN_MS
-from meshjoin.store.store import Store, StoreError
-from meshjoin.store.wiped import ASKED, Asked, Key, LostReports, Unasked, is_reported, requests
+from meshjoin.store.store import Store
+from meshjoin.store.wiped import Key, LostReports, Unasked, is_reported, keys_of, requests
 
 AT_ONCE = 400  # windows of each kind
 
@@ -38,19 +37,15 @@ class Retelling:
         self._lost = lost = LostReports(self._catalog.wipe)
         self._asked_from = np.full(len(lost), -1)  # by place: that of the nearest reader which lacks it
         self._is_left, self._may_be_lacked = lost.has_stand_in.copy(), False
-        self._asked_ms: dict[int, int] = {}  # by the id of a text
-        self._afresh: set[Key] = set()  # that have yet to be opened
-        asked, watched = self._store.read(Asked.of), self._watched_texts()
-        for query_id, at_ms in asked.texts:
-            self._note_reader(at_ms, query_id)
-        for query_id in {each for query_ids, _ in watched for each in query_ids} - self._asked_ms.keys():
-            self._note_reader(self._catalog.wipe.ended_ms, query_id)
+        catalog, wipe = self._catalog, self._catalog.wipe
+        texts = (r.id for r in catalog.records if r.admitted and r.submitted_ms < wipe.ended_ms)
+        unfinished = keys_of(wipe.unsettled_ms) | keys_of({id_: catalog.cut_short(id_) for id_ in texts})
+        self._afresh = {key for key in unfinished if not self._is_reported(key)}  # that have yet to be opened
         for query_id, (place, _) in self._store.read(requests).items():
             self._asked_from[lost.lacked_from(place, [query_id])], self._may_be_lacked = place, True
-        in_transit = Unasked.IN_TRANSIT.keys_in(self._catalog.wipe)
-        self._lead_ins = in_transit | {key for texts in watched for key in self._beside_the_unjudged(*texts)}
-        self._want(self._lead_ins)
-        self._is_saved = len(self._asked_ms) == len(asked.texts)
+        self._lead_ins = {key for texts in self._watched_texts() for key in self._beside_the_unjudged(*texts)}
+        self._lead_ins |= Unasked.IN_TRANSIT.keys_in(wipe)
+        self._want(self._lead_ins | Unasked.AWAITED.keys_in(wipe))
 
     def _watched_texts(self) -> list[tuple[list[int], int]]:
         """An alarm rule is a reader, which had judged all that was published. Each has its query's texts, and
@@ -83,19 +78,21 @@ class Retelling:
 
     @property
     def has_work(self) -> bool:
-        return bool(self.untold or self._afresh) or self._may_be_lacked or not self._is_saved
+        return bool(self.untold or self._afresh) or self._may_be_lacked
 
-    def ask(self, now_ms: int, query_ids: Collection[int], place: int, until: int | None = None) -> None:
+    def queries_behind(self) -> set[str]:
+        """The names, in lower case, of those with windows that have yet to be reported afresh."""
+        opened = (window for window in self.untold if _is_untold(window) and not window.stand_in)
+        ids = {query_id for query_id, _ in self._afresh} | {window.entry.record.id for window in opened}
+        return {r.name.lower() for r in self._catalog.records if r.id in ids} if ids else set()
+
+    def ask(self, query_ids: Collection[int], place: int, until: int | None = None) -> None:
         """For a reader of these texts. It asks again for as long as it waits."""
         is_lacked = np.isin(self._lost.query_ids, list(query_ids)) & (self._asked_from < place)
         self._asked_from[place:until][is_lacked[place:until]], self._may_be_lacked = place, True
-        for query_id in set(query_ids) - self._asked_ms.keys():
-            self._note_reader(now_ms, query_id)
-        self._save()
 
     def open_more(self, now_ms: int) -> list[Window]:
         """Call it in each step in which there is work."""
-        self._save()
         self.untold = {window: at_ms for window, at_ms in self.untold.items() if _is_untold(window)}
         windows = [*islice(self._next_stand_ins(), AT_ONCE), *islice(self._next_afresh(), AT_ONCE)]
         self.untold |= dict.fromkeys(windows, now_ms)
@@ -143,12 +140,6 @@ class Retelling:
             elif window is own[-1]:
                 yield own.pop()
 
-    def _note_reader(self, now_ms: int, query_id: int) -> None:
-        self._asked_ms[query_id], self._is_saved = now_ms, False
-        starts_ms = *self._catalog.wipe.unsettled_ms.get(query_id, ()), *self._catalog.cut_short(query_id)
-        self._afresh.update((query_id, start_ms) for start_ms in starts_ms)
-        self._want({key for key in Unasked.AWAITED.keys_in(self._catalog.wipe) if key[0] == query_id})
-
     def _want(self, keys: Collection[Key]) -> None:
         """Their stand-ins, whatever any cursor says."""
         lost = self._lost
@@ -172,8 +163,7 @@ class Retelling:
         if all(window.stand_in for window in self.untold):
             for key in sorted(self._afresh, key=lambda key: key[::-1]):
                 self._afresh.remove(key)
-                if not self._is_reported(key):
-                    yield self._window(key)
+                yield self._window(key)
 
     def _is_reported(self, key: Key) -> bool:
         return self._store.read(partial(is_reported, key=key))
@@ -188,12 +178,6 @@ class Retelling:
             stand_in=stand_in,
             is_lead_in=key in self._lead_ins,
         )
-
-    def _save(self) -> None:
-        if not self._is_saved:
-            with suppress(StoreError):
-                self._store.put_state(ASKED, Asked(list(self._asked_ms.items())))
-                self._is_saved = True
 
 
 def _is_untold(window: Window) -> bool:

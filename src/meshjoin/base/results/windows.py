@@ -96,7 +96,15 @@ class Windows:
         incomplete.add(windows)
         incomplete.note_unrevised(windows)
         self._first = FirstReports(
-            catalog, publisher, self.deadlines, self.dossier, self.examiner, incomplete, turn, self._has_read
+            catalog,
+            publisher,
+            self.deadlines,
+            self.dossier,
+            self.examiner,
+            incomplete,
+            self.retelling,
+            turn,
+            self._has_read,
         )
         self._revisions = Revisions(
             self._deployment, self.dossier, self.examiner, incomplete, self.retelling, turn

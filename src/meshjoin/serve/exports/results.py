@@ -8,8 +8,9 @@ has an earlier revision, which is incomplete. So nothing passes for complete tha
 import heapq
 import sqlite3
 from collections.abc import Collection, Iterable, Iterator, Sequence
-from functools import partial
+from functools import cached_property, partial
 from itertools import groupby
+from operator import attrgetter
 from typing import NamedTuple
 
 import numpy as np
@@ -25,6 +26,7 @@ from meshjoin.serve.exports.model import TIME, CannotExport, Layout, Series, des
 from meshjoin.serve.exports.texts import as_type, common_type, fits_a_double, is_number, terms_of
 from meshjoin.serve.results import Results
 from meshjoin.store.tables import QueryRecord, Report
+from meshjoin.store.wiped import stand_ins
 
 PAGE_WINDOWS = 2_000
 TABLE_ROWS = 20_000
@@ -60,6 +62,7 @@ class ResultsExport:
         by_text = {sql: read_windows(sql, settings.start_unix_ms) for sql in {each.sql for each in records}}
         self._windows = {record.id: by_text[record.sql] for record in records}
         self._terms = terms_of(records, self._windows, settings, end_ms)
+        self._stand_ins = results.archive.read(lambda db: stand_ins(db, "true ORDER BY report"))
         self._ids = [id_ for id_ in self._windows if any(self._reports(id_, 1))] or [records[-1].id]
         self._schemas = {id_: self._own_schema(id_) for id_ in self._ids}
         self._stations: dict[int, pa.Table] = {}  # by the version of the fleet
@@ -160,9 +163,22 @@ class ResultsExport:
                 if starts_ms := _starts_ms(windows, *span):
                     yield _Window(starts_ms[0], windows.end_of(starts_ms[1]), status)
 
-    def _reports(self, query_id: int, at_once: int = PAGE_WINDOWS) -> Iterator[Report]:
-        """The last word on each window, as it was when the export began."""
+    @cached_property
+    def starts_ms(self) -> dict[int, tuple[int, int]]:
+        """By the id of each text: of its first and its last window in the span."""
+        return {id_: _starts_ms(windows, *self._span) or (0, -1) for id_, windows in self._windows.items()}
 
+    def _reports(self, query_id: int, at_once: int = PAGE_WINDOWS) -> Iterator[Report]:
+        """The last word on each window, as it was when the export began. It may be a stand-in."""
+        first_ms, last_ms = self.starts_ms[query_id]
+        remade = (
+            r for r in self._stand_ins if r.query_id == query_id and first_ms <= r.window_start <= last_ms
+        )
+        start_of = attrgetter("window_start")
+        both = heapq.merge(sorted(remade, key=start_of), self._chained(query_id, at_once), key=start_of)
+        return ([*reports][-1] for _, reports in groupby(both, start_of))
+
+    def _chained(self, query_id: int, at_once: int) -> Iterator[Report]:
         def read(first_ms: int, db: sqlite3.Connection) -> list[Report]:
             sql = """SELECT * FROM reports WHERE report IN (
                 SELECT max(report) FROM reports WHERE query_id = ? AND window_start BETWEEN ? AND ?
@@ -173,7 +189,7 @@ class ResultsExport:
                 raise sqlite3.DatabaseError("an index leads to the wrong report")
             return [page[start_ms] for start_ms in sorted(page)]
 
-        first_ms, last_ms = _starts_ms(self._windows[query_id], *self._span) or (0, -1)
+        first_ms, last_ms = self.starts_ms[query_id]
         while page := self._results.archive.read(partial(read, first_ms)):
             yield from page
             first_ms = page[-1].window_start + 1

@@ -1,4 +1,4 @@
-"""Readings and results over a span. They are read from the store, so the base's loop has no part."""
+"""Readings and results over a span. They are read from the store, and do not wait for the base's loop."""
 
 from collections.abc import Callable, Sequence
 from contextlib import suppress
@@ -18,6 +18,7 @@ from meshjoin.serve.moments import TIMES, moment_ms
 from meshjoin.serve.processes.line import HungUp
 from meshjoin.serve.routes.needs import ANY_TOKEN, Served, problems
 from meshjoin.serve.routes.reports import LARGEST_NUMBER, REMOVED
+from meshjoin.serve.schemas import FETCHING
 from meshjoin.serve.turns import Download
 
 ASKING_THE_TIME_S = 5.0  # an export goes on even if the base's process is frozen
@@ -118,8 +119,17 @@ def export_results(
         list[str], Query(default_factory=list, description="For `pi-xml`: the columns that name a location.")
     ],
 ) -> Response:
-    """Each window that ends after the span's start and by its end, as its latest report has it."""
+    """Each window that ends after the span's start and by its end, as its latest report has it.
+
+    With the header `Meshjoin-Fetching`, a wipe took some of them, and they are being made again."""
     records = [r for r in backend.archive.queries() if r.admitted and r.name.lower() == name.lower()]
     if not records:
         raise HTTPException(404, f"no query called {name} has run")
-    return send(ResultsExport(backend.results, records, *span_ms), place)
+    export = ResultsExport(backend.results, records, *span_ms)
+    awaited = [
+        id_ for id_, starts_ms in export.starts_ms.items() if backend.arrears.ask_for_span(id_, *starts_ms)
+    ]
+    response = send(export, place)
+    if awaited:
+        response.headers[FETCHING] = "true"
+    return response

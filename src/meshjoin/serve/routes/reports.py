@@ -118,7 +118,6 @@ def latest_reports(
     ] = False,
 ) -> Response:
     """The most recent reports, oldest first."""
-    backend.arrears.note_reader(query)
     latest = backend.archive.latest_words if windows else backend.archive.latest_reports
     return _listed(backend, latest(query or None, limit))
 
