@@ -15,7 +15,6 @@ import zlib
 from base64 import b64decode, b64encode
 from collections.abc import Iterable, Mapping, Sequence
 from enum import IntEnum
-from math import inf
 
 import numpy as np
 
@@ -104,14 +103,14 @@ def went_with_the_wipe(record: QueryRecord, named: Iterable[QueryRecord], wipe: 
     return has_ended and record.id not in wipe.outliving
 
 
-def afresh_up_to_ms(records: Sequence[QueryRecord], wipe: Wipe) -> dict[int, float]:
-    """By the id of a text: its reports in the chain came afresh if their windows start by then."""
-    ended = (
+def gone_with(wipe: Wipe, records: Sequence[QueryRecord]) -> set[int]:
+    """The ids of all such texts."""
+    return {
         each.id
-        for each in records
-        if went_with_the_wipe(each, (r for r in records if r.name.lower() == each.name.lower()), wipe)
-    )
-    return {**wipe.reported_ms, **dict.fromkeys(ended if wipe.ended_ms else (), inf)}
+        for each in (records if wipe.ended_ms else ())
+        if each.admitted
+        and went_with_the_wipe(each, (r for r in records if r.name.lower() == each.name.lower()), wipe)
+    }
 
 
 def keys_of(starts_ms: Mapping[int, Iterable[int]]) -> set[Key]:

@@ -25,7 +25,7 @@ from meshjoin.base.results.answers import ADDED, PROVISIONAL, listing, unpacked
 from meshjoin.base.results.batches import PassingReadings, count_pairs, unpack_batches
 from meshjoin.base.results.chunks import OF_A_REPORT, readings_in
 from meshjoin.base.results.run_files import write_reports, write_results
-from meshjoin.deployment import Deployment
+from meshjoin.deployment import FOR_EVER_MS, Deployment
 from meshjoin.query.answers.answerer import Answerer
 from meshjoin.query.answers.pair_listing import PairListing
 from meshjoin.query.boxes import Readings
@@ -58,7 +58,7 @@ from meshjoin.store.tables import (
     unpack_readings,
     wipe_of,
 )
-from meshjoin.store.wiped import afresh_up_to_ms, stand_ins
+from meshjoin.store.wiped import gone_with, stand_ins
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -381,7 +381,8 @@ class Archive:
 
     def export(self, run_folder: Path) -> None:
         """What a wipe took is kept apart, so that each query goes on from its first unreported window."""
-        up_to_ms, afresh = afresh_up_to_ms(self.queries(), self.wipe()), list[Report]()
+        wipe, afresh = self.wipe(), list[Report]()
+        up_to_ms = wipe.reported_ms | dict.fromkeys(gone_with(wipe, self.queries()), FOR_EVER_MS)
 
         def new_in(page: list[Report]) -> list[Report]:
             afresh.extend(each for each in page if each.window_start <= up_to_ms.get(each.query_id, -1))

@@ -9,7 +9,7 @@ from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterator
 from functools import partial
-from itertools import islice
+from itertools import filterfalse, islice
 
 import numpy as np
 
@@ -18,7 +18,7 @@ from meshjoin.base.catalog import Catalog
 from meshjoin.base.results.examiner import Standing, Window
 from meshjoin.base.results.shelf import TURN_MS
 from meshjoin.store.store import Store
-from meshjoin.store.wiped import Key, LostReports, Unasked, is_reported, keys_of, requests
+from meshjoin.store.wiped import Key, LostReports, Unasked, gone_with, is_reported, keys_of, requests
 
 AT_ONCE = 400  # windows of each kind
 
@@ -37,15 +37,22 @@ class Retelling:
         self._lost = lost = LostReports(self._catalog.wipe)
         self._asked_from = np.full(len(lost), -1)  # by place: that of the nearest reader which lacks it
         self._is_left, self._may_be_lacked = lost.has_stand_in.copy(), False
-        catalog, wipe = self._catalog, self._catalog.wipe
-        texts = (r.id for r in catalog.records if r.admitted and r.submitted_ms < wipe.ended_ms)
-        unfinished = keys_of(wipe.unsettled_ms) | keys_of({id_: catalog.cut_short(id_) for id_ in texts})
-        self._afresh = {key for key in unfinished if not self._is_reported(key)}  # that have yet to be opened
+        wipe, self._cut_short = self._catalog.wipe, set[int]()  # the texts of which that is known
+        self._afresh = set(filterfalse(self._is_reported, keys_of(wipe.unsettled_ms)))  # yet to be opened
+        self.note_drops()
         for query_id, (place, _) in self._store.read(requests).items():
             self._asked_from[lost.lacked_from(place, [query_id])], self._may_be_lacked = place, True
         self._lead_ins = {key for texts in self._watched_texts() for key in self._beside_the_unjudged(*texts)}
         self._lead_ins |= Unasked.IN_TRANSIT.keys_in(wipe)
         self._want(self._lead_ins | Unasked.AWAITED.keys_in(wipe))
+
+    def note_drops(self) -> None:
+        """One that was ordered during the wipe arrives only after the load."""
+        ids = gone_with(self._catalog.wipe, self._catalog.records) - self._cut_short
+        self._afresh.update(
+            filterfalse(self._is_reported, keys_of({i: self._catalog.cut_short(i) for i in ids}))
+        )
+        self._cut_short |= ids
 
     def _watched_texts(self) -> list[tuple[list[int], int]]:
         """An alarm rule is a reader, which had judged all that was published. Each has its query's texts, and

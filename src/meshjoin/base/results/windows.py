@@ -184,6 +184,7 @@ class Windows:
     def open_ended(self, now_ms: int, end_ms: int, standing: Standing) -> None:
         """Opens those that ended by `end_ms`, shelves those past the horizon, and reopens shelved ones."""
         self._catalog.retire(now_ms)
+        self.retelling.note_drops()
         self._first.open_ended(end_ms)
         self._note_ageing(now_ms)
         self._change_shelf(now_ms, standing)
