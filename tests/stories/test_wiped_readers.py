@@ -1,6 +1,7 @@
 """After a wipe of the base, each reader gets just the windows whose last word it lacks, whenever it comes."""
 
 import json
+import shutil
 from random import Random
 
 import pyarrow as pa
@@ -192,8 +193,10 @@ def test_the_verifier_demands_the_windows_of_a_query_that_outlived_the_wipe():
     mesh.keeps_every_promise()
     facts = json.loads((path := mesh.folder / "run.json").read_text())
     path.write_text(json.dumps(facts | {"outlived_wipe": [entry.record.id]}))
-    violations = verify(mesh.scenario, mesh.folder, mesh.simulation.world.outages).violations
-    assert any("never reported" in violation.detail for violation in violations)
+    for complaint in "not owed", "never reported":  # they may not be kept apart either
+        violations = verify(mesh.scenario, mesh.folder, mesh.simulation.world.outages).violations
+        assert any(complaint in violation.detail for violation in violations)
+        shutil.rmtree(mesh.folder / "afresh", ignore_errors=True)
 
 
 def test_each_window_comes_again_by_the_text_that_it_had():
