@@ -23,7 +23,7 @@ The emulator, as the operator, gives back each lost report's number and window, 
 
 A stand-in cannot be revised, since its reader's cursor moves on. So three kinds of window are reported afresh, in the store's own sequence:
 
-- one that was still open at the wipe, and the last ones of a query that was dropped by then. Everyone lacks those. They come once their query has any reader;
+- one that was still open at the wipe, and the last ones of a query that was dropped by then. Everyone lacks those;
 - one whose stand-in lacked a source, once it is complete.
 
 The last is what is left of `wipe-repeats-a-window`, and [no reader that presents only a number can be spared it](lost-store.md#what-no-design-can-do). A mark on the repeat would not help: only a client that remembers its windows could use it, and that one needs none.
@@ -31,14 +31,10 @@ Two more kinds [have been ended](../bugs/store/wipe-repeats-final-windows.md).
 
 ## With no reader
 
-`7f35ebad` reports the open windows, and a dropped query's last ones, unasked. The tests of `wipe-before-the-first-reader` and `wipe-ends-a-dropped-query` then pass, and three saved trials with a wipe still hold. It was rejected, because the contract says the opposite:
+`7f35ebad` reported the open windows, and a dropped query's last ones, unasked. It was rejected, because the run's folder then had windows that the contract does not allow. [They now have a folder of their own](../bugs/store/wipe-waits-for-a-reader.md).
 
-- A query "goes on from the first window that had no report". On `creek-empty-disk`, with its first sleepers away from 600 s, the referee finds extra windows in five queries. Without the change every promise holds. The radio takes 16.2 J instead of 15.7.
-- A dropped query "owes nothing more", and two cases of `test_a_query_that_is_dropped_by_the_end_of_a_wipe_owes_nothing_more` fail.
-
-To write those windows into a folder of their own would satisfy the referee. That is not built.
-
-`wipe-reports-out-of-turn` still showed in that attempt. New windows could wait for the old ones, but only until their deadline, which is not built either. Beyond that nothing helps: one dead gauge can leave days of windows open, and the channel cannot bring their readings in three minutes. They must then come out of turn, or make new ones late, or name sources that have a route.
+Final windows are still made again only for a reader. So one that first asks after the run's end, when there is no mesh, gets 410: `reader-returns-after-the-end`.
+Readers with names used to find theirs waiting. But a name was only a guess that its owner would return, and [each way of guessing lost windows in silence](#options). To make all again unasked was built twice, and cost thousands of repeats' worth of air.
 
 ## Wrong turns
 
@@ -67,5 +63,5 @@ Fifteen complete windows came afresh with fewer rows, as sources had lost their 
 - A reader that lacks lost windows waits for them before it gets a new report. So does the first to start from 0 after a wipe, for the whole past. `lost=false` avoids that, and the console sends it.
 - Nothing is fetched before a reader comes. One that comes only after the run's end gets 410, where a named one used to find its windows waiting.
 - Store version 13. The list of lost reports is in the store and in `resume.log`.
-- `meshjoin verify` does not see stand-ins, and takes the base's word for what readers asked, so it would miss a base that forgot a request. The contract's referee objects to what is reported afresh, as it did.
+- `meshjoin verify` [at first](../bugs/verify/verify-trusts-a-wiped-base.md) did not see stand-ins, and took the base's word for what readers asked, so it would have missed a base that forgot a request.
 - An independent check found that this had loosened tests and the verifier. They demand again what they did, and what then fails is a known issue: a run with no reader, and the order of what comes afresh.

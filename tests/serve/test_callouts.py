@@ -16,6 +16,7 @@ from meshjoin.serve.callouts.wording import digest
 from meshjoin.serve.errors import Refused
 from tests.support.alerts import let_couriers_look, seconds_until_quiet
 from tests.support.floods import Floods
+from tests.support.known_issues import known_issue, promised
 from tests.support.receivers import Alertmanager, Mailbox, Webhook
 from tests.support.served import eventually
 
@@ -81,6 +82,13 @@ def test_so_does_one_that_came_and_went_while_alertmanager_was_away(mesh, manage
     manager.start()
     mesh.deliver()
     assert "extreme" in severities(manager) and 330 < seconds_until_quiet(mesh, manager, "wet") <= 370
+
+
+@known_issue("brief-alarm-fires-on")
+def test_but_no_alert_fires_after_its_alarm_has_ended(mesh, manager):
+    mesh.live("x..")
+    mesh.deliver()
+    promised((seconds := seconds_until_quiet(mesh, manager, "wet")) <= 30, seconds)
 
 
 def test_a_long_alarm_ends_at_once_even_if_the_bases_clock_is_ahead(mesh, manager, monkeypatch):

@@ -301,6 +301,16 @@ def test_a_reader_that_comes_after_the_end_is_told_of_windows_that_were_to_come_
     assert not any(ended.owed(last, "", 100))
 
 
+@known_issue("reader-returns-after-the-end")
+def test_and_one_that_was_behind_finds_its_windows_waiting():
+    reader = reader_at(mesh := in_a_storm(FLASH_FLOOD), 290)
+    wiped(mesh, 500).keeps_every_promise()
+    try:
+        assert Arrears(mesh.archive, print, lambda: True).owed(reader.got[-1].report, "", 100).stand_ins
+    except Removed as error:
+        promised(False, error)
+
+
 def test_the_verifier_demands_that_in_time_and_allows_it_only_apart_and_where_it_was_owed():
     mesh, _ = cut_off_at_a_wipe(1_200)
     mesh.keeps_every_promise()

@@ -13,3 +13,8 @@
 **Cost.** A short alarm's alert ends up to 6 minutes late, and a restart or a failed delivery begins that time anew.
 
 **Tried and failed.** Nothing.
+
+## What is left
+
+P82 says that an alert never fires after its alarm has ended, and this breaks it: `brief-alarm-fires-on`. The code before this fix kept P82, and broke P81, that people are told.
+No sender can keep both with Alertmanager's defaults. An alarm that is over when Alertmanager first looks at its group is either still firing, against P82, or is dropped unsent, against P81. To page nobody of a flood is the worse.
