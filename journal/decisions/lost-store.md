@@ -68,7 +68,7 @@ What came of that:
 | refuse named users' changes | [built](../bugs/store/removed-user-acts-before-the-receipt.md) |
 | lost rows for the asker alone, and no incomplete repeat | [built for wipes](../bugs/store/wipe-repeats-final-windows.md). For rollbacks it [failed](../bugs/store/lost-store-takes-back-complete-windows.md) |
 | confirm a change only while a gateway can take its receipt | built in `6d3665e5`, and rejected. A deployment with no gateway yet could not even drop a query, so two tests of `test_doubted_time.py` fail. Nor could one whose gateways are destroyed add another |
-| remove what no waiting window needs | not built, as the store would still grow without bound. Each new window over the dead node's table waits for it, and needs its partners' readings |
+| remove what no waiting window needs | [built, and rejected](../bugs/store/store-grows.md), as the store still grows without bound. Each new window over the dead node's table waits for it, and needs its partners' readings |
 | bring small changes back from the deposit | not built |
 
 ## What is left by choice

@@ -129,8 +129,9 @@ def test_a_query_that_is_dropped_by_a_wipes_end_goes_on_to_its_last_window_for_a
         wiped(mesh, at_s, for_s=40)
     for reader in readers:
         assert reader.catch_up().firsts_s() == list(range(240, 600, 30))
+        assert [(r.rows, r.status) for r in reader.got if r.window_start == 570_000] == [(9, "complete")]
     mesh.keeps_every_promise()
-    assert mesh.story_of(570) == [complete(rows=9)]
+    assert mesh.story_of(570) == [complete(rows=9)] * (len(wipes_s) == 1)  # a second wipe leaves a stand-in
 
 
 def test_a_query_that_was_dropped_long_before_still_owes_the_reports_that_nobody_had_read():

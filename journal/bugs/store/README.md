@@ -141,6 +141,7 @@
 | [empty-start-reports-by-the-first-fleet](empty-start-reports-by-the-first-fleet.md) | After `--start-empty`, windows lacked a gauge that had been added | No reports until a gateway connects. |
 | [stale-log-skips-the-wait-for-a-gateway](stale-log-skips-the-wait-for-a-gateway.md) | So they did when one of several bases was restored with its old log | The same. |
 | [wipe-repeats-final-windows](wipe-repeats-final-windows.md) | After a wipe, all readers got final windows again, some with fewer rows | A stand-in is replaced only once it is complete. |
+| [store-grows](store-grows.md) | A node that is gone, and is not retired, makes the store grow past `keep_days` | Open. |
 | [wipe-waits-for-a-reader](wipe-waits-for-a-reader.md) | A wipe's open windows waited for a reader, and then came out of turn | The first new windows wait, within their deadline. |
 | [memory-snapshot-keeps-its-vote](memory-snapshot-keeps-its-vote.md) | A machine that was taken back with its memory kept its vote (open in part) | A write a second for each member. |
 | [restored-audit-lacks-a-middle-term](restored-audit-lacks-a-middle-term.md) | A restored audit log lacked another base's term | The file is written anew. |

@@ -15,7 +15,7 @@
 
 **Test.** `tests/stories/test_wiped_readers.py`, from `test_a_query_that_is_dropped_by_a_wipes_end_reports_its_last_window_unasked` on; `test_base_disk.py::test_a_window_that_was_incomplete_at_a_wipe_is_still_revised`; and `tests/serve/test_arrears.py::test_an_export_has_the_windows_of_its_span_made_again_and_no_others`.
 
-Five tests took for granted that nothing comes without a reader. Those of the contract now hold the run's folder to it, and also say what the store must have.
+Six tests took for granted that nothing comes without a reader. Those of the contract now hold the run's folder to it, and also say what the store must have.
 
 **Cost.** The radio fetches those windows after every wipe: 3% more energy in one short run. The first new windows, and their alarms, can come up to three minutes after the wipe, where they came in seconds. That is their deadline.
 
