@@ -17,7 +17,7 @@
 
 Six tests took for granted that nothing comes without a reader. Those of the contract now hold the run's folder to it, and also say what the store must have.
 
-**Cost.** The radio fetches those windows after every wipe: 3% more energy in one short run. The first new windows, and their alarms, can come up to three minutes after the wipe, where they came in seconds. That is their deadline.
+**Cost.** The radio fetches those windows after every wipe, and the first new ones wait for them, with their alarms. On `creek-empty-disk`, with its first sleepers away from 600 s, 91 windows came afresh. The radio took 16.3 J instead of 15.7, and the first new reports came 122 s after the wipe instead of 62. Their deadline is 180 s. The referee finds every promise kept.
 
 ## What is left
 
