@@ -83,3 +83,4 @@
 | [timeline-is-empty-after-revisions](timeline-is-empty-after-revisions.md) | A console that was opened after many revisions hid a late flood | One more parameter. |
 | [battery-tile-is-green-in-a-later-season](battery-tile-is-green-in-a-later-season.md) | From the second season on, the tile of the batteries was always green | None. |
 | [console-shows-another-stations-rain](console-shows-another-stations-rain.md) | The console showed a moved gauge's rain at its new station | A new spelling cuts the page's past. |
+| [unnamed-null-clears-a-flood](unnamed-null-clears-a-flood.md) | A measure that turned NULL cleared a flood, if the text did not spell its name | Such a text has all its measures watched. |

@@ -24,6 +24,7 @@ from meshjoin.query.sandbox.process import QueryFailed
 from meshjoin.query.sandbox.session import Prepared, sandbox_of
 from meshjoin.query.sandbox.tables import partials_table
 from meshjoin.query.sandbox.ties import may_tie
+from meshjoin.query.sql.deciding import deciding_names
 from meshjoin.query.sql.lineage import origins_of
 from meshjoin.query.sql.scope import Scopes
 from meshjoin.query.sql.statement import read_select
@@ -111,10 +112,12 @@ class Answerer:
 
     @cached_property
     def deciding_names(self) -> set[str]:
-        """Of the columns that may decide whether there is a row: all but those that are only shown."""
-        return {
-            fold_case(each.name) for each in self.tree.find_all(exp.Column) if each.parent is not self.tree
+        """Of the measured columns that may decide whether there is a row."""
+        tables = self.deployment.settings.tables.items()
+        measured = {
+            fold_case(c.name) for name, t in tables if fold_case(name) in self.tables for c in t.columns
         }
+        return deciding_names(self.tree, measured) if self.query.fidelity >= Fidelity.CONDITIONS else measured
 
     def columns_showing(self, name: str) -> list[str]:
         """The columns of the answer that are some table's `node`, or a reading's `ts`."""
