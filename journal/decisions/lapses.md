@@ -35,6 +35,24 @@ On 60 `ragged` nodes with seed 5, under `path`, a rolling total and a rolling jo
 ## Columns
 
 A nullable column lapses in the same way, and also in any round or window in which all its values are NULL. The base takes that as a band whose column holds only NULL, so again no format of the store changes.
-A node tells only of columns that have had a value in its log, so a station that lacks one costs nothing.
+A node at first told only of columns that had had a value in its log, [which a wipe undid](../bugs/alarms/wiped-node-hides-a-null-measure.md). It now tells of all that the plan reads.
 
-Here alone a lapse goes beside its subtotal, just ahead of it in the same answer. To end the subtotal there would have days of readings fetched for a total of another column. If that one fact were lost and its neighbour not, the window would pass for quiet.
+A column's lapse at first went beside its subtotal, [and could be lost alone](../bugs/alarms/subtotal-arrives-without-its-null.md). Every lapse now goes inside, and no subtotal is cut at one.
+
+## Skips
+
+A total lacks what a skipped sample would have added. These were weighed on paper, and the last was built.
+
+| option | |
+|---|---|
+| lower the shortest lapse to two periods | every dry skip costs bytes, and a catchment of 20 gauges at 2% hardly ever has a clean window |
+| count what is a twentieth of the window | the one cloudburst in an hour is less than that |
+| clear only after more than a whole window | every daily alarm clears a day late, with sound sensors too |
+| fill the sample in, and answer again | needs a second answer for each window, and readings that the base lacks |
+| count a skip only beside a reading that adds | chosen: dry weather costs nothing, and an alarm clears once the rain has left its window |
+
+A skip is the seconds in which a sample was due. Between two readings it takes a gap of a period and a half, and at the edge of what is known, one period.
+The source tells of each pane's last, since it alone has the readings. Where the base has them, it uses the same function.
+The ledger marks the span. It could not do without that: blank rounds show it the dry skips of a slow sensor too.
+
+A skip only keeps an open alarm unknown, and [not for good](../bugs/alarms/short-lapse-clears-a-flood.md#what-is-left).

@@ -7,9 +7,10 @@ import pytest
 
 from meshjoin.alarms import records
 from meshjoin.alarms.model import Rule
+from meshjoin.base.evidence.intake import Intake
 from meshjoin.deployment import Column
 from meshjoin.scenario.model import Trace
-from tests.support.known_issues import known_issue, promised
+from meshjoin.wire.messages import Bounded
 from tests.support.mesh import STORM, Mesh, columns_of, deployment_of, summary
 
 GAUGE = 2
@@ -124,13 +125,39 @@ def test_the_last_seconds_of_a_long_lapse_count_too():
     assert story(mesh.run_to(1_800)) == ["raised", "unknown", "known"]
 
 
-@known_issue("wiped-node-hides-a-null-measure")
 def test_nor_does_one_whose_node_has_lost_its_flash():
     mesh = with_nullable_rain("SELECT node, mm FROM rain WHERE mm > 5", "TUMBLING (SIZE 30 SECONDS)")
     mesh.measure(at=[GAUGE], rain=NULL)
     assert story(mesh.run_to(1_500)) == ["raised", "unknown"]
     mesh.fault("wipe", GAUGE, for_s=5)
-    promised("cleared" not in (told := story(mesh.run_to(1_900))), told)
+    assert "cleared" not in story(mesh.run_to(1_900))
+    mesh.measure(at=[GAUGE], rain=0)
+    assert story(mesh.run_to(2_000))[-1] == "cleared"
+
+
+def test_a_station_that_lacks_a_column_is_excused_though_it_was_down_when_the_alarm_was_raised():
+    mesh = with_nullable_rain("SELECT node, mm FROM rain WHERE mm > 5", "TUMBLING (SIZE 30 SECONDS)")
+    mesh.measure(at=[GAUGE], rain=0)
+    mesh.run_to(1_440).fault("crash", 4, for_s=120)
+    mesh.run_to(1_470).measure(at=[GAUGE], rain=9)
+    mesh.run_to(1_700).measure(at=[GAUGE], rain=0)
+    assert story(mesh.run_to(1_900)) == ["raised", "cleared"] * 2
+
+
+def test_a_subtotal_cannot_arrive_without_the_lapse_of_its_column(monkeypatch):
+    def losing_bounds(intake, station, fact, take=Intake.take_fact):
+        return (
+            ()
+            if isinstance(fact, Bounded) and fact.end_ms - fact.start_ms > 60_000
+            else take(intake, station, fact)
+        )
+
+    mesh = with_nullable_rain(TOTAL.replace("GROUP", "WHERE mm IS NOT NULL GROUP"), TUMBLING)
+    mesh.measure(at=[GAUGE], rain=NULL)
+    monkeypatch.setattr(Intake, "take_fact", losing_bounds)
+    mesh.run_to(1_325).fault("partition", GAUGE, for_s=800)
+    assert story(mesh.run_to(2_390)) == ["raised", "unknown"]
+    assert mesh.reports(1_200)[-1].status == "complete"
 
 
 def test_a_column_that_a_station_never_had_excuses_no_other(monkeypatch):
@@ -149,7 +176,6 @@ def test_a_column_that_a_station_never_had_excuses_no_other(monkeypatch):
     assert story(mesh.run_to(700)) == ["raised", "unknown"]
 
 
-@known_issue("short-lapse-clears-a-flood")
 def test_a_window_that_lacks_only_its_last_two_samples_gives_no_all_clear():
     mesh = flood(TOTAL.replace("400", "40"), "TUMBLING (SIZE 1 MINUTES)", 1_360, 9_000)
-    promised("cleared" not in (told := story(mesh.run_to(1_500))), told)
+    assert "cleared" not in story(mesh.run_to(1_500))

@@ -2,7 +2,10 @@ import pytest
 
 from meshjoin.wire.batch import Batch, follow_batch, write_batch
 from meshjoin.wire.bits import BitReader, BitWriter, Malformed
-from meshjoin.wire.lapses import ALL, lapses_between, read_lapses, write_lapses
+from meshjoin.wire.facts import read_facts, write_facts
+from meshjoin.wire.lapses import ALL, SKIP, lapses_between, read_lapses, write_lapses
+from meshjoin.wire.messages import Subtotal, Subtotals
+from meshjoin.wire.model import Shape
 from tests.support.mesh import FLASH_FLOOD, columns_of
 
 
@@ -30,6 +33,13 @@ def test_lapses_cross_a_link_once_though_nothing_else_has_changed():
         sent = write_batch(out := BitWriter(), batch, plan, sent)
         read, heard = follow_batch(BitReader.of(out.to_bytes()), batch.end_ms, plan, heard)
         assert read == batch
+
+
+def test_a_subtotal_carries_its_own():
+    lapses = (0, 40_000, ALL), (5_000, 600_000, 2), (9_000, 10_000, SKIP)
+    facts = [Subtotal(7, 0, 600_500, 1, 3, (2, 18), lapses), Subtotals(7, 0, 600_000, 1, 3, b"rows", lapses)]
+    write_facts(out := BitWriter(), facts, 700_000)
+    assert read_facts(BitReader.of(out.to_bytes()), 700_000, Shape(10_000, 1)) == facts
 
 
 def test_none_can_begin_before_the_meshs_time():

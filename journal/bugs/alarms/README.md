@@ -58,11 +58,13 @@
 | [second-acknowledgement-loses-its-note](second-acknowledgement-loses-its-note.md) | A second acknowledgement was confirmed, and its note was not kept | None. |
 | [second-flood-is-untold-if-it-clears-first](second-flood-is-untold-if-it-clears-first.md) | Nobody was called for a second flood if its alarm cleared before the calm was proved | An open alarm also escalates for an old flood that is no worse, and for a match after 120 unknown windows. |
 | [sensor-that-dies-unseen-clears-a-flood](sensor-that-dies-unseen-clears-a-flood.md) | A sensor that died while its node was cut off gave the all-clear | A few bytes on the air for each lapse. |
+| [short-lapse-clears-a-flood](short-lapse-clears-a-flood.md) | A total that lacked a sample or two gave the all-clear | A day in 500 with ragged sensors. Such an alarm may clear two windows later. |
 | [shortened-alarm-loses-a-flood](shortened-alarm-loses-a-flood.md) | Shortening an alarm's window left minutes in no window, and a flood there untold | The flood is told only when the old window ends. One that both texts have can be told twice. |
 | [shower-after-a-late-calm-pages](shower-after-a-late-calm-pages.md) | One match after a calm that was proved late escalated the alarm | None. |
 | [slow-mail-server-gets-one-mail-for-ever](slow-mail-server-gets-one-mail-for-ever.md) | A slow receiver got one message for ever | A mail server that hangs holds its own mail for 2 minutes or more, where it was 15 s. |
 | [stale-removal-withdraws-unseen-flood](stale-removal-withdraws-unseen-flood.md) | The removal of a rule covered what its maker had not seen | `alarm remove` needs `--event` while alarms are open. |
 | [stopped-sensor-clears-a-total](stopped-sensor-clears-a-total.md) | A sensor that stopped in a flood gave the all-clear | Such an alarm stays open until the sensor reads again. |
+| [subtotal-arrives-without-its-null](subtotal-arrives-without-its-null.md) | A subtotal could arrive without word that its column was NULL | The wire's format. |
 | [twin-gateways-go-unnoticed](twin-gateways-go-unnoticed.md) | Nothing warned of two devices that dial as one gateway | None. |
 | [unnamed-act-covers-the-unseen](unnamed-act-covers-the-unseen.md) | An act that named no event covered an escalation that its maker had not seen | A bare `alarm ack N` is refused for an alarm that has got worse, even if its maker has seen that. |
 | [unread-windows-clear-a-late-flood](unread-windows-clear-a-late-flood.md) | Windows that had not read a place helped to clear its late flood | None. |
@@ -72,6 +74,7 @@
 | [wipe-forgets-another-texts-matches](wipe-forgets-another-texts-matches.md) | After a wipe, a run of matches did not reach from one text into the next | None. |
 | [wipe-joins-two-showers](wipe-joins-two-showers.md) | After a wipe, separate showers raised an alarm | None. |
 | [wipe-tells-a-flood-again](wipe-tells-a-flood-again.md) | After a wipe, a flood that had cleared is told again (open) | None. |
+| [wiped-node-hides-a-null-measure](wiped-node-hides-a-null-measure.md) | A node that lost its flash stopped saying that its measure was NULL | 5 bytes a batch for a station that lacks a column which is read. |
 | [wrong-cc-blocks-alarm-mail](wrong-cc-blocks-alarm-mail.md) | A mistyped cc repeated one mail for ever | Each copy needs a receiver of its own. |
 | [widened-receiver-is-not-greeted](widened-receiver-is-not-greeted.md) | A receiver that was widened heard nothing of the floods under way | Some events come again. |
 | [second-flood-hides-under-acknowledgement](second-flood-hides-under-acknowledgement.md) | A second flood hid under the first one's acknowledgement | None. |

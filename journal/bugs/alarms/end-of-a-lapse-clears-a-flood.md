@@ -6,7 +6,7 @@
 
 **Cause.** A lapse was cut to the window before it was measured.
 
-**Fix.** It is measured from its own start. For its first seconds there is no fix: when that window is reported, a sensor that has died looks just like a sound one that has skipped two samples. The default `clear_after` covers that.
+**Fix.** It is measured from its own start. For its first seconds there is no fix: when that window is reported, a sensor that has died looks just like a sound one that has skipped two samples. That was wrong: [two skipped samples can count too](short-lapse-clears-a-flood.md).
 
 **Test.** `tests/stories/test_lapses.py`: `test_the_last_seconds_of_a_long_lapse_count_too`.
 

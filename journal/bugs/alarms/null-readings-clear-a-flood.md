@@ -14,4 +14,4 @@
 
 The first form excused every column of a station that lacked any one. An independent check showed that, and it now goes by column (`test_a_column_that_a_station_never_had_excuses_no_other`).
 
-**Still open.** A node tells only of columns that have had a value in its log, so it stops after a wipe: `wiped-node-hides-a-null-measure`. No fix was built. To tell of every NULL column would cost each station that lacks one about 5 bytes in every batch, where a quiet branch takes one in all. It needs a set in the batch, coded against the round before.
+It also [stopped telling after a wipe](wiped-node-hides-a-null-measure.md).

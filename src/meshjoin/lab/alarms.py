@@ -3,9 +3,11 @@
 The model sees only the reports, and when each sensor truly sampled. It shares no code with the alarms, and
 cannot tell which sources matter to a place. So it is sure that a window is quiet only if that lacks nobody
 and has no lapse, and that it is in doubt if it lacks the place's own node, or has a long lapse of that.
+Under a sum or a count, a late sample may also put a clearing off, for as long as the manual says.
 For the rest it has hindsight: no revision may find a match in a window that has cleared an alarm.
 """
 
+import re
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
@@ -38,6 +40,7 @@ class AlarmTrial:
         self._scenario, self._simulation = scenario, simulation
         self._set_after: dict[str, int] = {}  # by query: the last report before it had its rule
         self._sources: dict[tuple[str, int], set[int]] = {}  # by query and text
+        self._adding: set[str] = set()  # the queries with a sum or a count
 
     def set_rules(self, now_ms: int) -> None:
         base = self._simulation.base
@@ -47,6 +50,8 @@ class AlarmTrial:
             if (text := (entry.record.name, entry.record.id)) not in self._sources:
                 stations = entry.deployment.stations
                 self._sources[text] = {stations[at].node for join in entry.joins for at in join.stations}
+                if re.search(r"\b(sum|count)\s*\(", entry.record.sql, re.IGNORECASE):
+                    self._adding.add(entry.record.name)
             if (name := entry.record.name) not in self._set_after and len(self._set_after) < MOST_RULES:
                 dice, nodes = Random(f"{name} {self._scenario.seed}"), entry.answerer.columns_showing("node")
                 columns = nodes or [each for each in entry.answerer.schema.names if each == "catchment"]
@@ -74,9 +79,10 @@ class AlarmTrial:
                 )
                 own = [event for event in events if event.alarm.rule == name]
                 read = {node for text, nodes in self._sources.items() if text[0] == name for node in nodes}
+                skipping = partial(self._skipping, read if name in self._adding else set())
                 problems += (
                     f"alarms: {name}: {each}"
-                    for each in check(rule, seen, own, partial(self._lapsed, read), lost_ms)
+                    for each in check(rule, seen, own, partial(self._lapsed, read), lost_ms, skipping)
                 )
         return problems + ["alarms: a rule was lost"] * (len(rules) < len(self._set_after))
 
@@ -98,6 +104,17 @@ class AlarmTrial:
                 must.add(node)
         return may, must
 
+    def _skipping(self, nodes: set[int], report: Report) -> set[int]:
+        """Those of which a sample was overdue at some time in its window."""
+        deployment, found = self._scenario.deployment, set()
+        for node in nodes & self._scenario.readings.keys():
+            ts, kind = self._scenario.readings[node].ts, deployment.stations[deployment.index_of[node]].kind
+            first, last = ts.searchsorted([report.window_start, report.window_end])
+            times_ms = [ts[first - 1] if first else -1, *ts[first:last], report.window_end]
+            if np.diff(times_ms).max() > deployment.settings.tables[kind].period_ms:
+                found.add(node)
+        return found
+
 
 @dataclass
 class _Window:
@@ -108,6 +125,7 @@ class _Window:
     cleared: set[Place] = field(default_factory=set)  # on this window's word
     lapsed: set[int] = field(default_factory=set)
     long_lapsed: set[int] = field(default_factory=set)
+    skipping: set[int] = field(default_factory=set)
 
     def is_quiet(self, place: Place) -> bool:
         is_whole = self.report.status == "complete" and not (self.report.no_reading or self.lapsed)
@@ -120,6 +138,7 @@ def check(
     events: Sequence[Event],
     lapsed_in: Callable[[Report], tuple[set[int], set[int]]],
     lost_ms: set[int],
+    skipping_in: Callable[[Report], set[int]],
 ) -> Iterator[str]:
     """Each report comes with the places of all its window's rows. A wipe took the windows that start at
     `lost_ms`, and no run reaches across one that has not been made again."""
@@ -134,6 +153,7 @@ def check(
         window = by_end.setdefault(report.window_end, _Window(report, set()))
         new, window.report, window.places = places - window.places, report, places
         window.lapsed, window.long_lapsed = lapsed_in(report)
+        window.skipping = skipping_in(report)
         windows = [by_end[end_ms] for end_ms in sorted(by_end)]
         last = windows[-rule.clear_after :]
         raised, cleared = (caused.pop((report.report, change), []) for change in ("raised", "cleared"))
@@ -176,7 +196,8 @@ def check(
         if len(last) == rule.clear_after and all(
             a.report.query_id == b.report.query_id for a, b in pairwise(last)
         ):
-            wrong |= {place: "was not cleared" for place in in_alarm if all(w.is_quiet(place) for w in last)}
+            over = (place for place in in_alarm if all(w.is_quiet(place) for w in last))
+            wrong |= {p: "was not cleared" for p in over if not any(_is_put_off(windows, w, p) for w in last)}
         if len([*_until_lost(windows[-rule.raise_after :], lost_ms)]) == rule.raise_after:
             matching = set.intersection(*(each.places for each in windows[-rule.raise_after :]))
             wrong |= dict.fromkeys(matching - in_alarm, "matches, and is not in alarm")
@@ -185,6 +206,16 @@ def check(
         f"{places} {change} by no report"
         for (_, change), places in caused.items()
         if change in ("raised", "cleared")
+    )
+
+
+def _is_put_off(windows: Sequence[_Window], window: _Window, place: Place) -> bool:
+    """By a skip within a window's length of the last match, or by a source that has skipped ever since."""
+    end_ms, length_ms = window.report.window_end, window.report.window_end - window.report.window_start
+    near_ms = max((w.report.window_end for w in windows if place in w.places | w.told), default=0) + length_ms
+    since = (w for w in windows if near_ms + length_ms <= w.report.window_end < end_ms)
+    return bool(
+        window.skipping.intersection(*({*w.skipping, *w.report.missing, *w.report.no_reading} for w in since))
     )
 
 

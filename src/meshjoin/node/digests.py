@@ -13,12 +13,14 @@ from typing import NamedTuple
 from meshjoin.digest import Digest, Row
 from meshjoin.net.pools import Pool
 from meshjoin.node.fragments import Fragments
+from meshjoin.node.lapses import last_skip, nulls_read
 from meshjoin.node.log import Log
 from meshjoin.wire.band import NOTHING
 from meshjoin.wire.bits import BitReader, BitWriter, Malformed
 from meshjoin.wire.digest_code import MOST_ROWS, Due, Known, read_digests, write_digests
 from meshjoin.wire.lapses import (
     LAPSE_BYTES,
+    SKIP,
     Lapses,
     lapses_in,
     longest,
@@ -148,9 +150,8 @@ class Digests:
         )
         least_ms = shortest_lapse_ms(plan.shape_of(source).period_ms)
         lapses = longest(united([each for own in pieces for each in own.lapses]))
-        lapses = telling(
-            tuple([e for e in lapses if e[1] - e[0] >= min(least_ms, max(end_ms - from_ms, 2_000))])
-        )
+        least_ms = min(least_ms, max(end_ms - from_ms, 2_000))
+        lapses = telling(tuple([e for e in lapses if e[1] - e[0] >= least_ms or e[2] == SKIP]))
         whole = Own((left, right, _joined_up(holes)), any(own.has_readings for own in pieces), lapses)
         return whole, pieces[-1].parts[:HOLES] if slice_ms else ()
 
@@ -199,13 +200,11 @@ class Digests:
             sorted({(max(first, start_ms), min(last, end_ms), int(lost)) for first, last, lost in found})
         )
         least_ms = min(shortest_lapse_ms(plan.shape_of(source).period_ms), end_ms - start_ms)
-        lapses = tuple(
-            [
-                each
-                for s in stretches
-                for each in lapses_in(s.readings, s.start_ms, s.end_ms, least_ms, self._log.nulls)
-            ]
-        )
+        nulls = nulls_read(plan, source, self._log)
+        lapses: Lapses = ()
+        for stretch in stretches:
+            lapses += lapses_in(stretch.readings, stretch.start_ms, stretch.end_ms, least_ms, nulls)
+            lapses += last_skip(plan, source, number, self._log, stretch, now_ms)
         at_edges = [each for each in lapses if each[0] == start_ms or each[1] == end_ms]
         return Own((left, right, holes), bool(readings), united([*at_edges, *longest(lapses)]))
 

@@ -17,6 +17,7 @@ from meshjoin.digest import GREATEST, LEAST, SUM, Digest, Form
 from meshjoin.net.pools import Budget
 from meshjoin.net.ports import NEVER
 from meshjoin.net.timing import next_multiple
+from meshjoin.node.columns import columns_read
 from meshjoin.query.code import Predicate, Program, Row, row_lengths
 from meshjoin.query.digest_join import DigestJoin, Function
 from meshjoin.wire import plan as records
@@ -267,6 +268,7 @@ class Fragments:
                 sources = members(sides[fragment.side])
                 groups = {s: firsts.setdefault(keys[s], s) if is_grouped else s for s in sources}
                 self.groups[number], self._among[number] = groups, sum(1 << g for g in set(groups.values()))
+        self.read, self.summed = columns_read(plan, [shape.columns for shape in shapes])
         alike: dict[tuple, int] = {}
         self._alike = [  # for each source, the first that has the same static values in its own predicates
             alike.setdefault((table, *(self._own[r[:2]].statics[s] for r in self._roles[table])), s)

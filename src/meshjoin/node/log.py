@@ -24,7 +24,7 @@ from typing import NamedTuple
 from meshjoin.deployment import NARROW_BITS, WIDE_BITS, Table, Values
 from meshjoin.net.dissemination import plan_area_bytes
 from meshjoin.net.ports import NEVER, Flash
-from meshjoin.wire.lapses import Lapses, lapses_in, shortest_lapse_ms, telling
+from meshjoin.wire.lapses import Lapses, Nulls, lapses_in, shortest_lapse_ms, telling
 from meshjoin.wire.model import Reading
 
 _MARK, _BOOT, _BLANK, _READING = range(4)
@@ -111,13 +111,12 @@ class _Ring:
 class Log:
     def __init__(self, flash: Flash, table: Table, flash_bytes: int, now_ms: int) -> None:
         self._ring = _Ring(flash, table, flash_bytes)
-        self._period_ms = table.period_ms
+        self.period_ms = table.period_ms
         lap_ms = horizon_ms(table, flash_bytes) // most_records_per_period(table)
         self._longest_pause_ms = _LAPS // 2 * lap_ms  # half, since boots take up records too
         self._no_values = (0,) * len(table.columns)
-        self._unmeasured = {at: column.null for at, column in enumerate(table.columns) if column.nullable}
-        self.nulls: dict[int, int] = {}  # of the columns that have had a value: only those can lapse
-        newest, position = max(self._intact(), default=(None, -1))
+        self.nulls = {at: column.null for at, column in enumerate(table.columns) if column.nullable}
+        newest, position = max(self._ring.intact(), default=(None, -1))
         self._written = (newest.lap if newest else 0) * self._ring.capacity + position + 1
         if newest and newest.kind == _MARK:
             self._written -= 2
@@ -153,7 +152,7 @@ class Log:
             if record is None or record.ts > from_ms:
                 joined = False
                 continue
-            if not joined or from_ms - record.ts > self._period_ms:
+            if not joined or from_ms - record.ts > self.period_ms:
                 finish()
                 until_ms = record.ts + 1
             from_ms, joined = record.ts, record.kind != _BOOT
@@ -179,25 +178,15 @@ class Log:
                 until_ms, may_have_lost = record.ts, record.kind == _BOOT
         return 0, until_ms, True
 
-    def lapses(self, stretch: Stretch, start_ms: int = 0, end_ms: int = NEVER) -> Lapses:
-        """In that part of it."""
+    def lapses(self, stretch: Stretch, nulls: Nulls, start_ms: int = 0, end_ms: int = NEVER) -> Lapses:
+        """In that part of it, and of those columns."""
         start_ms, end_ms = max(start_ms, stretch.start_ms), min(end_ms, stretch.end_ms)
         return telling(
-            lapses_in(stretch.readings, start_ms, end_ms, shortest_lapse_ms(self._period_ms), self.nulls)
+            lapses_in(stretch.readings, start_ms, end_ms, shortest_lapse_ms(self.period_ms), nulls)
         )
 
-    def _intact(self) -> Iterator[tuple[_Record, int]]:
-        for record, position in self._ring.intact():
-            self._note_measured(record)
-            yield record, position
-
-    def _note_measured(self, record: _Record) -> None:
-        if self._unmeasured and record.kind == _READING:
-            for at in [at for at, null in self._unmeasured.items() if record.values[at] != null]:
-                self.nulls[at] = self._unmeasured.pop(at)
-
     def _keep_mark_after_a_pause(self, now_ms: int) -> None:
-        if self._newest.kind == _MARK and now_ms - self._newest.ts > self._period_ms:
+        if self._newest.kind == _MARK and now_ms - self._newest.ts > self.period_ms:
             self._append(self._newest.ts, _BLANK, self._no_values)
 
     def _append(self, now_ms: int, kind: int, values: Values) -> None:
@@ -208,12 +197,11 @@ class Log:
         lap, position = divmod(number, self._ring.capacity)
         self._newest = _Record(ts, kind, values, lap % _LAPS)
         self._ring.write(position, self._newest)
-        self._note_measured(self._newest)
 
     def _seek(self, time_ms: int) -> int:
         """The number that follows a record of that time or soon after. Damage only makes it a later one."""
         low, high = max(self._written - self._ring.capacity, 0), self._written
-        if self._newest.ts - time_ms <= _PAGE_RECORDS * self._period_ms:
+        if self._newest.ts - time_ms <= _PAGE_RECORDS * self.period_ms:
             return high
         while high - low > _PAGE_RECORDS:
             middle = (low + high) // 2

@@ -17,6 +17,7 @@ from meshjoin.net.transport import Transport
 from meshjoin.node.digests import Digests, own_digests_bytes
 from meshjoin.node.fragments import Fragments, load_alone
 from meshjoin.node.join import add_digests, add_lapses, start_batch
+from meshjoin.node.lapses import last_skip, nulls_read, part_of
 from meshjoin.node.log import Log, Stretch, cut_at
 from meshjoin.node.subtotals import (
     LAST_MOMENT_MS,
@@ -30,7 +31,7 @@ from meshjoin.node.waves import pack
 from meshjoin.wire import band, series
 from meshjoin.wire.batch import Batch, Readings
 from meshjoin.wire.facts import held_bytes
-from meshjoin.wire.lapses import ALL, Lapses, longest, shortest_lapse_ms
+from meshjoin.wire.lapses import Lapses, longest, shortest_lapse_ms
 from meshjoin.wire.messages import (
     DIGESTS,
     READINGS,
@@ -221,6 +222,8 @@ class Source:
         is_banded = any(role.fragment.mode == Mode.BAND for role in plan.roles(number))
         batch = start_batch(plan, number, end_ms, readings, held if is_banded else None)
         add_lapses(batch, number, self._lapses(plan, stretches[0]))
+        if plan.summed:
+            add_lapses(batch, number, self._skips(plan, stretches[0], now_ms))
         if batch.blank or self._resumed_ms >= end_ms - plan.round_ms:
             add_lapses(batch, number, self._lapse_across(end_ms - plan.round_ms, end_ms, now_ms))
         if end_ms <= self._timed_until_ms:
@@ -235,7 +238,8 @@ class Source:
 
     def _lapses(self, plan: Fragments, due: Stretch) -> Lapses:
         """The round's own, and the longest of each due window. One with no reading shows by itself."""
-        if not (self.log.nulls or self.log.lapses(due)):
+        nulls = nulls_read(plan, self._number, self.log)
+        if not (nulls or self.log.lapses(due, nulls)):
             return ()
         round_ = due.end_ms - plan.round_ms, due.end_ms
         windows = {
@@ -247,8 +251,18 @@ class Source:
         found: Lapses = ()
         for span in windows | {round_}:
             if any(span[0] <= ts < span[1] for ts, _ in due.readings):
-                lapses = self.log.lapses(due, span[0], span[1])
+                lapses = self.log.lapses(due, nulls, span[0], span[1])
                 found += lapses if span == round_ else longest(lapses)
+        return found
+
+    def _skips(self, plan: Fragments, due: Stretch, now_ms: int) -> Lapses:
+        """Of each due window of totals."""
+        found: Lapses = ()
+        for number, side, fragment in plan.roles(self._number):
+            if (number, side) in plan.summed and not fragment.advance_ms:
+                for start_ms in plan.windows(fragment, due.end_ms):
+                    part = part_of(due, start_ms, start_ms + fragment.window_ms)
+                    found += last_skip(plan, self._number, number, self.log, part, now_ms)
         return found
 
     def _lapse_across(self, start_ms: int, end_ms: int, now_ms: int) -> Lapses:
@@ -256,8 +270,8 @@ class Source:
         and a window that the node knows nothing of may begin or end there."""
         from_ms = max(start_ms - 2 * shortest_lapse_ms(self._period_ms), 0)
         stretch = self.log.read(from_ms, end_ms, now_ms)[-1]
-        lapses = self.log.lapses(stretch) if stretch.readings else ()
-        return tuple(each for each in lapses if each[0] < start_ms < each[1] and each[2] == ALL)
+        lapses = self.log.lapses(stretch, {}) if stretch.readings else ()
+        return tuple(each for each in lapses if each[0] < start_ms < each[1])
 
     def _round_again(self, now_ms: int, page: FloodedRequest) -> Packed | None:
         """With no band, since it may have had another then. A follower that the base has had to call for is
@@ -357,7 +371,7 @@ class Source:
                 yield Hole(self._node, *self.log.hole_at(stretch.end_ms, now_ms))
             until_ms = stretch.start_ms
             if stretch.readings and band.contains(request.band, band.around(v for _, v in stretch.readings)):
-                for part in reversed(cut_at(stretch, lapses := self.log.lapses(stretch))):
+                for part in reversed(cut_at(stretch, lapses := self.log.lapses(stretch, self.log.nulls))):
                     has_lapsed = not part.readings or any(e[0] <= part.start_ms < e[1] for e in lapses)
                     bounds = band.around(v for _, v in part.readings) if has_lapsed else request.band
                     yield Bounded(self._node, part.start_ms, part.end_ms, bounds)

@@ -15,11 +15,12 @@ from collections.abc import Iterator
 from meshjoin.net.timing import next_multiple
 from meshjoin.node.fragments import Fragments
 from meshjoin.node.join import start_batch
-from meshjoin.node.log import Log, Stretch, cut_at
+from meshjoin.node.lapses import last_skip, nulls_read
+from meshjoin.node.log import Log, Stretch
 from meshjoin.wire.band import NOTHING, around
 from meshjoin.wire.batch import Batch, Output
 from meshjoin.wire.facts import held_bytes
-from meshjoin.wire.lapses import ALL, longest
+from meshjoin.wire.lapses import SKIP, Lapses, lapses_between, longest, united
 from meshjoin.wire.messages import Bounded, Fact, Hole, Subtotal, Subtotals
 from meshjoin.wire.model import Reading
 from meshjoin.wire.panes import RowWriter
@@ -64,10 +65,7 @@ def runs_of_subtotals(
     runs = _Runs()
     for end_ms in ends_ms:
         facts = list(subtotals(plan, source, log, end_ms, now_ms))
-        if {type(fact) for fact in facts} == {Subtotal, Bounded}:  # a lapse need not end the answer
-            for fact in facts:
-                runs.add(fact, plan)
-        elif not (facts and all(runs.extend(fact, plan) for fact in facts)):
+        if not (facts and all(runs.extend(fact, plan) for fact in facts)):
             break
         if runs.size_bytes >= room_bytes:
             break
@@ -94,7 +92,7 @@ def subtotals_of_span(
 def _facts_of_span(
     plan: Fragments, source: int, log: Log, span: tuple[int, int], now_ms: int
 ) -> Iterator[Subtotal | Bounded | Hole]:
-    """A stretch is cut only where a window is, and by `_parts`, so that no two subtotals overlap."""
+    """A stretch is cut only where a window is, so that no two subtotals overlap."""
     [(number, fragment)], node, until_ms = plan.running.items(), plan.nodes[source], span[1]
     size_ms = fragment.window_ms
     last_ms = next_multiple(until_ms - 1, size_ms)
@@ -107,30 +105,30 @@ def _facts_of_span(
         while until_ms > max(start_ms, span[0]):
             window_ms = next_multiple(until_ms - 1, size_ms) - size_ms
             at, from_ms = bisect_left(readings, (window_ms,)), max(window_ms, start_ms)
-            yield from _lapses_of_columns(node, log, stretch := Stretch(from_ms, until_ms, readings[at:]))
-            for part in reversed(_parts(log, stretch)):
-                if part.readings:
-                    row = _row(plan, source, (number, window_ms), part.readings)
-                    yield Subtotal(node, part.start_ms, part.end_ms, plan.checksum, number, row)
-                else:
-                    yield Bounded(node, part.start_ms, part.end_ms, NOTHING)
+            stretch = Stretch(from_ms, until_ms, readings[at:])
+            lapses = _lapses(plan, source, number, log, stretch, now_ms)
+            if _is_idle(stretch, lapses):
+                yield Bounded(node, from_ms, until_ms, NOTHING)
+            else:
+                row = _row(plan, source, (number, window_ms), stretch.readings)
+                yield Subtotal(node, from_ms, until_ms, plan.checksum, number, row, lapses)
             readings, until_ms = readings[:at], from_ms
         if until_ms <= span[0]:
             return
 
 
-def _parts(log: Log, stretch: Stretch) -> list[Stretch]:
-    """Of a stretch of one window. No subtotal may span its longest lapse, or the base might miss that."""
-    return cut_at(stretch, tuple([each for each in longest(log.lapses(stretch)) if each[2] == ALL]))
+def _lapses(plan: Fragments, source: int, number: int, log: Log, stretch: Stretch, now_ms: int) -> Lapses:
+    """Of a stretch of one window. They go inside its subtotal, so the base cannot have that without them."""
+    start_ms, end_ms, readings = stretch
+    lapses = longest(log.lapses(stretch, nulls_read(plan, source, log)))
+    skip = last_skip(plan, source, number, log, stretch, now_ms)
+    idle = lapses_between((), start_ms, end_ms, 2_000) if skip and not readings else ()
+    return united([*lapses, *skip, *idle])
 
 
-def _lapses_of_columns(node: int, log: Log, stretch: Stretch) -> Iterator[Bounded]:
-    """These only go beside the subtotal. To leave them out of it would have all their readings fetched."""
-    for start_ms, end_ms, column in longest(log.lapses(stretch)) if log.nulls else ():
-        if column != ALL:
-            yield Bounded(
-                node, start_ms, end_ms, around(v for ts, v in stretch.readings if start_ms <= ts < end_ms)
-            )
+def _is_idle(stretch: Stretch, lapses: Lapses) -> bool:
+    """So that there is no more to say than that it has no reading."""
+    return not stretch.readings and all(each[2] != SKIP for each in lapses)
 
 
 def _row(plan: Fragments, source: int, output: Output, readings: list[Reading]) -> tuple[int, ...]:
@@ -172,9 +170,9 @@ class _Runs:
         joined: Fact = fact._replace(end_ms=end_ms)
         if isinstance(fact, Subtotal):
             rows.add(fact.row)
-            joined = Subtotals(
-                fact.node, fact.start_ms, end_ms, fact.checksum, fact.fragment, rows.out.to_bytes()
-            )
+            later = (each for run in self.facts[at : at + 1] for each in getattr(run, "lapses", ()))
+            data, lapses = rows.out.to_bytes(), united([*fact.lapses, *later])
+            joined = Subtotals(fact.node, fact.start_ms, end_ms, fact.checksum, fact.fragment, data, lapses)
         self.facts[at : at + 1] = [joined]
         return True
 
@@ -202,22 +200,21 @@ def subtotals(plan: Fragments, source: int, log: Log, end_ms: int, now_ms: int) 
         if window[1] <= idle_until_ms:
             continue
         stretches = log.read(*window, now_ms)
-        if stretches == [(*window, [])]:  # no subtotal shows a dead sensor
+        if stretches == [(*window, [])] and not any(
+            last_skip(plan, source, number, log, stretches[0], now_ms) for number in numbers
+        ):
             yield Bounded(node, *window, NOTHING)
             idle_until_ms = window[1]
             continue
         afters_ms = window[0], *(each.end_ms for each in stretches)
         newest = list(zip(afters_ms, stretches, strict=False))[-MOST_STRETCHES:]
         for after_ms, stretch in newest:
-            start_ms, parts = stretch.start_ms, _parts(log, stretch)
+            start_ms, until_ms, readings = stretch
             if after_ms < start_ms <= end_ms - plan.round_ms and start_ms not in holes_until_ms:
                 holes_until_ms.add(start_ms)
                 yield Hole(node, *log.hole_at(after_ms, now_ms))
-            yield from _lapses_of_columns(node, log, stretch)
-            for from_ms, until_ms, readings in parts:
-                if len(parts) > 1 and not readings:
-                    yield Bounded(node, from_ms, until_ms, NOTHING)
-                    continue
-                batch = start_batch(plan, source, end_ms, tuple(readings), None)
-                for output in ((number, window[0]) for number in numbers):
-                    yield Subtotal(node, from_ms, until_ms, plan.checksum, output[0], _row_in(batch, output))
+            batch = start_batch(plan, source, end_ms, tuple(readings), None)
+            for number in numbers:
+                row = _row_in(batch, (number, window[0]))
+                lapses = _lapses(plan, source, number, log, stretch, now_ms)
+                yield Subtotal(node, start_ms, until_ms, plan.checksum, number, row, lapses)

@@ -87,13 +87,16 @@ class Program:
         self.run: Callable[[Row, Row], int] = _translate(self.code, int)
 
 
+def fields_read(code: bytes) -> tuple[set[int], set[int]]:
+    """Of the left and the right row. Raises ValueError."""
+    fields = list(_instructions(code))
+    return {at for tag, at in fields if tag is Tag.LEFT}, {at for tag, at in fields if tag is Tag.RIGHT}
+
+
 def row_lengths(code: bytes) -> tuple[int, int]:
     """The fewest fields that the left and the right row must have. Raises ValueError."""
-    fields = list(_instructions(code))
-    left, right = (
-        max((at + 1 for tag, at in fields if tag is side), default=0) for side in (Tag.LEFT, Tag.RIGHT)
-    )
-    return left, right
+    left, right = fields_read(code)
+    return max(left, default=-1) + 1, max(right, default=-1) + 1
 
 
 class _Entry(NamedTuple):

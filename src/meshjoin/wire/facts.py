@@ -11,6 +11,7 @@ from meshjoin.wire import series
 from meshjoin.wire.band import read_band, write_band
 from meshjoin.wire.bits import BitReader, BitWriter, Malformed, unwrap
 from meshjoin.wire.frame import CLOCK_SKEW_MS
+from meshjoin.wire.lapses import LAPSE_BYTES, Lapses, read_lapses, write_lapses
 from meshjoin.wire.messages import (
     DIGESTS,
     READINGS,
@@ -67,6 +68,7 @@ _KINDS = (
     Digested,
     Subtotals,
 )
+_HAS_LAPSES = 4_096  # in place of a fragment's number, which then follows them
 _ESCAPE = 15  # from this kind on, the rest of the number follows
 _NUMBERS = {kind: number for number, kind in enumerate(_KINDS)}
 _OF_A_PLAN = Subtotal, Digested, Subtotals
@@ -120,14 +122,16 @@ def size_bytes(fact: Fact) -> int:
     match fact:
         case Logged():
             return 3 + fact.series.length // 8
-        case Packed() | Digested() | Subtotals():
+        case Packed() | Digested():
             return 4 + len(fact.data)
+        case Subtotals():
+            return 4 + len(fact.data) + LAPSE_BYTES * len(fact.lapses)
         case Hello():
             return 3 + 3 * len(fact.heard) // 2
         case Present():
             return 4 + bool(fact.zone) + (fact.sources & ~(fact.sources << 1)).bit_count()
         case Subtotal():
-            return 3 + sum(2 + value.bit_length() // 4 for value in fact.row)
+            return 3 + sum(2 + value.bit_length() // 4 for value in fact.row) + LAPSE_BYTES * len(fact.lapses)
         case Alive() | Unplaced() | Spell() | Bounded() | Placed():
             return 2
     return 5
@@ -263,13 +267,27 @@ def _write_body(out: BitWriter, fact: Fact) -> None:
             for value in fact.values or ():
                 out.signed(value, 8)
         case Subtotal():
-            out.golomb(fact.fragment, 3)
+            _write_fragment(out, fact)
             out.golomb(len(fact.row), 1)
             for value in fact.row:
                 out.signed(value, 8)
         case Subtotals():
-            out.golomb(fact.fragment, 3)
+            _write_fragment(out, fact)
             out.blob(fact.data)
+
+
+def _write_fragment(out: BitWriter, fact: Subtotal | Subtotals) -> None:
+    if fact.lapses:
+        out.golomb(_HAS_LAPSES, 3)
+        write_lapses(out, fact.lapses, fact.end_ms)
+    out.golomb(fact.fragment, 3)
+
+
+def _read_fragment(source: BitReader, end_ms: int) -> tuple[int, Lapses]:
+    if (number := source.golomb(3)) != _HAS_LAPSES:
+        return number, ()
+    lapses = read_lapses(source, end_ms)
+    return source.golomb(3), lapses
 
 
 def _read_body(source: BitReader, kind: type, node: int, heading: tuple, shape: Shape) -> Fact:
@@ -297,7 +315,9 @@ def _read_body(source: BitReader, kind: type, node: int, heading: tuple, shape: 
         columns = source.count(1, MAX_COLUMNS)
         body = (tuple(source.within(8, VALUE_MIN, VALUE_MAX) for _ in range(columns)) or None,)
     elif kind is Subtotal:
-        body = source.golomb(3), tuple(source.signed(8) for _ in range(source.count(1, MOST_FACTS)))
+        number, lapses = _read_fragment(source, heading[1])
+        body = number, tuple(source.signed(8) for _ in range(source.count(1, MOST_FACTS))), lapses
     elif kind is Subtotals:
-        body = source.golomb(3), source.blob()
+        number, lapses = _read_fragment(source, heading[1])
+        body = number, source.blob(), lapses
     return kind(node, *heading, *body)

@@ -1,13 +1,14 @@
 """Lapses: spans in which a node ran, and its sensor took no reading for several samples on end, or gave only
-NULL in one column.
+NULL in one column. A *skip* is the moment of even one sample that is lacking beside one that adds to a total.
 
 A total, a flag or a band looks the same for a gauge that has stopped as for one that is dry. So whatever
 stands for a source's readings either has its lapses in it, or ends where one begins. The base cannot then
 have the one without the other. See journal/decisions/lapses.md.
 """
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 
+from meshjoin.deployment import Values
 from meshjoin.wire.bits import BitReader, BitWriter
 from meshjoin.wire.model import Reading
 from meshjoin.wire.series import MAX_COLUMNS
@@ -15,10 +16,13 @@ from meshjoin.wire.series import MAX_COLUMNS
 LEAST_SAMPLES, LEAST_MS = 3, 30_000  # a sound sensor may skip fewer
 LAPSE_BYTES = 6  # of RAM
 ALL = -1  # in place of a column: there is no reading
+SKIP = MAX_COLUMNS  # the same, where it would probably have added to a total
 
 Lapse = tuple[int, int, int]
 """Its start and end, on whole seconds, and its column."""
 Lapses = tuple[Lapse, ...]
+Edge = Reading | int
+"""Of a gap: a reading, or else the end of what is known."""
 Nulls = Mapping[int, int]
 """By column: what stands for NULL in it."""
 
@@ -53,6 +57,28 @@ def lapses_in(readings: Sequence[Reading], start_ms: int, end_ms: int, least_ms:
     return found
 
 
+def skip_reach_ms(period_ms: int) -> int:
+    """How far back a skip's neighbour is looked for. Any longer gap is sure to be told as a lapse."""
+    return 5 * shortest_lapse_ms(period_ms)
+
+
+def skip_between(before: Edge, after: Edge, period_ms: int, adds: Callable[[Values], bool]) -> Lapses:
+    """No reading lies between them."""
+    start_ms = before if isinstance(before, int) else before[0] + 1
+    end_ms = after if isinstance(after, int) else after[0]
+    beside = [each[1] for each in (before, after) if not isinstance(each, int)]
+    least_ms = period_ms + period_ms // 2 * (len(beside) == 2)  # between two, any less is only jitter
+    if end_ms - start_ms < least_ms or not any(map(adds, beside)):
+        return ()
+    due_ms = (
+        start_ms if isinstance(before, int) else before[0] + period_ms,
+        end_ms - (1 if isinstance(after, int) else period_ms),
+    )
+    first_s = max(min(due_ms) // 1000, -(-start_ms // 1000))
+    last_s = min(max(due_ms) // 1000 + 1, end_ms // 1000)
+    return ((1000 * first_s, 1000 * last_s, SKIP),) if first_s < last_s else ()
+
+
 def longest(lapses: Lapses) -> Lapses:
     """Of each column. One is enough to show that a window lacks samples."""
     return tuple({each[2]: each for each in sorted(lapses, key=lambda lapse: lapse[1] - lapse[0])}.values())
@@ -61,7 +87,9 @@ def longest(lapses: Lapses) -> Lapses:
 def telling(lapses: Lapses) -> Lapses:
     """Without those of a column that are only for want of readings."""
     blank = [each for each in lapses if each[2] == ALL]
-    return tuple([e for e in lapses if e[2] == ALL or not any(b[0] <= e[0] and e[1] <= b[1] for b in blank)])
+    return tuple(
+        [e for e in lapses if e[2] in (ALL, SKIP) or not any(b[0] <= e[0] and e[1] <= b[1] for b in blank)]
+    )
 
 
 def united(lapses: Iterable[Lapse]) -> Lapses:

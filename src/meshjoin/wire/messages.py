@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from meshjoin.deployment import Values
 from meshjoin.wire.band import Band
+from meshjoin.wire.lapses import Lapses
 from meshjoin.wire.series import Series
 
 QUALITY_STEPS = 16
@@ -153,6 +154,7 @@ class Subtotal(NamedTuple):
     checksum: int  # of the plan
     fragment: int
     row: tuple[int, ...]
+    lapses: Lapses = ()
 
 
 class Subtotals(NamedTuple):
@@ -164,6 +166,7 @@ class Subtotals(NamedTuple):
     checksum: int
     fragment: int
     data: bytes
+    lapses: Lapses = ()
 
 
 class Digested(NamedTuple):

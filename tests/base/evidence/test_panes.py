@@ -13,7 +13,7 @@ from meshjoin.base.evidence.rounds import Coverage, Stretch
 from meshjoin.query.model import TS_LIMIT_MS
 from meshjoin.query.windowing import HOUR_MS
 from meshjoin.store.store import Store
-from meshjoin.wire.lapses import ALL
+from meshjoin.wire.lapses import ALL, SKIP
 from meshjoin.wire.plan import Mode
 from tests.support.mesh import deployment_of, join_of, summary
 
@@ -106,6 +106,7 @@ def test_a_lapse_outlasts_the_readings_around_it(tmp_path):
     dossier, lapse = Dossier(DEPLOYMENT, store, 0), (3 * HOUR_MS - 299_000, 3 * HOUR_MS + 300_000)
     times = (ts for ts in range(0, END_MS, 10_000) if not lapse[0] <= ts < lapse[1])
     dossier.add_readings(1, 0, END_MS, [(ts, (1,)) for ts in times])
+    dossier.narrow(1, dossier.ledger.span_of(1, skip := (HOUR_MS + 1_000, HOUR_MS + 2_000, SKIP)))
     for end_ms in range(PANE_MS, END_MS + 1, PANE_MS):
         dossier.add_batch(Coverage(end_ms - 30_000, end_ms, BLOCKS, (1,), (), {}, {}, {}))
     save(dossier, store)
@@ -114,4 +115,5 @@ def test_a_lapse_outlasts_the_readings_around_it(tmp_path):
         each.forget_before(9 * HOUR_MS)
         assert not each.ledger.readings_of(1, 0, 9 * HOUR_MS)
         assert each.ledger.lapses(1, 0, END_MS) == ((*lapse, ALL),)
+        assert each.ledger.told_skips(1, 0, END_MS) == (skip,)
     store.close()

@@ -4,7 +4,7 @@ A report's alarms are written in its own transaction, so no kill can part them. 
 beforehand, beside the loop. An operator's change is one commit, or raises and changes nothing.
 """
 
-from collections.abc import Callable, Collection, Hashable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Hashable, Iterator, Mapping
 from contextlib import contextmanager
 from functools import cache, partial
 from itertools import pairwise
@@ -22,7 +22,7 @@ from meshjoin.alarms.receivers import Receivers
 from meshjoin.alarms.register import Cause, Register
 from meshjoin.alarms.timeline import Timeline
 from meshjoin.base.alarms.equipment import DEAD_SENSOR, Equipment
-from meshjoin.base.alarms.lapses import lapsed_sources, nulled_sources
+from meshjoin.base.alarms.lapses import skipped_in_flood, turned_null, with_lapses
 from meshjoin.base.alarms.places import (
     NARROWED,
     UNWATCHED,
@@ -302,42 +302,30 @@ class Alarms:
         if (earlier := timeline.get(0)) and report.failure and not query.is_summary:
             matches = earlier.matches  # a listing's rows stay true
         alarms = self._register.of(name)
-        lapsed = sorted(
-            lapsed_sources(entry, report, self._ledger()).union(earlier.lapsed if earlier else ())
-        )
-        known_nulled = map(tuple, earlier.nulled if earlier else ())
-        nulled = sorted(nulled_sources(entry, report, self._ledger()).union(known_nulled))
-        why_blind = self._blindness(entry, sighting, alarms, span, is_exercise, nulled)
-        doubts = sighting.doubts(report, lapsed, alarms, why_blind)
         before_ms = query.windows.end_of(query.windows.last_before(report.window_start))
+        finding = Finding(*window, before_ms, matches, (), {}, {}, {}, set())
+        finding = with_lapses(finding, entry, report, self._ledger(), earlier, timeline.get(-1))
+        why_blind = self._blindness(entry, sighting, alarms, span, is_exercise, finding)
+        traced, doubts = sighting.doubts(report, finding.lapsed, alarms, why_blind)
         is_running = any(each.record.name == name for each in self._catalog.running)
         known, _ = self._rules.get(name, (None, 0))
 
-        @cache
-        def view_of(
-            end_ms: int, query_id: int, *nulled: Sequence[int]
-        ) -> Callable[[Collection[Place]], dict[Place, str]]:
-            text = self._catalog.entry(query_id)
-            start_ms = text.query.windows.first_ending_from(end_ms)
-            text = text.with_leavers(start_ms)
-            dry = self._dry(rule, text)
-            why_blind = self._blindness(
-                text, dry, alarms, (start_ms, end_ms), self.exercises.touch(start_ms, end_ms), nulled
-            )
-            return partial(dry.unwatched, why_blind=why_blind)
+        views: dict[tuple[int, int], Callable[[Collection[Place]], dict[Place, str]]] = {}
 
-        def why_unwatched(finding: Finding, place: Place, alarm: Alarm) -> str | None:
+        def why_unwatched(seen: Finding, place: Place, alarm: Alarm) -> str | None:
             alarms[place] = alarm
-            return view_of(finding.end_ms, finding.query_id, *map(tuple, finding.nulled))([place]).get(place)
+            if seen[:2] not in views:
+                text = self._catalog.entry(seen.query_id)
+                its = text.query.windows.first_ending_from(seen.end_ms), seen.end_ms
+                dry = self._dry(rule, text := text.with_leavers(its[0]))
+                why_blind = self._blindness(text, dry, alarms, its, self.exercises.touch(*its), seen)
+                views[seen[:2]] = partial(dry.unwatched, why_blind=why_blind)
+            return views[seen[:2]]([place]).get(place)
 
         judge = Judge(
             self._register, cause, name, rule, timeline, partial(_site, entry, sighting), why_unwatched
         )
-        judge.take(
-            Finding(*window, before_ms, matches, *doubts, {}, {}, set(), lapsed, nulled),
-            is_running,
-            rule != known,
-        )
+        judge.take(finding._replace(traced=traced, doubts=doubts), is_running, rule != known)
 
     def _blindness(
         self,
@@ -346,7 +334,7 @@ class Alarms:
         alarms: Mapping[Place, Alarm],
         span: tuple[int, int],
         is_exercise: bool,
-        nulled: Sequence[Sequence[int]],
+        finding: Finding,
     ) -> Callable[[Place, bool], str | None]:
         """As `Sighting.doubts` takes it."""
         name = entry.record.name
@@ -361,15 +349,12 @@ class Alarms:
             return self._dry(sighting.rule, text.with_leavers(text.query.windows.first_ending_from(end_ms)))
 
         @cache
-        def nulled_since(end_ms: int) -> set[int]:
-            """A station that lacked the column all through that window had no part in its alarm."""
-            then = self._store.read(
-                lambda db: records.findings(
-                    db, name, sighting.rule, self._past(name, sighting.rule), ">", (end_ms, -1), 1
-                )
-            )
-            lacked = {(node, *column) for each in then for node, is_whole, *column in each.nulled if is_whole}
-            return {node for node, _, *column in nulled if (node, *column) not in lacked}
+        def first_from(end_ms: int) -> Finding | None:
+            rule, past = sighting.rule, self._past(name, sighting.rule)
+            found = self._store.read(lambda db: records.findings(db, name, rule, past, ">", (end_ms, -1), 1))
+            return found[0] if found else finding if end_ms > span[0] else None
+
+        nulled_since = cache(partial(turned_null, entry.deployment, finding, first_from))
 
         def why_blind(place: Place, is_traced: bool) -> str | None:
             if (alarm := alarms[place]).exercise is False and is_exercise:
@@ -386,7 +371,9 @@ class Alarms:
                 needed += successors(first)
             if any(begins_late(entry, span[0], nodes) for nodes in needed):
                 return "for a part of the window it had no source"
-            return sighting.why_nulled(place, nulled_since(alarm.since_ms)) if nulled else None
+            causes = dict.fromkeys(skipped_in_flood(finding, span[0], alarm), "skipped samples")
+            causes |= dict.fromkeys(nulled_since(alarm.since_ms), "a measure has turned NULL")
+            return sighting.why_lacking(place, causes)
 
         return why_blind
 

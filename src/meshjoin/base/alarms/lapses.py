@@ -1,22 +1,82 @@
-"""Which sources have lapsed in a window, though its report does not name them.
+"""Which sources have lapsed in a window, though its report does not name them, and which are excused.
 
 Over hours, a sensor that skips a sample now and then is sure to have a short lapse, and its alarm would never
-clear. So in a long window, one counts only from twice that length.
+clear. So in a long window, one counts only from twice that length. But a skip counts at any length.
 """
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from functools import partial
 
+from meshjoin.alarms.findings import Finding
+from meshjoin.alarms.model import Alarm
 from meshjoin.base.catalog import Entry
 from meshjoin.base.evidence.ledger import Ledger
-from meshjoin.deployment import Station
+from meshjoin.deployment import Deployment, Station, Values
+from meshjoin.query.answers.adding import adds_up
 from meshjoin.query.model import fold_case
 from meshjoin.store.store import Report
-from meshjoin.wire.lapses import ALL
+from meshjoin.wire.lapses import ALL, skip_between, skip_reach_ms
 
 LAPSE_SHARE = 20  # of a window, one part in so many
+PARTLY, WHOLLY, AS_BEFORE = range(3)  # how a column was NULL in a window. The last is of a named source
 
 
-def lapsed_sources(entry: Entry, report: Report, ledger: Ledger) -> set[int]:
+def with_lapses(
+    finding: Finding,
+    entry: Entry,
+    report: Report,
+    ledger: Ledger,
+    earlier: Finding | None,
+    before: Finding | None,
+) -> Finding:
+    """`earlier` is of the same window, whose evidence may have gone since, and `before` of the last one."""
+    named = {*report.missing, *report.no_reading}
+    lapsed, nulled = _lapsed_sources(entry, report, ledger), _nulled_sources(entry, report, ledger)
+    skipping = {*_skipping_sources(entry, report, ledger)}
+    runs = {node: since_ms for node, since_ms, _ in (before.skipped if before else ())}
+    if earlier:
+        lapsed.update(earlier.lapsed)
+        nulled.update(tuple(each) for each in earlier.nulled if each[1] != AS_BEFORE)
+        skipping.update(node for node, _, is_known in earlier.skipped if is_known)
+    if before:
+        nulled.update((node, AS_BEFORE, *at) for node, how, *at in before.nulled if how and node in named)
+    skipped = [(n, runs.get(n, finding.end_ms), n in skipping) for n in sorted(skipping | named & {*runs})]
+    return finding._replace(lapsed=sorted(lapsed), nulled=sorted(nulled), skipped=skipped)
+
+
+def turned_null(
+    deployment: Deployment, finding: Finding, first_from: Callable[[int], Finding | None], since_ms: int
+) -> set[int]:
+    """A spot that lacked the column all through the window that raised an alarm had no part in it. Nor had
+    a spot that got its first station later, and lacked the column from the start."""
+
+    def spot_of(node: int) -> tuple[object, ...]:
+        station = deployment.stations[deployment.index_of[node]] if node in deployment.index_of else None
+        return (station.kind, station.x, station.y) if station else (node,)
+
+    def is_excused(node: int, column: Sequence[int]) -> bool:
+        spot, added_ms = spot_of(node), deployment.fleet.added_ms[node]
+        if added_ms >= since_ms:
+            added_ms = min(ms for each, ms in deployment.fleet.added_ms.items() if spot_of(each) == spot)
+        then = first_from(max(since_ms, added_ms + 1))
+        lacked = (each for each, how, *at in (then.nulled if then else ()) if how and at == column)
+        return any(each == node or spot_of(each) == spot for each in lacked)
+
+    return {node for node, _, *column in finding.nulled if not is_excused(node, column)}
+
+
+def skipped_in_flood(finding: Finding, start_ms: int, alarm: Alarm) -> set[int]:
+    """The sources whose skips keep that alarm unknown: all, until a whole window has followed its last match.
+    After that, those that began in the flood and have had no window without one."""
+    near_ms = alarm.last_match_ms + (length_ms := finding.end_ms - start_ms)
+    return {
+        node
+        for node, since_ms, _ in (finding.skipped if finding.end_ms > alarm.since_ms else ())
+        if start_ms <= near_ms or alarm.since_ms < since_ms <= near_ms + length_ms
+    }
+
+
+def _lapsed_sources(entry: Entry, report: Report, ledger: Ledger) -> set[int]:
     """The nodes that took no reading in a part of it."""
     if report.window_end - report.window_start <= min(ledger.lapse_ms):
         return set()
@@ -25,19 +85,56 @@ def lapsed_sources(entry: Entry, report: Report, ledger: Ledger) -> set[int]:
     }
 
 
-def nulled_sources(entry: Entry, report: Report, ledger: Ledger) -> set[tuple[int, ...]]:
-    """Each node that gave only NULL in a deciding column, whether it did throughout, and that column."""
-    length_ms, names = report.window_end - report.window_start, entry.answerer.deciding_names
+def _nulled_sources(entry: Entry, report: Report, ledger: Ledger) -> set[tuple[int, ...]]:
+    """Each node that gave only NULL in a deciding column, how, and that column."""
+    names, added_ms = entry.answerer.deciding_names, entry.deployment.fleet.added_ms
     columns = {
         kind: [at for at, each in enumerate(table.columns) if each.nullable and fold_case(each.name) in names]
         for kind, table in entry.deployment.settings.tables.items()
     }
     return {
-        (station.node, longest_ms == length_ms, column)
+        (station.node, int(longest_ms >= _length_ms(report, added_ms[station.node])), column)
         for station in (_unnamed(entry, report) if any(columns.values()) else ())
         for column in columns[station.kind]
         if (longest_ms := _longest_ms(entry, report, ledger, station.node, column))
     }
+
+
+def _length_ms(report: Report, added_ms: int) -> int:
+    """Of the part of the window in which a source that was added then has served, in whole seconds."""
+    return (report.window_end - max(report.window_start, added_ms, 0)) // 1000 * 1000
+
+
+def _skipping_sources(entry: Entry, report: Report, ledger: Ledger) -> Iterator[int]:
+    """Those that have told of a skip, or whose readings show one, if the query adds them up."""
+    deployment, names = entry.deployment, entry.answerer.deciding_names
+    tables = deployment.settings.tables
+    nulls = {
+        kind: {
+            at: c.null if c.nullable else 0
+            for at, c in enumerate(table.columns)
+            if fold_case(c.name) in names
+        }
+        for kind, table in tables.items()
+    }
+    for station in _unnamed(entry, report) if adds_up(entry.answerer.tree) else ():
+        at, period_ms = deployment.index_of[station.node], tables[station.kind].period_ms
+        start_ms, end_ms = (
+            report.window_start,
+            min(report.window_end, entry.left_ms.get(at, report.window_end)),
+        )
+        from_ms = max(start_ms - skip_reach_ms(period_ms), deployment.fleet.added_ms[station.node])
+        shown = (
+            skip
+            for gap in ledger.gaps(at, from_ms, end_ms, period_ms)
+            for skip in skip_between(*gap, period_ms, partial(_adds, nulls[station.kind]))
+        )
+        if ledger.told_skips(at, start_ms, end_ms) or any(skip[1] > start_ms for skip in shown):
+            yield station.node
+
+
+def _adds(nulls: Mapping[int, int], values: Values) -> bool:
+    return any(values[at] not in (0, null) for at, null in nulls.items())
 
 
 def _unnamed(entry: Entry, report: Report) -> Iterator[Station]:

@@ -123,7 +123,7 @@ class Sighting:
         """As a `Finding` holds them. `why_blind` gives any other reason why a place in alarm is not watched,
         and is told whether its sources could be traced.
 
-        `lapsed` are as `lapsed_sources` gives them."""
+        `lapsed` are as a `Finding` holds them too."""
         traced, by_node, everywhere, *_ = self.reach
         if failure := report.failure or self.failure:
             return (), {(): f"the window has no answer: {failure}"}
@@ -164,12 +164,12 @@ class Sighting:
 
         return {place: why for place in places if (why := why_not(place))}
 
-    def why_nulled(self, place: Place, nodes: Collection[int]) -> str | None:
-        """If any of those, which have measured only NULL, could matter to it."""
+    def why_lacking(self, place: Place, causes: Mapping[int, str]) -> str | None:
+        """If any of those nodes could matter to it."""
         traced, by_node, everywhere, *_ = self.reach
         key = tuple(place[at] for at in traced)
-        own = [n for n in nodes if by_node is None or n in everywhere or key in by_node.get(n, ())]
-        return _lacking(own, dict.fromkeys(own, "a measure has turned NULL")) if own else None
+        own = [n for n in causes if by_node is None or n in everywhere or key in by_node.get(n, ())]
+        return _lacking(own, causes) if own else None
 
     def sources_at(self, place: Place) -> list[tuple[Use, Collection[int]]]:
         """For each use of a table that is traced. They include the leavers."""

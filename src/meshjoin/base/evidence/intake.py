@@ -18,7 +18,7 @@ from meshjoin.wire import series
 from meshjoin.wire.band import NOTHING, around, contains
 from meshjoin.wire.batch import Batch, Readings, since
 from meshjoin.wire.bits import Malformed
-from meshjoin.wire.lapses import Lapses
+from meshjoin.wire.lapses import SKIP, Lapses
 from meshjoin.wire.messages import Bounded, Digested, Hole, Logged, Subtotal, Subtotals
 from meshjoin.wire.model import Model
 from meshjoin.wire.panes import read_rows
@@ -92,6 +92,7 @@ class Intake:
         end_ms = next_multiple(fact.start_ms, fragment.window_ms)
         if not fact.start_ms < fact.end_ms <= end_ms or len(fact.row) not in (0, 1 + len(fragment.terms)):
             raise Malformed("a subtotal that does not fit its fragment")
+        self._take_lapses(station, fact.lapses)
         keys = (key for key, numbers in edition.serves.items() if fact.fragment in numbers)
         blocks = dict.fromkeys(keys, (fragment.mode, fragment.window_ms))
         stretch = Stretch(station, fact.start_ms, fact.end_ms, fact.row)
@@ -108,6 +109,7 @@ class Intake:
             or fact.end_ms % size_ms
         ):
             raise Malformed("subtotals that are not of a fragment's whole windows")
+        self._take_lapses(station, fact.lapses)
         ends_ms = range(fact.end_ms, fact.start_ms, -size_ms)
         for end_ms, row in zip(
             ends_ms, read_rows(fact.data, len(ends_ms), 1 + len(fragment.terms)), strict=True
@@ -214,7 +216,7 @@ class Intake:
     def _take_lapses(self, station: int, lapses: Lapses) -> None:
         """Raises Malformed."""
         for lapse in lapses:
-            if lapse[2] >= self._dossier.ledger.columns[station]:
+            if SKIP != lapse[2] >= self._dossier.ledger.columns[station]:
                 raise Malformed("a lapse of no column")
             self._dossier.narrow(station, self._dossier.ledger.span_of(station, lapse))
 

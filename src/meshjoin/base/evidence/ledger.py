@@ -8,7 +8,7 @@ that is proved once stays proved, whatever plan runs later.
 
 from array import array
 from bisect import bisect_left, bisect_right
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from itertools import compress, count
 from typing import NamedTuple
 
@@ -19,7 +19,17 @@ from meshjoin.net.ports import NEVER
 from meshjoin.planner import boxes as box
 from meshjoin.query.boxes import Readings
 from meshjoin.wire.band import NOTHING, Band, meet
-from meshjoin.wire.lapses import ALL, Lapse, Lapses, Nulls, lapses_between, shortest_lapse_ms, united
+from meshjoin.wire.lapses import (
+    ALL,
+    SKIP,
+    Edge,
+    Lapse,
+    Lapses,
+    Nulls,
+    lapses_between,
+    shortest_lapse_ms,
+    united,
+)
 from meshjoin.wire.model import Reading
 
 REMEMBERED_CHANGES = 20_000
@@ -32,6 +42,7 @@ class Span(NamedTuple):
     unseen: Band
     lost: bool = False  # the source's log has a hole here, so asking is no use
     was_down: bool = False  # and it is known to have saved nothing in it
+    is_skip: bool = False  # the source has said so: see `wire.lapses`
 
 
 class Ledger:
@@ -112,11 +123,11 @@ class Ledger:
         """Whether it is known to have been down at some moment of the span."""
         if station not in self._ever_down:
             return False
-        spans = self._spans[station]
-        within = spans[
-            bisect_right(spans, start_ms, key=_end_of) : bisect_left(spans, end_ms, key=_end_of) + 1
-        ]
-        return any(span.was_down and span.start_ms < end_ms for span in within)
+        return any(span.was_down for span in self._within(station, start_ms, end_ms))
+
+    def told_skips(self, station: int, start_ms: int, end_ms: int) -> Lapses:
+        skips = (span for span in self._within(station, start_ms, end_ms) if span.is_skip)
+        return tuple((max(span.start_ms, start_ms), min(span.end_ms, end_ms), SKIP) for span in skips)
 
     def unseen(self, station: int, start_ms: int, end_ms: int) -> list[Span]:
         """The parts of [start_ms, end_ms) in which the source may have readings that are not here."""
@@ -139,22 +150,29 @@ class Ledger:
         start_ms, end_ms, column = lapse
         bounds = enumerate(self.anything[station])  # a column's least value stands for NULL
         unseen = tuple((least, least if at == column else most) for at, (least, most) in bounds)
-        return Span(start_ms, end_ms, NOTHING if column == ALL else unseen)
+        return Span(start_ms, end_ms, NOTHING if column in (ALL, SKIP) else unseen, is_skip=column == SKIP)
+
+    def gaps(self, station: int, start_ms: int, end_ms: int, least_ms: int) -> Iterator[tuple[Edge, Edge]]:
+        """Those of at least that length beside a reading, in the parts of that span of which all are here."""
+        times = self._times[station]
+        if bisect_left(times, start_ms) == bisect_left(times, end_ms):
+            return
+        for from_ms, until_ms, _ in self._whole(station, start_ms, end_ms, ALL):
+            taken = times[bisect_left(times, from_ms) : bisect_left(times, until_ms)]
+            edges_ms = np.concatenate([[from_ms - 1], taken, [until_ms]]).astype(np.int64)
+            for at in np.flatnonzero(np.diff(edges_ms) > least_ms).tolist() if taken else ():
+                last_ms, next_ms = edges_ms[at : at + 2].tolist()
+                beside = self.readings_of(station, max(last_ms, from_ms), min(next_ms + 1, until_ms))
+                yield beside[0] if at else from_ms, beside[-1] if at < len(taken) else until_ms
 
     def lapses(self, station: int, start_ms: int, end_ms: int, column: int = ALL) -> Lapses:
         """As far as they lie in that span, and are known. The column must be nullable."""
-        spans, times, width = self._spans[station], self._times[station], self.width
+        times, width = self._times[station], self.width
         least_ms, null = self.lapse_ms[station], self.nulls[station].get(column)
         if column != ALL:
             least_ms = min(least_ms, end_ms - start_ms)
-        within = spans[
-            bisect_right(spans, start_ms, key=_end_of) : bisect_left(spans, end_ms, key=_end_of) + 1
-        ]
-        whole = (s for s in within if not s.lost and (not s.unseen or s.unseen[column][1] == null))
         found: Lapses = ()
-        for from_ms, until_ms, _ in united(
-            (max(s.start_ms, start_ms), min(s.end_ms, end_ms), column) for s in whole
-        ):
+        for from_ms, until_ms, _ in self._whole(station, start_ms, end_ms, column):
             if until_ms - from_ms >= least_ms:
                 first, last = bisect_left(times, from_ms), bisect_left(times, until_ms)
                 taken = np.array(times[first:last])
@@ -209,6 +227,19 @@ class Ledger:
             first, last = bisect_left(times, start_ms), bisect_left(times, end_ms)
             del times[first:last], self._values[station][first * width : last * width]
 
+    def _within(self, station: int, start_ms: int, end_ms: int) -> list[Span]:
+        spans = self._spans[station]
+        return spans[bisect_right(spans, start_ms, key=_end_of) : bisect_left(spans, end_ms, key=_start_of)]
+
+    def _whole(self, station: int, start_ms: int, end_ms: int, column: int) -> Lapses:
+        """The parts of that span of which every reading is here, or every one with a value in that column."""
+        null = self.nulls[station].get(column)
+        return united(
+            (max(each.start_ms, start_ms), min(each.end_ms, end_ms), column)
+            for each in self._within(station, start_ms, end_ms)
+            if not each.lost and (not each.unseen or each.unseen[column][1] == null)
+        )
+
     def _touch(self, station: int, start_ms: int, end_ms: int) -> None:
         self.version += 1
         self._changes.extend((station, start_ms, end_ms))
@@ -227,6 +258,10 @@ def lapses_among(times_ms: np.ndarray, start_ms: int, end_ms: int, least_ms: int
         for last_ms, next_ms in gaps
         for each in lapses_between((), last_ms + 1, next_ms, least_ms, column)
     )
+
+
+def _start_of(span: Span) -> int:
+    return span.start_ms
 
 
 def _end_of(span: Span) -> int:
@@ -249,6 +284,7 @@ def _overlay(spans: list[Span], new: Span) -> list[Span]:
                 meet(old.unseen, new.unseen),
                 old.lost or new.lost,
                 old.was_down or new.was_down,
+                old.is_skip or new.is_skip,
             ),
             old._replace(start_ms=max(old.start_ms, new.end_ms)),
         ]

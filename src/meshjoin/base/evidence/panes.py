@@ -97,6 +97,7 @@ def thin(ledger: Ledger, rounds: Rounds, totals: Sequence[LongTotal], hour_ms: i
         for column in (ALL, *ledger.nulls[at])
         for each in ledger.lapses(at, *span, column)
     ]
+    lapses += [(at, each) for at in thinned for each in ledger.told_skips(at, *span)]
     ledger.forget(np.flatnonzero(~kept).tolist(), *span)
     for station, lapse in lapses:
         ledger.narrow(station, ledger.span_of(station, lapse))
@@ -157,7 +158,7 @@ class SavedPanes:
         for station, span in self._spans:
             from_ms, until_ms = max(span.start_ms, start_ms), min(span.end_ms, end_ms)
             for hour_ms in _hours_ms(from_ms, until_ms):
-                if kept[hours_ms.index(hour_ms), station]:
+                if span.is_skip or kept[hours_ms.index(hour_ms), station]:
                     first_ms, last_ms = max(from_ms, hour_ms), min(until_ms, hour_ms + HOUR_MS)
                     ledger.narrow(station, Span(first_ms, last_ms, *span[2:]))
                 elif span.unseen:

@@ -1,0 +1,47 @@
+"""The lapses that a source owes beside a flag or a total, which would otherwise hide them."""
+
+from bisect import bisect_left
+from itertools import pairwise
+
+from meshjoin.deployment import Values
+from meshjoin.node.fragments import Fragments
+from meshjoin.node.log import Log, Stretch
+from meshjoin.wire.lapses import SKIP, Edge, Lapses, Nulls, skip_between, skip_reach_ms
+
+
+def nulls_read(plan: Fragments, source: int, log: Log) -> Nulls:
+    """Even a column that has no value in the log: that may have been wiped since it had one."""
+    read = plan.read[plan.table_of[source]]
+    return {at: null for at, null in log.nulls.items() if at in read} if log.nulls else log.nulls
+
+
+def part_of(stretch: Stretch, start_ms: int, end_ms: int) -> Stretch:
+    first, last = bisect_left(stretch.readings, (start_ms,)), bisect_left(stretch.readings, (end_ms,))
+    return Stretch(max(start_ms, stretch.start_ms), min(end_ms, stretch.end_ms), stretch.readings[first:last])
+
+
+def last_skip(plan: Fragments, source: int, number: int, log: Log, stretch: Stretch, now_ms: int) -> Lapses:
+    """Of that fragment's totals, in that stretch. One is enough to show that a window lacks samples."""
+    sides = [r.side for r in plan.roles(source) if r.number == number and plan.summed.get((number, r.side))]
+    if not sides:
+        return ()
+
+    def adds(values: Values) -> bool:
+        return any(
+            values[at] not in (0, log.nulls.get(at))
+            for role in plan.passes(source, values)
+            if role.number == number and role.side in sides
+            for at in plan.summed[number, role.side]
+        )
+
+    start_ms, end_ms, readings = stretch
+    edges: list[Edge] = [start_ms, *readings, end_ms]
+    if not readings or readings[0][0] - start_ms >= log.period_ms:
+        for earlier in log.read(max(start_ms - skip_reach_ms(log.period_ms), 0), start_ms, now_ms)[-1:]:
+            if earlier.end_ms == start_ms and earlier.readings:
+                edges[0] = earlier.readings[-1]
+    for after, before in pairwise(reversed(edges)):
+        for first_ms, last_ms, _ in skip_between(before, after, log.period_ms, adds):
+            if (first_ms := max(first_ms, start_ms + -start_ms % 1000)) < last_ms:
+                return ((first_ms, last_ms, SKIP),)
+    return ()

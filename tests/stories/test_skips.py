@@ -1,0 +1,79 @@
+"""A total that falls short for want of one sample gives no all-clear."""
+
+import pytest
+
+from meshjoin.alarms import records
+from meshjoin.alarms.model import Rule
+from tests.support.known_issues import known_issue, promised
+from tests.support.mesh import STORM, columns_of, summary
+
+GAUGE = 2
+TOTAL = "SELECT node, sum(mm) FROM rain GROUP BY node HAVING sum(mm) >= {mm}"
+JOINED = """SELECT r.node FROM rain r JOIN soil s ON ST_DWithin(r.pos, s.pos, 50)
+    WHERE r.mm > 5 GROUP BY r.node HAVING count(*) >= {pairs}"""
+MINUTE, TUMBLING = "TUMBLING (SIZE 1 MINUTES)", "TUMBLING (SIZE 10 MINUTES)"
+ROLLING = "HOPPING (SIZE 10 MINUTES, ADVANCE BY 1 MINUTES)"
+
+
+def story(mesh):
+    return [each.change for each in mesh.base.store.read(records.events) if each.alarm.rule == "wet"]
+
+
+def flood(select, window, skipped_s, samples, strategy="auto"):
+    """The place matches only with so many samples."""
+    mesh = columns_of("base", "relay", "rain soil", seconds=3_000)
+    for at_s in skipped_s:
+        mesh.not_sampling(GAUGE, at_s, at_s + 10)
+    select = select.format(mm=9 * samples, pairs=samples**2)
+    mesh.running(summary("wet", select, window), strategy=strategy).measure(**STORM)
+    mesh.base.alarms.set_rule(mesh.simulation.now_ms, "wet", Rule(place=["node"], clear_after=1))
+    assert story(mesh.run_to(1_260)) == ["raised"]
+    return mesh
+
+
+@pytest.mark.parametrize(
+    "fault", [None, ("partition", GAUGE), ("crash", 0)], ids=["heard", "cut off", "no base"]
+)
+@pytest.mark.parametrize(
+    "select, window, samples, strategy",
+    [
+        (TOTAL, MINUTE, 6, "auto"),
+        (TOTAL, ROLLING, 60, "auto"),
+        (TOTAL, TUMBLING, 60, "auto"),
+        (TOTAL, TUMBLING, 60, "ship-all"),
+        (JOINED, MINUTE, 6, "path"),
+        (JOINED, ROLLING, 60, "path"),
+    ],
+    ids=["minute", "short panes", "one pane", "readings", "tuples", "digests"],
+)
+def test_one_skipped_sample_gives_no_all_clear(select, window, samples, strategy, fault):
+    mesh = flood(select, window, [1_520], samples, strategy)
+    if fault:
+        mesh.run_to(1_325).fault(*fault, for_s=800)
+    assert story(mesh.run_to(2_460)) in (["raised", "unknown", "known"], ["raised"])
+    mesh.keeps_every_promise()
+
+
+@pytest.mark.parametrize("at_s", [1_500, 1_550], ids=["first", "last"])
+@pytest.mark.parametrize("strategy", ["auto", "ship-all"])
+def test_nor_at_the_edge_of_a_window(at_s, strategy):
+    assert story(flood(TOTAL, MINUTE, [at_s], 6, strategy).run_to(1_700)) == ["raised", "unknown", "known"]
+
+
+def test_nor_does_a_sensor_that_begins_to_skip_in_the_flood_until_the_rain_stops():
+    mesh = flood(TOTAL, MINUTE, range(1_340, 3_000, 60), 6)
+    mesh.run_to(1_700).fault("crash", 0, for_s=10)
+    assert story(mesh.run_to(2_100)) == ["raised", "unknown"]
+    mesh.measure(rain=0)
+    assert story(mesh.run_to(2_200))[-1] == "cleared"
+
+
+def test_a_sensor_that_has_always_skipped_does_not_keep_an_alarm_open_through_drizzle():
+    (mesh := flood(TOTAL, MINUTE, range(20, 3_000, 60), 5)).measure(rain=1)
+    assert story(mesh.run_to(1_460)) == ["raised", "unknown", "cleared"]
+
+
+@known_issue("skipping-sensor-clears-a-flood")
+def test_a_sensor_that_has_always_skipped_and_skips_more_gives_no_all_clear():
+    mesh = flood(TOTAL, MINUTE, [*range(20, 3_000, 60), *range(1_360, 3_000, 60)], 5)
+    promised("cleared" not in (told := story(mesh.run_to(1_700))), told)
