@@ -1,10 +1,11 @@
 """An alarm whose windows are shortened leaves no time unwatched."""
 
+from itertools import product
+
 import pytest
 
 from meshjoin.alarms import records
 from meshjoin.alarms.model import Rule
-from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import columns_of, summary
 
 PEAK = "SELECT node, max(mm) AS mm FROM rain WHERE mm > 8 GROUP BY node"
@@ -52,11 +53,44 @@ def test_that_window_clears_no_alarm_of_the_new_text():
     assert told(mesh) == [(2, "raised"), (1, "raised"), (1, "cleared")]
 
 
-@known_issue("shortened-alarm-tells-a-flood-twice")
-def test_a_flood_that_both_texts_have_is_told_once():
+def rain(mesh, from_s, until_s, mm=60):
+    mesh.run_to(from_s).measure(at=[2], rain=mm)
+    mesh.run_to(until_s).measure(rain=0)
+
+
+def told_at_2(mesh):
+    told(mesh)
+    own = (e for e in mesh.archive.read(records.events) if (e.alarm.rule, e.alarm.nodes) == ("wet", [2]))
+    return [each.change for each in own if each.change not in ("unknown", "known")]
+
+
+@pytest.mark.parametrize(
+    "span_s, is_cut_off", [*product([(2_225, 2_275), (2_345, 2_375)], [False, True]), ((2_345, 2_500), False)]
+)
+def test_a_flood_that_both_texts_have_is_told_once(span_s, is_cut_off):
     mesh = shortened_after_a_flood(TUMBLING.format(10))
-    mesh.run_to(2_225).measure(at=[2], rain=60)
-    mesh.run_to(2_275).measure(rain=0)
-    events = told(mesh)
-    assert (2, "raised") in events
-    promised(events.count((2, "raised")) == 1, events)
+    if is_cut_off:
+        mesh.run_to(2_200).fault("partition", 2, for_s=330)
+    rain(mesh, *span_s)
+    assert told_at_2(mesh) == ["raised", "cleared"]
+
+
+@pytest.mark.parametrize("is_cut_off", [False, True])
+def test_two_floods_in_the_old_texts_last_window_are_both_told(is_cut_off):
+    mesh = shortened_after_a_flood(TUMBLING.format(10))
+    if is_cut_off:
+        mesh.run_to(2_160).fault("partition", 2, for_s=370)
+    rain(mesh, 2_165, 2_195)
+    rain(mesh, 2_285, 2_315)
+    assert told_at_2(mesh) == ["raised", "cleared"] * 2
+
+
+def test_the_old_text_escalates_that_flood_if_it_was_worse_before_the_new_text_began():
+    graded = PEAK.replace("AS mm", "AS mm, if(max(mm) > 50, 'severe', 'warning') AS grade")
+    mesh = columns_of("base", "rain rain", seconds=2_400).running(summary("wet", graded, TUMBLING.format(10)))
+    rule = Rule(place=["node"], severity_column="grade", clear_after=1)
+    mesh.base.alarms.set_rule(mesh.simulation.now_ms, "wet", rule)
+    rain(mesh, 1_820, 2_000)
+    mesh.run_to(2_020).base.desk.replace(2_020_000, summary("wet", graded, TUMBLING.format(1)))
+    rain(mesh, 2_225, 2_275, mm=10)
+    assert told_at_2(mesh) == ["raised", "cleared", "escalated"]

@@ -60,6 +60,7 @@
 | [sensor-that-dies-unseen-clears-a-flood](sensor-that-dies-unseen-clears-a-flood.md) | A sensor that died while its node was cut off gave the all-clear | A few bytes on the air for each lapse. |
 | [short-lapse-clears-a-flood](short-lapse-clears-a-flood.md) | A total that lacked a sample or two gave the all-clear | A day in 500 with ragged sensors. Such an alarm may clear two windows later. |
 | [shortened-alarm-loses-a-flood](shortened-alarm-loses-a-flood.md) | Shortening an alarm's window left minutes in no window, and a flood there untold | The flood is told only when the old window ends. One that both texts have can be told twice. |
+| [shortened-alarm-tells-a-flood-twice](shortened-alarm-tells-a-flood-twice.md) | After its windows were shortened, an alarm told one flood twice | None. |
 | [shower-after-a-late-calm-pages](shower-after-a-late-calm-pages.md) | One match after a calm that was proved late escalated the alarm | None. |
 | [slow-mail-server-gets-one-mail-for-ever](slow-mail-server-gets-one-mail-for-ever.md) | A slow receiver got one message for ever | A mail server that hangs holds its own mail for 2 minutes or more, where it was 15 s. |
 | [stale-removal-withdraws-unseen-flood](stale-removal-withdraws-unseen-flood.md) | The removal of a rule covered what its maker had not seen | `alarm remove` needs `--event` while alarms are open. |

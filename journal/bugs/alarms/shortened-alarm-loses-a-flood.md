@@ -11,4 +11,4 @@ To have the new text begin in the past would tell the flood sooner. It was not b
 
 **Test.** `tests/stories/test_shortened_windows.py`.
 
-**Cost.** The flood is told only when the old window ends. One that both texts have can be told twice.
+**Cost.** The flood is told only when the old window ends. One that both texts have [was told twice](shortened-alarm-tells-a-flood-twice.md).

@@ -18,7 +18,7 @@ NUMBERS = pa.types.is_integer, pa.types.is_floating, pa.types.is_decimal
 TEXTS = pa.types.is_string, pa.types.is_large_string
 KINDS = {"place": (*NUMBERS, *TEXTS, pa.types.is_boolean), "value": NUMBERS, "severity": TEXTS}
 SPELLING = re.compile(r"true|false|[-+]?([0-9]{1,40}\.?|[0-9]{0,40}\.[0-9]{1,40})")
-LAPSES = "lapsed", "nulled", "skipped"  # fields of a finding
+RARE = "lapsed", "nulled", "skipped", "reaches_ms"  # fields of a finding that are stored only if set
 MOST_PLACES = 20_000  # that match in one window. Beyond the worst so many, a place is unknown
 
 Place = tuple[Cell, ...]
@@ -89,6 +89,7 @@ class Finding(NamedTuple):
     lapsed: Sequence[int] = ()  # the nodes that have a lapse in it. A new rule may come after their evidence
     nulled: Sequence[Sequence[int]] = ()  # each node that gave only NULL, how, and in which column
     skipped: Sequence[Sequence[int]] = ()  # each node that skips, since which window, and if it is known to
+    reaches_ms: int = 0  # its true end, if it is a replaced text's last, and overlaps the next text's
 
     def doubt_of(self, place: Place) -> str | None:
         return None if place in self.matches else self.doubts.get(tuple(place[at] for at in self.traced))
@@ -102,7 +103,7 @@ class Finding(NamedTuple):
     def as_json(self, rule: Rule) -> str:
         places, doubts = [*self.matches], [*self.doubts.items()]
         pages = {"place": _naming(rule), "pages": [*self.pages.items()], "told": [*self.told.items()]}
-        pages |= {name: getattr(self, name) for name in LAPSES if getattr(self, name)}
+        pages |= {name: getattr(self, name) for name in RARE if getattr(self, name)}
         told = [*self.matches.values()], _grading(rule), pages, sorted(self.spanned, key=repr)
         return json.dumps([*self[:3], places, self.traced, doubts, *told])
 
@@ -135,7 +136,7 @@ class Finding(NamedTuple):
             end_ms, query_id, follows_ms, matches, traced, doubts, {}, {}, {*map(place_of, spanned)}
         )
         if isinstance(marks, dict):
-            finding = finding._replace(**{name: marks.get(name, ()) for name in LAPSES})
+            finding = finding._replace(**{name: marks[name] for name in RARE if name in marks})
             for pages, stored in (finding.pages, marks["pages"]), (finding.told, marks["told"]):
                 pages |= {place_of(place): Page(alarm, Severity(word)) for place, (alarm, word) in stored}
         elif places or doubts:

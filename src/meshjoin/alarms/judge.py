@@ -33,7 +33,9 @@ class Judge:
         timeline: Timeline,
         site_of: Callable[[Place], Site],
         why_unwatched: Callable[[Finding, Place, Alarm], str | None],
+        overlap_ms: int,
     ) -> None:
+        self._overlap_ms = overlap_ms  # as `Timeline.overlapping` takes it
         self._why_unwatched = why_unwatched  # which a finding says only of the places that were then in alarm
         self._register, self._cause, self._name, self._rule = register, cause, name, rule
         self._timeline, self._site_of = timeline, site_of
@@ -64,7 +66,7 @@ class Judge:
         newest = self._timeline.newest
         for place, alarm in self._open.items():
             why = newest.doubt_of(place)
-            is_over = self._timeline.is_over(place)
+            is_over = self._timeline.is_over(place) and not self._awaits_overlap(place)
             if (place in self._raised and newest.is_quiet(place)) or (is_over and not self._is_newest(0)):
                 why = self._why_unwatched(newest, place, alarm)
             if is_over and not (
@@ -75,6 +77,12 @@ class Judge:
                 self._register.note_doubt(
                     self._cause, alarm, why, max(newest.follows_ms, alarm.last_match_ms)
                 )
+
+    def _awaits_overlap(self, place: Place) -> bool:
+        """This window's match may lie in minutes that the next text has yet to report."""
+        return (
+            place in self._timeline[0].matches and self._timeline.newest.end_ms < self._timeline[0].reaches_ms
+        )
 
     def _take_match(self, place: Place) -> None:
         """The nearest match that is told mostly saves reading the rest of the spell."""
@@ -88,7 +96,27 @@ class Judge:
             if is_plain and (alarm.state in OPEN or place not in self._timeline.newest.matches):
                 self._span(place, [near, 0])
                 return self._tell(place, alarm, [0], [page])
-        self._weigh(place, timeline.spell(place, 0))
+        if not self._join_overlapping(place, spell := timeline.spell(place, 0)):
+            self._weigh(place, spell)
+
+    def _join_overlapping(self, place: Place, spell: range) -> bool:
+        """A match that two texts have in the same minutes is one flood. Returns whether this is one."""
+        timeline, match = self._timeline, self._timeline[0].matches[place]
+        others = [at for at in timeline.overlapping(self._overlap_ms) if self._is_told(place, at)]
+        if not others or any(place in timeline[at].matches for at in spell if at):
+            return False
+        at = max(others, key=lambda at: (timeline[at].told[place].covers(match), at))
+        page, alarm = timeline[at].told[place], self._alarm_of(place, at)
+        if not alarm or (alarm.state not in OPEN and place in timeline.newest.matches):
+            return False
+        if not (page.covers(match) or RANKS[match.severity] > RANKS[alarm.severity]):
+            return False
+        if at < 0:  # the longer window's page can stand for only one flood of the shorter ones
+            if place not in timeline[at].pages:
+                return False
+            self._move_page(place, at, 0)
+        self._tell(place, alarm, [0], [page])
+        return True
 
     def _take_quiet(self, place: Place) -> None:
         """What passed for one spell may be two, or a row that people were called for may have gone."""
@@ -220,8 +248,8 @@ class Judge:
         for at in windows:
             self._timeline.editing(at).told[place] = covering[alarm.alarm]
 
-    def _move_page(self, place: Place, quiet: int, to: int) -> None:
-        self._keep_page(place, to, self._timeline.editing(quiet).pages.pop(place))
+    def _move_page(self, place: Place, at: int, to: int) -> None:
+        self._keep_page(place, to, self._timeline.editing(at).pages.pop(place))
 
     def _keep_page(self, place: Place, at: int, page: Page) -> None:
         finding = self._timeline.editing(at)

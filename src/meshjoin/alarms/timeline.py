@@ -7,7 +7,7 @@ It follows from the latest report of each window, and not from the order in whic
 import zlib
 from collections.abc import Iterator, Sequence
 from functools import cached_property
-from itertools import pairwise
+from itertools import count, pairwise
 
 from meshjoin.alarms import records
 from meshjoin.alarms.findings import Finding, Past, Place
@@ -65,9 +65,9 @@ class Timeline:
     @cached_property
     def last(self) -> list[Finding]:
         """As many as can clear an alarm, the newest first."""
-        count = self._rule.clear_after
-        by_window = {each[:2]: each for each in (*self._read("<", (LATEST_MS, 0), count), self[0])}
-        return [by_window[each] for each in sorted(by_window, reverse=True)[:count]]
+        most = self._rule.clear_after
+        by_window = {each[:2]: each for each in (*self._read("<", (LATEST_MS, 0), most), self[0])}
+        return [by_window[each] for each in sorted(by_window, reverse=True)[:most]]
 
     def would_clear(self, quiet: Sequence[Finding]) -> bool:
         """Whether these neighbours, the newest first, are enough, with no unwatched time between them."""
@@ -96,6 +96,20 @@ class Timeline:
                     return
             else:
                 last_told, quiet = at if place in finding.told else last_told, []
+                yield at
+
+    def overlapping(self, from_ms: int) -> Iterator[int]:
+        """The windows of another text that have some of the same time as window 0.
+
+        A replaced text's last is filed where the next text begins, which is no sooner than that moment."""
+        for at in count(1):
+            if not (later := self.get(at)) or later.follows_ms >= self[0].reaches_ms:
+                break
+            yield at
+        for at in count(-1, -1):
+            if not (earlier := self.get(at)) or earlier.end_ms < from_ms:
+                break
+            if earlier.reaches_ms > self[0].follows_ms:
                 yield at
 
     def spell(self, place: Place, at: int) -> range:

@@ -36,7 +36,7 @@ from meshjoin.base.alarms.places import (
     site_of,
 )
 from meshjoin.base.catalog import Catalog, Entry, NoSuchQuery
-from meshjoin.base.catalog.handover import last_needed_ms
+from meshjoin.base.catalog.handover import last_needed_ms, overlap_from_ms
 from meshjoin.base.evidence.ledger import Ledger
 from meshjoin.base.overview import Overview
 from meshjoin.base.results.answers import Rows
@@ -304,6 +304,7 @@ class Alarms:
         alarms = self._register.of(name)
         before_ms = query.windows.end_of(query.windows.last_before(report.window_start))
         finding = Finding(*window, before_ms, matches, (), {}, {}, {}, set())
+        finding = finding._replace(reaches_ms=report.window_end * (end_ms < report.window_end))
         finding = with_lapses(finding, entry, report, self._ledger(), earlier, timeline.get(-1))
         why_blind = self._blindness(entry, sighting, alarms, span, is_exercise, finding)
         traced, doubts = sighting.doubts(report, finding.lapsed, alarms, why_blind)
@@ -322,9 +323,11 @@ class Alarms:
                 views[seen[:2]] = partial(dry.unwatched, why_blind=why_blind)
             return views[seen[:2]]([place]).get(place)
 
-        judge = Judge(
-            self._register, cause, name, rule, timeline, partial(_site, entry, sighting), why_unwatched
+        site_at, overlap_ms = (
+            partial(_site, entry, sighting),
+            overlap_from_ms(self._catalog, entry, before_ms),
         )
+        judge = Judge(self._register, cause, name, rule, timeline, site_at, why_unwatched, overlap_ms)
         judge.take(finding._replace(traced=traced, doubts=doubts), is_running, rule != known)
 
     def _blindness(
