@@ -8,7 +8,7 @@ import pytest
 from meshjoin.alarms.register import Register
 from meshjoin.serve.errors import ApiError, NotFound, Refused
 from meshjoin.store.errors import StoreError
-from tests.support.floods import WET, Floods
+from tests.support.floods import WET, WINDOW_MS, Floods
 from tests.support.served import flood
 
 
@@ -28,6 +28,17 @@ def test_a_flood_that_is_learnt_afterwards_is_one_alarm_at_its_worst_in_any_orde
         assert ended == [("cleared", "extreme", 80, True)] * flood_number and not mesh.api.alarms()
     assert mesh.story()[:3] == ["raised advisory", "cleared advisory", "escalated extreme"]
     assert "Immediate" not in mesh.http("GET", "/api/v1/cap").text
+
+
+def test_an_open_alarm_is_dated_from_its_floods_first_window_in_any_order(mesh):
+    for order in permutations(range(3)):
+        first = len(mesh.windows)
+        mesh.live("???w")
+        for window in order:
+            mesh.report(first + window, "w")
+        assert [each.since_ms for each in mesh.api.alarms()] == [(first + 2) * WINDOW_MS]
+        mesh.live("..")
+    assert mesh.story() == ["raised warning", "cleared warning"] * 6
 
 
 def test_an_old_flood_escalates_a_milder_alarm_that_is_open(mesh):

@@ -11,7 +11,7 @@ one, or else to a new one. Only the newest windows clear an alarm. See journal/d
 
 from collections.abc import Callable, Collection, Sequence
 from functools import partial
-from itertools import chain, islice
+from itertools import chain, count, islice, takewhile
 
 from meshjoin.alarms.findings import Dated, Finding, Match, Page, Place, Site, worst_of
 from meshjoin.alarms.model import OPEN, RANKS, Alarm, Change, Rule, State
@@ -54,6 +54,7 @@ class Judge:
                 self._worse.add(place)
             if place in self._worse or place in self._open or place not in finding.told:
                 self._take_match(place)
+                self._date_back(place)
         for place in sorted({*finding.told, *finding.spanned}.difference(finding.matches), key=repr):
             if earlier and finding.is_quiet(place) and not earlier.is_quiet(place):
                 self._take_quiet(place)
@@ -117,6 +118,20 @@ class Judge:
             self._move_page(place, at, 0)
         self._tell(place, alarm, [0], [page])
         return True
+
+    def _date_back(self, place: Place) -> None:
+        """If this is the window just before the open alarm's first, that began with the run which it ends."""
+        timeline, alarm = self._timeline, self._open.get(place)
+
+        def is_its(at: int) -> bool:
+            page = timeline[at].told.get(place) if self._is_told(place, at) else None
+            return bool(alarm and page and page.alarm == alarm.alarm and place in timeline[at].matches)
+
+        is_just_before = (
+            alarm and timeline[0].end_ms < alarm.since_ms <= (timeline.get(1) or timeline[0]).end_ms
+        )
+        if alarm and is_just_before and (run := [*takewhile(is_its, count(0, -1))]):
+            self._open[place] = self._register.date_back(alarm, timeline[run[-1]].end_ms)
 
     def _take_quiet(self, place: Place) -> None:
         """What passed for one spell may be two, or a row that people were called for may have gone."""

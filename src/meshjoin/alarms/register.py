@@ -132,6 +132,10 @@ class Register:
             return self._put(alarm.model_copy(update=fields)) if fields and alarm.state in OPEN else alarm
         return self.change(cause, alarm, Change.ESCALATED, **fields)
 
+    def date_back(self, alarm: Alarm, since_ms: int) -> Alarm:
+        """An open one. It is no news to anybody, so there is no event."""
+        return self._put(alarm.model_copy(update={"since_ms": since_ms}))
+
     def give_way(self, cause: Cause, alarm: Alarm, other: Alarm) -> Alarm:
         """Withdraws one that has just been raised at a place that has another."""
         withdrawn = self.change(cause, alarm, Change.WITHDRAWN)
