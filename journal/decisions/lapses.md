@@ -52,6 +52,7 @@ A total lacks what a skipped sample would have added. These were weighed on pape
 | count a skip only beside a reading that adds | chosen: dry weather costs nothing, and an alarm clears once the rain has left its window |
 
 A skip is the seconds in which a sample was due. Between two readings it takes a gap of a period and a half, and at the edge of what is known, one period.
+That edge at first took jitter for skips. With 2.5 s of it on 900 nodes that never skip, their bytes made a window of saved trial 940003 late. So a table that declares a `burst`, as one with jitter must, gets the half period there too, and its next pane tells what that has hidden.
 The source tells of each pane's last, since it alone has the readings. Where the base has them, it uses the same function.
 The ledger marks the span. It could not do without that: blank rounds show it the dry skips of a slow sensor too.
 

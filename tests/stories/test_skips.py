@@ -60,6 +60,15 @@ def test_nor_at_the_edge_of_a_window(at_s, strategy):
     assert story(flood(TOTAL, MINUTE, [at_s], 6, strategy).run_to(1_700)) == ["raised", "unknown", "known"]
 
 
+def test_nor_one_that_passed_for_jitter_as_its_pane_ended():
+    mesh = columns_of("base", "relay", "rain soil", seconds=3_000, burst=2)
+    times_ms = mesh._times[GAUGE] + 7_000
+    mesh._times[GAUGE] = times_ms[times_ms != 1_557_000]
+    mesh.running(summary("wet", TOTAL.format(mm=540), ROLLING)).measure(**STORM)
+    mesh.base.alarms.set_rule(mesh.simulation.now_ms, "wet", Rule(place=["node"]))
+    assert story(mesh.run_to(2_300)) == ["raised", "unknown", "known"]
+
+
 def test_nor_does_a_sensor_that_begins_to_skip_in_the_flood_until_the_rain_stops():
     mesh = flood(TOTAL, MINUTE, range(1_340, 3_000, 60), 6)
     mesh.run_to(1_700).fault("crash", 0, for_s=10)

@@ -149,7 +149,7 @@ class Digests:
             for part in range(3)
         )
         least_ms = shortest_lapse_ms(plan.shape_of(source).period_ms)
-        lapses = longest(united([each for own in pieces for each in own.lapses]))
+        lapses = longest(united([each for own in pieces for each in own.lapses if each[1] > from_ms]))
         least_ms = min(least_ms, max(end_ms - from_ms, 2_000))
         lapses = telling(tuple([e for e in lapses if e[1] - e[0] >= least_ms or e[2] == SKIP]))
         whole = Own((left, right, _joined_up(holes)), any(own.has_readings for own in pieces), lapses)

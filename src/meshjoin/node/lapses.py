@@ -6,7 +6,7 @@ from itertools import pairwise
 from meshjoin.deployment import Values
 from meshjoin.node.fragments import Fragments
 from meshjoin.node.log import Log, Stretch
-from meshjoin.wire.lapses import SKIP, Edge, Lapses, Nulls, skip_between, skip_reach_ms
+from meshjoin.wire.lapses import SKIP, Edge, Lapses, Nulls, jitter_ms, skip_between, skip_reach_ms
 
 
 def nulls_read(plan: Fragments, source: int, log: Log) -> Nulls:
@@ -21,7 +21,9 @@ def part_of(stretch: Stretch, start_ms: int, end_ms: int) -> Stretch:
 
 
 def last_skip(plan: Fragments, source: int, number: int, log: Log, stretch: Stretch, now_ms: int) -> Lapses:
-    """Of that fragment's totals, in that stretch. One is enough to show that a window lacks samples."""
+    """Of that fragment's totals, in that stretch. One is enough to show that a window lacks samples.
+
+    Failing that, one just before it, which may then have passed for jitter."""
     sides = [r.side for r in plan.roles(source) if r.number == number and plan.summed.get((number, r.side))]
     if not sides:
         return ()
@@ -34,14 +36,14 @@ def last_skip(plan: Fragments, source: int, number: int, log: Log, stretch: Stre
             for at in plan.summed[number, role.side]
         )
 
-    start_ms, end_ms, readings = stretch
+    table, (start_ms, end_ms, readings) = log.table, stretch
     edges: list[Edge] = [start_ms, *readings, end_ms]
-    if not readings or readings[0][0] - start_ms >= log.period_ms:
-        for earlier in log.read(max(start_ms - skip_reach_ms(log.period_ms), 0), start_ms, now_ms)[-1:]:
+    if not readings or readings[0][0] - start_ms >= table.period_ms - jitter_ms(table):
+        for earlier in log.read(max(start_ms - skip_reach_ms(table.period_ms), 0), start_ms, now_ms)[-1:]:
             if earlier.end_ms == start_ms and earlier.readings:
                 edges[0] = earlier.readings[-1]
     for after, before in pairwise(reversed(edges)):
-        for first_ms, last_ms, _ in skip_between(before, after, log.period_ms, adds):
-            if (first_ms := max(first_ms, start_ms + -start_ms % 1000)) < last_ms:
-                return ((first_ms, last_ms, SKIP),)
+        for first_ms, last_ms, _ in skip_between(before, after, table, adds):
+            from_ms = start_ms + -start_ms % 1000
+            return ((max(first_ms, from_ms) if from_ms < last_ms else first_ms, last_ms, SKIP),)
     return ()

@@ -111,7 +111,7 @@ class _Ring:
 class Log:
     def __init__(self, flash: Flash, table: Table, flash_bytes: int, now_ms: int) -> None:
         self._ring = _Ring(flash, table, flash_bytes)
-        self.period_ms = table.period_ms
+        self.table, self._period_ms = table, table.period_ms
         lap_ms = horizon_ms(table, flash_bytes) // most_records_per_period(table)
         self._longest_pause_ms = _LAPS // 2 * lap_ms  # half, since boots take up records too
         self._no_values = (0,) * len(table.columns)
@@ -152,7 +152,7 @@ class Log:
             if record is None or record.ts > from_ms:
                 joined = False
                 continue
-            if not joined or from_ms - record.ts > self.period_ms:
+            if not joined or from_ms - record.ts > self._period_ms:
                 finish()
                 until_ms = record.ts + 1
             from_ms, joined = record.ts, record.kind != _BOOT
@@ -182,11 +182,11 @@ class Log:
         """In that part of it, and of those columns."""
         start_ms, end_ms = max(start_ms, stretch.start_ms), min(end_ms, stretch.end_ms)
         return telling(
-            lapses_in(stretch.readings, start_ms, end_ms, shortest_lapse_ms(self.period_ms), nulls)
+            lapses_in(stretch.readings, start_ms, end_ms, shortest_lapse_ms(self._period_ms), nulls)
         )
 
     def _keep_mark_after_a_pause(self, now_ms: int) -> None:
-        if self._newest.kind == _MARK and now_ms - self._newest.ts > self.period_ms:
+        if self._newest.kind == _MARK and now_ms - self._newest.ts > self._period_ms:
             self._append(self._newest.ts, _BLANK, self._no_values)
 
     def _append(self, now_ms: int, kind: int, values: Values) -> None:
@@ -201,7 +201,7 @@ class Log:
     def _seek(self, time_ms: int) -> int:
         """The number that follows a record of that time or soon after. Damage only makes it a later one."""
         low, high = max(self._written - self._ring.capacity, 0), self._written
-        if self._newest.ts - time_ms <= _PAGE_RECORDS * self.period_ms:
+        if self._newest.ts - time_ms <= _PAGE_RECORDS * self._period_ms:
             return high
         while high - low > _PAGE_RECORDS:
             middle = (low + high) // 2

@@ -8,7 +8,7 @@ have the one without the other. See journal/decisions/lapses.md.
 
 from collections.abc import Callable, Iterable, Mapping, Sequence
 
-from meshjoin.deployment import Values
+from meshjoin.deployment import Table, Values
 from meshjoin.wire.bits import BitReader, BitWriter
 from meshjoin.wire.model import Reading
 from meshjoin.wire.series import MAX_COLUMNS
@@ -62,12 +62,18 @@ def skip_reach_ms(period_ms: int) -> int:
     return 5 * shortest_lapse_ms(period_ms)
 
 
-def skip_between(before: Edge, after: Edge, period_ms: int, adds: Callable[[Values], bool]) -> Lapses:
+def jitter_ms(table: Table) -> int:
+    """By which a sample may be late. With no `burst`, none is ever early, so a late one stays late."""
+    return table.period_ms // 2 * (table.burst > 1)
+
+
+def skip_between(before: Edge, after: Edge, table: Table, adds: Callable[[Values], bool]) -> Lapses:
     """No reading lies between them."""
+    period_ms = table.period_ms
     start_ms = before if isinstance(before, int) else before[0] + 1
     end_ms = after if isinstance(after, int) else after[0]
     beside = [each[1] for each in (before, after) if not isinstance(each, int)]
-    least_ms = period_ms + period_ms // 2 * (len(beside) == 2)  # between two, any less is only jitter
+    least_ms = period_ms + (period_ms // 2 if len(beside) == 2 else jitter_ms(table))
     if end_ms - start_ms < least_ms or not any(map(adds, beside)):
         return ()
     due_ms = (

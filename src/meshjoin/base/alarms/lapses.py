@@ -127,7 +127,7 @@ def _skipping_sources(entry: Entry, report: Report, ledger: Ledger) -> Iterator[
         shown = (
             skip
             for gap in ledger.gaps(at, from_ms, end_ms, period_ms)
-            for skip in skip_between(*gap, period_ms, partial(_adds, nulls[station.kind]))
+            for skip in skip_between(*gap, tables[station.kind], partial(_adds, nulls[station.kind]))
         )
         if ledger.told_skips(at, start_ms, end_ms) or any(skip[1] > start_ms for skip in shown):
             yield station.node
