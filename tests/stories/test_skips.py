@@ -1,5 +1,6 @@
 """A total that falls short for want of one sample gives no all-clear."""
 
+import numpy as np
 import pytest
 
 from meshjoin.alarms import records
@@ -62,8 +63,8 @@ def test_nor_at_the_edge_of_a_window(at_s, strategy):
 
 def test_nor_one_that_passed_for_jitter_as_its_pane_ended():
     mesh = columns_of("base", "relay", "rain soil", seconds=3_000, burst=2)
-    times_ms = mesh._times[GAUGE] + 7_000
-    mesh._times[GAUGE] = times_ms[times_ms != 1_557_000]
+    mesh._times[GAUGE] = np.arange(7_000, 3_000_000, 10_000)
+    mesh.not_sampling(GAUGE, 1_550, 1_560)
     mesh.running(summary("wet", TOTAL.format(mm=540), ROLLING)).measure(**STORM)
     mesh.base.alarms.set_rule(mesh.simulation.now_ms, "wet", Rule(place=["node"]))
     assert story(mesh.run_to(2_300)) == ["raised", "unknown", "known"]

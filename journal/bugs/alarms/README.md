@@ -29,6 +29,7 @@
 | [lost-partner-clears-an-alarm](lost-partner-clears-an-alarm.md) | A self-join's alarm cleared when the place's only partner was retired | None. |
 | [mail-leaves-a-flood-unnamed](mail-leaves-a-flood-unnamed.md) | A mail that gathered three floods of one place left one unnamed | None. |
 | [mail-leaves-out-extreme-floods](mail-leaves-out-extreme-floods.md) | A mail named 19 advisories, and left out two extreme floods | None. |
+| [missing-threshold-clears-a-flood](missing-threshold-clears-a-flood.md) | A gauge that dropped out of the table of thresholds got the all-clear | A small query after a change, while an alarm is open. |
 | [moved-gauge-takes-its-alarm-along](moved-gauge-takes-its-alarm-along.md) | A gauge that was moved took its alarm along | None. |
 | [moved-gauges-flood-is-told-at-its-new-station](moved-gauges-flood-is-told-at-its-new-station.md) | A moved gauge's late flood was told of its new station | Each worse window of that flood is another alarm. |
 | [narrowed-alertmanager-keeps-firing](narrowed-alertmanager-keeps-firing.md) | An Alertmanager that was narrowed, moved or removed went on firing for a day | A removed address is kept, encrypted, and may be called for up to a day. |

@@ -6,7 +6,7 @@ beforehand, beside the loop. An operator's change is one commit, or raises and c
 
 from collections.abc import Callable, Collection, Hashable, Iterator, Mapping
 from contextlib import contextmanager
-from functools import cache, partial
+from functools import cache, lru_cache, partial
 from itertools import pairwise
 from weakref import WeakKeyDictionary
 
@@ -21,6 +21,7 @@ from meshjoin.alarms.model import Alarm, AlarmRefused, Change, Rule, Seen
 from meshjoin.alarms.receivers import Receivers
 from meshjoin.alarms.register import Cause, Register
 from meshjoin.alarms.timeline import Timeline
+from meshjoin.base.alarms.changes import Comparison
 from meshjoin.base.alarms.equipment import DEAD_SENSOR, Equipment
 from meshjoin.base.alarms.lapses import skipped_in_flood, turned_null, with_lapses
 from meshjoin.base.alarms.places import (
@@ -50,6 +51,7 @@ from meshjoin.store.tables import ALARM_RULES
 EVER_ALARMS, FORMER_RULES = "ever alarms", "former alarm rules"  # keys of the state
 PLACE_ORIGINS = "alarm place origins"
 STOPPED = "its query is"  # begins a reason for doubt
+KEPT_COMPARISONS = 1_000  # of two texts
 MOST_FORMER_RULES = 20  # of one query, which named other columns
 
 Newest = tuple[Report, pa.Table]
@@ -72,6 +74,7 @@ class Alarms:
         self._equipment = Equipment(deployment, store, self._register, self.exercises, now_ms)
         self._sightings = WeakKeyDictionary[Hashable, Sighting]()
         self._reaches = WeakKeyDictionary[Entry, dict[Names, Reach]]()
+        self._comparison = lru_cache(KEPT_COMPARISONS)(self._compare)
         self.receivers = Receivers(store, key)
         self._unset = dict(deployment.alarm_rules)
         self._expected: Rule | None = None
@@ -286,6 +289,10 @@ class Alarms:
     def _dry(self, rule: Rule, entry: Entry) -> Sighting:
         return self._sight(rule, entry, lambda: entry.answerer.schema.empty_table())
 
+    def _compare(self, rule: Rule, *query_ids: int) -> Comparison:
+        earlier, later = map(self._catalog.entry, query_ids)
+        return Comparison(earlier, later, lambda text, rows: {*self._sight(rule, text, lambda: rows).matches})
+
     def _past(self, name: str, rule: Rule) -> Past:
         had_other_places = any(each.place != rule.place for each in self._former.get(name, ()))
         return Past(had_other_places, self.exercises.touch, self._catalog.wipe.ended_ms)
@@ -372,6 +379,13 @@ class Alarms:
                 if may_be_blind(alarm, narrowing(first)):
                     return NARROWED
                 needed += successors(first)
+            for earlier in sorted(
+                {each for each in (first, text_from(alarm.last_match_ms)) if each is not None}
+            ):
+                if earlier < entry.record.id and (
+                    why := self._comparison(sighting.rule, earlier, entry.record.id).why_blind(place, alarm)
+                ):
+                    return why
             if any(begins_late(entry, span[0], nodes) for nodes in needed):
                 return "for a part of the window it had no source"
             causes = dict.fromkeys(skipped_in_flood(finding, span[0], alarm), "skipped samples")

@@ -247,12 +247,17 @@ def may_be_blind(alarm: Alarm, narrowing: Narrowing) -> bool:
             return bool(is_gone)
         return bool(is_gone or {each.kind for each in lost}.difference(each.kind for each in own))
 
+    blank = {name.lower() for each in before for name, value in each.static.items() if value is None}
+
     def stands_there(station: Station, if_unsaid: bool) -> bool:
         static = {name.lower(): place_of([value])[0] for name, value in station.static.items()}
         static |= {name: getattr(station, name) for name in {"x", "y"}.intersection(separating.values())}
         names = (separating.get(fold_case(name), name.lower()) for name in alarm.place)
         cells = zip(names, place_of(alarm.place.values()), strict=True)
-        return all(static[name] == cell if name in static else if_unsaid for name, cell in cells)
+        said = (
+            (name, cell) for name, cell in cells if cell is not None or name in blank
+        )  # or else a subtotal
+        return all(static[name] == cell if name in static else if_unsaid for name, cell in said)
 
     kinds = {each.kind for each in lost if stands_there(each, True)}
     return bool(kinds and kinds.difference(each.kind for each in now if stands_there(each, False)))
