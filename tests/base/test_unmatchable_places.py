@@ -62,14 +62,25 @@ def test_a_gauge_that_loses_its_threshold_stays_unknown(form, how):
 
 
 @pytest.mark.parametrize(
-    "where, left", [("mm > 5 AND (station = 'Mill' OR mm < 0 AND mm > 5)", {(2,)}), ("mm = 77.7", set())]
+    "rest, left",
+    [
+        ("HAVING sum(mm) > 8 AND station = 'Mill'", ["Weir"]),
+        ("HAVING sum(mm) > 8 AND station = 'Mil'", ["Mill", "Weir"]),
+        ("HAVING max(mm) > CASE station WHEN 'Mill' THEN 5 END", ["Weir"]),
+        ("HAVING sum(mm) > 8 EXCEPT SELECT 'Weir'", ["Weir"]),
+        (
+            "HAVING sum(mm) > 8 QUALIFY rank() OVER (ORDER BY sum(mm) DESC) < 9 AND station <> 'Weir'",
+            ["Weir"],
+        ),
+        ("HAVING sum(mm) > 8 ORDER BY sum(mm) DESC, station LIMIT 1", []),
+        ("HAVING max(mm) BETWEEN 30 AND 60", []),
+    ],
 )
-def test_so_does_one_that_a_new_text_leaves_out_but_not_one_that_wants_another_flood(where, left):
-    mesh = flooded("SELECT DISTINCT node FROM rain WHERE mm > 5", ["node"])
-    assert mesh.base.desk.replace(
-        400_000, summary("wet", f"SELECT DISTINCT node FROM rain WHERE {where}")
-    ).admitted
-    assert left_open(mesh) == left
+def test_so_does_one_that_a_new_text_leaves_out_but_not_one_that_needs_another_flood(rest, left):
+    select = "SELECT station FROM rain GROUP BY station {}"
+    mesh = flooded(select.format("HAVING sum(mm) > 8"), ["station"])
+    assert mesh.base.desk.replace(400_000, summary("wet", select.format(rest))).admitted
+    assert left_open(mesh) == {(each,) for each in left}
 
 
 @pytest.mark.parametrize("rest", ["", "ORDER BY ALL LIMIT 99"])

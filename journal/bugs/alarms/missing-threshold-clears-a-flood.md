@@ -1,16 +1,17 @@
 # A gauge that dropped out of the table of thresholds got the all-clear
 
 **How it showed.** A table was loaded without a flooding gauge's row, or the station was renamed. Under a plain join its alarm stayed open. Under a `LEFT JOIN`, a subquery or a join of totals it cleared.
-So did the alarm of a `ROLLUP`'s subtotal, when its only gauge was retired.
+So did the alarm of a `ROLLUP`'s subtotal, when its only gauge was retired, and that of a station which a new text left out by `HAVING`, `CASE` or `QUALIFY`.
 
 **Found by.** An independent check, on real processes.
 
 **Cause.** A place counted as watched unless an analysis of the SQL showed that it was not, and each new spelling slipped past that. It never looked at a lookup's rows, and took a subtotal's NULL for a station's name.
 
-**Fix.** After a change, both texts are run on seven made-up floods, each with its own tables and fleet. A place that the old could give, and the new cannot, stays unknown. That needs no understanding of the SQL. A new text that gives no place at all may only want another flood, so that proves nothing.
-Where those runs show nothing, as under `LIMIT`, a place is unknown if a table has lost a row that named it or its station. If the table names neither, any text or polygon that it has lost counts. A subtotal's NULL stands for any station.
+**Fix.** After a change, both texts are run on nine made-up floods, each with its own tables and fleet. A place that the old could give, and the new cannot, stays unknown. That needs no understanding of the SQL. Where rows are ranked, the place is also given a flood of its own.
+The first form excused a new text that gave no place at all, as it might only want another flood. But so does a mistyped name. Now only a real match under that text excuses it.
+Where those runs show nothing, a place is unknown if a table has lost a row that named it or its station. If the table names neither, any text or polygon that it has lost counts. A subtotal's NULL stands for any station.
 
 **Test.** `tests/base/test_unmatchable_places.py`.
 
-**Cost.** On the loop, once for each change while an alarm is open and no longer matches: as a rule one small query, and at most 14, of half a second each.
-A threshold that no reading could pass keeps the alarm open, until it is withdrawn.
+**Cost.** On the loop, once for each change while an alarm is open and no longer matches: as a rule one small query, and at most 18, or 58 where rows are ranked. Each may take half a second.
+A threshold that no reading could pass, or a new text that wants a flood unlike all nine, keeps the alarm open, until it is withdrawn.

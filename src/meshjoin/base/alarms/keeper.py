@@ -366,6 +366,13 @@ class Alarms:
 
         nulled_since = cache(partial(turned_null, entry.deployment, finding, first_from))
 
+        def why_unmatchable(place: Place, alarm: Alarm, first: int | None) -> str | None:
+            last, own = text_from(alarm.last_match_ms), entry.record
+            is_proved = last is None or self._catalog.entry(last).record.sql == own.sql
+            earlier = sorted({each for each in (first, last) if each is not None and each < own.id})
+            compared = (self._comparison(sighting.rule, each, own.id) for each in earlier)
+            return next(filter(None, (each.why_blind(place, alarm, is_proved) for each in compared)), None)
+
         def why_blind(place: Place, is_traced: bool) -> str | None:
             if (alarm := alarms[place]).exercise is False and is_exercise:
                 return "its readings are those of an exercise"
@@ -379,13 +386,8 @@ class Alarms:
                 if may_be_blind(alarm, narrowing(first)):
                     return NARROWED
                 needed += successors(first)
-            for earlier in sorted(
-                {each for each in (first, text_from(alarm.last_match_ms)) if each is not None}
-            ):
-                if earlier < entry.record.id and (
-                    why := self._comparison(sighting.rule, earlier, entry.record.id).why_blind(place, alarm)
-                ):
-                    return why
+            if why := why_unmatchable(place, alarm, first):
+                return why
             if any(begins_late(entry, span[0], nodes) for nodes in needed):
                 return "for a part of the window it had no source"
             causes = dict.fromkeys(skipped_in_flood(finding, span[0], alarm), "skipped samples")

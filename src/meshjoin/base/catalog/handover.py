@@ -1,7 +1,7 @@
 """How far a replaced text must go, so that no time is left in no window."""
 
 from meshjoin.base.catalog.queries import Catalog, Entry
-from meshjoin.net.ports import NEVER
+from meshjoin.query.model import TS_LIMIT_MS
 
 
 def last_needed_ms(catalog: Catalog, text: Entry, until_ms: int) -> int | None:
@@ -17,4 +17,4 @@ def overlap_from_ms(catalog: Catalog, text: Entry, time_ms: int) -> int:
     others = (each for each in catalog.named(text.record.name) if each.admitted and each.id != text.record.id)
     ends = ((each.id, end_ms) for each in others if (end_ms := each.dropped_ms or 0) > time_ms)
     starts_ms = (catalog.entry(id_).query.windows.first_ending_from(end_ms) for id_, end_ms in ends)
-    return min(starts_ms, default=NEVER)
+    return min(starts_ms, default=TS_LIMIT_MS)

@@ -1,6 +1,6 @@
 """Answers to made-up floods: which rows a query can give at all, however it is spelt."""
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 import numpy as np
 import pyarrow as pa
@@ -18,22 +18,27 @@ MOST_PAIRS = 50_000  # of two sources' readings, times the number of sources
 Flood = tuple[tuple[float, float], tuple[float, float]]
 """For every other table, and for the rest: the level of the first reading and of the last, from -1 to 1."""
 
-_HIGH, _LOW, _RISING, _FALLING, _MIDDLING = (1, 1), (-1, -1), (0, 1), (1, 0), (0.6, 0.6)
+_HIGH, _LOW, _RISING, _FALLING = (1, 1), (-1, -1), (0, 1), (1, 0)
+_MIDDLING = [(level, level) for level in (0.6, 0.45, 0.75)]
 FLOODS: Sequence[Flood] = (
-    *((each, each) for each in (_HIGH, _MIDDLING, _RISING, _FALLING, _LOW)),
+    *((each, each) for each in (_HIGH, *_MIDDLING, _RISING, _FALLING, _LOW)),
     (_HIGH, _LOW),
     (_LOW, _HIGH),
 )
 
 
+def ranks_rows(answerer: Answerer) -> bool:
+    """So that a place may need a flood of its own to give a row."""
+    return bool(answerer.tree.find(exp.Limit, exp.Fetch, exp.Window))
+
+
 def answer_to(
-    answerer: Answerer, flood: Flood, stations: Sequence[int], span: tuple[int, int]
+    answerer: Answerer, flood: Flood, stations: Sequence[int], span: tuple[int, int], dry: Collection[int]
 ) -> pa.Table | None:
-    """If those stations all measured that. None if it fails, or if it ranks rows, which would then tie."""
-    if answerer.tree.find(exp.Limit, exp.Fetch, exp.Window):
-        return None
+    """If those stations all measured that, but for the dry ones. None if it fails."""
     try:
         readings = _readings(answerer, flood, stations, span)
+        readings.values[np.isin(readings.station, list(dry))] = 0
         return answerer.sandbox.run(answerer.prepared, readings, None, LIMIT_S).cast(answerer.schema)
     except (QueryError, QueryFailed, pa.ArrowInvalid):
         return None
