@@ -7,6 +7,7 @@ import time
 from contextlib import closing
 from dataclasses import replace
 from datetime import datetime, timedelta
+from unittest.mock import Mock
 
 import pytest
 
@@ -294,6 +295,19 @@ def test_a_passing_failure_cuts_no_digest_short(mesh, hook, monkeypatch):
     assert "".join("".join(each["message"] for each in hook.taken).split()) == "".join(
         digest(message)[1].split()
     )
+
+
+def test_a_redirection_is_no_receipt(hook, monkeypatch):
+    def sign_in(request):
+        request.send_response(200 if request.command == "GET" else 302)
+        request.send_header("Location", "/sign-in")
+        request.send_header("Content-Length", "0")
+        request.end_headers()
+
+    for method in "do_GET", "do_POST":
+        monkeypatch.setattr(hook._server.RequestHandlerClass, method, sign_in, raising=False)
+    with pytest.raises(senders.NotTaken):
+        senders.to_apprise(hook.url.replace("http", "json", 1), Mock(events=[], mesh="vale"), 20)
 
 
 def test_a_webhook_that_is_always_slow_is_given_longer(mesh, hook, monkeypatch):

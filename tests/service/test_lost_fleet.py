@@ -10,6 +10,7 @@ import pytest
 
 from meshjoin.backup.folder import back_up, restore
 from meshjoin.base.catalog.fleet import as_lookup
+from meshjoin.base.fleet_change import Proposal
 from meshjoin.deployment import DAY_MS, Lookup, Station
 from meshjoin.gateway import messages as g
 from meshjoin.gateway.messages import DEPOSIT_BYTES
@@ -249,3 +250,17 @@ def test_a_change_that_no_deposit_can_hold_does_not_take_the_others_with_it(tmp_
     restore(tmp_path / "backup.zip", tmp_path / "again")
     with life_of(tmp_path / "again", 400, gateway) as life:
         assert node_4(life).x == 300
+
+
+def test_a_change_that_was_planned_before_the_numbers_leapt_is_planned_again(restored, monkeypatch):
+    objection, versions = Proposal.objection, []
+
+    def as_a_gateway_dials(proposal):
+        if not versions:
+            restored.base.store.skip_to(restored.base.store.next_table_version + 1000)
+        versions.append(proposal.deployment.fleet.version)
+        return objection(proposal)
+
+    monkeypatch.setattr(Proposal, "objection", as_a_gateway_dials)
+    order(restored, {"do": "add", "node": 77, "kind": "rain", "x": 40, "y": 40})
+    assert versions[-1] == restored.deployment.fleet.version

@@ -2,6 +2,8 @@
 
 | entry | what went wrong | what the fix cost |
 |---|---|---|
+| [better-copy-leaves-readers-a-gap](better-copy-leaves-readers-a-gap.md) | Going on from a better copy left every reader without the windows between | Those reports are sent again, and the loop waits while they get their new numbers. |
+| [empty-start-skips-windows](empty-start-skips-windows.md) | After `--start-empty`, readers never got the windows that they lacked | Up to five days of windows are reported afresh, as [after a long outage](../../decisions/long-outage.md). |
 | [no-wait-for-an-added-gateway](no-wait-for-an-added-gateway.md) | A restored base did not wait for a gateway that was added after the backup | 6 s after a restore. |
 | [wipe-forgets-the-start-of-a-flood](wipe-forgets-the-start-of-a-flood.md) | A wipe forgot the matches that had yet to count towards an alarm | A few more windows are fetched. |
 | [flipped-type-passes-the-scan](flipped-type-passes-the-scan.md) | A flipped bit that turned text into bytes passed the scan | The scan goes once more through the tables that have text. |

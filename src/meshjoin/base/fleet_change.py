@@ -29,8 +29,10 @@ class Proposal(NamedTuple):
     queries: dict[str, Query]  # by text, once `objections` has planned them
 
     def covers(self, later: "Proposal") -> bool:
-        """Whether what was found of this one holds for that."""
-        return self.tables_version == later.tables_version and later.texts.keys() <= self.texts.keys()
+        """Whether what was found of this one holds for that. Its plans bear the version that the change
+        was to get, and numbers jump when a gateway shows that the store is old."""
+        own, theirs = ((each.tables_version, each.deployment.fleet.version) for each in (self, later))
+        return own == theirs and later.texts.keys() <= self.texts.keys()
 
     def objection(self) -> str | None:
         return next((why for _, why in self.objections()), None)

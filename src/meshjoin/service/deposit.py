@@ -49,7 +49,7 @@ class Deposit(NamedTuple):
         if receipt and len(_packed((receipt, left_out))) > room_bytes - len(data):
             receipt = receipt._replace(taken=None)
         if receipt and len(_packed((receipt, left_out))) > room_bytes - len(data):
-            receipt = receipt._replace(digests=None)
+            receipt = receipt._replace(digests=None, disowned=None)
         data += _packed((receipt, left_out))
         return hmac.digest(key, data, "sha256") + data
 

@@ -2,7 +2,7 @@
 
 import logging
 import time
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from contextlib import closing, suppress
 from functools import partial
 from queue import Empty
@@ -22,6 +22,7 @@ from meshjoin.service.alone import alone_since, stop_for_good
 from meshjoin.service.base_loop import BaseLoop
 from meshjoin.service.clock import ANCHOR, EMULATED_TICK_MS, EmulatedClock, WallClock
 from meshjoin.service.deposit import Deposit
+from meshjoin.service.disowned import disown, unused_numbers
 from meshjoin.service.drills import EmulatorHandle, ask_emulator_of, has_emulator
 from meshjoin.service.folder import Folder
 from meshjoin.service.lost_fleet import changes_in, lost_changes, make_again
@@ -147,6 +148,7 @@ class Loop(BaseLoop):
                 has_standby=bool(folder.roster),
             )
         )
+        self._unused = unused_numbers(self._base.store)
         note_given_queries(self._base.store, folder)
         texts = unstored_queries(self._base.store, folder, now_ms)
         for query, since_ms in texts.items():
@@ -273,7 +275,10 @@ class Loop(BaseLoop):
         if deposit.receipt and self._rollback.is_shown_by(deposit.receipt):
             self._base.orders.carry_out(self.now_ms)
             self._base.store.skip_to(self.now_ms * NUMBERS_PER_MS + self._numbers_lead)
+            self._disown([self._unused, *(deposit.receipt.disowned or ())])
             self._rollback.note(self.now_ms, deposit.receipt)
+        elif self._base.store.state(MAY_LACK_FLEET):  # the lost commits were all after that receipt
+            self._disown([self._unused])
         note_spans(self._base.store, (deposit.receipt and deposit.receipt.taken) or ())
         if (epoch := self._epoch) != self._rollback.epoch:
             if not self._is_emulated:  # the start whose epoch it has passed took numbers from that clock
@@ -283,6 +288,11 @@ class Loop(BaseLoop):
                 self._base.store.skip_to(min(ahead_ms, TS_LIMIT_MS) * NUMBERS_PER_MS)
             self._base.store.put_state(EPOCH, epoch)
             self._rollback.epoch = epoch
+
+    def _disown(self, spans: Sequence[Sequence[int]]) -> None:
+        self._base.save(self.now_ms)
+        if disown(self._base.store, spans):
+            self._rebuild()
 
     def _note_shown(self, session: g.Peer) -> None:
         if session in self._sessions:  # or its own deposit has retired it

@@ -37,9 +37,7 @@ def take_up_backup(store: Store, folder: Folder) -> None:
         if (mark or is_doubted) and not (is_vouched or (mark and mark.keeps_users)):
             remove_users(store, store.read(stored_users), "a backup cannot know who was removed after it")
         if mark:
-            since_ms = max(store.written_ms, folder.deployment.settings.switched_on_ms)
-            store.put_state(_OWED_SINCE, {query.name: since_ms for query in folder.queries})
-            store.put_state(BACKUPS_ENDED, [*(store.state(BACKUPS_ENDED) or ()), since_ms])
+            _owe_given_queries(store, folder)
         if mark or (folder.path / DOUBTED_NAME).exists():
             store.put_state(MAY_LACK_FLEET, has_heard_its_mesh(store))  # or it may have no gateway yet
         store.write("DELETE FROM state WHERE key = ?", [RESTORED])
@@ -48,10 +46,20 @@ def take_up_backup(store: Store, folder: Folder) -> None:
 
 
 def start_empty_store(folder: Folder) -> None:
-    """Unless a copy is left. Whatever became of the fleet, only the gateways know."""
+    """Unless a copy is left. Whatever became of the fleet, only the gateways know. Nobody knows which
+    windows the readers lack."""
     with closing(folder.open_store(may_create=True)) as store:
         if not store.written_ms:
-            store.put_state(MAY_LACK_FLEET, True)
+            with store.transaction():
+                store.put_state(MAY_LACK_FLEET, True)
+                _owe_given_queries(store, folder)
+
+
+def _owe_given_queries(store: Store, folder: Folder) -> None:
+    """From where the store ends."""
+    since_ms = max(store.written_ms, folder.deployment.settings.switched_on_ms)
+    store.put_state(_OWED_SINCE, {query.name: since_ms for query in folder.queries})
+    store.put_state(BACKUPS_ENDED, [*(store.state(BACKUPS_ENDED) or ()), since_ms])
 
 
 def has_heard_its_mesh(store: Store) -> bool:

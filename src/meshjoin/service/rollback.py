@@ -13,6 +13,7 @@ from typing import NamedTuple
 from meshjoin.deployment import DAY_MS
 from meshjoin.serve.bases import BROKER_SPANS
 from meshjoin.serve.users import remove_users, stored_users
+from meshjoin.service.disowned import DISOWNED
 from meshjoin.service.inventory import Digests, Inventory
 from meshjoin.standby.roster import Roster
 from meshjoin.store.lineage import life_of_commit
@@ -33,6 +34,7 @@ class Receipt(NamedTuple):
     is_of_several: bool = False  # bases
     cluster: str = ""  # of their log
     taken: Sequence[Sequence[int]] | None = None  # by the MQTT broker: see `serve.bookmark`
+    disowned: Sequence[Sequence[int]] | None = None
 
 
 class _Found(NamedTuple):
@@ -52,16 +54,20 @@ class Rollback:
         self._at_first = self._digests = store.read(self._inventory.of)
         self._found = _Found(*store.state(_FOUND) or (0, 0, 0, {}))
         self._receipt: Receipt | None = None
-        self._taken = store.state(BROKER_SPANS)
+        self._spans = store.state(BROKER_SPANS), store.state(DISOWNED)
         self._seen, self._renew_ms = store.position, 0
 
     def receipt(self, now_ms: int) -> Receipt:
         """The same one, until there is cause for another. Raises StoreError."""
         store, digests = self._store, self._as_last_set(now_ms)
-        last, taken = self._receipt, self._taken
-        if not last or (last.digests, last.taken) != (digests, taken) or now_ms >= self._renew_ms:
+        last, spans = self._receipt, self._spans
+        if (
+            not last
+            or (last.digests, last.taken, last.disowned) != (digests, *spans)
+            or now_ms >= self._renew_ms
+        ):
             life = self._life_of(number := store.position.number)
-            last = Receipt(self.epoch, number, life, int(time.time()), digests, *self._bases, taken)
+            last = Receipt(self.epoch, number, life, int(time.time()), digests, *self._bases, *spans)
             self._receipt, self._renew_ms = last, now_ms + RENEW_EVERY_MS
         return last
 
@@ -123,7 +129,7 @@ class Rollback:
 
     def _present(self) -> Digests:
         if (position := self._store.position) != self._seen:
-            self._taken = self._store.state(BROKER_SPANS)
+            self._spans = self._store.state(BROKER_SPANS), self._store.state(DISOWNED)
             self._digests, self._seen = self._store.read(self._inventory.of), position
         return self._digests
 

@@ -214,4 +214,6 @@ def _apprise(url: str) -> Any:
     from apprise import Apprise, AppriseAsset  # which takes half a second, and most bases never need
 
     logging.getLogger("apprise").propagate = False
-    return Apprise(url, AppriseAsset(app_id="meshjoin", app_desc="meshjoin", async_mode=False))
+    # A redirection would turn the message into a request for some page, whose 200 would pass for a receipt.
+    asset = AppriseAsset(app_id="meshjoin", app_desc="meshjoin", async_mode=False, http_redirects=False)
+    return Apprise(url, asset)

@@ -1,0 +1,13 @@
+# Going on from a better copy left every reader without the windows between
+
+**How it showed.** Monday's backup was restored, and ran. Then Tuesday's turned up, or the repaired disk. Readers had discarded Tuesday's reports, now discarded their replacements too, and ended with 12 windows missing.
+
+**Found by.** An independent check, on real processes.
+
+**Cause.** [That had been mended](backup-brings-back-discarded-reports.md) only for a run. A deployment did not know where the other copy had branched off.
+
+**Fix.** A base that knows that it has gone back notes the numbers that it passes over, and leaves them in its receipt (`service/disowned.py`). A store that holds one of those publishes its reports again from there, as a run does. It takes a gateway that the other copy had reached, and that copy must have known of its loss.
+
+**Test.** `tests/service/test_better_copies.py`.
+
+**Cost.** Those reports are sent again, and the loop waits while they get their new numbers.
