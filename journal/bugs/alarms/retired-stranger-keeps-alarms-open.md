@@ -13,3 +13,4 @@
 **Cost.** None.
 
 **Still open.** Other forms, such as a place from the far side of a `LEFT JOIN`, are still guessed at, on the safe side. A test of that is expected to fail.
+[Made-up floods](missing-threshold-clears-a-flood.md) cannot settle it. They can show that a place still matches without the lost source, but not that the real flood did not rest on it.

@@ -32,8 +32,10 @@ class Comparison:
 
     def why_blind(self, place: Place, alarm: Alarm, is_proved: bool) -> str | None:
         """`is_proved` if it has matched under the later SQL, whose flood may be none of those made up."""
-        earlier, later, own = self._earlier, self._later, self._stations_at(alarm)
-        trials = [(flood, frozenset[int]()) for flood in FLOODS]
+        earlier, later, trials = self._earlier, self._later, [(flood, frozenset[int]()) for flood in FLOODS]
+        if place in (self._matching(later, *trials[0]) or ()):  # as it mostly is
+            return None
+        own = self._stations_at(alarm)
         if ranks_rows(earlier.answerer) or ranks_rows(later.answerer):
             kinds, nodes = {each.kind for each in own}, {each.node for each in own}
             rivals = (each for text in (earlier, later) for each in sources_of(text) if each.kind in kinds)

@@ -5,7 +5,7 @@ clear. So in a long window, one counts only from twice that length. But a skip c
 """
 
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from functools import partial
+from functools import cache, partial
 
 from meshjoin.alarms.findings import Finding
 from meshjoin.alarms.model import Alarm
@@ -54,13 +54,16 @@ def turned_null(
         station = deployment.stations[deployment.index_of[node]] if node in deployment.index_of else None
         return (station.kind, station.x, station.y) if station else (node,)
 
+    @cache
+    def lacked(end_ms: int) -> set[tuple[object, ...]]:
+        then = first_from(end_ms)
+        return {(spot_of(node), *column) for node, how, *column in (then.nulled if then else ()) if how}
+
     def is_excused(node: int, column: Sequence[int]) -> bool:
         spot, added_ms = spot_of(node), deployment.fleet.added_ms[node]
         if added_ms >= since_ms:
             added_ms = min(ms for each, ms in deployment.fleet.added_ms.items() if spot_of(each) == spot)
-        then = first_from(max(since_ms, added_ms + 1))
-        lacked = (each for each, how, *at in (then.nulled if then else ()) if how and at == column)
-        return any(each == node or spot_of(each) == spot for each in lacked)
+        return (spot, *column) in lacked(max(since_ms, added_ms + 1))
 
     return {node for node, _, *column in finding.nulled if not is_excused(node, column)}
 
@@ -126,7 +129,7 @@ def _skipping_sources(entry: Entry, report: Report, ledger: Ledger) -> Iterator[
         from_ms = max(start_ms - skip_reach_ms(period_ms), deployment.fleet.added_ms[station.node])
         shown = (
             skip
-            for gap in ledger.gaps(at, from_ms, end_ms, period_ms)
+            for gap in ledger.gaps(at, from_ms, end_ms, period_ms + period_ms // 2)
             for skip in skip_between(*gap, tables[station.kind], partial(_adds, nulls[station.kind]))
         )
         if ledger.told_skips(at, start_ms, end_ms) or any(skip[1] > start_ms for skip in shown):

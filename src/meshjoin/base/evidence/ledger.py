@@ -153,14 +153,15 @@ class Ledger:
         return Span(start_ms, end_ms, NOTHING if column in (ALL, SKIP) else unseen, is_skip=column == SKIP)
 
     def gaps(self, station: int, start_ms: int, end_ms: int, least_ms: int) -> Iterator[tuple[Edge, Edge]]:
-        """Those of at least that length beside a reading, in the parts of that span of which all are here."""
+        """In each part of that span of which all readings are here: its two ends, and any gap so long."""
         times = self._times[station]
         if bisect_left(times, start_ms) == bisect_left(times, end_ms):
             return
         for from_ms, until_ms, _ in self._whole(station, start_ms, end_ms, ALL):
             taken = times[bisect_left(times, from_ms) : bisect_left(times, until_ms)]
             edges_ms = np.concatenate([[from_ms - 1], taken, [until_ms]]).astype(np.int64)
-            for at in np.flatnonzero(np.diff(edges_ms) > least_ms).tolist() if taken else ():
+            long = np.flatnonzero(np.diff(edges_ms) > least_ms).tolist()
+            for at in sorted({0, *long, len(taken)}) if taken else ():
                 last_ms, next_ms = edges_ms[at : at + 2].tolist()
                 beside = self.readings_of(station, max(last_ms, from_ms), min(next_ms + 1, until_ms))
                 yield beside[0] if at else from_ms, beside[-1] if at < len(taken) else until_ms
