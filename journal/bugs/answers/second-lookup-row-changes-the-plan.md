@@ -18,11 +18,37 @@
 
 **Not built.** To prove the leaver's windows from every source's readings: that would fetch the whole window from the whole mesh, and cost each dead source its panes.
 
+## A retirement no longer changes the plan
+
+A leaver was still excluded if it alone had over four rows, or two where a lookup's column is a radius, or where a listing shows which row matched. Eight of ten such stories failed, and all now hold.
+With it the base joined readings, and without it the mesh added up. Three changes:
+
+- A text is summarised only if it could be with its retired sources too (`base/catalog/summaries.py`). So the others go on sending what they sent. Nothing is fetched, unlike the way that was not built above.
+- A block of matches may test less with the leaver than without. That is allowed unless the text reads `nodes`, through which a leaver can change what the others must send.
+- A source's word that its readings failed now passes to a text that only adds conditions. Without that, a dead gauge's dry spell became a gap when its own threshold came into the code.
+
+**Test.** The last four of `tests/stories/test_inheritance.py`.
+
+**Cost.** Once a source has been retired, a summary over a lookup table is planned twice. It stays at the base until that source's extra rows are taken out of the table.
+
+**Tried and failed.** To decide it for each renewal, by the leavers of its first window. The stories passed, but plans are kept by text and version, so each start would have planned those texts again, on the loop.
+
 ## What is left
 
-By reading, the plan still changes with one station if:
+A **load** can still change the plan while a source is dead, whose word is then of no use. `test_a_dead_gauges_word_outlasts_any_rows_of_another` is expected to fail for the first and the last of these:
 
-- it has over four rows. Every station's code and panes grow with that number. `test_a_leaver_counts_though_it_alone_has_five_rows_in_a_lookup_table` is expected to fail;
-- a lookup's column chooses its partners, as a radius does;
-- the text has no total, and shows which row's threshold was passed, or lists distinct pairs;
-- a rolling join's total has a threshold from that table, and the second row is loaded while a source is dead. Its slices hold sums, and the new ones must hold each value.
+- a station gets its fifth row;
+- it gets its second, and a lookup's column chooses its partners, or a listing shows which row's threshold was passed;
+- it gets its second, and a rolling join's total has a threshold from that table. The dead source's slices hold sums, and the new ones must hold each value.
+
+**Tried, and not taken** (`492329c8`). To allow 64 rows. The first story then passes. But each row is one more column in every node's plan. With 300 gauges that each have so many rows:
+
+| rows | plan, in bytes | with the limit of four |
+|---|---|---|
+| 5 | 2,414 | 353 |
+| 12 | 4,916 | 353 |
+| 24 | 9,004 | 353 |
+
+The flash has room for 32,754 bytes. So at 900 gauges one such query would take most of it, where today it takes a hundredth. And any limit leaves the same bug one row further on.
+
+**Not built.** To make up values with the dead source's count and sum, in place of its slices. They would serve this text, but the next one could inherit them as true values, and answer wrongly.

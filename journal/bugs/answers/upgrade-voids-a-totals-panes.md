@@ -22,6 +22,5 @@ Both versions planned 2,913 texts: 414 over lookup tables, and the rest from `te
 **Test.** `tests/upgrade/test_old_rules.py`, which has seven of the release's digests.
 
 **Cost.** One more key in the state of store 13. An upgraded query sends what it sent before, until it is renewed.
-At that renewal, a source's word that its readings failed passes on only if its predicate is the same. It is not if the text has a threshold from a table of several rows, and another condition too.
 
 **Not built.** To convert the old evidence to the new blocks. That needs the old blocks too, and would have missed ended texts, leavers and sums that the mesh had merged.

@@ -4,7 +4,8 @@ A window that is under way at such a change has its earlier rounds on record und
 them, every source would be asked again, for what its log may no longer hold. Some evidence is each source's
 own word, whoever else there is: that its readings fail its own predicate, or lie in a band, or add up to so
 much in a pane or a slice. That still holds for a source that took part before, and for which the new block
-*means* the same: see `meaning`. Whatever rests on a source's partners is never inherited.
+*means* the same: see `meaning`. What has failed a predicate also fails a stricter one. Whatever rests on a
+source's partners is never inherited.
 
 What is inherited is stored under the heir's key, so it passes on at the next change.
 A leaver is no source of the new text. Its own word, until it left, is kept under a key of its own.
