@@ -17,3 +17,7 @@
 **Narrowed since.** Such a cast is now tried on the past season's snapshots that hold each column's greatest and least value. Those were measured, so it refuses nothing that real readings would not fail (`tests/query/sandbox/test_past_casts.py`). That costs two more runs of a text that has a cast. For a reading that no season has shown, the proof above stands.
 
 **That was wrong at first.** An independent check found that `0c9684cd` refused a cast of a trend or a rate. A snapshot has one reading of each node, so those were NaN or infinite. The trial is now made only if every cast is of one row's own values, other than `ts`. The same file tests that.
+
+**Narrowed again.** That let `max(mm::TINYINT)` through beside any cast of a total. The trial is now made if any cast is of a row's own values, and DuckDB's error says which one failed. Only such a one is refused. A made-up failure that comes first still hides it.
+
+**Not built.** To try a cast of `ts` at the season's end, where `ts::INT` must fail. Questions about the past are judged by the same code, and one about the first days has a true answer.

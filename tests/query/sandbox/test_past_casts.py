@@ -36,3 +36,14 @@ def test_but_none_that_only_made_up_readings_would_fail(value):
 )
 def test_nor_one_that_fails_only_because_a_snapshot_has_one_reading_of_each_node(value):
     assert not flaw_in(value, 0, 900, 1_000, 5)
+
+
+@pytest.mark.parametrize("other", ["sum(mm)::INTEGER", "max(ts)::BIGINT"])
+@pytest.mark.parametrize("value", ["max(mm::TINYINT)", "min(CAST(mm AS TINYINT))"])
+def test_a_cast_of_a_total_or_of_ts_hides_no_cast_of_a_reading(value, other):
+    assert "TRY_CAST" in str(flaw_in(f"{other}, {value}", 0, 5, 2_000, 5))
+
+
+def test_nor_is_its_own_failure_laid_at_that_ones_door():
+    assert not flaw_in("max(mm::TINYINT), regr_slope(mm, ts)::DECIMAL(9, 1)", 0, 900, 1_000, 5)
+    assert not flaw_in("(mm::TINYINT + ts - 1000)::UBIGINT", 0, 900, 1_000, 5)

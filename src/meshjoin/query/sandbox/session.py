@@ -32,7 +32,7 @@ from meshjoin.query.sandbox.tables import NODES_TABLE, lookup_table, measuring, 
 from meshjoin.query.sandbox.ties import with_ties_broken
 from meshjoin.query.sandbox.tree import Node, Refusal, with_receiver
 from meshjoin.query.sandbox.trials import (
-    casts_only_values,
+    casts_of_values,
     casts_text,
     is_failed_cast,
     past_windows,
@@ -185,9 +185,7 @@ class Sandbox:
             plan = self._ask("bind", prepared.select, self._tables(prepared.tables, self.no_readings, None))
             if len(plan) <= LARGEST_TREE_BYTES:
                 check_possible(_read_plan(plan))
-            if casts_only_values(prepared.tree, self._column_names):
-                for readings in past_windows(self._deployment):
-                    self.run(prepared, readings)
+            self._try_the_past(prepared)
         except Refusal as refusal:
             return _placed(prepared.select, statement, refusal.offset_bytes, refusal.problem)
         except (QueryFailed, RecursionError) as failure:
@@ -195,6 +193,16 @@ class Sandbox:
                 offset_bytes = int(failure.details.get("position", 0))
                 return _placed(prepared.select, statement, offset_bytes, cast_problem(failure))
         return None
+
+    def _try_the_past(self, prepared: Prepared) -> None:
+        """Raises QueryFailed, unless the cause may be a cast of something that is made up."""
+        casts = casts_of_values(prepared.tree, self._column_names)
+        for readings in past_windows(self._deployment) if any(casts.values()) else ():
+            try:
+                self.run(prepared, readings)
+            except QueryFailed as failure:
+                if casts.get(int(failure.details.get("position", -2)), all(casts.values())):
+                    raise
 
     def check_codes(self, prepared: Prepared, statement: str) -> None:
         """Raises QueryError."""

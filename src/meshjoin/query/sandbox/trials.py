@@ -55,9 +55,9 @@ def trial_windows(query: Node, deployment: Deployment) -> Iterator[Readings]:
         yield Readings(sensors, np.zeros(len(sensors), np.int64), values)
 
 
-def casts_only_values(query: Node, columns: Collection[str]) -> bool:
-    """Whether it has casts, and each is of one row's own `columns`. A snapshot has one reading of each node
-    and no true time, so whatever else is worked out from it, such as a rate, is made up."""
+def casts_of_values(query: Node, columns: Collection[str]) -> dict[int, bool]:
+    """By the place of each cast: whether it is of one row's own `columns`. A snapshot has one reading of each
+    node and no true time, so whatever else is worked out from it, such as a rate, is made up."""
     parts = list(walk(query))
     given = (
         name
@@ -65,18 +65,17 @@ def casts_only_values(query: Node, columns: Collection[str]) -> bool:
         for name in (p.get("alias", ""), *p.get("aliases", ()), *p.get("column_name_alias", ()))
     )
     own = {"", *set(columns).difference(map(fold_case, given), ["ts"])}
-    cast = [
-        each
-        for part in parts
-        if part.get("class") == "CAST" and not part.get("try_cast")
-        for each in walk(part)
-    ]
-    return bool(cast) and all(
-        is_row_wise(part)
-        if part.get("class") == "FUNCTION"
-        else part.get("class") not in _OF_OTHER_VALUES and column_name(part) in own
-        for part in cast
-    )
+
+    def is_own(part: Node) -> bool:
+        if part.get("class") == "FUNCTION":
+            return is_row_wise(part)
+        return part.get("class") not in _OF_OTHER_VALUES and column_name(part) in own
+
+    found: dict[int, bool] = {}
+    for cast in (part for part in parts if part.get("class") == "CAST" and not part.get("try_cast")):
+        place = cast.get("query_location", -1)
+        found[place] = found.get(place, True) and all(map(is_own, walk(cast)))
+    return found
 
 
 def past_windows(deployment: Deployment) -> Iterator[Readings]:
