@@ -158,6 +158,9 @@ def test_a_skipped_comment_does_not_take_the_flags_with_it(tmp_path, start):
         "Times in IST",
         "Time: ACST",
         "All times LST",
+        "All times are Eastern Time. Exported 2026-06-02 10:00 UTC",
+        "Time zone: Eastern; exported 10:00 UTC",
+        "Mill (UK time)",
         "Zeitangaben in Mitteleuropäischer Zeit",
     ],
 )
@@ -190,6 +193,10 @@ def test_the_order_of_dates_holds_for_a_month_in_letters(tmp_path, dates, day):
         ("Time (UTC),temp,mm", "header"),
         ("Time (UTC+1),mm,temp", "header"),
         ("mm,temp,Time (UTC)", "header"),
+        ("Zeitpunkt,temp,mm", "header"),
+        (",temp,mm", "header"),
+        ("Clock changed to BST", "title"),
+        ("Times in CEST\n2026-07-02 download\nTime (UTC),mm,temp", "title"),
         ("All times EST\nTime (UTC),mm,temp", "title"),
     ],
 )
@@ -210,3 +217,28 @@ def test_nor_is_another_loggers_title(tmp_path):
 
 def test_a_footer_between_equal_headers_may_be_left_out(tmp_path):
     assert first_clock(tmp_path, f"{july()}End of page\n{july(day=2)}", skip_bad_lines=True) == "12:00"
+
+
+def test_another_stations_title_may_not(tmp_path):
+    with pytest.raises(ScenarioError, match=r"Mill\.csv:5: this title differs"):
+        first_clock(tmp_path, f"At Mill\n{july()}At Weir\n{july(day=2)}", skip_bad_lines=True)
+
+
+def test_a_zone_under_the_header_needs_the_option_that_a_titles_does(tmp_path):
+    text = july("time,mm\nCEST,mm")
+    with pytest.raises(ScenarioError, match=r"Mill\.csv:2: this speaks of a zone"):
+        first_clock(tmp_path, text, skip_bad_lines=True)
+    assert first_clock(tmp_path, text, skip_bad_lines=True, zone="+02:00") == "10:00"
+
+
+@pytest.mark.parametrize("again", ["\ufefftime,mm", "time,mm,", "Time,MM "])
+def test_the_same_header_may_come_again_as_a_spreadsheet_writes_it(tmp_path, again):
+    assert (
+        first_clock(tmp_path, f"{july()}{july(again, day=2)}Date,printed by\n", skip_bad_lines=True)
+        == "12:00"
+    )
+
+
+def test_a_headers_layout_does_not_turn_a_spreadsheets_dates_round(tmp_path):
+    files = {"Mill.csv": "Time (yyyy-mm-dd hh:mm),mm\n01-Jun-26 12:00,1\n01-Jun-26 12:10,1\n"}
+    assert times(imported(tmp_path, TWO_GAUGES, files)[0], layout="%Y-%m-%d")[0] == "2026-06-01"

@@ -4,7 +4,7 @@ import asyncio
 import email.policy
 import re
 import time
-from contextlib import closing
+from contextlib import closing, suppress
 from dataclasses import replace
 from datetime import datetime, timedelta
 from unittest.mock import Mock
@@ -277,7 +277,7 @@ def test_a_digest_that_is_too_long_for_its_service_comes_in_parts(mesh, monkeypa
         assert "extreme" in mailbox.text and "message" in mailbox.text, "its first words, and its last"
 
 
-def test_a_passing_failure_cuts_no_digest_short(mesh, hook, monkeypatch):
+def test_a_service_that_takes_two_parts_at_a_time_gets_the_whole_digest_once(mesh, hook, monkeypatch):
     monkeypatch.setattr("apprise.plugins.custom_json.NotifyJSON.body_maxlen", 40)
     mesh.api.set_receiver("hook", "webhook", hook.url)
     mesh.live("x")
@@ -286,12 +286,14 @@ def test_a_passing_failure_cuts_no_digest_short(mesh, hook, monkeypatch):
     hook.tries.clear()
     hook.taken.clear()
     monkeypatch.setattr(
-        hook.may_answer, "wait", lambda: setattr(hook, "status", 503 if len(hook.tries) == 1 else 200)
+        hook.may_answer, "wait", lambda: setattr(hook, "status", 200 if len(hook.tries) in (2, 3) else 429)
     )
-    with pytest.raises(senders.NotTaken):
-        senders.to_apprise(url, message, 20)
-    hook.taken.clear()
-    senders.to_apprise(url, message, 20)
+    for _ in range(20):
+        with suppress(senders.NotTaken):
+            senders.to_apprise(url, message, 20)
+            break
+        del hook.tries[1:]
+    assert len(hook.taken) > 2
     assert "".join("".join(each["message"] for each in hook.taken).split()) == "".join(
         digest(message)[1].split()
     )

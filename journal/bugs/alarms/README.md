@@ -41,7 +41,7 @@
 | [new-rule-column-blinds-the-old-text](new-rule-column-blinds-the-old-text.md) | A rule that named a new text's column ignored the earlier text's floods | An alarm whose place is partly null may stay unknown until it is withdrawn. |
 | [null-readings-clear-a-flood](null-readings-clear-a-flood.md) | A measure that turned NULL gave the all-clear | About 5 bytes with each batch of a source whose column has failed. `status` and `mesh.dead_sensor` still go by whole readings. |
 | [old-text-clears-the-new-texts-alarm](old-text-clears-the-new-texts-alarm.md) | A replaced text cleared its successor's alarm | None. |
-| [passing-failure-cuts-a-digest](passing-failure-cuts-a-digest.md) | One passing failure of a chat or SMS service cut its digest short | A digest of 20 alarms is about 15 text messages. If one fails, all come again. |
+| [passing-failure-cuts-a-digest](passing-failure-cuts-a-digest.md) | One passing failure of a chat or SMS service cut its digest short | A digest of 20 alarms is about 15 text messages. A later alarm waits for them all. |
 | [place-name-is-decoded-in-mail-subject](place-name-is-decoded-in-mail-subject.md) | Mail programs decoded a place's name in the subject | None. |
 | [place-with-no-gauge-left-is-cleared](place-with-no-gauge-left-is-cleared.md) | A district whose last gauge was given to another got the all-clear | One more query over the stations for each such text. |
 | [probe-alone-passes-for-a-watched-place](probe-alone-passes-for-a-watched-place.md) | A join's alarm cleared when the place's only gauge was retired | After a restart, the earlier text's sources are traced once more, on the base's loop. |

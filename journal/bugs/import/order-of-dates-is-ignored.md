@@ -6,7 +6,7 @@
 
 **Cause.** That shape had one pattern.
 
-**Fix.** It follows the order that is given, or that the header states.
+**Fix.** It follows the order that is given. At first a header's layout counted too, and an independent check found that this turned round the dates which a spreadsheet had rewritten.
 
 **Test.** `test_the_order_of_dates_holds_for_a_month_in_letters`.
 

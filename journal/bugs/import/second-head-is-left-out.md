@@ -6,7 +6,7 @@
 
 **Cause.** Only an equal header began a new table. Any other was one bad line, and the lines under it were read by the first. A second title had the same fault, so one logger's readings went to another station.
 
-**Fix.** A header that differs stops the import, whatever the options. So does a title that differs, if the format reads its titles or it speaks of a zone.
+**Fix.** A header that differs stops the import, whatever the options. So does a line among the readings that speaks of a zone, and a title that differs in a file with no column of stations. The first fix missed six such heads, and refused the same header with a byte order mark, as an independent check showed.
 
 **Test.** `test_a_second_head_that_differs_is_no_bad_line_to_leave_out` and `test_nor_is_another_loggers_title`.
 

@@ -8,7 +8,7 @@ import csv
 import re
 from array import array
 from collections import Counter
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from itertools import chain, islice
 from pathlib import Path
@@ -34,7 +34,7 @@ BRACKETS = re.compile(r"[(\[][^)\]]*[)\]]")
 _LAYOUT = re.compile(r"(?i)(?:[ymdhs]+[-/.: T]?){2,}(?<![(\[]ms)(?<!T)|ISO[ -]?8601|24 ?h(?:ours?|rs?)?")
 _DATE = re.compile(r"\s*\d+[-/.]\w+[-/.]\d")
 _IN_A_HEADER = "(?i)time|dat|lat"
-_NUMBER_OR_DATE = re.compile(r"[-+]?\d|[A-Za-z]{3,9} \d\d?,? \d{4}")
+_NUMBER, _NUMBER_OR_DATE = r"^[-+]?[\d.,]+$", r"^(?:[-+]?\d|[A-Za-z]{3,9} \d\d?,? \d{4})"
 _LAST_IS_A_NUMBER = re.compile(r'[,;\t|][ "]*-?[\d.,]+[ "]*$')
 
 Rows = NDArray[np.int64]
@@ -57,6 +57,9 @@ class Cells:
 
     def is_filled(self) -> Mask:
         return pc.not_equal(self.texts, "").to_numpy(False)[self.codes]
+
+    def matching(self, pattern: str) -> Mask:
+        return pc.match_substring_regex(self.texts, pattern).to_numpy(False)[self.codes]
 
     def used(self, rows: Mask) -> dict[int, str]:
         """The texts of those rows, by their codes."""
@@ -147,7 +150,7 @@ def read_sheets(path: Path, key: str, sources: Sources) -> Iterator[Sheet]:
         raise ScenarioError(f"--encoding must be one such as cp1252, not {sources.encoding!r}") from None
     try:
         with path.open(encoding=sources.encoding, errors="replace", newline="") as file:
-            yield from _sheets(path, file, key, sources.skipped)
+            yield from _sheets(path, file, key, sources)
     except OSError as error:
         raise ScenarioError.at(path, None, f"cannot be read: {error.strerror}") from None
     except UnicodeError as error:
@@ -203,7 +206,7 @@ class _Columns:
         return [Cells(each.dictionary, each.indices.to_numpy()) for each in whole]
 
 
-def _sheets(path: Path, file: TextIO, key: str, skipped: Collection[str]) -> Iterator[Sheet]:
+def _sheets(path: Path, file: TextIO, key: str, sources: Sources) -> Iterator[Sheet]:
     head, separator = _head(path, file, key)
     form, above = format_of("".join(head)), "".join(head[:-1])
     quoting: Any = csv.QUOTE_NONE if form.has_comments else csv.QUOTE_MINIMAL
@@ -231,8 +234,9 @@ def _sheets(path: Path, file: TextIO, key: str, skipped: Collection[str]) -> Ite
                 if len(rows) == BATCH_ROWS:
                     columns.flush()
             headers = [each.strip() for each in header]
-            parts = header_line, headers, under, columns.finished(), np.array(lines, np.int64), skipped
-            _require_one_head(sheet := Sheet(path, form, separator, above, *parts), key, bool(following))
+            parts = header_line, headers, under, columns.finished(), np.array(lines, np.int64)
+            sheet = Sheet(path, form, separator, above, *parts, sources.skipped)
+            _require_one_head(sheet, key, bool(following), bool(sources.zone))
             yield _checked(sheet)
     except csv.Error as error:
         problem = f"a quote is not closed where its cell ends ({error})"
@@ -257,24 +261,39 @@ def filled_rows(sheet: Sheet) -> Mask:
     return np.logical_or.reduce([cells.is_filled() for cells in sheet.columns])
 
 
-def _require_one_head(sheet: Sheet, key: str, is_followed: bool) -> None:
+def _require_one_head(sheet: Sheet, key: str, is_followed: bool, has_zone: bool) -> None:
     """Another header or title gives the lines under it another meaning, so it is no bad line to leave out."""
     if (place := _place_of(key, sheet.headers)) is None:
         return
-    keys, advice = sheet.columns[place], "Put each table in a file of its own"
-    for cells in sheet.columns:
-        likely = np.flatnonzero(pc.match_substring_regex(cells.texts, _IN_A_HEADER).to_numpy(False))
-        named = [code for code in likely.tolist() if _place_of(key, [cells.texts[code].as_py()]) is not None]
-        for row in np.flatnonzero(cells.having(named)).tolist() if named else ():
-            if not _NUMBER_OR_DATE.match(keys[row]) and _is_header([c[row] for c in sheet.columns], key):
-                raise sheet.error(row, f"this header differs from that in line {sheet.header_line}. {advice}")
-    for row in range(len(sheet.lines) - 1, -1, -1) if is_followed else ():
-        if _NUMBER_OR_DATE.match(keys[row]):
-            break
-        title = [each[row] for each in sheet.columns]
-        is_read = sheet.format.station_in_head or sheet.format.zone_in_head or other_zone_in(" ".join(title))
-        if is_read and not {*title} <= {"", *_cells_of(sheet.above, sheet.separator)}:
+    is_reading = sheet.columns[place].matching(_NUMBER_OR_DATE)
+    has_number = np.logical_or.reduce([cells.matching(_NUMBER) for cells in sheet.columns])
+    may_head = np.logical_or.reduce([cells.matching(_IN_A_HEADER) for cells in sheet.columns])
+    readings, header = np.flatnonzero(is_reading), _folded(sheet.headers)
+    first, last = (readings[0], readings[-1]) if len(readings) else (0, -1)
+    known, advice = (
+        {"", *_folded(_cells_of(sheet.above, sheet.separator))},
+        "Put each table in a file of its own",
+    )
+    names_station = sheet.above.strip() and sheet.place_of("station") is None
+    for row in np.flatnonzero(~is_reading & (may_head | ~has_number)).tolist() if last >= 0 else ():
+        cells = [each[row] for each in sheet.columns]
+        if (words := _folded(cells)) == header or known.issuperset(words):
+            continue
+        is_ahead = row < last or is_followed
+        is_moved = any(
+            word and word != own and word in header for word, own in zip(words, header, strict=True)
+        )
+        if row < last and (_is_header(cells, key) or (is_moved and not has_number[row])):
+            raise sheet.error(row, f"this header differs from that in line {sheet.header_line}. {advice}")
+        zone = "" if has_number[row] else other_zone_in(" ".join(cells))
+        if (zone and first < row and is_ahead) or (is_followed and row > last and names_station):
             raise sheet.error(row, f"this title differs from the file's first. {advice}")
+        if zone and not has_zone:
+            raise sheet.error(row, f"this speaks of a zone ({zone}). Give it with --zone")
+
+
+def _folded(cells: Iterable[str]) -> list[str]:
+    return [each.lstrip("\ufeff").strip('" ').casefold() for each in cells]
 
 
 def _cells_of(text: str, separator: str) -> Iterator[str]:

@@ -128,7 +128,9 @@ def _date_order(sheet: Sheet, stamps: Cells, sources: Sources, remarks: Remarks)
         if (date := _UNORDERED.match(shape))
     ]
     if not parts:
-        return stated or DateOrder.DMY
+        return (
+            sources.dates or DateOrder.DMY
+        )  # a header's layout may be from before a spreadsheet's rewriting
     days = pa.concat_arrays(parts).unique()
     usual = [DateOrder.DMY] if "." in days[0].as_py() else list(DateOrder)  # dots go with the day first
     orders = [stated] if stated else sheet.format.date_orders or usual

@@ -43,6 +43,7 @@ _SOME_ZONE = (
     r"|strefa czasowa|časové pásmo|saat dilimi|zona waktu|часов(?:ой|ий) пояс|时区|時區|タイムゾーン|시간대"
     # Whatever is said of all the times may be a zone. So may a region's time, or a word such as IST.
     r"|\ball time(?:s|stamps)\b|\btime(?:s|stamps) (?:are|in|given|shown)\b|zeitangaben|alle zeiten"
+    r"|\b(?:tz|times) ?[:=]|\(\w+ time\)"
     r"|(?:eastern|western|central|european|atlantic|pacific|mountain) time|europäische\w* zeit"
     r"|\btime(?:s|stamps?)?\b(?: is| in)?\W{1,3}(?-i:[A-Z]{1,4}T)\b"
 )
@@ -72,9 +73,12 @@ def other_zone_in(text: str) -> str:
     """The first that is not UTC, or else words that speak of such a zone."""
     text = _NO_DISTANCE.sub("", text)
     mentions = zones_in(re.sub("(?i)offset", " ", text))  # as in UTCOffset
-    words = f"{_LOCAL_TIME}|{_DISTANCE if mentions else _SOME_ZONE}"
+    words = re.findall(f"{_LOCAL_TIME}|{_DISTANCE}" if mentions else _LOCAL_TIME, text, re.IGNORECASE)
+    for clause in re.split(r"[.;]\s+(?=\w+\W+\w)", text):  # UTC in another says nothing of this one's zone
+        if not zones_in(re.sub("(?i)offset", " ", clause)):
+            words += re.findall(_SOME_ZONE, clause, re.IGNORECASE)
     others = [each for each in mentions if yearly_offsets([each]) != {timedelta(0)}]
-    return next(iter([*others, *re.findall(words, text, re.IGNORECASE)]), "")
+    return next(iter([*others, *words]), "")
 
 
 def yearly_offsets(names: Iterable[str], local: tzinfo | None = None) -> set[timedelta | None]:

@@ -10,7 +10,7 @@ from collections.abc import Callable, Sequence
 from contextlib import AbstractContextManager
 from datetime import UTC, datetime, timedelta
 from email.utils import parsedate_to_datetime
-from functools import partial
+from functools import lru_cache, partial
 from itertools import islice
 from queue import Empty, SimpleQueue
 from typing import Any
@@ -20,6 +20,7 @@ from paho.mqtt.client import ReasonCode
 from paho.mqtt.packettypes import PacketTypes
 
 from meshjoin.alarms.model import OPEN, AlarmRefused, Change, Kind
+from meshjoin.alarms.receivers import MOST_RECEIVERS
 from meshjoin.serve.alarms import Alarm, Message
 from meshjoin.serve.broker import Broker
 from meshjoin.serve.callouts.wording import RAISING, digest, one_line, sentence
@@ -86,15 +87,40 @@ def to_apprise(url: str, message: Message, wait_s: float) -> None:
     if is_smtp:  # Apprise has one timeout for the whole dialogue, and one verdict for all recipients
         service.socket_connect_timeout = max(service.socket_connect_timeout, wait_s)
         service.cc = service.bcc = set()
+    notify, send = partial(services.notify, body, title, kind, body_format="text"), service.send
     if service.overflow_mode == "upstream" and len(f"{title}\r\n{body}".encode()) > service.body_maxlen:
         service.overflow_mode = "split"  # or the service might refuse it, or cut it short
-    notify = partial(services.notify, body, title, kind, body_format="text")
+        service.send = _each_part_once(send, _parts_taken(url, message.id))
     if not notify():
         raise NotTaken("it could not be reached, or refused the message. `apprise -vv -b test URL` says why")
+    service.send = send
     for address in copies:
         service.targets = [(False, address)]
         if not notify():
             log("a copy of a mail was refused", logging.ERROR, message=message.id)
+
+
+@lru_cache(maxsize=MOST_RECEIVERS)
+def _parts_taken(url: str, message_id: str) -> set[str]:
+    """Kept from try to try."""
+    return set()
+
+
+def _each_part_once(send: Callable[..., bool], taken: set[str]) -> Callable[..., bool]:
+    """A try goes on from the first part that was refused, or a service that limits its rate would get the
+    first parts for ever."""
+    is_refused = False
+
+    def send_part(body: str, **rest: object) -> bool:
+        nonlocal is_refused
+        if body not in taken and not is_refused:
+            if send(body=body, **rest):
+                taken.add(body)
+            else:
+                is_refused = True
+        return body in taken
+
+    return send_part
 
 
 def to_mqtt(url: str, message: Message, wait_s: float) -> None:
