@@ -64,3 +64,4 @@
 | [brief-bursts-show-too-late](brief-bursts-show-too-late.md) | Bursts of half a second showed only after the first windows | Some lopsided meshes refuse a query that only just fits. |
 | [luckiest-mixture-sets-the-price](luckiest-mixture-sets-the-price.md) | A query was admitted on the luckiest mixture of trees | More queries are refused needlessly on small batteries. |
 | [idle-mesh-never-rests](idle-mesh-never-rests.md) | A mesh with no query went on mending its tree, or pleading for one | An idle mesh's tree stays unfinished for longer. |
+| [rebuild-forgets-the-second-judgement](rebuild-forgets-the-second-judgement.md) | A change of the fleet let a query that fitted only the map run on unjudged | One more small row in each round's commit. |

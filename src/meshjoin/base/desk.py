@@ -2,7 +2,7 @@
 explanations and the state of the mesh. Answers are plain data.
 """
 
-from collections.abc import Callable, Hashable, Sequence
+from collections.abc import Callable, Hashable, Iterable, Sequence
 from concurrent.futures import Future
 from contextlib import suppress
 from dataclasses import replace
@@ -74,12 +74,16 @@ class Desk(CatalogApi):
         knowledge: Knowledge,
         explainer: Explainer,
         has_survey: bool,
+        unconfirmed: Iterable[str],
     ) -> None:
+        """Those are the `unconfirmed` names that an earlier life has saved."""
         enforces_season = workload.deployment.settings.must_last_season and strategy == Strategy.AUTO
         super().__init__(catalog, self._objections, enforces_season)
         self._workload, self._strategy = workload, strategy
         self._knowledge, self._explainer = knowledge, explainer
-        self._has_survey, self._judged_on_the_map = has_survey, set[Query]()
+        self._has_survey, self._judged_on_the_map = has_survey, set(unconfirmed)
+        if not has_survey:
+            self._judge_later(catalog.running)
         self._is_judging_each, self._spells = False, Spells.NONE
         self._noted_spells = Spells.NONE
         self._finding: Future[Misfits] | None = None
@@ -129,6 +133,11 @@ class Desk(CatalogApi):
         record = self.admitted(name)
         return self._begin(now_ms, self.catalog.entry(record.id), decision_on(record))
 
+    @property
+    def unconfirmed(self) -> list[str]:
+        """The queries that have yet to be judged again. By name, since a new table or fleet renews a text."""
+        return sorted(self._judged_on_the_map) if self.enforces_season else []
+
     def confirm_on_real_links(self, now_ms: int) -> None:
         """Judges again what was admitted on the map, once the links have been surveyed. If those queries do
         not fit all together, they are judged in the order of their admission, one at each call.
@@ -136,7 +145,7 @@ class Desk(CatalogApi):
         So is what was admitted before the air was known."""
         self._note_spells(now_ms)
         if not self._has_survey:  # nor may the earlier life have had one, which admitted what it has left
-            self._judged_on_the_map.update(each.query for each in self.catalog.running)
+            self._judge_later(self.catalog.running)
             self._has_survey = self._knowledge.surveyed_mesh() is not None
         if not self._judged_on_the_map or not self.enforces_season:
             return
@@ -150,7 +159,7 @@ class Desk(CatalogApi):
             at_best = counted  # it was the air that thinned the counts, and no fault
         likely = at_best.as_the_base_hears(topology.hellos)
         running = self.catalog.running
-        first = next((each for each in running if each.query in self._judged_on_the_map), None)
+        first = next((each for each in running if each.query.name.lower() in self._judged_on_the_map), None)
         if first and self._is_judging_each:
             earlier = [each.query for each in running[: running.index(first)]]
             found = sure = self._objections(first.query, earlier, at_best)
@@ -160,7 +169,7 @@ class Desk(CatalogApi):
             found = [Objection(budget, f"{why}. {later}") for budget, why in found]
             with suppress(StoreError):
                 self.judge_again(now_ms, first, found, are_sure=bool(sure))
-                self._judged_on_the_map.remove(first.query)
+                self._judged_on_the_map.remove(first.query.name.lower())
         elif first and self._objections(running[-1].query, [each.query for each in running[:-1]], likely):
             self._is_judging_each = True
         else:
@@ -222,7 +231,10 @@ class Desk(CatalogApi):
         else:
             return
         self._spells = spells
-        self._judged_on_the_map.update(each.query for each in doubted)
+        self._judge_later(doubted)
+
+    def _judge_later(self, entries: Iterable[Entry]) -> None:
+        self._judged_on_the_map.update(each.query.name.lower() for each in entries)
 
     @cached_property
     def _mapped_mesh(self) -> Mesh:
@@ -238,7 +250,7 @@ class Desk(CatalogApi):
         lasting_spells = self._noted_spells if self._noted_spells >= Spells.LASTING else Spells.NONE
         wear = self._knowledge.wear(lasting_spells if mesh else None)
         if (mesh := mesh or self._judged_mesh()) is None:
-            self._judged_on_the_map.add(query)
+            self._judged_on_the_map.add(query.name.lower())
         ended = {id(each.query) for each in self.catalog.owing if each.record.dropped_ms is not None}
         known = {id(each.query) for each in self.catalog.owing}
         renewed = {each.name.lower() for each in others if id(each) not in known} | {query.name.lower()}

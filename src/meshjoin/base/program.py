@@ -144,7 +144,10 @@ class Base:
         knowledge = MeshKnowledge(round_, controller, monitor, self.batteries, repair, self.roots)
         explainer = InAnotherProcess(deployment) if durable else InThisProcess(workload)
         has_survey = bool(store.state("hellos") and store.state("parents"))
-        self.desk = Desk(workload, self.catalog, Strategy(strategy), knowledge, explainer, has_survey)
+        unconfirmed = store.state("unconfirmed queries") or ()
+        self.desk = Desk(
+            workload, self.catalog, Strategy(strategy), knowledge, explainer, has_survey, unconfirmed
+        )
         self.desk.watcher = self.alarms
         self.orders = Orders(self.desk, self.desk.begin_planning, settings.duration_ms if durable else 0)
         intake = Intake(deployment, self.windows.dossier, subscriptions)
@@ -166,7 +169,7 @@ class Base:
         replanning = Replanning(
             round_, controller, knowledge, repair, inbox, gateways, now_ms < timing.surveyed_ms
         )
-        self._checkpoint = Checkpoint(store, knowledge, inbox, radio, self.alarms)
+        self._checkpoint = Checkpoint(store, knowledge, inbox, radio, self.alarms, self.desk)
         self._cycle = Cycle(
             settings, round_, radio, controller, replanning, monitor, self.batteries, repair, intake,
             self.windows, self.past, self.desk, self._checkpoint,
