@@ -139,19 +139,23 @@ Over their last ten minutes 9100, 9136, 10122 and 10150 last 191 to 316 days, bu
 
 **Fresh again, with all those prices,** at `74134a38`:
 
-| seeds | 11000-11179, 11500-11519 |
-|---|---|
-| workloads (queries) | 200 (587) |
-| with a rolling join; bursty; lopsided; a retirement | 115; 71; 65; 60 |
-| with a refusal | 112 |
-| whose first refused query would have fitted; for no more than 200 days | 50; 19 |
-| windows | 6,717 |
-| late, inexact, or past a node's memory | 0 |
-| short of the season, with a query running | 0 |
-| short of it, with every query refused | 4 |
+| seeds | 11000-11179, 11500-11519 | 12000-12179, 12500-12519 |
+|---|---|---|
+| workloads (queries) | 200 (587) | 200 (604) |
+| with a rolling join; bursty; lopsided; a retirement | 115; 71; 65; 60 | 117; 68; 64; 50 |
+| with a refusal | 112 | 112 |
+| whose first refused query would have fitted; for no more than 200 days | 50; 19 | 42; 13 |
+| windows | 6,717 | 6,183 |
+| late, inexact, or past a node's memory | 0 | 0 |
+| short of the season, with a query running | 0 | 1 |
+| short of it, with every query refused | 4 | 2 |
 
-So none was wrongly admitted, and there were 50 needless refusals against 36, though on other seeds. The four with no query are 11055, 11111, 11500 and 11501, at 82 to 108 days.
-All have bursts of 3 s (`spells-feed-on-their-own-news`), but two have radios of 20 kbit/s. They were not traced.
+So wrong admissions have fallen from two in 200 to one in 400, and needless refusals have risen from 36 in 200 to 46, though on other seeds.
+
+12026 counts 165 days, at a relay whose link delivers 60% each way. Drawn for half an hour, one, two and four hours it counts 182, 196, 214 and 209, so no price was changed.
+Neither the price of a wet season nor a margin of 3.5 on lossy links refuses it. A margin of 4 does.
+
+The six with no query are 11055, 11111, 11500, 11501, 12036 and 12502, at 82 to 165 days. All have bursts of 3 s (`spells-feed-on-their-own-news`), but three have radios of 20 kbit/s. They were not traced.
 
 **Test.** `tests/planner/test_drawn_workloads.py::test_what_is_admitted_is_complete_in_time_and_lasts_the_season`
 
