@@ -99,7 +99,12 @@ class Offline:
         )
         for n, batch in zip(nodes, (first, *others), strict=True):
             whole = SimpleNamespace(
-                vouch=lambda *span, n=n: [Stretch(*span[:2], self.log(n, *span[:2]))], nulls={}
+                vouch=lambda *span, n=n: [Stretch(*span[:2], self.log(n, *span[:2]))],
+                read=lambda *span, n=n: [Stretch(*span[:2], self.log(n, *span[:2]))],
+                nulls={},
+                table=self.deployment.settings.tables[
+                    self.deployment.stations[self.deployment.index_of[n]].kind
+                ],
             )
             own = Digests(whole, Memory(32_768).contexts).due(plan, plan.number_of[n], end_ms, end_ms)
             add_digests(plan, batch, *own)
