@@ -102,4 +102,21 @@ def test_so_does_a_ranked_gauge_whose_threshold_was_found_by_an_expression():
     select = f"SELECT DISTINCT node FROM rain r WHERE mm > (SELECT lim {own})"
     mesh = flooded(select, ["node"], rows=[("MILL", 8), ("WEIR", 8)])
     assert not mesh.base.desk.load_table(400_000, "limits", limits(("MILL", 8))).reason
-    assert (2,) in left_open(mesh)
+    assert left_open(mesh) == {(2,)}
+
+
+def test_where_no_made_up_flood_matches_only_a_real_match_shows_that_a_place_still_can():
+    select = "SELECT station FROM rain GROUP BY station HAVING max(mm) = 9 {}"
+    mesh = flooded(select.format(""), ["station"])
+    assert mesh.base.desk.replace(400_000, summary("wet", select.format("AND station <> 'Weir'"))).admitted
+    assert left_open(mesh) == {("Weir",)}
+
+
+def test_a_real_match_after_a_change_outweighs_the_made_up_floods():
+    mesh = flooded(
+        "SELECT DISTINCT node FROM rain JOIN limits USING (station) WHERE mm BETWEEN 8 AND lim",
+        ["node"],
+        rows=[("Weir", 99)],
+    )
+    assert not mesh.base.desk.load_table(400_000, "limits", limits(("Weir", 9))).reason
+    assert not left_open(mesh)

@@ -144,6 +144,16 @@ def test_a_station_that_lacks_a_column_is_excused_though_it_was_down_when_the_al
     assert story(mesh.run_to(1_900)) == ["raised", "cleared"] * 2
 
 
+@pytest.mark.parametrize("where", ["", "WHERE mm > 5"], ids=["readings", "totals"])
+def test_nor_does_one_null_sample_in_the_rain(where):
+    select = f"SELECT node FROM rain {where} GROUP BY node HAVING sum(mm) >= 54"
+    mesh = with_nullable_rain(select, "TUMBLING (SIZE 1 MINUTES)")
+    mesh.run_to(1_340).measure(at=[GAUGE], rain=NULL)
+    mesh.run_to(1_350).measure(at=[GAUGE], rain=9)
+    assert story(mesh.run_to(1_500)) == ["raised", "unknown", "known"]
+    mesh.keeps_every_promise()
+
+
 def test_a_subtotal_cannot_arrive_without_the_lapse_of_its_column(monkeypatch):
     def losing_bounds(intake, station, fact, take=Intake.take_fact):
         return (

@@ -61,6 +61,14 @@ def test_nor_at_the_edge_of_a_window(at_s, strategy):
     assert story(flood(TOTAL, MINUTE, [at_s], 6, strategy).run_to(1_700)) == ["raised", "unknown", "known"]
 
 
+@pytest.mark.parametrize(
+    "total", ["count_if(mm > 5)", "fsum(mm) / 9", "len(list(mm ORDER BY ts))", "count(DISTINCT ts)"]
+)
+def test_nor_however_the_total_is_spelt(total):
+    mesh = flood(f"SELECT node FROM rain GROUP BY node HAVING {total} >= 6", MINUTE, [1_520], 6)
+    assert story(mesh.run_to(1_700)) == ["raised", "unknown", "known"]
+
+
 def test_nor_one_that_passed_for_jitter_as_its_pane_ended():
     mesh = columns_of("base", "relay", "rain soil", seconds=3_000, burst=2)
     mesh._times[GAUGE] = np.arange(7_000, 3_000_000, 10_000)

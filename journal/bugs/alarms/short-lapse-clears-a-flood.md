@@ -6,7 +6,7 @@
 
 **Cause.** A lapse counted by its length, so that a sensor which skips now and then would keep no alarm open. But length says nothing of harm: ten dry samples change no total, and one wet one does.
 
-**Fix.** A [skip](../../decisions/lapses.md#skips) counts at any length, if a reading beside it adds to the total.
+**Fix.** A [skip](../../decisions/lapses.md#skips) counts at any length, if a reading beside it adds to the total. An independent check showed that the first form missed a NULL sample, and totals such as `count_if` and `fsum`.
 
 **Test.** `tests/stories/test_skips.py`, and `test_a_window_that_lacks_only_its_last_two_samples_gives_no_all_clear` in `test_lapses.py`.
 

@@ -50,7 +50,11 @@ class AlarmTrial:
             if (text := (entry.record.name, entry.record.id)) not in self._sources:
                 stations = entry.deployment.stations
                 self._sources[text] = {stations[at].node for join in entry.joins for at in join.stations}
-                if re.search(r"\b(sum|count)\s*\(", entry.record.sql, re.IGNORECASE):
+                if re.search(
+                    r"(sum|count|product|histogram|list|_agg|_concat)\w*\s*\(",
+                    entry.record.sql,
+                    re.IGNORECASE,
+                ):
                     self._adding.add(entry.record.name)
             if (name := entry.record.name) not in self._set_after and len(self._set_after) < MOST_RULES:
                 dice, nodes = Random(f"{name} {self._scenario.seed}"), entry.answerer.columns_showing("node")
@@ -105,13 +109,16 @@ class AlarmTrial:
         return may, must
 
     def _skipping(self, nodes: set[int], report: Report) -> set[int]:
-        """Those of which a sample was overdue at some time in its window."""
+        """Those of which a sample was overdue or NULL at some time in its window."""
         deployment, found = self._scenario.deployment, set()
         for node in nodes & self._scenario.readings.keys():
             ts, kind = self._scenario.readings[node].ts, deployment.stations[deployment.index_of[node]].kind
             first, last = ts.searchsorted([report.window_start, report.window_end])
             times_ms = [ts[first - 1] if first else -1, *ts[first:last], report.window_end]
-            if np.diff(times_ms).max() > deployment.settings.tables[kind].period_ms:
+            table, values = deployment.settings.tables[kind], self._scenario.readings[node].values
+            near = values[max(first - 1, 0) : last]
+            has_null = any(c.nullable and c.null in near[:, at] for at, c in enumerate(table.columns))
+            if has_null or np.diff(times_ms).max() > table.period_ms:
                 found.add(node)
         return found
 

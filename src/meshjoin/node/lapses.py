@@ -1,12 +1,14 @@
 """The lapses that a source owes beside a flag or a total, which would otherwise hide them."""
 
 from bisect import bisect_left
+from collections.abc import Callable
 from itertools import pairwise
 
 from meshjoin.deployment import Values
 from meshjoin.node.fragments import Fragments
 from meshjoin.node.log import Log, Stretch
-from meshjoin.wire.lapses import SKIP, Edge, Lapses, Nulls, jitter_ms, skip_between, skip_reach_ms
+from meshjoin.wire.lapses import ALL, SKIP, Edge, Lapses, Nulls, jitter_ms, skip_between, skip_reach_ms
+from meshjoin.wire.model import Reading
 
 
 def nulls_read(plan: Fragments, source: int, log: Log) -> Nulls:
@@ -36,12 +38,27 @@ def last_skip(plan: Fragments, source: int, number: int, log: Log, stretch: Stre
             for at in plan.summed[number, role.side]
         )
 
-    table, (start_ms, end_ms, readings) = log.table, stretch
-    edges: list[Edge] = [start_ms, *readings, end_ms]
+    nullable = sorted({at for side in sides for at in plan.summed[number, side] if at in log.nulls})
+    found = (_last_skip(log, stretch, column, adds, now_ms) for column in (ALL, *nullable))
+    return max(found, key=lambda skip: skip[0][1] if skip else 0)
+
+
+def _last_skip(
+    log: Log, stretch: Stretch, column: int, adds: Callable[[Values], bool], now_ms: int
+) -> Lapses:
+    """A reading that is NULL in that column is as good as none."""
+
+    def valued(readings: list[Reading]) -> list[Reading]:
+        return (
+            readings if column == ALL else [each for each in readings if each[1][column] != log.nulls[column]]
+        )
+
+    table, start_ms, readings = log.table, stretch.start_ms, valued(stretch.readings)
+    edges: list[Edge] = [start_ms, *readings, stretch.end_ms]
     if not readings or readings[0][0] - start_ms >= table.period_ms - jitter_ms(table):
         for earlier in log.read(max(start_ms - skip_reach_ms(table.period_ms), 0), start_ms, now_ms)[-1:]:
-            if earlier.end_ms == start_ms and earlier.readings:
-                edges[0] = earlier.readings[-1]
+            if earlier.end_ms == start_ms and (known := valued(earlier.readings)):
+                edges[0] = known[-1]
     for after, before in pairwise(reversed(edges)):
         for first_ms, last_ms, _ in skip_between(before, after, table, adds):
             from_ms = start_ms + -start_ms % 1000

@@ -75,6 +75,7 @@ class Alarms:
         self._sightings = WeakKeyDictionary[Hashable, Sighting]()
         self._reaches = WeakKeyDictionary[Entry, dict[Names, Reach]]()
         self._comparison = lru_cache(KEPT_COMPARISONS)(self._compare)
+        self._last_judged: dict[str, Finding] = {}  # so that an outage's windows need not be read back
         self.receivers = Receivers(store, key)
         self._unset = dict(deployment.alarm_rules)
         self._expected: Rule | None = None
@@ -312,7 +313,12 @@ class Alarms:
         before_ms = query.windows.end_of(query.windows.last_before(report.window_start))
         finding = Finding(*window, before_ms, matches, (), {}, {}, {}, set())
         finding = finding._replace(reaches_ms=report.window_end * (end_ms < report.window_end))
-        finding = with_lapses(finding, entry, report, self._ledger(), earlier, timeline.get(-1))
+        before = self._last_judged.get(name)
+        if not before or before[:2] != (before_ms, report.query_id):
+            before = timeline.get(-1)
+        finding = self._last_judged[name] = with_lapses(
+            finding, entry, report, self._ledger(), earlier, before
+        )
         why_blind = self._blindness(entry, sighting, alarms, span, is_exercise, finding)
         traced, doubts = sighting.doubts(report, finding.lapsed, alarms, why_blind)
         is_running = any(each.record.name == name for each in self._catalog.running)
@@ -367,11 +373,16 @@ class Alarms:
         nulled_since = cache(partial(turned_null, entry.deployment, finding, first_from))
 
         def why_unmatchable(place: Place, alarm: Alarm, first: int | None) -> str | None:
-            last, own = text_from(alarm.last_match_ms), entry.record
-            is_proved = last is None or self._catalog.entry(last).record.sql == own.sql
-            earlier = sorted({each for each in (first, last) if each is not None and each < own.id})
-            compared = (self._comparison(sighting.rule, each, own.id) for each in earlier)
-            return next(filter(None, (each.why_blind(place, alarm, is_proved) for each in compared)), None)
+            """A real match is proof for its own text, unless a node that was leaving had a part in it."""
+            last, own = text_from(end_ms := alarm.last_match_ms), entry.record.id
+            text = self._catalog.entry(own if last is None else last)
+            start_ms = text.query.windows.first_ending_from(end_ms)
+            had_leavers = any(each.at_ms > start_ms for each in text.retired)
+            texts = {
+                each for each in (last, first if had_leavers else None) if each is not None and each < own
+            }
+            compared = (self._comparison(sighting.rule, each, own) for each in sorted(texts))
+            return next(filter(None, (each.why_blind(place, alarm) for each in compared)), None)
 
         def why_blind(place: Place, is_traced: bool) -> str | None:
             if (alarm := alarms[place]).exercise is False and is_exercise:

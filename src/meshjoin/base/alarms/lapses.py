@@ -129,7 +129,8 @@ def _skipping_sources(entry: Entry, report: Report, ledger: Ledger) -> Iterator[
         from_ms = max(start_ms - skip_reach_ms(period_ms), deployment.fleet.added_ms[station.node])
         shown = (
             skip
-            for gap in ledger.gaps(at, from_ms, end_ms, period_ms + period_ms // 2)
+            for column in (ALL, *(each for each in nulls[station.kind] if each in ledger.nulls[at]))
+            for gap in ledger.gaps(at, from_ms, end_ms, period_ms + period_ms // 2, column)
             for skip in skip_between(*gap, tables[station.kind], partial(_adds, nulls[station.kind]))
         )
         if ledger.told_skips(at, start_ms, end_ms) or any(skip[1] > start_ms for skip in shown):
@@ -137,7 +138,7 @@ def _skipping_sources(entry: Entry, report: Report, ledger: Ledger) -> Iterator[
 
 
 def _adds(nulls: Mapping[int, int], values: Values) -> bool:
-    return any(values[at] not in (0, null) for at, null in nulls.items())
+    return not nulls or any(values[at] not in (0, null) for at, null in nulls.items())
 
 
 def _unnamed(entry: Entry, report: Report) -> Iterator[Station]:

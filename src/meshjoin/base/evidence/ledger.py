@@ -150,37 +150,33 @@ class Ledger:
         start_ms, end_ms, column = lapse
         bounds = enumerate(self.anything[station])  # a column's least value stands for NULL
         unseen = tuple((least, least if at == column else most) for at, (least, most) in bounds)
-        return Span(start_ms, end_ms, NOTHING if column in (ALL, SKIP) else unseen, is_skip=column == SKIP)
+        is_blank = column == ALL or (column == SKIP and not self.nulls[station])  # a skip may be only a NULL
+        return Span(start_ms, end_ms, NOTHING if is_blank else unseen, is_skip=column == SKIP)
 
-    def gaps(self, station: int, start_ms: int, end_ms: int, least_ms: int) -> Iterator[tuple[Edge, Edge]]:
-        """In each part of that span of which all readings are here: its two ends, and any gap so long."""
-        times = self._times[station]
-        if bisect_left(times, start_ms) == bisect_left(times, end_ms):
+    def gaps(
+        self, station: int, start_ms: int, end_ms: int, least_ms: int, column: int
+    ) -> Iterator[tuple[Edge, Edge]]:
+        """In each part of that span that has all that column's values: its ends, and any gap so long."""
+        if bisect_left(times := self._times[station], start_ms) == bisect_left(times, end_ms):
             return
-        for from_ms, until_ms, _ in self._whole(station, start_ms, end_ms, ALL):
-            taken = times[bisect_left(times, from_ms) : bisect_left(times, until_ms)]
+        for from_ms, until_ms, _ in self._whole(station, start_ms, end_ms, column):
+            taken = self._valued_ms(station, from_ms, until_ms, column)
             edges_ms = np.concatenate([[from_ms - 1], taken, [until_ms]]).astype(np.int64)
             long = np.flatnonzero(np.diff(edges_ms) > least_ms).tolist()
-            for at in sorted({0, *long, len(taken)}) if taken else ():
+            for at in sorted({0, *long, len(taken)}) if len(taken) else ():
                 last_ms, next_ms = edges_ms[at : at + 2].tolist()
                 beside = self.readings_of(station, max(last_ms, from_ms), min(next_ms + 1, until_ms))
                 yield beside[0] if at else from_ms, beside[-1] if at < len(taken) else until_ms
 
     def lapses(self, station: int, start_ms: int, end_ms: int, column: int = ALL) -> Lapses:
         """As far as they lie in that span, and are known. The column must be nullable."""
-        times, width = self._times[station], self.width
-        least_ms, null = self.lapse_ms[station], self.nulls[station].get(column)
+        least_ms = self.lapse_ms[station]
         if column != ALL:
             least_ms = min(least_ms, end_ms - start_ms)
         found: Lapses = ()
         for from_ms, until_ms, _ in self._whole(station, start_ms, end_ms, column):
             if until_ms - from_ms >= least_ms:
-                first, last = bisect_left(times, from_ms), bisect_left(times, until_ms)
-                taken = np.array(times[first:last])
-                if column != ALL:
-                    taken = taken[
-                        np.array(self._values[station][first * width + column : last * width : width]) != null
-                    ]
+                taken = self._valued_ms(station, from_ms, until_ms, column)
                 found += lapses_among(taken, from_ms, until_ms, least_ms, column)
         return found
 
@@ -240,6 +236,15 @@ class Ledger:
             for each in self._within(station, start_ms, end_ms)
             if not each.lost and (not each.unseen or each.unseen[column][1] == null)
         )
+
+    def _valued_ms(self, station: int, start_ms: int, end_ms: int, column: int) -> np.ndarray:
+        """The times of its readings in that span, or of those with a value in that column."""
+        times, width = self._times[station], self.width
+        first, last = bisect_left(times, start_ms), bisect_left(times, end_ms)
+        if column == ALL:
+            return np.array(times[first:last])
+        values = np.array(self._values[station][first * width + column : last * width : width])
+        return np.array(times[first:last])[values != self.nulls[station][column]]
 
     def _touch(self, station: int, start_ms: int, end_ms: int) -> None:
         self.version += 1
