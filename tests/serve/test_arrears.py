@@ -9,6 +9,7 @@ import pytest
 
 from meshjoin.serve.backend import Backend
 from meshjoin.serve.errors import Gone, NotFound
+from meshjoin.serve.exports.results import ResultsExport
 from meshjoin.serve.routes import reports as routes
 from meshjoin.serve.schemas import FETCHING
 from tests.support.browser import browsing
@@ -157,6 +158,30 @@ def test_an_export_has_the_windows_of_its_span_made_again_and_no_others(mesh, cl
     mesh.advance(90)
     assert export(**span) == (before, False) and len(before) > 1
     assert export(to_ms=first.window_end_ms)[1]
+
+
+def test_an_export_that_lacks_a_stand_in_says_so_though_that_is_made_meanwhile(mesh, monkeypatch):
+    def overtaken(*arguments):
+        export = ResultsExport(*arguments)
+        mesh.advance(90)
+        return export
+
+    wipe(mesh)
+    assert FETCHING in mesh.http("GET", "/api/v1/results/flood").headers
+    monkeypatch.setattr("meshjoin.serve.routes.exports.ResultsExport", overtaken)
+    answer = mesh.http("GET", "/api/v1/results/flood")
+    assert "unreported" in answer.text and FETCHING in answer.headers
+
+
+def test_so_does_one_that_lacks_a_window_which_is_to_come_afresh(mesh, client):
+    mesh.cut_off(next(s.node for s in mesh.deployment.stations if s.kind == "rain"), 200)
+    mesh.advance(150)
+    end_ms = next(report.window_end_ms for report in client.reports() if report.status == "incomplete")
+    wipe(mesh)
+    path = f"/api/v1/results/flood?from_ms={end_ms - 1}&to_ms={end_ms}"
+    assert FETCHING in mesh.http("GET", path).headers
+    mesh.advance(200)
+    assert FETCHING not in (answer := mesh.http("GET", path)).headers and "unreported" not in answer.text
 
 
 def test_the_console_waits_for_no_lost_window(mesh):

@@ -144,6 +144,7 @@
 | [stale-log-skips-the-wait-for-a-gateway](stale-log-skips-the-wait-for-a-gateway.md) | So they did when one of several bases was restored with its old log | The same. |
 | [wipe-repeats-final-windows](wipe-repeats-final-windows.md) | After a wipe, all readers got final windows again, some with fewer rows | A stand-in is replaced only once it is complete. |
 | [store-grows](store-grows.md) | A node that is gone, and is not retired, makes the store grow past `keep_days` | Open. |
+| [export-drops-its-header](export-drops-its-header.md) | After a wipe, an export lacked a stand-in and did not say so | None. |
 | [wipe-waits-for-a-reader](wipe-waits-for-a-reader.md) | A wipe's open windows waited for a reader, and then came out of turn | The first new windows wait, within their deadline. |
 | [memory-snapshot-keeps-its-vote](memory-snapshot-keeps-its-vote.md) | A machine that was taken back with its memory kept its vote (open in part) | A write a second for each member. |
 | [restored-audit-lacks-a-middle-term](restored-audit-lacks-a-middle-term.md) | A restored audit log lacked another base's term | The file is written anew. |

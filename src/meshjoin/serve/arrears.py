@@ -134,15 +134,24 @@ class Arrears:
             return unmade[-1]
         return self._wipe.next_number if self._lacks_afresh(after, self._ids_of(query)) else after
 
-    def ask_for_span(self, query_id: int, first_ms: int, last_ms: int) -> bool:
-        """For an export of the windows that start in this span. Returns whether any is being made again."""
-        lost, ids = self._lost, (query_id,)
-        places = (at for at in lost.lacked_from(0, ids).tolist() if first_ms <= lost.key_at(at)[1] <= last_ms)
-        unmade = [at for at in places if not self._archive.report(lost.number_at(at))]
-        unmade = [at for at in unmade if not (self._has_ended() or self._is_reported(lost.key_at(at)))]
-        if unmade:
-            self._keep_asking(Lack(ids, unmade[0], unmade[-1] + 1))
-        return bool(unmade)
+    def ask_for_span(self, query: str, after_ms: int, until_ms: int) -> bool:
+        """For an export of the windows that end in this span. Returns whether any is still being made again,
+        so call it before they are read."""
+        ids = () if self._has_ended() else self._ids_of(query)
+        return sum(self._ask_for_windows(query_id, after_ms, until_ms) for query_id in ids) > 0
+
+    def _ask_for_windows(self, query_id: int, after_ms: int, until_ms: int) -> bool:
+        lost, archive = self._lost, self._archive
+        end_of = read_windows(archive.query(query_id).sql, archive.settings.start_unix_ms).end_of
+
+        def is_lacked(key: Key) -> bool:
+            return after_ms < end_of(key[1]) <= until_ms and not self._is_reported(key)
+
+        places = (at for at in lost.lacked_from(0, [query_id]).tolist() if is_lacked(lost.key_at(at)))
+        if unmade := [at for at in places if not archive.report(lost.number_at(at))]:
+            self._keep_asking(Lack((query_id,), unmade[0], unmade[-1] + 1))
+        afresh = ((query_id, start_ms) for start_ms in self._wipe.unsettled_ms.get(query_id, ()))
+        return bool(unmade) or any(map(is_lacked, afresh))
 
     def with_rows_of(self, number: int, whole_window: bool) -> Report | None:
         """The stand-in that has the very rows of that report, if a wipe took it. Raises Lost if none has."""

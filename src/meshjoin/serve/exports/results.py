@@ -8,7 +8,7 @@ has an earlier revision, which is incomplete. So nothing passes for complete tha
 import heapq
 import sqlite3
 from collections.abc import Collection, Iterable, Iterator, Sequence
-from functools import cached_property, partial
+from functools import partial
 from itertools import groupby
 from operator import attrgetter
 from typing import NamedTuple
@@ -163,14 +163,9 @@ class ResultsExport:
                 if starts_ms := _starts_ms(windows, *span):
                     yield _Window(starts_ms[0], windows.end_of(starts_ms[1]), status)
 
-    @cached_property
-    def starts_ms(self) -> dict[int, tuple[int, int]]:
-        """By the id of each text: of its first and its last window in the span."""
-        return {id_: _starts_ms(windows, *self._span) or (0, -1) for id_, windows in self._windows.items()}
-
     def _reports(self, query_id: int, at_once: int = PAGE_WINDOWS) -> Iterator[Report]:
         """The last word on each window, as it was when the export began. It may be a stand-in."""
-        first_ms, last_ms = self.starts_ms[query_id]
+        first_ms, last_ms = _starts_ms(self._windows[query_id], *self._span) or (0, -1)
         remade = (
             r for r in self._stand_ins if r.query_id == query_id and first_ms <= r.window_start <= last_ms
         )
@@ -189,7 +184,7 @@ class ResultsExport:
                 raise sqlite3.DatabaseError("an index leads to the wrong report")
             return [page[start_ms] for start_ms in sorted(page)]
 
-        first_ms, last_ms = self.starts_ms[query_id]
+        first_ms, last_ms = _starts_ms(self._windows[query_id], *self._span) or (0, -1)
         while page := self._results.archive.read(partial(read, first_ms)):
             yield from page
             first_ms = page[-1].window_start + 1

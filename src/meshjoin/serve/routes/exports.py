@@ -125,11 +125,8 @@ def export_results(
     records = [r for r in backend.archive.queries() if r.admitted and r.name.lower() == name.lower()]
     if not records:
         raise HTTPException(404, f"no query called {name} has run")
-    export = ResultsExport(backend.results, records, *span_ms)
-    awaited = [
-        id_ for id_, starts_ms in export.starts_ms.items() if backend.arrears.ask_for_span(id_, *starts_ms)
-    ]
-    response = send(export, place)
-    if awaited:
+    is_fetching = backend.arrears.ask_for_span(name, *span_ms)
+    response = send(ResultsExport(backend.results, records, *span_ms), place)
+    if is_fetching:
         response.headers[FETCHING] = "true"
     return response
