@@ -7,6 +7,9 @@ from tests.support.ties import BOTH, JOIN, TOTALS, answers, tie_in
 WET = "SELECT node, ts, mm FROM rain WHERE mm > 8"
 PAIRED = f"SELECT r.node, r.ts, s.node AS probe {JOIN}"
 STARRED = "SELECT * FROM rain JOIN thresholds USING (catchment) WHERE"
+PEAKS = "SELECT node, max(mm) FROM rain GROUP BY node"
+LABELLED = """SELECT {} AS k, node, median(mm) FROM rain GROUP BY node
+    UNION ALL SELECT {}, node, max(mm) FROM rain GROUP BY node ORDER BY k, node LIMIT 3"""
 BY_STRATEGY = [
     f"{PAIRED} EXCEPT SELECT 1, 2, 3 ORDER BY node, ts LIMIT 3",
     f"{PAIRED} UNION ALL BY NAME SELECT 9 AS node ORDER BY node, ts LIMIT 3",
@@ -19,6 +22,12 @@ BY_STRATEGY = [
     "select",
     [
         *BY_STRATEGY,
+        f"{PAIRED} ORDER BY COLUMNS('mm') LIMIT 2",
+        f"{PAIRED} UNION {WET} ORDER BY COLUMNS('node') LIMIT 2",
+        "FROM (SELECT node, ts // 10000, max(mm) FROM rain GROUP BY ALL) ORDER BY 3, 1 LIMIT 3",
+        f"FROM ({PEAKS} UNION ALL SELECT node, min(mm) FROM rain GROUP BY 1) ORDER BY 1 LIMIT 3",
+        f"FROM ({PEAKS} UNION BY NAME SELECT node, min(mm) FROM rain GROUP BY 1) ORDER BY 1, 2 LIMIT 3",
+        *(LABELLED.format(*labels) for labels in (("1", "1.0"), ("-1", "-1.0"), ("'a'::TEXT", "'a'"))),
         f"{WET} UNION SELECT node, ts, -mm FROM rain ORDER BY node, ts LIMIT 3",
         f"FROM ({WET} UNION ALL SELECT node, ts + 1000, mm FROM rain) ORDER BY node, ts LIMIT 3",
         f"FROM ({TOTALS} UNION ALL SELECT node, max(mm) FROM rain GROUP BY 1) ORDER BY node LIMIT 3",
@@ -50,6 +59,16 @@ def test_a_tie_is_refused(select):
         f"{PAIRED} EXCEPT SELECT 1, 2, 3 ORDER BY node, ts, probe LIMIT 3",
         f"{PAIRED} UNION ALL BY NAME SELECT 9 AS node ORDER BY 1, 2, 3 LIMIT 3",
         f"{WET} UNION SELECT node, ts, -mm FROM rain ORDER BY node, ts, mm LIMIT 3",
+        f"{PAIRED} ORDER BY ALL LIMIT 2",
+        f"{PAIRED} UNION {WET} ORDER BY ALL LIMIT 2",
+        f"SELECT * FROM ({PEAKS}) ORDER BY 2 DESC, 1 LIMIT 5",
+        f"FROM ({PEAKS} UNION ALL SELECT node, max(saturation) FROM soil GROUP BY 1) ORDER BY 2, 1 LIMIT 5",
+        f"WITH a AS ({PEAKS}), b AS (SELECT node, avg(saturation) FROM soil GROUP BY node) "
+        "FROM a UNION ALL FROM b ORDER BY 2 DESC, node LIMIT 3",
+        *(
+            LABELLED.format(*labels)
+            for labels in (("0.5", "0.9"), ("true", "false"), ("-1", "1"), ("'a'::TEXT", "'b'"))
+        ),
         f"{WET} EXCEPT {PAIRED} ORDER BY node, ts LIMIT 3",
         f"{PAIRED} INTERSECT {WET} ORDER BY node, ts LIMIT 3",
         "SELECT 'sum' AS k, * FROM (SELECT node, sum(mm) AS v FROM rain GROUP BY 1) UNION ALL "

@@ -3,8 +3,10 @@
 Whatever cannot be told for certain from the text is None.
 """
 
+import re
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass
+from decimal import Decimal
 from functools import cached_property
 from typing import NamedTuple
 
@@ -12,6 +14,7 @@ from meshjoin.query.model import fold_case
 from meshjoin.query.sandbox.tree import Node, alias_of, column_name, function_name, is_unnest, joins_in, walk
 
 MOST_KINDS = 64  # each WITH that names the one before it twice may double them
+UNNAMED = "\0"
 _OF_EVERY_GROUP = "min", "max", "sum", "avg"  # not NULL, unless all its values are
 
 
@@ -21,7 +24,7 @@ class Origin(NamedTuple):
     table: str = ""
     column: str = ""
     use: tuple[str, ...] = ()  # the aliases that lead to it
-    constant: str | int | None = None
+    constant: str | bool | Decimal | None = None
     is_null: bool | None = None
 
 
@@ -76,15 +79,14 @@ class Layout:
 
     @cached_property
     def names(self) -> list[str] | None:
-        """Empty for a column that is named after its text."""
+        """A column that is named after its text gets one that no query can write."""
         if not self.parts:
-            return [
-                fold_case(item.get("alias", "")) or column_name(item) for item in self.items or ()
-            ] or None
+            given = (fold_case(item.get("alias", "")) or column_name(item) for item in self.items or ())
+            return [name or f"{UNNAMED}{place}" for place, name in enumerate(given)] or None
         if self.query["setop_type"] != "UNION_BY_NAME":
             return self.parts[0].names
-        names = [name for part in self.parts for name in part.names or [""]]
-        return list(dict.fromkeys(names)) if all(names) else None
+        names = [name for part in self.parts for name in part.names or [UNNAMED]]
+        return None if any(name.startswith(UNNAMED) for name in names) else list(dict.fromkeys(names))
 
     def places_in(self, part: "Layout") -> list[int | None]:
         """Of each of its columns in that part. None if the part lacks it."""
@@ -131,7 +133,7 @@ class Layout:
             return None
         for renamed in self.defined.get(name, {}).get("aliases", ()), table.get("column_name_alias", ()):
             names = [*map(fold_case, renamed), *names[len(renamed) :]]
-        return _Source(alias_of(table), names, kinds) if all(names) and len({*names}) == len(names) else None
+        return _Source(alias_of(table), names, kinds) if len({*names}) == len(names) else None
 
     def _stored(self, table: str, column: str) -> Origin:
         if table not in self._schema.never_null:
@@ -176,13 +178,10 @@ class Layout:
             ]
 
     def _origin(self, item: Node, row: list[tuple[str, str, Origin]]) -> Origin:
-        match item.get("literal"):
-            case {"kind": "NULL_LITERAL"}:
-                return NULL
-            case {"kind": "STRING", "text": text}:
-                return Origin(constant=text, is_null=False)
-            case {"kind": "INTEGER", "text": text} if text.isdigit():
-                return Origin(constant=int(text), is_null=False)
+        if item.get("literal", {}).get("kind") == "NULL_LITERAL":
+            return NULL
+        if (constant := _constant(item)) is not None:
+            return Origin(constant=constant, is_null=False)
         if item["class"] == "FUNCTION" and function_name(item) in _OF_EVERY_GROUP:
             is_whole = self.query.get("group_expressions") and not item.get("filter")
             added = self._origin(item["arguments"][0]["expression"], row)
@@ -208,6 +207,25 @@ def place_of(key: Node) -> int | None:
     return (
         int(literal["text"]) - 1 if literal.get("kind") == "INTEGER" and literal["text"].isdigit() else None
     )
+
+
+def _constant(item: Node) -> str | bool | Decimal | None:
+    match item:
+        case {"literal": {"kind": "STRING", "text": text}}:
+            return str(text)
+        case {"literal": {"kind": "BOOLEAN", "text": text}}:
+            return bool(text == "true")
+        case {"literal": {"kind": "INTEGER" | "NUMERIC", "text": text}} if re.fullmatch(
+            r"-?[0-9.]{1,15}", text
+        ):
+            return Decimal(text)
+        case {"class": "CAST", "child": child, "type_expr": {"type_name": str(name)}}:
+            return (
+                text
+                if isinstance(text := _constant(child), str) and fold_case(name) in ("text", "varchar")
+                else None
+            )
+    return None
 
 
 def _tables(table: Node) -> Iterator[Node]:

@@ -18,7 +18,7 @@ import pyarrow as pa
 from meshjoin.query.model import fold_case
 from meshjoin.query.sandbox.calls import is_row_wise
 from meshjoin.query.sandbox.joined import Opaque, StaticTable
-from meshjoin.query.sandbox.layout import Layout, Schema, column_of, place_of
+from meshjoin.query.sandbox.layout import UNNAMED, Layout, Schema, column_of, place_of
 from meshjoin.query.sandbox.pairings import Joined, Pairing, star_table
 from meshjoin.query.sandbox.set_operations import Places, SetOperation
 from meshjoin.query.sandbox.tree import (
@@ -40,6 +40,7 @@ _ORDERED_AGGREGATES = {
 }
 _NEVER_ORDERED = {"json_group_array", "json_group_object", "json_group_structure", "variant_group_array"}
 _ORDERED_WINDOWS = {"row_number", "ntile", "lag", "lead", "first_value", "last_value", "nth_value", "fill"}
+_ORDER_BY_ALL = {"class": "STAR", "type": "STAR", "columns": True}
 _NO_KEY, _ANY_COLUMN = {"class": "CONSTANT"}, {"class": "POSITIONAL_REFERENCE"}
 
 
@@ -73,7 +74,7 @@ def check_ordering(query: Node, columns: Columns, schema: Schema | None = None) 
             if isinstance(block, Block):
                 block.check_calls()
             if not any(node is other for other in only_counted):
-                _check_modifiers(node, block)
+                _check_modifiers(node, block, is_strict=bool(whole))
 
 
 def goes_by_order(query: Node) -> bool:
@@ -97,10 +98,11 @@ def _rows_of(layout: Layout, columns: Columns) -> "Block | SetOperation":
     return columns.met[layout]
 
 
-def _check_modifiers(query: Node, rows: "Block | SetOperation") -> None:
+def _check_modifiers(query: Node, rows: "Block | SetOperation", is_strict: bool) -> None:
     modifiers = {modifier["type"]: modifier for modifier in query.get("modifiers", [])}
     order = keys_of(modifiers.get("ORDER_MODIFIER", {}).get("orders", []))
-    if any(key["class"] == "STAR" for key in order):  # ORDER BY ALL
+    stars = (key for key in order if key["class"] == "STAR")
+    if any(not is_strict or shape_of(star) == _ORDER_BY_ALL for star in stars):  # COLUMNS('mm') is a star too
         return
     if (limit := modifiers.get("LIMIT_MODIFIER")) and not rows.is_settled_by(order):
         raise Refusal(limit, _ties("LIMIT", "ORDER BY"))
@@ -127,7 +129,8 @@ class Block:
 
     def is_settled_by(self, order: list[Node]) -> bool:
         keys = list(map(self.resolved, order))
-        return any(key["class"] == "STAR" for key in keys) or self.settles(keys, self.outputs)
+        has_the_doubt = not self._layout and any(key["class"] == "STAR" for key in keys)
+        return has_the_doubt or self.settles(keys, self.outputs)
 
     def check_calls(self) -> None:
         for call in own_parts(self._query):
@@ -242,6 +245,9 @@ class Block:
     def _shown_as(self, column: Node) -> list[Node]:
         """The items of the select list that an outer query means by that column, or star."""
         name = column_name(column)
+        if name.startswith(UNNAMED) and self._layout:
+            shown = zip(self._layout.names or (), self._layout.items or (), strict=True)
+            return [item for own, item in shown if own == name]
         named = [each for each in self.outputs if name in ("", _alias(each) or column_name(each))]
         stars = [each for each in self.outputs if each.get("class") == "STAR"]
         starred = [{**column, "column_names": [*star_table(each), name]} for each in stars]
