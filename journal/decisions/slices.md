@@ -78,3 +78,7 @@ as a storm begins, through a base that takes 300 to 800 bytes a second. That is 
 
 **Tried since, and not taken** (`c34382f4`). To fetch those from two probes at a time, which keeps the air clear. The expected failure then passes, and no report is later. But with a window of a day by five minutes, a relay for eight probes spent 2,793 mJ in the first three hours of a storm, against 137.
 That is 0.33 J for each probe. A relay for 200 would spend 66 J on each storm after a dry day, over twice what it idles in a day, and admission would not know. A flat battery loses more than a stated gap does.
+
+**Nor this** (`7ee732da`). To fetch only the newest 48 dry slices, which costs a long window no more than a window of four hours. The expected failure, which has five hours, then passes. A day does not: a probe that was woken in its last hour lacks 18.9 hours of its dry past, against 22.8.
+That probe's radio spent 57 mJ in that hour, against 18. So a sixth of the gap would cost three times the energy as each storm begins, unpriced, and the bug would only have left its test behind.
+What is left to try is a second fragment in the plan, never run, whose slices are a 24th of the window. A request can already name such a fragment, and the salvage takes slices of any length.

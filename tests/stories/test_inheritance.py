@@ -208,6 +208,29 @@ def test_a_leaver_counts_though_it_alone_has_five_rows_in_a_lookup_table():
     assert not report.excluded
 
 
+ABOVE_ITS_OWN = ABOVE.replace("8 * factor", "factor")
+BY_THRESHOLDS = {
+    "total": f"SELECT r.node, count(*), sum(mm), min(mm), max(mm - factor) FROM rain r {ABOVE_ITS_OWN}",
+    "at least": f"SELECT r.node, min(mm - factor), avg(mm) FROM rain r {ABOVE_ITS_OWN.replace('>', '>=')}",
+    "join": f"SELECT r.node, count(*), sum(mm - factor) {NEAR} {ABOVE_ITS_OWN}",
+}
+
+
+@pytest.mark.parametrize("select", BY_THRESHOLDS.values(), ids=BY_THRESHOLDS)
+@pytest.mark.parametrize("change_", ["retirement", "load"])
+def test_a_dead_gauge_with_two_thresholds_outlasts_a_change_of_their_scale(select, change_):
+    rows = (1, 9.2), (1, 9.6), (2, 9.5)
+    mesh = calibrated(select, *rows, (3, 9.35 if change_ == "retirement" else 9.3))
+    mesh.run_to(1_260).fault("crash", 1)
+    if change_ == "retirement":
+        change(mesh.run_to(1_400), lambda fleet: fleet.retire(3))
+    else:
+        assert (
+            mesh.run_to(1_400).base.desk.load_table(1_400_000, "factors", factors(*rows, (3, 9.35))).version
+        )
+    assert left_out(mesh) == [(1, 1_200_000, 2_100_000)]
+
+
 FIVE, TWO = [(3, 1 + tenths / 10) for tenths in range(5)], [(3, 1.1), (3, 1.2)]
 OWN_FACTORS = "FROM rain r JOIN factors ON gauge = r.node"
 WITHIN_ITS_RADIUS = "JOIN soil s ON ST_DWithin(r.pos, s.pos, 100 * factor)"

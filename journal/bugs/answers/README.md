@@ -101,3 +101,4 @@
 | [unowed-window-is-fetched-for-ever](unowed-window-is-fetched-for-ever.md) | A window that would never be reported was fetched ahead without end | None. |
 | [upgrade-voids-a-totals-panes](upgrade-voids-a-totals-panes.md) | An upgrade cost a dead gauge its part of a total over a lookup table | An upgraded query keeps its old plan until it is renewed. |
 | [join-moves-and-forgets-a-dry-spell](join-moves-and-forgets-a-dry-spell.md) | A join that moved into the mesh forgot that a dead gauge had been dry | One more look through a window's rounds. |
+| [weight-has-a-scale](weight-has-a-scale.md) | Another gauge's decimals cost one with two thresholds its panes, and a leaver its rows | None. |

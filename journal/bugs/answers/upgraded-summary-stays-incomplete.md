@@ -15,3 +15,6 @@
 **Tried and failed.** [Three ways of trusting that evidence](evidence-vouches-for-another-plan.md) were built earlier, and each gave a wrong total that was marked complete. 
 
 A fourth way was to add the returning gauge to the unproved totals, and only call the rows provisional. It was tried on the test's store, by giving that evidence its present key. With a text that the old release planned rightly, that gives the true 81.0. With one that it planned too narrowly it gives 27.0 for the same 81.0, and names no gap and no excluded node. Even a provisional row must be exact over all that its report does not leave out, so it was not kept.
+
+A fifth way has [served for `a52fd728`](upgrade-voids-a-totals-panes.md): to go on planning an old text as its release did. There the digests in the evidence prove that the old rules have been kept faithfully. Here nothing would.
+Of 300 drawn texts, `fc189c9` planned 23 otherwise than those rules do, and its evidence for the 23 looks just like that for the rest. It would take that release's whole planner, with the errors that have since been mended.

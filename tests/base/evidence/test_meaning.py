@@ -43,3 +43,14 @@ def test_a_threshold_means_the_same_however_it_is_written(other, is_same):
     deployment = deployment_of("base", "rain rain")
     joins = (join_of(summary("q", f"SELECT * FROM rain WHERE {w}"), deployment) for w in ("mm > 7", other))
     assert (len({spelt_out((join, join.block.own[0]), 1, True) for join in joins}) == 1) == is_same
+
+
+def test_a_weight_has_a_normal_form_that_agrees_with_it():
+    dice, rows, passed = Random(2), [(0, *values) for values in product(range(-5, 6), repeat=2)], {}
+    for _ in range(3_000):
+        less = Operation(Op.SUB, (d := number(dice, 2), Constant(dice.choice((1, 1, 1, 0, 2, -1)))))
+        weight = Operation(Op.SUB, tuple(Operation(Op.ABS, (each,)) for each in (d, less)))
+        expr = Operation(dice.choice((Op.LT, Op.EQ)), (weight, number(dice, 0)))
+        holds = Predicate(compile_predicate(expr, ())).holds
+        own = [bool(holds(row, row)) for row in rows]
+        assert passed.setdefault(condition(expr, {}), own) == own, expr

@@ -4,7 +4,8 @@ The form depends on all the stations: a threshold is a constant while they share
 and its scale is that of the one with the most decimals. So to compare two blocks, each station's static
 values are put in, and the rest is brought to a normal form:
 
-    a number       a polynomial in the measured values, with whole coefficients
+    a number       a polynomial in the measured values, with whole coefficients. A weight is 0 or 1 in it,
+                   by its comparison
     a comparison   such a polynomial against 0, in lowest terms
     AND, OR        a set of operands, none of which is always true or always false
 
@@ -43,6 +44,8 @@ _Monomial = frozenset[tuple[Hashable, int]]  # each factor, with its power
 _Polynomial = dict[_Monomial, int]
 _Statics = Mapping[Static, int]
 _ONE: _Monomial = frozenset()
+_IF = "IF"  # marks a factor that is 1 where a comparison holds, and else 0
+_LEAST_NEUTRAL = 2**50  # what a weight makes of NO_VALUE is a multiple of this
 
 
 def agree(one: Code, other: Code, ends: Ends) -> np.ndarray:
@@ -103,7 +106,7 @@ def _common_factor(old: Code, new: Code, ends: Ends) -> Fraction | None:
         (join, Operation(Op.MUL, (expr, Constant(times))))
         for (join, expr), times in ((old, by.numerator), (new, by.denominator))
     )
-    return by if by == 1 or set(_factors(next(scaled), next(scaled), ends)) == {1} else None
+    return by if by == 1 or set(_factors(next(scaled), next(scaled), ends, by)) == {1} else None
 
 
 def converted(row: tuple[int, ...], conversion: Conversion) -> tuple[int, ...]:
@@ -184,6 +187,8 @@ def _number(expr: Expr, statics: _Statics) -> _Polynomial:
             total[_ONE] = value
         case Static():
             total[_ONE] = statics[expr]
+        case Operation(Op.SUB, (Operation(Op.ABS, (a,)), Operation(Op.ABS, (b,)))):
+            total = _between_sizes(_number(a, statics), _number(b, statics))
         case Operation(Op.ADD | Op.SUB as op, (a, b)):
             total.update(_number(a, statics))
             (total.update if op is Op.ADD else total.subtract)(_number(b, statics))
@@ -194,10 +199,7 @@ def _number(expr: Expr, statics: _Statics) -> _Polynomial:
             for (one, times), (other, by) in product(*(each.items() for each in factors)):
                 total[frozenset((Counter(dict(one)) + Counter(dict(other))).items())] += times * by
         case Operation(Op.ABS, (a,)):
-            inner = _number(a, statics)
-            divisor = gcd(*inner.values())
-            signed = (frozenset((m, c // by) for m, c in inner.items()) for by in (divisor, -divisor))
-            total[_alone((Op.ABS.name, frozenset(signed))) if inner.keys() - {_ONE} else _ONE] = divisor
+            total = _size(_number(a, statics))
         case Operation():
             raise TypeError(f"not a number: {expr}")
         case _:
@@ -205,18 +207,47 @@ def _number(expr: Expr, statics: _Statics) -> _Polynomial:
     return {monomial: times for monomial, times in total.items() if times}
 
 
+def _size(inner: _Polynomial) -> Counter[_Monomial]:
+    divisor = gcd(*inner.values())
+    signed = (frozenset((m, c // by) for m, c in inner.items()) for by in (divisor, -divisor))
+    return Counter({_alone((Op.ABS.name, frozenset(signed))) if inner.keys() - {_ONE} else _ONE: divisor})
+
+
+def _between_sizes(one: _Polynomial, other: _Polynomial) -> Counter[_Monomial]:
+    """`|d| - |d - 1|` is 1 if d > 0, and else -1, whatever the scale of d."""
+    if {_ONE: 0, **other} != {**one, _ONE: one.get(_ONE, 0) - 1}:
+        (total := _size(one)).subtract(_size(other))
+        return total
+    holds = _comparison(Op.LT, {monomial: -times for monomial, times in one.items()})
+    return Counter({_ONE: 2 * holds - 1} if isinstance(holds, bool) else {_ONE: -1, _alone((_IF, holds)): 2})
+
+
 def _alone(factor: Hashable) -> _Monomial:
     return frozenset([(factor, 1)])
 
 
-def _factors(old: Code, new: Code, ends: Ends) -> list[Fraction | None]:
-    """By pair. Only a positive one keeps the least of several values the least."""
+def _split(term: _Polynomial) -> tuple[_Polynomial, _Polynomial]:
+    """What it is where its weight is 0, if that is NO_VALUE, and the rest."""
+    neutral = {
+        m: big for m, c in term.items() if (big := round(Fraction(c, _LEAST_NEUTRAL)) * _LEAST_NEUTRAL)
+    }
+    factors = [factor for monomial in neutral for factor, _ in monomial]
+    if not (factors and all(type(each) is tuple and each[0] == _IF for each in factors)):
+        return {}, term
+    return neutral, {m: rest for m, c in term.items() if (rest := c - neutral.get(m, 0))}
+
+
+def _factors(old: Code, new: Code, ends: Ends, scaled_by: Fraction = Fraction(1)) -> list[Fraction | None]:
+    """By pair. Only a positive one keeps the least of several values the least.
+
+    NO_VALUE is the same in both, unless the old one has been `scaled_by` something."""
 
     def compare(olds: _Statics, news: _Statics) -> Fraction | None:
         before, after = _number(old[1], olds), _number(new[1], news)
         if all(abs(each.get(_ONE, 0)) >= NO_VALUE and len(each) == 1 for each in (before, after)):
             return Fraction(1)
-        if before.keys() != after.keys():
+        (was_neutral, before), (neutral, after) = _split(before), _split(after)
+        if before.keys() != after.keys() or was_neutral != {m: c * scaled_by for m, c in neutral.items()}:
             return None
         factor, *others = {Fraction(after[each], before[each]) for each in before} or {Fraction(1)}
         is_null = any(abs(each.get(_ONE, 0)) >= NO_VALUE for each in (before, after))
