@@ -9,6 +9,7 @@ from meshjoin.service.restored import start_empty_store
 from tests.support.copies import lose_every_copy
 from tests.support.deployments import once
 from tests.support.site_changes import hear, run
+from tests.support.site_snapshots import go_back, snapshot_of
 from tests.support.sites import Gateway, life_of, new_site
 
 
@@ -71,6 +72,19 @@ def test_a_better_copy_sends_again_what_readers_were_told_to_discard(site, tmp_p
     live(site, 1610, 1700, gateway, reader)
     assert reader.held[: len(before)] == before, "a plain restart sends nothing again"
     live(monday, 1800, 2000, gateway, reader)
+    assert is_unbroken(reader.ends_s, first_s), reader.ends_s
+
+
+def test_so_it_does_after_a_snapshot_that_no_receipt_shows(site):
+    gateway, reader = Gateway(), Reader()
+    live(site, 20, 500, gateway, reader)
+    first_s, receipt, recent = reader.ends_s[0], gateway.deposit, snapshot_of(site)
+    live(site, 510, 900, gateway, reader)
+    gateway.deposit, repaired = receipt, snapshot_of(site)  # which is renewed only every ten minutes
+    go_back(site, recent)
+    live(site, 1000, 1200, gateway, reader)
+    go_back(site, repaired)
+    live(site, 1400, 1600, gateway, reader)
     assert is_unbroken(reader.ends_s, first_s), reader.ends_s
 
 

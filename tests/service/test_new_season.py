@@ -114,3 +114,12 @@ def test_a_base_that_starts_empty_does_not_wait_for_the_next_season(tmp_path):
     with life_of(site, 2_000, Gateway()) as life, life.base.store.transaction(life.now_ms):
         owed_ms = life.base.catalog.owing[0].next_start_ms
     assert next_start_ms(site, 3_000) == owed_ms < 2_200_000
+
+
+def test_nor_does_it_skip_the_running_seasons_windows(tmp_path):
+    first_ms = next_start_ms(site := new_site(tmp_path), 1_000)
+    commission(site, 90_000)
+    lose_every_copy(site)
+    start_empty_store(Folder.open(site))
+    with life_of(site, 2_000, Gateway()) as life:
+        assert life.base.catalog.owing[0].next_start_ms <= first_ms

@@ -6,7 +6,7 @@
 
 **Cause.** [That had been mended](backup-brings-back-discarded-reports.md) only for a run. A deployment did not know where the other copy had branched off.
 
-**Fix.** A base that knows that it has gone back notes the numbers that it passes over, and leaves them in its receipt (`service/disowned.py`). A store that holds one of those publishes its reports again from there, as a run does. It takes a gateway that the other copy had reached, and that copy must have known of its loss.
+**Fix.** Each start notes the numbers that it passes over, and leaves them in its receipt (`service/disowned.py`). A store that holds one of those publishes its reports again from there, as a run does. It takes a gateway that the other copy had reached, and that copy's last 20 starts are remembered. At first only a base that knew of its loss did so, and an independent check showed the gap again after a snapshot that was newer than the receipt.
 
 **Test.** `tests/service/test_better_copies.py`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The folder's queries began at the new start. After the restore of an empty backup they went back as far as the logs.
 
-**Fix.** Both now do.
+**Fix.** Both now do. An independent check found that the date of a coming season still cut that short, so it no longer counts.
 
 **Test.** `test_an_empty_start_reports_the_windows_that_the_logs_still_hold`.
 

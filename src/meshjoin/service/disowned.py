@@ -1,4 +1,4 @@
-"""The numbers whose reports the clients have been told to discard, since the store had gone back.
+"""The numbers that the latest starts have passed over. Clients discard any reports that have them.
 
 A better copy of the store may turn up later, and hold those reports behind every cursor. So the numbers are
 left with the gateways, and a store that has any of them publishes its reports again from there.

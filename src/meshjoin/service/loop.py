@@ -2,7 +2,7 @@
 
 import logging
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from contextlib import closing, suppress
 from functools import partial
 from queue import Empty
@@ -149,6 +149,8 @@ class Loop(BaseLoop):
             )
         )
         self._unused = unused_numbers(self._base.store)
+        with suppress(StoreError):  # any start may be on a snapshot, which no receipt need show
+            disown(self._base.store, [self._unused])
         note_given_queries(self._base.store, folder)
         texts = unstored_queries(self._base.store, folder, now_ms)
         for query, since_ms in texts.items():
@@ -275,10 +277,10 @@ class Loop(BaseLoop):
         if deposit.receipt and self._rollback.is_shown_by(deposit.receipt):
             self._base.orders.carry_out(self.now_ms)
             self._base.store.skip_to(self.now_ms * NUMBERS_PER_MS + self._numbers_lead)
-            self._disown([self._unused, *(deposit.receipt.disowned or ())])
+            self._base.save(self.now_ms)
+            if disown(self._base.store, [self._unused, *(deposit.receipt.disowned or ())]):
+                self._rebuild()
             self._rollback.note(self.now_ms, deposit.receipt)
-        elif self._base.store.state(MAY_LACK_FLEET):  # the lost commits were all after that receipt
-            self._disown([self._unused])
         note_spans(self._base.store, (deposit.receipt and deposit.receipt.taken) or ())
         if (epoch := self._epoch) != self._rollback.epoch:
             if not self._is_emulated:  # the start whose epoch it has passed took numbers from that clock
@@ -288,11 +290,6 @@ class Loop(BaseLoop):
                 self._base.store.skip_to(min(ahead_ms, TS_LIMIT_MS) * NUMBERS_PER_MS)
             self._base.store.put_state(EPOCH, epoch)
             self._rollback.epoch = epoch
-
-    def _disown(self, spans: Sequence[Sequence[int]]) -> None:
-        self._base.save(self.now_ms)
-        if disown(self._base.store, spans):
-            self._rebuild()
 
     def _note_shown(self, session: g.Peer) -> None:
         if session in self._sessions:  # or its own deposit has retired it

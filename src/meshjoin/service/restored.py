@@ -56,10 +56,10 @@ def start_empty_store(folder: Folder) -> None:
 
 
 def _owe_given_queries(store: Store, folder: Folder) -> None:
-    """From where the store ends."""
-    since_ms = max(store.written_ms, folder.deployment.settings.switched_on_ms)
-    store.put_state(_OWED_SINCE, {query.name: since_ms for query in folder.queries})
-    store.put_state(BACKUPS_ENDED, [*(store.state(BACKUPS_ENDED) or ()), since_ms])
+    """From where the store ends, even if that is in the season before."""
+    store.put_state(_OWED_SINCE, {query.name: store.written_ms for query in folder.queries})
+    ended_ms = max(store.written_ms, folder.deployment.settings.switched_on_ms)
+    store.put_state(BACKUPS_ENDED, [*(store.state(BACKUPS_ENDED) or ()), ended_ms])
 
 
 def has_heard_its_mesh(store: Store) -> bool:
