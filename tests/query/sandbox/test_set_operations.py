@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.support.known_issues import known_issue, promised
 from tests.support.ties import BOTH, JOIN, TOTALS, answers, tie_in
 
 WET = "SELECT node, ts, mm FROM rain WHERE mm > 8"
@@ -22,6 +23,9 @@ BY_STRATEGY = [
     "select",
     [
         *BY_STRATEGY,
+        f"FROM (VALUES (1, 2, 3), (1, 2, 4)) v(a, b, c) UNION ALL {WET} ORDER BY 1, 2 LIMIT 2",
+        "SELECT r.node, max(t.warning_mm) FROM thresholds t LEFT JOIN rain r USING (catchment) GROUP BY 1 "
+        "UNION ALL SELECT NULL, 0 ORDER BY 1 LIMIT 2",
         f"{PAIRED} ORDER BY COLUMNS('mm') LIMIT 2",
         f"{PAIRED} UNION {WET} ORDER BY COLUMNS('node') LIMIT 2",
         "FROM (SELECT node, ts // 10000, max(mm) FROM rain GROUP BY ALL) ORDER BY 3, 1 LIMIT 3",
@@ -60,6 +64,9 @@ def test_a_tie_is_refused(select):
         f"{PAIRED} UNION ALL BY NAME SELECT 9 AS node ORDER BY 1, 2, 3 LIMIT 3",
         f"{WET} UNION SELECT node, ts, -mm FROM rain ORDER BY node, ts, mm LIMIT 3",
         f"{PAIRED} ORDER BY ALL LIMIT 2",
+        f"FROM (VALUES (1, 2, 3), (1, 2, 4)) v(a, b, c) UNION ALL {WET} ORDER BY 1, 2, 3 LIMIT 2",
+        "SELECT node, ts, warning_mm FROM rain LEFT JOIN thresholds USING (catchment) "
+        "UNION ALL SELECT node, ts, saturation FROM soil ORDER BY node, ts LIMIT 2",
         f"{PAIRED} UNION {WET} ORDER BY ALL LIMIT 2",
         f"SELECT * FROM ({PEAKS}) ORDER BY 2 DESC, 1 LIMIT 5",
         f"FROM ({PEAKS} UNION ALL SELECT node, max(saturation) FROM soil GROUP BY 1) ORDER BY 2, 1 LIMIT 5",
@@ -88,6 +95,18 @@ def test_a_tie_is_refused(select):
 )
 def test_an_order_that_settles_it_is_admitted(select):
     assert not tie_in(select)
+
+
+@known_issue("settled-order-is-refused")
+@pytest.mark.parametrize(
+    "select",
+    [
+        "SELECT catchment, sum(mm) FROM rain GROUP BY 1 UNION ALL SELECT NULL, sum(mm) FROM rain ORDER BY 1",
+        "SELECT COLUMNS('node|ts|mm') FROM rain ORDER BY 1, 2",
+    ],
+)
+def test_so_is_one_that_only_the_cells_or_the_binder_could_show_to_settle_it(select):
+    promised(not (tie := tie_in(f"{select} LIMIT 5")), tie)
 
 
 @pytest.mark.parametrize("select", BY_STRATEGY)

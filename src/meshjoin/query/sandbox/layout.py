@@ -127,7 +127,8 @@ class Layout:
             names: Sequence[str] | None = inner.names
             kinds = inner.kinds
         else:
-            names = self._schema.columns.get(name)
+            values = [f"col{place}" for place in range(len(table.get("values", [()])[0]))]
+            names = values or self._schema.columns.get(name)
             kinds = [tuple(self._stored(name, column) for column in names or ())]
         if not names:
             return None
@@ -165,9 +166,16 @@ class Layout:
 
     def _rows(self) -> Iterator[list[tuple[str, str, Origin]]]:
         """The columns of FROM, for each kind of its rows. An outer join or a ROLLUP may blank any."""
-        sources, joins = self._sources or [], joins_in(self.query.get("from_table", {}))
+        joins = list(joins_in(self.query.get("from_table", {})))
+        blanked = {
+            alias_of(t) for each in joins if each["join_type"] == "LEFT" for t in _tables(each["right"])
+        }
+        sources = [
+            each._replace(kinds=[(UNKNOWN,) * len(each.names)]) if each.alias in blanked else each
+            for each in self._sources or ()
+        ]
         if len(self.query.get("group_sets", ())) > 1 or any(
-            each["join_type"] not in ("INNER", "SEMI", "ANTI") for each in joins
+            each["join_type"] not in ("INNER", "LEFT", "SEMI", "ANTI") for each in joins
         ):
             sources = []
         for number in range(len(sources[0].kinds) if len(sources) == 1 else 1):
