@@ -6,6 +6,7 @@ import pytest
 
 from meshjoin.alarms import records
 from meshjoin.alarms.model import Rule
+from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import columns_of, summary
 
 PEAK = "SELECT node, max(mm) AS mm FROM rain WHERE mm > 8 GROUP BY node"
@@ -94,3 +95,13 @@ def test_the_old_text_escalates_that_flood_if_it_was_worse_before_the_new_text_b
     mesh.run_to(2_020).base.desk.replace(2_020_000, summary("wet", graded, TUMBLING.format(1)))
     rain(mesh, 2_225, 2_275, mm=10)
     assert told_at_2(mesh) == ["raised", "cleared", "escalated"]
+
+
+@known_issue("shortened-alarm-tells-a-late-flood-twice")
+def test_a_cut_off_gauges_flood_across_the_end_of_the_old_window_is_told_once():
+    mesh = shortened_after_a_flood(TUMBLING.format(10))
+    mesh.run_to(2_200).fault("partition", 2, for_s=330)
+    rain(mesh, 2_345, 2_435)
+    changes = told_at_2(mesh)
+    assert "raised" in changes
+    promised(changes == ["raised", "cleared"], changes)

@@ -13,4 +13,10 @@ The other way was to drop that window, and have the new text report from where t
 
 **Test.** `tests/stories/test_shortened_windows.py`: `test_a_flood_that_both_texts_have_is_told_once`, and the two after it.
 
-**Cost.** If the old window is revised while the new text's are still unknown there, an open alarm is escalated once, as that may be another flood.
+**Cost.** None.
+
+## What is left
+
+`shortened-alarm-tells-a-late-flood-twice`, which an independent check found on real processes, in 29 of 36 such floods. After an outage the newest windows are revised first, then the old text's, and then those that it overlaps.
+So its match comes while nothing says whether it is that flood or an earlier one, and it is told, to be safe.
+It could join the flood beyond the unknown windows, if it were told after all when those turn out quiet. That has not been built: the judge weighs only the spells next to a revised window, and without that second step a flood would go untold.
