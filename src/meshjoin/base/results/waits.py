@@ -19,7 +19,7 @@ from meshjoin.base.repair.needs import (
 from meshjoin.base.results.examiner import Examiner, Standing, Window
 from meshjoin.wire.messages import READINGS
 
-HEAVY_SHARE = 0.25  # of a small mesh, whose sources may each have a larger part of the air
+HEAVY_SHARE = 0.25  # of the mesh. Admission shares the air out among however many sources there are
 
 
 class Wait(NamedTuple):
@@ -86,19 +86,20 @@ class Waits:
 
     def _in_a_heavy_return(self, window: Window, stations: np.ndarray, from_ms: int) -> np.ndarray:
         """Those whose past would take the air from windows that may not name them. The excuse lasts, or the
-        remainder would jam the mesh again. In a small one it passes to the windows that reach back as far."""
+        remainder would jam the mesh again. If much of the mesh was away, it passes to later windows too."""
         standing, deadline_ms = self._standing, window.entry.deployment.settings.deadline_ms
-        share = int(HEAVY_SHARE * len(standing.reachable))
-        is_small, is_back = share < MANY_SOURCES, standing.away_ms[stations] >= from_ms
+        was_away, share = standing.away_ms >= from_ms, int(HEAVY_SHARE * len(standing.reachable))
+        is_back = was_away[stations]
         if from_ms < window.end_ms:
             is_heavy = _is_owed_much(window, is_back)
         else:
             is_back &= standing.given_up_ms[stations] >= from_ms - deadline_ms
             is_back &= standing.reachable[stations] | self._is_hoped_for[stations]
-            is_heavy = is_small and is_back.sum() > max(share, FEW_SOURCES)
+            is_back &= share < MANY_SOURCES  # or the rule for that many comes first
+            is_heavy = is_back.sum() > max(share, FEW_SOURCES)
         if is_heavy:
             window.heavy_ms = int(standing.away_ms[stations[is_back]].max())
-        elif is_small and self._heavy_ms >= from_ms:
+        elif self._heavy_ms >= from_ms and was_away.sum() > share:
             window.heavy_ms = self._heavy_ms
         return is_back & (window.heavy_ms >= from_ms)
 
