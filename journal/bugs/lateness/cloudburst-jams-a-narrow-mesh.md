@@ -62,8 +62,8 @@ It resembles the first cause above, but the three late hard seeds were not run w
 2. The excuse did not last. A long window that opened once 12 or fewer still owed it anything made the remainder urgent: 8 sources with 190 s each. A call for those asked 24 sources for 330 s.
    That showed with another seed for the air, once the first was mended.
 
-**Fix.** In a mesh of under 200, a short window leaves to the backlog the sources that were away at its end, if they are over 12 and a quarter of the mesh, and had been found cut off. That goes for those not yet heard again too.
-Each excuse lasts, and in such a mesh passes to the later windows that reach back as far (`Waits._in_a_heavy_return`).
+**Fix.** Admission shares out the air, so the fewer the sources, the more each may send. What counts is the share of the mesh that returns. A short window leaves to the backlog the sources that were away at its end, if they are over 12 and a quarter of the mesh, and had been found cut off. That goes for those not yet heard again too. From 200 nodes on the rule for over 50 comes first, and stays as it was.
+Each excuse lasts. If over a quarter of the mesh was away, it passes to the later windows that reach back as far (`Waits._in_a_heavy_return`).
 
 The trial was cut short at 760 s. Each run has another seed for the air, and gives its longest wait after the return.
 
@@ -72,13 +72,16 @@ The trial was cut short at 760 s. Each run has another seed for the air, and giv
 | nothing | 12 | 1 | 43 s, 60 s | 32 J |
 | the rule for over 50 applies from a quarter of the mesh | 4 | 0 | 36 s, 45 s | 31 J |
 | and to those not yet heard again | 6 | 0 | 40 s, 55 s | 32 J |
-| **and the excuse lasts** | 12 | 0 | 31 s, 37 s | 25 J |
+| and the excuse lasts within its window (`879f57ab`) | 12 | 1 | 34 s, 60 s | 28 J |
+| **and it passes to later ones** | 12 | 0 | 31 s, 37 s | 25 J |
 
 The second row alone made the saved trial hold, with waits much like the first's.
 
-**Tried and failed.** Passing the excuse on in a mesh of any size (`c6bf35f3`). Saved trial 342, of 900 nodes, then had a late window, though ten other large ones held. That was not traced. So large meshes are left as they were, and may still have the second cause.
+**Tried and failed.** Passing the excuse on however few were away (`c6bf35f3`). Saved trial 342, of 900 nodes, then named four reachable sources in the window to 1350 s.
+About 140 had been away. The windows from 1380 s on inherited the excuse, which changed the traffic in the last 30 s before that deadline. Why that cost those four was not traced, so that trial may well hold by luck.
+The condition of a quarter was added after this failure, and the last row was measured without it. In the gorge nearly every node was away, so it is met there.
 
 **Test.** `tests/base/results/test_heavy_returns.py`, and the saved trial, which is now in `once_failed/`.
 
 **Cost.** After such a return, windows that ended during the partition more often name those sources at first, and are revised.
-The rule for short windows was not tried on larger meshes. Nor was it tried to have a call ask each source for only its own span, or to drop repeats at the bottleneck.
+Where under a quarter was away, the second cause remains. The rule for short windows was not tried on larger meshes. Nor was it tried to have a call ask each source for only its own span, or to drop repeats at the bottleneck.

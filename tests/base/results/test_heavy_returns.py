@@ -58,3 +58,10 @@ def test_so_they_are_by_a_long_window_that_opens_later_but_not_by_one_that_began
     assert urgent(standing, first, later := lacking(8, 370, 670)) == [0, 0]
     away_again = standing._replace(away_ms=np.full(57, 900_000))
     assert urgent(away_again, later, lacking(8, 640, 940))[1] == 8
+
+
+def test_nor_by_any_if_little_of_the_mesh_was_away():
+    standing = returning(stations=900)
+    standing.away_ms[28:] = -1
+    assert urgent(standing, first := lacking(27, 350, 650)) == [0]
+    assert urgent(standing, first, lacking(8, 370, 670)) == [0, 8]
