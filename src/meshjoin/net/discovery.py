@@ -14,6 +14,7 @@ from meshjoin.deployment import BASE
 from meshjoin.net.flooding import Flooding
 from meshjoin.net.neighbours import UNTRIED_ETX, WORST_ETX
 from meshjoin.net.ports import NEVER
+from meshjoin.net.timing import next_multiple
 from meshjoin.net.transport import Transport
 from meshjoin.wire.frame import BROADCAST
 from meshjoin.wire.messages import NO_ROUTE, QUALITY_STEPS, Beacon, Hello, Solicit, Survey
@@ -24,7 +25,7 @@ SOLICITS = 4
 SOLICIT_GAP_TRIES = 6
 SOLICIT_REST_MS = 60_000  # a neighbour that finds a route meanwhile will advertise it
 LOOKING_MS = 12_000  # between the single solicits of a node that has never had a route
-LATE_LOOKING_MS = 1_200_000  # for which one that starts late keeps that up: it may be lying in a store room
+LATE_LOOKING_MS = 1_200_000  # for which one that starts late keeps that up. Then it looks once in a round
 SECOND_LOOK_TRIES = 40  # after the first route, by when the other neighbours will have one too
 PROOF_WAIT_TRIES = 50  # for a flood to come over a proven link, before an unproven one is tried
 HAIL_GAP_TRIES = (4, 4, 8, 16, 32, 64, 256, 1_024, 4_096, 16_384)  # after each that is not answered
@@ -94,6 +95,9 @@ class Discovery:
 
     def solicit(self, now_ms: int, batch_ms: int = 0) -> None:
         """At least once for each round that has a batch, as the base counts on a source to speak up."""
+        looks_anyway = self._look_until_ms <= now_ms and self._look_at_ms != NEVER
+        if looks_anyway and not batch_ms and self._neighbours.best(now_ms)[0] == NO_ROUTE:
+            return
         if now_ms >= self._rested_ms or batch_ms > self._rested_ms - SOLICIT_REST_MS:
             self._solicit(now_ms)
 
@@ -139,8 +143,10 @@ class Discovery:
                 transport.broadcast(now_ms, Solicit(self._claims_a_route(now_ms)))
         if self._look_at_ms <= now_ms:  # it cannot tell when its sleep, or a partition, has ended
             self._look_at_ms = NEVER
-            if self._neighbours.best(now_ms)[0] == NO_ROUTE and now_ms < self._look_until_ms:
+            if self._neighbours.best(now_ms)[0] == NO_ROUTE:
                 self._look_at_ms = now_ms + LOOKING_MS - transport.random.randrange(LOOKING_MS // 4)
+                if now_ms >= self._look_until_ms:  # the base may have written it off, and count on its word
+                    self._look_at_ms = next_multiple(now_ms, transport.timing.longest_round_ms)
                 transport.broadcast(now_ms, Solicit(has_route=False))
         if self._prove_at_ms <= now_ms:
             self._prove(now_ms)
