@@ -1,4 +1,4 @@
-"""What a returning district owes to windows that may name it must not take the air from those that may not."""
+"""What a returning district owes to windows that may name it must not take the air from the others."""
 
 from types import SimpleNamespace
 
