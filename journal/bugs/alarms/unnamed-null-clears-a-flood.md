@@ -9,6 +9,8 @@
 **Fix.** The burden is turned round (`query/sql/deciding.py`). Any word counts, as in `USING`. A text that reaches columns by a pattern, a place, a whole row or a natural join has all its measures watched.
 A column that is shown counts too if `LIMIT`, `DISTINCT ON` or `GROUP BY` could go by its place.
 
+A second check found that `SELECT * RENAME (mm AS depth) ... WHERE depth > 8` still passed for only showing it. An item with an alias inside it now counts.
+
 **Test.** `tests/query/answers/test_deciding_names.py`
 
 **Cost.** Under such a spelling, a NULL in a measure that does not matter keeps an open alarm unknown too.

@@ -25,6 +25,8 @@ def deciding(select):
         "SELECT node FROM soil JOIN (VALUES (9)) v(temp) USING (temp)",
         "SELECT node FROM soil NATURAL JOIN (SELECT 9 AS temp)",
         "SELECT node FROM (SELECT * RENAME (temp AS warm) FROM soil) WHERE warm > 8",
+        "SELECT * RENAME (temp AS warm) FROM soil WHERE warm > 8",
+        "SELECT s.* RENAME (temp AS warm) FROM soil s WHERE warm > 8",
         "SELECT node, temp FROM soil ORDER BY 2 DESC, 1 LIMIT 1",
         "SELECT node, temp FROM soil GROUP BY ALL HAVING count(*) < 2",
         "SELECT * FROM soil EXCEPT SELECT * FROM soil WHERE node = 3",
@@ -39,6 +41,7 @@ def test_one_that_is_reached_without_its_name_counts(select):
     [
         "SELECT DISTINCT node, temp FROM soil WHERE saturation > 8",
         "SELECT * FROM soil WHERE saturation > 8",
+        "SELECT * RENAME (saturation AS wet) FROM soil WHERE wet > 8",
         "SELECT s.* FROM soil s WHERE s.saturation > 8",
         "SELECT node, count(*) FROM soil WHERE soil.saturation > 8 GROUP BY node",
         "SELECT node FROM (SELECT * FROM soil) WHERE saturation > 8",

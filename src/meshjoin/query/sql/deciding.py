@@ -30,7 +30,8 @@ def _only_shown(tree: exp.Expr) -> set[int]:
         or (distinct and distinct.args.get("on"))
     ):
         return set()
-    return {id(item) for item in tree.expressions if isinstance(item, exp.Column | exp.Star | exp.Columns)}
+    plain = (item for item in tree.expressions if isinstance(item, exp.Column | exp.Star | exp.Columns))
+    return {id(item) for item in plain if not item.find(exp.Alias)}  # as under RENAME, which WHERE may use
 
 
 def _reaches_unnamed(part: exp.Expr, rows: set[str]) -> bool:
@@ -60,4 +61,4 @@ def _passes_names_on(star: exp.Star) -> bool:
         return True
     around = select.parent.parent if isinstance(select.parent, exp.Subquery) else select.parent
     is_plain = not any(map(select.args.get, (*_CHOOSING, "distinct")))
-    return is_plain and isinstance(around, exp.From | exp.Join | exp.CTE)
+    return is_plain and (not select.parent or isinstance(around, exp.From | exp.Join | exp.CTE))
