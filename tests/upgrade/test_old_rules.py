@@ -14,6 +14,7 @@ from tests.support.releases import unpack
 from tests.support.rolling_joins import NEAR
 
 CREWS, PAIRS = "JOIN crews c ON c.zone = r.zone", "rain r JOIN soil s ON ST_DWithin(r.pos, s.pos, 5)"
+WIDE = "SELECT sum(mm) FROM rain r JOIN soil s ON ST_DWithin(r.pos, s.pos, 8) WHERE"
 DIGESTS_OF_A52FD72 = {
     f"SELECT r.node, sum(mm), count(*), min(mm) FROM rain r {CREWS} GROUP BY 1": "bcf3add4f0f7ac4a",
     f"SELECT c.crew, sum(mm * c.size) FROM rain r {CREWS} WHERE mm > 1 GROUP BY 1": "f342a54516346ad1",
@@ -22,13 +23,19 @@ DIGESTS_OF_A52FD72 = {
     f"SELECT sum(mm) FROM {PAIRS} {CREWS}": "122ff711cf91fa70",
     f"SELECT s.node, sum(mm) FROM {PAIRS} {CREWS} GROUP BY 1": "c18576e49a7efd69",
     "SELECT sum(mm * bank) FROM rain": "5dca399e75aa971c",
+    f"{WIDE} EXISTS (SELECT 1 FROM limits l WHERE l.zone = r.zone) AND mm > 1": "6437cf0ca2b902ce",
+    f"{WIDE} len(list_filter([r.zone], lambda z: z = s.zone)) > 0 AND mm > 1": "6437cf0ca2b902ce",
+    "WITH w AS (SELECT r.node, mm, ST_Distance(r.pos, s.pos) AS d FROM rain r, soil s WHERE d < 5 AND mm > 1)"
+    " SELECT node, sum(mm) FROM w GROUP BY 1": "4b3d9f8a3f28ff5e",
 }
 WET = BY_FACTOR.replace("GROUP", "WHERE mm > 9.3 GROUP")
+LISTED = "EXISTS (SELECT 1 FROM factors WHERE gauge = r.node AND factor > 0)"
 TEXTS = {
     "repeated": f"SELECT r.node, sum(mm), count(*) FROM rain r {BY_FACTOR}",
     "weighed": f"SELECT r.node, sum(mm * factor) FROM rain r {WET}",
     "repeated join": f"SELECT r.node, sum(mm * saturation) {NEAR} {BY_FACTOR}",
     "weighed join": f"SELECT r.node, sum(mm * factor) {NEAR} {WET}",
+    "subquery": f"SELECT r.node, sum(mm) {NEAR} WHERE mm > 9.3 AND {LISTED} GROUP BY 1",
 }
 ROWS = (1, 1.05), (1, 1.2), (2, None), (3, 1.1)
 

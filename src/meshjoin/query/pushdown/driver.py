@@ -54,7 +54,8 @@ def plan_query(sql: str, deployment: Deployment, is_admitted: bool = False) -> Q
 def plan_by_old_rules(sql: str, deployment: Deployment) -> Query:
     """For a text that a store of up to version 11 admitted, whose evidence serves no other blocks.
 
-    Those rules know no column of a lookup table in which a station has several rows, and fold no NULL."""
+    Those rules know no column of a lookup table in which a station has several rows, and fold no NULL.
+    They choose no pairs by a lambda, a correlated subquery or a subquery's alias."""
     with as_refusals(sql):
         return _plan(sql, deployment, is_admitted=True, has_old_rules=True)
 

@@ -116,8 +116,13 @@ def cover(
             (tested if is_exact else weakened).append(conjunct)
             varying += [predicates] * (len(set(predicates.values())) > 1)
     by_rows = {rows: conjunction(*(each[rows] for each in varying)) for rows in each_row(sides)}
-    unsettled = [each for c in weakened if (each := _written_out(c, scope)).is_fixed_for(sides)]
-    as_written = [printed(exp.paren(c.node)) for c in weakened if _names_only_statics(c, scope, sides)]
+    has_old_rules = sides[0].constants.has_old_rules
+    written = (
+        weakened if has_old_rules and scope.select.parent else [_written_out(c, scope) for c in weakened]
+    )
+    unsettled = [each for each in written if each.is_fixed_for(sides)]
+    opaque = () if has_old_rules else (c for c in weakened if _names_only_statics(c, scope, sides))
+    as_written = [printed(exp.paren(c.node)) for c in opaque]
     if len(sides) == 2 and (unsettled or as_written):
         fixed = [*map(qualified, [*unsettled, *(each for each in tested if each.is_fixed_for(sides))])]
         tries = [[*fixed, *as_written]] * bool(as_written) + [fixed] * bool(unsettled)
