@@ -6,7 +6,6 @@ import pytest
 
 from meshjoin.alarms import records
 from meshjoin.alarms.model import Rule
-from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import columns_of, summary
 
 PEAK = "SELECT node, max(mm) AS mm FROM rain WHERE mm > 8 GROUP BY node"
@@ -66,7 +65,7 @@ def told_at_2(mesh):
 
 
 @pytest.mark.parametrize(
-    "span_s, is_cut_off", [*product([(2_225, 2_275), (2_345, 2_375)], [False, True]), ((2_345, 2_500), False)]
+    "span_s, is_cut_off", [*product([(2_225, 2_275), (2_345, 2_375), (2_345, 2_500)], [False, True])]
 )
 def test_a_flood_that_both_texts_have_is_told_once(span_s, is_cut_off):
     mesh = shortened_after_a_flood(TUMBLING.format(10))
@@ -97,11 +96,18 @@ def test_the_old_text_escalates_that_flood_if_it_was_worse_before_the_new_text_b
     assert told_at_2(mesh) == ["raised", "cleared", "escalated"]
 
 
-@known_issue("shortened-alarm-tells-a-late-flood-twice")
 def test_a_cut_off_gauges_flood_across_the_end_of_the_old_window_is_told_once():
     mesh = shortened_after_a_flood(TUMBLING.format(10))
     mesh.run_to(2_200).fault("partition", 2, for_s=330)
     rain(mesh, 2_345, 2_435)
-    changes = told_at_2(mesh)
-    assert "raised" in changes
-    promised(changes == ["raised", "cleared"], changes)
+    assert told_at_2(mesh) == ["raised", "cleared"]
+
+
+def test_but_one_that_only_the_old_text_has_is_told_once_the_minutes_between_prove_quiet():
+    mesh = columns_of("base", "rain rain", seconds=2_400).running(summary("wet", PEAK, TUMBLING.format(10)))
+    mesh.base.alarms.set_rule(mesh.simulation.now_ms, "wet", Rule(place=["node"], clear_after=1))
+    rain(mesh, 1_820, 1_900)
+    replace(mesh, 2_020, 1)
+    mesh.run_to(2_200).fault("partition", 2, for_s=330)
+    rain(mesh, 2_405, 2_435)
+    assert told_at_2(mesh) == ["raised", "cleared"] * 2

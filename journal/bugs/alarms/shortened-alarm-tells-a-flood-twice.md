@@ -15,8 +15,5 @@ The other way was to drop that window, and have the new text report from where t
 
 **Cost.** None.
 
-## What is left
-
-`shortened-alarm-tells-a-late-flood-twice`, which an independent check found on real processes, in 29 of 36 such floods. After an outage the newest windows are revised first, then the old text's, and then those that it overlaps.
-So its match comes while nothing says whether it is that flood or an earlier one, and it is told, to be safe.
-It could join the flood beyond the unknown windows, if it were told after all when those turn out quiet. That has not been built: the judge weighs only the spells next to a revised window, and without that second step a flood would go untold.
+An independent check showed that the first form still raised 29 of 36 cut-off gauges' floods twice. After an outage the newest windows are revised first, then the old text's, and only then those that it overlaps.
+So its match now also joins the spell of an overlapped window that is unknown. It is told after all if revisions then leave nothing to explain it. The file's last two tests show both.

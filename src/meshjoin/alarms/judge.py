@@ -35,7 +35,7 @@ class Judge:
         why_unwatched: Callable[[Finding, Place, Alarm], str | None],
         overlap_ms: int,
     ) -> None:
-        self._overlap_ms = overlap_ms  # as `Timeline.overlapping` takes it
+        self._overlap_ms = overlap_ms  # as `Timeline.around` takes it
         self._why_unwatched = why_unwatched  # which a finding says only of the places that were then in alarm
         self._register, self._cause, self._name, self._rule = register, cause, name, rule
         self._timeline, self._site_of = timeline, site_of
@@ -58,6 +58,8 @@ class Judge:
         for place in sorted({*finding.told, *finding.spanned}.difference(finding.matches), key=repr):
             if earlier and finding.is_quiet(place) and not earlier.is_quiet(place):
                 self._take_quiet(place)
+        if earlier and earlier.doubts:
+            self._review_overlap(earlier)
         if finding.doubts and (is_new_rule or (not earlier and timeline.get(1))):
             self._weigh_unknown()
         self._follow_newest(is_running)
@@ -103,7 +105,8 @@ class Judge:
     def _join_overlapping(self, place: Place, spell: range) -> bool:
         """A match that two texts have in the same minutes is one flood. Returns whether this is one."""
         timeline, match = self._timeline, self._timeline[0].matches[place]
-        others = [at for at in timeline.overlapping(self._overlap_ms) if self._is_told(place, at)]
+        others = [at for at in timeline.around(self._overlap_ms) if self._is_told(place, at)]
+        others += self._told_within(place, 0)
         if not others or any(place in timeline[at].matches for at in spell if at):
             return False
         at = max(others, key=lambda at: (timeline[at].told[place].covers(match), at))
@@ -118,6 +121,25 @@ class Judge:
             self._move_page(place, at, 0)
         self._tell(place, alarm, [0], [page])
         return True
+
+    def _told_within(self, place: Place, at: int) -> list[int]:
+        """The told matches that may be that window's: those inside it, or in the spell of an unknown one."""
+        timeline = self._timeline
+        inside = [*timeline.within(at)]
+        unknown = [each for each in inside if timeline[each].doubt_of(place)]
+        beyond = timeline.walk(place, unknown[-1], 1) if unknown else ()
+        is_told = partial(self._is_told, place)
+        return [*filter(is_told, inside), *islice(filter(is_told, beyond), 1)]
+
+    def _review_overlap(self, earlier: Finding) -> None:
+        """A replaced text's match may have been taken for a flood that this revision shows it was not."""
+        timeline = self._timeline
+        for at in [*timeline.around(self._overlap_ms)]:
+            for place, match in timeline[at].matches.items():
+                if earlier.doubt_of(place) and self._is_told(place, at):
+                    pages = (timeline[each].told[place] for each in self._told_within(place, at))
+                    if not any(page.covers(match) for page in pages):
+                        self._weigh(place, timeline.spell(place, at))
 
     def _date_back(self, place: Place) -> None:
         """If this is the window just before the open alarm's first, that began with the run which it ends."""

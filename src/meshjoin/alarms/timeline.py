@@ -98,14 +98,15 @@ class Timeline:
                 last_told, quiet = at if place in finding.told else last_told, []
                 yield at
 
-    def overlapping(self, from_ms: int) -> Iterator[int]:
-        """The windows of another text that have some of the same time as window 0.
-
-        A replaced text's last is filed where the next text begins, which is no sooner than that moment."""
-        for at in count(1):
-            if not (later := self.get(at)) or later.follows_ms >= self[0].reaches_ms:
+    def within(self, at: int) -> Iterator[int]:
+        """If that is a replaced text's last window: those of the next text that have some of its time."""
+        for inner in count(at + 1):
+            if not (later := self.get(inner)) or later.follows_ms >= self[at].reaches_ms:
                 break
-            yield at
+            yield inner
+
+    def around(self, from_ms: int) -> Iterator[int]:
+        """The replaced texts' last windows that have some of window 0's time, and end from that moment on."""
         for at in count(-1, -1):
             if not (earlier := self.get(at)) or earlier.end_ms < from_ms:
                 break
