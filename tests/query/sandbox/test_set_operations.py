@@ -9,6 +9,8 @@ WET = "SELECT node, ts, mm FROM rain WHERE mm > 8"
 PAIRED = f"SELECT r.node, r.ts, s.node AS probe {JOIN}"
 STARRED = "SELECT * FROM rain JOIN thresholds USING (catchment) WHERE"
 PEAKS = "SELECT node, max(mm) FROM rain GROUP BY node"
+UNPIVOTED = """FROM (SELECT node, max(mm) AS a, min(mm) AS b FROM rain GROUP BY node)
+    UNPIVOT (v FOR k IN (a, b))"""
 LABELLED = """SELECT {} AS k, node, median(mm) FROM rain GROUP BY node
     UNION ALL SELECT {}, node, max(mm) FROM rain GROUP BY node ORDER BY k, node LIMIT 3"""
 BY_STRATEGY = [
@@ -23,6 +25,8 @@ BY_STRATEGY = [
     "select",
     [
         *BY_STRATEGY,
+        f"{UNPIVOTED} ORDER BY node LIMIT 3",
+        f"FROM ({UNPIVOTED}) ORDER BY node LIMIT 3",
         f"FROM (VALUES (1, 2, 3), (1, 2, 4)) v(a, b, c) UNION ALL {WET} ORDER BY 1, 2 LIMIT 2",
         "SELECT r.node, max(t.warning_mm) FROM thresholds t LEFT JOIN rain r USING (catchment) GROUP BY 1 "
         "UNION ALL SELECT NULL, 0 ORDER BY 1 LIMIT 2",
@@ -64,6 +68,10 @@ def test_a_tie_is_refused(select):
         f"{PAIRED} UNION ALL BY NAME SELECT 9 AS node ORDER BY 1, 2, 3 LIMIT 3",
         f"{WET} UNION SELECT node, ts, -mm FROM rain ORDER BY node, ts, mm LIMIT 3",
         f"{PAIRED} ORDER BY ALL LIMIT 2",
+        f"{UNPIVOTED} ORDER BY node, k LIMIT 3",
+        f"FROM ({UNPIVOTED}) ORDER BY node, k LIMIT 3",
+        f"SELECT node, v {UNPIVOTED} ORDER BY v, node LIMIT 3",
+        f"SELECT node, sum(v) {UNPIVOTED} GROUP BY node ORDER BY node LIMIT 3",
         f"FROM (VALUES (1, 2, 3), (1, 2, 4)) v(a, b, c) UNION ALL {WET} ORDER BY 1, 2, 3 LIMIT 2",
         "SELECT node, ts, warning_mm FROM rain LEFT JOIN thresholds USING (catchment) "
         "UNION ALL SELECT node, ts, saturation FROM soil ORDER BY node, ts LIMIT 2",

@@ -187,7 +187,14 @@ class Block:
         if not self._layout:
             return []
         unnested = [value for value in values if any(map(is_unnest, own_parts({"value": value})))]
-        return [*unnested, *(self.groups if len(self._query.get("group_sets", [])) > 1 else ())]
+        rolled_up = self.groups if len(self._query.get("group_sets", [])) > 1 else []
+        return [*unnested, *rolled_up, *(() if self._is_grouped else self._unpivoted)]
+
+    @property
+    def _unpivoted(self) -> list[Node]:
+        """The columns that tell apart the rows which an UNPIVOT has made of one."""
+        pivots = (pivot for part in own_parts(self._query) for pivot in part.get("pivots", ()))
+        return [column_of(name) for pivot in pivots for name in pivot.get("unpivot_names", ())]
 
     def may_have(self, name: str) -> bool:
         return bool(self._shown_as(column_of(name)))
@@ -226,7 +233,7 @@ class Block:
     @property
     def _is_plain(self) -> bool:
         """It numbers no rows, by which an outer query could keep one of each node."""
-        has_table = bool(self._pairing.measured or self._pairing.others)
+        has_table = bool(self._pairing.measured or self._pairing.others or self._unpivoted)
         return has_table and not any(part.get("class") == "WINDOW" for part in own_parts(self._query))
 
     def _joined(self, table: Node) -> Joined | None:
