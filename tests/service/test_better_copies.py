@@ -4,11 +4,15 @@ import pytest
 
 from meshjoin.backup.folder import back_up, restore
 from meshjoin.base.results.archive import Archive
+from meshjoin.service import disowned
 from meshjoin.service.folder import Folder
 from meshjoin.service.restored import start_empty_store
+from meshjoin.store.errors import Removed
 from tests.support.copies import lose_every_copy
 from tests.support.deployments import once
-from tests.support.site_changes import hear, run
+from tests.support.known_issues import known_issue, promised
+from tests.support.mesh import TOTAL
+from tests.support.site_changes import hear, run, submit
 from tests.support.site_snapshots import go_back, snapshot_of
 from tests.support.sites import Gateway, life_of, new_site
 
@@ -86,6 +90,57 @@ def test_so_it_does_after_a_snapshot_that_no_receipt_shows(site):
     go_back(site, repaired)
     live(site, 1400, 1600, gateway, reader)
     assert is_unbroken(reader.ends_s, first_s), reader.ends_s
+
+
+@pytest.fixture
+def repaired(site):
+    """The gateway and the reader, after an empty start has run, and the old disk is back."""
+    gateway, reader = Gateway(), Reader()
+    live(site, 20, 500, gateway, reader)
+    old_disk = snapshot_of(site)
+    lose_every_copy(site)
+    start_empty_store(Folder.open(site))
+    live(site, 600, 800, gateway, reader)
+    go_back(site, old_disk)
+    return gateway, reader
+
+
+@pytest.fixture
+def total(site):
+    with life_of(site, 15, Gateway()) as life:
+        submit(life, TOTAL)
+
+
+def test_a_report_that_gets_a_new_number_while_it_is_read_is_not_taken_for_damage(site, total, repaired):
+    with life_of(site, 900) as life:
+        archive = Archive(life.store_path, life.deployment)
+        summary = archive.reports(query="total")[-1]
+        life.meet(repaired[0])
+        with pytest.raises(Removed, match="new numbers"):
+            archive.rows(summary)
+
+
+def test_no_more_are_sent_again_than_the_loop_has_time_for_and_a_notice_names_the_rest(
+    site, repaired, monkeypatch
+):
+    monkeypatch.setattr(disowned, "MOST_AGAIN", 2)
+    with life_of(site, 900) as life:
+        archive = Archive(life.store_path, life.deployment)
+        before = [each.report for each in archive.reports()]
+        life.meet(repaired[0])
+        after = [each.report for each in archive.reports()]
+        assert after[:-2] == before[:-2] and after[-2] > before[-1]
+        assert f"to {before[-3]}, which this store holds" in life.notices
+    with life_of(site, 910, repaired[0]):
+        assert [each.report for each in archive.reports()][: len(after)] == after
+
+
+@known_issue("long-gap-is-not-sent-again")
+def test_the_reader_gets_the_rest_too(site, repaired, monkeypatch):
+    monkeypatch.setattr(disowned, "MOST_AGAIN", 2)
+    first_s = repaired[1].ends_s[0]
+    live(site, 900, 1100, *repaired)
+    promised(is_unbroken(repaired[1].ends_s, first_s), repaired[1].ends_s)
 
 
 def test_an_empty_start_reports_the_windows_that_the_logs_still_hold(site):

@@ -8,6 +8,9 @@
 
 **Fix.** Each start notes the numbers that it passes over, and leaves them in its receipt (`service/disowned.py`). A store that holds one of those publishes its reports again from there, as a run does. It takes a gateway that the other copy had reached, and that copy's last 20 starts are remembered. At first only a base that knew of its loss did so, and an independent check showed the gap again after a snapshot that was newer than the receipt.
 
+**That brought in two bugs,** which another check found. A client that was reading rows meanwhile made the base take them for damaged, and exit: it now gets 410. And 546,000 reports held the loop for 107 s, near the watchdog's limit.
+So only the last 50,000 are sent again, and a notice names the others (`long-gap-is-not-sent-again`). To send a season's again, page by page, would keep new windows waiting behind them for an hour. That was not built.
+
 **Test.** `tests/service/test_better_copies.py`.
 
 **Cost.** Those reports are sent again, and the loop waits while they get their new numbers.

@@ -1,4 +1,4 @@
-"""Publishes reports again, under new numbers, in a store that no base has open.
+"""Publishes reports again, under new numbers.
 
 After the loss of every copy, a backup may hold reports that clients have since been told to discard.
 Under their old numbers they lie behind every cursor. Under new ones they are sent again, and the first
@@ -10,6 +10,7 @@ from collections.abc import Callable, Sequence
 from meshjoin.store.tables import Report
 
 PAGE_REPORTS = 1_000
+RENUMBERED = "renumbered"  # a key of the state: the first and last old number, if readers were at work
 
 
 def renumber(

@@ -35,6 +35,7 @@ from meshjoin.store.errors import Removed, UnreadableStore
 from meshjoin.store.file import damage_explained, require_whole
 from meshjoin.store.reader import Reader
 from meshjoin.store.recovery import recover_stopped
+from meshjoin.store.renumbering import RENUMBERED
 from meshjoin.store.tables import (
     CATALOG_VERSION,
     FIRST_WIDTH,
@@ -87,6 +88,9 @@ def _unless_removed(
     def checked(archive: "Archive", report: Report, /, *args: P.args, **options: P.kwargs) -> T:
         try:
             return method(archive, report, *args, **options)
+        except UnreadableStore:
+            archive.require_unmoved(report.report)
+            raise
         finally:
             archive.require_kept(report.report)
 
@@ -200,6 +204,11 @@ class Archive:
         """Raises Removed."""
         if 0 < report <= (last := self.floor().report):
             raise Removed(f"the reports up to {last} have been removed, as older than the base keeps")
+
+    def require_unmoved(self, report: int) -> None:
+        """Raises Removed."""
+        if (old := self.state(RENUMBERED)) and old[0] <= report <= old[1]:
+            raise Removed("these reports have just been published again, under new numbers: ask anew")
 
     def require_question_kept(self, question_id: int) -> None:
         if question_id <= (last := self.floor().question):

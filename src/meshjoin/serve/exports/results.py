@@ -188,6 +188,7 @@ class ResultsExport:
         while page := self._results.archive.read(partial(read, first_ms)):
             yield from page
             first_ms = page[-1].window_start + 1
+        self._results.archive.require_unmoved(self._last_report)
 
     def _as_tables(self, waiting: list[tuple[_Window, pa.Table | None]]) -> Iterator[pa.Table]:
         for query_id, group in groupby(waiting, lambda each: each[0].query_id):
