@@ -27,7 +27,7 @@
 | with six, those three and 45 new ones | 0 of 48 |
 
 The bench's scenario of 10,000 nodes had one finding with four rows, and has none with six. Those of 900 and 3,000 have none either, where 3,000 had one just before the fix.
-Each is one run of seed 1, simulated in one process and verified. The command itself was not run again.
+Each is one run of seed 1, simulated in one process and verified. At `f282e66d` the command itself exited with 0.
 
 **Test.** `tests/stories/test_partitions.py`, and trial `8200003-gateways`.
 
