@@ -23,7 +23,7 @@ No fix was timed, and the days were not measured for the changes to repair. Chan
 
 ## Leads, with no test
 
-- Hard seed 9400027 reports windows from before a wipe 385 s late, after a rollback, a wipe and a crash of the base.
+- Hard seed 9400027 reports windows from before a wipe 385 s late, after a rollback, a wipe and a crash of the base. [Since mended](../bugs/lateness/afresh-windows-have-no-deadline.md).
 - Ties are admitted between the parts of a `UNION`, under `EXCEPT`, and with `GROUP BY #1`. [Since mended](../bugs/answers/set-operations-hide-ties.md).
 - An alarm's `since` stays late after earlier windows are revised. A lapse of a NULL column can be lost while its subtotal arrives.
 - `verify` faults the pause of a query that objects to a returning change of the fleet. [Since mended](../bugs/verify/verify-blames-a-forced-pause.md).

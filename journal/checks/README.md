@@ -24,3 +24,4 @@
 | [2027-01-09-alarms](2027-01-09-alarms.md) | Five receivers were told of six floods through ten failovers, and the console came through those, restarts and HTTPS | None. |
 | [2027-01-09-more-bugs](2027-01-09-more-bugs.md) | 62 more bugs. No row of the records was false or repeated | Each bug has its own entry. |
 | [2027-01-09-fourth-checks](2027-01-09-fourth-checks.md) | 23 more bugs, one of them with false totals | Most have their own entry. |
+| [2027-01-09-last-seeds](2027-01-09-last-seeds.md) | None of 59 small trials was late, and one of 6 hard ones was | None. |
