@@ -99,3 +99,14 @@ def test_a_source_that_is_asked_for_its_digests_is_listed_if_its_sensor_has_stop
     mesh.keeps_every_promise()
     listed = [mesh.reports(start_s)[-1].no_reading for start_s in (720, 780, 840, 900)]
     assert listed == [(), (stopped,), (stopped,), ()]
+
+
+def test_a_slow_gauge_that_speaks_only_as_a_long_window_ends_is_called_dead_only_when_it_is():
+    mesh = columns_of("base", "relay", "rain rain", seconds=3300).sampling_every(60_000, "rain")
+    text = "CREATE QUERY q AS SELECT node, sum(mm) FROM rain GROUP BY node WINDOW TUMBLING (SIZE 10 MINUTES)"
+    mesh.not_sampling(3, 1250, 2450).running(text)
+    said = [
+        {node: each[0] for node, each in sensors(mesh.run_to(at_s)).items()} for at_s in (1260, 2460, 3060)
+    ]
+    assert [each[GAUGE] == "no readings" for each in said] == [False, False, False]
+    assert [each[3] == "no readings" for each in said] == [False, True, False]

@@ -65,6 +65,7 @@
 | [shortened-alarm-tells-a-flood-twice](shortened-alarm-tells-a-flood-twice.md) | After its windows were shortened, an alarm told one flood twice | None. |
 | [shower-after-a-late-calm-pages](shower-after-a-late-calm-pages.md) | One match after a calm that was proved late escalated the alarm | None. |
 | [since-stays-late](since-stays-late.md) | An alarm kept its late date when revisions showed that the flood had begun sooner | None. |
+| [slow-gauges-pass-for-dead](slow-gauges-pass-for-dead.md) | Sound gauges that sample once a minute were all in alarm as dead sensors | A slow sensor that dies in mid-window may be called dead only at the next window's end. No frame changes. |
 | [slow-mail-server-gets-one-mail-for-ever](slow-mail-server-gets-one-mail-for-ever.md) | A slow receiver got one message for ever | A mail server that hangs holds its own mail for 2 minutes or more, where it was 15 s. |
 | [stale-removal-withdraws-unseen-flood](stale-removal-withdraws-unseen-flood.md) | The removal of a rule covered what its maker had not seen | `alarm remove` needs `--event` while alarms are open. |
 | [stopped-sensor-clears-a-total](stopped-sensor-clears-a-total.md) | A sensor that stopped in a flood gave the all-clear | Such an alarm stays open until the sensor reads again. |

@@ -107,7 +107,7 @@ def sensor_health(deployment: Deployment, overview: Overview) -> list[str | None
     tables, activity = deployment.settings.tables, overview.activity
     period_ms = np.array([tables[s.kind].period_ms if s.kind in tables else 0 for s in deployment.stations])
     skipping_from_ms = activity.blank_ms - SKIPPED_SAMPLES * period_ms
-    has_skipped = skipping_from_ms >= np.maximum(activity.reading_ms, 0)
+    has_skipped = skipping_from_ms >= np.maximum(activity.reading_ms, activity.blank_from_ms).clip(0)
     is_dead = has_skipped & (skipping_from_ms >= overview.presence.up_since_ms)
     is_fresh = activity.reading_ms >= np.maximum(0, overview.now_ms - READING_FRESH_MS - period_ms)
     unproved = ["no readings" if s.node in overview.dead_sensors else "unknown" for s in deployment.stations]

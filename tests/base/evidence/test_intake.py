@@ -101,7 +101,7 @@ def test_times_travel_as_soon_as_one_query_reads_them(tmp_path):
 def test_a_source_that_took_no_reading_is_known_to_have_none(tmp_path):
     base = Offline(tmp_path, PAIR, TOTAL)
     base.logs[OTHER] = []
-    assert base.take_batch(base.sources).blank == [OTHER]
+    assert base.take_batch(base.sources).blank == {OTHER: 240_000}
     assert not base.dossier.ledger.unseen(OTHER, START_MS, END_MS)
 
 

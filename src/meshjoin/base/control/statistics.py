@@ -22,6 +22,7 @@ class Activity(NamedTuple):
     sent_ms: np.ndarray
     reading_ms: np.ndarray
     blank_ms: np.ndarray
+    blank_from_ms: np.ndarray
 
 
 class Statistics:
@@ -36,6 +37,8 @@ class Statistics:
         self.untimed_ms = np.full(size, -1)  # and of the latest whose readings came without their times
         self.reading_ms = np.full(size, -1)  # it is known to have taken a reading about then
         self.blank_ms = np.full(size, -1)  # it is known to have been taking none about then
+        self._blank_from_ms = np.full(size, -1)  # and since when, without a break
+        self._read_since_ms = np.full(size, -1)  # it has taken one at some time since then
         self.latest: dict[int, tuple[Values, ...]] = {}  # values that it has lately measured
         self._values, self._packed_bits = season.typical.copy(), np.zeros(size)
         self._round_bits, self._shipped_bits, self._series_bits = (
@@ -55,7 +58,12 @@ class Statistics:
         self.spoke_ms[covered] = np.maximum(self.spoke_ms[covered], end_ms)
         self.sent_ms[list(taken.shipped_bits)] = end_ms
         self.untimed_ms[taken.untimed] = end_ms
-        self.blank_ms[taken.blank] = end_ms
+        for station, from_ms in taken.blank.items():
+            if end_ms >= (until_ms := self.blank_ms[station]):
+                earlier_ms = self._blank_from_ms[station] if from_ms <= until_ms else from_ms
+                self._blank_from_ms[station], self.blank_ms[station] = min(earlier_ms, from_ms), end_ms
+        for station, since_ms in taken.read_since_ms.items():
+            self._read_since_ms[station] = max(self._read_since_ms[station], since_ms)
         self.reading_ms[sorted(set(covered) - {*taken.blank, *taken.readings})] = end_ms
         for station, readings in taken.readings.items():
             self.note_readings(station, start_ms, end_ms, readings, is_banded)
@@ -79,7 +87,7 @@ class Statistics:
 
     def note_status(self, now_ms: int, station: int, values: Values | None) -> None:
         if values is None:
-            self.blank_ms[station] = now_ms
+            self._blank_from_ms[station], self.blank_ms[station] = -1, now_ms
         else:
             self.latest[station], self.reading_ms[station] = (values,), now_ms
             self._values[station, : len(values)] = values
@@ -100,7 +108,10 @@ class Statistics:
         self._round_bits[:] = 0
 
     def activity(self) -> Activity:
-        return Activity(*np.array([self.spoke_ms, self.sent_ms, self.reading_ms, self.blank_ms]))
+        reading_ms = np.maximum(self.reading_ms, self._read_since_ms)
+        return Activity(
+            *np.array([self.spoke_ms, self.sent_ms, reading_ms, self.blank_ms, self._blank_from_ms])
+        )
 
     def observed(self, end_ms: int, round_ms: int) -> Observed:
         spoke = self.spoke_ms >= max(end_ms - round_ms, 0)

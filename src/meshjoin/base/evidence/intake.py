@@ -42,7 +42,8 @@ class Taken(NamedTuple):
     """What a batch has shown, besides its evidence. All is by station."""
 
     coverage: Coverage
-    blank: list[int]
+    blank: dict[int, int]  # those that took no reading in its round, and since when that is known
+    read_since_ms: dict[int, int]  # those of them that did take one in a window, and its start
     readings: dict[int, Readings]  # of its round
     shipped_bits: dict[int, int]  # of the tuples that were for the base
     untimed: list[int]
@@ -164,13 +165,16 @@ class Intake:
                 dossier.add_tuple(station, batch.whole_from_ms(source, plan), end_ms, kept)
                 if dossier.ledger.unseen(station, plan.tuple_start_ms(source, end_ms), end_ms):
                     unread.append(station)  # it left out what it had sent in a round that was lost
-        blank = [station_of[source] for source in members(batch.blank)]
+        read_since_ms = dict[int, int]()
         blank_from_ms = dict.fromkeys(members(batch.blank), start_ms)
         for window_ms, among in sorted(plan.long_windows(end_ms).items(), reverse=True):
             idle = batch.blank & among & ~batch.read_earlier.get(window_ms, 0)
             blank_from_ms |= dict.fromkeys(members(idle), window_ms)
-        for source, from_ms in blank_from_ms.items():
-            dossier.add_readings(station_of[source], from_ms, end_ms, ())
+            for source in members(batch.blank & among & ~idle):
+                read_since_ms.setdefault(station_of[source], window_ms)
+        blank = {station_of[source]: from_ms for source, from_ms in blank_from_ms.items()}
+        for station, from_ms in blank.items():
+            dossier.add_readings(station, from_ms, end_ms, ())
         for source, lapses in batch.lapses.items():
             self._take_lapses(station_of[source], lapses)
         quiet = (
@@ -211,7 +215,8 @@ class Intake:
         # and to keep it would cut windows into panes where the mesh never did.
         if end_ms % plan.round_ms == 0:
             dossier.add_batch(coverage)
-        return Taken(coverage, blank, readings, shipped_bits, [station_of[s] for s in members(batch.untimed)])
+        untimed = [station_of[source] for source in members(batch.untimed)]
+        return Taken(coverage, blank, read_since_ms, readings, shipped_bits, untimed)
 
     def _take_lapses(self, station: int, lapses: Lapses) -> None:
         """Raises Malformed."""
