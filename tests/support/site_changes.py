@@ -11,6 +11,7 @@ from meshjoin.deployment import Lookup
 from meshjoin.serve.fleet_edits import Edits
 from meshjoin.serve.fleet_schemas import FleetOrder
 from meshjoin.serve.routes import fleet as routes
+from tests.support.deployments import PATIENCE_S
 from tests.support.mesh import summary
 
 LIMITED = summary("limited", "SELECT count(*) AS n FROM soil s, limits l WHERE s.saturation > l.most")
@@ -54,5 +55,8 @@ def order(life, *steps):
 
 
 def run(life, from_s, to_s):
+    """Its clock waits for the answers, which come from threads."""
     for at_s in range(from_s, to_s):
         life.at(at_s).base.step(life.now_ms)
+        windows = life.base.windows
+        windows._publisher.wait_for(list(windows._answering), 1000 * PATIENCE_S)
