@@ -40,7 +40,7 @@ class AlarmTrial:
         self._scenario, self._simulation = scenario, simulation
         self._set_after: dict[str, int] = {}  # by query: the last report before it had its rule
         self._sources: dict[tuple[str, int], set[int]] = {}  # by query and text
-        self._adding: set[str] = set()  # the queries with a sum or a count
+        self._adding: dict[str, set[str]] = {}  # by query with a sum or a count: what all its texts test
 
     def set_rules(self, now_ms: int) -> None:
         base = self._simulation.base
@@ -55,7 +55,8 @@ class AlarmTrial:
                     entry.record.sql,
                     re.IGNORECASE,
                 ):
-                    self._adding.add(entry.record.name)
+                    names = set(entry.answerer.deciding_names)
+                    self._adding[entry.record.name] = self._adding.get(entry.record.name, names) & names
             if (name := entry.record.name) not in self._set_after and len(self._set_after) < MOST_RULES:
                 dice, nodes = Random(f"{name} {self._scenario.seed}"), entry.answerer.columns_showing("node")
                 columns = nodes or [each for each in entry.answerer.schema.names if each == "catchment"]
@@ -109,16 +110,19 @@ class AlarmTrial:
         return may, must
 
     def _skipping(self, nodes: set[int], report: Report) -> set[int]:
-        """Those of which a sample was overdue or NULL at some time in its window."""
+        """Those of which a sample was skipped or NULL in its window, beside a reading that may add."""
         deployment, found = self._scenario.deployment, set()
         for node in nodes & self._scenario.readings.keys():
-            ts, kind = self._scenario.readings[node].ts, deployment.stations[deployment.index_of[node]].kind
+            ts, values = self._scenario.readings[node].ts, self._scenario.readings[node].values
+            table = deployment.settings.tables[deployment.stations[deployment.index_of[node]].kind]
             first, last = ts.searchsorted([report.window_start, report.window_end])
-            times_ms = [ts[first - 1] if first else -1, *ts[first:last], report.window_end]
-            table, values = deployment.settings.tables[kind], self._scenario.readings[node].values
-            near = values[max(first - 1, 0) : last]
+            jitter_ms = table.period_ms // 2 * (table.burst > 1)
+            end_ms = min([report.window_end + jitter_ms, *ts[last : last + 1]])
+            gap_ms = np.diff([ts[first - 1] if first else -1, *ts[first:last], end_ms]).max()
+            near = values[max(first - 1, 0) : last + 1]
             has_null = any(c.nullable and c.null in near[:, at] for at, c in enumerate(table.columns))
-            if has_null or np.diff(times_ms).max() > table.period_ms:
+            is_dry = not near.any() and self._adding[report.query] & {c.name.lower() for c in table.columns}
+            if has_null or (gap_ms >= table.period_ms + max(jitter_ms, 1) and not is_dry):
                 found.add(node)
         return found
 
