@@ -216,6 +216,15 @@ BY_THRESHOLDS = {
 }
 
 
+@known_issue("ramp-excludes-a-leaver")
+def test_a_ramp_that_looks_like_a_weight_outlasts_a_change_of_its_scale():
+    ramp = "sum(abs(mm - factor) - abs(mm - factor - 0.1))"
+    mesh = calibrated(f"SELECT r.node, {ramp} FROM rain r {BY_FACTOR}", (1, 9.2), (2, 9.5), (3, 9.35))
+    mesh.run_to(1_260).fault("crash", 1)
+    change(mesh.run_to(1_400), lambda fleet: fleet.retire(3))
+    promised((lacking := left_out(mesh)) == [(1, 1_200_000, 2_100_000)], lacking)
+
+
 @pytest.mark.parametrize("select", BY_THRESHOLDS.values(), ids=BY_THRESHOLDS)
 @pytest.mark.parametrize("change_", ["retirement", "load"])
 def test_a_dead_gauge_with_two_thresholds_outlasts_a_change_of_their_scale(select, change_):

@@ -45,6 +45,7 @@
 | [place-name-is-decoded-in-mail-subject](place-name-is-decoded-in-mail-subject.md) | Mail programs decoded a place's name in the subject | None. |
 | [place-with-no-gauge-left-is-cleared](place-with-no-gauge-left-is-cleared.md) | A district whose last gauge was given to another got the all-clear | One more query over the stations for each such text. |
 | [probe-alone-passes-for-a-watched-place](probe-alone-passes-for-a-watched-place.md) | A join's alarm cleared when the place's only gauge was retired | After a restart, the earlier text's sources are traced once more, on the base's loop. |
+| [rank-ignores-a-skip](rank-ignores-a-skip.md) | A count that was written with `row_number` cleared on one lost sample | Such an alarm may clear two windows later. |
 | [redirection-passes-for-a-receipt](redirection-passes-for-a-receipt.md) | A chat service that redirected swallowed an alarm | A service that redirects by design needs `?redirect=yes` in its address. |
 | [refused-rule-starts-its-query](refused-rule-starts-its-query.md) | A request to set a rule could fail after its first commit | If a report comes during the request, its rows are read on the base's loop. |
 | [repeated-acknowledgement-covers-escalation](repeated-acknowledgement-covers-escalation.md) | An act covered an escalation that its maker had never seen | A user who names no event cannot make the very same act again after an escalation. |
