@@ -177,7 +177,8 @@ def test_so_does_one_that_lacks_a_window_which_is_to_come_afresh(mesh, client):
     mesh.cut_off(next(s.node for s in mesh.deployment.stations if s.kind == "rain"), 200)
     mesh.advance(150)
     end_ms = next(report.window_end_ms for report in client.reports() if report.status == "incomplete")
-    wipe(mesh)
+    mesh.strike_base("wipe", 10)
+    mesh.advance(11)
     path = f"/api/v1/results/flood?from_ms={end_ms - 1}&to_ms={end_ms}"
     assert FETCHING in mesh.http("GET", path).headers
     mesh.advance(200)
