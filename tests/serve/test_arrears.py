@@ -185,6 +185,17 @@ def test_so_does_one_that_lacks_a_window_which_is_to_come_afresh(mesh, client):
     assert FETCHING not in (answer := mesh.http("GET", path)).headers and "unreported" not in answer.text
 
 
+@pytest.mark.parametrize("away_s", [0, 180])
+def test_a_stream_that_ends_once_it_has_caught_up_leaves_no_gap(mesh, client, away_s):
+    last = client.latest(limit=100)[-1]
+    mesh.advance(away_s)
+    wipe(mesh)
+    text = meanwhile(mesh, mesh.http, "GET", f"/api/v1/stream?follow=false&after={last.report}").text
+    got = [json.loads(line[5:]) for line in text.splitlines() if line.startswith("data:")]
+    starts_ms = [each["window_start_ms"] for each in got if not each["revision"]]
+    assert starts_ms == list(range(last.window_start_ms + 30_000, starts_ms[-1] + 1, 30_000))
+
+
 def test_the_console_waits_for_no_lost_window(mesh):
     mesh.strike_base("wipe", 1)
     with browsing(mesh) as page, page.expect_request_finished(lambda sent: "/stream?after=0" in sent.url):
