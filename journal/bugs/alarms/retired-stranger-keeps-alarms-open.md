@@ -14,3 +14,4 @@
 
 **Still open.** Other forms, such as a place from the far side of a `LEFT JOIN`, are still guessed at, on the safe side. A test of that is expected to fail.
 [Made-up floods](missing-threshold-clears-a-flood.md) cannot settle it. They can show that a place still matches without the lost source, but not that the real flood did not rest on it.
+An attempt (`ae982fbf`) let such a match outweigh the guess. This bug's test then held, but a place whose only wet gauge was retired got the all-clear, as a dry one beside it could have matched. It was rejected, and `test_a_far_side_place_whose_only_wet_gauge_is_retired_gets_no_all_clear` guards against it.
