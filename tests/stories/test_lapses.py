@@ -11,6 +11,7 @@ from meshjoin.base.evidence.intake import Intake
 from meshjoin.deployment import Column
 from meshjoin.scenario.model import Trace
 from meshjoin.wire.messages import Bounded
+from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import STORM, Mesh, columns_of, deployment_of, summary
 
 GAUGE = 2
@@ -197,3 +198,12 @@ def test_a_station_that_was_null_at_the_raising_is_not_excused_once_the_flood_re
     mesh.run_to(1_400).measure(at=[GAUGE], rain=0)
     mesh.run_to(1_500).measure(at=[4], rain=NULL)
     assert story(mesh.run_to(1_700)) == ["raised", "unknown"]
+
+
+@known_issue("brief-measure-clears-a-flood")
+def test_nor_is_one_that_measured_the_flood_for_a_while():
+    mesh = with_nullable_rain("SELECT node, mm FROM rain WHERE mm > 5", "TUMBLING (SIZE 30 SECONDS)")
+    mesh.measure(at=[4], rain=9)
+    mesh.run_to(1_400).measure(at=[4], rain=NULL)
+    mesh.run_to(1_600).measure(at=[GAUGE], rain=0)
+    promised("cleared" not in (told := story(mesh.run_to(1_800))), told)
