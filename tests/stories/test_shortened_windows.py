@@ -111,3 +111,32 @@ def test_but_one_that_only_the_old_text_has_is_told_once_the_minutes_between_pro
     mesh.run_to(2_200).fault("partition", 2, for_s=330)
     rain(mesh, 2_405, 2_435)
     assert told_at_2(mesh) == ["raised", "cleared"] * 2
+
+
+def shortened(minutes):
+    mesh = columns_of("base", "rain rain", seconds=3_000).running(summary("wet", PEAK, TUMBLING.format(10)))
+    mesh.base.alarms.set_rule(mesh.simulation.now_ms, "wet", Rule(place=["node"], clear_after=1))
+    replace(mesh, 1_820, minutes)
+    return mesh
+
+
+def pages(mesh):
+    events = mesh.run_to(3_000).archive.read(records.events)
+    own = (each for each in events if each.alarm.rule == "wet")
+    return [each.change for each in own if each.change in ("raised", "escalated")]
+
+
+def test_a_neighbours_return_in_a_second_flood_does_not_tell_the_first_again():
+    mesh = shortened(1)
+    mesh.run_to(2_100).fault("partition", 1, for_s=560)
+    rain(mesh, 2_165, 2_195)
+    rain(mesh, 2_525, 2_900)
+    assert pages(mesh) == ["raised"] * 2
+
+
+def test_a_flood_is_not_told_again_when_the_minutes_before_it_prove_quiet():
+    mesh = shortened(5)
+    mesh.fault("partition", 2, for_s=530)
+    replace(mesh, 2_120, 1)
+    rain(mesh, 2_345, 2_395)
+    assert pages(mesh) == ["raised"]

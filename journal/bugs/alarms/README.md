@@ -85,6 +85,7 @@
 | [widened-receiver-is-not-greeted](widened-receiver-is-not-greeted.md) | A receiver that was widened heard nothing of the floods under way | Some events come again. |
 | [second-flood-hides-under-acknowledgement](second-flood-hides-under-acknowledgement.md) | A second flood hid under the first one's acknowledgement | None. |
 | [late-worsening-stays-acknowledged](late-worsening-stays-acknowledged.md) | A worsening that was learnt by revisions stayed acknowledged | None. |
+| [long-windows-page-is-misplaced](long-windows-page-is-misplaced.md) | Revisions after a shortening told a flood twice, or took two for one | Twice shortened, an alarm can still tell a flood again. |
 | [ack-with-event-covers-worse](ack-with-event-covers-worse.md) | An act that named only an event answered more than had been seen | None. |
 | [changed-default-regrades-windows](changed-default-regrades-windows.md) | A new fallback severity lowered windows that had named their own | None. |
 | [lost-gateway-makes-exercise-actual](lost-gateway-makes-exercise-actual.md) | An exercise passed for real once one of its gateways was lost | None. |

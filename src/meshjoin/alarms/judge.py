@@ -54,6 +54,7 @@ class Judge:
                 self._worse.add(place)
             if place in self._worse or place in self._open or place not in finding.told:
                 self._take_match(place)
+                self._take_longer_pages(place)
                 self._date_back(place)
         for place in sorted({*finding.told, *finding.spanned}.difference(finding.matches), key=repr):
             if earlier and finding.is_quiet(place) and not earlier.is_quiet(place):
@@ -93,7 +94,8 @@ class Judge:
         self._take_over_page(place)
         earlier = (at for at in timeline.walk(place, 0, -1) if place in timeline[at].matches)
         near = next(chain(filter(partial(self._is_told, place), (0, -1, 1)), earlier), 0)
-        if self._is_told(place, near) and (alarm := self._alarm_of(place, near)):
+        is_lent = near and timeline[near].reaches_ms and place not in timeline[near].pages  # by another spell
+        if not is_lent and self._is_told(place, near) and (alarm := self._alarm_of(place, near)):
             page = timeline[near].told[place]
             is_plain = page.covers(match) or RANKS[match.severity] > RANKS[alarm.severity]
             if is_plain and (alarm.state in OPEN or place not in self._timeline.newest.matches):
@@ -107,20 +109,32 @@ class Judge:
         timeline, match = self._timeline, self._timeline[0].matches[place]
         others = [at for at in timeline.around(self._overlap_ms) if self._is_told(place, at)]
         others += self._told_within(place, 0)
-        if not others or any(place in timeline[at].matches for at in spell if at):
+        apart = (at for at in spell if at and not (at in others and timeline[at].reaches_ms))
+        if not others or any(place in timeline[at].matches for at in apart):
             return False
         at = max(others, key=lambda at: (timeline[at].told[place].covers(match), at))
         page, alarm = timeline[at].told[place], self._alarm_of(place, at)
+        if at > 0 and place not in self._worse and self._is_told(place, 0) and page.covers(match):
+            return True  # it was joined before, whatever has flooded since
         if not alarm or (alarm.state not in OPEN and place in timeline.newest.matches):
             return False
         if not (page.covers(match) or RANKS[match.severity] > RANKS[alarm.severity]):
             return False
         if at < 0:  # the longer window's page can stand for only one flood of the shorter ones
-            if place not in timeline[at].pages:
+            beside = (timeline[each] for each in timeline.spell(place, at) if not timeline[each].reaches_ms)
+            if place not in timeline[at].pages or any(place in each.matches for each in beside):
                 return False
             self._move_page(place, at, 0)
         self._tell(place, alarm, [0], [page])
         return True
+
+    def _take_longer_pages(self, place: Place) -> None:
+        """A replaced text's page goes to the first match inside its window that its alarm takes."""
+        timeline = self._timeline
+        if told := timeline[0].told.get(place):
+            for at in [*timeline.around(self._overlap_ms)]:
+                if (page := timeline[at].pages.get(place)) and page.alarm == told.alarm:
+                    self._move_page(place, at, 0)
 
     def _told_within(self, place: Place, at: int) -> list[int]:
         """The told matches that may be that window's: those inside it, or in the spell of an unknown one."""
@@ -230,7 +244,8 @@ class Judge:
         pages = {timeline[at].pages[place] for at in told if place in timeline[at].pages}
         for at in told:
             known = timeline[at].told[place]
-            if not any(page.alarm == known.alarm and page.covers(known) for page in pages):
+            inner = (timeline[each].told[place] for each in self._told_within(place, at))
+            if not any(page.alarm == known.alarm and page.covers(known) for page in chain(pages, inner)):
                 del timeline.editing(at).told[place]
                 if own := timeline[at].pages.get(place):
                     timeline[at].told[place] = own
