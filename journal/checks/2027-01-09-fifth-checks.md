@@ -41,6 +41,9 @@ The machine had twice as much work as cores, so deadlines were hardly judged.
 
 So the earlier fixes cost 8% with several gateways under faults. Which of them did so was not traced.
 
+At `ead8413a` the README's first three cases were measured again, on the same three seeds. Dry weather and a storm cell still give 638 and 562 days. With ragged sensors, 376 have become 371.
+`bench scale` kept every promise at 900, 3,000 and 10,000 nodes, at `f282e66d`.
+
 ## Changed tests
 
 A review of every changed test and checker, from `9981ec86` to `ead8413a`, found two faults, which are mended. The model of alarms excused a millisecond of jitter for ever, and two new tests leant on the machine's speed.
