@@ -189,3 +189,11 @@ def test_a_column_that_a_station_never_had_excuses_no_other(monkeypatch):
 def test_a_window_that_lacks_only_its_last_two_samples_gives_no_all_clear():
     mesh = flood(TOTAL.replace("400", "40"), "TUMBLING (SIZE 1 MINUTES)", 1_360, 9_000)
     assert "cleared" not in story(mesh.run_to(1_500))
+
+
+def test_a_station_that_was_null_at_the_raising_is_not_excused_once_the_flood_rests_on_it():
+    mesh = with_nullable_rain("SELECT node, mm FROM rain WHERE mm > 5", "TUMBLING (SIZE 30 SECONDS)")
+    mesh.measure(at=[4], rain=9)
+    mesh.run_to(1_400).measure(at=[GAUGE], rain=0)
+    mesh.run_to(1_500).measure(at=[4], rain=NULL)
+    assert story(mesh.run_to(1_700)) == ["raised", "unknown"]

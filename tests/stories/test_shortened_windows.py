@@ -6,6 +6,7 @@ import pytest
 
 from meshjoin.alarms import records
 from meshjoin.alarms.model import Rule
+from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import columns_of, summary
 
 PEAK = "SELECT node, max(mm) AS mm FROM rain WHERE mm > 8 GROUP BY node"
@@ -111,3 +112,33 @@ def test_but_one_that_only_the_old_text_has_is_told_once_the_minutes_between_pro
     mesh.run_to(2_200).fault("partition", 2, for_s=330)
     rain(mesh, 2_405, 2_435)
     assert told_at_2(mesh) == ["raised", "cleared"] * 2
+
+
+def calls_at_2(mesh):
+    events = (e for e in mesh.run_to(3_000).archive.read(records.events) if e.alarm.rule == "wet")
+    return [e.change for e in events if e.alarm.nodes == [2] and e.change in ("raised", "escalated")]
+
+
+def watching_ten_minutes():
+    mesh = columns_of("base", "rain rain", seconds=2_800).running(summary("wet", PEAK, TUMBLING.format(10)))
+    mesh.base.alarms.set_rule(mesh.simulation.now_ms, "wet", Rule(place=["node"]))
+    return mesh
+
+
+def test_a_neighbours_return_in_the_next_flood_does_not_tell_of_that_one_again():
+    replace(mesh := watching_ten_minutes(), 1_810, 1)
+    mesh.run_to(2_100).fault("partition", 1, for_s=660)
+    rain(mesh, 2_225, 2_275)
+    rain(mesh, 2_650, 2_900)
+    assert calls_at_2(mesh) == ["raised", "raised"]
+
+
+@known_issue("twice-shortened-alarm-tells-twice")
+def test_a_cut_off_gauges_flood_that_three_texts_have_is_told_once():
+    replace(mesh := watching_ten_minutes(), 1_810, 2)
+    mesh.fault("partition", 2, for_s=570)
+    mesh.run_to(2_175).base.desk.replace(2_175_000, summary("wet", PEAK, "TUMBLING (SIZE 30 SECONDS)"))
+    rain(mesh, 2_345, 2_395)
+    calls = calls_at_2(mesh)
+    assert "raised" in calls
+    promised(calls == ["raised"], calls)

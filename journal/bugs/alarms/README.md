@@ -91,3 +91,9 @@
 | [battery-tile-is-green-in-a-later-season](battery-tile-is-green-in-a-later-season.md) | From the second season on, the tile of the batteries was always green | None. |
 | [console-shows-another-stations-rain](console-shows-another-stations-rain.md) | The console showed a moved gauge's rain at its new station | A new spelling cuts the page's past. |
 | [unnamed-null-clears-a-flood](unnamed-null-clears-a-flood.md) | A measure that turned NULL cleared a flood, if the text did not spell its name | Such a text has all its measures watched. |
+| [replaced-gauge-clears-a-band](replaced-gauge-clears-a-band.md) | Replacing or moving a flooded gauge, or its partner, gave an all-clear | A stranger's change can keep such a place unknown. |
+| [ranked-alarms-never-clear](ranked-alarms-never-clear.md) | A harmless table left ranked alarms open for good | After a change, an all-clear can come some windows later. |
+| [slow-gauges-pass-for-dead](slow-gauges-pass-for-dead.md) | Sound gauges that sample once a minute were in alarm as dead sensors | A slow sensor's death can show a window later. |
+| [null-at-the-raising-clears-a-flood](null-at-the-raising-clears-a-flood.md) | A station that was NULL when an alarm was raised was excused for good | None. |
+| [neighbours-return-escalates-again](neighbours-return-escalates-again.md) | After a shortening, another gauge's return escalated a place for an old flood | None. |
+| [twice-shortened-alarm-tells-twice](twice-shortened-alarm-tells-twice.md) | An alarm that is shortened twice can tell one flood twice (open) | None. |

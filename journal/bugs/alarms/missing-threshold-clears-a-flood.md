@@ -14,5 +14,5 @@ Where only a gauge has gone, a subtotal's NULL stands for any station.
 
 **Test.** `tests/base/test_unmatchable_places.py`.
 
-**Cost.** On the loop, once for each change while an alarm is open and no longer matches: as a rule one small query, and at most 18, or 58 where rows are ranked. Each may take half a second.
+**Cost.** On the loop, once for each change while an alarm is open and no longer matches: as a rule one small query, and [at most eight in a turn](ranked-alarms-never-clear.md). Each may take half a second.
 A threshold that no reading could pass, or a change after which the place matches neither in truth nor in any of the nine, keeps the alarm open until it matches again or is withdrawn.

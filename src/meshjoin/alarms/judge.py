@@ -111,6 +111,8 @@ class Judge:
             return False
         at = max(others, key=lambda at: (timeline[at].told[place].covers(match), at))
         page, alarm = timeline[at].told[place], self._alarm_of(place, at)
+        if at > 0 and place not in self._worse and self._is_told(place, 0) and page.covers(match):
+            return True  # it was joined before, whatever has flooded since
         if not alarm or (alarm.state not in OPEN and place in timeline.newest.matches):
             return False
         if not (page.covers(match) or RANKS[match.severity] > RANKS[alarm.severity]):

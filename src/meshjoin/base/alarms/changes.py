@@ -4,7 +4,7 @@ Its gauge may still be read, and have lost its row in a table of thresholds. No 
 writing that. So both texts are tried on made-up floods, and a place that gives no row in any is in doubt.
 """
 
-from collections.abc import Callable, Collection, Hashable, Iterable, Mapping
+from collections.abc import Callable, Collection, Hashable, Iterable, Iterator, Mapping
 from functools import cache, cached_property
 
 import pyarrow as pa
@@ -14,39 +14,78 @@ from meshjoin.alarms.model import Alarm
 from meshjoin.base.alarms.places import sources_of
 from meshjoin.base.catalog import Entry
 from meshjoin.deployment import Station
-from meshjoin.query.answers.made_up import FLOODS, Flood, answer_to, ranks_rows
+from meshjoin.query.answers.made_up import FLOODS, Flood, answer_to
 from meshjoin.query.model import fold_case
+from meshjoin.query.sql.deciding import deciding_names
 
-MOST_SINGLED_OUT = 20  # places that are given a flood of their own
+MOST_TRIALS = 8  # in one turn of the loop, which they hold up
 UNMATCHABLE = "since a change of its text, its tables or the fleet, nothing shows that this place could match"
+
+Trial = tuple[Flood, frozenset[int]]
+"""With the nodes that stay dry."""
+
+
+class Allowance:
+    """Of trials, for all rules together."""
+
+    def __init__(self) -> None:
+        self._turn_ms, self.left = -1, 0
+
+    def renew(self, now_ms: int) -> None:
+        if now_ms != self._turn_ms:
+            self._turn_ms, self.left = now_ms, MOST_TRIALS
+
+
+class Postponed(Exception):
+    """A trial must wait for a later turn."""
 
 
 class Comparison:
     def __init__(
-        self, earlier: Entry, later: Entry, places_in: Callable[[Entry, pa.Table], Collection[Place]]
+        self,
+        earlier: Entry,
+        later: Entry,
+        places_in: Callable[[Entry, pa.Table], Collection[Place]],
+        allowance: Allowance,
     ) -> None:
         self._earlier, self._later, self._places_in = earlier, later, places_in
-        self._matching = cache(self._try)
-        self._singled_out: set[frozenset[int]] = set()
+        self._matching, self._allowance = cache(self._try), allowance
+        self._shown = set[Place]()  # that have matched under the later text
+        self._out_of_alarm: frozenset[int] | None = None
 
-    def why_blind(self, place: Place, alarm: Alarm) -> str | None:
-        """It has matched under the earlier text, and not since."""
-        earlier, later, trials = self._earlier, self._later, [(flood, frozenset[int]()) for flood in FLOODS]
-        if place in (self._matching(later, *trials[0]) or ()):  # as it mostly is
-            return None
-        own = self._stations_at(alarm)
-        if ranks_rows(earlier.answerer) or ranks_rows(later.answerer):
-            kinds, nodes = {each.kind for each in own}, {each.node for each in own}
-            rivals = (each for text in (earlier, later) for each in sources_of(text) if each.kind in kinds)
-            dry = frozenset({each.node for each in rivals} - nodes)
-            if dry in self._singled_out or len(self._singled_out) < MOST_SINGLED_OUT:
-                self._singled_out.add(dry)
-                trials.insert(1, (FLOODS[0], dry))
-        if any(place in (self._matching(later, *trial) or ()) for trial in trials):
-            return None
-        tried = (trial for trial in trials if place in (self._matching(earlier, *trial) or ()))
-        is_lost = any(self._matching(later, *trial) is not None for trial in tried)
-        return UNMATCHABLE if is_lost or self._is_rewritten or self._has_other_cells(own) else None
+    def why_blind(self, place: Place, alarm: Alarm, alarms: Iterable[Alarm]) -> str | None:
+        """It has matched under the earlier text, and not since. `alarms` are its rule's open ones."""
+        try:
+            if place in self._shown or self._can_match(place, alarm, alarms):
+                return None
+            if self._is_rewritten or self._has_other_cells(self._stations_at(alarm, self._earlier)):
+                return UNMATCHABLE
+            before = (self._matching(self._earlier, *trial) for trial in self._trials(alarm, alarms))
+            return UNMATCHABLE if any(places is None or place in places for places in before) else None
+        except Postponed:
+            return UNMATCHABLE
+
+    def _can_match(self, place: Place, alarm: Alarm, alarms: Iterable[Alarm]) -> bool:
+        for trial in self._trials(alarm, alarms):
+            self._shown.update(self._matching(self._later, *trial) or ())
+            if place in self._shown:
+                return True
+        return False
+
+    def _trials(self, alarm: Alarm, alarms: Iterable[Alarm]) -> Iterator[Trial]:
+        """Where places are ranked or compared, one that is flooded like all the rest may give no row."""
+        yield FLOODS[0], frozenset()
+        if self._out_of_alarm is None:
+            self._out_of_alarm = self._rivals_of(alarms)
+        yield FLOODS[0], self._out_of_alarm
+        yield FLOODS[0], self._rivals_of([alarm])
+        yield from ((flood, frozenset()) for flood in FLOODS[1:])
+
+    def _rivals_of(self, alarms: Iterable[Alarm]) -> frozenset[int]:
+        texts = self._earlier, self._later
+        own = [each for alarm in alarms for text in texts for each in self._stations_at(alarm, text)]
+        kinds, nodes = {each.kind for each in own}, {each.node for each in own}
+        return frozenset({s.node for text in texts for s in sources_of(text) if s.kind in kinds} - nodes)
 
     @cached_property
     def _is_rewritten(self) -> bool:
@@ -64,27 +103,42 @@ class Comparison:
         return earlier != later
 
     def _has_other_cells(self, own: Iterable[Station]) -> bool:
-        now = self._later.deployment
-        return any(
-            now.stations[now.index_of[each.node]].static.get(name) != cell
-            for each in own
-            for name, cell in each.static.items()
-            if each.node in now.index_of
-        )
+        """Any of its own, or one that the query may go by in a station that may be its partner."""
+        nodes = {each.node for each in own}
+        return self._goes_by_changed_cells or any(node in nodes for node, _ in self._changed_cells)
 
-    def _stations_at(self, alarm: Alarm) -> list[Station]:
-        """Of the earlier text, as far as the names of the place's columns tell."""
+    @cached_property
+    def _goes_by_changed_cells(self) -> bool:
+        names = {name for _, name in self._changed_cells}
+        return bool(deciding_names(self._later.answerer.tree, names))
+
+    @cached_property
+    def _changed_cells(self) -> set[tuple[int, str]]:
+        """By node and column. A successor has another `node`."""
+        before, now = ({each.node: each for each in sources_of(t)} for t in (self._earlier, self._later))
+        heirs = {(each.kind, each.x, each.y): each for node, each in now.items() if node not in before}
+        stations = {each.node: each for each in self._later.deployment.stations}
+        changed = set[tuple[int, str]]()
+        for node, then in before.items():
+            its = now.get(node) or heirs.get((then.kind, then.x, then.y)) or stations.get(node, then)
+            cells = _cells_of(its.node, its.static)
+            changed |= {(node, n) for n, cell in _cells_of(node, then.static).items() if cells.get(n) != cell}
+        return changed
+
+    def _stations_at(self, alarm: Alarm, text: Entry) -> list[Station]:
+        """As far as the names of the place's columns tell."""
         cells = {fold_case(name): cell for name, cell in alarm.place.items() if cell is not None}
 
         def is_there(station: Station) -> bool:
             own = _cells_of(station.node, station.static)
             return all(own.get(name, cell) == cell for name, cell in cells.items())
 
-        return [
-            s for s in sources_of(self._earlier) if (s.node in alarm.nodes if alarm.nodes else is_there(s))
-        ]
+        return [s for s in sources_of(text) if (s.node in alarm.nodes if alarm.nodes else is_there(s))]
 
     def _try(self, entry: Entry, flood: Flood, dry: Collection[int]) -> Collection[Place] | None:
+        if not self._allowance.left:
+            raise Postponed
+        self._allowance.left -= 1
         windows, index_of = entry.query.windows, entry.deployment.index_of
         start_ms = max(windows.first_ending_from(self._later.record.submitted_ms), windows.first_from(0))
         stations = [index_of[each.node] for each in sources_of(entry)]

@@ -21,7 +21,7 @@ from meshjoin.alarms.model import Alarm, AlarmRefused, Change, Rule, Seen
 from meshjoin.alarms.receivers import Receivers
 from meshjoin.alarms.register import Cause, Register
 from meshjoin.alarms.timeline import Timeline
-from meshjoin.base.alarms.changes import Comparison
+from meshjoin.base.alarms.changes import Allowance, Comparison
 from meshjoin.base.alarms.equipment import DEAD_SENSOR, Equipment
 from meshjoin.base.alarms.lapses import skipped_in_flood, turned_null, with_lapses
 from meshjoin.base.alarms.places import (
@@ -75,6 +75,7 @@ class Alarms:
         self._sightings = WeakKeyDictionary[Hashable, Sighting]()
         self._reaches = WeakKeyDictionary[Entry, dict[Names, Reach]]()
         self._comparison = lru_cache(KEPT_COMPARISONS)(self._compare)
+        self._trials = Allowance()
         self._last_judged: dict[str, Finding] = {}  # so that an outage's windows need not be read back
         self.receivers = Receivers(store, key)
         self._unset = dict(deployment.alarm_rules)
@@ -292,7 +293,9 @@ class Alarms:
 
     def _compare(self, rule: Rule, *query_ids: int) -> Comparison:
         earlier, later = map(self._catalog.entry, query_ids)
-        return Comparison(earlier, later, lambda text, rows: {*self._sight(rule, text, lambda: rows).matches})
+        return Comparison(
+            earlier, later, lambda text, rows: {*self._sight(rule, text, lambda: rows).matches}, self._trials
+        )
 
     def _past(self, name: str, rule: Rule) -> Past:
         had_other_places = any(each.place != rule.place for each in self._former.get(name, ()))
@@ -310,6 +313,7 @@ class Alarms:
         if (earlier := timeline.get(0)) and report.failure and not query.is_summary:
             matches = earlier.matches  # a listing's rows stay true
         alarms = self._register.of(name)
+        self._trials.renew(cause.at_ms)
         before_ms = query.windows.end_of(query.windows.last_before(report.window_start))
         finding = Finding(*window, before_ms, matches, (), {}, {}, {}, set())
         finding = finding._replace(reaches_ms=report.window_end * (end_ms < report.window_end))
@@ -382,7 +386,9 @@ class Alarms:
                 each for each in (last, first if had_leavers else None) if each is not None and each < own
             }
             compared = (self._comparison(sighting.rule, each, own) for each in sorted(texts))
-            return next(filter(None, (each.why_blind(place, alarm) for each in compared)), None)
+            return next(
+                filter(None, (each.why_blind(place, alarm, alarms.values()) for each in compared)), None
+            )
 
         def why_blind(place: Place, is_traced: bool) -> str | None:
             if (alarm := alarms[place]).exercise is False and is_exercise:
@@ -402,7 +408,8 @@ class Alarms:
             if any(begins_late(entry, span[0], nodes) for nodes in needed):
                 return "for a part of the window it had no source"
             causes = dict.fromkeys(skipped_in_flood(finding, span[0], alarm), "skipped samples")
-            causes |= dict.fromkeys(nulled_since(alarm.since_ms), "a measure has turned NULL")
+            nulled = nulled_since(alarm.since_ms) | nulled_since(alarm.last_match_ms)
+            causes |= dict.fromkeys(nulled, "a measure has turned NULL")
             return sighting.why_lacking(place, causes)
 
         return why_blind

@@ -36,6 +36,8 @@ class Statistics:
         self.untimed_ms = np.full(size, -1)  # and of the latest whose readings came without their times
         self.reading_ms = np.full(size, -1)  # it is known to have taken a reading about then
         self.blank_ms = np.full(size, -1)  # it is known to have been taking none about then
+        self._deployment = workload.deployment
+        self._blank_spans: dict[int, tuple[int, int]] = {}  # the latest that is unbroken
         self.latest: dict[int, tuple[Values, ...]] = {}  # values that it has lately measured
         self._values, self._packed_bits = season.typical.copy(), np.zeros(size)
         self._round_bits, self._shipped_bits, self._series_bits = (
@@ -55,7 +57,8 @@ class Statistics:
         self.spoke_ms[covered] = np.maximum(self.spoke_ms[covered], end_ms)
         self.sent_ms[list(taken.shipped_bits)] = end_ms
         self.untimed_ms[taken.untimed] = end_ms
-        self.blank_ms[taken.blank] = end_ms
+        for station, from_ms in taken.blank.items():
+            self._note_blank(station, from_ms, end_ms)
         self.reading_ms[sorted(set(covered) - {*taken.blank, *taken.readings})] = end_ms
         for station, readings in taken.readings.items():
             self.note_readings(station, start_ms, end_ms, readings, is_banded)
@@ -66,6 +69,16 @@ class Statistics:
                     bits if np.isnan(known_bits) else min(bits, known_bits + (bits - known_bits) * 0.7)
                 )
             self._round_bits[station] = np.nan_to_num(self._series_bits[station], nan=24.0)
+
+    def _note_blank(self, station: int, from_ms: int, end_ms: int) -> None:
+        """A sound sensor takes no reading in most spans that are no longer than its period."""
+        since_ms, until_ms = self._blank_spans.get(station, (from_ms, end_ms))
+        if from_ms <= until_ms and since_ms <= end_ms:
+            from_ms = min(from_ms, since_ms)
+        self._blank_spans[station] = max((from_ms, end_ms), (since_ms, until_ms), key=lambda span: span[1])
+        table = self._deployment.settings.tables.get(self._deployment.stations[station].kind)
+        if table and end_ms - from_ms > table.period_ms:
+            self.blank_ms[station] = end_ms
 
     def note_readings(
         self, station: int, start_ms: int, end_ms: int, readings: Readings, is_banded: bool

@@ -42,7 +42,7 @@ class Taken(NamedTuple):
     """What a batch has shown, besides its evidence. All is by station."""
 
     coverage: Coverage
-    blank: list[int]
+    blank: dict[int, int]  # since when it is known to have taken no reading
     readings: dict[int, Readings]  # of its round
     shipped_bits: dict[int, int]  # of the tuples that were for the base
     untimed: list[int]
@@ -164,13 +164,13 @@ class Intake:
                 dossier.add_tuple(station, batch.whole_from_ms(source, plan), end_ms, kept)
                 if dossier.ledger.unseen(station, plan.tuple_start_ms(source, end_ms), end_ms):
                     unread.append(station)  # it left out what it had sent in a round that was lost
-        blank = [station_of[source] for source in members(batch.blank)]
         blank_from_ms = dict.fromkeys(members(batch.blank), start_ms)
         for window_ms, among in sorted(plan.long_windows(end_ms).items(), reverse=True):
             idle = batch.blank & among & ~batch.read_earlier.get(window_ms, 0)
             blank_from_ms |= dict.fromkeys(members(idle), window_ms)
-        for source, from_ms in blank_from_ms.items():
-            dossier.add_readings(station_of[source], from_ms, end_ms, ())
+        blank = {station_of[source]: from_ms for source, from_ms in blank_from_ms.items()}
+        for station, from_ms in blank.items():
+            dossier.add_readings(station, from_ms, end_ms, ())
         for source, lapses in batch.lapses.items():
             self._take_lapses(station_of[source], lapses)
         quiet = (

@@ -4,7 +4,6 @@ from collections.abc import Collection, Sequence
 
 import numpy as np
 import pyarrow as pa
-from sqlglot import exp
 
 from meshjoin.deployment import value_range
 from meshjoin.query.answers.answerer import Answerer
@@ -25,11 +24,6 @@ FLOODS: Sequence[Flood] = (
     (_HIGH, _LOW),
     (_LOW, _HIGH),
 )
-
-
-def ranks_rows(answerer: Answerer) -> bool:
-    """So that a place may need a flood of its own to give a row."""
-    return bool(answerer.tree.find(exp.Limit, exp.Fetch, exp.Window))
 
 
 def answer_to(
