@@ -280,3 +280,12 @@ def test_a_place_from_the_far_side_of_a_left_join_clears_though_a_stranger_is_re
     left = [each.nodes for each in mesh.run_to(900).base.store.read(records.open_alarms)]
     assert [4] in left
     promised([2] not in left, left)
+
+
+def test_a_far_side_place_whose_only_wet_gauge_is_retired_gets_no_all_clear():
+    mesh = Mesh(deployment_of("base", "rain soil rain", seconds=900))
+    mesh.running(summary("wet", "SELECT s.node FROM rain r LEFT JOIN soil s ON s.x = r.x WHERE mm > 5"))
+    mesh.measure(at=[1], rain=9)
+    mesh.base.alarms.set_rule(mesh.simulation.now_ms, "wet", Rule(place=["node"]))
+    change(mesh.run_to(400), lambda fleet: fleet.retire(1))
+    assert [each.nodes for each in mesh.run_to(900).base.store.read(records.open_alarms)] == [[2]]

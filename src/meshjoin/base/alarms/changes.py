@@ -65,6 +65,12 @@ class Comparison:
         except Postponed:
             return UNMATCHABLE
 
+    def is_shown(self, place: Place, alarm: Alarm, alarms: Iterable[Alarm]) -> bool:
+        try:
+            return self._can_match(place, alarm, alarms)
+        except Postponed:
+            return False
+
     def _can_match(self, place: Place, alarm: Alarm, alarms: Iterable[Alarm]) -> bool:
         for trial in self._trials(alarm, alarms):
             self._shown.update(self._matching(self._later, *trial) or ())

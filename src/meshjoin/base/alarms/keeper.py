@@ -400,7 +400,8 @@ class Alarms:
             needed = [nodes for _, nodes in sighting.sources_at(place)] if is_traced else []
             first = text_from(alarm.since_ms - (span[1] - span[0]))
             if (sighting.reach.is_loose or not is_traced) and first not in (None, entry.record.id):
-                if may_be_blind(alarm, narrowing(first)):
+                compared = self._comparison(sighting.rule, first, entry.record.id)
+                if may_be_blind(alarm, narrowing(first)) and not compared.is_shown(place, alarm, alarms.values()):
                     return NARROWED
                 needed += successors(first)
             if why := why_unmatchable(place, alarm, first):
