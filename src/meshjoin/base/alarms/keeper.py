@@ -312,6 +312,9 @@ class Alarms:
             matches = {place: match._replace(exercise=True) for place, match in matches.items()}
         if (earlier := timeline.get(0)) and report.failure and not query.is_summary:
             matches = earlier.matches  # a listing's rows stay true
+        if report.window_end + 60_000 <= self._catalog.wipe.ended_ms:
+            # A match that the lost store should have had on time is taken as told.
+            matches = {}
         alarms = self._register.of(name)
         self._trials.renew(cause.at_ms)
         before_ms = query.windows.end_of(query.windows.last_before(report.window_start))
