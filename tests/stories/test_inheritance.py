@@ -200,10 +200,53 @@ def test_a_dead_gauges_word_outlasts_another_gauges_second_row(select):
     assert left_out(mesh) == [(1, 1_200_000, 2_100_000)]
 
 
-@known_issue("second-lookup-row-changes-the-plan")
 def test_a_leaver_counts_though_it_alone_has_five_rows_in_a_lookup_table():
     mesh = calibrated(CORRECTED, (1, 1.5), (2, 1.5), *((3, 1 + tenths / 10) for tenths in range(5)))
     change(mesh.run_to(1_400), lambda fleet: fleet.retire(3))
     report = mesh.run_to(2_300).reports(300)[-1]
     assert report.total_rows >= 2
-    promised(not report.excluded, report)
+    assert not report.excluded
+
+
+FIVE, TWO = [(3, 1 + tenths / 10) for tenths in range(5)], [(3, 1.1), (3, 1.2)]
+OWN_FACTORS = "FROM rain r JOIN factors ON gauge = r.node"
+WITHIN_ITS_RADIUS = "JOIN soil s ON ST_DWithin(r.pos, s.pos, 100 * factor)"
+UNSUMMARISED = {
+    "join": (WEIGHED_ABOVE, FIVE),
+    "two conditions": (f"SELECT sum(mm) {OWN_FACTORS} WHERE mm > 1 AND mm > 8 * factor", FIVE),
+    "listing": (f"SELECT r.node, r.ts {OWN_FACTORS} WHERE mm > 8 * factor", FIVE),
+    "radius": (f"SELECT r.node, sum(mm) {OWN_FACTORS} {WITHIN_ITS_RADIUS} GROUP BY 1", TWO),
+    "which row": (f"SELECT DISTINCT r.node, factor {OWN_FACTORS} WHERE mm > 8 * factor", TWO),
+}
+
+
+@pytest.mark.parametrize(("select", "rows"), UNSUMMARISED.values(), ids=UNSUMMARISED)
+def test_so_it_does_wherever_its_rows_kept_the_work_at_the_base_and_a_dead_gauge_loses_nothing(select, rows):
+    mesh = calibrated(select, (1, 1.05), (2, 1.05), *rows)
+    mesh.run_to(500).measure(rain=0)
+    mesh.run_to(1_000).measure(rain=9)
+    mesh.run_to(1_260).fault("crash", 1)
+    change(mesh.run_to(1_400), lambda fleet: fleet.retire(3))
+    mesh.run_to(1_700).fault("crash", 0, for_s=10)
+    assert left_out(mesh) in ([], [(1, 1_230_000, 2_100_000)])
+    assert mesh.reports(300)[-1].missing == [1]
+
+
+def test_but_not_if_the_others_thresholds_came_from_its_own_place_among_the_nodes():
+    """Without it they keep at home what would have passed, so the window may not be called complete."""
+    mesh = calibrated(
+        "SELECT r.node, r.ts FROM rain r JOIN nodes n ON n.kind = 'rain' WHERE mm > 12 - n.node"
+    )
+    change(mesh.run_to(1_400), lambda fleet: fleet.retire(3))
+    assert mesh.run_to(2_300).reports(300)[-1].missing == [3]
+
+
+@known_issue("second-lookup-row-changes-the-plan")
+@pytest.mark.parametrize(("select", "rows"), [(CORRECTED, FIVE), (WEIGHED_ABOVE, TWO)], ids=["five", "bags"])
+def test_a_dead_gauges_word_outlasts_any_rows_of_another(select, rows):
+    mesh = calibrated(select, (1, 1.05), (2, 1.05), (3, 1.1))
+    mesh.run_to(1_260).fault("crash", 1)
+    table = factors((1, 1.05), (2, 1.05), *rows)
+    assert mesh.run_to(1_400).base.desk.load_table(1_400_000, "factors", table).version
+    assert not mesh.verdict(operated=True).violations
+    promised(not (report := mesh.reports(300)[-1]).excluded, report)

@@ -20,6 +20,7 @@ from meshjoin.base.catalog.fleet import (
     retirements,
     with_leavers,
 )
+from meshjoin.base.catalog.summaries import fit_for_leavers, from_readings
 from meshjoin.base.catalog.tables import with_tables
 from meshjoin.deployment import Deployment, Lookup, Settings
 from meshjoin.query.algebra import conjunction, fields
@@ -28,7 +29,7 @@ from meshjoin.query.answers.cost import Cost, cost_of
 from meshjoin.query.answers.uncountable import why_uncountable
 from meshjoin.query.boxes import Readings
 from meshjoin.query.join import Join
-from meshjoin.query.logical import Matches, Query
+from meshjoin.query.logical import Query
 from meshjoin.query.model import TS_LIMIT_MS, QueryError
 from meshjoin.query.pushdown.driver import as_refusals, plan_by_old_rules, plan_query
 from meshjoin.query.sandbox.process import allowance
@@ -136,7 +137,7 @@ def answerer_with(answerer: Answerer, leavers: Iterable[int]) -> Answerer:
     try:
         query = _planned_again(answerer.query.sql, deployment, answerer.query.has_old_rules)
         if query.over_partials and not answerer.query.over_partials:  # the others' readings are what comes
-            query = replace(query, blocks=(replace(query.blocks[0], result=Matches()),), over_partials=None)
+            query = from_readings(query)
         return Answerer(query, deployment)
     except QueryError:
         return answerer
@@ -168,7 +169,7 @@ def plan_and_price(sql: str, deployment: Deployment) -> Planned:
     Only here is planning timed as a whole, so that what has been admitted can always be planned again."""
     try:
         with as_refusals(sql), allowance(PLANNING_S):
-            answerer = Answerer(plan_query(sql, deployment), deployment)
+            answerer = Answerer(fit_for_leavers(plan_query(sql, deployment), deployment), deployment)
             if _pairs_too_many(answerer.joins):
                 raise QueryError.at(sql, 0, "its joins pair too many stations to plan; join only nearby ones")
             flaw = _flaw_in(answerer, deployment)
@@ -300,7 +301,8 @@ class Catalog:
             if len(self._known) >= KEPT_PLANS:
                 del self._known[next(iter(self._known))]
             deployment = self._deployment_of(record.tables_version)
-            self._known[key] = _planned_again(record.sql, deployment, has_old_rules)
+            query = _planned_again(record.sql, deployment, has_old_rules)
+            self._known[key] = fit_for_leavers(query, deployment)
         return self._known[key]
 
     def draft(self, record: QueryRecord, end_ms: int = TS_LIMIT_MS) -> Entry:

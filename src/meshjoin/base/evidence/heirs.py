@@ -19,11 +19,13 @@ import numpy as np
 
 from meshjoin.base.catalog import Entry
 from meshjoin.base.evidence.meaning import (
+    Comparison,
     Conversion,
     agree,
     common_conversion,
     conversions,
     converted,
+    implied,
     spelt_out,
     terms_of,
     uses_at,
@@ -47,7 +49,7 @@ class Bequest(NamedTuple):
 
     old_key: BlockKey
     key: BlockKey
-    sources: frozenset[int]  # whose predicates mean the same in both
+    sources: frozenset[int]  # whose new predicates pass no more than their old ones
     summed: Mapping[int, Conversion]  # those of them whose panes serve too
     sliced: frozenset[int]  # and those whose slices do
     joins: tuple[Join, Join]
@@ -126,16 +128,19 @@ def _hold(whole: Join, without: Join, leavers: tuple[int, ...]) -> Hold | None:
     return Hold(tuple(paired.tolist()), None if are_alike else whole.block)
 
 
-def only_adds_pairs(without: Join, whole: Join, leavers: Sequence[int]) -> Conversion | None:
+def only_adds_pairs(
+    without: Join, whole: Join, leavers: Sequence[int], reads_fleet: bool = True
+) -> Conversion | None:
     """How the others' results convert, if the leavers change none of their partners, matches or groups.
 
-    A block of matches may pair stations needlessly, so it may also gain pairs that have no leaver in them."""
+    A block of matches may pair stations needlessly, so it may also gain pairs that have no leaver in them.
+    It may test less, too. Unless the text reads `nodes`, the others' matches are still the same."""
     is_old, is_leavers = is_among(whole, without), np.isin([whole.left, whole.right], leavers).any(axis=0)
     if is_old.sum() < len(without.left) or type(without.block.result) is not type(whole.block.result):
         return None
     if not ((is_old | is_leavers).all() or isinstance(whole.block.result, Matches)):
         return None
-    if not is_old.any():
+    if not is_old.any() or (isinstance(whole.block.result, Matches) and not reads_fleet):
         return ()
     # Whole, since a condition is one table's own while all of the other share its threshold, and else joint.
     was, now = ((join, conjunction(*join.block.own, join.block.joint)) for join in (without, whole))
@@ -161,13 +166,13 @@ def is_among(join: Join, other: Join) -> np.ndarray:
     return np.isin(join.left * size + join.right, other.left * size + other.right)
 
 
-def pass_alike(was: Join, now: Join) -> np.ndarray:
+def pass_alike(was: Join, now: Join, test: Comparison = agree) -> np.ndarray:
     """A mask of the sources whose own predicates mean the same in both, on the sides that they now take."""
     is_same = now.sources & (was.block.tables == now.block.tables)
     for side in range(len(now.block.tables)):
         stations = np.flatnonzero(is_same & now.paired[side])
         before, after = ((join, timeless(join.block.own[side])) for join in (was, now))
-        is_same[stations] = agree(before, after, (stations, stations))
+        is_same[stations] = test(before, after, (stations, stations))
     return is_same
 
 
@@ -185,12 +190,13 @@ def _bequests(old: Entry, new: Entry) -> Iterator[Bequest]:
         stations, summed = np.flatnonzero(_unchanged(was, now) & among), {}
         # Panes that are shorter than the window keep each source's totals apart.
         is_apart = pane_ms(new.query) < min(old.query.size_ms, new.query.size_ms)
-        is_of_a_kind, sources = type(was.block.result) is type(now.block.result), frozenset(stations.tolist())
+        is_of_a_kind = type(was.block.result) is type(now.block.result)
+        sources = frozenset(np.flatnonzero(_unchanged(was, now, implied) & among).tolist())
         if is_apart and is_of_a_kind and len(now.block.tables) == 1:
             each = zip(stations.tolist(), conversions(was, now, (stations, stations)), strict=True)
             summed = {station: conversion for station, conversion in each if conversion is not None}
         sliced = frozenset(
-            station for station in sources if is_of_a_kind and _slices_serve(was, now, station)
+            station for station in stations.tolist() if is_of_a_kind and _slices_serve(was, now, station)
         )
         joins = was, now
         return Bequest(
@@ -274,10 +280,10 @@ def _slices(coverage: Coverage, bequest: Bequest) -> Iterator[Coverage]:
             yield heir._replace(rolled=(old._replace(key=bequest.key, uses=now.uses, parts=tuple(parts)),))
 
 
-def _unchanged(was: Join, now: Join) -> np.ndarray:
+def _unchanged(was: Join, now: Join, test: Comparison = agree) -> np.ndarray:
     """A mask of the sources that pass the same readings as before, on each side on which they have partners.
     On any other side a source says nothing."""
-    is_same = pass_alike(was, now)
+    is_same = pass_alike(was, now, test)
     for side in range(len(now.block.tables)):
         is_same &= was.paired[side] | ~now.paired[side]
     return is_same

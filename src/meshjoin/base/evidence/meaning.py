@@ -33,6 +33,7 @@ T = TypeVar("T")
 Code = tuple[Join, Expr]
 Ends = Sequence[np.ndarray]
 """The left and the right station of each of some pairs."""
+Comparison = Callable[[Code, Code, Ends], np.ndarray]
 Conversion = tuple[tuple[int, Fraction], ...]
 """For each term of one block: the place of another's, or -1 for its count, and the factor between them."""
 
@@ -51,6 +52,19 @@ def agree(one: Code, other: Code, ends: Ends) -> np.ndarray:
         return condition(one[1], ones) == condition(other[1], others)
 
     return np.array(_by_pair(one, other, ends, compare, True), bool)
+
+
+def implied(one: Code, other: Code, ends: Ends) -> np.ndarray:
+    """Or for which the other only adds conditions, so that whatever fails the one fails it too."""
+
+    def compare(ones: _Statics, others: _Statics) -> bool:
+        return _conjuncts(condition(one[1], ones)) <= _conjuncts(condition(other[1], others))
+
+    return np.array(_by_pair(one, other, ends, compare, True), bool)
+
+
+def _conjuncts(form: Hashable) -> frozenset[Hashable]:
+    return form[1] if isinstance(form, tuple) and form[0] == Op.AND.name else frozenset({form} - {True})
 
 
 def conversions(old: Join, new: Join, ends: Ends) -> list[Conversion | None]:

@@ -39,6 +39,7 @@ from meshjoin.planner.ways import apart_key
 from meshjoin.query.folding import folded
 from meshjoin.query.join import Join
 from meshjoin.query.logical import Partials
+from meshjoin.query.sql.scope import NODES
 
 
 class _Part(NamedTuple):
@@ -222,7 +223,8 @@ class Leavers:
         """None if a leaver's mere presence changes what the others do, as when it is somebody's nearest."""
         if text not in self._parts:
             leavers, pairs = list(text.left_ms), zip(entry.joins, text.joins, strict=False)
-            found = [each for joins in pairs if (each := only_adds_pairs(*joins, leavers)) is not None]
+            tried = (only_adds_pairs(*joins, leavers, NODES in entry.answerer.tables) for joins in pairs)
+            found = [each for each in tried if each is not None]
             keys = keyed_blocks(entry.plan_id, entry.query)
             parts = [
                 _Part(station, leavers_key(entry, at, join, station), own, _loan(key, others, own))
