@@ -38,7 +38,7 @@ from meshjoin.query.sql.lower import CannotLower, Value
 from meshjoin.query.sql.scope import NODES, Reference, Scope, Source
 from meshjoin.query.statics import statics_of
 
-MOST_ROWS = 4  # of one station. Each makes every station's code longer
+MOST_ROWS = 64  # of one station. Each makes every station's code longer
 
 
 class Constants:
