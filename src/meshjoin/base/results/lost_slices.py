@@ -84,7 +84,7 @@ class LostSlices:
                 passes[at, [station for part in each.parts[:HOLES] for station in part]] = True
         is_owed = np.logical_or.accumulate(passes[::-1])[::-1]
         if fragment.window_ms > MOST_DRY_SLICES * fragment.slice_ms:
-            is_owed &= np.logical_or.accumulate(passes)
+            is_owed[:-MOST_DRY_SLICES] &= np.logical_or.accumulate(passes)[:-MOST_DRY_SLICES]
         for side, table in enumerate(join.block.tables):
             if table in eager_tables(join.block) and fragment.lead in (side, NO_LEAD):
                 is_owed |= join.paired[side]
