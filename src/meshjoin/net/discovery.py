@@ -24,7 +24,6 @@ SOLICITS = 4
 SOLICIT_GAP_TRIES = 6
 SOLICIT_REST_MS = 60_000  # a neighbour that finds a route meanwhile will advertise it
 LOOKING_MS = 12_000  # between the single solicits of a node that has never had a route
-LATE_LOOKING_MS = 1_200_000  # for which one that starts late keeps that up: it may be lying in a store room
 SECOND_LOOK_TRIES = 40  # after the first route, by when the other neighbours will have one too
 PROOF_WAIT_TRIES = 50  # for a flood to come over a proven link, before an unproven one is tried
 HAIL_GAP_TRIES = (4, 4, 8, 16, 32, 64, 256, 1_024, 4_096, 16_384)  # after each that is not answered
@@ -57,7 +56,6 @@ class Discovery:
         self._beacon_at_ms, self._copies, self._repeats = NEVER, 0, 0
         self._tail, self._tail_at_ms, self._tail_copies = b"", NEVER, 0
         self._look_at_ms = max(now_ms, transport.timing.surveyed_ms) + 3 * LOOKING_MS
-        self._look_until_ms = NEVER if self._surveyed else now_ms + LATE_LOOKING_MS
         self._looking_until_ms = 0  # for which answers to its latest look may come
         self.wake_at_ms = self._survey_at_ms
         if not self._surveyed:
@@ -139,7 +137,7 @@ class Discovery:
                 transport.broadcast(now_ms, Solicit(self._claims_a_route(now_ms)))
         if self._look_at_ms <= now_ms:  # it cannot tell when its sleep, or a partition, has ended
             self._look_at_ms = NEVER
-            if self._neighbours.best(now_ms)[0] == NO_ROUTE and now_ms < self._look_until_ms:
+            if self._neighbours.best(now_ms)[0] == NO_ROUTE:
                 self._look_at_ms = now_ms + LOOKING_MS - transport.random.randrange(LOOKING_MS // 4)
                 transport.broadcast(now_ms, Solicit(has_route=False))
         if self._prove_at_ms <= now_ms:
