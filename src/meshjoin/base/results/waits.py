@@ -19,6 +19,8 @@ from meshjoin.base.repair.needs import (
 from meshjoin.base.results.examiner import Examiner, Standing, Window
 from meshjoin.wire.messages import READINGS
 
+HEAVY_SHARE = 0.25  # of a small mesh, whose sources may each have a larger part of the air
+
 
 class Wait(NamedTuple):
     deadline_ms: int
@@ -47,7 +49,9 @@ class Waits:
         self._is_hoped_for = standing.may_return & ~standing.cut_off
         # Partners that are asked in case a silent source answers. After wide damage, most of those are dead.
         self._most_in_vain = CROWD * ((~standing.reachable).sum() <= CROWD)
+        windows = list(windows)
         self._are_many_holed = len({s for window in windows for s in window.holed}) > MANY_SOURCES
+        self._heavy_ms = max((window.heavy_ms for window in windows), default=-1)
 
     def is_settled(self, window: Window) -> bool:
         """It lacks nothing, or only what has been found to be out of reach."""
@@ -78,11 +82,26 @@ class Waits:
         may_name &= ~standing.reachable[stations]
         may_name |= was_away & (was_away.sum() > MANY_SOURCES)  # a few are not worth the risk
         may_name |= (is_holed & self._are_many_holed) | (from_ms < self._watching_ms)
-        if from_ms < window.end_ms:  # their past would take the air from windows that may not name them
-            has_been_away = standing.away_ms[stations] >= from_ms
-            window.is_heavy = window.is_heavy or _is_owed_much(window, has_been_away)
-            may_name |= has_been_away & window.is_heavy
-        return may_name
+        return may_name | self._in_a_heavy_return(window, stations, from_ms)
+
+    def _in_a_heavy_return(self, window: Window, stations: np.ndarray, from_ms: int) -> np.ndarray:
+        """Those whose past would take the air from windows that may not name them. The excuse lasts, in this
+        window and the later ones that reach back as far, or the remainder would jam the mesh again."""
+        standing, deadline_ms = self._standing, window.entry.deployment.settings.deadline_ms
+        is_back = standing.away_ms[stations] >= from_ms
+        if from_ms < window.end_ms:
+            is_heavy = _is_owed_much(window, is_back)
+        else:
+            is_back &= standing.given_up_ms[stations] >= from_ms - deadline_ms
+            is_back &= standing.reachable[stations] | self._is_hoped_for[stations]
+            share = int(HEAVY_SHARE * len(standing.reachable))
+            is_back &= share < MANY_SOURCES  # a larger mesh has the rule for that many
+            is_heavy = is_back.sum() > max(share, FEW_SOURCES)
+        if is_heavy:
+            window.heavy_ms = int(standing.away_ms[stations[is_back]].max())
+        elif self._heavy_ms >= from_ms:
+            window.heavy_ms = self._heavy_ms
+        return is_back & (window.heavy_ms >= from_ms)
 
 
 def _is_owed_much(window: Window, is_counted: np.ndarray) -> bool:
