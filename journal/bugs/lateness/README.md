@@ -6,7 +6,7 @@
 | [backlog-starves](backlog-starves.md) | After a wipe, the backlog waited out a roll call of three minutes in idle air | The later hellos share the air with old readings. |
 | [base-cut-off-from-the-start](base-cut-off-from-the-start.md) | A base that has never heard anyone ends no question, and calls its sources late | None. |
 | [chance-failure-called-unreachable](chance-failure-called-unreachable.md) | One link that failed by chance had a whole district called unreachable | A source that was away for under about three seconds, and then misses its deadline, is called `late`. |
-| [cloudburst-jams-a-narrow-mesh](cloudburst-jams-a-narrow-mesh.md) | After a long partition in a cloudburst, a narrow mesh stayed late | Long windows name returned sources more often at first. Where many answers are really lost, the next call comes later. |
+| [cloudburst-jams-a-narrow-mesh](cloudburst-jams-a-narrow-mesh.md) | After a long partition in a cloudburst, a narrow mesh stayed late | Windows name returned sources more often at first. Where many answers are really lost, the next call comes later. |
 | [dark-mesh-fills-memory](dark-mesh-fills-memory.md) | A dark mesh filled the base's memory | A window at rest may be judged once more. |
 | [dead-sensor-starves-questions](dead-sensor-starves-questions.md) | One sensor that was dead from the start kept every question waiting for ever | In air that is always full, a question takes one turn of the backlog in a minute. |
 | [dead-source-lengthens-floods](dead-source-lengthens-floods.md) | One dead source made a whole district send the same readings again and again | If such a source lives after all, it needs a routed request or a later flood for its older readings. |

@@ -44,11 +44,39 @@ Each ran once, on `ae9edbaa` or on one of two later versions with the mends of [
 | hard, from 8400001, with no rehearsed fault | 10 | 8400006 has 21 late window ends and revisions later than 600 s, and 8400020 has 7 late ends. In both, the waves of rolling joins queue in harsh air, and requests add to the queue. 8400070 is late too, and was not traced |
 
 The first six hard seeds from 9400001 ran later, once each and with no rehearsed fault, on `89b633a7`, which lacks the fix. Four held.
-9400034 has a mast and rolling joins, and two late ends. In 9400027 the base is rolled back, wiped and crashed, and windows from before the wipe are reported six minutes late. Neither was traced.
+9400034 has a mast and rolling joins, and two late ends. In 9400027 the base is rolled back, wiped and crashed, and windows from before the wipe are reported six minutes late. The first was not traced, and [the second is mended](afresh-windows-have-no-deadline.md).
 
 8400020 was traced at the base, on that commit. A district of about 130 returns at 1300 s, in harsh air. Two calls then ask for 120 s and 150 s of its readings.
 Hardly any of the wave of 1320 s comes before 1350 s. The base sends some 600 requests in the 20 s before that, and later waves are slow too.
 The wave has about 4 KB, and at its peak the base took in 180 bytes of it a second beside those answers, so this is no proof that no engine could be on time.
 It resembles the first cause above, but the three late hard seeds were not run with the fix.
 
-**Still open.** Trial 8100160 held with `216d06ec` on its own branch, but failed in the first full run beside the other fixes, at `f3845051`. That was not traced, so it stays in `still_failing/`.
+## Two windows were still late
+
+**How it showed.** The trial held with `216d06ec` on its own branch. Beside the other fixes, at `f3845051`, the windows to 645 and 650 s named three reachable nodes. So it had held by luck.
+
+**Cause.** Traced at the base, message by message. Both are the first cause again.
+
+1. The short windows that ended during the partition could have named the 27 sources that came back, but used that right only for over 50. One of them was always in its last chance, so five calls in 31 s asked for the readings from 570 s on.
+   Relays serve the earliest deadline, and know nothing of excuses. So the copies went before the readings of 640 to 660 s, and were still arriving at 707 s. One source's came five times.
+2. The excuse did not last. A long window that opened once 12 or fewer still owed it anything made the remainder urgent: 8 sources with 190 s each. A call for those asked 24 sources for 330 s.
+   That showed with another seed for the air, once the first was mended.
+
+**Fix.** In a mesh of under 200, a short window leaves to the backlog the sources that were away at its end, if they are over 12 and a quarter of the mesh, and had been found cut off. That goes for those not yet heard again too.
+Each excuse lasts, and passes to the later windows that reach back as far (`Waits._in_a_heavy_return`).
+
+The trial was cut short at 760 s. Each run has another seed for the air, and gives its longest wait after the return.
+
+| tried | runs | late | longest wait: mean, and worst | radios |
+|---|---|---|---|---|
+| nothing | 12 | 1 | 43 s, 60 s | 32 J |
+| the rule for over 50 applies from a quarter of the mesh | 4 | 0 | 36 s, 45 s | 31 J |
+| and to those not yet heard again | 6 | 0 | 40 s, 55 s | 32 J |
+| **and the excuse lasts** | 12 | 0 | 31 s, 37 s | 25 J |
+
+The second row alone made the saved trial hold, with waits much like the first's.
+
+**Test.** `tests/base/results/test_heavy_returns.py`, and the saved trial, which is now in `once_failed/`.
+
+**Cost.** After such a return, windows that ended during the partition more often name those sources at first, and are revised.
+The rule for short windows was not tried on larger meshes. Nor was it tried to have a call ask each source for only its own span, or to drop repeats at the bottleneck.
