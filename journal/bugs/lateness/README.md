@@ -2,6 +2,7 @@
 
 | entry | what went wrong | what the fix cost |
 |---|---|---|
+| [afresh-windows-have-no-deadline](afresh-windows-have-no-deadline.md) | The windows that a wipe left open were reported six minutes late | Where the fetching is slow, they are incomplete at first. |
 | [asked-again-while-queued](asked-again-while-queued.md) | Sources whose answers were only queued were asked again, and the copies made the next windows late | When hundreds are asked, one that is really lost is repeated later than before. |
 | [backlog-starves](backlog-starves.md) | After a wipe, the backlog waited out a roll call of three minutes in idle air | The later hellos share the air with old readings. |
 | [base-cut-off-from-the-start](base-cut-off-from-the-start.md) | A base that has never heard anyone ends no question, and calls its sources late | None. |
