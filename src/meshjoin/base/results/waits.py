@@ -85,21 +85,20 @@ class Waits:
         return may_name | self._in_a_heavy_return(window, stations, from_ms)
 
     def _in_a_heavy_return(self, window: Window, stations: np.ndarray, from_ms: int) -> np.ndarray:
-        """Those whose past would take the air from windows that may not name them. The excuse lasts, in this
-        window and the later ones that reach back as far, or the remainder would jam the mesh again."""
+        """Those whose past would take the air from windows that may not name them. The excuse lasts, or the
+        remainder would jam the mesh again. In a small one it passes to the windows that reach back as far."""
         standing, deadline_ms = self._standing, window.entry.deployment.settings.deadline_ms
-        is_back = standing.away_ms[stations] >= from_ms
+        share = int(HEAVY_SHARE * len(standing.reachable))
+        is_small, is_back = share < MANY_SOURCES, standing.away_ms[stations] >= from_ms
         if from_ms < window.end_ms:
             is_heavy = _is_owed_much(window, is_back)
         else:
             is_back &= standing.given_up_ms[stations] >= from_ms - deadline_ms
             is_back &= standing.reachable[stations] | self._is_hoped_for[stations]
-            share = int(HEAVY_SHARE * len(standing.reachable))
-            is_back &= share < MANY_SOURCES  # a larger mesh has the rule for that many
-            is_heavy = is_back.sum() > max(share, FEW_SOURCES)
+            is_heavy = is_small and is_back.sum() > max(share, FEW_SOURCES)
         if is_heavy:
             window.heavy_ms = int(standing.away_ms[stations[is_back]].max())
-        elif self._heavy_ms >= from_ms:
+        elif is_small and self._heavy_ms >= from_ms:
             window.heavy_ms = self._heavy_ms
         return is_back & (window.heavy_ms >= from_ms)
 
