@@ -63,7 +63,7 @@ It resembles the first cause above, but the three late hard seeds were not run w
    That showed with another seed for the air, once the first was mended.
 
 **Fix.** In a mesh of under 200, a short window leaves to the backlog the sources that were away at its end, if they are over 12 and a quarter of the mesh, and had been found cut off. That goes for those not yet heard again too.
-Each excuse lasts, and passes to the later windows that reach back as far (`Waits._in_a_heavy_return`).
+Each excuse lasts, and in such a mesh passes to the later windows that reach back as far (`Waits._in_a_heavy_return`).
 
 The trial was cut short at 760 s. Each run has another seed for the air, and gives its longest wait after the return.
 
@@ -75,6 +75,8 @@ The trial was cut short at 760 s. Each run has another seed for the air, and giv
 | **and the excuse lasts** | 12 | 0 | 31 s, 37 s | 25 J |
 
 The second row alone made the saved trial hold, with waits much like the first's.
+
+**Tried and failed.** Passing the excuse on in a mesh of any size (`c6bf35f3`). Saved trial 342, of 900 nodes, then had a late window, though ten other large ones held. That was not traced. So large meshes are left as they were, and may still have the second cause.
 
 **Test.** `tests/base/results/test_heavy_returns.py`, and the saved trial, which is now in `once_failed/`.
 
