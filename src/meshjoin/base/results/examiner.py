@@ -79,7 +79,7 @@ class Window:
     is_lost: bool = False  # in a wipe, and not yet reported afresh. Its `latest` is then a stand-in
     stand_in: int = 0  # the number of the one that it was opened for
     is_lead_in: bool = False  # it was final, but its matches may have yet to count towards an alarm
-    heavy_ms: int = -1  # until when many sources were away, whose past it leaves to the backlog
+    is_heavy: bool = False  # it leaves to the backlog the many sources that were away
     names: bytes | None = None  # while it rests: those of `latest`, which then lacks them
     _spared_partners: bool = False
 

@@ -19,7 +19,7 @@ from meshjoin.base.repair.needs import (
 from meshjoin.base.results.examiner import Examiner, Standing, Window
 from meshjoin.wire.messages import READINGS
 
-HEAVY_SHARE = 0.25  # of a small mesh, whose sources may each have a larger part of the air
+HEAVY_SHARE = 0.25  # of the mesh: the fewer its sources, the more of the air admission lets each have
 
 
 class Wait(NamedTuple):
@@ -49,9 +49,7 @@ class Waits:
         self._is_hoped_for = standing.may_return & ~standing.cut_off
         # Partners that are asked in case a silent source answers. After wide damage, most of those are dead.
         self._most_in_vain = CROWD * ((~standing.reachable).sum() <= CROWD)
-        windows = list(windows)
         self._are_many_holed = len({s for window in windows for s in window.holed}) > MANY_SOURCES
-        self._heavy_ms = max((window.heavy_ms for window in windows), default=-1)
 
     def is_settled(self, window: Window) -> bool:
         """It lacks nothing, or only what has been found to be out of reach."""
@@ -86,21 +84,16 @@ class Waits:
 
     def _in_a_heavy_return(self, window: Window, stations: np.ndarray, from_ms: int) -> np.ndarray:
         """Those whose past would take the air from windows that may not name them. The excuse lasts, or the
-        remainder would jam the mesh again. In a small one it passes to the windows that reach back as far."""
+        remainder would jam the mesh again."""
         standing, deadline_ms = self._standing, window.entry.deployment.settings.deadline_ms
-        share = int(HEAVY_SHARE * len(standing.reachable))
-        is_small, is_back = share < MANY_SOURCES, standing.away_ms[stations] >= from_ms
+        is_back = standing.away_ms[stations] >= from_ms
         if from_ms < window.end_ms:
-            is_heavy = _is_owed_much(window, is_back)
-        else:
+            window.is_heavy = window.is_heavy or _is_owed_much(window, is_back)
+        elif (share := int(HEAVY_SHARE * len(standing.reachable))) < MANY_SOURCES:  # or that rule comes first
             is_back &= standing.given_up_ms[stations] >= from_ms - deadline_ms
             is_back &= standing.reachable[stations] | self._is_hoped_for[stations]
-            is_heavy = is_small and is_back.sum() > max(share, FEW_SOURCES)
-        if is_heavy:
-            window.heavy_ms = int(standing.away_ms[stations[is_back]].max())
-        elif is_small and self._heavy_ms >= from_ms:
-            window.heavy_ms = self._heavy_ms
-        return is_back & (window.heavy_ms >= from_ms)
+            window.is_heavy |= bool(is_back.sum() > max(share, FEW_SOURCES))
+        return is_back & window.is_heavy
 
 
 def _is_owed_much(window: Window, is_counted: np.ndarray) -> bool:
