@@ -15,7 +15,7 @@ from meshjoin.base.past.questions import Questions
 from meshjoin.base.results.shelf import saved_spans
 from meshjoin.base.results.windows import KEPT_MS, Windows
 from meshjoin.deployment import BASE, DAY_MS, Deployment
-from meshjoin.store.retention import remove_before
+from meshjoin.store.retention import remove_before, thin_before
 from meshjoin.store.store import Store
 
 NAMED_NODES = 10
@@ -59,7 +59,7 @@ class Retention:
         before_ms = min(due_ms, *needs_ms.values())
         told = min((each.done for each in self._store.read(stored_receivers)), default=sys.maxsize)
         events = self._store.read(lambda db: past_events(db, before_ms, told))
-        return remove_before(self._store, before_ms, KEPT_MS, events)
+        return remove_before(self._store, before_ms, KEPT_MS, events) or thin_before(self._store, due_ms)
 
     def _under_way_ms(self, now_ms: int) -> int:
         """The start of the longest window that is. It may rightly outlast the period."""

@@ -54,6 +54,18 @@ def remove_before(store: Store, before_ms: int, margin_ms: int, alarm_events: Se
     return True
 
 
+def thin_before(store: Store, before_ms: int) -> bool:
+    """Above the floor: the windows that are final, and that ended by then. Returns whether any went."""
+    final = "SELECT query_id, window_start FROM reports WHERE final AND reported_at < ? AND report < ?"
+    sql = f"SELECT report FROM reports WHERE (query_id, window_start) IN ({final}) LIMIT ?"
+    given = [before_ms, store.last_report, REPORTS_AT_ONCE]
+    if numbers := store.read(lambda db: [number for (number,) in db.execute(sql, given)]):
+        with store.transaction():
+            for table in "reports", "answers":
+                store.write(f"DELETE FROM {table} WHERE report IN ({_marks(numbers)})", numbers)
+    return bool(numbers)
+
+
 def _old_reports(db: sqlite3.Connection, before_ms: int, last: int) -> list[int]:
     size = "SELECT length(data) FROM answers WHERE answers.report = reports.report"
     sql = f"SELECT coalesce(({size}), 0), * FROM reports WHERE report <= ? ORDER BY report LIMIT ?"
