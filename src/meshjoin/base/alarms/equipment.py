@@ -23,6 +23,7 @@ from meshjoin.store.store import Store
 SILENT_MS = 300_000  # for a node that has failed a ping: longer than a reboot, or a burst of loss
 UNHEARD_MS = 2 * READING_FRESH_MS  # for a source that nobody has needed: two hourly reports
 PEER_AWAY_MS = 60_000
+JITTER_MS = 1_000  # of a round's check on the wall clock, which must not cost an alarm a whole round
 TIMERS, UNHEARD = "alarm timers", "unheard"  # a key of the state, and of the timers that are no rule's
 TIMERS_ROUND = "alarm timers round"  # a key of the state: when they were written, and were next to be
 LEAST_DAYS = 14  # to change a battery in, however near the season's end
@@ -125,7 +126,7 @@ class Equipment:
             alarm = alarms.pop(place_of([peer]), None)
             if alarm and verdict:
                 self._register.change(cause, alarm, Change.CLEARED)
-            elif not alarm and verdict is False and now_ms - unwell_ms[peer] >= PEER_AWAY_MS:
+            elif not alarm and verdict is False and now_ms - unwell_ms[peer] > PEER_AWAY_MS - JITTER_MS:
                 site = Site(f"{rule.place[0]} {peer}", None, [])
                 self._begin(now_ms, name, peer, site, Match(rule.severity), unwell_ms[peer])
         for alarm in alarms.values():
