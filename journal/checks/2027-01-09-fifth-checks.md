@@ -24,6 +24,14 @@ The fixes after `a9e25fc3` have had only their finders' scripts, and the last re
 
 The machine had twice as much work as cores, so deadlines were hardly judged.
 
+## At the end
+
+At `b9f5ee35` the referee passed `tarrow` and `totals-chaos` with the new seed 3141, at 579 and 259 days. Of the release's 37 cases of alarms and formats, 36 held, and [one showed a late alarm](../bugs/alarms/jitter-puts-off-a-lost-gateway.md).
+The other 51 were not run again. That last fix came after the last record.
+
+In that record `verify` called reports of two deployments late. The ten findings that were read, of 178, were of a node with no route in the fleet, and of windows that came again after a snapshot.
+One load of a table had no answer in 60 s on starved cores, which did not repeat.
+
 ## Costs
 
 `meshjoin simulate` ran at each pair of commits in turn, three times each, on an idle machine. The three scenarios ran side by side. The fixes were timed only together.
