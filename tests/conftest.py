@@ -1,5 +1,6 @@
 import gc
 import os
+import shutil
 
 import pytest
 
@@ -29,3 +30,13 @@ def pytest_runtest_setup():
     A run in this process needs descriptors below 1,024, for `select`."""
     if len(os.listdir("/dev/fd")) > MOST_OPEN_FILES:
         gc.collect()
+
+
+@pytest.fixture
+def tmp_path(tmp_path, request):
+    """Is emptied unless the test fails. It stays, so that no later test has the same path."""
+    failures = request.session.testsfailed
+    yield tmp_path
+    if request.session.testsfailed == failures:
+        shutil.rmtree(tmp_path, ignore_errors=True)
+        tmp_path.mkdir(exist_ok=True)
