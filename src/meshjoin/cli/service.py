@@ -135,16 +135,18 @@ def serve(
     ] = False,
 ) -> None:
     """Run a deployment's base, with its console and API, until it is stopped."""
-    from meshjoin.service.folder import Folder
-    from meshjoin.service.main import Service
 
     def announce(renewed: Access) -> None:
         if sys.stdout.isatty():
             print(f"Console  {renewed.console_url}, from now on", flush=True)
 
-    broker, deployed = broker_at(mqtt), Folder.open(folder)
-    log_to_terminal(deployed.roster.name if deployed.roster else "")
-    service = Service(deployed, broker, commit_log, start_empty)
+    with stopped_by_signals(lambda: os._exit(0)):  # there is no loop to ask yet, and a start survives a kill
+        from meshjoin.service.folder import Folder
+        from meshjoin.service.main import Service
+
+        broker, deployed = broker_at(mqtt), Folder.open(folder)
+        log_to_terminal(deployed.roster.name if deployed.roster else "")
+        service = Service(deployed, broker, commit_log, start_empty)
     with closing(service), stopped_by_signals(service.stop):
         access, gateways = service.access, deployed.config.gateways
         without_token = f"{access.url}, with the operator_token or viewer_token from {folder / ACCESS_NAME}"
