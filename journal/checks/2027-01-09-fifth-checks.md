@@ -50,13 +50,14 @@ One load of a table had no answer in 60 s on starved cores, which did not repeat
 So the earlier fixes cost 8% with several gateways under faults. Which of them did so was not traced.
 
 At `ead8413a` the README's first three cases were measured again, on the same three seeds. Dry weather and a storm cell still give 638 and 562 days. With ragged sensors, 376 have become 371.
+The referee's `totals-chaos`, with seed 2709, fell from 292 days at `5c3aa837` to 277.
 `bench scale` kept every promise at 900, 3,000 and 10,000 nodes, at `f282e66d`.
 
 ## Changed tests
 
 A review of every changed test and checker, from `9981ec86` to `ead8413a`, found two faults, which are mended. The model of alarms excused a millisecond of jitter for ever, and two new tests leant on the machine's speed.
 It judged seven changes weaker but right, since the old test was wrong. Those are the checker of dead sensors, three excuses of `verify`, two tests' timing after a restore or a wipe, and the demo's map.
-One deleted case has no successor: a watch that lags when a run ends. It still works. The model still excuses a wet sensor that always skips.
+One deleted case, of a watch that lags when a run ends, [got its successor later](../bugs/api/watch-hung-up-on-its-reports.md). The model still excuses a wet sensor that always skips.
 
 ## Leads, with no test
 
@@ -65,5 +66,4 @@ One deleted case has no successor: a watch that lags when a run ends. It still w
 - After an upgrade, a restore with the log seemed to lack the audit lines that the old release wrote after the backup.
 - `verify` may count a node that was never added as a route.
 - An upgraded join by a subquery may name sources that are no partners, until its text is renewed.
-- SIGTERM in the first 3 s of `serve` ends it by that signal, and not with 0.
 - A standby that stayed `absent` for 120 s under load was not seen again.

@@ -103,6 +103,19 @@ def test_a_watch_that_was_suspended_tries_again_on_waking(
     assert next(client.watch(patience_s=patience_s)).report == 1
 
 
+def test_a_watch_that_lags_gets_all_that_it_was_sent_before_the_run_ended(flooded, client, monkeypatch):
+    lags_s, published, got = [], list(client.reports()), []
+    clock = SimpleNamespace(monotonic=lambda: time.monotonic() + sum(lags_s), sleep=lags_s.append)
+    monkeypatch.setattr("meshjoin.serve.client.time", clock)
+    sent = flooded.http("GET", "/api/v1/stream", params={"follow": False}).text
+    meddle(client, monkeypatch, "/stream", httpx.Response(200, text=sent), *[BAD_GATEWAY] * 100)
+    with pytest.raises(Unreachable):
+        for report in client.watch(patience_s=1):
+            got.append(report)
+            lags_s.append(3_600)
+    assert len(got) > 1 and got == published
+
+
 def test_a_watch_still_gives_up_on_a_base_that_stays_away(client, monkeypatch):
     meddle(client, monkeypatch, "/stream", *[BAD_GATEWAY] * 10)
     with pytest.raises(Unreachable):

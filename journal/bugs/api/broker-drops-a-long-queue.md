@@ -16,3 +16,5 @@
 
 **Independent check.** The request that the guide advised for a gap left a cursor for good, so a later wipe repeated every window since. It now advises a passing reader that leaves.
 `tests/serve/test_places.py::test_a_subscriber_that_fills_a_gap_as_the_guide_says_leaves_no_cursor` makes the requests that the guide names.
+
+**Since then.** `ac33b7f0` replaced readers' places and cursors by [stand-ins](../../decisions/stand-ins.md). `test_cursors.py` and `test_places.py` went with them.

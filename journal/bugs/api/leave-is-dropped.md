@@ -16,3 +16,5 @@
 
 **Still open** (`leave-overtakes-a-request`, in `tests/serve/test_places.py`). A request that is served after its client's `/leave` takes the place again, for an hour, as if the client had been killed. A wipe in that hour repeats windows.
 To ignore a name once it has left would lose windows for a script that uses it again.
+
+**Since then.** `ac33b7f0` replaced readers' places and cursors by [stand-ins](../../decisions/stand-ins.md). `test_cursors.py` and `test_places.py` went with them.

@@ -14,3 +14,5 @@ In a live run, that takes a service that is held up for an hour of mesh time, as
 **Cost.** Each request for reports goes through the places once.
 
 **Tried and failed.** Nothing.
+
+**Since then.** `ac33b7f0` replaced readers' places and cursors by [stand-ins](../../decisions/stand-ins.md). `test_cursors.py` and `test_places.py` went with them.

@@ -18,3 +18,5 @@ To refuse a new name would let one viewer shut out every console. To fold the pl
 **Later.** Made-up names could still crowd out a client of their own role. A place that must make room now goes into a pool, one for each query and each ten minutes in which its clients were last heard.
 A pool holds its earliest place, and lapses an hour after its last client was heard. So there are seven at most for a query, and none is held for ever: `test_nor_do_made_up_names_crowd_out_a_client_of_their_own_role`, `test_made_up_names_take_only_so_much_room`.
 A pooled client can no longer move or release its old place, so a wipe within 70 minutes repeats windows.
+
+**Since then.** `ac33b7f0` replaced readers' places and cursors by [stand-ins](../../decisions/stand-ins.md). `test_cursors.py` and `test_places.py` went with them.

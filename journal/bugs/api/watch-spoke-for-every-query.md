@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Tried and failed.** Nothing.
+
+**Since then.** `ac33b7f0` replaced readers' places and cursors by [stand-ins](../../decisions/stand-ins.md). `test_cursors.py` and `test_places.py` went with them.

@@ -29,3 +29,5 @@ A `Client` that has read reports makes one more request as it closes, with its t
 - Places were kept by name and query, but silence by name alone. One old read of all reports, by a client that went on to follow one query, made a wipe repeat everything since. Each place now lapses by itself. For that hour the repeats remain, since the client may come back to it.
 - Beyond the bound on doubted windows, what any client had been sent counted for all, so a named client over 5,000 windows behind lost some. What was sent is now kept by name too, in one more part of `clients.cursor`. New windows wait behind all that such a client lacks.
 - `query watch` could not hold its place from one start to the next. It takes `--reader`. Without that, a stopped watch is like a client with no name: to hold every one's place would repeat windows after each Ctrl-C.
+
+**Since then.** `ac33b7f0` replaced readers' places and cursors by [stand-ins](../../decisions/stand-ins.md). `test_cursors.py` and `test_places.py` went with them.

@@ -22,3 +22,5 @@ hottest radio spent 70% of what it had in those hours. A client may get a window
 **Tried and failed.** Judging all of those windows at every step took 92 s of processor time, and grew with the square of their number. Now 20 of a query wait for the mesh at once, which took 11 s.
 
 This was not enough: see [wipe-trusts-what-was-sent](wipe-trusts-what-was-sent.md), which replaces the rule for clients.
+
+**Since then.** `ac33b7f0` replaced readers' places and cursors by [stand-ins](../../decisions/stand-ins.md). `test_cursors.py` and `test_places.py` went with them.

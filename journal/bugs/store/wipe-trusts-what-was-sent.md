@@ -45,3 +45,5 @@ Still open, each with a test that is expected to fail:
   A run departs from that only for a reader that lacks the last word on a window, and that referee then objects to the repeats. `meshjoin verify` demands them.
 
 **Without the bounds (in the history, at `e6dc48ed`).** That commit deletes both bounds and all tracking of what was sent, so a silent stream misses nothing. But new windows then wait behind all that it has not confirmed, which may be hours on a large mesh. It has had no independent check, and is not in the product.
+
+**Since then.** `ac33b7f0` replaced readers' places and cursors by [stand-ins](../../decisions/stand-ins.md). `test_cursors.py` and `test_places.py` went with them.
