@@ -61,9 +61,10 @@ One deleted case, of a watch that lags when a run ends, [got its successor later
 
 ## Leads, with no test
 
+One more was true, and is mended: [a restore lacked the old release's audit lines](../bugs/store/upgrade-leaves-the-audit-in-its-file.md).
+
 - Hard seed 9500046 has 65 late window ends, and was not traced. The model of alarms faults seed 9500112, since it does not know a window that is wholly NULL.
 - After reports get new numbers, an alarm's events still name the old ones.
-- After an upgrade, a restore with the log seemed to lack the audit lines that the old release wrote after the backup.
 - `verify` may count a node that was never added as a route.
 - An upgraded join by a subquery may name sources that are no partners, until its text is renewed.
 - A standby that stayed `absent` for 120 s under load was not seen again.

@@ -34,7 +34,7 @@ from meshjoin.service.restored import (
     unstored_queries,
 )
 from meshjoin.service.rollback import Receipt, Rollback
-from meshjoin.service.shared_records import complete_audit
+from meshjoin.service.shared_records import complete_audit, share_audit
 from meshjoin.store.abandoned import give_up_earlier_log
 from meshjoin.store.store import NUMBERS_PER_MS, StoreError
 from meshjoin.wire.frame import CLOCK_SKEW_MS
@@ -72,6 +72,8 @@ class Loop(BaseLoop):
             folder.mark_the_rest(store)
             if not folder.roster:
                 complete_audit(folder, store)
+                with suppress(StoreError):  # with no room, a later start does it
+                    share_audit(folder, store)
             self._written_ms, anchor = store.written_ms, store.state(ANCHOR)
             self.deployment = with_changes(folder.deployment, store.table_versions())
             self._credentials = folder.equip_gateways(self.deployment)

@@ -15,17 +15,25 @@ from meshjoin.store.store import Store
 
 def share_records(folder: Folder, store: Store) -> None:
     """Copies the MQTT cursor and the audit log into the store, as far as it lacks them."""
-    path = folder.path / AUDIT_NAME
-    lines = path.read_bytes().splitlines(keepends=True) if path.exists() else []
-    stored = store.read(lambda db: {record for (record,) in db.execute("SELECT record FROM audit")})
     with store.transaction():
         if (acknowledged := acknowledged_in(folder.path)) > (store.state(BROKER_CURSOR) or 0):
             store.put_state(BROKER_CURSOR, acknowledged)
-        for line in lines:
-            with suppress(ValueError):  # torn by a power cut
-                since = datetime.fromisoformat(json.loads(line)["time"]) - folder.config.start
-                if line.decode() not in stored:
-                    store.add_audit(since // timedelta(milliseconds=1), line.decode())
+        share_audit(folder, store)
+
+
+def share_audit(folder: Folder, store: Store) -> None:
+    """Gives the store the file's lines that it never had, as after an upgrade. Raises StoreError."""
+    stored, floor_ms, lacked = set(store.read(stored_audit)), store.floor.windows_ms, list[tuple[int, str]]()
+    for line in _filed_audit(folder):
+        with suppress(ValueError, KeyError, TypeError):  # torn by a power cut, or edited
+            since = datetime.fromisoformat(json.loads(line)["time"]) - folder.config.start
+            at_ms = since // timedelta(milliseconds=1)
+            if line not in stored and not (floor_ms and at_ms < floor_ms):  # the file keeps those a day more
+                lacked.append((at_ms, f"{line.decode()}\n"))
+    if lacked:
+        with store.transaction():
+            for each in lacked:
+                store.add_audit(*each)
 
 
 def complete_audit(folder: Folder, store: Store) -> None:
