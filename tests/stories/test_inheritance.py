@@ -214,15 +214,24 @@ BY_THRESHOLDS = {
     "at least": f"SELECT r.node, min(mm - factor), avg(mm) FROM rain r {ABOVE_ITS_OWN.replace('>', '>=')}",
     "join": f"SELECT r.node, count(*), sum(mm - factor) {NEAR} {ABOVE_ITS_OWN}",
 }
+RAMP = "abs(mm - factor) - abs(mm - factor - 0.1)"
+BY_THRESHOLDS["and a ramp"] = f"SELECT r.node, sum({RAMP}), max({RAMP}) FROM rain r {ABOVE_ITS_OWN}"
 
 
-@known_issue("ramp-excludes-a-leaver")
-def test_a_ramp_that_looks_like_a_weight_outlasts_a_change_of_its_scale():
-    ramp = "sum(abs(mm - factor) - abs(mm - factor - 0.1))"
-    mesh = calibrated(f"SELECT r.node, {ramp} FROM rain r {BY_FACTOR}", (1, 9.2), (2, 9.5), (3, 9.35))
+@pytest.mark.parametrize(
+    "select",
+    [
+        f"SELECT r.node, sum({RAMP}) FROM rain r {BY_FACTOR}",
+        f"SELECT r.node, sum({RAMP} + 0.1) FROM rain r {BY_FACTOR}",
+        f"SELECT r.node, sum(mm) FROM rain r {BY_FACTOR.replace('GROUP', f'WHERE {RAMP} < 0.1 GROUP')}",
+    ],
+    ids=["total", "just like a weight", "condition"],
+)
+def test_a_ramp_that_looks_like_a_weight_outlasts_a_change_of_its_scale(select):
+    mesh = calibrated(select, (1, 9.2), (2, 9.5), (3, 9.35))
     mesh.run_to(1_260).fault("crash", 1)
     change(mesh.run_to(1_400), lambda fleet: fleet.retire(3))
-    promised((lacking := left_out(mesh)) == [(1, 1_200_000, 2_100_000)], lacking)
+    assert left_out(mesh) == [(1, 1_200_000, 2_100_000)]
 
 
 @pytest.mark.parametrize("select", BY_THRESHOLDS.values(), ids=BY_THRESHOLDS)

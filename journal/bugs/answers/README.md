@@ -102,3 +102,4 @@
 | [upgrade-voids-a-totals-panes](upgrade-voids-a-totals-panes.md) | An upgrade cost a dead gauge its part of a total over a lookup table | An upgraded query keeps its old plan until it is renewed. |
 | [join-moves-and-forgets-a-dry-spell](join-moves-and-forgets-a-dry-spell.md) | A join that moved into the mesh forgot that a dead gauge had been dry | One more look through a window's rounds. |
 | [weight-has-a-scale](weight-has-a-scale.md) | Another gauge's decimals cost one with two thresholds its panes, and a leaver its rows | None. |
+| [ramp-excludes-a-leaver](ramp-excludes-a-leaver.md) | A ramp passed for a weight, so a change of decimals cost a leaver its rows | None. |

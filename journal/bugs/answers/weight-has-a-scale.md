@@ -10,6 +10,6 @@
 
 **Test.** `tests/stories/test_inheritance.py::test_a_dead_gauge_with_two_thresholds_outlasts_a_change_of_their_scale`, of whose six cases five failed. `tests/base/evidence/test_meaning.py` holds the form against a node's code.
 
-**Cost.** An independent check found that a user's own `abs(d) - abs(d - 0.1)` now passes for a weight at one decimal, and not at two. Such a total loses a leaver when its scale changes (`ramp-excludes-a-leaver`). A node's code does not say which of the two it is, and to undo the fix would lose three ordinary texts for that one.
+**Cost.** It made [a ramp pass for a weight](ramp-excludes-a-leaver.md), which is mended.
 
 **Tried and failed.** To recognise a weight before its parts were worked out. That did each part twice, so nested ones would have taken exponential time.

@@ -49,6 +49,8 @@ class Operation:
 
     op: Op
     operands: tuple["Expr", ...] = ()
+    is_step: bool = field(default=False, compare=False, repr=False)
+    """It is the `|d| - |d - 1|` of a weight, whose 1 does not grow with the scale of d as a text's would."""
 
 
 Field = Time | Static | Measured

@@ -49,7 +49,7 @@ def test_a_weight_has_a_normal_form_that_agrees_with_it():
     dice, rows, passed = Random(2), [(0, *values) for values in product(range(-5, 6), repeat=2)], {}
     for _ in range(3_000):
         less = Operation(Op.SUB, (d := number(dice, 2), Constant(dice.choice((1, 1, 1, 0, 2, -1)))))
-        weight = Operation(Op.SUB, tuple(Operation(Op.ABS, (each,)) for each in (d, less)))
+        weight = Operation(Op.SUB, tuple(Operation(Op.ABS, (each,)) for each in (d, less)), is_step=True)
         expr = Operation(dice.choice((Op.LT, Op.EQ)), (weight, number(dice, 0)))
         holds = Predicate(compile_predicate(expr, ())).holds
         own = [bool(holds(row, row)) for row in rows]

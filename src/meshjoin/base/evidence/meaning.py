@@ -187,7 +187,7 @@ def _number(expr: Expr, statics: _Statics) -> _Polynomial:
             total[_ONE] = value
         case Static():
             total[_ONE] = statics[expr]
-        case Operation(Op.SUB, (Operation(Op.ABS, (a,)), Operation(Op.ABS, (b,)))):
+        case Operation(Op.SUB, (Operation(Op.ABS, (a,)), Operation(Op.ABS, (b,))), is_step=True):
             total = _between_sizes(_number(a, statics), _number(b, statics))
         case Operation(Op.ADD | Op.SUB as op, (a, b)):
             total.update(_number(a, statics))

@@ -38,6 +38,8 @@ def opposite(weight: Number) -> Number:
 
 def _if_positive(number: Number) -> Number:
     slope = fixed.subtract(fixed.absolute(number), fixed.absolute(fixed.subtract(number, ALWAYS)))
+    if isinstance(slope.expr, Operation):
+        slope = replace(slope, expr=replace(slope.expr, is_step=True))
     return replace(fixed.add(slope, ALWAYS), lo=0, hi=2)
 
 
