@@ -14,3 +14,14 @@ So only the last 50,000 are sent again, and a notice names the others (`long-gap
 **Test.** `tests/service/test_better_copies.py`.
 
 **Cost.** Those reports are sent again, and the loop waits while they get their new numbers.
+
+## Could the rest follow in turns?
+
+Both orders were worked through, and neither was built.
+
+| order | what stands in its way |
+|---|---|
+| the rest later, between new reports | A window's revision may be among the last 50,000, and its first report among the rest. That would come second, and replace it. First reports would be out of order |
+| all in order, a page in each commit | Between two commits the chain has a gap, which every reader, backup and standby takes for damage. And new reports must wait for the last page: 23 s for each day of 40 queries, and far longer at a broker |
+
+The second could be made to work, with a state that all of those know.

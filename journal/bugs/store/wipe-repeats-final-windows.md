@@ -21,3 +21,11 @@
 A reader whose stand-in lacked two sources hears nothing more if only one returns: `stand-in-waits-for-all-sources`. Before this fix it did, and every other reader had a complete window taken back. That was the worse bug.
 
 No base can serve both. A holds the window complete, and B holds that stand-in. Both read on to N, one of them leaves, and the source returns. One request comes, for what follows N, and it is the same whichever has left. B is owed an incomplete report, which would take rows from A.
+
+| way round that | outcome |
+|---|---|
+| send the fuller report to all, but leave it out for a lost cursor that is past its window | built in `4e30e76e`, and rejected. B is served, and so is an A that stays away. One that reads on has its window taken back: `test_nor_if_it_has_read_on_to_the_same_number_as_the_reader_of_that_stand_in` |
+| send it only until some A has shown itself | worked through. Any reader that was caught up is one, and so is the broker. A GET would have to commit, and a rollback would forget that |
+| send it to a client that says which stand-ins it holds | worked through. It serves both, but only clients that are rewritten for it, and those can ask a question today |
+
+The argument does not cover a reader that first comes after that return, nor an export. They get the same stand-in, since its place has one number and no number has two texts. To mend that takes several numbers for each place, which was not built.
