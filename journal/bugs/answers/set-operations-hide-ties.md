@@ -17,8 +17,7 @@ Also admitted were ties between the parts of a `UNION`, under `unnest` or `ROLLU
 **Independent check.** `ORDER BY COLUMNS('mm')` still passed for `ORDER BY ALL`. It now settles nothing. An `UNPIVOT` hid a tie too, and now needs the column of names in the order. And the fix had refused sound texts: a star over a column with no name, and parts that are told apart by a decimal, a negative number, a truth value or a cast to text.
 Such a column now goes by its place, and those constants are read. So are `VALUES`, and the left side of a `LEFT JOIN`. The same tests have each.
 
-**Cost.** Those texts are refused, and so is a `UNION` whose parts are kept apart only by their conditions. To put every shown column in the order always helps, or else `ORDER BY ALL`.
+**Cost.** Those texts are refused. To put every shown column in the order always helps, or else `ORDER BY ALL`.
 The base joins such a query's window once more, which admission does not price. With no join, renamed columns and a subquery with a window function [keep the doubt](with-hides-an-open-order.md): their rows are always met in one order.
 
-**Still open** (`settled-order-is-refused`). The layout does not write out `COLUMNS(...)`, `RENAME` or `REPLACE`, which would take DuckDB's binder, and was not tried. Nor does it look at whether a column of `nodes` has a NULL:
-if it did, a new gauge with an empty cell would make a running query object to that change of the fleet.
+It also [refused orders that were settled](settled-order-is-refused.md), which is mended but for rare forms.

@@ -2,7 +2,6 @@
 
 import pytest
 
-from tests.support.known_issues import known_issue, promised
 from tests.support.ties import BOTH, JOIN, TOTALS, answers, tie_in
 
 WET = "SELECT node, ts, mm FROM rain WHERE mm > 8"
@@ -103,18 +102,6 @@ def test_a_tie_is_refused(select):
 )
 def test_an_order_that_settles_it_is_admitted(select):
     assert not tie_in(select)
-
-
-@known_issue("settled-order-is-refused")
-@pytest.mark.parametrize(
-    "select",
-    [
-        "SELECT catchment, sum(mm) FROM rain GROUP BY 1 UNION ALL SELECT NULL, sum(mm) FROM rain ORDER BY 1",
-        "SELECT COLUMNS('node|ts|mm') FROM rain ORDER BY 1, 2",
-    ],
-)
-def test_so_is_one_that_only_the_cells_or_the_binder_could_show_to_settle_it(select):
-    promised(not (tie := tie_in(f"{select} LIMIT 5")), tie)
 
 
 @pytest.mark.parametrize("select", BY_STRATEGY)

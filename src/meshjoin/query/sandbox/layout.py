@@ -3,15 +3,25 @@
 Whatever cannot be told for certain from the text is None.
 """
 
-import re
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from decimal import Decimal
 from functools import cached_property
 from typing import NamedTuple
 
 from meshjoin.query.model import fold_case
-from meshjoin.query.sandbox.tree import Node, alias_of, column_name, function_name, is_unnest, joins_in, walk
+from meshjoin.query.sandbox.conditions import Condition, Value
+from meshjoin.query.sandbox.stars import Path, written_out
+from meshjoin.query.sandbox.tree import (
+    Node,
+    alias_of,
+    column_name,
+    constant_of,
+    function_name,
+    is_cast_to_text,
+    joins_in,
+    walk,
+)
 
 MOST_KINDS = 64  # each WITH that names the one before it twice may double them
 UNNAMED = "\0"
@@ -26,6 +36,7 @@ class Origin(NamedTuple):
     use: tuple[str, ...] = ()  # the aliases that lead to it
     constant: str | bool | Decimal | None = None
     is_null: bool | None = None
+    cells: frozenset[Value] | None = None  # all that a static column may show, perhaps as text
 
 
 UNKNOWN, NULL = Origin(), Origin(is_null=True)
@@ -38,6 +49,7 @@ class Schema:
 
     columns: Mapping[str, Sequence[str]]
     never_null: Mapping[str, Collection[str]]  # of each sensor table
+    cells: Callable[[str, str], frozenset[Value] | None]  # of a table's static column
 
 
 class _Source(NamedTuple):
@@ -74,7 +86,7 @@ class Layout:
     @cached_property
     def items(self) -> list[Node] | None:
         """The select list, with its stars written out."""
-        written = [self._written_out(item) for item in self.query.get("select_list", ())]
+        written = [self.written_out(item) for item in self.query.get("select_list", ())]
         return [item for some in written for item in some or ()] if written and all(written) else None
 
     @cached_property
@@ -137,32 +149,34 @@ class Layout:
         return _Source(alias_of(table), names, kinds) if len({*names}) == len(names) else None
 
     def _stored(self, table: str, column: str) -> Origin:
+        cells = self._schema.cells(table, column)
         if table not in self._schema.never_null:
-            return UNKNOWN
-        return Origin(table, column, is_null=False if column in self._schema.never_null[table] else None)
+            return Origin(cells=cells)
+        is_null = False if column in self._schema.never_null[table] else None
+        return Origin(table, column, is_null=is_null, cells=cells)
 
-    def _written_out(self, item: Node) -> list[Node] | None:
-        stars = [part for part in walk(item) if part.get("class") == "STAR"]
-        if any(each.get("columns") for each in stars) or is_unnest(item):
-            return None
-        if item["class"] != "STAR":
-            return [item]
-        table = fold_case(item.get("relation_name", ""))
+    def written_out(self, item: Node) -> list[Node] | None:
+        return written_out(item, self._paths)
+
+    def _paths(self, table: str) -> list[Path]:
+        """What the star of that table stands for, or a bare one. Empty if that cannot be told."""
         joins = [] if table else list(joins_in(self.query.get("from_table", {})))
-        is_altered = item.keys() & {"replace_list", "rename_list", "qualified_exclude_list", "expr"}
-        if is_altered or any(each["ref_type"] == "NATURAL" for each in joins):
-            return None
-        sources, left_out = self._sources or [], {*map(fold_case, item.get("exclude_list", ()))}
+        if any(each["ref_type"] == "NATURAL" for each in joins):
+            return []
+        sources = self._sources or []
         shared = [fold_case(name) for each in joins for name in each.get("using_columns", ())]
-        paths = [
+        paths: list[Path] = [
             (name,) if name in shared or len(sources) == 1 else (source.alias, name)
             for source in sources
             for name in source.names
-            if table in ("", source.alias) and name not in left_out
+            if table in ("", source.alias)
         ]
-        if any(paths.count((name,)) != shared.count(name) + 1 for name in shared):
-            return None
-        return [column_of(*path) for path in dict.fromkeys(paths)]
+        is_merged = all(paths.count((name,)) == shared.count(name) + 1 for name in shared)
+        return list(dict.fromkeys(paths)) if is_merged else []
+
+    @cached_property
+    def where(self) -> Condition:
+        return Condition(self.query.get("where_clause"))
 
     def _rows(self) -> Iterator[list[tuple[str, str, Origin]]]:
         """The columns of FROM, for each kind of its rows. An outer join or a ROLLUP may blank any."""
@@ -188,8 +202,12 @@ class Layout:
     def _origin(self, item: Node, row: list[tuple[str, str, Origin]]) -> Origin:
         if item.get("literal", {}).get("kind") == "NULL_LITERAL":
             return NULL
-        if (constant := _constant(item)) is not None:
+        if (constant := constant_of(item)) is not None:
             return Origin(constant=constant, is_null=False)
+        if item["class"] == "CAST":
+            cast = self._origin(item["child"], row)
+            is_kept = is_cast_to_text(item) or cast == NULL
+            return Origin(is_null=cast.is_null, cells=cast.cells) if is_kept else UNKNOWN
         if item["class"] == "FUNCTION" and function_name(item) in _OF_EVERY_GROUP:
             is_whole = self.query.get("group_expressions") and not item.get("filter")
             added = self._origin(item["arguments"][0]["expression"], row)
@@ -200,11 +218,9 @@ class Layout:
             for alias, name, origin in row
             if path in ([name], [alias, name])
         )
-        return next(found, UNKNOWN)
-
-
-def column_of(*path: str) -> Node:
-    return {"class": "COLUMN_REF", "type": "COLUMN_REF", "column_names": list(path)}
+        if (origin := next(found, UNKNOWN)).cells is None:
+            return origin
+        return origin._replace(cells=frozenset(c for c in origin.cells or () if self.where.allows(item, c)))
 
 
 def place_of(key: Node) -> int | None:
@@ -215,25 +231,6 @@ def place_of(key: Node) -> int | None:
     return (
         int(literal["text"]) - 1 if literal.get("kind") == "INTEGER" and literal["text"].isdigit() else None
     )
-
-
-def _constant(item: Node) -> str | bool | Decimal | None:
-    match item:
-        case {"literal": {"kind": "STRING", "text": text}}:
-            return str(text)
-        case {"literal": {"kind": "BOOLEAN", "text": text}}:
-            return bool(text == "true")
-        case {"literal": {"kind": "INTEGER" | "NUMERIC", "text": text}} if re.fullmatch(
-            r"-?[0-9.]{1,15}", text
-        ):
-            return Decimal(text)
-        case {"class": "CAST", "child": child, "type_expr": {"type_name": str(name)}}:
-            return (
-                text
-                if isinstance(text := _constant(child), str) and fold_case(name) in ("text", "varchar")
-                else None
-            )
-    return None
 
 
 def _tables(table: Node) -> Iterator[Node]:

@@ -10,22 +10,24 @@ other reading may change DuckDB's plan, and so break them another way: see `ties
 
 from collections.abc import Collection, Iterator, Mapping
 from dataclasses import dataclass, field, replace
-from functools import cache
+from functools import cache, cached_property
 from itertools import takewhile
 
 import pyarrow as pa
 
 from meshjoin.query.model import fold_case
 from meshjoin.query.sandbox.calls import is_row_wise
+from meshjoin.query.sandbox.conditions import Condition
 from meshjoin.query.sandbox.joined import Opaque, StaticTable
-from meshjoin.query.sandbox.layout import UNNAMED, Layout, Schema, column_of, place_of
+from meshjoin.query.sandbox.layout import UNNAMED, Layout, Schema, place_of
 from meshjoin.query.sandbox.pairings import Joined, Pairing, star_table
-from meshjoin.query.sandbox.set_operations import Places, SetOperation
+from meshjoin.query.sandbox.set_operations import Part, Places, SetOperation
 from meshjoin.query.sandbox.tree import (
     Node,
     Refusal,
     children,
     column_name,
+    column_of,
     function_name,
     is_column,
     is_unnest,
@@ -122,15 +124,23 @@ class Block:
         self.outputs: list[Node] = first.get("select_list", [])
         self.groups = [self._read(key, is_group=True) for key in query.get("group_expressions", [])]
         if query.get("aggregate_handling") == "FORCE_AGGREGATES":  # GROUP BY ALL
-            self.groups = [output for output in self.outputs if not _has_aggregate(output)]
+            self.groups = [item for item in self._items or self.outputs if not _has_aggregate(item)]
         self._is_grouped = bool(self.groups) or any(map(_has_aggregate, self.outputs))
         tables = [node for node in own_parts(query) if node.get("type") == "BASE_TABLE"]
         self._reads_sensors = any(fold_case(node["table_name"]) in columns.sensor_tables for node in tables)
 
     def is_settled_by(self, order: list[Node]) -> bool:
         keys = list(map(self.resolved, order))
-        has_the_doubt = not self._layout and any(key["class"] == "STAR" for key in keys)
-        return has_the_doubt or self.settles(keys, self.outputs)
+        if not self._layout:
+            return any(key["class"] == "STAR" for key in keys) or self.settles(keys, self.outputs)
+        keys += [
+            each for key in order if key["class"] == "STAR" for each in self._layout.written_out(key) or ()
+        ]
+        return self.settles(keys, self.outputs) or bool(self._items and self.settles(keys, self._items))
+
+    @property
+    def _items(self) -> list[Node]:
+        return (self._layout and self._layout.items) or []
 
     def check_calls(self) -> None:
         for call in own_parts(self._query):
@@ -204,10 +214,54 @@ class Block:
         return self._fixes_items(keys, self._shown_as(column_of(name)) if name else self.outputs)
 
     def fixes_places(self, keys: Places, values: Places) -> bool:
-        items = (self._layout and self._layout.items) or []
+        items = self._items
         if any(place >= len(items) for place in values):
             return keeps_one_row(self._query)
         return self._fixes_items([items[at] for at in keys if at < len(items)], [items[at] for at in values])
+
+    def excludes(self, other: Part, keys: list[tuple[int, int]]) -> bool:
+        """Both must choose among the same rows or groups, by something that the keys fix."""
+        if not (isinstance(other, Block) and self._layout and other._layout and self._items and other._items):
+            return False
+        mine, its = self._query, other._query
+        if self._from != other._from or any(len(each.get("group_sets", ())) > 1 for each in (mine, its)):
+            return False
+        named = [{_alias(item): shape_of(item) for item in each._items} for each in (self, other)]
+        unlike = {name for name in {*named[0], *named[1]} - {""} if named[0].get(name) != named[1].get(name)}
+        unread = {name for name in unlike if not self._layout.reads(name)}
+        pairs = [
+            (self._items[one], other._items[at])
+            for one, at in keys
+            if one < len(self._items) and at < len(other._items)
+        ]
+        shared = [key for key, same in pairs if shape_of(key) == shape_of(same) and not _uses([key], unread)]
+        of_rows = [key for key in shared if column_name(key) and self._layout.reads(column_name(key))]
+        if any(
+            not _uses(subject, unread) and self._unfiltered.settles(of_rows, subject, before_grouping=True)
+            for subject in self._layout.where.conflicts_with(other._layout.where)
+        ):
+            return True
+        groups, its_groups = (
+            shape_of([each._query.get("where_clause"), each.groups]) for each in (self, other)
+        )
+        return (
+            bool(self.groups)
+            and groups == its_groups
+            and any(
+                not _uses(subject, unlike) and self.settles(shared, subject)
+                for subject in Condition(mine.get("having")).conflicts_with(Condition(its.get("having")))
+            )
+        )
+
+    @cached_property
+    def _from(self) -> object:
+        """Equal for two that read the same rows under the same names."""
+        parts = {key: self._query.get(key, {}) for key in ("from_table", "cte_map")}
+        return shape_of(parts), [_alias(part) for part in walk(parts)]
+
+    @cached_property
+    def _unfiltered(self) -> "Block":
+        return Block({**self._query, "where_clause": None}, self._columns, self._layout)
 
     def _fixes_items(self, keys: list[Node], items: list[Node]) -> bool:
         modifiers = {modifier["type"]: modifier for modifier in self._query.get("modifiers", [])}
@@ -336,6 +390,10 @@ def own_parts(node: Node) -> Iterator[Node]:
 
 def keys_of(orders: list[Node]) -> list[Node]:
     return [order["expression"] for order in orders]
+
+
+def _uses(expressions: list[Node], names: Collection[str]) -> bool:
+    return any(column_name(part) in names for each in expressions for part in walk(each))
 
 
 def _alias(output: Node) -> str:

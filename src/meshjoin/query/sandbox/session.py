@@ -8,7 +8,7 @@ import re
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
-from functools import cached_property
+from functools import cache, cached_property, partial
 from itertools import count
 from typing import Any
 from weakref import WeakValueDictionary
@@ -28,7 +28,14 @@ from meshjoin.query.sandbox.process import TIME_LIMIT_S, QueryFailed, ask
 from meshjoin.query.sandbox.screening import check_joins, screen
 from meshjoin.query.sandbox.spellings import check_collations, check_types
 from meshjoin.query.sandbox.steadiness import is_steady
-from meshjoin.query.sandbox.tables import NODES_TABLE, lookup_table, measuring, nodes_table, sensor_table
+from meshjoin.query.sandbox.tables import (
+    NODES_TABLE,
+    cells_of,
+    lookup_table,
+    measuring,
+    nodes_table,
+    sensor_table,
+)
 from meshjoin.query.sandbox.ties import with_ties_broken
 from meshjoin.query.sandbox.tree import Node, Refusal, with_receiver
 from meshjoin.query.sandbox.trials import (
@@ -177,7 +184,8 @@ class Sandbox:
             name: {"node", "ts", *(fold_case(each.name) for each in table.columns if not each.nullable)}
             for name, table in self._sensors.items()
         }
-        return Schema({table: [name for name, _ in some] for table, some in columns.items()}, never_null)
+        names = {table: [name for name, _ in some] for table, some in columns.items()}
+        return Schema(names, never_null, cache(partial(cells_of, self._sensors, self._static)))
 
     def bad_cast_in(self, prepared: Prepared, statement: str) -> QueryError | None:
         """Earlier versions admitted those too. A plan that is too large to read is let through."""

@@ -1,14 +1,18 @@
 """Which columns of a UNION, an EXCEPT or an INTERSECT fix which others.
 
-Each part that gives it rows must settle its own. Two parts of a UNION must also be told apart by a key, or
-show the same reading for the same keys. The doubt does not go to the query: every column can go in its order.
+Each part that gives it rows must settle its own. Two parts of a UNION must also be told apart by a key or
+by their conditions, or show the same reading for the same keys. The doubt does not go to the query: every
+column can go in its order.
 """
 
+import re
 from collections.abc import Callable, Collection, Mapping
+from decimal import Decimal
 from functools import cache
 from itertools import combinations, product
-from typing import Protocol
+from typing import Protocol, cast
 
+from meshjoin.query.sandbox.conditions import Value
 from meshjoin.query.sandbox.layout import Kind, Layout, Origin, place_of
 from meshjoin.query.sandbox.tree import Node, column_name, keeps_one_row, shape_of
 
@@ -18,6 +22,9 @@ Places = frozenset[int]
 class Part(Protocol):
     def fixes_places(self, keys: Places, values: Places) -> bool:
         """Whether its rows that agree in the columns at some places agree in those at the others."""
+
+    def excludes(self, other: "Part", keys: list[tuple[int, int]]) -> bool:
+        """Whether their conditions let no row of each agree in those pairs of places."""
 
 
 class SetOperation:
@@ -47,6 +54,9 @@ class SetOperation:
     def fixes_places(self, keys: Places, values: Places) -> bool:
         return keeps_one_row(self._layout.query) or (bool(self._names) and self._settles(keys, values))
 
+    def excludes(self, other: Part, keys: list[tuple[int, int]]) -> bool:
+        return False
+
     def _place_of(self, key: Node) -> int | None:
         if (place := place_of(key)) is not None:
             return place
@@ -69,11 +79,21 @@ class SetOperation:
             case "INTERSECT":
                 return any(within)
         return all(within) and all(
+            self._never_differ(*parts, keys, values) or self._exclude(*parts, keys)
+            for parts in combinations(layout.parts, 2)
+        )
+
+    def _never_differ(self, first: Layout, second: Layout, keys: Places, values: Places) -> bool:
+        return all(
             any(_are_apart(one[key], other[key]) for key in keys)
             or all(self._are_alike(one, other, keys, value) for value in values)
-            for kinds in combinations(map(layout.kinds_from, layout.parts), 2)
-            for one, other in product(*kinds)
+            for one, other in product(*map(self._layout.kinds_from, (first, second)))
         )
+
+    def _exclude(self, first: Layout, second: Layout, keys: Places) -> bool:
+        places = enumerate(zip(*map(self._layout.places_in, (first, second)), strict=True))
+        pairs = [(one, other) for at, (one, other) in places if at in keys and None not in (one, other)]
+        return self._part_of(first).excludes(self._part_of(second), cast(list[tuple[int, int]], pairs))
 
     def _settles_within(self, part: Layout, keys: Places, values: Places) -> bool:
         places = self._layout.places_in(part)
@@ -103,4 +123,20 @@ def _are_apart(one: Origin, other: Origin) -> bool:
     if one.constant is not None and type(one.constant) is type(other.constant):
         return one.constant != other.constant
     is_of_station = one.column == other.column and one.column in ("node", "kind")
-    return (is_of_station and one.table != other.table) or {one.is_null, other.is_null} == {True, False}
+    if (is_of_station and one.table != other.table) or {one.is_null, other.is_null} == {True, False}:
+        return True
+    mine, its = map(_values_of, (one, other))
+    return mine is not None and its is not None and mine.isdisjoint(its) and _stay_distinct(mine, its)
+
+
+def _values_of(origin: Origin) -> frozenset[Value] | None:
+    if origin.is_null:
+        return frozenset([None])
+    return frozenset([origin.constant]) if isinstance(origin.constant, str | Decimal) else origin.cells
+
+
+def _stay_distinct(*values: frozenset[Value]) -> bool:
+    """Beside text, a UNION makes text of numbers."""
+    both = [each for some in values for each in some]
+    has_numbers = any(isinstance(each, Decimal) for each in both)
+    return not (has_numbers and any(isinstance(each, str) and re.match(r"[-.\d]", each) for each in both))

@@ -5,7 +5,8 @@ measures, the columns of nodes.csv, and pos. Its rows are sorted by index and ti
 tie in an ORDER BY depends on the order in which readings arrived.
 """
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
+from decimal import Decimal
 
 import numpy as np
 import pyarrow as pa
@@ -23,6 +24,7 @@ from meshjoin.deployment import (
 )
 from meshjoin.query.boxes import Readings
 from meshjoin.query.logical import Flags, Pairs, Partials, Totals, ends_of, partials_columns
+from meshjoin.query.model import fold_case
 
 NODES_TABLE = "nodes"
 WIDE_INTEGER = pa.decimal128(38, 0)  # Arrow has no integer of 128 bits
@@ -62,6 +64,21 @@ def sensor_table(table: Table, nodes: pa.Table, readings: Readings) -> pa.Table:
     }
     columns = {"node": static["node"], "ts": pa.array(readings.ts[rows], pa.int64()), **own}
     return pa.table(columns | {name: static[name] for name in static.column_names if name not in columns})
+
+
+def cells_of(
+    sensors: Mapping[str, Table], static: Mapping[str, pa.Table], table: str, column: str
+) -> frozenset[str | Decimal | None] | None:
+    """Of a static column of numbers or text, by lower-case names. A sensor table has its own stations'."""
+    rows = static.get(NODES_TABLE if table in sensors else table)
+    names = [] if rows is None else list(map(fold_case, rows.column_names))
+    is_measured = table in sensors and column in ("ts", *(fold_case(c.name) for c in sensors[table].columns))
+    if rows is None or column not in names or is_measured:
+        return None
+    if pa.types.is_struct((cells := rows.column(names.index(column))).type):
+        return None
+    own = cells.filter(measuring(sensors[table], rows)) if table in sensors else cells
+    return frozenset(Decimal(each) if isinstance(each, int) else each for each in own.unique().to_pylist())
 
 
 def partials_table(result: Flags | Pairs | Totals, nodes: pa.Table, partials: Partials) -> pa.Table:

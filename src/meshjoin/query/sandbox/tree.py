@@ -4,7 +4,9 @@ Refusals rest on this tree and not on sqlglot's, so no text can mean one thing t
 to the engine. Keys whose values are null or empty are absent.
 """
 
+import re
 from collections.abc import Iterator
+from decimal import Decimal
 from typing import Any
 
 from meshjoin.query.model import fold_case
@@ -59,6 +61,30 @@ def function_name(node: Node) -> str:
 def column_name(node: Node) -> str:
     """Without its table. Empty for anything but a column."""
     return fold_case(node["column_names"][-1]) if node.get("class") == "COLUMN_REF" else ""
+
+
+def column_of(*path: str) -> Node:
+    return {"class": "COLUMN_REF", "type": "COLUMN_REF", "column_names": list(path)}
+
+
+def constant_of(item: Node) -> str | bool | Decimal | None:
+    match item:
+        case {"literal": {"kind": "STRING", "text": text}}:
+            return str(text)
+        case {"literal": {"kind": "BOOLEAN", "text": text}}:
+            return bool(text == "true")
+        case {"literal": {"kind": "INTEGER" | "NUMERIC", "text": text}} if re.fullmatch(
+            r"-?[0-9.]{1,15}", text
+        ):
+            return Decimal(text)
+        case {"child": child} if is_cast_to_text(item):
+            return text if isinstance(text := constant_of(child), str) else None
+    return None
+
+
+def is_cast_to_text(node: Node) -> bool:
+    name = node.get("type_expr", {}).get("type_name", "")
+    return node.get("class") == "CAST" and fold_case(name) in ("text", "varchar")
 
 
 def is_column(node: Node) -> bool:
