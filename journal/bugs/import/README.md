@@ -36,3 +36,6 @@
 | [flag-drops-other-columns](flag-drops-other-columns.md) | One column's flag dropped the others' values | To drop whole lines by a column such as `logger_status`, it must be renamed. |
 | [numeric-flag-is-not-dropped](numeric-flag-is-not-dropped.md) | `--drop-flag 4` did nothing | Each other number then needs `--keep-flag`. |
 | [linked-folder-is-skipped](linked-folder-is-skipped.md) | A linked folder of readings was left out in silence | None. |
+| [layout-and-dates-disagree](layout-and-dates-disagree.md) | A header's layout was ignored where it was right, and obeyed where it was outdated | Ambiguous dates that lack their header's layout need `--dates`. |
+| [sum-doubles-a-seam](sum-doubles-a-seam.md) | `--sum` doubled the line that two downloads in one file share | Tips of one time that a page's header parts stop the import, until that header is removed. |
+| [title-with-a-number-is-skipped](title-with-a-number-is-skipped.md) | A second title with a number in it was left out, so one logger's rain went to another | In a file with no column of stations, titles that differ only in a number stop the import. |

@@ -30,7 +30,9 @@ class Values:
 
 @dataclass(frozen=True, eq=False)
 class Readings:
-    """One table's, with the file and line of each. `codes` has an array for each of `columns`."""
+    """One table's, with the file and line of each. `codes` has an array for each of `columns`.
+
+    What follows a header counts as a file of its own, since downloads may have been joined."""
 
     table: str
     paths: Sequence[Path]

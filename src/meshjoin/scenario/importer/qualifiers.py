@@ -7,6 +7,7 @@ error names the option that settles it.
 import re
 from collections.abc import Iterator, Sequence
 from math import cos, hypot, radians
+from typing import NamedTuple
 
 from meshjoin.scenario.importer.numbers import number_in
 from meshjoin.scenario.importer.sheets import BRACKETS, Mask, Sheet, identifier, without_the_understood
@@ -91,12 +92,25 @@ def require_agreement(sheet: Sheet, given: str) -> None:
         )
 
 
-def stated_order(sheet: Sheet) -> DateOrder | None:
+class DateLayout(NamedTuple):
+    """As a header states it. A spreadsheet may since have written the dates in its own."""
+
+    order: DateOrder
+    text: str  # in lower case
+
+    def fits(self, shape: str) -> bool:
+        """Of a date that begins with at most two digits, each of which is written as 9."""
+        is_year_amiss = self.order == DateOrder.YMD and ("yyy" in self.text or shape.endswith("9999"))
+        is_spelt_alike = ("mmm" in self.text) == bool(re.search("[A-Za-z]", shape))
+        return is_spelt_alike and not is_year_amiss and shape.lstrip("9")[0] in self.text
+
+
+def stated_layout(sheet: Sheet) -> DateLayout | None:
     for header in time_headers(sheet):
         if layout := _DATE_LAYOUT.search(header):
             if (order := "".join(field[0] for field in layout.groups()).lower()) not in list(DateOrder):
                 raise sheet.error(None, f"dates such as {layout[0]} cannot be read. Write them as 2026-03-01")
-            return DateOrder(order)
+            return DateLayout(DateOrder(order), layout[0].lower())
     return None
 
 

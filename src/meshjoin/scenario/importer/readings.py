@@ -87,13 +87,14 @@ def _files(path: Path, sources: Sources) -> list[Path]:
 
 def _gathered(table: str, kinds: Kinds, sources: Sources, remarks: Remarks) -> Readings:
     reader = LineReader(table, kinds, sources, remarks)
-    paths = _files(sources.readings[table], sources)
-    parts = [
-        (file, lines)
-        for file, path in enumerate(paths)
-        for sheet in read_sheets(path, "time", sources)
-        if (lines := reader.read(sheet))
-    ]
+    paths: list[Path] = []
+    parts = []
+    for path in _files(sources.readings[table], sources):
+        for sheet in read_sheets(path, "time", sources):
+            if lines := reader.read(sheet):
+                again = sheet.repeated_headers()
+                parts.append((len(paths) + np.searchsorted(again, lines.numbers), lines))
+                paths += [path] * (1 + len(again))
     for pattern in sources.columns.get(table, ()) if parts else ():
         if not any(is_among(name, [pattern]) for name in reader.columns):
             problem = f"no {table} station has a column {pattern}{suggestion(pattern, list(reader.unchosen))}"
@@ -106,7 +107,7 @@ def _gathered(table: str, kinds: Kinds, sources: Sources, remarks: Remarks) -> R
         table,
         paths,
         list(reader.columns.values()),
-        joined([np.full(len(lines.node), file, np.int32) for file, lines in parts], np.int32),
+        joined([files for files, _ in parts], np.int32),
         joined([lines.numbers for _, lines in parts]),
         joined([lines.node for _, lines in parts]),
         joined([lines.time_ms for _, lines in parts]),

@@ -61,9 +61,8 @@ def one_at_a_time(
         merged.append(codes)
         if is_among(name, sources.summed):
             if (is_elsewhere := readings.file[each.again] != readings.file[each.first]).any():
-                raise each.error(
-                    is_elsewhere.argmax(), ". Files that overlap cannot be summed: cut one short"
-                )
+                problem = "Files that overlap cannot be summed, even if joined into one"
+                raise each.error(is_elsewhere.argmax(), f". {problem}: cut one short")
             if (is_apart := order[each.again] - order[each.first] != each.again - each.first).any():
                 problem = "Other times lie between them, as in downloads that overlap"
                 raise each.error(is_apart.argmax(), f". {problem}. Cut one short, or sort the tips by time")

@@ -35,6 +35,7 @@ _LAYOUT = re.compile(r"(?i)(?:[ymdhs]+[-/.: T]?){2,}(?<![(\[]ms)(?<!T)|ISO[ -]?8
 _DATE = re.compile(r"\s*\d+[-/.]\w+[-/.]\d")
 _IN_A_HEADER = "(?i)time|dat|lat"
 _NUMBER, _NUMBER_OR_DATE = r"^[-+]?[\d.,]+$", r"^(?:[-+]?\d|[A-Za-z]{3,9} \d\d?,? \d{4})"
+_DATE_OR_CLOCK = r"^\d+(?:[-/. ]\w+[-/. ]|:)\d|^\d{8}|^[A-Za-z]{3,9} \d"
 _LAST_IS_A_NUMBER = re.compile(r'[,;\t|][ "]*-?[\d.,]+[ "]*$')
 
 Rows = NDArray[np.int64]
@@ -98,6 +99,12 @@ class Sheet:
         if (place := self.place_of(role)) is None:
             raise self.error(None, f"the header needs one of {', '.join(SPELLINGS[role])}")
         return place
+
+    def repeated_headers(self) -> Rows:
+        """The lines that have its header again, spelt so differently that they began no new sheet."""
+        place = self.required("time")
+        pattern = f'(?i)^[\ufeff" ]*\\Q{_folded(self.headers)[place]}\\E[" ]*$'
+        return self.lines[self.columns[place].matching(pattern)]
 
     def names(self, places: Sequence[int]) -> dict[int, str]:
         """For those of these columns that have a header: names that SQL allows."""
@@ -265,15 +272,16 @@ def _require_one_head(sheet: Sheet, key: str, is_followed: bool, has_zone: bool)
     """Another header or title gives the lines under it another meaning, so it is no bad line to leave out."""
     if (place := _place_of(key, sheet.headers)) is None:
         return
-    is_reading = sheet.columns[place].matching(_NUMBER_OR_DATE)
-    has_number = np.logical_or.reduce([cells.matching(_NUMBER) for cells in sheet.columns])
+    above = [row for row in csv.reader(sheet.above.splitlines(), delimiter=sheet.separator) if row]
+    titles = {label: row for row in above if (label := _folded(row)[0].strip())}
+    is_title = _beginning_with(sheet, titles) & ~sheet.columns[place].matching(_DATE_OR_CLOCK)
+    is_reading = sheet.columns[place].matching(_NUMBER_OR_DATE) & ~is_title
+    has_number = np.logical_or.reduce([cells.matching(_NUMBER) for cells in sheet.columns]) & ~is_title
     may_head = np.logical_or.reduce([cells.matching(_IN_A_HEADER) for cells in sheet.columns])
     readings, header = np.flatnonzero(is_reading), _folded(sheet.headers)
     first, last = (readings[0], readings[-1]) if len(readings) else (0, -1)
-    known, advice = (
-        {"", *_folded(_cells_of(sheet.above, sheet.separator))},
-        "Put each table in a file of its own",
-    )
+    known = {"", *_folded(cell.strip() for row in above for cell in row)}
+    advice = "Put each table in a file of its own"
     names_station = sheet.above.strip() and sheet.place_of("station") is None
     for row in np.flatnonzero(~is_reading & (may_head | ~has_number)).tolist() if last >= 0 else ():
         cells = [each[row] for each in sheet.columns]
@@ -286,6 +294,8 @@ def _require_one_head(sheet: Sheet, key: str, is_followed: bool, has_zone: bool)
         if row < last and (_is_header(cells, key) or (is_moved and not has_number[row])):
             raise sheet.error(row, f"this header differs from that in line {sheet.header_line}. {advice}")
         zone = "" if has_number[row] else other_zone_in(" ".join(cells))
+        if is_title[row] and not zone:  # it may take back the first one's
+            zone = other_zone_in(" ".join(titles.get(words[0], ())))
         if (zone and first < row and is_ahead) or (is_followed and row > last and names_station):
             raise sheet.error(row, f"this title differs from the file's first. {advice}")
         if zone and not has_zone:
@@ -296,8 +306,11 @@ def _folded(cells: Iterable[str]) -> list[str]:
     return [each.lstrip("\ufeff").strip('" ').casefold() for each in cells]
 
 
-def _cells_of(text: str, separator: str) -> Iterator[str]:
-    return (cell.strip() for row in csv.reader(text.splitlines(), delimiter=separator) for cell in row)
+def _beginning_with(sheet: Sheet, words: Collection[str]) -> Mask:
+    """A title's line is known by its first cell, whatever numbers follow."""
+    first = sheet.columns[0]
+    bare = pc.utf8_lower(pc.utf8_trim(first.texts, '\ufeff" '))
+    return pc.is_in(bare, pa.array(list(words), pa.string())).to_numpy(False)[first.codes]
 
 
 def _checked(sheet: Sheet) -> Sheet:

@@ -34,6 +34,7 @@ _DATES = {  # a date's shape, and its pattern. \1 is its separator
     r"[A-Za-z]{4,9} 99?(,?) 9999": r"%B %d\1 %Y",
 }
 _UNORDERED = re.compile(r"99?([-/.])99?\1(9999|99)")
+_SHORT_WITH_LETTERS = re.compile(r"99?([- /])[A-Za-z]{3}\1(?:99)(?!99)")
 _CLOCK = re.compile(
     r"(?P<before>[Tt]|,? +|)(?:(?P<clock>99?:99(?::99)?|999999|9999|99)"
     r"(?P<fraction>(?<=:99:99|999999)[.,]9+|(?<=9:99:99)[.,]9+)?(?P<half> ?[AaPp][Mm]\b)?"
@@ -121,19 +122,18 @@ def _read(texts: pa.StringArray, order: DateOrder) -> tuple[Times, Cells]:
 
 def _date_order(sheet: Sheet, stamps: Cells, sources: Sources, remarks: Remarks) -> DateOrder:
     """That in which the most of its days exist."""
-    stated = qualifiers.stated_order(sheet) or sources.dates
-    parts = [
-        pc.utf8_slice_codeunits(stamps.texts.take(rows), 0, date.end())
+    layout = qualifiers.stated_layout(sheet)
+    dated = [
+        (date[0], pc.utf8_slice_codeunits(stamps.texts.take(rows), 0, date.end()))
         for shape, rows in _by_shape(stamps.texts)
-        if (date := _UNORDERED.match(shape))
+        if (date := _UNORDERED.match(shape) or (layout and _SHORT_WITH_LETTERS.match(shape)))
     ]
-    if not parts:
-        return (
-            sources.dates or DateOrder.DMY
-        )  # a header's layout may be from before a spreadsheet's rewriting
-    days = pa.concat_arrays(parts).unique()
-    usual = [DateOrder.DMY] if "." in days[0].as_py() else list(DateOrder)  # dots go with the day first
-    orders = [stated] if stated else sheet.format.date_orders or usual
+    if not dated:
+        return sources.dates or DateOrder.DMY
+    days = pa.concat_arrays([part for _, part in dated]).unique()
+    is_stated = layout and all(layout.fits(shape) for shape, _ in dated)
+    said = [each for each in (layout.order if layout and is_stated else None, sources.dates) if each]
+    orders = list(dict.fromkeys(said or _likely_orders(sheet, [shape for shape, _ in dated], layout)))
     tried = {order: _read(days, order)[0] for order in orders}
     fits = {order: int((local != NO_TIME).sum()) for order, local in tried.items()}
     best, *rivals = [order for order in orders if fits[order] == max(fits.values())]
@@ -145,9 +145,20 @@ def _date_order(sheet: Sheet, stamps: Cells, sources: Sources, remarks: Remarks)
                 .argmax()
             )
             problem = f"{stamps[row]!r} may have its {_WORDS[best]} or its {_WORDS[rival]}"
+            if said:
+                raise sheet.error(row, f"{problem}: the header and --dates disagree. Correct one of them")
             raise sheet.error(row, f"{problem}. Say which, with --dates {best} or --dates {rival}")
     remarks.note(f"Dates have their {_WORDS[best]}", unit="files")
     return best
+
+
+def _likely_orders(sheet: Sheet, shapes: list[str], layout: qualifiers.DateLayout | None) -> list[DateOrder]:
+    """A layout that the dates do not have is one more, unless they are plainly a spreadsheet's 01-Jun-26."""
+    if layout and all(map(_SHORT_WITH_LETTERS.match, shapes)):
+        is_rewritten = "yyy" in layout.text and "mmm" not in layout.text
+        return [DateOrder.DMY] if is_rewritten else [DateOrder.DMY, layout.order]
+    usual = [DateOrder.DMY] if "." in shapes[0] else list(DateOrder)  # dots go with the day first
+    return [*(sheet.format.date_orders or usual), *([layout.order] if layout else [])]
 
 
 def time_columns(sheet: Sheet) -> list[int]:
