@@ -61,7 +61,7 @@ def one_at_a_time(
         merged.append(codes)
         if is_among(name, sources.summed):
             if (is_elsewhere := readings.file[each.again] != readings.file[each.first]).any():
-                problem = "Files that overlap cannot be summed, even if joined into one"
+                problem = "Files that overlap cannot be summed, nor downloads that overlap in one file"
                 raise each.error(is_elsewhere.argmax(), f". {problem}: cut one short")
             if (is_apart := order[each.again] - order[each.first] != each.again - each.first).any():
                 problem = "Other times lie between them, as in downloads that overlap"
