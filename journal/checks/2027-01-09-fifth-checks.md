@@ -30,6 +30,7 @@ At `b9f5ee35` the referee passed `tarrow` and `totals-chaos` with the new seed 3
 The other 51 were not run again. That last fix came after the last record.
 
 In that record `verify` called reports of two deployments late. The ten findings that were read, of 178, were of a node with no route in the fleet, and of windows that came again after a snapshot.
+Both have since been reproduced, and have tests: [the route](../bugs/lateness/unadded-relay-is-no-route.md) and [the snapshot](../bugs/verify/verify-blames-a-snapshot.md). So has the lead that [an upgraded join names strangers](../bugs/answers/upgraded-join-names-strangers.md).
 One load of a table had no answer in 60 s on starved cores, which did not repeat.
 
 ## Costs
@@ -65,6 +66,4 @@ One more was true, and is mended: [a restore lacked the old release's audit line
 
 - Hard seed 9500046 has 65 late window ends, and was not traced. The model of alarms faults seed 9500112, since it does not know a window that is wholly NULL.
 - After reports get new numbers, an alarm's events still name the old ones.
-- `verify` may count a node that was never added as a route.
-- An upgraded join by a subquery may name sources that are no partners, until its text is renewed.
 - A standby that stayed `absent` for 120 s under load was not seen again.

@@ -10,6 +10,7 @@ from meshjoin.store.store import Store
 from tests.query.pushdown.basin import DEPLOYMENT, plan
 from tests.support.calibration import BY_FACTOR, calibrated, factors, left_out
 from tests.support.fleet import change
+from tests.support.known_issues import known_issue, promised
 from tests.support.releases import unpack
 from tests.support.rolling_joins import NEAR
 
@@ -91,3 +92,15 @@ def test_a_listing_by_the_old_rules_is_read_back_rightly(items, monkeypatch):
     select = f"SELECT {items} {NEAR} JOIN factors ON gauge = r.node WHERE mm > 8.9 * factor"
     mesh = upgraded(select, monkeypatch)
     assert not mesh.verdict(operated=True).violations and mesh.reports()[-1].total_rows
+
+
+@pytest.mark.parametrize(
+    "is_renewed", [True, pytest.param(False, marks=known_issue("upgraded-join-names-strangers"))]
+)
+def test_a_dead_gauge_that_the_subquery_rules_out_is_not_named(is_renewed, monkeypatch):
+    mesh = upgraded(TEXTS["subquery"], monkeypatch)
+    if is_renewed:
+        assert mesh.base.desk.load_table(1_500_000, "factors", factors(*ROWS, (3, 1.5))).version
+    mesh.fault("crash", 2)
+    assert not mesh.verdict(operated=True).violations
+    promised((missing := mesh.reports(300)[-1].missing) == [1], missing)
