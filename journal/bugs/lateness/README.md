@@ -85,6 +85,7 @@
 | [etcd-stalls](etcd-stalls.md) | The client made a slow etcd slower | For some calls after a slow answer, a member that freezes is left later. |
 | [gateway-forgets-its-stamp](gateway-forgets-its-stamp.md) | Nodes waited for ever for a stamp that their gateway had forgotten | None was measured. |
 | [lopsided-fetch-drains-a-relay](lopsided-fetch-drains-a-relay.md) | A fetch of the plan did not end, and drained the relay that served it | Such a node sends a solicit with every fourth request, which its neighbours answer. |
+| [small-return-can-jam](small-return-can-jam.md) | A few gauges that return in a cloudburst jam a narrow mesh | Still open. |
 | [slow-takeover](slow-takeover.md) | A base whose loop spun stayed active for two minutes | The first honest turn of over 24 s causes a failover, and is done again. |
 | [successor-waits-for-a-dead-gateway](successor-waits-for-a-dead-gateway.md) | A base that took over waited ten seconds for a gateway that was down | A gateway that takes over 2 s to speak to a successor costs the mesh two changes of its roots. |
 | [wiped-base-gives-up-the-plan](wiped-base-gives-up-the-plan.md) | A wiped base gave up the plan that its gateway was still fetching | 17 bytes on the wire for each chunk that a gateway fetches, and nothing on the air. |

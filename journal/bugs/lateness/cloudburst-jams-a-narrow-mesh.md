@@ -84,4 +84,4 @@ The condition of a quarter was added after this failure, and the last row was me
 **Test.** `tests/base/results/test_heavy_returns.py`, and the saved trial, which is now in `once_failed/`.
 
 **Cost.** After such a return, windows that ended during the partition more often name those sources at first, and are revised.
-Where under a quarter was away, the second cause remains. The rule for short windows was not tried on larger meshes. Nor was it tried to have a call ask each source for only its own span, or to drop repeats at the bottleneck.
+Where under a quarter was away, the second cause remains, and [a small return can jam the mesh](small-return-can-jam.md). The rule for short windows was not tried on larger meshes. Nor was it tried to have a call ask each source for only its own span, or to drop repeats at the bottleneck.
