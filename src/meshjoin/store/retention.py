@@ -3,12 +3,13 @@
 Reports go in the order of their numbers, so those that stay are still one chain. A listing's rows are made
 from readings, so those stay for as long as any report on their window does. The `Floor` is raised in the
 commit that first removes anything below it, and nothing below it may be believed, even if it is still there.
+Only its `evidence_ms` can fall, together with the removal of all the evidence that lay below that.
 The last row of each table always stays, since numbers go on from its.
 """
 
 import json
 import sqlite3
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from itertools import takewhile
 
 from meshjoin.store.file import require_whole, without_checksum
@@ -27,8 +28,9 @@ def remove_before(store: Store, before_ms: int, margin_ms: int, alarm_events: Se
     old = store.floor
     reports = store.read(lambda db: _old_reports(db, before_ms, store.last_report - 1))
     questions = store.read(lambda db: _old_questions(db, before_ms))
-    readings_ms = max(old.readings_ms, store.read(lambda db: _first_start_ms(db, before_ms)) - margin_ms)
-    spans = store.read(lambda db: {table: _old_spans(db, table, readings_ms) for table in SPANNING})
+    evidence_ms = max(old.evidence_ms, store.read(lambda db: _first_start_ms(db, before_ms)) - margin_ms)
+    readings_ms = max(old.readings_ms, evidence_ms)
+    spans = store.read(lambda db: {table: _old_spans(db, table, evidence_ms) for table in SPANNING})
     lines = store.read(lambda db: _old_lines(db, before_ms))
     if not (reports or questions or alarm_events or lines or any(spans.values())):
         return False
@@ -38,6 +40,7 @@ def remove_before(store: Store, before_ms: int, margin_ms: int, alarm_events: Se
         max([old.report, *reports]),
         max([old.question, *questions]),
         max([old.alarm_event, *alarm_events]),
+        readings_ms - evidence_ms,
     )
     with store.transaction():
         store.put_state(FLOOR, floor)
@@ -49,9 +52,31 @@ def remove_before(store: Store, before_ms: int, margin_ms: int, alarm_events: Se
         store.write(f"DELETE FROM alarm_events WHERE event IN ({_marks(alarm_events)})", alarm_events)
         for table, rows in spans.items():
             store.write(
-                f"DELETE FROM {table} WHERE rowid IN ({_marks(rows)}) AND +last_ms < ?", [*rows, readings_ms]
+                f"DELETE FROM {table} WHERE rowid IN ({_marks(rows)}) AND +last_ms < ?", [*rows, evidence_ms]
             )
     return True
+
+
+def lower_evidence_floor(store: Store, to_ms: int, since: Callable[[int, bytes], bytes]) -> None:
+    """`since` cuts from a record what it says of the time before some moment. Raises StoreError."""
+    floor = store.floor
+
+    def cut_records(db: sqlite3.Connection) -> list[tuple[str, list[object]]]:
+        require_whole(db, "evidence_by_time", "recalled_by_time")
+        return [
+            (f"UPDATE {table} SET {column} = ? WHERE number = ?", [since(floor.evidence_ms, record), number])
+            for table, column in (("evidence", "data"), ("recalled", "evidence"))
+            for number, record in db.execute(
+                f"SELECT number, {column} FROM {table} WHERE last_ms >= ? AND first_ms < ?",
+                [to_ms, floor.evidence_ms],
+            )
+        ]
+
+    writes = store.read(cut_records)
+    with store.transaction():
+        for each in writes:
+            store.write(*each)
+        store.put_state(FLOOR, floor._replace(refetched_ms=floor.readings_ms - to_ms))
 
 
 def _old_reports(db: sqlite3.Connection, before_ms: int, last: int) -> list[int]:

@@ -238,6 +238,12 @@ class Floor(NamedTuple):
     report: int = 0  # the last that has gone
     question: int = 0  # likewise
     alarm_event: int = 0  # likewise, though those of open alarms stay
+    refetched_ms: int = 0  # how far below `readings_ms` a long total has had the mesh asked again
+
+    @property
+    def evidence_ms(self) -> int:
+        """From then on, the store has the readings of all its evidence."""
+        return self.readings_ms - self.refetched_ms
 
 
 class Notice(NamedTuple):

@@ -114,7 +114,7 @@ class SavedPanes:
         """The batches of those blocks. The records from the floor on are in memory already."""
         store, totals, sources = self._store, self._totals, _sources(self._totals).tolist()
         # The proof of readings that have been removed may have outlived them.
-        start_ms = max(min(total.start_ms for total in totals), store.floor.readings_ms)
+        start_ms = max(min(total.start_ms for total in totals), store.floor.evidence_ms)
         end_ms = max(total.end_ms for total in totals)
         self._spans, self.batches = list[tuple[int, Span]](), list[Coverage]()
         records = (

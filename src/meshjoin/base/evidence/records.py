@@ -16,6 +16,7 @@ from meshjoin.base.evidence.ledger import Span
 from meshjoin.base.evidence.rounds import Coverage
 from meshjoin.base.results.publisher import Evidence, Proof
 from meshjoin.planner.placement import BlockKey
+from meshjoin.store.retention import lower_evidence_floor
 from meshjoin.store.store import Store
 
 LEAST_LET_GO_MS = 600_000  # of records at once, so that their spans join up
@@ -80,6 +81,18 @@ def letting_go(
     if not (times_ms := [span[:2] for _, span in spans] + [batch[:2] for batch in panes]):
         return floor_ms, None
     return floor_ms, Proof(min(times_ms)[0], max(end_ms for _, end_ms in times_ms), packed(spans, panes))
+
+
+def make_room(store: Store, start_ms: int) -> None:
+    """So that evidence which is saved from now on is kept, back to that time. Raises StoreError."""
+    if max(start_ms, 0) < store.floor.evidence_ms:
+        lower_evidence_floor(store, max(start_ms, 0), _since)
+
+
+def _since(start_ms: int, record: bytes) -> bytes:
+    spans, batches = unpacked(record)
+    spans = [(at, s._replace(start_ms=max(s.start_ms, start_ms))) for at, s in spans if s.end_ms > start_ms]
+    return packed(spans, (each for each in batches if each.start_ms >= start_ms))
 
 
 def _spans(listed: Iterable[list]) -> list[tuple[int, Span]]:

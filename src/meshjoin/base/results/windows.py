@@ -18,7 +18,7 @@ from itertools import chain
 from meshjoin.base.catalog import Catalog, Entry
 from meshjoin.base.evidence.dossier import Dossier
 from meshjoin.base.evidence.panes import LongTotal
-from meshjoin.base.evidence.records import letting_go
+from meshjoin.base.evidence.records import letting_go, make_room
 from meshjoin.base.repair.needs import Lacking, Need, Needs
 from meshjoin.base.results.deadlines import Deadlines
 from meshjoin.base.results.examiner import Examiner, Standing, Window
@@ -90,7 +90,7 @@ class Windows:
         self._reload = Reload(store, catalog, self.dossier, since_ms, floor_ms, KEPT_MS) if reloads else None
         for _, start_ms in self._starts_ms(windows, of_long=True) if reloads else ():
             ledger = self.dossier.ledger  # or word of that time is lost
-            ledger.floor_ms = min(ledger.floor_ms, max(start_ms, store.floor.readings_ms))
+            ledger.floor_ms = min(ledger.floor_ms, max(start_ms, store.floor.evidence_ms))
         self.examiner = Examiner(workload, self.dossier)
         self._incomplete = incomplete = Incomplete(self.examiner)
         incomplete.add(windows)
@@ -452,6 +452,8 @@ class Windows:
         if statements or not self.dossier.is_saved:
             floor_ms = 0 if self._reload else min(evidence.floor_ms, self._shelf.first_ms - KEPT_MS)
             keys = {total.key for total in self.dossier.long_totals}
+            if keys:  # one that began at once may reach further back than `keep_days`
+                make_room(self._store, min(total.start_ms for total in self.dossier.long_totals))
             floor_ms, kept = letting_go(self._store, evidence, floor_ms, keys)
             self._publisher.submit(now_ms, statements, replace(evidence, floor_ms=floor_ms, kept=kept))
             self.dossier.mark_saved()
