@@ -62,8 +62,7 @@ One deleted case, of a watch that lags when a run ends, [got its successor later
 
 ## Leads, with no test
 
-One more was true, and is mended: [a restore lacked the old release's audit lines](../bugs/store/upgrade-leaves-the-audit-in-its-file.md).
+Two more were true, and are mended: [a restore lacked the old release's audit lines](../bugs/store/upgrade-leaves-the-audit-in-its-file.md), and [events named reports by their old numbers](../bugs/store/events-name-old-numbers.md).
 
 - Hard seed 9500046 has 65 late window ends, and was not traced. The model of alarms faults seed 9500112, since it does not know a window that is wholly NULL.
-- After reports get new numbers, an alarm's events still name the old ones.
 - A standby that stayed `absent` for 120 s under load was not seen again.

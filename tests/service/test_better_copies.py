@@ -4,6 +4,7 @@ import pytest
 
 from meshjoin.backup.folder import back_up, restore
 from meshjoin.base.results.archive import Archive
+from meshjoin.serve.tally import Tally
 from meshjoin.service import disowned
 from meshjoin.service.folder import Folder
 from meshjoin.service.restored import start_empty_store
@@ -118,6 +119,18 @@ def test_a_report_that_gets_a_new_number_while_it_is_read_is_not_taken_for_damag
         life.meet(repaired[0])
         with pytest.raises(Removed, match="new numbers"):
             archive.rows(summary)
+
+
+def test_no_stream_is_given_a_report_from_memory_under_its_old_number(site, repaired):
+    with life_of(site, 900) as life:
+        tally = Tally(archive := Archive(life.store_path, life.deployment))
+        tally.catch_up()
+        first, *old = archive.reports()
+        assert tally.following(first.report, 100) == old
+        life.meet(repaired[0])
+        tally.catch_up()
+        assert not tally.following(first.report, 100)
+        assert tally.following(0, 100) == archive.reports()
 
 
 def test_no_more_are_sent_again_than_the_loop_has_time_for_and_a_notice_names_the_rest(

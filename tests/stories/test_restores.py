@@ -7,6 +7,8 @@ from dataclasses import replace
 
 import pytest
 
+from meshjoin.alarms import records
+from meshjoin.alarms.model import Rule
 from meshjoin.scenario.model import Fault
 from meshjoin.store.errors import UnreadableStore
 from meshjoin.verify.violation import Promise
@@ -151,6 +153,23 @@ def test_so_they_do_if_the_run_was_killed_just_after_they_had_been_given_new_num
     restore(mesh, replaced)
     mesh.run_to(1_100)
     assert reader.read() == mesh.reports()
+
+
+def test_the_events_of_alarms_name_those_reports_by_their_new_numbers():
+    def causes():
+        events = mesh.archive.read(records.events)
+        return [(event.report, mesh.archive.report(event.report)) for event in events if event.report]
+
+    mesh = in_a_storm().run_to(500)
+    mesh.base.alarms.set_rule(mesh.simulation.now_ms, "flash_flood", Rule(place=["gauge"], value="mm"))
+    backup = backup_of(mesh.run_to(600))
+    [(old, cause)] = causes()
+    mesh.run_to(620).simulation.inject(Fault(620_000, 630_000, "rollback", (0,), 220_000))
+    restore(mesh.run_to(760), backup)
+    mesh.run_to(860).base.scrub()
+    [(new, report)] = causes()
+    assert new > old and unnumbered([report]) == unnumbered([cause])
+    assert not any("rebuilt" in notice.text for notice in mesh.base.store.notices())
 
 
 def test_but_not_an_earlier_wipe():

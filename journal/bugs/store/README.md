@@ -149,5 +149,7 @@
 | [wipe-waits-for-a-reader](wipe-waits-for-a-reader.md) | A wipe's open windows waited for a reader, and then came out of turn | The first new windows wait, within their deadline. |
 | [memory-snapshot-keeps-its-vote](memory-snapshot-keeps-its-vote.md) | A machine that was taken back with its memory kept its vote (open in part) | A write a second for each member. |
 | [restored-audit-lacks-a-middle-term](restored-audit-lacks-a-middle-term.md) | A restored audit log lacked another base's term | The file is written anew. |
+| [stream-serves-old-numbers](stream-serves-old-numbers.md) | After reports got new numbers, the stream served the old ones, and a consumer looped on one | None. |
+| [events-name-old-numbers](events-name-old-numbers.md) | After reports got new numbers, the events of alarms named reports that gave 404 | That commit reads every event. |
 | [retention-drops-a-long-totals-panes](retention-drops-a-long-totals-panes.md) | Under retention, a total that began at once lost its first days at each restart | What was fetched stays as long as its reports. |
 | [upgrade-leaves-the-audit-in-its-file](upgrade-leaves-the-audit-in-its-file.md) | After an upgrade, a restore with the log lost the audit lines of the old release | One commit at the first start. |

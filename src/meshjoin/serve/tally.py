@@ -80,6 +80,8 @@ class Tally:
         if report.revision == 0:
             self._delays_ms.append(report.reported_at - report.window_end)
         self._note_newest(report)
+        if report.follows < self.last_report:  # those between have been given new numbers
+            self._recent = {}
         self._recent[report.follows] = report
         if len(self._recent) > RECENT_REPORTS:
             del self._recent[next(iter(self._recent))]

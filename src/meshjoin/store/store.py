@@ -31,7 +31,7 @@ from meshjoin.store.copies import Copies
 from meshjoin.store.entries import Position
 from meshjoin.store.errors import StoreError
 from meshjoin.store.file import require_whole
-from meshjoin.store.renumbering import renumber
+from meshjoin.store.renumbering import events_by_cause, renumber
 from meshjoin.store.tables import (
     ALARM_RULES,
     CATALOG_VERSION,
@@ -259,8 +259,9 @@ class Store:
         return next(iter(stand_ins(self._db, "report = ?", number)), None)
 
     def publish_again(self, after: int) -> None:
+        caused = self.read(lambda db: events_by_cause(db, after))
         with self.transaction():
-            renumber(self._reports_between, self._write, after, self.next_report)
+            renumber(self._reports_between, self._write, caused, after, self.next_report)
 
     @_reads
     def _reports_between(self, after: int, before: int, limit: int) -> list[Report]:
