@@ -103,3 +103,16 @@ def test_a_second_title_is_no_bad_line_for_having_a_number(tmp_path, text):
 )
 def test_but_other_lines_with_numbers_may_be_left_out(tmp_path, text):
     assert len(times(mill(tmp_path, text, skip_bad_lines=True))) == 4
+
+
+@pytest.mark.parametrize("skipped", [[], ["half"]])
+@pytest.mark.parametrize(("hour", "half"), [("02", "PM"), ("12", "a.m.")])
+def test_a_column_for_the_half_of_the_day_cannot_be_skipped(tmp_path, hour, half, skipped):
+    text = "time,half,mm\n" + "".join(f"2026-03-01 {hour}:{minute}0,{half},5\n" for minute in range(2))
+    with pytest.raises(ScenarioError, match="part of the time"):
+        mill(tmp_path, text, skipped=skipped)
+
+
+def test_unless_the_times_agree_with_it(tmp_path):
+    text = "time,half,mm\n2026-03-01 11:50,AM,5\n2026-03-01 12:00,PM,5\n2026-03-01 13:00,PM,5\n"
+    assert times(mill(tmp_path, text, skipped=["half"]), layout="%H") == ["11", "12", "13"]

@@ -39,3 +39,4 @@
 | [layout-and-dates-disagree](layout-and-dates-disagree.md) | A header's layout was ignored where it was right, and obeyed where it was outdated | Ambiguous dates that lack their header's layout need `--dates`. |
 | [sum-doubles-a-seam](sum-doubles-a-seam.md) | `--sum` doubled the line that two downloads in one file share | Tips of one time that a page's header parts stop the import, until that header is removed. |
 | [title-with-a-number-is-skipped](title-with-a-number-is-skipped.md) | A second title with a number in it was left out, so one logger's rain went to another | In a file with no column of stations, titles that differ only in a number stop the import. |
+| [half-of-the-day-is-skipped](half-of-the-day-is-skipped.md) | A column of AM and PM was skipped, on the import's own advice | Such a file must be rewritten with its time in one column. |

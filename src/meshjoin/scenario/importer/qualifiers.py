@@ -127,6 +127,7 @@ def require_no_sign_of_a_zone(sheet: Sheet, sources: Sources) -> None:
 
 
 def require_whole_times(sheet: Sheet, local: Times, wanted: Mask, sources: Sources) -> None:
+    _require_no_other_half(sheet, local, wanted)
     for place in _other_columns(sheet, sources):
         name = identifier(header := sheet.headers[place])
         for unit_ms, names in _PARTS.items():
@@ -135,6 +136,18 @@ def require_whole_times(sheet: Sheet, local: Times, wanted: Mask, sources: Sourc
             if any(map(number_in, texts)) and not (local[wanted] % unit_ms).any():
                 problem = f"the column {header!r} may be part of the time"
                 raise sheet.error(None, f"{problem}. Write the time in one column, or give --measured {name}")
+
+
+def _require_no_other_half(sheet: Sheet, local: Times, wanted: Mask) -> None:
+    """A column of AM and PM must agree with the times, even if it is skipped."""
+    for place, cells in enumerate(sheet.columns):
+        is_am, is_pm = (wanted & cells.matching(rf"(?i)^{letter}\.? ?m\.?$") for letter in "ap")
+        is_of_halves = (is_half := is_am | is_pm).any() and not (wanted & cells.is_filled() & ~is_half).any()
+        if is_of_halves and place != sheet.place_of("station"):
+            hour = local % DAY_MS // HOUR_MS
+            if (is_amiss := (is_am & (hour == 12)) | (is_pm & (hour >= 1) & (hour < 12))).any():
+                problem = f"the column {sheet.headers[place]!r} is part of the time"
+                raise sheet.error(is_amiss.argmax(), f"{problem}. Write the time in one column, as 02:15 PM")
 
 
 def _words(header: str) -> str:
