@@ -154,12 +154,12 @@ def test_a_pause_that_skips_one_sample_is_a_hole_in_which_nothing_was_saved():
     assert logger.sample().covered() == [(1, 30_002), (40_002, 40_003)]
     logger.wait(PERIOD_MS)
     assert logger.sample(2).covered()[1:] == [(40_002, 40_003), (60_002, 70_003)]
-    assert logger.log.hole_at(50_002, logger.now_ms) == (40_003, 60_002, False)
+    assert logger.log.hole_at(50_002, logger.now_ms) == (40_003, 60_002, False, False)
 
 
 def test_an_overwritten_past_is_not_taken_for_a_pause():
     logger = Logger(records=20).sample(73)
-    assert logger.log.hole_at(100_000, logger.now_ms) == (0, 540_001, True)
+    assert logger.log.hole_at(100_000, logger.now_ms) == (0, 540_001, True, True)
 
 
 @pytest.mark.parametrize("damage", [b"\x5a", bytes(record_bytes(TABLE))], ids=["corrupt", "erased"])
@@ -167,14 +167,24 @@ def test_an_overwritten_past_is_not_taken_for_a_pause():
 def test_nor_is_a_damaged_record_even_if_it_is_the_newest(damage, position, hole):
     logger = Logger().sample(6)
     logger.chip.write(plan_area_bytes(logger.flash_bytes) + position * record_bytes(TABLE), damage)
-    assert logger.log.hole_at(hole[0], 65_000) == (*hole, True)
+    assert logger.log.hole_at(hole[0], 65_000) == (*hole, True, True)
+
+
+def test_a_first_boot_and_a_crash_are_not_spoilt_until_the_ring_has_come_round():
+    logger = Logger(records=20).sample(3)
+    logger.wait(PERIOD_MS)
+    logger.boot()
+    booted_ms = logger.now_ms
+    assert logger.log.hole_at(0, logger.now_ms) == (0, 1, True, False)
+    assert logger.log.hole_at(booted_ms - 1, logger.now_ms) == (30_002, booted_ms, True, False)
+    assert logger.sample(19).log.hole_at(booted_ms - 1, logger.now_ms) == (0, booted_ms, True, True)
 
 
 def test_damage_elsewhere_in_the_log_leaves_a_pause_a_pause():
     logger = Logger().sample(2)
     logger.wait(PERIOD_MS)
     logger.sample(4).chip.write(plan_area_bytes(logger.flash_bytes) + 5 * record_bytes(TABLE), b"\x5a")
-    assert logger.log.hole_at(30_000, logger.now_ms) == (20_002, 40_001, False)
+    assert logger.log.hole_at(30_000, logger.now_ms) == (20_002, 40_001, False, False)
 
 
 @pytest.mark.parametrize("lost", [1, 3])
@@ -184,7 +194,7 @@ def test_records_that_lost_writes_have_left_from_the_lap_before_do_not_make_a_pa
     stale = logger.chip.read(at, lost * record_bytes(TABLE))
     logger.sample(5).chip.write(at, stale)
     resumed_ms = 310_001 + lost * PERIOD_MS
-    assert logger.log.hole_at(310_001, logger.now_ms) == (300_002, resumed_ms, True)
+    assert logger.log.hole_at(310_001, logger.now_ms) == (300_002, resumed_ms, True, True)
     assert logger.covered(200_000, 350_000) == [(200_000, 300_002), (resumed_ms, 350_000)]
 
 
@@ -301,4 +311,4 @@ def test_a_mark_that_a_lost_write_has_left_in_place_does_not_hide_the_reading():
     mark = logger.chip.read(at, record_bytes(TABLE))
     logger.sample(3, gap_ms=1_000).chip.write(at, mark)
     assert logger.covered() == [(1, 40_002), (42_001, 42_002)]
-    assert logger.log.hole_at(41_001, logger.now_ms) == (40_002, 42_001, True)
+    assert logger.log.hole_at(41_001, logger.now_ms) == (40_002, 42_001, True, True)

@@ -55,6 +55,11 @@ def test_a_span_of_readings_cannot_end_before_it_starts():
         carried(m.Upward(0, [m.Hole(7, END_MS + 1_000, END_MS, False)]))
 
 
+def test_a_spoilt_hole_is_told_from_a_reboot_of_the_same_span():
+    holes = [m.Hole(node, 0, END_MS - 1_234, True, is_spoilt=node == 8) for node in (7, 8, 9)]
+    assert sorted(carried(m.Upward(0, holes)).facts) == holes
+
+
 def test_a_fact_in_a_crowd_takes_about_a_byte():
     crowd = [m.Bounded(node, END_MS - 30_000, END_MS, ((0, 79),)) for node in range(100, 900, 8)]
     assert len(codec.encode(m.Upward(0, crowd), NOW_MS)) < 1.25 * len(crowd)

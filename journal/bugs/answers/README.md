@@ -78,6 +78,7 @@
 | [ties-in-asof](ties-in-asof.md) | The strategy decided ties in ASOF joins and unusual calls of arg_max | The base joins such a window once more, which admission does not price. |
 | [total-ending-in-mid-round-never-completes](total-ending-in-mid-round-never-completes.md) | A total whose window ended in mid-round was never completed | None. |
 | [wiped-newcomer-has-no-gap](wiped-newcomer-has-no-gap.md) | An added node that was wiped had no gap for its earlier readings | The gap of a node that is switched on late begins with the window. |
+| [newcomers-overwritten-past-passes-for-complete](newcomers-overwritten-past-passes-for-complete.md) | What an added node's log lost after it was added was left out of a complete total | A change to wire 4. A log that had wrapped before its node was added gives a gap too. |
 | [zoned-window-keeps-24-hours](zoned-window-keeps-24-hours.md) | A zoned window kept 24 hours on a day of 23 or 25 | Such windows end an hour sooner or later than they did, on two days of the year. |
 | [old-gateway-is-let-in](old-gateway-is-let-in.md) | An upgraded base took in the old release's gateway, and its nodes | Gateways must be upgraded with the base. |
 | [lost-partner-takes-a-leaver](lost-partner-takes-a-leaver.md) | A partner that was lost as a window ended took a retired gauge out of it | Protocol: the plan names a leaver's partners. One more edition of it after a retirement. |

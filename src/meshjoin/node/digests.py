@@ -32,7 +32,7 @@ from meshjoin.wire.lapses import (
 )
 from meshjoin.wire.messages import Bounded, Digested
 from meshjoin.wire.model import Readings
-from meshjoin.wire.sections import HOLES, SLICES, Section, Sections, digest_bytes
+from meshjoin.wire.sections import HOLES, SLICES, SPOILT, Section, Sections, digest_bytes
 
 LEAST_SLABBED_HOPS = 16  # in a window. Fewer are cheap to read whole
 MOST_ANSWERED_ROUNDS = 32  # with a window due, in one fact
@@ -196,9 +196,11 @@ class Digests:
         )
         found = (self._log.hole_at(from_ms, now_ms) for from_ms in gaps)
         # Damage may come after a slab was read, so a hole must not reach into one.
-        holes = tuple(
-            sorted({(max(first, start_ms), min(last, end_ms), int(lost)) for first, last, lost in found})
-        )
+        rows = {
+            (max(first, start_ms), min(last, end_ms), SPOILT if is_spoilt else int(lost))
+            for first, last, lost, is_spoilt in found
+        }
+        holes = tuple(sorted(rows))
         least_ms = min(shortest_lapse_ms(plan.shape_of(source).period_ms), end_ms - start_ms)
         nulls = nulls_read(plan, source, self._log)
         lapses: Lapses = ()

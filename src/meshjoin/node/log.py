@@ -163,20 +163,24 @@ class Log:
         finish()
         return stretches[::-1]
 
-    def hole_at(self, time_ms: int, now_ms: int) -> tuple[int, int, bool]:
-        """The whole of the hole that includes this moment, and whether flash may have been lost in it.
+    def hole_at(self, time_ms: int, now_ms: int) -> tuple[int, int, bool, bool]:
+        """The whole of the hole that includes this moment, whether flash may have been lost in it, and
+        whether it is *spoilt*: its records were damaged or overwritten, which may have been long after it.
 
         It is a mere pause only if it lies between two intact neighbours, of which the later is no boot,
         and is too short for the earlier to be left over from the last lap that had the same number."""
-        until_ms, may_have_lost = now_ms, False
+        until_ms, has_booted, is_spoilt = now_ms, False, False
         for record in self._newest_first(time_ms):
             if record is None or record.ts > until_ms:
-                may_have_lost = True
+                is_spoilt = True
             elif record.ts < time_ms:
-                return record.ts + 1, until_ms, may_have_lost or until_ms - record.ts > self._longest_pause_ms
+                is_long = until_ms - record.ts > self._longest_pause_ms
+                return record.ts + 1, until_ms, has_booted or is_spoilt or is_long, is_spoilt
             else:
-                until_ms, may_have_lost = record.ts, record.kind == _BOOT
-        return 0, until_ms, True
+                until_ms, has_booted, is_spoilt = record.ts, record.kind == _BOOT, False
+        first, _ = next(self._ring.read_back(0, 1))
+        is_first_boot = first is not None and first[:2] == (until_ms, _BOOT)
+        return 0, until_ms, True, not is_first_boot or self._written > self._ring.capacity
 
     def lapses(self, stretch: Stretch, nulls: Nulls, start_ms: int = 0, end_ms: int = NEVER) -> Lapses:
         """In that part of it, and of those columns."""

@@ -200,6 +200,8 @@ def _read_seconds_ms(source: BitReader, order: int) -> int:
 
 def _heading(fact: Fact) -> tuple:
     number = _NUMBERS[type(fact)]
+    if type(fact) is Hole:
+        return number, *_span_of(fact)
     return (
         (number,)
         if number not in _TIMED
@@ -209,6 +211,11 @@ def _heading(fact: Fact) -> tuple:
     )
 
 
+def _span_of(hole: Hole) -> tuple[int, int]:
+    """That of a spoilt one runs back, so the others pay nothing for it."""
+    return (2 * hole.end_ms - hole.start_ms if hole.is_spoilt else hole.start_ms), hole.end_ms
+
+
 def _write_heading(out: BitWriter, fact: Fact, reference_ms: int) -> None:
     if isinstance(fact, Packed):
         out.signed((reference_ms - fact.end_ms) // 1000, 4)
@@ -216,6 +223,9 @@ def _write_heading(out: BitWriter, fact: Fact, reference_ms: int) -> None:
         return
     if isinstance(fact, Placed):
         out.signed((reference_ms - fact.issued_ms) // STAMP_STEP_MS, 9)
+        return
+    if isinstance(fact, Hole):
+        write_span(out, *_span_of(fact), reference_ms)
         return
     write_span(out, fact[1], fact[2], reference_ms)  # type: ignore[arg-type, misc]
     if isinstance(fact, Bounded):
@@ -229,7 +239,8 @@ def _read_heading(source: BitReader, kind: type, reference_ms: int) -> tuple:
         return reference_ms - _read_seconds_ms(source, 4), source.take(32)
     if kind is Placed:
         return (reference_ms - STAMP_STEP_MS * source.within(9, -MOST_SECONDS, MOST_SECONDS),)
-    span = read_span(source, reference_ms, kind is Confirm)  # a band may come just after its first round ends
+    may_run_back = kind in (Confirm, Hole)  # a band may come just after its first round ends
+    span = read_span(source, reference_ms, may_run_back)
     if kind in _OF_A_PLAN:
         return *span, source.take(32)
     return (*span, read_band(source)) if kind is Bounded else span
@@ -295,7 +306,11 @@ def _read_body(source: BitReader, kind: type, node: int, heading: tuple, shape: 
     if kind is Logged:
         body = (series.read(source, heading[1] - heading[0], shape),)
     elif kind is Hole:
-        body = (source.flag(),)
+        start_ms, end_ms = heading
+        body = source.flag(), start_ms > end_ms
+        if body == (False, True):
+            raise Malformed("a span ends before it starts")
+        heading = min(start_ms, 2 * end_ms - start_ms), end_ms
     elif kind is Packed:
         body = source.blob(), source.flag()
     elif kind is Digested:

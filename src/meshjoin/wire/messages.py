@@ -52,6 +52,7 @@ class Hole(NamedTuple):
     start_ms: int
     end_ms: int
     rebooted: bool
+    is_spoilt: bool = False  # it is one of those two, so the loss may have come long after its end
 
 
 class Hello(NamedTuple):

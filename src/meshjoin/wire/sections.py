@@ -7,6 +7,7 @@ LEFT, RIGHT, HOLES, PAIRS, RESULTS, MATCHED, SLICES = range(7)
 either side; the holes in their logs, as (start, end, whether it rebooted); and the partners that they
 matched. Flags and totals take this form only to be coded. A window that ends with a slice also says which
 sources have a match, and has their digests of that slice: the part is SLICES plus the side."""
+SPOILT = 2  # in place of whether it rebooted: see `Hole`
 
 Section = tuple[int, int, int]
 """A fragment's number, the start of one of its windows, and the part."""

@@ -24,7 +24,7 @@ from meshjoin.wire.model import Model
 from meshjoin.wire.panes import read_rows
 from meshjoin.wire.plan import Fragment, Mode
 from meshjoin.wire.rangecode import Encoder
-from meshjoin.wire.sections import HOLES, MATCHED, PAIRS, SLICES, Sections
+from meshjoin.wire.sections import HOLES, MATCHED, PAIRS, SLICES, SPOILT, Sections
 from meshjoin.wire.sets import members
 
 Running = Mapping[BlockKey, tuple[Fragment, ...]]
@@ -79,7 +79,7 @@ class Intake:
             # After a reboot, a crash looks just like a flash that was put back, which may have held readings.
             was_down = not fact.rebooted
             unseen = NOTHING if was_down else dossier.ledger.anything[station]
-            if end_ms <= self._added_ms(station):
+            if end_ms <= self._added_ms(station) and not fact.is_spoilt:
                 dossier.add_readings(station, start_ms, end_ms, ())
             else:
                 dossier.narrow(station, Span(start_ms, end_ms, unseen, lost=True, was_down=was_down))
@@ -271,7 +271,9 @@ class Intake:
         for station, rows in stated.items():
             excused_ms = min(self._added_ms(station), end_ms - 1)  # one that the window cuts short may go on
             owed = (
-                (max(row[0], start_ms), min(row[1], end_ms), row[2]) for row in rows if row[1] > excused_ms
+                (max(row[0], start_ms), min(row[1], end_ms), min(row[2], 1))
+                for row in rows
+                if row[1] > excused_ms or row[2] == SPOILT
             )
             if kept := tuple(row for row in owed if row[0] < row[1]):
                 holes[station] = kept
@@ -279,7 +281,8 @@ class Intake:
             yield Rolled(key, start_ms, end_ms, fragment.uses, (left, right, holes), None, is_slice)
 
     def _added_ms(self, station: int) -> int:
-        """A hole that had ended by then is no loss. A later one may have taken what it had logged before."""
+        """A hole that had ended by then is no loss, unless it is spoilt, and so may have arisen since.
+        A later one may have taken what it had logged before."""
         return self._deployment.fleet.added_ms[self._deployment.stations[station].node]
 
     def _price_bits(self, plan: Fragments, source: int, end_ms: int, readings: Readings) -> int:
