@@ -69,6 +69,13 @@ def test_nor_however_the_total_is_spelt(total):
     assert story(mesh.run_to(1_700)) == ["raised", "unknown", "known"]
 
 
+def test_nor_under_a_query_that_takes_a_later_reading():
+    select = (
+        "SELECT DISTINCT node FROM rain QUALIFY nth_value(mm, 6) OVER (PARTITION BY node ORDER BY ts) > 5"
+    )
+    assert story(flood(select, MINUTE, [1_520], 6).run_to(1_700)) == ["raised", "unknown", "known"]
+
+
 def test_nor_one_that_passed_for_jitter_as_its_pane_ended():
     mesh = columns_of("base", "relay", "rain soil", seconds=3_000, burst=2)
     mesh._times[GAUGE] = np.arange(7_000, 3_000_000, 10_000)

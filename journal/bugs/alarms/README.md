@@ -98,3 +98,4 @@
 | [replaced-gauge-clears-a-band](replaced-gauge-clears-a-band.md) | Replacing or moving a flooded gauge, or its partner, gave an all-clear | A stranger's change can keep such a place unknown. |
 | [ranked-alarms-never-clear](ranked-alarms-never-clear.md) | A harmless table left ranked alarms open for good | After a change, an all-clear can come some windows later. |
 | [null-at-the-raising-clears-a-flood](null-at-the-raising-clears-a-flood.md) | A station that was NULL when an alarm was raised was excused for good | None. |
+| [third-reading-ignores-a-skip](third-reading-ignores-a-skip.md) | Other ways to a third reading cleared on one lost sample | Such an alarm may clear two windows later. |
