@@ -277,12 +277,13 @@ def test_a_digest_that_is_too_long_for_its_service_comes_in_parts(mesh, monkeypa
         assert "extreme" in mailbox.text and "message" in mailbox.text, "its first words, and its last"
 
 
-def test_a_service_that_takes_two_parts_at_a_time_gets_the_whole_digest_once(mesh, hook, monkeypatch):
+@pytest.mark.parametrize("option", ["", "?overflow=split", "?overflow=truncate"])
+def test_a_service_that_takes_two_parts_at_a_time_gets_the_whole_digest_once(mesh, hook, monkeypatch, option):
     monkeypatch.setattr("apprise.plugins.custom_json.NotifyJSON.body_maxlen", 40)
     mesh.api.set_receiver("hook", "webhook", hook.url)
     mesh.live("x")
     mesh.deliver()
-    message, url = Message(**hook.taken[-1]), hook.url.replace("http", "json", 1)
+    message, url = Message(**hook.taken[-1]), hook.url.replace("http", "json", 1) + option
     hook.tries.clear()
     hook.taken.clear()
     monkeypatch.setattr(

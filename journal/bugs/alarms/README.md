@@ -99,3 +99,4 @@
 | [ranked-alarms-never-clear](ranked-alarms-never-clear.md) | A harmless table left ranked alarms open for good | After a change, an all-clear can come some windows later. |
 | [null-at-the-raising-clears-a-flood](null-at-the-raising-clears-a-flood.md) | A station that was NULL when an alarm was raised was excused for good | None. |
 | [third-reading-ignores-a-skip](third-reading-ignores-a-skip.md) | Other ways to a third reading cleared on one lost sample | Such an alarm may clear two windows later. |
+| [own-overflow-loses-a-digest](own-overflow-loses-a-digest.md) | A digest was cut short, or never got through, if Apprise had its own way with long messages | None. |

@@ -88,7 +88,8 @@ def to_apprise(url: str, message: Message, wait_s: float) -> None:
         service.socket_connect_timeout = max(service.socket_connect_timeout, wait_s)
         service.cc = service.bcc = set()
     notify, send = partial(services.notify, body, title, kind, body_format="text"), service.send
-    if service.overflow_mode == "upstream" and len(f"{title}\r\n{body}".encode()) > service.body_maxlen:
+    is_long = len(f"{title}\r\n{body}".encode()) > service.body_maxlen
+    if service.overflow_mode in ("split", "truncate") or (service.overflow_mode == "upstream" and is_long):
         service.overflow_mode = "split"  # or the service might refuse it, or cut it short
         service.send = _each_part_once(send, _parts_taken(url, message.id))
     if not notify():
