@@ -9,7 +9,7 @@ from meshjoin.gateway import messages as g
 from meshjoin.gateway.remote import RemoteGateway
 from meshjoin.service.base_loop import BaseLoop
 from meshjoin.service.clock import WallClock
-from tests.support.mesh import FLASH_FLOOD, columns_of, deployment_of, query
+from tests.support.mesh import FLASH_FLOOD, columns_of, deployment_of, query, summary
 
 GAUGE, GATEWAY = 2, 4
 
@@ -107,3 +107,41 @@ def test_a_dormant_probes_dead_sensor_shows_until_it_reads_though_the_base_begin
     assert health() == "no readings"
     mesh.run_to(7_700)
     assert health() == "ok"
+
+
+def with_slow_gauge(period_s, *stopped_s):
+    mesh = columns_of("base", "relay", "rain", seconds=3_600).sampling_every(1000 * period_s, "rain")
+    return mesh.not_sampling(GAUGE, *stopped_s).running(summary("wet", "SELECT node FROM rain WHERE mm > 8"))
+
+
+def test_a_dead_sensor_does_not_show_as_ok_after_its_node_was_cut_off():
+    mesh = with_slow_gauge(60, 600, 1_500)
+    mesh.run_to(1_000).fault("partition", GAUGE, for_s=90)
+    for at_s in range(1_010, 1_500, 30):
+        assert mesh.run_to(at_s).status()["nodes"][-1]["sensor"] == "no readings"
+    assert mesh.run_to(1_600).status()["nodes"][-1]["sensor"] == "ok"
+    assert story(mesh, "mesh.dead_sensor") == ["raised", "cleared"]
+
+
+@pytest.mark.parametrize("how", ["crash", "rebuild"])
+@pytest.mark.parametrize("until_s, told", [(9_000, ["raised"]), (2_000, [])], ids=["dead", "revived"])
+def test_a_base_that_begins_anew_goes_on_counting_a_sensors_skipped_samples(how, until_s, told):
+    mesh = with_slow_gauge(300, 1_400, until_s)  # the third was due at 2,100 s
+    for at_s in 1_700, 1_950:
+        mesh.run_to(at_s)
+        if how == "crash":
+            mesh.fault("crash", 0, for_s=10)
+        else:
+            mesh.base.rebuild(mesh.simulation.now_ms)
+    assert story(mesh.run_to(2_090), "mesh.dead_sensor") == []
+    assert story(mesh.run_to(2_350), "mesh.dead_sensor") == told
+    mesh.run_to(2_380).fault("crash", 0, for_s=10)
+    assert story(mesh.run_to(3_000), "mesh.dead_sensor") == told
+
+
+def test_a_nodes_word_that_it_has_read_lately_does_not_clear_a_sensor_that_has_died_since():
+    mesh = with_slow_gauge(300, 1_400, 9_000)
+    assert story(mesh.run_to(2_250), "mesh.dead_sensor") == ["raised"]
+    mesh.fault("crash", 0, for_s=10)
+    assert story(mesh.run_to(2_500), "mesh.dead_sensor") == ["raised"]
+    assert mesh.status()["nodes"][-1]["sensor"] == "no readings"

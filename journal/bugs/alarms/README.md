@@ -100,3 +100,4 @@
 | [null-at-the-raising-clears-a-flood](null-at-the-raising-clears-a-flood.md) | A station that was NULL when an alarm was raised was excused for good | None. |
 | [third-reading-ignores-a-skip](third-reading-ignores-a-skip.md) | Other ways to a third reading cleared on one lost sample | Such an alarm may clear two windows later. |
 | [own-overflow-loses-a-digest](own-overflow-loses-a-digest.md) | A digest was cut short, or never got through, if Apprise had its own way with long messages | None. |
+| [restart-puts-off-a-dead-sensor](restart-puts-off-a-dead-sensor.md) | A restart put off the alarm of a slow dead sensor, or cleared it | A revived sensor that is dormant may be cleared one hourly word later. |

@@ -176,7 +176,7 @@ class Desk(CatalogApi):
             self._judged_on_the_map.clear()
 
     def status(self, now_ms: int) -> dict[str, Any]:
-        dead = frozenset(self.watcher.dead_sensors() if self.watcher else ())
+        dead = self.watcher.dead_sensors() if self.watcher else {}
         overview = replace(self._knowledge.overview(now_ms), dead_sensors=dead)
         status = describe_mesh(self._workload.deployment, overview)
         return status | {"warnings": [*self.host_warnings(), *status["warnings"], *self._misfit_warnings()]}

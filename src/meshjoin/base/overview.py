@@ -1,6 +1,7 @@
 """The mesh as the base knows it, which is only what has come over the air, as plain data."""
 
-from dataclasses import dataclass
+from collections.abc import Mapping
+from dataclasses import dataclass, field
 from typing import Any
 
 import numpy as np
@@ -35,7 +36,7 @@ class Overview:
     gauges: Gauges
     gateways: tuple[GatewayState, ...] = ()
     gateways_well: tuple[tuple[int, bool | None], ...] = ()  # None for one that is only presumed to work
-    dead_sensors: frozenset[int] = frozenset()  # the nodes in alarm for that, which no restart forgets
+    dead_sensors: Mapping[int, int] = field(default_factory=dict)  # by node in alarm for that: since when
 
 
 def describe_mesh(deployment: Deployment, overview: Overview) -> dict[str, Any]:
@@ -110,9 +111,17 @@ def sensor_health(deployment: Deployment, overview: Overview) -> list[str | None
     has_skipped = skipping_from_ms >= np.maximum(activity.reading_ms, activity.blank_from_ms).clip(0)
     is_dead = has_skipped & (skipping_from_ms >= overview.presence.up_since_ms)
     is_fresh = activity.reading_ms >= np.maximum(0, overview.now_ms - READING_FRESH_MS - period_ms)
+    dead_since_ms = [overview.dead_sensors.get(s.node, -1) for s in deployment.stations]
+    is_fresh &= revived_ms(activity, period_ms) >= dead_since_ms
     unproved = ["no readings" if s.node in overview.dead_sensors else "unknown" for s in deployment.stations]
     health = np.where(is_dead, "no readings", np.where(is_fresh & ~has_skipped, "ok", unproved)).tolist()
     return [each if has_sensor else None for each, has_sensor in zip(health, period_ms, strict=True)]
+
+
+def revived_ms(activity: Activity, period_ms: np.ndarray) -> np.ndarray:
+    """By station: a sensor that was called dead by then has read since. A node's word that all is well is
+    good for twice as many skips, so it proves that only for an earlier moment."""
+    return np.maximum(activity.sampled_ms, activity.reading_ms - SKIPPED_SAMPLES * period_ms)
 
 
 def _states(overview: Overview) -> list[str]:

@@ -16,7 +16,14 @@ from meshjoin.alarms.findings import Match, Site, place_of
 from meshjoin.alarms.model import Cell, Change, Rule, Severity
 from meshjoin.alarms.register import Cause, Register
 from meshjoin.base.alarms.places import site_of
-from meshjoin.base.overview import FORECAST_AFTER_MS, READING_FRESH_MS, Overview, sensor_health
+from meshjoin.base.overview import (
+    FORECAST_AFTER_MS,
+    READING_FRESH_MS,
+    SKIPPED_SAMPLES,
+    Overview,
+    revived_ms,
+    sensor_health,
+)
 from meshjoin.deployment import Deployment
 from meshjoin.store.store import Store
 
@@ -26,6 +33,7 @@ PEER_AWAY_MS = 60_000
 JITTER_MS = 1_000  # of a round's check on the wall clock, which must not cost an alarm a whole round
 TIMERS, UNHEARD = "alarm timers", "unheard"  # a key of the state, and of the timers that are no rule's
 TIMERS_ROUND = "alarm timers round"  # a key of the state: when they were written, and were next to be
+SKIPPED = "alarm skipped seconds"  # a key of the state: by node, for how long its sensor has taken no reading
 LEAST_DAYS = 14  # to change a battery in, however near the season's end
 RECOVERED_SHARE = 1.2  # of the days needed, so that a forecast at the limit does not come and go
 
@@ -53,6 +61,8 @@ class Equipment:
         )
         self._listening_ms = max(now_ms, deployment.settings.switched_on_ms)
         self._since_ms: dict[str, dict[str, int]] = defaultdict(dict)  # by timer, and by node or peer
+        self._skipped_s: dict[str, int] = store.state(SKIPPED) or {}  # as earlier lives of the base left it
+        self._first_blank_ms: dict[str, int] = {}  # of those: where this life's count began
         written_ms, due_ms = store.state(TIMERS_ROUND) or (now_ms, now_ms)
         as_of_ms = min(written_ms + max(now_ms - due_ms, 0), now_ms)
         for timer, ages_s in (store.state(TIMERS) or {}).items():
@@ -83,12 +93,40 @@ class Equipment:
         self._judge(now_ms, SILENT_NODE, is_silent, since_ms, presence.heard_ms)
 
         is_dead = np.array([each == "no readings" for each in sensor_health(self._deployment, overview)])
-        self._judge(now_ms, DEAD_SENSOR, is_dead, activity.blank_ms, activity.reading_ms)
+        period_ms = np.array([table.period_ms if table else 0 for table in tables])
+        is_dead |= (period_ms > 0) & (self._count_skipped(overview, period_ms) >= SKIPPED_SAMPLES * period_ms)
+        self._judge(now_ms, DEAD_SENSOR, is_dead, activity.blank_ms, revived_ms(activity, period_ms) + 1)
 
         if now_ms > settings.warmup_ms + FORECAST_AFTER_MS:
             days, needed = overview.gauges.days_left, max(settings.season_left_days(now_ms), LEAST_DAYS)
             well_ms, at_ms = np.where(days > RECOVERED_SHARE * needed, now_ms, -1), np.full(len(days), now_ms)
             self._judge(now_ms, WEAK_BATTERY, (days < needed) & has_battery, at_ms, well_ms, days.round())
+
+    def _count_skipped(self, overview: Overview, period_ms: np.ndarray) -> np.ndarray:
+        """By station: the time that is known to have had no reading, with no break but the base's own."""
+        activity, stations, index_of = overview.activity, self._deployment.stations, self._deployment.index_of
+        from_ms = np.max([activity.sampled_ms, activity.blank_from_ms, overview.presence.up_since_ms], axis=0)
+        from_ms = from_ms.clip(self._listening_ms)
+        skipped_ms = (activity.blank_ms - from_ms).clip(0) * (activity.blank_from_ms >= 0)
+        for name, seconds in [*self._skipped_s.items()]:
+            at = index_of.get(int(name))
+            if at is not None and skipped_ms[at]:
+                self._first_blank_ms.setdefault(name, from_ms[at])
+            is_gone = at is None or stations[at].is_absent or activity.sampled_ms[at] >= 0
+            if is_gone or from_ms[at] > self._first_blank_ms.get(name, from_ms[at]):
+                del self._skipped_s[name]
+            else:
+                skipped_ms[at] += 1000 * seconds
+        has_skipped = np.flatnonzero((period_ms > 0) & (skipped_ms > period_ms))  # as no sound one has
+        most_ms = SKIPPED_SAMPLES * period_ms
+        kept = {
+            str(stations[at].node): int(skipped_ms[at]) // 1000
+            for at in has_skipped
+            if skipped_ms[at] < most_ms[at]
+        }
+        if kept != (self._store.state(SKIPPED) or {}):
+            self._store.put_state(SKIPPED, kept)
+        return skipped_ms
 
     def _silences(self, overview: Overview) -> tuple[np.ndarray, np.ndarray]:
         """By station: since when it has not been heard, and since when it has also been out of reach."""

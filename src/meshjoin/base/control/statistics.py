@@ -23,6 +23,7 @@ class Activity(NamedTuple):
     reading_ms: np.ndarray
     blank_ms: np.ndarray
     blank_from_ms: np.ndarray
+    sampled_ms: np.ndarray  # as `reading_ms`, but not by a status, which is still good after five skips
 
 
 class Statistics:
@@ -36,6 +37,7 @@ class Statistics:
         self.sent_ms = np.full(size, -1)  # the end of the latest whose readings reached the base
         self.untimed_ms = np.full(size, -1)  # and of the latest whose readings came without their times
         self.reading_ms = np.full(size, -1)  # it is known to have taken a reading about then
+        self._sampled_ms = np.full(size, -1)  # the same, by its batches and readings alone
         self.blank_ms = np.full(size, -1)  # it is known to have been taking none about then
         self._blank_from_ms = np.full(size, -1)  # and since when, without a break
         self._read_since_ms = np.full(size, -1)  # it has taken one at some time since then
@@ -64,7 +66,8 @@ class Statistics:
                 self._blank_from_ms[station], self.blank_ms[station] = min(earlier_ms, from_ms), end_ms
         for station, since_ms in taken.read_since_ms.items():
             self._read_since_ms[station] = max(self._read_since_ms[station], since_ms)
-        self.reading_ms[sorted(set(covered) - {*taken.blank, *taken.readings})] = end_ms
+        unread = sorted(set(covered) - {*taken.blank, *taken.readings})
+        self.reading_ms[unread], self._sampled_ms[unread] = end_ms, self._sampled_ms[unread].clip(end_ms)
         for station, readings in taken.readings.items():
             self.note_readings(station, start_ms, end_ms, readings, is_banded)
         for station, bits in taken.shipped_bits.items():
@@ -78,6 +81,8 @@ class Statistics:
     def note_readings(
         self, station: int, start_ms: int, end_ms: int, readings: Readings, is_banded: bool
     ) -> None:
+        if readings:
+            self._sampled_ms[station] = max(self._sampled_ms[station], readings[-1][0])
         if readings and readings[-1][0] >= self.reading_ms[station] - (end_ms - start_ms):
             self.latest[station] = tuple({values for _, values in readings[-12:]})
             self._values[station, : len(readings[-1][1])] = readings[-1][1]
@@ -108,9 +113,11 @@ class Statistics:
         self._round_bits[:] = 0
 
     def activity(self) -> Activity:
-        reading_ms = np.maximum(self.reading_ms, self._read_since_ms)
+        reading_ms, sampled_ms = np.maximum([self.reading_ms, self._sampled_ms], self._read_since_ms)
         return Activity(
-            *np.array([self.spoke_ms, self.sent_ms, reading_ms, self.blank_ms, self._blank_from_ms])
+            *np.array(
+                [self.spoke_ms, self.sent_ms, reading_ms, self.blank_ms, self._blank_from_ms, sampled_ms]
+            )
         )
 
     def observed(self, end_ms: int, round_ms: int) -> Observed:
