@@ -11,7 +11,7 @@ import pyarrow as pa
 
 from meshjoin.alarms.findings import Place
 from meshjoin.alarms.model import Alarm
-from meshjoin.base.alarms.places import sources_of
+from meshjoin.base.alarms.places import Narrowing, Sighting, sources_of
 from meshjoin.base.catalog import Entry
 from meshjoin.deployment import Station
 from meshjoin.query.answers.made_up import FLOODS, Flood, answer_to
@@ -45,10 +45,10 @@ class Comparison:
         self,
         earlier: Entry,
         later: Entry,
-        places_in: Callable[[Entry, pa.Table], Collection[Place]],
+        sight: Callable[[Entry, pa.Table], Sighting],
         allowance: Allowance,
     ) -> None:
-        self._earlier, self._later, self._places_in = earlier, later, places_in
+        self._earlier, self._later, self._sight = earlier, later, sight
         self._matching, self._allowance = cache(self._try), allowance
         self._shown = set[Place]()  # that have matched under the later text
         self._out_of_alarm: frozenset[int] | None = None
@@ -59,6 +59,8 @@ class Comparison:
             if place in self._shown or self._can_match(place, alarm, alarms):
                 return None
             if self._is_rewritten or self._has_other_cells(self._stations_at(alarm, self._earlier)):
+                return UNMATCHABLE
+            if self._may_have_needed_a_lost_one(place, alarm):  # even if no flood suits either text
                 return UNMATCHABLE
             before = (self._matching(self._earlier, *trial) for trial in self._trials(alarm, alarms))
             return UNMATCHABLE if any(places is None or place in places for places in before) else None
@@ -71,6 +73,19 @@ class Comparison:
             if place in self._shown:
                 return True
         return False
+
+    def _may_have_needed_a_lost_one(self, place: Place, alarm: Alarm) -> bool:
+        narrowing, sighting = self._losses
+        lost = {each.node for each in narrowing.lost}
+        if alarm.nodes and "node" in (narrowing.separating.get(fold_case(name)) for name in alarm.place):
+            lost.intersection_update(alarm.nodes)
+        return bool(sighting.why_lacking(place, dict.fromkeys(lost, "")))
+
+    @cached_property
+    def _losses(self) -> tuple[Narrowing, Sighting]:
+        """With the places that each source could reach under the earlier text."""
+        text = self._earlier
+        return Narrowing.between(text, self._later), self._sight(text, text.answerer.schema.empty_table())
 
     def _trials(self, alarm: Alarm, alarms: Iterable[Alarm]) -> Iterator[Trial]:
         """Where places are ranked or compared, one that is flooded like all the rest may give no row."""
@@ -149,7 +164,7 @@ class Comparison:
             (start_ms, windows.end_of(start_ms)),
             [index_of[node] for node in dry if node in index_of],
         )
-        return None if rows is None else self._places_in(entry, rows)
+        return None if rows is None else {*self._sight(entry, rows).matches}
 
 
 def _cells_of(node: int, static: Mapping[str, Hashable]) -> dict[str, Hashable]:

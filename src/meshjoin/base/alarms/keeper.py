@@ -294,7 +294,7 @@ class Alarms:
     def _compare(self, rule: Rule, *query_ids: int) -> Comparison:
         earlier, later = map(self._catalog.entry, query_ids)
         return Comparison(
-            earlier, later, lambda text, rows: {*self._sight(rule, text, lambda: rows).matches}, self._trials
+            earlier, later, lambda text, rows: self._sight(rule, text, lambda: rows), self._trials
         )
 
     def _past(self, name: str, rule: Rule) -> Past:
