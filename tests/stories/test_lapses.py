@@ -11,8 +11,7 @@ from meshjoin.base.evidence.intake import Intake
 from meshjoin.deployment import Column
 from meshjoin.scenario.model import Trace
 from meshjoin.wire.messages import Bounded
-from tests.support.known_issues import known_issue, promised
-from tests.support.mesh import STORM, Mesh, columns_of, deployment_of, summary
+from tests.support.mesh import STORM, Mesh, columns_of, deployment_of, query, summary
 
 GAUGE = 2
 TOTAL = "SELECT node, sum(mm) FROM rain GROUP BY node HAVING sum(mm) > 400"
@@ -200,10 +199,48 @@ def test_a_station_that_was_null_at_the_raising_is_not_excused_once_the_flood_re
     assert story(mesh.run_to(1_700)) == ["raised", "unknown"]
 
 
-@known_issue("brief-measure-clears-a-flood")
-def test_nor_is_one_that_measured_the_flood_for_a_while():
-    mesh = with_nullable_rain("SELECT node, mm FROM rain WHERE mm > 5", "TUMBLING (SIZE 30 SECONDS)")
-    mesh.measure(at=[4], rain=9)
+@pytest.mark.parametrize("fault", [None, "cut off", "restart"])
+@pytest.mark.parametrize(
+    "select, rain",
+    [
+        ("SELECT node, mm FROM rain WHERE mm > 5", 9),
+        ("SELECT node, mm FROM rain WHERE mm > 5", 1),
+        ("SELECT node FROM rain WHERE mm > 5 GROUP BY node HAVING sum(mm) > 20", 9),
+    ],
+    ids=["readings", "drizzle", "totals"],
+)
+def test_nor_is_one_that_measured_for_a_while(select, rain, fault):
+    mesh = with_nullable_rain(select, "TUMBLING (SIZE 30 SECONDS)")
+    if fault == "cut off":
+        mesh.fault("partition", 4, for_s=200)
+    mesh.measure(at=[4], rain=rain)
     mesh.run_to(1_400).measure(at=[4], rain=NULL)
+    if fault == "restart":
+        mesh.run_to(1_500).fault("crash", 0, for_s=10)
     mesh.run_to(1_600).measure(at=[GAUGE], rain=0)
-    promised("cleared" not in (told := story(mesh.run_to(1_800))), told)
+    assert story(mesh.run_to(1_800)) == ["raised", "unknown"]
+    mesh.measure(at=[4], rain=0)
+    assert story(mesh.run_to(1_900))[-1] == "cleared"
+
+
+def test_a_measure_in_one_flood_does_not_count_in_the_next():
+    mesh = with_nullable_rain("SELECT node, mm FROM rain WHERE mm > 5", "TUMBLING (SIZE 30 SECONDS)")
+    mesh.measure(rain=0)
+    mesh.run_to(1_400).measure(at=[4], rain=NULL)
+    mesh.run_to(1_500).measure(at=[GAUGE], rain=9)
+    mesh.run_to(1_600).measure(at=[GAUGE], rain=0)
+    assert story(mesh.run_to(1_700)) == ["raised", "cleared"] * 2
+
+
+def test_a_probe_that_lacks_a_column_has_not_measured_it_by_being_dormant():
+    deployment = deployment_of("base", "relay", "rain soil soil", seconds=3_600)
+    tables = dict(deployment.settings.tables)
+    tables["soil"] = replace(tables["soil"], columns=(replace(tables["soil"].columns[0], nullable=True),))
+    mesh = Mesh(replace(deployment, settings=replace(deployment.settings, tables=tables)))
+    mesh.running(query("wet"), strategy="path").measure(**STORM)
+    mesh.measure(at=[4], soil=NULL)
+    mesh.run_to(400).base.alarms.set_rule(400_000, "wet", Rule(clear_after=45))
+    mesh.run_to(500).measure(rain=0)
+    mesh.run_to(1_700).measure(rain=9)
+    mesh.run_to(1_900).measure(at=[3], soil=40)
+    assert story(mesh.run_to(3_400)) == ["raised", "cleared"]

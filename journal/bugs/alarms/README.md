@@ -102,3 +102,4 @@
 | [own-overflow-loses-a-digest](own-overflow-loses-a-digest.md) | A digest was cut short, or never got through, if Apprise had its own way with long messages | None. |
 | [restart-puts-off-a-dead-sensor](restart-puts-off-a-dead-sensor.md) | A restart put off the alarm of a slow dead sensor, or cleared it | A revived sensor that is dormant may be cleared one hourly word later. |
 | [retired-partner-clears-a-ratio](retired-partner-clears-a-ratio.md) | Retiring or moving the gauge that a place is compared with gave the all-clear | Under such a query, a stranger's loss can keep a place unknown until it matches again. |
+| [brief-measure-clears-a-flood](brief-measure-clears-a-flood.md) | A station that measured only a part of a flood was excused | A write for each window, while a station that was NULL in an alarm measures. |

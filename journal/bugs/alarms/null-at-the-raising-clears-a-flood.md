@@ -10,4 +10,4 @@
 
 **Test.** `tests/stories/test_lapses.py`: `test_a_station_that_was_null_at_the_raising_is_not_excused_once_the_flood_rests_on_it`.
 
-**Cost.** None. A station that measured only between those two windows is still excused (`brief-measure-clears-a-flood`). To ask about every window between was not tried.
+**Cost.** None. A station that measured only between those two windows was still excused, [until the next fix](brief-measure-clears-a-flood.md).

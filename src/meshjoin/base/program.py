@@ -116,9 +116,7 @@ class Base:
             known = self._plans.read(deployment, store.table_versions())
         self.catalog = Catalog(deployment, store, known)
         self._workers: Workers = OnThreads() if durable else AtOnce()
-        self.alarms = Alarms(
-            deployment, store, self.catalog, self._key, now_ms, lambda: self.windows.dossier.ledger
-        )
+        self.alarms = Alarms(deployment, store, self.catalog, self._key, now_ms, lambda: self.windows.dossier)
         self._publisher = publisher = Publisher(store, self.catalog, self._workers, self.alarms)
         self.windows = Windows(
             workload, store, self.catalog, publisher, now_ms, self._has_standby, reloads, self.turn

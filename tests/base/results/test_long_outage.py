@@ -78,7 +78,7 @@ def test_an_alarm_does_not_go_through_all_its_places_again_for_each_blank_window
     by_node = summary("wet", "SELECT node, sum(mm) AS mm FROM rain GROUP BY node")
     base = back_after(tmp_path, 24 * HOUR_MS, by_node, columns=["rain rain rain"])
     base.windows._publisher._alarms = alarms = Alarms(
-        base.deployment, base.store, base.catalog, bytes(16), 0, lambda: base.windows.dossier.ledger
+        base.deployment, base.store, base.catalog, bytes(16), 0, lambda: base.windows.dossier
     )
     alarms.set_rule(0, "wet", Rule(place=("node",)))
     base.windows.open_ended(base.now_ms, base.now_ms, standing := base.standing())
@@ -154,7 +154,7 @@ def test_an_alarm_comes_to_the_present_long_before_the_other_queries(tmp_path, l
     others = [query(f"other{number}") for number in range(9)]
     base = back_after(tmp_path, 24 * HOUR_MS, *others, FLASH_FLOOD)
     base.windows._publisher._alarms = alarms = Alarms(
-        base.deployment, base.store, base.catalog, bytes(16), 0, lambda: base.windows.dossier.ledger
+        base.deployment, base.store, base.catalog, bytes(16), 0, lambda: base.windows.dossier
     )
     alarms.set_rule(0, "flash_flood", Rule())
     base.windows.open_ended(base.now_ms, base.now_ms, standing := base.standing())

@@ -24,6 +24,7 @@ from meshjoin.alarms.timeline import Timeline
 from meshjoin.base.alarms.changes import Allowance, Comparison
 from meshjoin.base.alarms.equipment import DEAD_SENSOR, Equipment
 from meshjoin.base.alarms.lapses import skipped_in_flood, turned_null, with_lapses
+from meshjoin.base.alarms.measures import Measure, note_measured
 from meshjoin.base.alarms.places import (
     NARROWED,
     UNWATCHED,
@@ -38,7 +39,7 @@ from meshjoin.base.alarms.places import (
 )
 from meshjoin.base.catalog import Catalog, Entry, NoSuchQuery
 from meshjoin.base.catalog.handover import last_needed_ms, overlap_from_ms
-from meshjoin.base.evidence.ledger import Ledger
+from meshjoin.base.evidence.dossier import Dossier
 from meshjoin.base.overview import Overview
 from meshjoin.base.results.answers import Rows
 from meshjoin.deployment import Deployment
@@ -66,9 +67,9 @@ class Alarms:
         catalog: Catalog,
         key: bytes,
         now_ms: int,
-        ledger: Callable[[], Ledger],
+        dossier: Callable[[], Dossier],
     ) -> None:
-        self._ledger = ledger
+        self._dossier = dossier
         self._store, self._catalog, self._register = store, catalog, Register(store)
         self.exercises = Exercises(store)
         self._equipment = Equipment(deployment, store, self._register, self.exercises, now_ms)
@@ -321,9 +322,10 @@ class Alarms:
         if not before or before[:2] != (before_ms, report.query_id):
             before = timeline.get(-1)
         finding = self._last_judged[name] = with_lapses(
-            finding, entry, report, self._ledger(), earlier, before
+            finding, entry, report, self._dossier().ledger, earlier, before
         )
-        why_blind = self._blindness(entry, sighting, alarms, span, is_exercise, finding)
+        measured_ms = note_measured(self._store, self._dossier(), entry, report, finding, bool(alarms))
+        why_blind = self._blindness(entry, sighting, alarms, span, is_exercise, finding, measured_ms)
         traced, doubts = sighting.doubts(report, finding.lapsed, alarms, why_blind)
         is_running = any(each.record.name == name for each in self._catalog.running)
         known, _ = self._rules.get(name, (None, 0))
@@ -336,7 +338,9 @@ class Alarms:
                 text = self._catalog.entry(seen.query_id)
                 its = text.query.windows.first_ending_from(seen.end_ms), seen.end_ms
                 dry = self._dry(rule, text := text.with_leavers(its[0]))
-                why_blind = self._blindness(text, dry, alarms, its, self.exercises.touch(*its), seen)
+                why_blind = self._blindness(
+                    text, dry, alarms, its, self.exercises.touch(*its), seen, measured_ms
+                )
                 views[seen[:2]] = partial(dry.unwatched, why_blind=why_blind)
             return views[seen[:2]]([place]).get(place)
 
@@ -355,6 +359,7 @@ class Alarms:
         span: tuple[int, int],
         is_exercise: bool,
         finding: Finding,
+        measured_ms: Mapping[Measure, int],
     ) -> Callable[[Place, bool], str | None]:
         """As `Sighting.doubts` takes it."""
         name = entry.record.name
@@ -374,7 +379,7 @@ class Alarms:
             found = self._store.read(lambda db: records.findings(db, name, rule, past, ">", (end_ms, -1), 1))
             return found[0] if found else finding if end_ms > span[0] else None
 
-        nulled_since = cache(partial(turned_null, entry.deployment, finding, first_from))
+        nulled_since = cache(partial(turned_null, entry.deployment, finding, first_from, measured_ms))
 
         def why_unmatchable(place: Place, alarm: Alarm, first: int | None) -> str | None:
             """A real match is proof for its own text, unless a node that was leaving had a part in it."""

@@ -9,6 +9,7 @@ from functools import cache, partial
 
 from meshjoin.alarms.findings import Finding
 from meshjoin.alarms.model import Alarm
+from meshjoin.base.alarms import measures
 from meshjoin.base.catalog import Entry
 from meshjoin.base.evidence.ledger import Ledger
 from meshjoin.deployment import Deployment, Station, Values
@@ -45,14 +46,15 @@ def with_lapses(
 
 
 def turned_null(
-    deployment: Deployment, finding: Finding, first_from: Callable[[int], Finding | None], since_ms: int
+    deployment: Deployment,
+    finding: Finding,
+    first_from: Callable[[int], Finding | None],
+    measured_ms: Mapping[measures.Measure, int],
+    since_ms: int,
 ) -> set[int]:
-    """A spot that lacked the column all through the window that raised an alarm had no part in it. Nor had
-    a spot that got its first station later, and lacked the column from the start."""
-
-    def spot_of(node: int) -> tuple[object, ...]:
-        station = deployment.stations[deployment.index_of[node]] if node in deployment.index_of else None
-        return (station.kind, station.x, station.y) if station else (node,)
+    """A spot that lacked the column all through the window that raised an alarm, and has had no value since,
+    had no part in it. Nor had a spot that got its first station later, and has never had a value."""
+    spot_of = partial(measures.spot_of, deployment)
 
     @cache
     def lacked(end_ms: int) -> set[tuple[object, ...]]:
@@ -61,6 +63,8 @@ def turned_null(
 
     def is_excused(node: int, column: Sequence[int]) -> bool:
         spot, added_ms = spot_of(node), deployment.fleet.added_ms[node]
+        if measured_ms.get((*spot, *column), 0) >= since_ms:
+            return False
         if added_ms >= since_ms:
             added_ms = min(ms for each, ms in deployment.fleet.added_ms.items() if spot_of(each) == spot)
         return (spot, *column) in lacked(max(since_ms, added_ms + 1))

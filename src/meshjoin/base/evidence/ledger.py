@@ -160,7 +160,7 @@ class Ledger:
         if bisect_left(times := self._times[station], start_ms) == bisect_left(times, end_ms):
             return
         for from_ms, until_ms, _ in self._whole(station, start_ms, end_ms, column):
-            taken = self._valued_ms(station, from_ms, until_ms, column)
+            taken = self.valued_ms(station, from_ms, until_ms, column)
             edges_ms = np.concatenate([[from_ms - 1], taken, [until_ms]]).astype(np.int64)
             long = np.flatnonzero(np.diff(edges_ms) > least_ms).tolist()
             for at in sorted({0, *long, len(taken)}) if len(taken) else ():
@@ -176,7 +176,7 @@ class Ledger:
         found: Lapses = ()
         for from_ms, until_ms, _ in self._whole(station, start_ms, end_ms, column):
             if until_ms - from_ms >= least_ms:
-                taken = self._valued_ms(station, from_ms, until_ms, column)
+                taken = self.valued_ms(station, from_ms, until_ms, column)
                 found += lapses_among(taken, from_ms, until_ms, least_ms, column)
         return found
 
@@ -237,7 +237,7 @@ class Ledger:
             if not each.lost and (not each.unseen or each.unseen[column][1] == null)
         )
 
-    def _valued_ms(self, station: int, start_ms: int, end_ms: int, column: int) -> np.ndarray:
+    def valued_ms(self, station: int, start_ms: int, end_ms: int, column: int) -> np.ndarray:
         """The times of its readings in that span, or of those with a value in that column."""
         times, width = self._times[station], self.width
         first, last = bisect_left(times, start_ms), bisect_left(times, end_ms)
