@@ -83,9 +83,10 @@ def titled(title, *minutes):
     [
         toa5("Mill", 0, 1) + toa5("Weir", 2, 3),
         f"Logger,4417\ntime,mm\n{lines(0, 1)}Logger,4418\ntime,mm\n{lines(2, 3)}",
+        f"Mill,4471\ntime,mm\n{lines(0, 1)}Weir,4472\ntime,mm\n{lines(2, 3)}",
         *(titled("UTC offset,+1", 0, 1) + titled(f"UTC offset,{to}", 2, 3) for to in ("+2", "+02:00", "0")),
     ],
-    ids=["TOA5", "serial number", "offset", "offset with a colon", "no offset"],
+    ids=["TOA5", "serial number", "name first", "offset", "offset with a colon", "no offset"],
 )
 def test_a_second_title_is_no_bad_line_for_having_a_number(tmp_path, text):
     with pytest.raises(ScenarioError, match="this title differs"):
@@ -97,9 +98,10 @@ def test_a_second_title_is_no_bad_line_for_having_a_number(tmp_path, text):
     [
         toa5("Mill", 0, 1) + toa5("Mill", 2, 3),
         f"Logger,4417\ntime,mm\n{lines(0, 1)}Total,10\nLogger,4417\ntime,mm\n{lines(2, 3)}",
+        f"Mill,4471\ntime,mm\n{lines(0, 1)}time,mm\n{lines(2, 3)}",
         titled("Mill", 0, 1) + "Mill,,5\n" + titled("Mill", 2, 3),
     ],
-    ids=["the same title", "a total", "a station that is its title"],
+    ids=["the same title", "a total", "no title", "a station that is its title"],
 )
 def test_but_other_lines_with_numbers_may_be_left_out(tmp_path, text):
     assert len(times(mill(tmp_path, text, skip_bad_lines=True))) == 4

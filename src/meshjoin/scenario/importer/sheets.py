@@ -275,6 +275,9 @@ def _require_one_head(sheet: Sheet, key: str, is_followed: bool, has_zone: bool)
     above = [row for row in csv.reader(sheet.above.splitlines(), delimiter=sheet.separator) if row]
     titles = {label: row for row in above if (label := _folded(row)[0].strip())}
     is_title = _beginning_with(sheet, titles) & ~sheet.columns[place].matching(_DATE_OR_CLOCK)
+    if is_followed and above:  # then the last lines stand where the next title would
+        is_dated = np.logical_or.reduce([cells.matching(_DATE_OR_CLOCK) for cells in sheet.columns])
+        is_title[-len(above) :] |= ~is_dated[-len(above) :]
     is_reading = sheet.columns[place].matching(_NUMBER_OR_DATE) & ~is_title
     has_number = np.logical_or.reduce([cells.matching(_NUMBER) for cells in sheet.columns]) & ~is_title
     may_head = np.logical_or.reduce([cells.matching(_IN_A_HEADER) for cells in sheet.columns])
