@@ -91,6 +91,7 @@
 | [at-once-forgets-stored-readings](at-once-forgets-stored-readings.md) | A query that began at once left out readings that the base had stored | One more read of the store for each load. |
 | [union-hides-an-open-order](union-hides-an-open-order.md) | A `UNION` hid an order that left ties | Those texts are refused. |
 | [set-operations-hide-ties](set-operations-hide-ties.md) | A set operation or a column's number hid a tie, which the strategy then broke | Those texts are refused. The base joins a window with a `LIMIT` once more. |
+| [conditions-hide-a-tie](conditions-hide-a-tie.md) | Conditions that exclude each other, or a star, hid a tie | An order by a replaced `ts` is refused unless that is only shifted. |
 | [settled-order-is-refused](settled-order-is-refused.md) | A row of totals, bands of one value, or `COLUMNS` was refused for a tie that cannot happen | A running query objects to a change of the fleet that would bring the tie. Rare forms are still refused. |
 | [first-time-of-a-slot-is-taken-to-tie](first-time-of-a-slot-is-taken-to-tie.md) | An order by the first time of each slot was refused | None. |
 | [with-hides-an-open-order](with-hides-an-open-order.md) | `WITH` hid an order that left ties | Those texts are refused. |

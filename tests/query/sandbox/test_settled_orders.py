@@ -4,6 +4,7 @@ from dataclasses import replace
 
 import pytest
 
+from meshjoin.deployment import Lookup
 from meshjoin.query.answers.answerer import Answerer
 from meshjoin.query.pushdown.driver import plan_query
 from tests.support.catchments import BASIN, STORM
@@ -71,6 +72,18 @@ SETTLED_AND_NOT = [
         peaks(f"{HAVING} sum(mm) > 8", f"WHERE mm < 1 {HAVING} sum(mm) <= 8"),
     ),
     (peaks(f"{HAVING} count(*) = 1", f"{HAVING} count(*) > 1"), peaks(f"{HAVING} v > 8", f"{HAVING} v <= 8")),
+    (
+        "SELECT * REPLACE (ts - 1000 AS ts) FROM rain ORDER BY node, ts",
+        "SELECT * REPLACE (ts // 30000 AS ts) FROM rain ORDER BY node, ts",
+    ),
+    (
+        "SELECT mm FROM (SELECT node, ts, mm FROM rain) ORDER BY COLUMNS('(?i)NODE|ts')",
+        "SELECT mm FROM rain ORDER BY COLUMNS('NODE|ts')",
+    ),
+    (
+        "SELECT COLUMNS('Rain|node|ts|mm') FROM (SELECT node, x AS Rain, ts, mm FROM rain) ORDER BY 1, 3",
+        "SELECT COLUMNS('rain|node|ts|mm') FROM (SELECT node, x AS Rain, ts, mm FROM rain) ORDER BY 1, 3",
+    ),
     (of_totals("total > 8", "total <= 8"), of_totals("total > 8", "total > 9")),
     ("SELECT COLUMNS('node|ts|mm') FROM rain ORDER BY 1, 2", "SELECT COLUMNS('mm|ts') FROM rain ORDER BY 1"),
     (
@@ -126,6 +139,35 @@ def test_only_the_empty_cell_of_a_gauge_ties_with_it(node, is_tied):
     basin = replace(BASIN, stations=tuple(stations))
     answerer = Answerer(plan_query(summary("q", f"{with_total('NULL')} LIMIT 2"), basin), basin)
     assert bool(answerer.open_tie()) == is_tied
+
+
+LEVELS = Lookup(("catchment", "grade", "most"), tuple((c, *g) for c in (1, 2) for g in (("a", 2), ("b", 8))))
+ABOVE = "EXISTS (SELECT 1 FROM levels t WHERE t.catchment = r.catchment AND r.mm > t.most)"
+GRADED = "JOIN levels t ON t.catchment = r.catchment WHERE t.grade = '{0}' AND r.mm > t.most"
+
+
+@pytest.mark.parametrize(
+    ("part", "choices", "order"),
+    [
+        ("SELECT r.node, r.ts, '{0}' FROM rain r " + GRADED, "ab", "1, 2"),
+        ("SELECT r.node, '{0}' FROM rain r " + GRADED + " GROUP BY 1", "ab", "1"),
+        (
+            "SELECT r.node, '{0}' FROM (FROM rain WHERE mm > 1) r WHERE {0} " + ABOVE + " GROUP BY 1",
+            ("", "NOT"),
+            "1",
+        ),
+        (
+            "SELECT node, '{0}' FROM (SELECT node, rank() OVER (ORDER BY mm) AS n FROM rain) WHERE n {0} 3",
+            "<>",
+            "1",
+        ),
+    ],
+    ids=["two rows of a table", "and groups", "a subquery", "ranks"],
+)
+def test_conditions_that_exclude_each_other_keep_no_keys_apart_that_have_rows_of_both(part, choices, order):
+    basin = replace(BASIN, lookups={"levels": LEVELS})
+    sql = summary("q", f"{' UNION ALL '.join(map(part.format, choices))} ORDER BY {order} LIMIT 4")
+    assert Answerer(plan_query(sql, basin), basin).open_tie()
 
 
 @known_issue("settled-order-is-refused")

@@ -50,6 +50,7 @@ class Schema:
     columns: Mapping[str, Sequence[str]]
     never_null: Mapping[str, Collection[str]]  # of each sensor table
     cells: Callable[[str, str], frozenset[Value] | None]  # of a table's static column
+    spellings: Collection[str]  # of the columns' names, in their own case
 
 
 class _Source(NamedTuple):
@@ -128,6 +129,11 @@ class Layout:
         """Whether FROM is known to have that column."""
         return any(name in source.names for source in self._sources or ())
 
+    def origin_of(self, item: Node) -> Origin:
+        """Of a column of FROM, if that has only one kind of row."""
+        row, *others = [*self._rows()] or [[]]
+        return self._origin(item, row) if column_name(item) and not others else UNKNOWN
+
     @cached_property
     def _sources(self) -> list[_Source] | None:
         sources = [self._source(table) for table in _tables(self.query.get("from_table", {}))]
@@ -156,7 +162,7 @@ class Layout:
         return Origin(table, column, is_null=is_null, cells=cells)
 
     def written_out(self, item: Node) -> list[Node] | None:
-        return written_out(item, self._paths)
+        return written_out(item, self._paths, self._schema.spellings)
 
     def _paths(self, table: str) -> list[Path]:
         """What the star of that table stands for, or a bare one. Empty if that cannot be told."""

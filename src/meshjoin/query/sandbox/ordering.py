@@ -17,20 +17,22 @@ import pyarrow as pa
 
 from meshjoin.query.model import fold_case
 from meshjoin.query.sandbox.calls import is_row_wise
-from meshjoin.query.sandbox.conditions import Condition
+from meshjoin.query.sandbox.exclusion import Choice
 from meshjoin.query.sandbox.joined import Opaque, StaticTable
 from meshjoin.query.sandbox.layout import UNNAMED, Layout, Schema, place_of
-from meshjoin.query.sandbox.pairings import Joined, Pairing, star_table
+from meshjoin.query.sandbox.pairings import Joined, Pairing, shifted, star_table
 from meshjoin.query.sandbox.set_operations import Part, Places, SetOperation
 from meshjoin.query.sandbox.tree import (
     Node,
     Refusal,
+    alias_given,
     children,
     column_name,
     column_of,
     function_name,
     is_column,
     is_unnest,
+    joins_in,
     keeps_one_row,
     shape_of,
     walk,
@@ -43,6 +45,7 @@ _ORDERED_AGGREGATES = {
 _NEVER_ORDERED = {"json_group_array", "json_group_object", "json_group_structure", "variant_group_array"}
 _ORDERED_WINDOWS = {"row_number", "ntile", "lag", "lead", "first_value", "last_value", "nth_value", "fill"}
 _ORDER_BY_ALL = {"class": "STAR", "type": "STAR", "columns": True}
+_PLAIN_JOINS = ("INNER", "REGULAR"), ("LEFT", "REGULAR")
 _NO_KEY, _ANY_COLUMN = {"class": "CONSTANT"}, {"class": "POSITIONAL_REFERENCE"}
 
 
@@ -69,7 +72,8 @@ def check_ordering(query: Node, columns: Columns, schema: Schema | None = None) 
     defined = {fold_case(common["key"]): common["value"] for common in commons}
     has_join = any("ref_type" in part or "subquery_type" in part for part in walk(query))
     columns = replace(columns, has_join=has_join, met={})
-    whole = schema and Layout(query, schema, defined, {})
+    aliases = {part["alias"] for part in walk(query) if "alias" in part}
+    whole = schema and Layout(query, replace(schema, spellings={*schema.spellings, *aliases}), defined, {})
     for node in walk(query):
         if "cte_map" in node:
             block = _rows_of(whole.of(node), columns) if whole else Block(node, columns)
@@ -220,48 +224,23 @@ class Block:
         return self._fixes_items([items[at] for at in keys if at < len(items)], [items[at] for at in values])
 
     def excludes(self, other: Part, keys: list[tuple[int, int]]) -> bool:
-        """Both must choose among the same rows or groups, by something that the keys fix."""
-        if not (isinstance(other, Block) and self._layout and other._layout and self._items and other._items):
-            return False
-        mine, its = self._query, other._query
-        if self._from != other._from or any(len(each.get("group_sets", ())) > 1 for each in (mine, its)):
-            return False
-        named = [{_alias(item): shape_of(item) for item in each._items} for each in (self, other)]
-        unlike = {name for name in {*named[0], *named[1]} - {""} if named[0].get(name) != named[1].get(name)}
-        unread = {name for name in unlike if not self._layout.reads(name)}
-        pairs = [
-            (self._items[one], other._items[at])
-            for one, at in keys
-            if one < len(self._items) and at < len(other._items)
-        ]
-        shared = [key for key, same in pairs if shape_of(key) == shape_of(same) and not _uses([key], unread)]
-        of_rows = [key for key in shared if column_name(key) and self._layout.reads(column_name(key))]
-        if any(
-            not _uses(subject, unread) and self._unfiltered.settles(of_rows, subject, before_grouping=True)
-            for subject in self._layout.where.conflicts_with(other._layout.where)
-        ):
-            return True
-        groups, its_groups = (
-            shape_of([each._query.get("where_clause"), each.groups]) for each in (self, other)
-        )
-        return (
-            bool(self.groups)
-            and groups == its_groups
-            and any(
-                not _uses(subject, unlike) and self.settles(shared, subject)
-                for subject in Condition(mine.get("having")).conflicts_with(Condition(its.get("having")))
-            )
-        )
+        its = other._choice if isinstance(other, Block) else None
+        return bool(self._choice and its and self._choice.excludes(its, keys))
 
     @cached_property
-    def _from(self) -> object:
-        """Equal for two that read the same rows under the same names."""
-        parts = {key: self._query.get(key, {}) for key in ("from_table", "cte_map")}
-        return shape_of(parts), [_alias(part) for part in walk(parts)]
-
-    @cached_property
-    def _unfiltered(self) -> "Block":
-        return Block({**self._query, "where_clause": None}, self._columns, self._layout)
+    def _choice(self) -> Choice | None:
+        if not self._layout:
+            return None
+        source, columns = self._query.get("from_table", {}), self._columns
+        inner = self._joined(source) if source.get("type") in ("BASE_TABLE", "SUBQUERY") else None
+        others = self._pairing.others
+        tables = {alias: StaticTable(t.table) for alias, t in others.items() if isinstance(t, StaticTable)}
+        is_plain = all((j["join_type"], j["ref_type"]) in _PLAIN_JOINS for j in joins_in(source))
+        lookups = None
+        if is_plain and len(self._pairing.measured) == 1 and len(tables) == len(others):
+            lookups = Pairing({**self._query, "where_clause": None}, self._pairing.measured, tables, {"node"})
+        choice = inner._choice if isinstance(inner, Block) else None
+        return Choice(self._layout, self.groups, columns.measured, choice, lookups)
 
     def _fixes_items(self, keys: list[Node], items: list[Node]) -> bool:
         modifiers = {modifier["type"]: modifier for modifier in self._query.get("modifiers", [])}
@@ -309,7 +288,7 @@ class Block:
         if name.startswith(UNNAMED) and self._layout:
             shown = zip(self._layout.names or (), self._layout.items or (), strict=True)
             return [item for own, item in shown if own == name]
-        named = [each for each in self.outputs if name in ("", _alias(each) or column_name(each))]
+        named = [each for each in self.outputs if name in ("", alias_given(each) or column_name(each))]
         stars = [each for each in self.outputs if each.get("class") == "STAR"]
         starred = [{**column, "column_names": [*star_table(each), name]} for each in stars]
         return [*named, *starred][:1] if name else named
@@ -320,10 +299,12 @@ class Block:
             items = self._layout.items or [*takewhile(lambda each: each["class"] != "STAR", self.outputs)]
             return items[place] if 0 <= place < len(items) else _NO_KEY
         for number, output in enumerate(self.outputs, start=1):
-            is_alias = len(key.get("column_names", [])) == 1 and column_name(key) == _alias(output)
+            is_alias = len(key.get("column_names", [])) == 1 and column_name(key) == alias_given(output)
             if is_alias or key.get("literal", {}).get("text") == str(number):
                 return output
-        return key
+        name = column_name(key) if len(key.get("column_names", [])) == 1 else None
+        starred = (item for item in self._items if alias_given(item) == name)  # as by REPLACE
+        return next((item for item in starred if column_name(shifted(item)) != name), key)
 
     def _read(self, key: Node, is_group: bool = False) -> Node:
         """In GROUP BY and OVER, `#2` is a column of FROM, and those come before aliases."""
@@ -390,14 +371,6 @@ def own_parts(node: Node) -> Iterator[Node]:
 
 def keys_of(orders: list[Node]) -> list[Node]:
     return [order["expression"] for order in orders]
-
-
-def _uses(expressions: list[Node], names: Collection[str]) -> bool:
-    return any(column_name(part) in names for each in expressions for part in walk(each))
-
-
-def _alias(output: Node) -> str:
-    return fold_case(output.get("alias", ""))
 
 
 def _has_aggregate(node: Node) -> bool:

@@ -93,7 +93,7 @@ class Pairing:
             [self.select.get("where_clause"), *(join.get("condition") for join in joins)]
         ):
             for own, equal in (sides, sides[::-1]):
-                if column_name(own := _shifted(own)) and alias in self._owners(own, with_static=True):
+                if column_name(own := shifted(own)) and alias in self._owners(own, with_static=True):
                     columns = [part for part in walk(equal) if is_column(part)]
                     owners = [(t, column_name(c)) for c in columns for t in self._owners(c, with_static=True)]
                     yield column_name(own), owners
@@ -146,7 +146,7 @@ def _binds(join: Node, alias: str) -> bool:
     )
 
 
-def _shifted(side: Node) -> Node:
+def shifted(side: Node) -> Node:
     """The column of which it is a sum with constants, as in `ts - 10000`, or else itself."""
     columns = [part for part in walk(side) if is_column(part)]
     is_sum = all(function_name(part) in ("", "+", "-") for part in walk(side))

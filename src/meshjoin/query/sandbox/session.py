@@ -185,7 +185,9 @@ class Sandbox:
             for name, table in self._sensors.items()
         }
         names = {table: [name for name, _ in some] for table, some in columns.items()}
-        return Schema(names, never_null, cache(partial(cells_of, self._sensors, self._static)))
+        spellings = {name for table in self._static.values() for name in table.column_names}
+        spellings |= {column.name for table in self._sensors.values() for column in table.columns}
+        return Schema(names, never_null, cache(partial(cells_of, self._sensors, self._static)), spellings)
 
     def bad_cast_in(self, prepared: Prepared, statement: str) -> QueryError | None:
         """Earlier versions admitted those too. A plan that is too large to read is let through."""

@@ -1,9 +1,6 @@
-"""Writes out `*` and `COLUMNS(...)`, with their EXCLUDE, REPLACE and RENAME, as DuckDB's binder would.
+"""Writes out `*` and `COLUMNS(...)`, with their EXCLUDE, REPLACE and RENAME, as DuckDB's binder would."""
 
-Names are known only in lower case, so a pattern is matched whatever the case.
-"""
-
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -24,14 +21,18 @@ Path = tuple[str, ...]
 """A column's name, perhaps after its table's."""
 
 
-def written_out(item: Node, paths_of: Callable[[str], Sequence[Path]]) -> list[Node] | None:
-    """None if that cannot be told. `paths_of` gives the columns of one table, or of "" for all."""
+def written_out(
+    item: Node, paths_of: Callable[[str], Sequence[Path]], spellings: Collection[str]
+) -> list[Node] | None:
+    """None if that cannot be told. `paths_of` gives the columns of one table, or of "" for all.
+
+    Those are in lower case. A pattern heeds case, so it is held against their `spellings`."""
     stars = [item] if item["class"] == "STAR" else list(_columns_in(item))
     if is_unnest(item) or any(shape_of(star) != shape_of(stars[0]) for star in stars):
         return None
     if not stars:
         return [item]
-    columns = _columns_of(stars[0], paths_of(fold_case(stars[0].get("relation_name", ""))))
+    columns = _columns_of(stars[0], paths_of(fold_case(stars[0].get("relation_name", ""))), spellings)
     if not columns or any(map(is_unnest, columns)) or "\\" in item.get("alias", "").replace("\\0", ""):
         return None
     items = []
@@ -52,14 +53,14 @@ def _columns_in(node: Node) -> Iterator[Node]:
             yield from _columns_in(child)
 
 
-def _columns_of(star: Node, paths: Sequence[Path]) -> list[Node] | None:
+def _columns_of(star: Node, paths: Sequence[Path], spellings: Collection[str]) -> list[Node] | None:
     left_out = [{"column": name} for name in star.get("exclude_list", ())]
     left_out += star.get("qualified_exclude_list", ())
     replaced = {fold_case(each["key"]): each["value"] for each in star.get("replace_list", ())}
     names = [path[-1] for path in paths]
     if any(names.count(name) != 1 for name in replaced):
         return None
-    if (chosen := _chosen(star["expr"], names) if "expr" in star else [True] * len(names)) is None:
+    if (chosen := _chosen(star["expr"], names, spellings) if "expr" in star else [True] * len(names)) is None:
         return None
     columns = []
     for path in (path for path, is_chosen in zip(paths, chosen, strict=True) if is_chosen):
@@ -70,14 +71,15 @@ def _columns_of(star: Node, paths: Sequence[Path]) -> list[Node] | None:
     return columns
 
 
-def _chosen(choice: Node, names: list[str]) -> list[bool] | None:
+def _chosen(choice: Node, names: list[str], spellings: Collection[str]) -> list[bool] | None:
     """By a pattern or a list. Arrow has the same RE2 as DuckDB."""
     if isinstance(pattern := constant_of(choice), str):
+        spelt = [[each for each in spellings if fold_case(each) == name] or [name] for name in names]
         try:
-            found = pc.match_substring_regex(pa.array(names, pa.string()), pattern, ignore_case=True)
+            found = [{*pc.match_substring_regex(pa.array(each), pattern).to_pylist()} for each in spelt]
         except pa.ArrowInvalid:
             return None
-        return list(found.to_pylist())
+        return [each.pop() for each in found] if all(len(each) == 1 for each in found) else None
     listed = [constant_of(each["expression"]) for each in choice.get("arguments", ())]
     if function_name(choice) != "list_value" or not all(isinstance(each, str) for each in listed):
         return None

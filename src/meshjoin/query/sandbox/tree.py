@@ -101,6 +101,10 @@ def keeps_one_row(query: Node) -> bool:
     return any(each.get("limit", {}).get("literal", {}).get("text") == "1" for each in limits)
 
 
+def alias_given(node: Node) -> str:
+    return fold_case(node.get("alias", ""))
+
+
 def alias_of(table: Node) -> str:
     return fold_case(table.get("alias") or table.get("table_name") or str(id(table)))
 
