@@ -17,6 +17,7 @@ from meshjoin.serve.callouts.cap import ATOM, CAP
 from meshjoin.serve.client import Client
 from meshjoin.serve.errors import ApiError, NotFound, Refused
 from meshjoin.serve.host import NoEmulator
+from meshjoin.serve.processes.relay import Reception
 from meshjoin.serve.users import AccessWithUsers
 from tests.support.alerts import let_couriers_look, seconds_until_quiet
 from tests.support.receivers import Alertmanager, Mailbox, Webhook
@@ -291,6 +292,19 @@ def test_the_alerts_of_a_base_with_no_emulator_are_actual(mesh, client):
     mesh.call(lambda base, _: setattr(base.alarms.exercises, "is_all", False))  # as on the wall clock
     storm(mesh, client)
     assert set(re.findall("<status>(.*?)<", mesh.http("GET", "/api/v1/cap").text)) == {"Actual"}
+
+
+def test_cap_is_not_written_in_the_bases_process_where_its_readers_would_hold_up_the_loop(
+    mesh, client, monkeypatch
+):
+    def noted(reception, passed, take=Reception._in_its_turn):
+        passed_on.append(passed.scope["path"])
+        return take(reception, passed)
+
+    passed_on, paths = [], ["cap", f"cap/{storm(mesh, client)[0].alarm}", "status"]
+    monkeypatch.setattr(Reception, "_in_its_turn", noted)
+    assert [mesh.http("GET", f"/api/v1/{path}").status_code for path in paths] == [200] * 3
+    assert passed_on == ["/api/v1/status"]
 
 
 def test_the_cap_feed_gives_an_alert_and_then_an_all_clear_that_refers_to_it(mesh, client):

@@ -9,6 +9,7 @@
 | [broker-drops-a-long-queue](broker-drops-a-long-queue.md) | A consumer that was set up as the guide said lost reports after 12 minutes away | A queue with no limit grows for a consumer that never returns. |
 | [broker-hangs-up-on-a-large-report](broker-hangs-up-on-a-large-report.md) | A broker's refusal of a large report was logged only as a disconnection | A link that breaks twice during one report is logged in the same way. |
 | [broker-refuses-reports](broker-refuses-reports.md) | Reports that the MQTT broker refused were counted as delivered | A broker that speaks only 3.1.1 gets nothing: the log says so, and the backlog grows. |
+| [cap-readers-hold-the-loop](cap-readers-hold-the-loop.md) | Readers of the CAP feed held up the base's loop | A standby writes the feed from its own copy, as it does the list of alarms. It takes an alarm of an early release for an exercise only if the emulator is on its own machine. |
 | [change-after-the-end](change-after-the-end.md) | A text that was still being planned as the run ended was confirmed, though the folder was written | None. |
 | [cli-tracebacks](cli-tracebacks.md) | Bad input to a command gave a traceback, and the exit code of a refusal | A file of SQL that is not UTF-8 is refused, where its text used to be changed in silence. |
 | [columns-known-by-name](columns-known-by-name.md) | Times and places of rows were guessed from the names of columns | A `node` or `ts` that comes out of `COLUMNS(...)`, a PIVOT, a recursive query or a subquery's arithmetic no longer gets a place or a time. |

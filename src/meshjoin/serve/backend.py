@@ -199,6 +199,10 @@ class Backend:
         """Whether the number may be from before a wipe or a restored backup."""
         return report < self.ask("first number").result()
 
+    def is_real(self) -> bool:
+        """Whether the base has no emulator. To look at the host's would pass the whole request on."""
+        return self.ask("is real").result()
+
     def emulated(self) -> schemas.Emulated:
         faults, peaks_bytes = self._statuses.get("emulator", self.host.emulator.observe)
         memory = [{"node": node, "peak_ram_bytes": peak} for node, peak in peaks_bytes.items()]

@@ -23,7 +23,7 @@ from meshjoin.serve.board import Board
 from meshjoin.serve.broker import Broker
 from meshjoin.serve.callouts.dispatcher import dispatch
 from meshjoin.serve.connections import Https, listen
-from meshjoin.serve.host import Host
+from meshjoin.serve.host import Host, NoEmulator
 from meshjoin.serve.logs import Audit, log, log_to, rotate_log
 from meshjoin.serve.metrics import Metrics
 from meshjoin.serve.mqtt import Publisher
@@ -79,6 +79,11 @@ def serve(
             return recent.get(None, lambda: host.call(lambda base, _: base.store.first_number))
         return host.now_ms * NUMBERS_PER_MS  # the active base started no later
 
+    def is_real() -> bool:
+        with suppress(NoEmulator):
+            return not host.emulator
+        return True
+
     with listen(take_port(access.host, access.port)) as listener:
         listeners = [listener, https.listener] if https else [listener]
         supervisor = Supervisor(backend, listeners, in_a_process if processes else in_this_process)
@@ -88,6 +93,7 @@ def serve(
             "request": reception.take,
             "vouch": lambda *seen: in_a_thread(partial(vouch, path, *seen)),
             "first number": lambda: in_a_thread(first_number),
+            "is real": lambda: in_a_thread(is_real),
             "time": lambda: host.now_ms,
             "lack": lambda lack: in_a_thread(partial(host.call, lack)),
         }

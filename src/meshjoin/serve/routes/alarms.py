@@ -18,7 +18,6 @@ from meshjoin.serve.answer_columns import AnswerColumns, columns_of
 from meshjoin.serve.backend import Backend, text
 from meshjoin.serve.board import Board
 from meshjoin.serve.callouts import cap
-from meshjoin.serve.host import NoEmulator
 from meshjoin.serve.removals import answer_to_removal
 from meshjoin.serve.routes.needs import OPERATOR, Served, problems
 from meshjoin.serve.routes.queries import admitted
@@ -194,7 +193,7 @@ def get_cap_feed(backend: Served) -> Response:
     alarms = [cap.messages_in(board.history(n)) for n in {*numbers, *(event.alarm.alarm for event in ended)}]
     name, now = backend.host.deployment.settings.name, backend.results.time_of(now_ms)
     assert now
-    feed = cap.feed(name, now, alarms, board.run_id, _is_real(backend))
+    feed = cap.feed(name, now, alarms, board.run_id, backend.is_real())
     return Response(cap.as_xml(feed), media_type=cap.ATOM_TYPE)
 
 
@@ -205,7 +204,7 @@ def get_cap_message(backend: Served, number: Numbered) -> Response:
     for event in board.read(records.events_between, number - 1, number):
         messages = cap.messages_in(each for each in board.history(event.alarm.alarm) if each.event <= number)
         if messages and messages[-1].event == number:
-            alert = cap.alert(messages, board.run_id, _is_real(backend))
+            alert = cap.alert(messages, board.run_id, backend.is_real())
             return Response(cap.as_xml(alert), media_type=cap.CAP_TYPE)
     raise HTTPException(404, f"there is no CAP message {number}")
 
@@ -240,10 +239,3 @@ def _with_calendar(backend: Backend) -> Board:
     if not backend.results.time_of(0):
         raise HTTPException(409, "CAP needs real times, and this scenario has no origin")
     return Board(backend.results)
-
-
-def _is_real(backend: Backend) -> bool:
-    try:
-        return not backend.host.emulator
-    except NoEmulator:
-        return True
