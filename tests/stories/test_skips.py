@@ -98,7 +98,22 @@ def test_a_sensor_that_has_always_skipped_does_not_keep_an_alarm_open_through_dr
     assert story(mesh.run_to(1_460)) == ["raised", "unknown", "cleared"]
 
 
-@known_issue("skipping-sensor-clears-a-flood")
 def test_a_sensor_that_has_always_skipped_and_skips_more_gives_no_all_clear():
     mesh = flood(TOTAL, MINUTE, [*range(20, 3_000, 60), *range(1_360, 3_000, 60)], 5)
-    promised("cleared" not in (told := story(mesh.run_to(1_700))), told)
+    mesh.run_to(1_500).fault("crash", 0, for_s=10)
+    assert story(mesh.run_to(1_800)) == ["raised", "unknown"]
+    mesh.measure(rain=0)
+    assert story(mesh.run_to(2_000))[-1] == "cleared"
+
+
+def test_one_that_skips_more_for_a_while_is_believed_again_in_drizzle():
+    mesh = flood(TOTAL, MINUTE, [*range(20, 3_000, 60), *range(1_360, 1_600, 60)], 5)
+    mesh.run_to(1_400).measure(rain=1)
+    assert story(mesh.run_to(1_760)) == ["raised", "unknown", "cleared"]
+
+
+@known_issue("skipping-sensor-clears-a-flood")
+def test_nor_does_one_that_skips_only_a_little_more():
+    skipped_s = [*range(20, 3_000, 40), *range(1_360, 3_000, 120)]
+    mesh = flood(TOTAL, "TUMBLING (SIZE 2 MINUTES)", skipped_s, 9)
+    promised("cleared" not in (told := story(mesh.run_to(1_900))), told)

@@ -103,3 +103,4 @@
 | [restart-puts-off-a-dead-sensor](restart-puts-off-a-dead-sensor.md) | A restart put off the alarm of a slow dead sensor, or cleared it | A revived sensor that is dormant may be cleared one hourly word later. |
 | [retired-partner-clears-a-ratio](retired-partner-clears-a-ratio.md) | Retiring or moving the gauge that a place is compared with gave the all-clear | Under such a query, a stranger's loss can keep a place unknown until it matches again. |
 | [brief-measure-clears-a-flood](brief-measure-clears-a-flood.md) | A station that measured only a part of a flood was excused | A write for each window, while a station that was NULL in an alarm measures. |
+| [sensor-that-skips-more-clears-a-flood](sensor-that-skips-more-clears-a-flood.md) | A sensor that had always skipped, and skipped twice as much in a flood, gave the all-clear | Such an alarm stays unknown while that lasts in the rain. |

@@ -18,4 +18,4 @@ An alarm on a total may clear up to two windows' length later. The swarm's model
 `skipping-sensor-clears-a-flood`. The first form counted every skip. But a river's flow or a drizzle is never zero, and at 2% no day is free of a skip, so such an alarm would never clear, and would hide the next flood.
 So a sensor that was skipping when the alarm was raised is believed after two windows' length. If it skips more from then on, and those samples decide the total, the alarm clears.
 And in a table with a `burst`, a sample that was due in a window's last half period may only be late, so that one window passes. The default `clear_after` covers that.
-To compare how many samples each window lacks would narrow that. It would not end it: the same number of skips can fall on the cloudbursts or between them, and no survivor can tell which.
+[Comparing how many samples each window lacks](sensor-that-skips-more-clears-a-flood.md) has narrowed that. It cannot end it: the same number of skips can fall on the cloudbursts or between them, and no survivor can tell which.

@@ -88,7 +88,7 @@ class Finding(NamedTuple):
     spanned: set[Place]  # with no match here, between two matches that were taken for one spell
     lapsed: Sequence[int] = ()  # the nodes that have a lapse in it. A new rule may come after their evidence
     nulled: Sequence[Sequence[int]] = ()  # each node that gave only NULL, how, and in which column
-    skipped: Sequence[Sequence[int]] = ()  # each node that skips, since which window, and if it is known to
+    skipped: Sequence[Sequence[int]] = ()  # each node that skips: see `base.alarms.lapses.Skipping`
     reaches_ms: int = 0  # its true end, if it is a replaced text's last, and overlaps the next text's
 
     def doubt_of(self, place: Place) -> str | None:

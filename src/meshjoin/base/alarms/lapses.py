@@ -6,6 +6,7 @@ clear. So in a long window, one counts only from twice that length. But a skip c
 
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import cache, partial
+from typing import NamedTuple
 
 from meshjoin.alarms.findings import Finding
 from meshjoin.alarms.model import Alarm
@@ -16,10 +17,31 @@ from meshjoin.deployment import Deployment, Station, Values
 from meshjoin.query.answers.adding import adds_up
 from meshjoin.query.model import fold_case
 from meshjoin.store.store import Report
-from meshjoin.wire.lapses import ALL, skip_between, skip_reach_ms
+from meshjoin.wire.lapses import ALL, skip_between, skip_reach_ms, united
 
 LAPSE_SHARE = 20  # of a window, one part in so many
+LEAST_COUNTED = 4  # windows. Fewer may have had few skips by chance
 PARTLY, WHOLLY, AS_BEFORE = range(3)  # how a column was NULL in a window. The last is of a named source
+
+
+class Skipping(NamedTuple):
+    """One source's run of windows that each have a skip, as a `Finding` holds it."""
+
+    node: int
+    since_ms: int
+    is_known: int = False  # of this window. It is not, if the source is named
+    skips: int = 0  # in this window, or 0 if they cannot be counted: a source tells only of a pane's last
+    most: int = 0  # in any window of the run, before it got worse
+    worse_ms: int = 0  # since when each window has had twice as many
+    counted: int = 0  # windows, from which `most` is taken
+
+    def followed_by(self, skips: int | None, end_ms: int) -> "Skipping":
+        if skips is None:
+            return self._replace(is_known=False, skips=0)
+        if skips >= 2 * self.most and self.counted >= LEAST_COUNTED:
+            return self._replace(is_known=True, skips=skips, worse_ms=self.worse_ms or end_ms)
+        most, counted = max(self.most, skips), self.counted + bool(skips)
+        return self._replace(is_known=True, skips=skips, most=most, worse_ms=0, counted=counted)
 
 
 def with_lapses(
@@ -33,15 +55,19 @@ def with_lapses(
     """`earlier` is of the same window, whose evidence may have gone since, and `before` of the last one."""
     named = {*report.missing, *report.no_reading}
     lapsed, nulled = _lapsed_sources(entry, report, ledger), _nulled_sources(entry, report, ledger)
-    skipping = {*_skipping_sources(entry, report, ledger)}
-    runs = {node: since_ms for node, since_ms, _ in (before.skipped if before else ())}
+    counts = dict(_skipping_sources(entry, report, ledger))
+    runs = {each[0]: Skipping(*each) for each in (before.skipped if before else ())}
     if earlier:
         lapsed.update(earlier.lapsed)
         nulled.update(tuple(each) for each in earlier.nulled if each[1] != AS_BEFORE)
-        skipping.update(node for node, _, is_known in earlier.skipped if is_known)
+        known = (Skipping(*each) for each in earlier.skipped)
+        counts |= {e.node: max(e.skips, counts.get(e.node, 0)) for e in known if e.is_known}
     if before:
         nulled.update((node, AS_BEFORE, *at) for node, how, *at in before.nulled if how and node in named)
-    skipped = [(n, runs.get(n, finding.end_ms), n in skipping) for n in sorted(skipping | named & {*runs})]
+    skipped = [
+        runs.get(n, Skipping(n, finding.end_ms)).followed_by(counts.get(n), finding.end_ms)
+        for n in sorted({*counts} | named & {*runs})
+    ]
     return finding._replace(lapsed=sorted(lapsed), nulled=sorted(nulled), skipped=skipped)
 
 
@@ -74,12 +100,13 @@ def turned_null(
 
 def skipped_in_flood(finding: Finding, start_ms: int, alarm: Alarm) -> set[int]:
     """The sources whose skips keep that alarm unknown: all, until a whole window has followed its last match.
-    After that, those that began in the flood and have had no window without one."""
+    After that, those that began in the flood, or doubled in it, and have gone on so in every window."""
     near_ms = alarm.last_match_ms + (length_ms := finding.end_ms - start_ms)
     return {
-        node
-        for node, since_ms, _ in (finding.skipped if finding.end_ms > alarm.since_ms else ())
-        if start_ms <= near_ms or alarm.since_ms < since_ms <= near_ms + length_ms
+        run.node
+        for run in (Skipping(*each) for each in finding.skipped if finding.end_ms > alarm.since_ms)
+        if start_ms <= near_ms
+        or any(alarm.since_ms < ms <= near_ms + length_ms for ms in (run.since_ms, run.worse_ms))
     }
 
 
@@ -112,8 +139,10 @@ def _length_ms(report: Report, added_ms: int) -> int:
     return (report.window_end - max(report.window_start, added_ms, 0)) // 1000 * 1000
 
 
-def _skipping_sources(entry: Entry, report: Report, ledger: Ledger) -> Iterator[int]:
-    """Those that have told of a skip, or whose readings show one, if the query adds them up."""
+def _skipping_sources(entry: Entry, report: Report, ledger: Ledger) -> Iterator[tuple[int, int]]:
+    """Those that have told of a skip, or whose readings show one, if the query adds them up.
+
+    Each with their number, if the base has all its readings."""
     deployment, names = entry.deployment, entry.answerer.deciding_names
     tables = deployment.settings.tables
     nulls = {
@@ -137,8 +166,10 @@ def _skipping_sources(entry: Entry, report: Report, ledger: Ledger) -> Iterator[
             for gap in ledger.gaps(at, from_ms, end_ms, period_ms + period_ms // 2, column)
             for skip in skip_between(*gap, tables[station.kind], partial(_adds, nulls[station.kind]))
         )
-        if ledger.told_skips(at, start_ms, end_ms) or any(skip[1] > start_ms for skip in shown):
-            yield station.node
+        skips = united(skip for skip in shown if skip[1] > start_ms)
+        if skips or ledger.told_skips(at, start_ms, end_ms):
+            count = sum(1 + (last_ms - first_ms - 1) // period_ms for first_ms, last_ms, _ in skips)
+            yield station.node, 0 if ledger.unseen(at, start_ms, end_ms) else count
 
 
 def _adds(nulls: Mapping[int, int], values: Values) -> bool:
