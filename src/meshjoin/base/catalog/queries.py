@@ -223,7 +223,7 @@ class Catalog:
     @property
     def known(self) -> dict[tuple[str, int], Query]:
         """For a later catalog of the same store."""
-        return {(each.record.sql, each.record.tables_version): each.query for each in self.owing}
+        return {(each.record.sql, each.record.tables_version): each.query for each in self.with_forebears}
 
     @property
     def installed_ms(self) -> int:
