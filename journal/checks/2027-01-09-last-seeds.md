@@ -15,7 +15,7 @@ None had a false or a repeated row. Whichever small seeds were under way at the 
 9500006 had also been stopped on `74134a38`, after over nine minutes of processor time. A slow trial may be a jammed one, so one in six may be too kind.
 
 **9500046** has a mast, patchy links, bursts and five rolling joins. 65 window ends are late, revisions take over 600 s, and some rows had not been caught up when the run ended. The windows name those sources.
-It was not traced, and counts under `late-in-large-trials`.
+It was [traced later](../bugs/lateness/trial-9500046.md), and counts under `late-in-large-trials`.
 
 **9500112** is the swarm's own mistake. It says that an alarm was not cleared. But one gauge's only reading in one of the two windows was NULL, which [keeps an alarm unknown](../../docs/alarms.md#what-raises-and-clears-one), and it cleared a window later.
 `AlarmTrial._lapsed` knows no such lapse. It was left as it is.

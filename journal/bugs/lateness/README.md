@@ -61,6 +61,7 @@
 | [trial-412](trial-412.md) | Trial 412: a flood that asked nothing kept back the one that would have asked | No flood is added, but this one is longer, and its answers have no flow control. |
 | [trial-6071](trial-6071.md) | The base took idle air for jammed, asked nobody for 40 s, and named reachable sources | In a real jam with pauses between its batches, the base now asks in those pauses. |
 | [trial-641](trial-641.md) | Trial 641: a roll call gave no verdict on a district that was really cut off |  |
+| [trial-9500046](trial-9500046.md) | Trial 9500046: fetching what was late made the next windows late | Still open. |
 | [trial-952036-odd](trial-952036-odd.md) | Odd trial 952036: a district came back by a link that it did not know, and did not speak up | None. |
 | [two-blocks-ask-a-hole-for-ever](two-blocks-ask-a-hole-for-ever.md) | A question with two blocks asked a source with a hole until its patience ran out, and called it `late` | It sends all its readings of the span. |
 | [wave-too-long-to-send](wave-too-long-to-send.md) | A relay joined batches until its wave was too long to send | A relay packs a large batch once for each child. |
