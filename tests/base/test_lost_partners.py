@@ -1,5 +1,7 @@
 """A place that no made-up flood suits gets no all-clear when a source that it may need is lost."""
 
+from dataclasses import replace
+
 import pytest
 
 from meshjoin.alarms import records
@@ -13,9 +15,10 @@ SPREAD = "SELECT x AS p FROM rain GROUP BY x HAVING max(mm) = 30 * min(mm) AND m
 NARROW = "SELECT node AS p, arg_max(ts, mm) FROM rain GROUP BY node HAVING max(mm) = 30"
 
 
-def flooded(select):
+def flooded(select, deployment=None):
     """At node 2, which stands beside node 1."""
-    mesh = Mesh(deployment_of("base", "rain rain", "rain rain", seconds=900)).running(summary("wet", select))
+    deployment = deployment or deployment_of("base", "rain rain", "rain rain", seconds=900)
+    mesh = Mesh(deployment).running(summary("wet", select))
     mesh.measure(rain=1)
     mesh.measure(at=[2], rain=30)
     mesh.base.alarms.set_rule(mesh.simulation.now_ms, "wet", Rule(place=["p"]))
@@ -31,6 +34,15 @@ def story(mesh):
 def test_a_ratio_is_not_cleared_by_the_loss_of_the_gauge_that_it_compares_with(select, how):
     mesh = flooded(select)
     change(mesh, lambda fleet: fleet.retire(1) if how == "retired" else fleet.move(1, (150, 0), {}))
+    assert story(mesh.run_to(800)) == ["raised", "unknown"]
+
+
+@pytest.mark.parametrize("select", [RATIO, SPREAD], ids=["untraced", "traced"])
+def test_nor_if_the_two_stood_on_one_spot(select):
+    deployment = deployment_of("base", "rain rain", "rain rain", seconds=900)
+    stations = [replace(s, y=deployment.stations[2].y) if s.node == 1 else s for s in deployment.stations]
+    mesh = flooded(select, replace(deployment, stations=tuple(stations)))
+    change(mesh, lambda fleet: fleet.retire(1))
     assert story(mesh.run_to(800)) == ["raised", "unknown"]
 
 

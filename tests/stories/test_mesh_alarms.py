@@ -9,7 +9,7 @@ from meshjoin.gateway import messages as g
 from meshjoin.gateway.remote import RemoteGateway
 from meshjoin.service.base_loop import BaseLoop
 from meshjoin.service.clock import WallClock
-from tests.support.mesh import FLASH_FLOOD, columns_of, deployment_of, query, summary
+from tests.support.mesh import DRY, FLASH_FLOOD, STORM, columns_of, deployment_of, query, summary
 
 GAUGE, GATEWAY = 2, 4
 
@@ -145,3 +145,11 @@ def test_a_nodes_word_that_it_has_read_lately_does_not_clear_a_sensor_that_has_d
     mesh.fault("crash", 0, for_s=10)
     assert story(mesh.run_to(2_500), "mesh.dead_sensor") == ["raised"]
     assert mesh.status()["nodes"][-1]["sensor"] == "no readings"
+
+
+def test_a_mended_sensor_is_cleared_though_its_node_sends_only_statuses():
+    mesh = columns_of("base", "relay", "rain soil", seconds=9_000).not_sampling(3, 900, 3_000)
+    mesh.running(FLASH_FLOOD).run_to(600).measure(**STORM)
+    assert story(mesh.run_to(1_500), "mesh.dead_sensor") == ["raised"]
+    mesh.measure(**DRY)
+    assert story(mesh.run_to(8_000), "mesh.dead_sensor") == ["raised", "cleared"]

@@ -112,6 +112,13 @@ def test_one_that_skips_more_for_a_while_is_believed_again_in_drizzle():
     assert story(mesh.run_to(1_760)) == ["raised", "unknown", "cleared"]
 
 
+@known_issue("skip-clears-a-run-of-readings")
+def test_nor_under_a_query_that_wants_readings_in_a_row():
+    select = """SELECT node FROM (SELECT node, mm, ts - lag(ts) OVER (PARTITION BY node ORDER BY ts) AS step
+        FROM rain) GROUP BY node HAVING max(step) < 11000 AND min(mm) > 5"""
+    promised("cleared" not in (told := story(flood(select, MINUTE, [1_520, 1_580], 6).run_to(1_700))), told)
+
+
 @known_issue("skipping-sensor-clears-a-flood")
 def test_nor_does_one_that_skips_only_a_little_more():
     skipped_s = [*range(20, 3_000, 40), *range(1_360, 3_000, 120)]

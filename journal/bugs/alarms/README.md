@@ -30,6 +30,7 @@
 | [lost-partner-clears-an-alarm](lost-partner-clears-an-alarm.md) | A self-join's alarm cleared when the place's only partner was retired | None. |
 | [mail-leaves-a-flood-unnamed](mail-leaves-a-flood-unnamed.md) | A mail that gathered three floods of one place left one unnamed | None. |
 | [mail-leaves-out-extreme-floods](mail-leaves-out-extreme-floods.md) | A mail named 19 advisories, and left out two extreme floods | None. |
+| [mended-sensor-stays-dead](mended-sensor-stays-dead.md) | The alarm of a mended sensor never cleared while its node sent only statuses | None. |
 | [missing-threshold-clears-a-flood](missing-threshold-clears-a-flood.md) | A gauge that dropped out of the table of thresholds got the all-clear | A small query after a change, while an alarm is open. |
 | [moved-gauge-takes-its-alarm-along](moved-gauge-takes-its-alarm-along.md) | A gauge that was moved took its alarm along | None. |
 | [moved-gauges-flood-is-told-at-its-new-station](moved-gauges-flood-is-told-at-its-new-station.md) | A moved gauge's late flood was told of its new station | Each worse window of that flood is another alarm. |
@@ -54,6 +55,7 @@
 | [restart-clears-lost-gateway](restart-clears-lost-gateway.md) | A restart cleared the alarm of a gateway that was still lost | An only gateway that hears nobody for a minute is now an alarm too. |
 | [restarts-keep-an-alert-firing](restarts-keep-an-alert-firing.md) | Frequent takeovers kept ended alerts firing | A commit every 10 s while an alert is younger than six minutes. |
 | [retired-stranger-keeps-alarms-open](retired-stranger-keeps-alarms-open.md) | Retiring one gauge kept other places' alarms open for good | None. A place from the far side of a `LEFT JOIN` is still guessed at, on the safe side. |
+| [retired-twin-clears-a-ratio](retired-twin-clears-a-ratio.md) | Retiring a partner that stood on the same spot gave the all-clear | To add a gauge, and later retire the old one on its spot, now counts as a loss. `fleet replace` does not. |
 | [retiring-a-gauge-gives-the-all-clear](retiring-a-gauge-gives-the-all-clear.md) | Retiring a flooded gauge gave the all-clear | Where a place's columns are no node's, one lost source keeps all those alarms open until they are withdrawn. |
 | [retried-greeting-loses-raising](retried-greeting-loses-raising.md) | A greeting that was tried again lost the alarms that had ended meanwhile | None. |
 | [retyped-place-clears-a-live-flood](retyped-place-clears-a-live-flood.md) | A change of a column's type gave the all-clear in a flood | A look-up for each cell of a place that is read from the store. |
@@ -67,6 +69,7 @@
 | [shortened-alarm-tells-a-flood-twice](shortened-alarm-tells-a-flood-twice.md) | After its windows were shortened, an alarm told one flood twice | None. |
 | [shower-after-a-late-calm-pages](shower-after-a-late-calm-pages.md) | One match after a calm that was proved late escalated the alarm | None. |
 | [since-stays-late](since-stays-late.md) | An alarm kept its late date when revisions showed that the flood had begun sooner | None. |
+| [skip-clears-a-run-of-readings](skip-clears-a-run-of-readings.md) | One skipped sample still clears an alarm that wants several readings in a row | It is open. |
 | [slow-gauges-pass-for-dead](slow-gauges-pass-for-dead.md) | Sound gauges that sample once a minute were all in alarm as dead sensors | A slow sensor that dies in mid-window may be called dead only at the next window's end. No frame changes. |
 | [slow-mail-server-gets-one-mail-for-ever](slow-mail-server-gets-one-mail-for-ever.md) | A slow receiver got one message for ever | A mail server that hangs holds its own mail for 2 minutes or more, where it was 15 s. |
 | [stale-removal-withdraws-unseen-flood](stale-removal-withdraws-unseen-flood.md) | The removal of a rule covered what its maker had not seen | `alarm remove` needs `--event` while alarms are open. |

@@ -107,7 +107,8 @@ class Equipment:
         activity, stations, index_of = overview.activity, self._deployment.stations, self._deployment.index_of
         from_ms = np.max([activity.sampled_ms, activity.blank_from_ms, overview.presence.up_since_ms], axis=0)
         from_ms = from_ms.clip(self._listening_ms)
-        skipped_ms = (activity.blank_ms - from_ms).clip(0) * (activity.blank_from_ms >= 0)
+        is_blank = (activity.blank_from_ms >= 0) & (revived_ms(activity, period_ms) <= activity.blank_ms)
+        skipped_ms = (activity.blank_ms - from_ms).clip(0) * is_blank
         for name, seconds in [*self._skipped_s.items()]:
             at = index_of.get(int(name))
             if at is not None and skipped_ms[at]:

@@ -220,8 +220,10 @@ class Narrowing(NamedTuple):
     @classmethod
     def between(cls, earlier: Entry, later: Entry) -> "Narrowing":
         before, now = sources_of(earlier), sources_of(later)
-        spots = {(each.kind, each.x, each.y) for each in now}
-        lost = [each for each in before if (each.kind, each.x, each.y) not in spots]
+        stood, stand = ({(each.node, each.kind, each.x, each.y) for each in some} for some in (before, now))
+        taken = {each[1:] for each in stand - stood}  # one that was already there succeeds nobody
+        gone = {each[0] for each in stood - stand if each[1:] not in taken}
+        lost = [each for each in before if each.node in gone]
         return cls(before, now, lost, separating_columns(later.answerer) if lost else {})
 
     def successors(self) -> list[list[int]]:
