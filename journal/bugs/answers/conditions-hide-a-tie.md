@@ -12,4 +12,6 @@ A pattern is held against each name as it is spelt. A replaced column counts as 
 
 **Test.** `tests/query/sandbox/test_settled_orders.py`: four such unions and three stars, which all failed. The check's two fuzzers then drew 2,444 texts. Of the 763 that were admitted, none tied.
 
+**A second check** found two more. A `LEFT JOIN` may find its row for one reading of a node and not for the next, so only inner joins fix a lookup table's column now. And an alias that was spelt alike in both parts rested on one that was not. Both are cases of the same test, and failed. Those two mends have had only their finder's scripts.
+
 **Cost.** `* REPLACE (f(ts) AS ts) ... ORDER BY node, ts` is refused even if `f` loses nothing, as it always was with its columns written out.

@@ -161,8 +161,20 @@ GRADED = "JOIN levels t ON t.catchment = r.catchment WHERE t.grade = '{0}' AND r
             "<>",
             "1",
         ),
+        (
+            "SELECT r.node, '{0}' FROM rain r LEFT JOIN levels t ON t.catchment = r.catchment "
+            "AND t.grade = 'a' AND r.mm > t.most WHERE t.most IS {0} NULL GROUP BY 1",
+            ("", "NOT"),
+            "1",
+        ),
+        (
+            "SELECT node, {0[0]}(mm) AS depth, depth / 2 AS half, half / 2 AS v FROM rain "
+            "GROUP BY node HAVING v {0[1]} 1",
+            (("sum", ">"), ("max", "<=")),
+            "1",
+        ),
     ],
-    ids=["two rows of a table", "and groups", "a subquery", "ranks"],
+    ids=["two rows of a table", "and groups", "a subquery", "ranks", "a left join", "an alias of an alias"],
 )
 def test_conditions_that_exclude_each_other_keep_no_keys_apart_that_have_rows_of_both(part, choices, order):
     basin = replace(BASIN, lookups={"levels": LEVELS})

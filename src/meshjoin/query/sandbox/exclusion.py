@@ -22,7 +22,7 @@ class Choice:
     groups: Sequence[Node]
     measured: Mapping[str, Collection[str]]
     inner: "Choice | None"  # if its FROM is just one SELECT
-    lookups: Pairing | None  # if it is one sensor table with lookup tables. It knows nothing of the WHERE
+    lookups: Pairing | None  # if it is one sensor table with inner joins to lookup tables. It has no WHERE
 
     def excludes(self, other: "Choice", places: Sequence[tuple[int, int]]) -> bool:
         """Whether no row of each can agree in those pairs of places."""
@@ -31,6 +31,8 @@ class Choice:
             return False
         named = [{alias_given(item): shape_of(item) for item in each} for each in (items, its)]
         unlike = {name for name in {*named[0], *named[1]} - {""} if named[0].get(name) != named[1].get(name)}
+        while more := {alias_given(each) for each in (*items, *its) if _uses([each], unlike)} - {"", *unlike}:
+            unlike |= more  # an alias of an alias
         unread = {name for name in unlike if not self.layout.reads(name)}
         pairs = [(items[one], its[at]) for one, at in places if one < len(items) and at < len(its)]
         keys = [key for key, same in pairs if shape_of(key) == shape_of(same) and not _uses([key], unread)]

@@ -45,7 +45,6 @@ _ORDERED_AGGREGATES = {
 _NEVER_ORDERED = {"json_group_array", "json_group_object", "json_group_structure", "variant_group_array"}
 _ORDERED_WINDOWS = {"row_number", "ntile", "lag", "lead", "first_value", "last_value", "nth_value", "fill"}
 _ORDER_BY_ALL = {"class": "STAR", "type": "STAR", "columns": True}
-_PLAIN_JOINS = ("INNER", "REGULAR"), ("LEFT", "REGULAR")
 _NO_KEY, _ANY_COLUMN = {"class": "CONSTANT"}, {"class": "POSITIONAL_REFERENCE"}
 
 
@@ -235,7 +234,7 @@ class Block:
         inner = self._joined(source) if source.get("type") in ("BASE_TABLE", "SUBQUERY") else None
         others = self._pairing.others
         tables = {alias: StaticTable(t.table) for alias, t in others.items() if isinstance(t, StaticTable)}
-        is_plain = all((j["join_type"], j["ref_type"]) in _PLAIN_JOINS for j in joins_in(source))
+        is_plain = all((j["join_type"], j["ref_type"]) == ("INNER", "REGULAR") for j in joins_in(source))
         lookups = None
         if is_plain and len(self._pairing.measured) == 1 and len(tables) == len(others):
             lookups = Pairing({**self._query, "where_clause": None}, self._pairing.measured, tables, {"node"})
