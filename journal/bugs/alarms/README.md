@@ -59,6 +59,7 @@
 | [retiring-a-gauge-gives-the-all-clear](retiring-a-gauge-gives-the-all-clear.md) | Retiring a flooded gauge gave the all-clear | Where a place's columns are no node's, one lost source keeps all those alarms open until they are withdrawn. |
 | [retried-greeting-loses-raising](retried-greeting-loses-raising.md) | A greeting that was tried again lost the alarms that had ended meanwhile | None. |
 | [retyped-place-clears-a-live-flood](retyped-place-clears-a-live-flood.md) | A change of a column's type gave the all-clear in a flood | A look-up for each cell of a place that is read from the store. |
+| [revision-joins-two-matches](revision-joins-two-matches.md) | A revision raises an alarm for two matches that are far apart | It is open. |
 | [revived-sensor-clears-a-flood](revived-sensor-clears-a-flood.md) | A sensor that had stopped for some minutes gave the all-clear when it worked again | An alarm stays open until its window has passed the lapse. |
 | [rule-overwrites-a-colleagues](rule-overwrites-a-colleagues.md) | Saving a rule or dropping a query silently undid a colleague's change | None. |
 | [second-acknowledgement-loses-its-note](second-acknowledgement-loses-its-note.md) | A second acknowledgement was confirmed, and its note was not kept | None. |

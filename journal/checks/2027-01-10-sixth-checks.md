@@ -1,0 +1,46 @@
+# A sixth set of independent checks
+
+Each was by someone who had not written the code, on the real programs as separate processes. They have not run dry.
+
+| code | part | new bugs | of those, caused by a fix |
+|---|---|---|---|
+| `97919a6d` | the core; clients and connectors; the operator's tools | 1; 8; 6 | 0; 2; 2 |
+| `294a90cd` | the fixes to orders, totals and imports | 5 | 4 |
+| `d8a72e7e` | the fixes to alarms; to orders again | 3; 2 | 1; 2 |
+
+Two of the 25 are open: `verify-blames-a-snapshot` and `skip-clears-a-run-of-readings`. The worst was [a false total that passed for complete](../bugs/answers/newcomers-overwritten-past-passes-for-complete.md).
+Six of the eleven that fixes caused came of admitting more orders. A rule that gives a query the benefit of the doubt must not be used as a proof.
+At `d8a72e7e` the scripts of the first 20 were run again, and only that of the open one failed.
+
+## What held at `97919a6d`
+
+| record | size |
+|---|---|
+| 38 deployments, with drawn SQL, changes, faults and upgrades | 35,178 windows |
+| two runs under 165 outages | 2,274 windows. Losing both copies of the store changed 27, as is known |
+| twelve deployments with alarms, under 557 cuts and 40 faults of the base | 19,275 reports and 10,097 events. No page was false |
+| snapshots, backups, better copies and upgrades | 5,988 reports |
+
+One checker flagged 200 namings, of which 11 were traced, all to a wrapped log. `verify` passed that run.
+
+## Other runs
+
+| what | code | result |
+|---|---|---|
+| the release's 37 cases of alarms and formats | `d8a72e7e` | All hold |
+| its other 51 | `5d034e35` | 50 hold, two of them once `keep_days` is set, as it no longer is by default. One showed [a stalled loop](../bugs/api/cap-readers-hold-the-loop.md), now mended |
+| the referee, with the new seed 5772 | `d8a72e7e` | `tarrow` and `totals-chaos` pass, at 578 and 269 days |
+| 100 small seeds from 9601000 | `d8a72e7e` | All pass |
+| 100 with `--gateways --odd`, from 9600000 | `d8a72e7e` | [One is late](../bugs/lateness/trial-9600084.md), and [one raises an alarm too soon](../bugs/alarms/revision-joins-two-matches.md). No row is false |
+| the full tests, [now that they clear up](../bugs/emulator/tests-fill-the-disk.md) | `848a19c4` | Their files peaked at 3.2 GB, sampled every 30 s, and 0.2 GB were left |
+
+The fixes since `97919a6d` were not timed against it. None changes the frames of a run whose logs are whole.
+
+## Leads, with no test
+
+- A dormant probe's stored count of skips may outlast restarts, and add to a much later skip.
+- One window whose skips cannot be counted forgets that a sensor's skips had doubled, which may allow an all-clear.
+- Lengthening an alarm's window pages again for a flood that was told. An earlier flood in a replaced text's last window merges with a later one.
+- `backup` of a stopped base on a read-only disk exits with 2.
+- When three bases returned after a restore elsewhere, a user who had been removed meanwhile could load a table until a gateway connected. It was seen once.
+- In one upgrade, `verify` said that a reachable node was named.
