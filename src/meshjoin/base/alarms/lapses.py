@@ -16,7 +16,7 @@ from meshjoin.deployment import Deployment, Station, Values
 from meshjoin.query.answers.adding import adds_up
 from meshjoin.query.model import fold_case
 from meshjoin.store.store import Report
-from meshjoin.wire.lapses import ALL, skip_between, skip_reach_ms
+from meshjoin.wire.lapses import ALL, skip_between, skip_reach_ms, united
 
 LAPSE_SHARE = 20  # of a window, one part in so many
 PARTLY, WHOLLY, AS_BEFORE = range(3)  # how a column was NULL in a window. The last is of a named source
@@ -33,16 +33,29 @@ def with_lapses(
     """`earlier` is of the same window, whose evidence may have gone since, and `before` of the last one."""
     named = {*report.missing, *report.no_reading}
     lapsed, nulled = _lapsed_sources(entry, report, ledger), _nulled_sources(entry, report, ledger)
-    skipping = {*_skipping_sources(entry, report, ledger)}
-    runs = {node: since_ms for node, since_ms, _ in (before.skipped if before else ())}
+    skipping = dict(_skipping_sources(entry, report, ledger))
+    runs = {node: (since_ms, *rest) for node, since_ms, _, *rest in (before.skipped if before else ())}
     if earlier:
         lapsed.update(earlier.lapsed)
         nulled.update(tuple(each) for each in earlier.nulled if each[1] != AS_BEFORE)
-        skipping.update(node for node, _, is_known in earlier.skipped if is_known)
+        skipping |= {
+            node: max(count, skipping.get(node, 0)) for node, _, count, *_ in earlier.skipped if count
+        }
     if before:
         nulled.update((node, AS_BEFORE, *at) for node, how, *at in before.nulled if how and node in named)
-    skipped = [(n, runs.get(n, finding.end_ms), n in skipping) for n in sorted(skipping | named & {*runs})]
+    skipped = [
+        _run(n, runs.get(n, ()), skipping.get(n, 0), finding.end_ms)
+        for n in sorted({*skipping} | named & {*runs})
+    ]
     return finding._replace(lapsed=sorted(lapsed), nulled=sorted(nulled), skipped=skipped)
+
+
+def _run(node: int, run: Sequence[int], count: int, end_ms: int) -> tuple[int, ...]:
+    """With the most skips that a window of it has had, and since when all have had twice as many."""
+    since_ms, most, worse_ms = (*run, count, 0)[:3] if run else (end_ms, count, 0)
+    if most and count >= 2 * most:
+        return node, since_ms, count, most, worse_ms or end_ms
+    return node, since_ms, count, max(most, count), 0 if count else worse_ms
 
 
 def turned_null(
@@ -78,8 +91,9 @@ def skipped_in_flood(finding: Finding, start_ms: int, alarm: Alarm) -> set[int]:
     near_ms = alarm.last_match_ms + (length_ms := finding.end_ms - start_ms)
     return {
         node
-        for node, since_ms, _ in (finding.skipped if finding.end_ms > alarm.since_ms else ())
-        if start_ms <= near_ms or alarm.since_ms < since_ms <= near_ms + length_ms
+        for node, since_ms, _, *rest in (finding.skipped if finding.end_ms > alarm.since_ms else ())
+        if start_ms <= near_ms
+        or any(alarm.since_ms < ms <= near_ms + length_ms for ms in (since_ms, *rest[1:]))
     }
 
 
@@ -112,7 +126,7 @@ def _length_ms(report: Report, added_ms: int) -> int:
     return (report.window_end - max(report.window_start, added_ms, 0)) // 1000 * 1000
 
 
-def _skipping_sources(entry: Entry, report: Report, ledger: Ledger) -> Iterator[int]:
+def _skipping_sources(entry: Entry, report: Report, ledger: Ledger) -> Iterator[tuple[int, int]]:
     """Those that have told of a skip, or whose readings show one, if the query adds them up."""
     deployment, names = entry.deployment, entry.answerer.deciding_names
     tables = deployment.settings.tables
@@ -137,8 +151,13 @@ def _skipping_sources(entry: Entry, report: Report, ledger: Ledger) -> Iterator[
             for gap in ledger.gaps(at, from_ms, end_ms, period_ms + period_ms // 2, column)
             for skip in skip_between(*gap, tables[station.kind], partial(_adds, nulls[station.kind]))
         )
-        if ledger.told_skips(at, start_ms, end_ms) or any(skip[1] > start_ms for skip in shown):
-            yield station.node
+        if skips := united(
+            [*ledger.told_skips(at, start_ms, end_ms), *(s for s in shown if s[1] > start_ms)]
+        ):
+            yield (
+                station.node,
+                sum(1 + (last_ms - first_ms - 1) // period_ms for first_ms, last_ms, _ in skips),
+            )
 
 
 def _adds(nulls: Mapping[int, int], values: Values) -> bool:
