@@ -59,8 +59,9 @@ def _last_skip(
         for earlier in log.read(max(start_ms - skip_reach_ms(table.period_ms), 0), start_ms, now_ms)[-1:]:
             if earlier.end_ms == start_ms and (known := valued(earlier.readings)):
                 edges[0] = known[-1]
+    found: Lapses = ()
     for after, before in pairwise(reversed(edges)):
         for first_ms, last_ms, _ in skip_between(before, after, table, adds):
             from_ms = start_ms + -start_ms % 1000
-            return ((max(first_ms, from_ms) if from_ms < last_ms else first_ms, last_ms, SKIP),)
-    return ()
+            found += ((max(first_ms, from_ms) if from_ms < last_ms else first_ms, last_ms, SKIP),)
+    return found
