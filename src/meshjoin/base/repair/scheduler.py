@@ -218,7 +218,10 @@ class Scheduler:
         # Old readings would take a wave's air, or that of the last answers before a deadline.
         if self._within_reach(lacking.urgent) > (FEW_SOURCES if is_pressed else MOST_READ):
             reachable = self.monitor.reach.reachable  # a request to any other is a probe
-            orders = {s: order for s, order in orders.items() if not (order.request and reachable[s])}
+            first, orders = (
+                {s: order for s, order in each.items() if not (order.request and reachable[s])}
+                for each in (first, orders)
+            )
         is_hurried = self._backlog.is_hurried(now_ms) and not is_pressed
         for each in (first, orders if is_for_all else {}):
             self._send(now_ms, each, self.downlink.spare_bytes(left_ms, is_starved, is_hurried))
