@@ -32,11 +32,13 @@ from meshjoin.serve.bookmark import Bookmark
 from meshjoin.serve.broker import Broker
 from meshjoin.serve.logs import log
 from meshjoin.serve.results import Results
+from meshjoin.serve.two_phase import TwoPhase
 from meshjoin.store.errors import Removed
 from meshjoin.store.store import Report
 
 AT_LEAST_ONCE = 1
 BATCH_REPORTS = 100  # and so the most that can be repeated
+FEW_REPORTS = 8  # that take no longer one at a time
 POLL_S = 0.05
 LONGEST_RECONNECT_S = 5
 KEEP_ALIVE_S = 10  # a broker that says nothing is given up after twice this
@@ -132,7 +134,7 @@ class Publisher:
             if not (batch and self.connected):
                 stop.wait(POLL_S)
             else:
-                is_taken = all(self._deliver(report, stop) for report in batch)
+                is_taken = all(self._deliver(report, stop) for report in batch[self._hurry(batch) :])
                 self._save()
                 if len(batch) == BATCH_REPORTS:
                     self._leave_the_bookmark()
@@ -174,6 +176,19 @@ class Publisher:
         if owed.stand_ins or owed.is_awaited:
             return owed.stand_ins
         return self._results.archive.kept_reports(self.acknowledged, BATCH_REPORTS)
+
+    def _hurry(self, batch: list[Report]) -> int:
+        """Sends the first of a backlog together, if the broker allows, and says how many."""
+        if len(batch) <= FEW_REPORTS or (self._shared and not self._shared.is_active()):
+            return 0
+        lane, prefix = TwoPhase(self._broker, self._results.run_id), self._broker.prefix
+        messages = [(f"{prefix}/reports/{r.query}", self._results.as_json(r).encode()) for r in batch]
+        sent = lane.send(messages) if lane.open() else 0
+        lane.disconnect()
+        for report in batch[:sent]:
+            self.acknowledged = report.report
+            self._bookmark.note_taken(report.report)
+        return sent
 
     def _deliver(self, report: Report, stop: threading.Event) -> bool:
         """The client sends it again after each reconnection, until the broker has answered."""
