@@ -388,6 +388,19 @@ def test_nor_has_it_taken_back_if_only_one_of_two_sources_returns(harm):
     mesh.keeps_every_promise()
 
 
+def test_nor_if_it_has_read_on_to_the_same_number_as_the_reader_of_that_stand_in():
+    mesh = line_of("base", "rain rain rain", seconds=1_800).running(summary("mm", "SELECT sum(mm) FROM rain"))
+    mesh.measure(**STORM)
+    behind, ahead = reader_at(mesh, 290), reader_at(mesh, 500)
+    wiped(mesh, 500).run_to(700).fault("sleep", 2, for_s=300)
+    mesh.fault("crash", 3)
+    mesh.run_to(760)
+    assert behind.catch_up().got[1].missing == [2, 3]
+    assert ahead.read()[-1] == behind.got[-1]
+    mesh.run_to(1_400)
+    assert all(report.status == "complete" for report in ahead.catch_up().got if report.window_end < 500_000)
+
+
 @known_issue("stand-in-waits-for-all-sources")
 def test_but_the_reader_whose_stand_in_lacked_both_gets_the_rows_of_that_one():
     mesh = line_of("base", "rain rain rain", seconds=1_800).running(summary("mm", "SELECT sum(mm) FROM rain"))
