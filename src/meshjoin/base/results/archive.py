@@ -59,7 +59,7 @@ from meshjoin.store.tables import (
     unpack_readings,
     wipe_of,
 )
-from meshjoin.store.wiped import gone_with, stand_ins
+from meshjoin.store.wiped import LostReports, gone_with, stand_ins
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -231,7 +231,11 @@ class Archive:
             f"report > ? {_of(query)} ORDER BY report LIMIT ?", [after, *_given(query), limit]
         )
         self._require_chain(page, query, after, 0 if len(page) == limit else last)
-        return page
+        if after >= (wipe := self.wipe()).next_number:
+            return page
+        lost = LostReports(wipe)
+        had = {lost.key_at(at) for at in range(lost.place_after(after)) if lost.has_stand_in[at]}
+        return [r for r in page if r.status == "complete" or (r.query_id, r.window_start) not in had]
 
     def kept_reports(self, after: int, limit: int = PAGE_REPORTS) -> list[Report]:
         """The same, but it passes over those that have gone."""

@@ -342,13 +342,14 @@ class Publisher:
         return start_ms > wipe.reported_ms.get(id_, -1) or start_ms in wipe.unsettled_ms.get(id_, ())
 
     def _retold(self, report: Report, retold: Retold) -> Report | None:
-        """A window that was final goes to all readers only if it is complete, as some may hold it so."""
+        """A window that was final goes to all once it is fuller. `Archive.reports` spares those that had it."""
         key, is_whole = (report.query_id, report.window_start), report.status == "complete"
         if self._store.read(partial(is_reported, key=key)):
             return None
         if retold.number and not (is_whole and key in self._awaited):
             return report._replace(report=retold.number, follows=0, follows_in_query=0)
-        return report if is_whole or not retold.replaces else None
+        is_fuller = not retold.replaces or set(report.missing) < set(retold.replaces.missing)
+        return report if is_whole or is_fuller else None
 
     @cached_property
     def _awaited(self) -> set[Key]:
