@@ -4,12 +4,12 @@ Each was by someone who had not written the code, on the real programs as separa
 
 | code | part | new bugs | of those, caused by a fix |
 |---|---|---|---|
-| `97919a6d` | the core; clients and connectors; the operator's tools | 1; 8; 6 | 0; 2; 2 |
+| `97919a6d` | the core; clients and connectors; the operator's tools | 1; 8; 6 | 0; 2; 3 |
 | `294a90cd` | the fixes to orders, totals and imports | 5 | 4 |
 | `d8a72e7e` | the fixes to alarms; to orders again | 3; 2 | 1; 2 |
 
 Two of the 25 are open: `verify-blames-a-snapshot` and `skip-clears-a-run-of-readings`. The worst was [a false total that passed for complete](../bugs/answers/newcomers-overwritten-past-passes-for-complete.md).
-Six of the eleven that fixes caused came of admitting more orders. A rule that gives a query the benefit of the doubt must not be used as a proof.
+Six of the twelve that fixes caused came of admitting more orders. A rule that gives a query the benefit of the doubt must not be used as a proof.
 At `d8a72e7e` the scripts of the first 20 were run again, and only that of the open one failed.
 
 ## What held at `97919a6d`

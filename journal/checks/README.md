@@ -26,4 +26,4 @@
 | [2027-01-09-fourth-checks](2027-01-09-fourth-checks.md) | 23 more bugs, one of them with false totals | Most have their own entry. |
 | [2027-01-09-last-seeds](2027-01-09-last-seeds.md) | None of 59 small trials was late, and one of 6 hard ones was | None. |
 | [2027-01-09-fifth-checks](2027-01-09-fifth-checks.md) | 41 more bugs, 11 of them caused by fixes. Most were in alarms, imports and restores | Each has its own entry, or is in that of the fix. |
-| [2027-01-10-sixth-checks](2027-01-10-sixth-checks.md) | 25 more bugs, 11 of them caused by fixes. One was a false total | Each has its own entry, or is in that of the fix. |
+| [2027-01-10-sixth-checks](2027-01-10-sixth-checks.md) | 25 more bugs, 12 of them caused by fixes. One was a false total | Each has its own entry, or is in that of the fix. |
