@@ -36,8 +36,15 @@ One checker flagged 200 namings, of which 11 were traced, all to a wrapped log. 
 
 The fixes since `97919a6d` were not timed against it. None changes the frames of a run whose logs are whole.
 
+## After the last fix
+
+A short check at `e40245a1` found two more, which are open: [a hidden tie](../bugs/answers/join-on-an-expression-hides-a-tie.md) and [a flood that is raised twice](../bugs/alarms/split-flood-is-raised-twice.md).
+Its records of 1,686 windows and 1,639 events had no false row. It tried the last three fixes to alarms, which held. It had no standbys, upgrades or lost stores.
+The fixes to audit lines, long totals under retention, renumbering, a stop during the start and the CAP feed were only read independently. Those to overwritten logs and to digests had only their finders' scripts.
+
 ## Leads, with no test
 
+- In that last check, 14 of 578 floods were told twice for causes that were not traced. Most followed a lengthened window.
 - A dormant probe's stored count of skips may outlast restarts, and add to a much later skip.
 - One window whose skips cannot be counted forgets that a sensor's skips had doubled, which may allow an all-clear.
 - Lengthening an alarm's window pages again for a flood that was told. An earlier flood in a replaced text's last window merges with a later one.

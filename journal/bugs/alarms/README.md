@@ -73,6 +73,7 @@
 | [skip-clears-a-run-of-readings](skip-clears-a-run-of-readings.md) | One skipped sample still clears an alarm that wants several readings in a row | It is open. |
 | [slow-gauges-pass-for-dead](slow-gauges-pass-for-dead.md) | Sound gauges that sample once a minute were all in alarm as dead sensors | A slow sensor that dies in mid-window may be called dead only at the next window's end. No frame changes. |
 | [slow-mail-server-gets-one-mail-for-ever](slow-mail-server-gets-one-mail-for-ever.md) | A slow receiver got one message for ever | A mail server that hangs holds its own mail for 2 minutes or more, where it was 15 s. |
+| [split-flood-is-raised-twice](split-flood-is-raised-twice.md) | A returning gauge's second flood is raised twice | It is open. |
 | [stale-removal-withdraws-unseen-flood](stale-removal-withdraws-unseen-flood.md) | The removal of a rule covered what its maker had not seen | `alarm remove` needs `--event` while alarms are open. |
 | [stopped-sensor-clears-a-total](stopped-sensor-clears-a-total.md) | A sensor that stopped in a flood gave the all-clear | Such an alarm stays open until the sensor reads again. |
 | [subtotal-arrives-without-its-null](subtotal-arrives-without-its-null.md) | A subtotal could arrive without word that its column was NULL | The wire's format. |

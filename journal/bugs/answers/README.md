@@ -19,6 +19,7 @@
 | [impossible-cast-fails-every-window](impossible-cast-fails-every-window.md) | `ts = INTERVAL '1 minute 30 seconds'` was admitted, and failed in every window | A new text is bound once more. |
 | [interval-beside-a-window-function](interval-beside-a-window-function.md) | An `INTERVAL` beside a window function that is ordered by `ts` became milliseconds | A text is bound once more for each such interval, and may have at most 40 of them. |
 | [join-by-type](join-by-type.md) | A join of one of DuckDB's internal types was admitted, and returned corrupt values | None. |
+| [join-on-an-expression-hides-a-tie](join-on-an-expression-hides-a-tie.md) | A lookup join on an expression of its key hides a tie | It is open. |
 | [leaver-is-blamed-for-its-partner](leaver-is-blamed-for-its-partner.md) | A retired gauge was left out whole for its partner's gap | The partner is named, and its other rows are provisional. |
 | [leavers-digest-passes-for-empty](leavers-digest-passes-for-empty.md) | A retired gauge's readings vanished from a join's last revision, unnamed | None. |
 | [long-summary-hides-a-dead-sensor](long-summary-hides-a-dead-sensor.md) | Flags and totals of several rounds never listed a dead sensor in `no_reading` | A bit or a few in a batch that has a blank source as such a window ends. |

@@ -1,6 +1,7 @@
 """Orders that only cells, conditions or a star's columns show to be settled, and their neighbours."""
 
 from dataclasses import replace
+from decimal import Decimal
 
 import pytest
 
@@ -180,6 +181,15 @@ def test_conditions_that_exclude_each_other_keep_no_keys_apart_that_have_rows_of
     basin = replace(BASIN, lookups={"levels": LEVELS})
     sql = summary("q", f"{' UNION ALL '.join(map(part.format, choices))} ORDER BY {order} LIMIT 4")
     assert Answerer(plan_query(sql, basin), basin).open_tie()
+
+
+@known_issue("join-on-an-expression-hides-a-tie")
+@pytest.mark.parametrize("key", ["coalesce(t.only_in, 2)", "CAST(t.at_km AS INTEGER)"])
+def test_a_join_on_what_two_rows_of_a_table_can_share_does_not_settle_their_order(key):
+    limits = Lookup(("most", "at_km", "only_in"), ((5, Decimal("1.9"), None), (6, Decimal("2.2"), 2)))
+    basin = replace(BASIN, lookups={"limits": limits})
+    select = f"SELECT node, ts, most FROM rain r JOIN limits t ON {key} = r.catchment ORDER BY 1, 2 LIMIT 3"
+    promised(Answerer(plan_query(summary("q", select), basin), basin).open_tie(), "it is admitted")
 
 
 @known_issue("settled-order-is-refused")
