@@ -69,7 +69,7 @@
 | [wide-table-never-answered](wide-table-never-answered.md) | A table of more than 32 columns was admitted, though its bands and series could not be decoded | A sensor can measure 32 columns at most. |
 | [widest-bounds-are-asked-for-ever](widest-bounds-are-asked-for-ever.md) | A gauge with an empty threshold was asked the same for ever, and its other windows were never completed | None. |
 | [wiped-node-returns-unnoticed](wiped-node-returns-unnoticed.md) | A node that lost its flash in a long absence was named after its return | A rebooted node with no route sends up to one more frame in each round. |
-| [unadded-relay-is-no-route](unadded-relay-is-no-route.md) | A source behind a relay that was never added does not catch up (open) | |
+| [unadded-relay-is-no-route](unadded-relay-is-no-route.md) | A source behind a relay that was never added did not catch up | It is called, six minutes of its past at a time. |
 | [wiped-base-loses-the-plan](wiped-base-loses-the-plan.md) | A wiped base gave up fetching the plan, and could read no wave for ten minutes | Its roll call waits for the plan, for up to 40 s. |
 | [written-off-follower](written-off-follower.md) | A probe that returned in silence was named in first reports for up to 200 s | Such a source, if it is dead for good, costs one probe (about 17 mJ at three hops) in every round whose window needs it, and that window's report waits for the probe. |
 | [written-off-returns-late](written-off-returns-late.md) | A source that had been away for over 22 minutes was named by the first report after its return | While a source is GONE, reports that name it come 10 s after their window, not 1 s. |

@@ -88,6 +88,14 @@ class Monitor:
         return self._missed_ms <= self.detector.heard_ms
 
     @property
+    def has_unknown_way(self) -> np.ndarray:
+        """A mask: no source route leads to it, yet it has been heard since the last failure in its area."""
+        reach, detector = self.reach, self.detector
+        failed_ms = np.zeros(reach.mesh.size, int)
+        np.maximum.at(failed_ms, reach.beyond, detector.suspected_ms)
+        return np.logical_and(~reach.reachable, detector.heard_ms > failed_ms[reach.beyond])
+
+    @property
     def is_probe_conclusive(self) -> np.ndarray:
         """A mask. It is not over a link that only the map suggests. Nor is it with several roots: both sides
         of a partition can then be reached, and the probe may have come from the other."""

@@ -10,12 +10,13 @@ import numpy as np
 
 from meshjoin.base.control.controller import Controller
 from meshjoin.base.health.monitor import Monitor
-from meshjoin.base.repair.needs import Needs, Rechecks, oldest_run, orders_for
+from meshjoin.base.repair.needs import BACKLOG_PROBE_MS, Need, Needs, Rechecks, oldest_run, orders_for
 from meshjoin.planner.workload import Workload
 from meshjoin.wire.messages import Order
 
 STEP_MS, STARVED_MS = 2_000, 30_000  # between its turns, at least and at most
 PATIENCE_MS = 120_000
+CALL_REST_MS = 10_000  # between calls for the past, while they are answered
 
 
 @dataclass
@@ -28,6 +29,8 @@ class Backlog:
     _owing_ms: dict[int, int] = field(
         default_factory=dict, init=False
     )  # since when each could have been asked
+    _unrouted: dict[int, tuple[int, Need]] = field(default_factory=dict, init=False)  # and since when
+    _called_ms: int = field(default=0, init=False)
 
     def is_ready(self, now_ms: int) -> bool:
         return now_ms - self._fed_ms >= STEP_MS
@@ -47,6 +50,19 @@ class Backlog:
         """The sources that have waited for long. They go first, or newer trouble could starve them."""
         return [station for station, since_ms in self._owing_ms.items() if now_ms - since_ms > PATIENCE_MS]
 
+    def take_unrouted(self, now_ms: int) -> Needs:
+        """The needs of the sources that must be called, as they are heard by a way that no source route has
+        found for long. It may lead through a relay that was never added to the fleet."""
+        heard_ms, rested_ms = self.monitor.detector.heard_ms, now_ms - self._called_ms
+        needs = {
+            station: need
+            for station, (since_ms, need) in self._unrouted.items()
+            if now_ms - since_ms > PATIENCE_MS
+            and rested_ms >= (CALL_REST_MS if heard_ms[station] > self._called_ms else BACKLOG_PROBE_MS)
+        }
+        self._called_ms = now_ms if needs else self._called_ms
+        return needs
+
     def take_turn(self, now_ms: int, old: Needs, excused: Needs, is_roll_call: bool) -> dict[int, Order]:
         """In a roll call, nodes whose links are unknown may be about to introduce themselves unasked."""
         controller, reach, detector = self.controller, self.monitor.reach, self.monitor.detector
@@ -57,6 +73,8 @@ class Backlog:
         self._fed_ms = now_ms
         needs = old | excused | {s: old[s] for s in self.overdue(now_ms) if s in old} | both
         self._owing_ms = {s: self._owing_ms.get(s, now_ms) for s in needs if reach.reachable[s]}
+        before, is_unrouted = self._unrouted, self.monitor.has_unknown_way
+        self._unrouted = {s: (before.get(s, (now_ms,))[0], old[s]) for s in old if is_unrouted[s]}
         is_owing = np.isin(reach.beyond, reach.beyond[list(needs)])  # and so is whatever lies in the way
         is_due = self.rechecks.due(now_ms, detector, is_owing)
         is_own = self.monitor.has & reach.reachable

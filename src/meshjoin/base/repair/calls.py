@@ -116,6 +116,14 @@ class Calls:
         self._until_ms = self._replay_settled_ms
         self.radio.flood(now_ms, flood._replace(is_replay=True))
 
+    def call_for_readings(self, now_ms: int, needs: Needs) -> None:
+        """Asks a few sources for the past. The need of one that is out of reach is only its latest window's,
+        so the call reaches as far back from that as it may."""
+        flood = self.next_flood(now_ms, self.monitor.air.is_harsh)
+        oldest = sorted(needs, key=lambda station: needs[station].end_ms)[:CROWD]
+        some = {station: needs[station]._replace(start_ms=0) for station in oldest}
+        self.radio.flood(now_ms, flood, self._pages.asking(flood, {}, some, {}, {}, self._called_ms))
+
     def restart_count(self) -> None:
         """As nodes do at a flood that is for all zones."""
         self._serial = 0

@@ -162,9 +162,7 @@ class Scheduler:
         if now_ms - self._scouted_ms < SCOUT_REST_MS:
             return
         heard = np.flatnonzero(~reach.reachable & (detector.heard_ms > self._scouted_ms) & self.monitor.has)
-        failed_ms = np.zeros(reach.mesh.size, int)
-        np.maximum.at(failed_ms, reach.beyond, detector.suspected_ms)
-        heard = heard[detector.heard_ms[heard] > failed_ms[reach.beyond[heard]]]
+        heard = heard[self.monitor.has_unknown_way[heard]]
         if len(heard):
             self._scouted_ms, scouts = now_ms, heard[:: -(-len(heard) // SCOUTS)].tolist()
             self._send(now_ms, dict.fromkeys(scouts, Order(ping=True)))
@@ -210,6 +208,8 @@ class Scheduler:
         orders = self._backlog.take_turn(now_ms, old := backlog(), excused, self._roll_call_ms is not None)
         if is_resting and not old:
             return
+        if lacks_few and self.calls.is_ready(now_ms) and (unrouted := self._backlog.take_unrouted(now_ms)):
+            self.calls.call_for_readings(now_ms, unrouted)
         awaited, left_ms = self.downlink.awaited(), round_.next_end_ms - now_ms
         orders = {station: order for station, order in orders.items() if station not in awaited}
         first = {
