@@ -16,6 +16,7 @@ from meshjoin.cli import (
     alarm,
     backup,
     bench,
+    bottleneck,
     compile,
     explain,
     export,
@@ -76,6 +77,7 @@ app.command()(backup.restore)
 app.command()(verify.verify)
 app.command()(review.report)
 app.command()(review.trace)
+app.command()(bottleneck.bottleneck)
 app.command()(swarm.swarm)
 app.command()(soak.soak)
 app.command()(bench.bench)
