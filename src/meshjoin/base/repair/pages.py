@@ -35,7 +35,7 @@ from meshjoin.wire.sets import members
 MOST_PAGES = 1 << codec.PAGE_BITS
 BRIDGED_GAPS = (0, 1, 2, 4, 8, 16, 64)
 LONGEST_SPAN_MS = 90_000
-MOST_READ = 4 * CROWD  # sources, whose readings take some five seconds of the air near the base
+MOST_READ = CROWD  # sources. Each answers for the whole span, in up to 100 bytes: some ten seconds of air
 SUSPECT_SHARE = 0.5  # that are expected to answer, at most
 FEW_BYSTANDERS = 16  # are always allowed. Beyond that, one for so many that are wanted:
 PER_BATCH_BYSTANDER, PER_READINGS_BYSTANDER = 3, 4
