@@ -39,8 +39,8 @@ class NotingRadio(Radio):
 class Station:
     """The scheduler among the base's real parts, as the round ends at END_S. The tree has been laid."""
 
-    def __init__(self, folder):
-        offline = Offline(folder, COLUMNS, FLASH_FLOOD)
+    def __init__(self, folder, query=FLASH_FLOOD):
+        offline = Offline(folder, COLUMNS, query)
         self.controller, self.radio = controller_of(offline), NotingRadio()
         replanned(offline, self.controller)
         self.controller.reconciler.note_sent(0, dict(self.controller.reconciler.owed))

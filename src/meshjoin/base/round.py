@@ -62,7 +62,7 @@ class Round:
         self._heavy_round = -1, 0  # the end of the latest such round, and until when its wave is awaited
         self._came_ms: dict[int, int] = {}  # by the end of a recent round: when its latest batch came
         self._delays_ms: list[list[int]] = [[], [], []]  # one for each source, of the latest three rounds
-        self._usual_delay_ms = self.batch_ms = self._opened_ms = 0
+        self._usual_delay_ms = self.batch_ms = self._opened_ms = self._held_up_ms = 0
         self.is_held = False  # it opens no window
         self._covered: dict[int, set[int]] = {}  # by the end of a recent round
 
@@ -120,6 +120,10 @@ class Round:
         """A large batch takes seconds to arrive."""
         self.batch_ms = max(self.batch_ms, came_ms)
 
+    def note_held_up(self, now_ms: int) -> None:
+        """The wave stands in the queues behind answers that the base has asked for."""
+        self._held_up_ms = now_ms
+
     def is_end_near(self, now_ms: int) -> bool:
         """The hush must leave most of a short round for repair."""
         return self.next_end_ms - now_ms <= min(HUSH_MS, (self.next_end_ms - self.end_ms) // 3)
@@ -142,7 +146,7 @@ class Round:
         usual_ms, flowing_ms = self._usual_delay_ms, FLOWING_TRIES * self._timing.crowded_ms
         if now_ms - self._came_ms.get(end_ms, -flowing_ms) >= flowing_ms:
             usual_ms = min(usual_ms, LONGEST_QUIET_DELAY_MS)
-        is_early = now_ms < end_ms + usual_ms + SPARE_MS
+        is_early = now_ms < max(end_ms + usual_ms, self._held_up_ms * (end_ms == self.end_ms)) + SPARE_MS
         is_coming_in = now_ms - self.batch_ms < flowing_ms
         is_early |= failed_ms < end_ms == self._heavy_round[0] and now_ms < self._heavy_round[1]
         return is_early or (is_coming_in and end_ms == self.end_ms)

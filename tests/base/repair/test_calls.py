@@ -48,14 +48,11 @@ def test_a_crowd_that_is_missing_from_a_round_runs_it_again_and_gets_no_source_r
     assert {station for _, station in base.radio.called} == set(GAUGES) and not base.requests()
 
 
-@pytest.mark.parametrize("sources", [GAUGES[:CROWD], GAUGES], ids=["called", "requested"])
-def test_sources_whose_batches_were_not_enough_are_asked_for_their_readings(base, sources):
-    base.due = sources
-    base.run_to(END_S + 1).round.note_batch(base.now_ms, 1000 * END_S, sources)
-    base.lack(sources)
-    pages = base.run_to(END_S + 25).radio.pages
-    assert {node for _, node in base.requests()} == set(sources)
-    assert all(page.bands for page in pages) and bool(pages) == (len(sources) <= CROWD)
+def test_sources_whose_batches_were_not_enough_are_called_for_their_readings(base):
+    base.due = GAUGES
+    base.run_to(END_S + 1).round.note_batch(base.now_ms, 1000 * END_S, GAUGES)
+    base.lack(GAUGES)
+    assert base.run_to(END_S + 25).radio.pages[0].bands
 
 
 def test_a_crowd_is_not_called_while_its_data_keep_coming(base):

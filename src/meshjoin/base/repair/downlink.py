@@ -145,6 +145,12 @@ class Downlink:
     def is_flowing(self, now_ms: int) -> bool:
         return now_ms - self.answered_ms < FLOWING_TRIES * self._try_ms
 
+    def is_draining(self, now_ms: int, sent_before_ms: int) -> bool:
+        """Whether the answers to earlier orders are still coming in, with many more to come."""
+        flights = (flight for flight in self._flights.values() if flight.sent_ms < sent_before_ms)
+        queued_bytes = sum(flight.size_bytes[station] for flight in flights for station in flight.routes)
+        return self.is_flowing(now_ms) and 4 * queued_bytes > self._first_window_bytes
+
     def awaited(self, is_urgent: bool = False, since_ms: int = 0) -> dict[int, tuple[int, int]]:
         """The stations that owe an answer to any dispatch, or to an urgent one, that is no older than that.
         For each, the span that covers all that was asked for."""

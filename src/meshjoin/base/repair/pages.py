@@ -24,6 +24,7 @@ import numpy as np
 from meshjoin.base.control.controller import Controller
 from meshjoin.base.health.detector import ALIVE
 from meshjoin.base.health.monitor import Monitor
+from meshjoin.base.repair.congestion import has_brakes
 from meshjoin.base.repair.needs import CROWD, Needs
 from meshjoin.base.round import Round
 from meshjoin.net.link import longest_packet_bytes
@@ -35,7 +36,7 @@ from meshjoin.wire.sets import members
 MOST_PAGES = 1 << codec.PAGE_BITS
 BRIDGED_GAPS = (0, 1, 2, 4, 8, 16, 64)
 LONGEST_SPAN_MS = 90_000
-MOST_READ = CROWD  # sources. Each answers for the whole span, in up to 100 bytes: some ten seconds of air
+MOST_READ = 4 * CROWD  # sources, whose readings take some five seconds of the air near the base
 SUSPECT_SHARE = 0.5  # that are expected to answer, at most
 FEW_BYSTANDERS = 16  # are always allowed. Beyond that, one for so many that are wanted:
 PER_BATCH_BYSTANDER, PER_READINGS_BYSTANDER = 3, 4
@@ -111,10 +112,11 @@ class Pages:
         pressed = {s: need for s, need in needs.items() if s in earliest}
         live = {s: need for s, need in pressed.items() if earliest[s].end_ms > live_from_ms}
         weight = np.where(self.monitor.detector.state == ALIVE, 1, SUSPECT_SHARE)
-        fitting = (each for each in (needs, pressed, live) if weight[list(each)].sum() <= MOST_READ)
+        most = CROWD if has_brakes(self.workload.deployment.settings, self.controller) else MOST_READ
+        fitting = (each for each in (needs, pressed, live) if weight[list(each)].sum() <= most)
         if not (needs := next(fitting, {})):
             return []
-        others = others if len(needs) + len(others) <= MOST_READ else {}
+        others = others if len(needs) + len(others) <= most else {}
         return self._paged(self._for_readings(flood, needs, others), others, called_ms)
 
     def _paged(self, question: _Question, others: Needs, called_ms: np.ndarray) -> list[FloodedRequest]:

@@ -21,6 +21,7 @@ from meshjoin.base.health.detector import ALIVE
 from meshjoin.base.health.monitor import Monitor
 from meshjoin.base.repair.backlog import Backlog
 from meshjoin.base.repair.calls import Calls, State
+from meshjoin.base.repair.congestion import Occupancy, has_brakes
 from meshjoin.base.repair.downlink import PARENT_WAIT_MS, Downlink, Outgoing
 from meshjoin.base.repair.needs import (
     CROWD,
@@ -32,7 +33,7 @@ from meshjoin.base.repair.needs import (
     Urgency,
     orders_for,
 )
-from meshjoin.base.repair.occupancy import Occupancy
+from meshjoin.base.repair.pages import MOST_READ
 from meshjoin.base.repair.rest import Rest
 from meshjoin.base.repair.routing import from_every_side, routes_down
 from meshjoin.base.round import Phase, Round
@@ -50,7 +51,6 @@ MANY_ORDERS_MS = 10_000  # of the round, that must be left for so many to arrive
 MENDING_PATIENCE_MS = 30_000  # unless they have waited for this long
 GATHERING_SHARE = 0.8  # of the longest round, for which a relay that answers polls is waited for
 SCOUTS, SCOUT_REST_MS = 4, 5_000
-LOST_WAVE_SOURCES = 4 * CROWD  # with more lacking, their word needs all the air
 CALM_MS = 60_000  # since the last failure
 LOT_PATIENCE_MS = 20_000  # at most, between two lots of the parents that can wait
 
@@ -85,6 +85,8 @@ class Scheduler:
         self.calls.roll_call_ms = roll_call_ms
         self.calls.observe(now_ms, lacking, urgency == Urgency.LAST_CHANCE)
         self._occupancy.observe(now_ms, self.radio.last_frame_ms)
+        if self.downlink.is_draining(now_ms, self.round.end_ms):
+            self.round.note_held_up(now_ms)
         if needs := self._up_to_date(self._not_merely_slow(now_ms, lacking, urgency)):
             self._serve_live_windows(now_ms, needs, lacking, urgency == Urgency.LAST_CHANCE)
         elif roll_call_ms is None:  # a wave may be stranded before its windows are opened
@@ -217,7 +219,7 @@ class Scheduler:
             station: orders.pop(station) for station in self._backlog.overdue(now_ms) if station in orders
         }
         # Old readings would take a wave's air, or that of the last answers before a deadline.
-        if self._within_reach(lacking.urgent) > (FEW_SOURCES if is_pressed else LOST_WAVE_SOURCES):
+        if self._within_reach(lacking.urgent) > (FEW_SOURCES if is_pressed else MOST_READ):
             reachable = self.monitor.reach.reachable  # a request to any other is a probe
             orders = {s: order for s, order in orders.items() if not (order.request and reachable[s])}
         is_hurried = self._backlog.is_hurried(now_ms) and not is_pressed
@@ -255,7 +257,8 @@ class Scheduler:
                 ends_ms[s] = needs[s].end_ms
             elif round_.due[s] or has_spoken[s]:
                 ends_ms[s] = next_multiple(max(needs[s].start_ms, int(spoke_ms[s])), round_ms)
-        if self._occupancy.is_full and len(ends_ms) > MANY_SOURCES:  # even in a last chance
+        is_jammed = self._occupancy.is_full and len(ends_ms) > MANY_SOURCES
+        if is_jammed and has_brakes(self.workload.deployment.settings, self.controller):
             return {station: need for station, need in needs.items() if station not in ends_ms}
         is_undamaged, rounds_ms = not self.monitor.new_failures, set(ends_ms.values())
         failed_ms = detector.suspected_ms[(detector.state != ALIVE) & self.monitor.has].max(initial=0)

@@ -2,14 +2,17 @@
 
 import pytest
 
-from meshjoin.base.repair.needs import MANY_SOURCES
+from meshjoin.base.repair.needs import CROWD, MANY_SOURCES
 from tests.base.crowd import GAUGES
+from tests.support.mesh import query
 from tests.support.scheduling import END_S, Station
+
+IN_MID_ROUND = query(size_s=45)
 
 
 def in_its_last_chance(folder, sources, frame_gap_ms):
     """For 15 s, the base is sent a frame so often. None is of a batch."""
-    base = Station(folder)
+    base = Station(folder, IN_MID_ROUND)
 
     def hear():
         base.radio.last_frame_ms = base.now_ms - base.now_ms % frame_gap_ms
@@ -37,3 +40,14 @@ def test_a_trickle_of_frames_holds_nothing_up(tmp_path, frame_gap_ms):
 def test_those_that_take_little_air_are_asked_however_full_it_is(tmp_path):
     few = GAUGES[:MANY_SOURCES]
     assert asked(in_its_last_chance(tmp_path, few, frame_gap_ms=100)) == set(few)
+
+
+@pytest.mark.parametrize("sources", [GAUGES[:CROWD], GAUGES[: CROWD + 1]], ids=["few", "crowd"])
+def test_only_a_few_are_called_for_their_readings_and_a_crowd_gets_paced_requests(tmp_path, sources):
+    base = Station(tmp_path, IN_MID_ROUND)
+    base.run_to(END_S + 1).round.note_batch(base.now_ms, 1000 * END_S, sources)
+    base.controller.statistics.spoke_ms[:] = 1000 * END_S
+    base.lack(sources)
+    pages = base.run_to(END_S + 25).radio.pages
+    assert {node for _, node in base.requests()} == set(sources)
+    assert all(page.bands for page in pages) and bool(pages) == (len(sources) <= CROWD)

@@ -1,0 +1,50 @@
+"""Keeps the base's own questions from filling the channel that its waves need.
+
+A source's own answer takes ten times the bytes of its part in a batch. So to ask a crowd whose wave is only
+queued delays the next wave, which makes more sources look lost. Two brakes stop that:
+
+    while frames keep the channel into the base full     no crowd whose wave is due is asked
+    at any time                                          a call asks few sources for their own answers
+
+Other brakes come off in a window's last chance. These do not, because where windows end every few seconds,
+some window always has its last chance. See journal/decisions/congestion.md.
+"""
+
+from collections import deque
+
+from meshjoin.base.control.controller import Controller
+from meshjoin.deployment import Settings
+from meshjoin.net.timing import Timing
+
+BRAKES_FOR_EVERY_PLAN = False
+"""Otherwise they act only where a window ends in mid-round, which is where meshes have collapsed. Elsewhere
+they have shown no gain, and change the frames of most saved trials, of which one is then late. Turn it on
+once those trials have slack, and delete `Round.note_held_up`. See journal/decisions/congestion.md."""
+
+SPAN_TRIES = 60  # over which the load is measured: long enough to bridge the gaps between a wave's packets
+FRAME_TRIES = 2.5  # for which one frame shows the channel to be in use, with its retries and its hop before
+FULL_SHARE = 0.55  # of the span. A few polls or stragglers stay far below
+
+
+def has_brakes(settings: Settings, controller: Controller) -> bool:
+    """Whether the running queries are served with the two brakes on."""
+    return BRAKES_FOR_EVERY_PLAN or controller.time_left_ms < settings.deadline_ms
+
+
+class Occupancy:
+    """Whether the channel into the base is full, measured from the frames that arrive."""
+
+    def __init__(self, timing: Timing) -> None:
+        self._span_ms, self._frame_ms = SPAN_TRIES * timing.crowded_ms, FRAME_TRIES * timing.crowded_ms
+        self._used: deque[tuple[int, float]] = deque()  # when a frame came, and the time that it stands for
+        self._last_frame_ms = 0
+        self.is_full = False
+
+    def observe(self, now_ms: int, last_frame_ms: int) -> None:
+        """In every step. `last_frame_ms` is when a gateway was last sent a new frame."""
+        if last_frame_ms > self._last_frame_ms:
+            self._used.append((last_frame_ms, min(last_frame_ms - self._last_frame_ms, self._frame_ms)))
+            self._last_frame_ms = last_frame_ms
+        while self._used and self._used[0][0] <= now_ms - self._span_ms:
+            self._used.popleft()
+        self.is_full = sum(used_ms for _, used_ms in self._used) >= FULL_SHARE * self._span_ms
