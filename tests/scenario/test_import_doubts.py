@@ -5,7 +5,8 @@ from unittest.mock import Mock
 import pytest
 
 from meshjoin.scenario.importer import readings
-from meshjoin.scenario.importer.sources import DateOrder, Gaps
+from meshjoin.scenario.importer.description import DateOrder, Stamps
+from meshjoin.scenario.importer.sources import Gaps
 from meshjoin.scenario.model import ScenarioError
 from tests.support.importing import TWO_GAUGES, at_the_mill, imported, measured, times
 
@@ -58,7 +59,7 @@ def test_what_is_not_understood_beside_an_offset_is_not_passed_over(tmp_path, re
     ],
 )
 def test_a_zone_that_is_plain_is_read_whole(tmp_path, head, clock):
-    assert first_clock(tmp_path, july(f"{head},mm")) == clock
+    assert first_clock(tmp_path, july(f"{head},mm"), stamps=Stamps.MOMENT) == clock
 
 
 def test_an_offset_in_minutes_is_not_read_as_hours(tmp_path):
@@ -212,7 +213,7 @@ def test_nor_is_another_loggers_title(tmp_path):
 
     with pytest.raises(ScenarioError, match=r"Mill\.csv:7: this title differs"):
         first_clock(tmp_path, download("Mill", 1) + download("Weir", 2), skip_bad_lines=True)
-    assert first_clock(tmp_path, download("Mill", 1) + download("Mill", 2), skip_bad_lines=True) == "12:00"
+    assert first_clock(tmp_path, download("Mill", 1) + download("Mill", 2), stamps=Stamps.MOMENT) == "12:00"
 
 
 def test_a_footer_between_equal_headers_may_be_left_out(tmp_path):

@@ -78,8 +78,11 @@ SAMPLES = {
 def test_an_export_imports_as_it_was_saved(tmp_path, name):
     station, export, values = SAMPLES[name]
     scenario, remarks = imported(tmp_path, TWO_GAUGES.replace("Mill", station), export, gaps=Gaps.FLAG)
-    assert (times(scenario), measured(scenario)) == (["2026-01-17 15:15", "2026-01-17 15:30"], values)
-    assert f"read as {name}" in said(remarks) and not remarks.unused
+    has_totals = name in ("Campbell TOA5", "DWD", "Environment Agency")
+    clocks = ["15:14:59.999000", "15:29:59.999000"] if has_totals else ["15:15:00.000000", "15:30:00.000000"]
+    assert times(scenario, layout="%F %T.%f") == [f"2026-01-17 {each}" for each in clocks]
+    assert measured(scenario) == values
+    assert f'format = "{name}"' in said(remarks) and not remarks.unused
 
 
 def test_each_site_of_an_rdb_file_has_a_header_of_its_own(tmp_path):

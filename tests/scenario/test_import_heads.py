@@ -2,7 +2,7 @@
 
 import pytest
 
-from meshjoin.scenario.importer.sources import DateOrder
+from meshjoin.scenario.importer.description import DateOrder
 from meshjoin.scenario.model import ScenarioError
 from tests.support.importing import TWO_GAUGES, imported, measured, times
 
@@ -108,13 +108,14 @@ def test_but_other_lines_with_numbers_may_be_left_out(tmp_path, text):
 
 
 @pytest.mark.parametrize("skipped", [[], ["half"]])
-@pytest.mark.parametrize(("hour", "half"), [("02", "PM"), ("12", "a.m.")])
-def test_a_column_for_the_half_of_the_day_cannot_be_skipped(tmp_path, hour, half, skipped):
+@pytest.mark.parametrize(("hour", "half", "meant"), [("02", "PM", "14"), ("12", "a.m.", "00")])
+def test_a_column_for_the_half_of_the_day_cannot_be_skipped(tmp_path, hour, half, meant, skipped):
     text = "time,half,mm\n" + "".join(f"2026-03-01 {hour}:{minute}0,{half},5\n" for minute in range(2))
-    with pytest.raises(ScenarioError, match="part of the time"):
-        mill(tmp_path, text, skipped=skipped)
+    assert times(mill(tmp_path, text, skipped=skipped)) == [
+        f"2026-03-01 {meant}:{minute}0" for minute in range(2)
+    ]
 
 
-def test_unless_the_times_agree_with_it(tmp_path):
+def test_times_that_agree_with_it_stay_as_they_are(tmp_path):
     text = "time,half,mm\n2026-03-01 11:50,AM,5\n2026-03-01 12:00,PM,5\n2026-03-01 13:00,PM,5\n"
     assert times(mill(tmp_path, text, skipped=["half"]), layout="%H") == ["11", "12", "13"]

@@ -2,6 +2,7 @@
 
 import pytest
 
+from meshjoin.scenario.importer.description import Stamps
 from meshjoin.scenario.model import ScenarioError
 from tests.support.importing import TWO_GAUGES, imported, measured, times, with_column
 
@@ -113,7 +114,9 @@ def test_dwds_minutes_are_read_and_a_span_of_them_only_when_asked(tmp_path):
     def minutes(*spans, **options):
         lines = "".join(f"  71;20220301100{a};20220301100{b};    3;  0.00;eor\n" for a, b in spans)
         text = f"STATIONS_ID;MESS_DATUM_BEGINN;MESS_DATUM_ENDE;QN;RS_01;eor\n{lines}"
-        scenario = imported(tmp_path, TWO_GAUGES.replace("Mill", "00071"), text, **options)[0]
+        scenario = imported(
+            tmp_path, TWO_GAUGES.replace("Mill", "00071"), text, stamps=Stamps.MOMENT, **options
+        )[0]
         return list(measured(scenario)), times(scenario, layout="%H:%M")
 
     with pytest.raises(ScenarioError, match=r"rain\.csv:3: .* ends a span"):
@@ -150,4 +153,7 @@ def test_a_layout_in_the_header_gives_the_order(tmp_path):
 
 @pytest.mark.parametrize("header", ["Time (in UTC)", "Time (UTC/GMT)", "Time (UTC; end of interval)"])
 def test_a_remark_leaves_the_headers_zone_in_force(tmp_path, header):
-    assert times(mills(tmp_path, sheet(f"{header},mm"), zone="Europe/Berlin"))[0] == "2026-03-01 10:00"
+    assert (
+        times(mills(tmp_path, sheet(f"{header},mm"), zone="Europe/Berlin", stamps=Stamps.MOMENT))[0]
+        == "2026-03-01 10:00"
+    )

@@ -2,7 +2,7 @@
 
 import pytest
 
-from meshjoin.scenario.importer.sources import DateOrder
+from meshjoin.scenario.importer.description import DateOrder
 from meshjoin.scenario.model import ScenarioError
 from tests.support.importing import TWO_GAUGES, imported, measured, said, times
 
@@ -60,9 +60,9 @@ def test_dates_in_both_orders_are_refused(tmp_path):
     ("header", "cells", "zone", "utc", "remark"),
     [
         ("time", "{} {}", None, "12:00", "no zone are taken as UTC"),
-        ("time", "{} {}", "Europe/Berlin", "10:00", "are in Europe/Berlin, as --zone says"),
+        ("time", "{} {}", "Europe/Berlin", "10:00", "are in Europe/Berlin"),
         ("time", "{} {}", "-03:30", "15:30", "are in UTC-03:30"),
-        ("time", "{} {}Z", "Europe/Berlin", "12:00", "in UTC, as their file says"),
+        ("time", "{} {}Z", "Europe/Berlin", "12:00", "in UTC (lines: 2)"),
         ("Time (UTC+2)", "{} {}", "Asia/Tokyo", "10:00", "in UTC+02:00"),
         ("Date;Time (CET)", "{};{}", None, "11:00", "in CET, which is UTC+01:00"),
         ("time;Time zone", "{} {};CST", None, "18:00", "in CST, which is UTC-06:00"),

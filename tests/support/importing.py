@@ -3,6 +3,7 @@
 from decimal import Decimal
 
 from meshjoin.scenario.importer.build import import_scenario
+from meshjoin.scenario.importer.description import text_of
 from meshjoin.scenario.importer.sources import Sources
 from meshjoin.scenario.read import read_scenario
 from meshjoin.scenario.write import write_scenario
@@ -41,7 +42,7 @@ def times(scenario, node=1, layout="%Y-%m-%d %H:%M"):
 
 
 def said(remarks):
-    return "\n".join(remarks.changes)
+    return "\n".join([text_of(remarks.descriptions), *remarks.changes])
 
 
 def imported(folder, stations=STATIONS, rain=RAIN, kinds=("rain",), **options):

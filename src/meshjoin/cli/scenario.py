@@ -13,7 +13,16 @@ from typer import Argument, Option
 from meshjoin.cli.text import listed
 from meshjoin.deployment import Radio
 from meshjoin.scenario.generate.recipe import PRESETS, Past, Recipe, Shape, Weather, Workload
-from meshjoin.scenario.importer.sources import DateOrder, DecimalMark, Gaps, Sources
+from meshjoin.scenario.importer.description import (
+    NAME,
+    DateOrder,
+    DecimalMark,
+    Order,
+    Role,
+    Stamps,
+    StationFrom,
+)
+from meshjoin.scenario.importer.sources import Gaps, Sources
 from meshjoin.scenario.model import LARGEST_SETTING, Scenario, ScenarioError
 
 app = typer.Typer(no_args_is_help=True, help="Generate, import and check scenarios.")
@@ -107,7 +116,8 @@ def _each(flag: str, metavar: str, text: str) -> Any:
 
 
 _CHOICES = "When the import stops and asks (each option may be repeated; a COLUMN may be a pattern)"
-_choice, _written = map(_panel, (_CHOICES, "How the files are written"))
+_WRITTEN = "How the files are written"
+_choice, _written = map(_panel, (_CHOICES, _WRITTEN))
 
 
 @app.command("import")
@@ -129,6 +139,16 @@ def import_(
     ] = 900,
     since: Annotated[str | None, Option("--from", metavar="TIME", help="Leave out earlier readings.")] = None,
     until: Annotated[str | None, Option(metavar="TIME", help="Leave out readings from then on.")] = None,
+    description: Annotated[
+        Path | None, _written(f"The {NAME} that an import saved, to read these files in the same way.")
+    ] = None,
+    roles: Annotated[
+        list[str] | None,
+        Option("--role", metavar="COLUMN=ROLE", help=f"One of {', '.join(Role)}.", rich_help_panel=_WRITTEN),
+    ] = None,
+    station_from: Annotated[StationFrom | None, _written("If a file's name and title disagree.")] = None,
+    order: Annotated[Order | None, _written("Of each station's lines.")] = None,
+    stamps: Annotated[Stamps | None, _written("Whether a time ends the span that its values cover.")] = None,
     zone: Annotated[
         str | None, _written("Of times that state none, such as Europe/London or +01:00. By default UTC.")
     ] = None,
@@ -147,6 +167,12 @@ def import_(
     keep_flags: Annotated[list[str] | None, _each("--keep-flag", "FLAG", "Trust values so flagged.")] = None,
     drop_flags: Annotated[list[str] | None, _each("--drop-flag", "FLAG", "Leave such values out.")] = None,
     summed: Annotated[list[str] | None, _each("--sum", "COLUMN", "Add it up where a time repeats.")] = None,
+    running_totals: Annotated[
+        list[str] | None, _each("--running-total", "COLUMN", "Keep its greatest where a time repeats.")
+    ] = None,
+    merge_series: Annotated[
+        bool, _each("--merge-series", "", "A station's series are parts of one.")
+    ] = False,
     drop_duplicates: Annotated[bool, _each("--drop-duplicates", "", "Keep a repeated value once.")] = False,
     may_round: Annotated[list[str] | None, _each("--round", "COLUMN", "Let it lose decimal places.")] = None,
     skipped: Annotated[list[str] | None, _each("--skip-column", "COLUMN", "Leave it out.")] = None,
@@ -163,6 +189,7 @@ def import_(
 ) -> None:
     """Make a scenario from your own stations and readings, or stop at the line that needs a choice."""
     from meshjoin.scenario.importer.build import import_scenario
+    from meshjoin.scenario.importer.saved import saved_text, with_saved
     from meshjoin.scenario.write import write_scenario
 
     if not all("=" in each for each in readings):
@@ -175,6 +202,9 @@ def import_(
         if kind not in files or not column:
             raise typer.BadParameter(f"must look like {next(iter(files))}=COLUMN", param_hint="--column")
         chosen.setdefault(kind, []).append(column)
+    given = {column: role for column, _, role in (each.rpartition("=") for each in roles or ())}
+    if "" in given or not set(given.values()) <= set(Role):
+        raise typer.BadParameter(f"must be COLUMN=ROLE, with one of {', '.join(Role)}", param_hint="--role")
     sources = Sources(
         stations,
         files,
@@ -182,6 +212,10 @@ def import_(
         range_m,
         warmup_s,
         encoding=encoding,
+        roles={column: Role(role) for column, role in given.items()},
+        station_from=station_from,
+        order=order,
+        stamps=stamps,
         zone=zone,
         dates=dates,
         decimal=decimal,
@@ -194,6 +228,8 @@ def import_(
         measured=measured or (),
         may_round=may_round or (),
         summed=summed or (),
+        running_totals=running_totals or (),
+        merge_series=merge_series,
         skipped=skipped or (),
         text=text or (),
         columns=chosen,
@@ -201,9 +237,12 @@ def import_(
         drop_duplicates=drop_duplicates,
         skip_bad_lines=skip_bad_lines,
     )
+    sources = with_saved(sources, description) if description else sources
     scenario, remarks = import_scenario(sources, folder)
     write_scenario(scenario)
-    print(_describe(scenario), *remarks.changes, sep="\n")
+    (folder / NAME).write_text(saved_text(sources, remarks), encoding="utf-8", errors="replace")
+    print(f"The files were read as {folder / NAME} says. --description takes it again, edited or not.\n")
+    print(saved_text(sources, remarks, most_files=3), _describe(scenario), *remarks.changes, sep="\n")
     if remarks.unused:
         (folder / "unused.txt").write_text("\n".join(remarks.unused) + "\n", encoding="utf-8")
         print(f"{len(remarks.unused)} lines could not be used in full; {folder / 'unused.txt'} lists them:")

@@ -3,11 +3,13 @@
 Each line is read rightly, or the import stops with its file, its line and the cause, and writes nothing.
 Nothing is dropped, rounded or guessed unless the user has asked for it, with the option that the error names.
 
-    formats, sheets     a file, as columns of text
-    times, zones        its times, in UTC
-    numbers, lines      its values, without codes and flagged values
-    repeats             lines that share a time
-    readings, stations  the tables and nodes.csv
+    formats, sheets                 a file, as columns of text
+    description, saved              how it is to be read
+    roles, titles, proposal         what the user has not said of that, from what the file shows
+    stamps, times, order            its times, in UTC
+    numbers, lines                  its values, without codes and flagged values
+    repeats                         series that overlap, and lines that share a time
+    readings, stations              the tables and nodes.csv
 """
 
 from collections.abc import Sequence
@@ -17,29 +19,32 @@ from pathlib import Path
 import numpy as np
 
 from meshjoin.deployment import Deployment, Radio, Settings
-from meshjoin.scenario.importer.lines import dropped_numbers
+from meshjoin.scenario.importer.description import Role
 from meshjoin.scenario.importer.model import Readings
 from meshjoin.scenario.importer.readings import as_table, usable_readings
+from meshjoin.scenario.importer.roles import dropped_numbers
 from meshjoin.scenario.importer.sources import Remarks, Sources
 from meshjoin.scenario.importer.stations import as_stations, usable_stations
 from meshjoin.scenario.importer.times import given_zone
-from meshjoin.scenario.importer.zones import DAY_MS, EPOCH
+from meshjoin.scenario.importer.zones import DAY_MS, EPOCH, YEAR_MS
 from meshjoin.scenario.model import LARGEST_SETTING, YEARS, Origin, Scenario, ScenarioError, Trace
 from meshjoin.scenario.read import read_queries
 
 # A time with no reading at any station is suspect if it is longer than a year, or if such silences, of a
 # week and ten periods each, are most of the whole.
-YEAR_MS, LONG_SILENCE_MS, LONG_SILENCE_PERIODS = 366 * DAY_MS, 7 * DAY_MS, 10
+LONG_SILENCE_MS, LONG_SILENCE_PERIODS = 7 * DAY_MS, 10
 
 
 def import_scenario(sources: Sources, folder: Path) -> tuple[Scenario, Remarks]:
     """Builds the scenario in memory. The base becomes node 0 and the origin of x and y."""
-    given_zone(sources)
+    if sources.zone:
+        given_zone(sources.zone)
     remarks = Remarks(sources.skip_bad_lines)
     listed = usable_stations(sources, remarks)
     kinds = [(row.cells["station"], row.cells["kind"]) for row in listed.rows]
     measured = [usable_readings(table, kinds, sources, remarks) for table in sources.readings]
-    if (numbers := dropped_numbers(sources)) and not remarks.has_met_flags:  # they passed for measurements
+    has_flags = any(Role.FLAG in each.columns.values() for each in remarks.descriptions)
+    if (numbers := dropped_numbers(sources)) and not has_flags:  # they passed for measurements
         problem = f"--drop-flag {numbers[0]} finds no column of flags"
         raise ScenarioError(f"{problem}. Call it `flag`, or after its column, as `mm_flag`")
     first_ms, last_ms = _span_ms(measured, sources)

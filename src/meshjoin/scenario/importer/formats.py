@@ -7,7 +7,7 @@ A format says only what that leaves open. Its patterns are regular expressions.
 import re
 from dataclasses import dataclass
 
-from meshjoin.scenario.importer.sources import DateOrder, DecimalMark
+from meshjoin.scenario.importer.description import DateOrder, DecimalMark
 
 SPELLINGS = {  # of a header, in lower case with _ between its words. The first that a file has is used
     "station": (
@@ -41,6 +41,8 @@ class Format:
     station_in_head: str = ""  # its group is the station's name
     station_in_cell: str = ""  # its groups are the station's name and what is measured
     pads_station: bool = False  # a station's number has leading zeros in some files and not in others
+    series_in_head: str = ""  # its group is the name of the logger's table
+    closing: str = ""  # in a header or a measure: the value covers a span that its time ends
     zone_in_head: str = ""
     zone: str = ""  # if the format has only one
     zone_since_year: int = 0
@@ -60,17 +62,19 @@ FORMATS = (
         lines_under_header=2,
         has_units_line=True,
         station_in_head=r'\A"?TOA5"?[,;\t]"?([^",;\t\r\n]*)',
+        series_in_head=r'\A"?TOA5(?:[^,;\t\r\n]*[,;\t]){7}"?([^",;\t\r\n]*)',
+        closing=r"^(Tot|Avg|Max|Min|Std|WVc)$",
         bookkeeping="RECORD",
         markers=("NAN", "INF", "-INF"),
     ),
     Format(
         "HOBO",
-        sign=r'\A"?Plot Title:|^"?#"?[,;\t]"?Date',
-        station_in_head=r'\A"?Plot Title: *([^"\r\n]*?)[ ,;\t]*["\r\n]',
+        sign=r'\A"?Plot Title:|^"?(Line)?#"?[,;\t]"?Date|^"?Date Time - GMT|^.*Host Connect.*End of File',
+        station_in_head=r'\A"?(?:Plot Title|Serial Number): *([^"\r\n]*?)[ ,;\t-]*["\r\n]',
         date_orders=tuple(DateOrder),
         bookkeeping=(
-            r"#|(Coupler (At|De)tached|Host Connected?|Started|Stopped|End Of File|Button (Up|Down)"
-            r"|(Good|Bad) Battery|New Interval)\b.*"
+            r"(?i)(Line)?#|(Coupler (At|De)tached|Host Connect(ed)?|Started|Stopped|End Of File|EOF"
+            r"|Button (Up|Down)|(Good|Bad) Battery|New Interval|Water Detect|Power (Warn|Reset))\b.*"
         ),
         noise=r"(LGR|SEN) S/N: *[\d-]+|LBL:",
         markers=("-888.88", "-888.9"),
@@ -79,6 +83,7 @@ FORMATS = (
         "METER ZENTRA",
         sign=r'^"?# Records:|\A.*Port ?\d.*\n"?Records:',
         has_ports_line=True,
+        closing="Precip",
         station_in_head=r'\A"?([^",;\t]+)',
     ),
     Format(
@@ -87,6 +92,7 @@ FORMATS = (
         lines_under_header=1,
         has_comments=True,
         decimal=DecimalMark.POINT,
+        closing="_00045$",  # precipitation
         bookkeeping="agency_cd",
         good_flags=("a", "p"),  # approved and provisional
         noise=r"^\d+_(?=\d{5})",  # the number of the series. What is left is the code of the parameter
@@ -96,6 +102,7 @@ FORMATS = (
         "DWD",
         sign=r"^\s*STATIONS_ID *; *MESS_DATUM(_BEGINN)? *;",
         pads_station=True,
+        closing=r"^(RWS_10|RS_0[15]|R1|MESS_DATUM_ENDE)$",  # precipitation
         zone="UTC",
         zone_since_year=2000,  # earlier times are MEZ in some products
         decimal=DecimalMark.POINT,
@@ -114,6 +121,7 @@ FORMATS = (
         sign=r"^(?=.*\bmeasure\b)(?=.*\bdateTime\b).*\bvalue\b",
         station_in_cell=r"(?:.*/)?(.+?)-(rainfall|level|flow|gw|temperature|wind)-.*",
         zone="UTC",
+        closing=r"-rainfall-(?!.*(86400|24_h))",  # a day's total has the time at which it begins
         bookkeeping="qcode",
     ),
 )

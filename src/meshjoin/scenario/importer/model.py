@@ -42,6 +42,7 @@ class Readings:
     node: Rows
     time_ms: Times
     codes: Sequence[Codes]
+    closing: Sequence[int]  # the nodes whose times end the spans that their values cover
 
     def only(self, rows: Rows | Mask) -> "Readings":
         arrays = {name: getattr(self, name)[rows] for name in ("file", "line", "node", "time_ms")}

@@ -10,8 +10,9 @@ from decimal import Decimal
 from functools import lru_cache
 from itertools import pairwise
 
-from meshjoin.scenario.importer.sheets import Sheet
-from meshjoin.scenario.importer.sources import DecimalMark, Sources, is_among
+from meshjoin.scenario.importer.description import DecimalMark
+from meshjoin.scenario.importer.sheets import Mask, Sheet
+from meshjoin.scenario.importer.sources import Sources, is_among
 from meshjoin.scenario.model import ScenarioError
 
 USUAL_WORDS = ("na", "n/a", "#n/a", "nan", "null", "-", "--", "---")
@@ -46,12 +47,15 @@ def number_in(text: str, mark: DecimalMark = DecimalMark.POINT) -> Decimal | Non
     return None if (plain := plain_number(text, mark)) is None else Decimal(plain)
 
 
-def decimal_mark(
-    sheet: Sheet, texts: Iterable[str], sources: Sources, row_of: Callable[[str], int]
-) -> DecimalMark:
-    """`texts` are those of the sheet that may be numbers."""
-    if known := sheet.format.decimal or sources.decimal:
-        return known
+def decimal_mark(sheet: Sheet, places: Iterable[int], rows: Mask) -> DecimalMark | None:
+    """That which the numbers in these columns and rows show, if they show one."""
+    texts = {
+        text: (sheet.columns[p], code) for p in places for code, text in sheet.columns[p].used(rows).items()
+    }
+
+    def row_of(text: str) -> int:
+        return int((texts[text][0].codes == texts[text][1]).argmax())
+
     proofs: dict[DecimalMark, str] = {}
     doubts: dict[DecimalMark, str] = {}
     for text in texts:
@@ -69,7 +73,7 @@ def decimal_mark(
     if doubt := doubts.get(DecimalMark.COMMA) or (sheet.separator == ";" and doubts.get(DecimalMark.POINT)):
         problem = f"{doubt} may have decimal places or thousands"
         raise sheet.error(row_of(doubt), f"{problem}. Give --decimal comma or --decimal point")
-    return DecimalMark.POINT
+    return None
 
 
 class Markers:

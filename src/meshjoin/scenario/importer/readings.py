@@ -19,8 +19,8 @@ from meshjoin.deployment import NARROW_BITS, VALUE_MAX, WIDE_BITS, Column, Table
 from meshjoin.query.model import suggestion
 from meshjoin.scenario.importer.lines import Kinds, LineReader
 from meshjoin.scenario.importer.model import NO_VALUE, Readings
-from meshjoin.scenario.importer.numbers import codes_among
-from meshjoin.scenario.importer.repeats import one_at_a_time
+from meshjoin.scenario.importer.numbers import codes_among, number_in
+from meshjoin.scenario.importer.repeats import one_at_a_time, require_one_series
 from meshjoin.scenario.importer.sheets import read_sheets
 from meshjoin.scenario.importer.sources import Gaps, Remarks, Sources, is_among
 from meshjoin.scenario.manifest import NAME, RESERVED_COLUMNS, RESERVED_KINDS
@@ -37,6 +37,8 @@ def usable_readings(table: str, kinds: Kinds, sources: Sources, remarks: Remarks
         raise ScenarioError.at(path, None, f"{table!r} cannot be the name of a table")
     readings = _without_codes(_gathered(table, kinds, sources, remarks), sources, remarks)
     if len(readings.node):
+        if not sources.merge_series:
+            require_one_series(readings)
         readings = one_at_a_time(readings, [name for name, _ in kinds], sources, remarks)
         readings = _with_gaps_settled(readings, sources, remarks)
     if not len(readings.node):
@@ -53,7 +55,7 @@ def usable_readings(table: str, kinds: Kinds, sources: Sources, remarks: Remarks
     if len(names) > MAX_COLUMNS:
         problem = f"has {len(names)} columns, and a table at most {MAX_COLUMNS}"
         raise ScenarioError.at(path, None, f"{problem}. Give --skip-column for some of {', '.join(names)}")
-    return readings
+    return replace(readings, time_ms=readings.time_ms - np.isin(readings.node, readings.closing))
 
 
 def _files_under(tops: list[Path]) -> Iterator[Path]:
@@ -92,9 +94,10 @@ def _gathered(table: str, kinds: Kinds, sources: Sources, remarks: Remarks) -> R
     for path in _files(sources.readings[table], sources):
         for sheet in read_sheets(path, "time", sources):
             if lines := reader.read(sheet):
-                again = sheet.repeated_headers()
-                parts.append((len(paths) + np.searchsorted(again, lines.numbers), lines))
-                paths += [path] * (1 + len(again))
+                parts.append((len(paths) + lines.downloads, lines))
+                paths += [path] * (1 + int(sheet.downloads[-1]))
+    for name in (name for name in reader.twins if name in reader.columns and not sources.gaps):
+        raise reader.twins[name]
     for pattern in sources.columns.get(table, ()) if parts else ():
         if not any(is_among(name, [pattern]) for name in reader.columns):
             problem = f"no {table} station has a column {pattern}{suggestion(pattern, list(reader.unchosen))}"
@@ -117,6 +120,7 @@ def _gathered(table: str, kinds: Kinds, sources: Sources, remarks: Remarks) -> R
             )
             for name in reader.columns
         ],
+        sorted(reader.closing),
     )
 
 
@@ -124,9 +128,13 @@ def _without_codes(readings: Readings, sources: Sources, remarks: Remarks) -> Re
     """A line with no value at all is a sample that was not taken, and a column with none is not measured."""
     measured = []
     for index, (column, codes) in enumerate(zip(readings.columns, readings.codes, strict=True)):
-        for value in codes_among(
-            readings.values_in(index), column.name, sources, partial(readings.error_at, index)
-        ):
+        said, values = sources.codes.get(readings.table, {}).get(column.name, ()), readings.values_in(index)
+        known = [value for value in values if value in map(number_in, said)] if said else []
+        others = [value for value in values if value not in known]
+        found = codes_among(others, column.name, sources, partial(readings.error_at, index))
+        if said or found:
+            remarks.codes.setdefault(readings.table, {})[column.name] = [*said, *map(str, found)]
+        for value in (*known, *found):
             is_code = codes == column.codes[value]
             remarks.note(f"{readings.table}: {value} is taken as no value", int(is_code.sum()), "cells")
             codes[is_code] = NO_VALUE

@@ -8,8 +8,9 @@ import csv
 import re
 from array import array
 from collections import Counter
-from collections.abc import Collection, Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
+from functools import cached_property
 from itertools import chain, islice
 from pathlib import Path
 from typing import Any, TextIO
@@ -19,9 +20,10 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
+from meshjoin.scenario.importer.description import Description, Role
 from meshjoin.scenario.importer.formats import SPELLINGS, Format, format_of
-from meshjoin.scenario.importer.sources import Sources, is_among
-from meshjoin.scenario.importer.zones import other_zone_in, zone_in
+from meshjoin.scenario.importer.sources import Sources, identifier
+from meshjoin.scenario.importer.zones import BRACKETS, without_the_understood
 from meshjoin.scenario.model import ScenarioError
 
 SEPARATORS = ",;\t|"
@@ -30,12 +32,8 @@ BATCH_ROWS = 500  # few enough to be freed before the garbage collector has to l
 CHUNK_BATCHES = 2_000
 UNDECODED = "\ufffd"
 ENCODING_ADVICE = "name its encoding, as with --encoding cp1252 or --encoding utf-16"
-BRACKETS = re.compile(r"[(\[][^)\]]*[)\]]")
-_LAYOUT = re.compile(r"(?i)(?:[ymdhs]+[-/.: T]?){2,}(?<![(\[]ms)(?<!T)|ISO[ -]?8601|24 ?h(?:ours?|rs?)?")
+DATE = r"^\s*(?:\d+[-/. ]\w+[-/. ]\d|(?:19|20)\d\d[01]\d[0-3]\d|[A-Za-z]{3,9} \d\d?,? \d{4})"
 _DATE = re.compile(r"\s*\d+[-/.]\w+[-/.]\d")
-_IN_A_HEADER = "(?i)time|dat|lat"
-_NUMBER, _NUMBER_OR_DATE = r"^[-+]?[\d.,]+$", r"^(?:[-+]?\d|[A-Za-z]{3,9} \d\d?,? \d{4})"
-_DATE_OR_CLOCK = r"^\d+(?:[-/. ]\w+[-/. ]|:)\d|^\d{8}|^[A-Za-z]{3,9} \d"
 _LAST_IS_A_NUMBER = re.compile(r'[,;\t|][ "]*-?[\d.,]+[ "]*$')
 
 Rows = NDArray[np.int64]
@@ -86,65 +84,86 @@ class Sheet:
     under: list[list[str]]
     columns: list[Cells]
     lines: Rows
-    skipped: Collection[str]  # columns that the user wants left out
+    downloads: Rows  # for each row, how often the header has come again above it
 
     def error(self, row: int | None, problem: str) -> ScenarioError:
         """With no row, it is about the header."""
         return ScenarioError.at(self.path, self.header_line if row is None else int(self.lines[row]), problem)
 
-    def place_of(self, role: str) -> int | None:
-        return _place_of(role, ["" if is_among(identifier(h), self.skipped) else h for h in self.headers])
+    @cached_property
+    def filled(self) -> Mask:
+        """A spreadsheet leaves lines of nothing but separators."""
+        return np.logical_or.reduce([cells.is_filled() for cells in self.columns])
 
-    def required(self, role: str) -> int:
-        if (place := self.place_of(role)) is None:
-            raise self.error(None, f"the header needs one of {', '.join(SPELLINGS[role])}")
-        return place
+    @cached_property
+    def labels(self) -> list[str]:
+        """The headers, each with its port. A serial number stays only where it tells two apart."""
+        ports = self.titles[0] if self.format.has_ports_line and self.titles else []
+        full = [
+            f"{''.join(ports[p : p + 1]) * bool(p and h)} {h}".strip() for p, h in enumerate(self.headers)
+        ]
+        uses = Counter(identifier(self.bare(each)).lower() for each in full)
+        return [self.bare(each) if uses[identifier(self.bare(each)).lower()] == 1 else each for each in full]
 
-    def repeated_headers(self) -> Rows:
-        """The lines that have its header again, spelt so differently that they began no new sheet."""
-        place = self.required("time")
-        pattern = f'(?i)^[\ufeff" ]*\\Q{_folded(self.headers)[place]}\\E[" ]*$'
-        return self.lines[self.columns[place].matching(pattern)]
+    @cached_property
+    def titles(self) -> list[list[str]]:
+        return _records(self.above.splitlines(), self.separator)
 
-    def names(self, places: Sequence[int]) -> dict[int, str]:
-        """For those of these columns that have a header: names that SQL allows."""
-        headers = {place: self.headers[place] for place in places if self.headers[place]}
-        if self.format.has_ports_line:
-            ports = next(csv.reader(self.above.splitlines(), delimiter=self.separator))
-            headers = {
-                place: f"{''.join(ports[place : place + 1])} {each}" for place, each in headers.items()
-            }
-        names = {place: identifier(re.sub(self.format.noise, "", each)) for place, each in headers.items()}
+    def bare(self, header: str) -> str:
+        """Without what differs from one logger to the next."""
+        return re.sub(r" *\([ ,]*\)", "", re.sub(self.format.noise, "", header))
+
+    def places(self, description: Description, *roles: Role) -> list[int]:
+        return [place for place, label in enumerate(self.labels) if description.columns.get(label) in roles]
+
+    def cells(self, description: Description, role: Role) -> Cells | None:
+        return next((self.columns[place] for place in self.places(description, role)), None)
+
+    def names(self, places: Iterable[int]) -> dict[int, str]:
+        """Names that SQL allows, for those of these columns that have a header."""
+        names = {place: identifier(self.bare(self.labels[place])) for place in places if self.labels[place]}
         uses = Counter(name.lower() for name in names.values())
-        names = {p: name if uses[name.lower()] == 1 else identifier(headers[p]) for p, name in names.items()}
+        names = {
+            p: name if uses[name.lower()] == 1 else identifier(self.labels[p]) for p, name in names.items()
+        }
         for name, count in Counter(name.lower() for name in names.values()).items():
             if count > 1:
                 raise self.error(None, f"two columns have names that SQL cannot tell apart, {name}")
         return names
 
 
-def identifier(header: str) -> str:
-    """The header `Rain (mm)` becomes Rain_mm."""
-    name = "_".join(re.findall(r"[A-Za-z0-9_]+", header.replace("³", "3").replace("²", "2")))
-    return name if name and not name[0].isdigit() else f"_{name}"
+def spelt_as(key: str, headers: Sequence[str]) -> list[int]:
+    """The places of the headers that are spellings of `key`, the likeliest first.
 
-
-def _place_of(role: str, headers: Sequence[str]) -> int | None:
-    """A header that fits only without an unknown remark, as `Timestamp (received)`, gives way to others."""
+    A header that fits only without an unknown remark, as `Timestamp (received)`, gives way to others."""
     forms = [headers]
-    if role in ("time", "date"):  # as in `Date Time, GMT+01:00`
+    if key in ("time", "date"):  # as in `Date Time, GMT+01:00`
         bare = [re.sub(r"(?i)[(\[]local(?: time)?", "", without_the_understood(each)) for each in headers]
         forms = [bare, [BRACKETS.sub("", each) for each in headers]]
-    for form in forms:
-        names = [identifier(header).lower().strip("_") for header in form]
-        for spelling in (each for each in SPELLINGS[role] if each in names):
-            return names.index(spelling)
-    return None
+    named = [[identifier(header).lower().strip("_") for header in form] for form in forms]
+    found = (names.index(each) for names in named for each in SPELLINGS[key] if each in names)
+    return list(dict.fromkeys(found))
 
 
-def without_the_understood(header: str) -> str:
-    """Of a time's header: its zone, and a layout such as (yyyy-mm-dd hh:mm)."""
-    return BRACKETS.sub(lambda remark: _LAYOUT.sub("", remark[0]), header.replace(zone_in(header), ""))
+def is_header(cells: Sequence[str], key: str, sources: Sources) -> bool:
+    """A title such as `Date,2026-03-01` is not."""
+    if sum(bool(re.search(r"[^\W\d]", cell)) and not _DATE.match(cell) for cell in cells) < 2:
+        return False
+    given = [sources.role_given(cell.strip()) for cell in cells]
+    given += [each.columns.get(cell.strip()) for each in sources.layout or () for cell in cells]
+    return key in given or bool(spelt_as(key, cells))
+
+
+def folded(cells: Iterable[str]) -> tuple[str, ...]:
+    """As a line is compared with another, whichever program saved it."""
+    return tuple(
+        "\0".join(each.lstrip("\ufeff").strip('" ').lower() for each in cells).rstrip("\0").split("\0")
+    )
+
+
+def _records(lines: Iterable[str], separator: str) -> list[list[str]]:
+    records = (next(csv.reader([line], delimiter=separator, skipinitialspace=True), []) for line in lines)
+    return [record for record in records if any(record)]
 
 
 def read_sheets(path: Path, key: str, sources: Sources) -> Iterator[Sheet]:
@@ -164,29 +183,25 @@ def read_sheets(path: Path, key: str, sources: Sources) -> Iterator[Sheet]:
         raise ScenarioError.at(path, None, f"is not {sources.encoding} text: {error}") from None
 
 
-def _head(path: Path, file: TextIO, key: str) -> tuple[list[str], str]:
+def _head(path: Path, file: TextIO, key: str, sources: Sources) -> tuple[list[str], str]:
     """The lines down to the header, and its separator."""
     head = []
     for line in islice(file, MOST_HEAD_LINES):
         head.append(line)
         if "\0" in line:
             raise ScenarioError.at(path, len(head), f"holds a NUL: if it is text, {ENCODING_ADVICE}")
-        if line.startswith("# ") or not re.search(_IN_A_HEADER, line):
+        if line.startswith("# ") or not (
+            sources.roles or sources.layout or re.search("(?i)time|dat|lat", line)
+        ):
             continue
-        splits = {
-            each: next(csv.reader([line], delimiter=each, skipinitialspace=True)) for each in SEPARATORS
-        }
-        found = [each for each, cells in splits.items() if _is_header(cells, key)]
-        if found:
+        splits = {each: cells for each in SEPARATORS for cells in _records([line], each)}
+        if found := [each for each, cells in splits.items() if is_header(cells, key, sources)]:
             return head, max(found, key=lambda each: len(splits[each]))
     problem = f"no line is a header with one of {', '.join(SPELLINGS[key])}"
-    raise ScenarioError.at(path, 1, f"{problem}, among cells parted by commas, semicolons, tabs or bars")
-
-
-def _is_header(cells: Sequence[str], key: str) -> bool:
-    """A title such as `Date,2026-03-01` is not."""
-    words = [cell for cell in cells if re.search(r"[^\W\d]", cell) and not _DATE.match(cell)]
-    return len(words) > 1 and _place_of(key, cells) is not None
+    advice = ". If the times have another header, give --role COLUMN=time" * (key == "time")
+    raise ScenarioError.at(
+        path, 1, f"{problem}, among cells parted by commas, semicolons, tabs or bars{advice}"
+    )
 
 
 class _Columns:
@@ -214,7 +229,8 @@ class _Columns:
 
 
 def _sheets(path: Path, file: TextIO, key: str, sources: Sources) -> Iterator[Sheet]:
-    head, separator = _head(path, file, key)
+    """Where downloads were joined, the lines of the head come again. Those are passed over."""
+    head, separator = _head(path, file, key, sources)
     form, above = format_of("".join(head)), "".join(head[:-1])
     quoting: Any = csv.QUOTE_NONE if form.has_comments else csv.QUOTE_MINIMAL
     text = chain(head[-1:], file)
@@ -223,34 +239,37 @@ def _sheets(path: Path, file: TextIO, key: str, sources: Sources) -> Iterator[Sh
     try:
         following: list[str] | None = next(reader)
         while header := following:
-            header_line, width, first, following = reader.line_num + offset, len(header), header[0], None
+            header_line, width, following = reader.line_num + offset, len(header), None
             under = list(islice(reader, form.lines_under_header))
-            columns, lines, last = _Columns(width), array("q"), reader.line_num + offset
+            known = set(map(folded, [header, *under, *_records(head[:-1], separator)]))
+            firsts = {each.format(r[0]) for r in known for each in ("{}", "{} ", "\ufeff{}", '\ufeff"{}"')}
+            columns, lines, again, last = _Columns(width), array("q"), [], reader.line_num + offset
             rows = columns.rows
             for record in reader:
                 line, last = last + 1, reader.line_num + offset
-                if len(record) != width or record[0] == first or line != last:  # all else is a plain row
+                if len(record) != width or record[0].lower() in firsts or line != last:  # else a plain row
                     if not any(map(str.strip, record)) or (form.has_comments and record[0].startswith("#")):
                         continue
-                    if record == header or (form.has_comments and record[0] == first):
+                    if form.has_comments and record[0] == header[0]:
                         following = record
                         break
-                    record = _fitted(path, range(line, last + 1), record, width, separator)
+                    if (words := folded(record)) in known:
+                        again += [line] * (words == folded(header))
+                        continue
+                    record = _fitted(path, range(line, last + 1), record, width, separator, key)
                 rows.append(record)
                 lines.append(line)
                 if len(rows) == BATCH_ROWS:
                     columns.flush()
-            headers = [each.strip() for each in header]
-            parts = header_line, headers, under, columns.finished(), np.array(lines, np.int64)
-            sheet = Sheet(path, form, separator, above, *parts, sources.skipped)
-            _require_one_head(sheet, key, bool(following), bool(sources.zone))
-            yield _checked(sheet)
+            numbers, headers = np.array(lines, np.int64), [each.strip() for each in header]
+            parts = header_line, headers, under, columns.finished(), numbers, np.searchsorted(again, numbers)
+            yield _checked(Sheet(path, form, separator, above, *parts))
     except csv.Error as error:
         problem = f"a quote is not closed where its cell ends ({error})"
         raise ScenarioError.at(path, last + 1, problem) from None
 
 
-def _fitted(path: Path, lines: range, record: list[str], width: int, separator: str) -> list[str]:
+def _fitted(path: Path, lines: range, record: list[str], width: int, separator: str, key: str) -> list[str]:
     """Two stray quotes, such as ditto marks, make a well-formed cell of all the rows between them."""
     broken = [cell.splitlines() for cell in record if "\n" in cell or "\r" in cell]
     if any(not parts[0] or separator in "".join(parts) for parts in broken):
@@ -258,62 +277,15 @@ def _fitted(path: Path, lines: range, record: list[str], width: int, separator: 
             path, lines[0], f"a quote that opens here swallows the rows up to line {lines[-1]}"
         )
     if any(map(str.strip, record[width:])):
+        if (
+            not any(re.match(DATE, cell) for cell in record)
+            and re.match(r"\W*[^\W\d]", record[0])
+            and key == "time"
+        ):
+            return [separator.join(record), *[""] * (width - 1)]  # a title, which `titles` will judge
         hint = "; a number with a decimal comma needs quotes here" * (separator == ",")
         raise ScenarioError.at(path, lines[0], f"{len(record)} cells for {width} columns{hint}")
     return record[:width] + [""] * (width - len(record))
-
-
-def filled_rows(sheet: Sheet) -> Mask:
-    """A spreadsheet leaves lines of nothing but separators."""
-    return np.logical_or.reduce([cells.is_filled() for cells in sheet.columns])
-
-
-def _require_one_head(sheet: Sheet, key: str, is_followed: bool, has_zone: bool) -> None:
-    """Another header or title gives the lines under it another meaning, so it is no bad line to leave out."""
-    if (place := _place_of(key, sheet.headers)) is None:
-        return
-    above = [row for row in csv.reader(sheet.above.splitlines(), delimiter=sheet.separator) if row]
-    titles = {label: row for row in above if (label := _folded(row)[0].strip())}
-    is_title = _beginning_with(sheet, titles) & ~sheet.columns[place].matching(_DATE_OR_CLOCK)
-    if is_followed and above:  # then the last lines stand where the next title would
-        is_dated = np.logical_or.reduce([cells.matching(_DATE_OR_CLOCK) for cells in sheet.columns])
-        is_title[-len(above) :] |= ~is_dated[-len(above) :]
-    is_reading = sheet.columns[place].matching(_NUMBER_OR_DATE) & ~is_title
-    has_number = np.logical_or.reduce([cells.matching(_NUMBER) for cells in sheet.columns]) & ~is_title
-    may_head = np.logical_or.reduce([cells.matching(_IN_A_HEADER) for cells in sheet.columns])
-    readings, header = np.flatnonzero(is_reading), _folded(sheet.headers)
-    first, last = (readings[0], readings[-1]) if len(readings) else (0, -1)
-    known = {"", *_folded(cell.strip() for row in above for cell in row)}
-    advice = "Put each table in a file of its own"
-    names_station = sheet.above.strip() and sheet.place_of("station") is None
-    for row in np.flatnonzero(~is_reading & (may_head | ~has_number)).tolist() if last >= 0 else ():
-        cells = [each[row] for each in sheet.columns]
-        if (words := _folded(cells)) == header or known.issuperset(words):
-            continue
-        is_ahead = row < last or is_followed
-        is_moved = any(
-            word and word != own and word in header for word, own in zip(words, header, strict=True)
-        )
-        if row < last and (_is_header(cells, key) or (is_moved and not has_number[row])):
-            raise sheet.error(row, f"this header differs from that in line {sheet.header_line}. {advice}")
-        zone = "" if has_number[row] else other_zone_in(" ".join(cells))
-        if is_title[row] and not zone:  # it may take back the first one's
-            zone = other_zone_in(" ".join(titles.get(words[0], ())))
-        if (zone and first < row and is_ahead) or (is_followed and row > last and names_station):
-            raise sheet.error(row, f"this title differs from the file's first. {advice}")
-        if zone and not has_zone:
-            raise sheet.error(row, f"this speaks of a zone ({zone}). Give it with --zone")
-
-
-def _folded(cells: Iterable[str]) -> list[str]:
-    return [each.lstrip("\ufeff").strip('" ').casefold() for each in cells]
-
-
-def _beginning_with(sheet: Sheet, words: Collection[str]) -> Mask:
-    """A title's line is known by its first cell, whatever numbers follow."""
-    first = sheet.columns[0]
-    bare = pc.utf8_lower(pc.utf8_trim(first.texts, '\ufeff" '))
-    return pc.is_in(bare, pa.array(list(words), pa.string())).to_numpy(False)[first.codes]
 
 
 def _checked(sheet: Sheet) -> Sheet:

@@ -5,17 +5,24 @@ need it, and names it. What each gains is therefore the import of such a file. S
 journal/decisions/import.md.
 """
 
+import re
 from collections import Counter
-from collections.abc import Callable, Collection, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from enum import StrEnum
 from fnmatch import fnmatchcase
 from pathlib import Path
+from typing import ClassVar
 
 from meshjoin.deployment import Radio
+from meshjoin.scenario.importer.description import DateOrder, Description, Order, Role, Stamps, StationFrom
+from meshjoin.scenario.importer.description import DecimalMark as DecimalMark
 from meshjoin.scenario.model import ScenarioError
 
 SKIP_ADVICE = "--skip-bad-lines leaves out what cannot be read, and lists it"
+SERIES_ADVICE = (
+    "Give each series a kind of its own, or leave one out. If nothing is counted in both, give --merge-series"
+)
 
 
 class Gaps(StrEnum):
@@ -23,17 +30,6 @@ class Gaps(StrEnum):
 
     FLAG = "flag"  # keep it, with NULL in the gap
     DROP = "drop"  # leave the whole reading out
-
-
-class DateOrder(StrEnum):
-    DMY = "dmy"
-    MDY = "mdy"
-    YMD = "ymd"
-
-
-class DecimalMark(StrEnum):
-    POINT = "point"
-    COMMA = "comma"
 
 
 @dataclass(frozen=True)
@@ -46,29 +42,51 @@ class Sources:
     range_m: float = Radio.range_m
     warmup_s: int = 900
 
-    encoding: str = "utf-8-sig"
-    zone: str | None = None
-    dates: DateOrder | None = None
-    decimal: DecimalMark | None = None
     since: str | None = None
     until: str | None = None
 
-    missing: Collection[str] = ()
+    layout: Sequence[Description] | None = None  # of a description that was given
+    OF_A_LAYOUT: ClassVar = ("station_from", "zone", "dates", "order", "stamps", "decimal")
+    station_from: StationFrom | None = None
+    zone: str | None = None
+    dates: DateOrder | None = None
+    order: Order | None = None
+    stamps: Stamps | None = None
+    decimal: DecimalMark | None = None
+    roles: Mapping[str, Role] = field(default_factory=dict)
+
+    encoding: str = "utf-8-sig"
+    missing: Sequence[str] = ()
+    codes: Mapping[str, Mapping[str, Sequence[str]]] = field(default_factory=dict)  # by kind and column
     usual_markers: bool = True
-    keep_flags: Collection[str] = ()
-    drop_flags: Collection[str] = ()
+    keep_flags: Sequence[str] = ()
+    drop_flags: Sequence[str] = ()
 
     # Columns, by name or pattern.
-    measured: Collection[str] = ()
-    may_round: Collection[str] = ()
-    summed: Collection[str] = ()
-    skipped: Collection[str] = ()
-    text: Collection[str] = ()
-    columns: Mapping[str, Collection[str]] = field(default_factory=dict)  # by kind: it has only these
+    measured: Sequence[str] = ()
+    may_round: Sequence[str] = ()
+    summed: Sequence[str] = ()
+    running_totals: Sequence[str] = ()
+    skipped: Sequence[str] = ()
+    text: Sequence[str] = ()
+    columns: Mapping[str, Sequence[str]] = field(default_factory=dict)  # by kind: it has only these
 
     gaps: Gaps | None = None
     drop_duplicates: bool = False
+    merge_series: bool = False
     skip_bad_lines: bool = False
+
+    def role_given(self, header: str) -> Role | None:
+        names = header, identifier(header)
+        return next(
+            (r for p, r in reversed([*self.roles.items()]) if any(is_among(n, [p]) for n in names)), None
+        )
+
+
+def identifier(header: str) -> str:
+    """The header `Rain (mm)` becomes Rain_mm."""
+    name = "_".join(re.findall(r"[A-Za-z0-9_]+", header.replace("³", "3").replace("²", "2")))
+    return name if name and not name[0].isdigit() else f"_{name}"
 
 
 def is_among(name: str, patterns: Iterable[str]) -> bool:
@@ -79,12 +97,13 @@ def is_among(name: str, patterns: Iterable[str]) -> bool:
 class Remarks:
     may_skip: bool
     unused: list[str] = field(default_factory=list)  # a line each, with its file and number
-    has_met_flags: bool = False
+    descriptions: list[Description] = field(default_factory=list)  # of each sheet that was read
+    codes: dict[str, dict[str, list[str]]] = field(default_factory=dict)  # as in Sources
     _counts: Counter[tuple[str, str]] = field(default_factory=Counter)
 
     @property
     def changes(self) -> list[str]:
-        """How the files were understood, and whatever was renamed, rounded or taken as missing."""
+        """Whatever was renamed, rounded or taken as missing."""
         return [f"{text} ({unit}: {n:,})" if unit else text for (text, unit), n in self._counts.items()]
 
     def note(self, text: str, count: int = 1, unit: str = "") -> None:

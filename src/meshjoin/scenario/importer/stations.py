@@ -4,23 +4,27 @@ Every further column is kept, as integers, exact decimals or text. A station tha
 as a rain gauge has no river bank, gets NULL.
 """
 
+import re
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 from decimal import Decimal
+from math import cos, hypot, radians
 
 import numpy as np
 
 from meshjoin.deployment import STATIC_SCALE, StaticValue, Station
+from meshjoin.scenario.importer.formats import SPELLINGS
 from meshjoin.scenario.importer.numbers import Markers, codes_among, decimal_mark, number_in, plain_number
-from meshjoin.scenario.importer.qualifiers import require_plain_positions
-from meshjoin.scenario.importer.sheets import ENCODING_ADVICE, UNDECODED, Sheet, filled_rows, read_sheets
-from meshjoin.scenario.importer.sources import DecimalMark, Remarks, Sources, is_among
+from meshjoin.scenario.importer.sheets import ENCODING_ADVICE, UNDECODED, Sheet, read_sheets, spelt_as
+from meshjoin.scenario.importer.sources import DecimalMark, Remarks, Sources, identifier, is_among
 from meshjoin.scenario.manifest import RESERVED_COLUMNS, RESERVED_KINDS
 from meshjoin.scenario.model import Origin, ScenarioError
 from meshjoin.scenario.rows import Row
 from meshjoin.scenario.static_columns import first_rounded, merged_codes, typed
 
 STATION_COLUMNS = ("station", "kind", "latitude", "longitude")
+_HEMISPHERES = {"latitude": ({"n", "north"}, {"s", "south"}), "longitude": ({"e", "east"}, {"w", "west"})}
+DEGREE_M, FAR_M, NEARER = 111_195, 50_000, 10
 
 
 @dataclass(frozen=True)
@@ -33,9 +37,7 @@ class StationList:
 
 
 def usable_stations(sources: Sources, remarks: Remarks) -> StationList:
-    sheet, *others = read_sheets(sources.stations, "latitude", sources)
-    if others:
-        raise others[0].error(None, "the header comes a second time")
+    sheet = next(read_sheets(sources.stations, "latitude", sources))
     kinds = {kind.lower(): kind for kind in (*RESERVED_KINDS, *sources.readings)}
     rows: dict[tuple[str, str], Row] = {}
     for row in _rows(sheet, sources, remarks):
@@ -59,19 +61,27 @@ def usable_stations(sources: Sources, remarks: Remarks) -> StationList:
         problem = f"needs exactly one usable station of kind base, and has {len(bases)}"
         raise ScenarioError.at(sources.stations, bases[1].line if bases else None, problem)
     ordered = bases + [row for row in rows.values() if row is not bases[0]]
-    require_plain_positions(ordered, sources)
+    _require_plain_positions(ordered, sources)
     return StationList(ordered, _mark(sheet, sources), Markers(sheet, sources))
 
 
+def _place(sheet: Sheet, key: str, sources: Sources) -> int:
+    for place in spelt_as(
+        key, ["" if is_among(identifier(h), sources.skipped) else h for h in sheet.headers]
+    ):
+        return place
+    raise sheet.error(None, f"the header needs one of {', '.join(SPELLINGS[key])}")
+
+
 def _rows(sheet: Sheet, sources: Sources, remarks: Remarks) -> list[Row]:
-    names = {sheet.required(role): role for role in STATION_COLUMNS}
+    names = {_place(sheet, role, sources): role for role in STATION_COLUMNS}
     for place, name in sheet.names(range(len(sheet.headers))).items():
         if place not in names and not is_among(name, sources.skipped):
             names[place] = name
             if name != sheet.headers[place]:
                 remarks.note(f"{sheet.path}: the column {sheet.headers[place]!r} is called {name}")
     rows = []
-    for row in np.flatnonzero(filled_rows(sheet)).tolist():
+    for row in np.flatnonzero(sheet.filled).tolist():
         cells = {name: sheet.columns[place][row] for place, name in names.items()}
         if any(UNDECODED in cell or "\0" in cell for cell in cells.values()):
             raise sheet.error(row, f"is not {sources.encoding.removesuffix('-sig')} text: {ENCODING_ADVICE}")
@@ -81,13 +91,41 @@ def _rows(sheet: Sheet, sources: Sources, remarks: Remarks) -> list[Row]:
 
 def _mark(sheet: Sheet, sources: Sources) -> DecimalMark:
     """Degrees have no thousands, so they show it best."""
-    degrees = "".join(
-        "".join(sheet.columns[sheet.required(axis)].texts.to_pylist()) for axis in STATION_COLUMNS[2:]
-    )
+    places = [_place(sheet, axis, sources) for axis in STATION_COLUMNS[2:]]
+    degrees = "".join(text for place in places for text in sheet.columns[place].texts.to_pylist())
     if ("," in degrees) != ("." in degrees):
         return DecimalMark.COMMA if "," in degrees else DecimalMark.POINT
-    rows = {cells[row]: row for cells in sheet.columns for row in reversed(range(len(sheet.lines)))}
-    return decimal_mark(sheet, rows, sources, rows.__getitem__)
+    return (
+        sources.decimal or decimal_mark(sheet, range(len(sheet.headers)), sheet.filled) or DecimalMark.POINT
+    )
+
+
+def _require_plain_positions(rows: Sequence[Row], sources: Sources) -> None:
+    """The base is first."""
+    for axis in _HEMISPHERES:
+        _require_no_hemisphere(rows, axis, sources)
+    (north, east), *others = [(row.number("latitude"), row.number("longitude")) for row in rows]
+
+    def apart_m(a: tuple[float, float], b: tuple[float, float] = (north, east)) -> float:
+        return DEGREE_M * hypot(a[0] - b[0], ((a[1] - b[1] + 180) % 360 - 180) * cos(radians(north)))
+
+    for row, place in zip(rows[1:], others, strict=True):
+        mirrored = {"latitude": (-place[0], place[1]), "longitude": (place[0], -place[1])}
+        for axis, other in mirrored.items():
+            if (far_m := apart_m(place)) > max(FAR_M, NEARER * apart_m(other), sources.range_m):
+                problem = f"this station is {far_m / 1000:,.0f} km from the base"
+                raise row.error(f"{problem}. Has its {axis}, or the base's, the wrong sign?")
+
+
+def _require_no_hemisphere(rows: Sequence[Row], axis: str, sources: Sources) -> None:
+    positive, negative = _HEMISPHERES[axis]
+    letters = "(?:(?:{})_?){{2}}".format("|".join(positive | negative))
+    for name in (name for name in rows[0].cells if not is_among(name, sources.text)):
+        if re.search(f"(?i)hemi|^{axis[:3]}|^{letters}(?:_|$)", name):
+            for row in rows:
+                if row.cells[name].lower() in negative and row.number(axis) > 0:
+                    problem = f"{name} is {row.cells[name]!r}, but the {axis} is positive"
+                    raise row.error(f"{problem}. Write it with a minus, or give --text {name}")
 
 
 def as_stations(

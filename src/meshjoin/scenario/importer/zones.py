@@ -1,11 +1,7 @@
-"""Zones as files write them, and the way from a local clock to UTC.
-
-When the clocks go back, an hour of local times happens twice. A station's lines are in order, so the place
-where its times step back tells the two apart. Where nothing tells them apart, nothing is assumed.
-"""
+"""Zones as files write them, and the way from a local clock to UTC."""
 
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from datetime import datetime, timedelta, timezone, tzinfo
 from functools import cache
 from zoneinfo import ZoneInfo, available_timezones
@@ -15,7 +11,7 @@ from numpy.typing import NDArray
 
 Times = NDArray[np.int64]  # in milliseconds since 1970
 
-HOUR_MS, DAY_MS = 3_600_000, 86_400_000
+HOUR_MS, DAY_MS, YEAR_MS = 3_600_000, 86_400_000, 366 * 86_400_000
 EPOCH = datetime(1970, 1, 1)
 _HOURS_EAST = {
     **{"Z": 0, "UTC": 0, "GMT": 0, "WET": 0, "BST": 1, "WEST": 1, "CET": 1, "MEZ": 1, "CEST": 2, "MESZ": 2},
@@ -57,12 +53,20 @@ _NO_DISTANCE = re.compile(  # an offset of nothing, and a number that is said to
     r"(?i)(?<=UTC|GMT) ?[+-]00?(?::?00)?(?![.,:]?\d)"
     r"|\b(?:lat|latitude|lon|long|longitude|lng)\b[ .:=,;\t]*[+\u2212-]?\d+(?:[.,]\d+)?"
 )
+BRACKETS = re.compile(r"[(\[][^)\]]*[)\]]")
+_LAYOUT = re.compile(r"(?i)(?:[ymdhs]+[-/.: T]?){2,}(?<![(\[]ms)(?<!T)|ISO[ -]?8601|24 ?h(?:ours?|rs?)?")
 EXAMPLES = "such as Europe/London, +01:00 or UTC"
 
 
-def zone_in(text: str) -> str:
-    """The first that it mentions, or nothing."""
-    return found[0] if (found := _MENTION.search(text)) else ""
+def without_the_understood(header: str) -> str:
+    """Of a time's header: its zone, and a layout such as (yyyy-mm-dd hh:mm)."""
+    return BRACKETS.sub(lambda remark: _LAYOUT.sub("", remark[0]), _MENTION.sub("", header, count=1))
+
+
+def remark_in(header: str) -> str:
+    """What else it has in brackets, in any language."""
+    remark = "".join(BRACKETS.findall(without_the_understood(header)))
+    return remark if re.search(r"[^\W_]", remark) else ""
 
 
 def zones_in(text: str) -> list[str]:
@@ -126,21 +130,3 @@ def offsets_ms(local: Times, zone: tzinfo) -> tuple[Times, Times]:
 def _offset_ms(local_ms: int, zone: tzinfo, fold: int) -> int:
     offset = (EPOCH + timedelta(milliseconds=local_ms)).replace(tzinfo=zone, fold=fold).utcoffset()
     return (offset or timedelta(0)) // timedelta(milliseconds=1)
-
-
-def passes(local: Times, is_twice: NDArray[np.bool_]) -> Iterator[tuple[Times, Times | None]]:
-    """Of one station's times, in file order. For each repeated hour: its rows, and those of them that came
-    after the change, if that can be told."""
-    order = np.arange(len(local))
-    steps = np.diff(local[~is_twice])
-    if (steps < 0).any() and (steps <= 0).all():  # the newest is first
-        order = order[::-1]
-    doubtful = order[is_twice[order]]
-    for day in np.unique(local[doubtful] // DAY_MS):
-        rows = doubtful[local[doubtful] // DAY_MS == day]
-        steps = np.diff(local[rows])
-        around = local[max(rows.min() - 1, 0) : rows.max() + 2]
-        is_hourly = len(rows) == 2 and not (np.diff(around) % HOUR_MS).any()  # it has 01:00, 01:00
-        back = np.flatnonzero(steps <= 0 if is_hourly else steps < 0)
-        is_one_run = np.ptp(rows) == len(rows) - 1
-        yield rows, rows[back[0] + 1 :] if len(back) == 1 and is_one_run else None
