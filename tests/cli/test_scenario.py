@@ -55,6 +55,11 @@ def test_imported_data_is_checked_by_the_names_that_its_owners_use(tmp_path):
     sources += ["--gaps=drop", "--missing=99999", "--round=pressure", "--skip-bad-lines"]
     summary = meshjoin("scenario", "import", tmp_path / "out", *sources).stdout
     assert "8 lines could not be used" in summary and "no zone are taken as UTC" in summary
+    assert (saved := (tmp_path / "out/import.toml").read_text()) in summary and 'mm = "value"' in saved
+    meshjoin(
+        "scenario", "import", tmp_path / "again", *sources[:2], f"--description={tmp_path}/out/import.toml"
+    )
+    assert len({(tmp_path / each / "readings/rain.parquet").read_bytes() for each in ("out", "again")}) == 1
     done = meshjoin("scenario", "check", tmp_path / "out")
     assert done.returncode == 1
     assert "Cannot reach the base: 3 (Island)" in done.stdout

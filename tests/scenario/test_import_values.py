@@ -60,6 +60,11 @@ def test_a_flag_that_names_its_column_spares_the_others(tmp_path):
     assert measured(scenario) == {"mm": ["1", None], "hpa": ["990", "991"]}
 
 
+def test_a_column_of_remarks_is_left_out_and_named(tmp_path):
+    scenario, remarks = imported(tmp_path, TWO_GAUGES, at_the_mill("mm,Notes", "1,", "2,leaves"))
+    assert (measured(scenario), 'Notes = "unused"' in said(remarks)) == ({"mm": ["1", "2"]}, True)
+
+
 def test_flags_that_are_numbers_are_kept_for_queries_to_test(tmp_path):
     scenario, _ = imported(tmp_path, TWO_GAUGES, at_the_mill("mm,qc", "1,0", "2,3"))
     assert measured(scenario) == {"mm": ["1", "2"], "qc": ["0", "3"]}
@@ -121,7 +126,7 @@ def test_stations_may_have_decimal_commas(tmp_path):
         (TWO_GAUGES, with_semicolons("0.2", "0,4"), r"rain.csv:3: 0,4 has another decimal mark"),
         (TWO_GAUGES, at_the_mill("mm", "1", "0,4"), r"rain.csv:3: 4 cells for 3 columns"),
         (TWO_GAUGES, at_the_mill("mm", "1", "2", "<0.1"), r"rain.csv:4: mm must be a number, not '<0.1'"),
-        (TWO_GAUGES, at_the_mill("mm,note", "1,", "2,leaves"), r"rain.csv:3: .* --skip-column note"),
+        (TWO_GAUGES, at_the_mill("mm,sky", "1,", "2,clear"), r"rain.csv:3: .* --skip-column sky"),
         (TWO_GAUGES, at_the_mill("mm,flag", "1,", "2,P"), r"rain.csv:3: flag is 'P'"),
         (TWO_GAUGES, TIPS.replace("Mill", "Mil", 1), r"rain.csv:2: 'Mil' is not a station"),
         (TWO_GAUGES + "Mill,rain,61,11", TIPS, r"stations.csv:5: station 'Mill' is listed twice"),

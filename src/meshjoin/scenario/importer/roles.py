@@ -38,6 +38,7 @@ _PARTS = {  # of a time that is a whole number of these, the column that may hol
 }
 _HALF = r"a_?m_?p_?m|a_p|meridi\w+|half(?:_of)?(?:_day)?"
 _OF_A_STATION = rf"{STATION_WORDS}|(?:^|_)(?:id|no|nr|number|code|ref)$"
+_REMARKS = r"(?:\w+_)?(?:remarks?|comments?|notes?)|observer|bemerkung(?:en)?|commentaires?"
 _SERIES = r"(?:\w+_)?(?:parameter|variable|measure|measurement|series|sensor|interval|period|table|units?)"
 
 _ONE_EACH = (Role.STATION, Role.TIME, Role.DATE, Role.HALF, Role.ZONE, Role.BEGINNING)
@@ -221,7 +222,8 @@ class Roles:
     def find_values(self) -> None:
         """Flags that are all numbers make a column like any other, unless a number is to be dropped."""
         for column in self._having(None):
-            is_unused = column.is_skipped or column.is_bookkeeping
+            is_remarks = re.fullmatch(_REMARKS, column.words) and column.share(r"^[-+]?[\d.,]+$") < 0.5
+            is_unused = column.is_skipped or column.is_bookkeeping or is_remarks
             column.role = Role.UNUSED if is_unused else Role.VALUE
             if re.fullmatch(_SERIES, column.words) if is_unused else column.is_named_a_flag:
                 has_words = any(number_in(text) is None for text in column.texts())

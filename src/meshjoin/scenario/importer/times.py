@@ -8,7 +8,7 @@ import pyarrow as pa
 
 from meshjoin.scenario.importer import order
 from meshjoin.scenario.importer.description import ASSUMED_UTC, DateOrder, Description, Order, Role
-from meshjoin.scenario.importer.sheets import Cells, Mask, Rows, Sheet
+from meshjoin.scenario.importer.sheets import DATE, Cells, Mask, Rows, Sheet
 from meshjoin.scenario.importer.sources import Remarks, identifier
 from meshjoin.scenario.importer.stamps import NO_TIME, Clock, parsed
 from meshjoin.scenario.importer.zones import DAY_MS, EXAMPLES, HOUR_MS, Times, offsets_ms, zone_named
@@ -103,12 +103,13 @@ class TimeReader:
         self._reject(is_unplaced, "has no AM or PM that fits it")
         is_far = (local < start_of(YEARS.start)) | (local >= start_of(YEARS.stop))
         self._reject(is_far, f"time must be in the years {YEARS[0]} to {YEARS[-1]}, not {{}}")
-        if days := sheet.cells(description, Role.DATE):  # 10.05.00 may have passed for a date
+        [time], days = sheet.places(description, Role.TIME), sheet.cells(description, Role.DATE)
+        if days and sheet.columns[time].matching(DATE).any():  # 10.05.00 may have passed for a date
             read = np.array([parsed(days.texts, each)[0][days.codes] for each in DateOrder])
             is_near = abs(read // DAY_MS - local // DAY_MS) <= 2  # the date may be that of another zone
             advice = "Write a time as 10:05:00, or give --skip-column for the date"
             self._reject((read != NO_TIME).any(0) & ~is_near.any(0), f"is not on its date. {advice}")
-        has_time = sheet.columns[sheet.places(description, Role.TIME)[0]].is_filled()
+        has_time = sheet.columns[time].is_filled()
         if (self.wanted & has_time).any():  # else it has a line for each day
             self._reject(~has_time, "has no time of day, as the other lines have")
         for place in sheet.places(description, Role.BEGINNING):
