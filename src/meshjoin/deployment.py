@@ -10,9 +10,11 @@ from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from datetime import UTC, datetime, timedelta
 from decimal import Decimal
+from enum import StrEnum
 from functools import cached_property
 from typing import Any, Literal
 
+from meshjoin.listening import Listening
 from meshjoin.registry import Registry, StaticValue, Station
 
 BASE = 0
@@ -25,6 +27,7 @@ CROWD_FULL_FRAMES = 24  # and so they do with less than this, as they count in f
 USUAL_FRAME_BYTES = 40  # few are longer, however much the radio allows
 LONGEST_FRAME_MS = 100  # with slower ones, a lost frame cannot be repaired within a deadline
 UNCUT_FRAME_BYTES = 255  # that even the slowest radio may use, if it allows them
+SAMPLED_IDLE_MW = 0.09  # for sensing, logging and sleep alone
 MAX_NODE_ID = 65_534
 MOST_GATEWAYS = 100  # besides node 0
 NARROW_BITS, WIDE_BITS = 16, 32
@@ -110,12 +113,22 @@ class Table:
         return tuple(column.limits for column in self.columns)
 
 
+class MacKind(StrEnum):
+    SCHEDULED = "scheduled"  # is kept clear of collisions, and listens, for free
+    SAMPLED = "sampled"  # collides, and pays to listen
+
+
 @dataclass(frozen=True)
 class Hardware:
     ram_bytes: int = 32_768
     flash_bytes: int = 524_288
     battery_j: float = 21_600
-    idle_mw: float = 0.33
+    idle_mw: float = 0.33  # with a scheduled radio's listening
+
+    def for_radio(self, radio: "Radio") -> "Hardware":
+        """A sampled radio's listening is billed as it happens, so the usual idle power leaves that out."""
+        is_usual = self.idle_mw == Hardware.idle_mw
+        return replace(self, idle_mw=SAMPLED_IDLE_MW) if radio.is_sampled and is_usual else self
 
 
 @dataclass(frozen=True)
@@ -129,6 +142,21 @@ class Radio:
     wake_ms: float = 1
     tx_mw: float = 67
     rx_mw: float = 24
+    mac: MacKind = MacKind.SCHEDULED
+
+    @property
+    def is_sampled(self) -> bool:
+        return self.mac == MacKind.SAMPLED
+
+    @property
+    def listening(self) -> Listening:
+        """Of a sampled radio."""
+        return Listening.of(self.bitrate, self.wake_ms, self.usual_airtime_us)
+
+    @property
+    def hop_wait_ms(self) -> int:
+        """For which a frame waits for its turn, in clear air."""
+        return self.listening.period_us // 1000 if self.is_sampled else self.hop_latency_ms
 
     @property
     def frame_bytes(self) -> int:
@@ -175,6 +203,11 @@ class Settings:
     """A mesh with more is divided among its gateways, into zones of at most so many where it can be."""
 
     @property
+    def resting_mw(self) -> float:
+        """What a node draws if nobody speaks."""
+        return self.hardware.idle_mw + self.radio.is_sampled * self.radio.listening.duty * self.radio.rx_mw
+
+    @property
     def finish_ms(self) -> int:
         return self.duration_ms + self.drain_ms
 
@@ -183,6 +216,10 @@ class Settings:
         """In its first season."""
         later_ms = 0 if self.first_warmup_ms is None else self.warmup_ms - self.first_warmup_ms
         return max(self.switched_on_ms - later_ms, 0)
+
+    def on_sampled_radio(self) -> "Settings":
+        radio = replace(self.radio, mac=MacKind.SAMPLED)
+        return replace(self, radio=radio, hardware=self.hardware.for_radio(radio))
 
     def time_of(self, time_ms: int) -> datetime | None:
         """In UTC, if the mesh has a calendar."""

@@ -56,7 +56,7 @@ class Batteries:
 
     def left_mj(self, node: int, now_ms: int) -> float:
         idle_mj = self._idle_mw * self._age_ms(now_ms) / 1000
-        return max(0.0, self._capacity_mj[node] - self._transceivers[node].spent_mj - idle_mj)
+        return max(0.0, self._capacity_mj[node] - self._transceivers[node].spent_by_now_mj() - idle_mj)
 
     def newly_empty(self, now_ms: int) -> list[int]:
         """They are looked at only once the lowest could have run out."""
@@ -65,7 +65,7 @@ class Batteries:
         least_mj = min((self.left_mj(radio.node, now_ms) for radio, _ in self._live), default=0)
         self._safe_until_ms = now_ms + 1000 * (least_mj - self._margin_mj) / (self._most_mw or 1)
         idle_mj = self._idle_mw * self._age_ms(now_ms) / 1000
-        empty = [radio.node for radio, capacity_mj in self._live if radio.spent_mj + idle_mj >= capacity_mj]
+        empty = [radio.node for radio, mj in self._live if radio.spent_by_now_mj() + idle_mj >= mj]
         if empty:
             self._live = [(radio, mj) for radio, mj in self._live if radio.node not in empty]
         return empty
@@ -90,4 +90,4 @@ class Batteries:
         return accounts
 
     def spent_mj(self) -> dict[int, float]:
-        return {node: radio.spent_mj for node, radio in self._transceivers.items()}
+        return {node: radio.spent_by_now_mj() for node, radio in self._transceivers.items()}

@@ -8,7 +8,7 @@ owner drains.
 
 from collections.abc import Callable
 from random import Random
-from typing import Protocol
+from typing import Any, Protocol
 
 from meshjoin.deployment import Radio
 from meshjoin.emulator.agenda import Agenda
@@ -17,8 +17,10 @@ from meshjoin.emulator.timetable import Timetable
 from meshjoin.scenario.model import Air
 from meshjoin.wire.frame import BROADCAST, Frame
 
-LoggedFrame = tuple[int, int, int, int, bytes, bool, list[int], int, bytes]
-"""queued_us, start_us, src, dst, data, ack, heard, counter, tag."""
+LoggedFrame = tuple[Any, ...]
+"""queued_us, start_us, src, dst, data, ack, heard, counter, tag, and on a sampled radio its channel."""
+LoggedSpan = tuple[int, int, int, int, int, bool, int]
+"""node, start_us, ready_us, end_us, channel, sends, sampled_us: see `sampled_radio`."""
 
 _ACK = Frame(0, 0, 0, b"", b"")  # it carries nothing
 _AS_ON_THE_DATA_SHEET = Air()
@@ -62,6 +64,12 @@ class Transceiver:
         if on != self.on:
             self.on, self.on_since_us, self.interruptions = on, now_us, self.interruptions + 1
 
+    def spent_by_now_mj(self) -> float:
+        return self.spent_mj
+
+    def close_books(self) -> None:
+        """Bill all that has been spent so far. A scheduled radio pays for each frame as it ends."""
+
     def has_listened_since(self, start_us: int) -> bool:
         return self.on and self.on_since_us <= start_us
 
@@ -82,6 +90,8 @@ class Medium:
     ):
         self.transceivers = {node: Transceiver(node, listeners) for node, listeners in links.items()}
         self.eavesdropper: Callable[[Frame], None] | None = None
+        self.spans: list[LoggedSpan] = []
+        """For which a sampled radio was on. Its owner drains this list too, or replaces it."""
         self._agenda = agenda
         self._log = log
         self._latency_us = radio.hop_latency_ms * 1000
@@ -123,6 +133,10 @@ class Medium:
         agenda.at(
             start_us + airtime_us, self._finish, sender, resets, interruptions, frame, queued_us, start_us
         )
+
+    def close_books(self) -> None:
+        for radio in self.transceivers.values():
+            radio.close_books()
 
     def charge_again(self, logged: LoggedFrame) -> None:
         """For a frame that a resumed run's accounts lack. Every addressee's radio counts as on."""

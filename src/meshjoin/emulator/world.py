@@ -31,6 +31,8 @@ class World(Field):
     ) -> None:
         self.folder = folder
         super().__init__(scenario, seed, folder.frames.rows, folder.saved.rows, makers)
+        if folder.spans is not None:
+            self.medium.spans = folder.spans.rows
         self.leg = 0
         self.has_ended = False
 
@@ -100,6 +102,7 @@ class World(Field):
     def finish(self, **facts: object) -> Summary:
         """Write all that the emulator knows to the run folder. `facts` go into run.json."""
         self.has_ended = True
+        self.medium.close_books()
         traces = {node: mote.sensor.trace for node, mote in self.motes.items() if mote.sensor}
         if self.storms:
             self.folder.write_readings(traces)

@@ -13,7 +13,7 @@ from dataclasses import dataclass, replace
 from itertools import count
 from random import Random
 
-from meshjoin.deployment import Hardware, Radio
+from meshjoin.deployment import Hardware, MacKind, Radio
 from meshjoin.scenario.generate.recipe import Past, Recipe, Shape, Weather, Workload
 from meshjoin.scenario.model import Air
 
@@ -100,6 +100,12 @@ def with_gateways(trial: Trial) -> Trial:
     recipe = replace(trial.recipe, gateways=gateways, gateway_faults=faults)
     if recipe.seed >= FIRST_ZONED_SEED:
         recipe = replace(recipe, zone_nodes=recipe.nodes * dice.choice((1, 1, 2, 3)) // 4)
+    return replace(trial, recipe=recipe)
+
+
+def on_sampled_radio(trial: Trial) -> Trial:
+    radio = replace(trial.recipe.radio, mac=MacKind.SAMPLED)
+    recipe = replace(trial.recipe, radio=radio, hardware=trial.recipe.hardware.for_radio(radio))
     return replace(trial, recipe=recipe)
 
 

@@ -18,7 +18,7 @@ from meshjoin.emulator.virtual import Simulation
 from meshjoin.lab.aim import TALLY, TARGETS, with_aimed_faults, with_faults
 from meshjoin.lab.alarms import AlarmTrial
 from meshjoin.lab.archive import Notes, pack, unpack
-from meshjoin.lab.draw import Trial, draw_odd_trial, draw_trial, with_gateways
+from meshjoin.lab.draw import Trial, draw_odd_trial, draw_trial, on_sampled_radio, with_gateways
 from meshjoin.lab.oddities import with_oddities
 from meshjoin.lab.rehearsal import Rehearsal
 from meshjoin.lab.spread import Mapper
@@ -39,9 +39,11 @@ class Replay:
 
     archive: Path
     air_seed: int | None = None
+    is_sampled: bool = False  # it is played on a sampled radio, whichever it was saved with
 
     def __str__(self) -> str:
-        return str(self.archive) + f" --air-seed {self.air_seed}" * (self.air_seed is not None)
+        air = f" --air-seed {self.air_seed}" * (self.air_seed is not None)
+        return f"{self.archive}{air}{' --sampled' * self.is_sampled}"
 
 
 @dataclass(frozen=True)
@@ -66,6 +68,7 @@ class Outcome:
     hottest_mw: float = 0
     radio_j: float = 0
     has_gateways: bool = False
+    is_sampled: bool = False
 
     @property
     def name(self) -> str:
@@ -99,10 +102,10 @@ def swarm(
     is_odd: bool = False,
     save: bool = False,
     has_gateways: bool = False,
+    is_sampled: bool = False,
 ) -> Iterable[Outcome]:
-    return mapper(
-        partial(run_seed, full_size=full_size, is_odd=is_odd, save=save, has_gateways=has_gateways), seeds
-    )
+    run = partial(run_seed, full_size=full_size, is_odd=is_odd, save=save, has_gateways=has_gateways)
+    return mapper(partial(run, is_sampled=is_sampled), seeds)
 
 
 def run_seed(
@@ -112,18 +115,19 @@ def run_seed(
     is_odd: bool = False,
     save: bool = False,
     has_gateways: bool = False,
+    is_sampled: bool = False,
 ) -> Outcome:
     """With `keep`, the trial leaves `scenario/` and `run/` in that folder. With `save`, it comes with its
     archive even if it passes."""
     trial = draw_odd_trial(seed) if is_odd else draw_trial(seed, full_size)
     trial = with_gateways(trial) if has_gateways else trial
+    trial = on_sampled_radio(trial) if is_sampled else trial
     notes = Notes(trial.strategy, _summary(trial), full_size)
     with tempfile.TemporaryDirectory(prefix="meshjoin-swarm-") as scratch:
         folder = keep or Path(scratch)
         prepare = partial(_write_trial, trial, folder / "scenario", Path(scratch, "rehearsal"))
-        outcome = replace(
-            _judge(seed, notes, prepare, folder / "run"), is_odd=is_odd, has_gateways=has_gateways
-        )
+        outcome = _judge(seed, notes, prepare, folder / "run")
+        outcome = replace(outcome, is_odd=is_odd, has_gateways=has_gateways, is_sampled=is_sampled)
         if (outcome.ok and not save) or not (folder / "scenario").is_dir():
             return outcome
         return replace(outcome, archive=pack(folder / "scenario", notes))
@@ -135,6 +139,9 @@ def run_saved(replay: Replay, keep: Path | None = None) -> Outcome:
         folder = keep or Path(scratch)
         notes = unpack(replay.archive, Path(scratch, "saved"))
         scenario = replace(read_scenario(Path(scratch, "saved")), folder=folder / "scenario")
+        if replay.is_sampled:
+            settings = scenario.deployment.settings.on_sampled_radio()
+            scenario = replace(scenario, deployment=replace(scenario.deployment, settings=settings))
         air_seed, dice = scenario.seed if replay.air_seed is None else replay.air_seed, None
         if notes.rehearsal_draws is not None:
             dice = _aiming_dice(scenario.seed)
@@ -210,6 +217,7 @@ def _summary(trial: Trial) -> str:
         f"{recipe.misleading_share:.0%} misleading links": recipe.misleading_share,
         f"{recipe.gateways} more gateways with {recipe.gateway_faults} faults": recipe.gateways,
         f"zones of {recipe.zone_nodes}": recipe.gateways and recipe.zone_nodes < recipe.nodes,
+        "a sampled radio": recipe.radio.is_sampled,
         "a mast": recipe.mast,
         f"{recipe.hardware.ram_bytes} bytes of RAM": recipe.hardware.ram_bytes < Hardware.ram_bytes,
         f"{recipe.queries} {recipe.workload} queries": True,

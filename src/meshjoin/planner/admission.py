@@ -195,7 +195,7 @@ def _energy(mesh: Mesh, season: Traffic, wear: Wear, has_no_history: bool) -> Ob
     battery_j = batteries_j(deployment)
     used_j, gone_days = np.broadcast_to(wear.used_j, mesh.size), settings.age_ms(wear.at_ms) / DAY_MS
     left_days = settings.season_left_days(wear.at_ms)
-    daily_j = settings.hardware.idle_mw * 86.4  # to idle
+    daily_j = settings.resting_mw * 86.4  # to idle
     is_worn_out = (battery_j - used_j < daily_j * left_days) & (battery_j >= daily_j * settings.season_days)
     is_lost = used_j >= battery_j
     if is_worn_out.any() and (way_round := mesh.without(is_worn_out)):

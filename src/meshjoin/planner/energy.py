@@ -66,7 +66,7 @@ def frame_bits(radio: Radio) -> int:
 
 def days_left(deployment: Deployment, radio_mw: np.ndarray, used_j: np.ndarray | float = 0.0) -> np.ndarray:
     """By station, if its radio goes on drawing this much."""
-    drain_mw = np.maximum(radio_mw + deployment.settings.hardware.idle_mw, 1e-9)
+    drain_mw = np.maximum(radio_mw + deployment.settings.resting_mw, 1e-9)
     days = np.maximum(batteries_j(deployment) - used_j, 0) * 1000 / drain_mw / 86_400
     days[deployment.gateways] = np.inf
     days[absent(deployment)] = np.inf

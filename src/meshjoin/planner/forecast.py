@@ -204,7 +204,7 @@ def mixtures(
     deployment = mesh.deployment
     battery_j = batteries_j(deployment)
     battery_j = np.where(used_j < battery_j, battery_j - used_j, battery_j)
-    idle_mj = deployment.settings.hardware.idle_mw * traffic.round_ms / 1000
+    idle_mj = deployment.settings.resting_mw * traffic.round_ms / 1000
     yield (mixed := cost_on(mesh, np.array(mesh.shortest), traffic, is_harsh))
     for trees in range(2, MIXED_TREES + 1):
         strain = ((mixed.energy_mj + idle_mj) / battery_j)[deployment.on_battery]

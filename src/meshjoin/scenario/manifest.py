@@ -32,6 +32,7 @@ from meshjoin.deployment import (
     Column,
     Deployment,
     Hardware,
+    MacKind,
     Radio,
     Settings,
     Table,
@@ -100,6 +101,7 @@ class _Radio(_Section):
     wake_ms: NonNegative = Radio.wake_ms
     tx_mw: Positive = Radio.tx_mw
     rx_mw: NonNegative = Radio.rx_mw
+    mac: MacKind = Radio.mac
 
 
 class _Air(_Section):
@@ -107,6 +109,7 @@ class _Air(_Section):
     burst_ms: Whole = 0
     burst_from_s: NonNegative = 0
     burst_until_s: NonNegative | None = None
+    drift_ppm: NonNegative = 0
 
 
 class _Table(_Section):
@@ -201,9 +204,12 @@ def _manifest(file: _File, default_name: str, has_run: bool) -> Manifest:
         raise _BadKey(["duration_s"], f"must not be less than warmup_s, {file.warmup_s:g}")
     if file.origin and file.origin.start.year not in YEARS and not has_run:
         raise _BadKey(["origin", "start"], f"must be in the years {YEARS[0]} to {YEARS[-1]}")
+    if file.air.drift_ppm and not has_run:
+        raise _BadKey(["air", "drift_ppm"], "this release cannot emulate clocks that drift: remove the key")
     if name := repeated_name(["nodes", *file.tables]):
         raise _BadKey(["tables", name], "there is already a table of this name")
     origin = Origin(**file.origin.known()) if file.origin else None
+    hardware, radio = Hardware(**file.node.known()), Radio(**file.radio.known())
     settings = Settings(
         name=file.name or default_name,
         tables={name: _table(name, table, has_run) for name, table in file.tables.items()},
@@ -214,8 +220,8 @@ def _manifest(file: _File, default_name: str, has_run: bool) -> Manifest:
         season_days=file.season_days,
         must_last_season=file.must_last_season,
         zone_nodes=file.zone_nodes,
-        hardware=Hardware(**file.node.known()),
-        radio=Radio(**file.radio.known()),
+        hardware=hardware if "idle_mw" in file.node.model_fields_set else hardware.for_radio(radio),
+        radio=radio,
         start_unix_ms=origin.start_unix_ms if origin else None,
     )
     return Manifest(
@@ -303,7 +309,7 @@ def manifest_text(scenario: Scenario) -> str:
         top["text_columns"] = text_columns
     sections: dict[str, Mapping[str, object]] = {
         "node": asdict(settings.hardware),
-        "radio": asdict(settings.radio),
+        "radio": {key: value for key, value in asdict(settings.radio).items() if value != Radio.mac},
     }
     if (air := scenario.air) != Air():
         sections["air"] = _Air(

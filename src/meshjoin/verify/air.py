@@ -39,9 +39,7 @@ class AirCheck:
 
     def _rules(self) -> Iterator[tuple[str, Integers]]:
         frames, outages, radio = self._frames, self._outages, self._deployment.settings.radio
-        hasty = frames.start_us < frames.queued_us + radio.hop_latency_ms * 1000
         yield "were too long", np.flatnonzero(frames.payload_bytes > radio.payload_bytes)
-        yield "did not wait out the hop latency", np.flatnonzero(hasty & ~frames.ack)
         yield "were acknowledgements with a payload", np.flatnonzero(frames.ack & (frames.payload_bytes > 0))
         yield "acknowledged nothing that was just heard", self._unprompted_acks()
         yield (
@@ -55,7 +53,10 @@ class AirCheck:
         yield "were overheard", heard[(dst != EVERYONE) & (dst != by)]
         yield "were heard by a radio that was off", heard[outages.radio_surely_off(by, at_ms)]
         yield "were heard across a partition", heard[outages.surely_apart(src, by, at_ms)]
-        yield "were heard through another transmission", self._heard_through_collisions()
+        if not radio.is_sampled:  # or `spans` has the rules
+            hasty = frames.start_us < frames.queued_us + radio.hop_latency_ms * 1000
+            yield "did not wait out the hop latency", np.flatnonzero(hasty & ~frames.ack)
+            yield "were heard through another transmission", self._heard_through_collisions()
 
     def _pdr(self, src: Integers, dst: Integers) -> np.ndarray:
         return self._ratios[src, dst] if len(src) else np.zeros(0)
@@ -135,7 +136,7 @@ class AirCheck:
     def _luck(self, pdr: np.ndarray) -> float:
         """Under bursty loss the frames of one bad spell share their fate, which widens the spread."""
         radio = self._deployment.settings.radio
-        frames_per_spell = 1 + 2 * self._burst_ms / max(radio.hop_latency_ms, 10)
+        frames_per_spell = 1 + 2 * self._burst_ms / max(radio.hop_latency_ms * (not radio.is_sampled), 10)
         return LUCK_SIGMAS * float(np.sqrt(frames_per_spell * (pdr * (1 - pdr)).sum()))
 
 

@@ -1,0 +1,312 @@
+"""Medium access by sampled listening, for a radio that collides and pays for all the time that it is on.
+
+A sender wakes its receiver with a *tone*, a bare preamble on the wake-up channel, and then contends for
+another channel with the frame itself, as in SCP-MAC. Only a tone's energy counts, so tones cannot collide.
+
+- A unicast's tone just covers its receiver's next sample. The receiver then listens on its own channel, and
+  lingers there after each frame, so that a train needs one tone.
+- A broadcast's tone lasts a whole period, so that every neighbour meets it. They become *alert*, and the
+  frame goes in one of the next slots, chosen at random, since carrier sense cannot part senders that are
+  hidden from each other. A broadcast keeps them alert, so the next needs no tone.
+- A gateway has mains power, and listens between its samples too. Only node 0 is known for one, and so only
+  it is sent no tone.
+
+The MAC knows the settings, its node's id, and what its `Phy` tells it, the time included. It does one task at
+a time: a generator that yields the time at which it wants to go on.
+"""
+
+from collections import deque
+from collections.abc import Callable, Generator
+from random import Random
+from typing import Protocol
+
+from meshjoin.deployment import BASE, Settings
+from meshjoin.listening import (
+    BACKOFF_STEPS,
+    BROADCAST_CHANNEL,
+    GUARD_US,
+    TURN_US,
+    WAKE_UP_CHANNEL,
+    channel_of,
+    next_sample_us,
+)
+from meshjoin.net.ports import NEVER
+from meshjoin.wire.frame import BROADCAST, Frame
+
+SPREAD_SLOTS = 6  # among which a broadcast chooses
+ALERT_US = 2_000_000  # after a broadcast
+BACKOFF_PERIODS = 0, 1, 2, 3, 4, 6  # at most, after so many setbacks in a row on one link
+BACKOFF_SLOTS = 0.5, 2, 4, 8, 16, 32  # the same, on the way to node 0
+REMEMBERED_LINKS = 4  # whose backoff outlives their frames, as in TSCH: the link layer's retry is a new frame
+LONGEST_TRAIN_FRAMES = 12
+TRAIN_MISSES = 2  # in a row, after which a receiver that has answered is taken to have gone
+
+Task = Generator[int, None, None]
+
+
+class Phy(Protocol):
+    """A radio, and the clock that it runs by. It calls the MAC's `on_alarm`, `on_energy` and `on_quiet`."""
+
+    def now_us(self) -> int: ...
+
+    def set_alarm(self, at_us: int) -> None:
+        """Replaces the last."""
+
+    def sample(self, channel: int, phase_us: int, period_us: int, until_us: int) -> None:
+        """Has it sample that channel by itself while it rests. If it senses energy, it stays on."""
+
+    def rest(self, channel: int | None) -> None:
+        """Asleep, or listening on a channel."""
+
+    def listen(self, channel: int) -> int:
+        """Returns from when it does."""
+
+    def is_busy(self) -> bool:
+        """Whether it senses energy on its channel."""
+
+    def send(self, channel: int, preamble_us: int, frame: Frame | None) -> int:
+        """Returns when that ends."""
+
+    def acknowledge(self, frame: Frame) -> int:
+        """Returns when that ends."""
+
+
+class SampledMac:
+    def __init__(
+        self,
+        node: int,
+        settings: Settings,
+        has_mains: bool,
+        phy: Phy,
+        random: Random,
+        on_frame: Callable[[Frame], None],
+        on_sent: Callable[[int, bool], None],
+    ) -> None:
+        self._phy, self._random, self._on_frame, self._on_sent = phy, random, on_frame, on_sent
+        self._times = times = settings.radio.listening
+        self._node, self._channel, self._has_mains = node, channel_of(node), has_mains
+        self._longest_us = settings.radio.airtime_us(settings.radio.frame_bytes) + times.slot_us
+        self._queues: dict[int, deque[Frame]] = {}  # by addressee, as are the next two
+        self._ready_us: dict[int, int] = {}  # when its backoff ends
+        self._setbacks: dict[int, int] = {}
+        self._task: Task | None = None
+        self._next_dst, self._next_us = 0, NEVER
+        self._is_catching = self._has_caught = self._is_acked = False
+        self._heard: Frame | None = None
+        # All are alert while the mesh is commissioned, since that is mostly broadcasts.
+        self._woken_until_us = 1000 * settings.warmup_ms  # for which the neighbours are known to be alert
+        self._alert_until_us, self._toned_us = 0, -ALERT_US
+        phy.sample(WAKE_UP_CHANNEL, times.phase_us(node), times.period_us, NEVER)
+        self._stay_alert(NEVER if has_mains else self._woken_until_us)
+        self._rest()
+
+    def transmit(self, frame: Frame) -> None:
+        if frame.dst not in self._queues:
+            self._queues[frame.dst] = deque()
+            self._back_off(frame.dst)
+        self._queues[frame.dst].append(frame)
+        if self._task is None:
+            self._plan()
+
+    def on_alarm(self) -> None:
+        if self._task is None:
+            self._begin(self._serve(self._next_dst, self._next_us))
+        else:
+            self._go_on()
+
+    def on_energy(self, channel: int) -> None:
+        """A sample has sensed some."""
+        self._begin(self._receive_broadcast() if channel == BROADCAST_CHANNEL else self._follow_tone())
+
+    def on_quiet(self, frame: Frame | None, is_ack: bool) -> None:
+        """The channel that it listens on has fallen quiet, perhaps with a frame for this node."""
+        if self._is_catching:
+            self._has_caught, self._is_acked, self._heard = True, is_ack, None if is_ack else frame
+            self._go_on()
+        elif self._task is None and frame and not is_ack:
+            self._begin(self._take(frame))
+
+    def _begin(self, task: Task) -> None:
+        self._task = task
+        self._go_on()
+
+    def _go_on(self) -> None:
+        assert self._task is not None
+        at_us = next(self._task, NEVER)
+        if at_us == NEVER:
+            self._task = None
+            self._rest()
+        else:
+            self._phy.set_alarm(at_us)
+
+    def _rest(self) -> None:
+        self._phy.rest(self._channel if self._has_mains else None)
+        self._plan()
+
+    def _plan(self) -> None:
+        """Chooses the queue whose chance comes first, and wakes in time for it."""
+        times, now_us = self._times, self._phy.now_us()
+        start_us = NEVER
+        for dst, ready_us in self._ready_us.items():
+            at_us, lead_us = max(ready_us, now_us), 0
+            if dst != BROADCAST and dst != BASE:
+                lead_us = self._waking_us + GUARD_US
+                at_us = next_sample_us(at_us + lead_us, times.phase_us(dst), times.period_us)
+            elif dst == BROADCAST and not self._needs_tone(at_us):
+                lead_us = self._waking_us + GUARD_US + times.contention_us
+                at_us = next_sample_us(at_us + lead_us, 0, times.slot_us)
+            if at_us - lead_us < start_us:
+                start_us, self._next_dst, self._next_us = at_us - lead_us, dst, at_us
+        self._phy.set_alarm(start_us)
+
+    @property
+    def _waking_us(self) -> int:
+        return max(self._times.wake_us, TURN_US)
+
+    def _needs_tone(self, at_us: int) -> bool:
+        return at_us + 2 * self._times.slot_us + self._waking_us > self._woken_until_us
+
+    def _serve(self, dst: int, at_us: int) -> Task:
+        if self._has_mains and self._phy.is_busy():  # the frame that is arriving may be for this node
+            yield from self._catch(0)
+        elif dst != BROADCAST:
+            yield from self._unicast(dst, at_us)
+        elif at_us > self._phy.now_us():
+            yield from self._broadcast(at_us)
+        else:
+            yield from self._wake_neighbours()
+
+    def _unicast(self, dst: int, sample_us: int) -> Task:
+        phy, times, channel = self._phy, self._times, channel_of(dst)
+        steps = 0
+        if dst != BASE:
+            yield sample_us - GUARD_US - self._delay_us
+            yield phy.send(WAKE_UP_CHANNEL, times.tone_us, None)
+            steps = self._random.randrange(BACKOFF_STEPS - self._guard_steps)
+        yield phy.listen(channel) + times.sense_us + steps * times.step_us
+        misses = TRAIN_MISSES - 1
+        for _ in range(LONGEST_TRAIN_FRAMES):
+            if phy.is_busy():
+                self._suffer_setback(dst)
+                break
+            frame = self._queues[dst][0]
+            # Node 0 leaves its channel for a moment in each slot.
+            yield phy.send(channel, (times.step_us + TURN_US) * (dst == BASE), frame)
+            is_acked = False
+            if not frame.wants_ack:
+                self._setbacks.pop(dst, 0)
+            else:
+                yield from self._catch(phy.listen(channel) + times.sense_us)
+                is_acked = self._is_acked
+                misses = 0 if is_acked else misses + 1
+                self._note_outcome(dst, is_acked)
+            self._finish(dst, is_acked)
+            if dst not in self._queues or misses >= TRAIN_MISSES:
+                break
+            yield phy.listen(channel) + times.step_us
+        if dst in self._queues:
+            self._back_off(dst)
+
+    @property
+    def _delay_us(self) -> int:
+        """From the order to send until the first bit."""
+        return TURN_US if self._has_mains else self._waking_us
+
+    @property
+    def _guard_steps(self) -> int:
+        """Of a receiver's wait, that its clock's error may use up."""
+        return min(-(-2 * GUARD_US // self._times.step_us), BACKOFF_STEPS - 2)
+
+    def _wake_neighbours(self) -> Task:
+        """The tone outlasts the last neighbour's wait, who then senses again and knows it for a long one."""
+        times = self._times
+        yield self._phy.send(WAKE_UP_CHANNEL, times.period_us + times.contention_us + 3 * times.step_us, None)
+        self._toned_us = self._phy.now_us()
+        self._woken_until_us = self._toned_us + self._slots_us
+        self._stay_alert(self._woken_until_us)
+        self._back_off(BROADCAST)
+
+    @property
+    def _slots_us(self) -> int:
+        """After a tone, in which its broadcast will have gone."""
+        return (SPREAD_SLOTS + 4) * self._times.slot_us
+
+    def _broadcast(self, slot_us: int) -> Task:
+        """The longest preamble starts first, and so wins the slot."""
+        phy, times = self._phy, self._times
+        early_us = GUARD_US + self._random.randrange(BACKOFF_STEPS) * times.step_us
+        yield slot_us - early_us - times.step_us - self._delay_us
+        yield phy.listen(BROADCAST_CHANNEL) + times.sense_us
+        if phy.is_busy():
+            yield from self._receive_broadcast()
+            self._back_off(BROADCAST)
+        else:
+            preamble_us = early_us + times.sense_us + GUARD_US
+            yield phy.send(BROADCAST_CHANNEL, preamble_us, self._queues[BROADCAST][0])
+            self._stay_alert(phy.now_us() + ALERT_US)
+            self._woken_until_us = max(self._woken_until_us, self._toned_us + ALERT_US)
+            self._finish(BROADCAST, False)
+
+    def _follow_tone(self) -> Task:
+        phy = self._phy
+        while True:
+            yield from self._catch(phy.listen(self._channel) + self._times.contention_us)
+            if not self._has_caught:
+                break
+        yield phy.listen(WAKE_UP_CHANNEL) + self._times.sense_us
+        if phy.is_busy():
+            self._stay_alert(phy.now_us() + self._times.period_us + self._slots_us)
+
+    def _receive_broadcast(self) -> Task:
+        yield from self._catch(0)
+        self._stay_alert(self._phy.now_us() + ALERT_US)
+
+    def _catch(self, until_us: int) -> Task:
+        """Listens until then for a transmission to begin, and to its end. Takes it if it is for this node."""
+        self._is_catching, self._has_caught, self._is_acked, self._heard = True, False, False, None
+        if until_us:
+            yield until_us
+        if not self._has_caught and self._phy.is_busy():
+            yield self._phy.now_us() + self._longest_us
+        self._is_catching = False
+        if self._heard:
+            yield from self._take(self._heard)
+
+    def _take(self, frame: Frame) -> Task:
+        is_answered = frame.wants_ack and frame.dst != BROADCAST
+        end_us = self._phy.acknowledge(frame) if is_answered else 0
+        self._on_frame(frame)
+        if is_answered:
+            yield end_us
+
+    def _stay_alert(self, until_us: int) -> None:
+        if until_us > self._alert_until_us:
+            self._alert_until_us = until_us
+            self._phy.sample(BROADCAST_CHANNEL, 0, self._times.slot_us, until_us)
+
+    def _finish(self, dst: int, is_acked: bool) -> None:
+        self._queues[dst].popleft()
+        if not self._queues[dst]:
+            del self._queues[dst], self._ready_us[dst]
+        self._on_sent(dst, is_acked)
+
+    def _note_outcome(self, dst: int, is_acked: bool) -> None:
+        if is_acked:
+            self._setbacks.pop(dst, 0)
+        else:
+            self._suffer_setback(dst)
+
+    def _suffer_setback(self, dst: int) -> None:
+        self._setbacks[dst] = min(self._setbacks.pop(dst, 0) + 1, len(BACKOFF_PERIODS) - 1)
+        if len(self._setbacks) > REMEMBERED_LINKS:
+            del self._setbacks[next(iter(self._setbacks))]
+
+    def _back_off(self, dst: int) -> None:
+        times, setbacks, now_us = self._times, self._setbacks.get(dst, 0), self._phy.now_us()
+        if dst == BROADCAST:
+            spread_us = 0 if self._needs_tone(now_us) else (SPREAD_SLOTS - 1) * times.slot_us
+        elif dst == BASE:
+            spread_us = int(BACKOFF_SLOTS[setbacks] * times.slot_us)
+        else:
+            spread_us = BACKOFF_PERIODS[setbacks] * times.period_us
+        self._ready_us[dst] = now_us + int(self._random.random() * spread_us)
