@@ -49,7 +49,7 @@ _MARKS_OF_A_WHOLE, _MOVING_NAME = (FACTS_NAME, CONFIG_NAME), "restore.moving"
 _RENAMED = {
     USERS_NAME: f"{USERS_NAME}.kept"
 }  # or an earlier release would let in users who were removed later
-REBUILT_FROM_THE_LOG = "frames.parquet", "saved.parquet"
+REBUILT_FROM_THE_LOG = "frames.parquet", "saved.parquet", "radio.parquet"
 
 
 class Restored(NamedTuple):

@@ -11,7 +11,7 @@ import typer
 from typer import Argument, Option
 
 from meshjoin.cli.text import listed
-from meshjoin.deployment import Radio
+from meshjoin.deployment import MacKind, Radio
 from meshjoin.scenario.generate.recipe import PRESETS, Past, Recipe, Shape, Weather, Workload
 from meshjoin.scenario.importer.sources import DateOrder, DecimalMark, Gaps, Sources
 from meshjoin.scenario.model import LARGEST_SETTING, Scenario, ScenarioError
@@ -52,6 +52,7 @@ def new(
     ] = None,
     mast: Annotated[bool | None, _map("One node is heard by all, but hears only its neighbours.")] = None,
     loss: Annotated[float | None, _map("Share of frames that a link loses.")] = None,
+    mac: Annotated[MacKind | None, _map("A sampled radio collides, and pays to listen.")] = None,
     true_loss: Annotated[float | None, _map("The loss in the air, if it is not what nodes are told.")] = None,
     burst_ms: Annotated[int | None, _map("Mean length of a link's bad spell. No node is told.")] = None,
     ram_bytes: Annotated[int | None, _map("Each node's memory.")] = None,
@@ -99,7 +100,8 @@ def _overridden(recipe: Recipe, given: dict[str, Any]) -> Recipe:
         return replace(part, **{name: value for name, value in given.items() if name in vars(part)})
 
     air = replace(changed(recipe.air), loss=given.get("true_loss", recipe.air.loss))
-    return replace(changed(recipe), radio=changed(recipe.radio), air=air, hardware=changed(recipe.hardware))
+    radio = changed(recipe.radio)
+    return replace(changed(recipe), radio=radio, air=air, hardware=changed(recipe.hardware).for_radio(radio))
 
 
 def _each(flag: str, metavar: str, text: str) -> Any:

@@ -63,6 +63,11 @@ def swarm(
     gateways: Annotated[
         bool, Option("--gateways", help="Add one to four gateways, and faults of them and their wires.")
     ] = False,
+    # Gains collisions, and the price of listening. Off, so that each seed keeps its meaning. Turn it on after
+    # any change to the traffic. See journal/decisions/sampled-radio.md.
+    sampled: Annotated[
+        bool, Option("--sampled", help="Play each trial, drawn or saved, on a radio that collides.")
+    ] = False,
     workers: Annotated[int | None, Option(min=1, help="Processes to use.", show_default="all cores")] = None,
     cluster: Cluster = None,
     as_json: Annotated[bool, Option("--json", help="Print a line of JSON for each seed.")] = False,
@@ -82,7 +87,7 @@ def swarm(
         each for path in saved or () for each in (archives_in(path, full_size) if path.is_dir() else [path])
     ]
     air_seeds: list[int | None] = [*air_seed] if air_seed else [None]
-    replays = [lab.Replay(archive, each) for archive in archives for each in air_seeds]
+    replays = [lab.Replay(archive, each, sampled) for archive in archives for each in air_seeds]
     if (replay or saved or air_seed) and not (replay and replays):
         raise typer.BadParameter("needs saved trials, and they and --air-seed need it", param_hint="--replay")
     if keep and (keep.exists() or (len(replays) != 1 if replay else seed is None)):
@@ -103,10 +108,10 @@ def swarm(
     elif replays:
         outcomes, count = mapper(lab.run_saved, replays), len(replays)
     elif seed is not None:
-        outcomes, count = [lab.run_seed(seed, full_size, keep, odd, bool(save), gateways)], 1
+        outcomes, count = [lab.run_seed(seed, full_size, keep, odd, bool(save), gateways, sampled)], 1
     else:
         seeds = islice(hard_seeds(first), count) if hard else range(first, first + count)
-        outcomes = lab.swarm(seeds, mapper, full_size, odd, bool(save), gateways)
+        outcomes = lab.swarm(seeds, mapper, full_size, odd, bool(save), gateways, sampled)
     raise typer.Exit(0 if follow(outcomes, count, as_json, save or failures) else 1)
 
 
@@ -148,6 +153,7 @@ def _save(outcome: Outcome, failures: Path) -> Path | None:
     if outcome.archive is None:
         return None
     failures.mkdir(parents=True, exist_ok=True)
-    path = failures / archive_name(outcome.seed, outcome.full_size, outcome.is_odd, outcome.has_gateways)
+    options = outcome.full_size, outcome.is_odd, outcome.has_gateways, outcome.is_sampled
+    path = failures / archive_name(outcome.seed, *options)
     path.write_bytes(outcome.archive)
     return path

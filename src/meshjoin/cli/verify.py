@@ -84,6 +84,7 @@ def _as_text(verdict: Verdict) -> str:
         f"Battery  {energy.days:.0f} days until node {energy.first_to_die} is empty",
         f"Radio    {energy.radio_j:.1f} J after warm-up; hottest node {energy.hottest_mw:.3f} mW, "
         f"median {energy.median_mw:.3f} mW; {verdict.frames:,} frames in all",
+        f"Air      {verdict.duty}",
         f"Memory   at most {verdict.peak_ram_bytes:,} bytes at a node",
     ]
     return "\n".join([*lines, *verdict.caveats])

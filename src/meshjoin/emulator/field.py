@@ -14,9 +14,9 @@ from typing import NamedTuple
 from meshjoin.deployment import BASE, Station
 from meshjoin.emulator.agenda import Agenda
 from meshjoin.emulator.energy import Batteries
-from meshjoin.emulator.links import links_of
 from meshjoin.emulator.medium import LoggedFrame, Medium
 from meshjoin.emulator.mote import Device, Mote
+from meshjoin.emulator.sampled_medium import medium_for
 from meshjoin.emulator.sensor import Sensor
 from meshjoin.gateway.program import Kept
 from meshjoin.scenario.model import FAULT_KINDS, Fault, Scenario
@@ -58,9 +58,7 @@ class Field(ABC):
         self.scenario, self.settings = scenario, scenario.deployment.settings
         self.agenda = makers.agenda()
         self._rng = rng = Random(f"medium/{seed}")
-        self.medium = makers.medium(
-            self.settings.radio, links_of(scenario), self.agenda, rng, frames, scenario.air
-        )
+        self.medium = medium_for(scenario, makers.medium, self.agenda, rng, frames)
         self.batteries = Batteries(scenario.deployment, self.medium.transceivers)
         self._faults = list(scenario.faults)  # outages follow; a fault's place here is its number
         surroundings = self.agenda, self.medium, self.batteries

@@ -28,6 +28,7 @@ from meshjoin.emulator.board import Software, Usage
 from meshjoin.emulator.energy import Account
 from meshjoin.emulator.found import Found
 from meshjoin.emulator.migrations import DRAFT_NAME, FOLDER_VERSION, LOG_NAME, READY_NAME, require_known
+from meshjoin.emulator.radio_time import SPANS, SPANS_NAME, SUMS_NAME, frames_schema, write_sums
 from meshjoin.folder_lock import FolderLock
 from meshjoin.query.boxes import Readings
 from meshjoin.scenario.kept import KEPT_NAME
@@ -45,7 +46,7 @@ AFTER_A_WIPE = "stand-ins", "afresh"  # folders with reports and rows of their o
 OUR_FILES = (
     *("run.json", KEY_NAME, LOG_NAME, "resume.synced", FAILURES_NAME, "found.bin", KEPT_NAME),
     *(DRAFT_NAME, f"{DRAFT_NAME}/*", READY_NAME, f"{READY_NAME}/*"),
-    *("frames.parquet", "saved.parquet", "memory.csv", "energy.csv", "outages.csv"),
+    *("frames.parquet", "saved.parquet", "memory.csv", "energy.csv", "outages.csv", SPANS_NAME, SUMS_NAME),
     *("readings", "rows", NODES_NAME, f"{NODES_NAME}/*.away", f"{NODES_NAME}/*.disk"),
     *(f"{NODES_NAME}/#.{part}" for part in ("flash", "undo", "undo/#", "pid")),
     *(db + part for db in (*_COPIES, "base.backups/draft") for part in ("", "-wal", "-shm", "-journal")),
@@ -241,8 +242,11 @@ class RunFolder:
         """Called again and again while the disk is full."""
         self._failures = disk.Spool(path / FAILURES_NAME)
         self._write_facts({"finished": False})
-        self.frames = ParquetStream(path / "frames.parquet", FRAMES)
+        radio = deployment.settings.radio
+        self.frames = ParquetStream(path / "frames.parquet", frames_schema(FRAMES, radio))
         self.saved = ParquetStream(path / "saved.parquet", SAVED)
+        self.spans = ParquetStream(path / SPANS_NAME, SPANS) if radio.is_sampled else None
+        self._streams = [each for each in (self.frames, self.saved, self.spans) if each is not None]
         self.found = Found(path / "found.bin")
 
     @property
@@ -275,14 +279,14 @@ class RunFolder:
 
     def spill(self) -> None:
         self.write_ahead()
-        for stream in (self.frames, self.saved):
+        for stream in self._streams:
             if len(stream.rows) >= ROW_GROUP_ROWS:
                 stream.flush()
         self.insist(self._flush)
 
     def _flush(self) -> None:
         self.found.save()
-        for spool in (self.frames.spool, self.saved.spool, self._failures):
+        for spool in (*(stream.spool for stream in self._streams), self._failures):
             spool.flush()
 
     def write_readings(self, traces: Mapping[int, Trace]) -> None:
@@ -300,9 +304,11 @@ class RunFolder:
         traces: Mapping[int, Trace],
         facts: Mapping[str, object],
     ) -> Summary:
-        self.frames.close()
-        self.saved.close()
+        for stream in self._streams:
+            stream.close()
         self._flush()
+        if self.spans is not None:
+            write_sums(self.path, self._deployment)
         memory = ((account.node, *usage[account.node]) for account in accounts)
         self._write_csv("memory.csv", ("node", *Usage._fields), memory)
         self._write_csv("energy.csv", Account._fields, ([round(v, 4) for v in row] for row in accounts))

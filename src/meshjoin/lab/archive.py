@@ -35,8 +35,9 @@ class Notes:
     rehearsal_draws: int | None = None
 
 
-def archive_name(seed: int, full_size: bool, is_odd: bool = False, has_gateways: bool = False) -> str:
-    return f"{seed}{'-full' * full_size}{'-odd' * is_odd}{'-gateways' * has_gateways}{SUFFIX}"
+def archive_name(seed: int, *options: bool) -> str:
+    names = zip(("-full", "-odd", "-gateways", "-sampled"), options, strict=False)
+    return f"{seed}{''.join(name for name, is_set in names if is_set)}{SUFFIX}"
 
 
 def archives_in(folder: Path, full_size: bool) -> list[Path]:

@@ -39,7 +39,7 @@ class Timing(NamedTuple):
     def of(cls, settings: Settings, node: int = BASE) -> "Timing":
         """A crowd's long tries are for its own nodes, and for the base, which has to wait for them."""
         radio = settings.radio
-        try_ms = radio.hop_latency_ms + (radio.airtime_us(radio.frame_bytes) + radio.airtime_us(0)) // 1000
+        try_ms = radio.hop_wait_ms + (radio.airtime_us(radio.frame_bytes) + radio.airtime_us(0)) // 1000
         try_ms = max(try_ms, 1)
         crowded_ms = max(try_ms, int(CROWDED_FRAMES * radio.airtime_us(radio.frame_bytes)) // 1000)
         survey_ms = max(10_000, min(settings.age_ms(settings.warmup_ms) // 15, 40_000))

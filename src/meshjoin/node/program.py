@@ -531,7 +531,7 @@ class Node:
         parent, neighbours = self.collection.parent, self._transport.neighbours
         if parent is None or now_ms % 1000:
             return
-        reserve_mj = battery_mj + self._settings.hardware.idle_mw * now_ms / 1000  # falls only by radio use
+        reserve_mj = battery_mj + self._settings.resting_mw * now_ms / 1000  # falls only by radio use
         if self._reserve_told_mj is None:
             self._reserve_told_mj = reserve_mj
         least_mj = min(LEAST_BATTERY_NEWS_MJ, battery_mj / 1000)  # a low one is watched closely

@@ -24,7 +24,7 @@ class Use(IntEnum):
 def earned_in_ms(settings: Settings, battery_mj: float, spent_mj: float) -> float:
     """How long the ration of such a battery takes to pay for that."""
     season_ms = settings.season_days * DAY_MS
-    spare_mj = max(battery_mj - settings.hardware.idle_mw * season_ms / 1000, LEAST_SPARE_SHARE * battery_mj)
+    spare_mj = max(battery_mj - settings.resting_mw * season_ms / 1000, LEAST_SPARE_SHARE * battery_mj)
     return season_ms * spent_mj / (SPARE_SHARE * spare_mj)
 
 
@@ -41,7 +41,7 @@ class Ration:
     def read_gauge(self, now_ms: int, battery_mj: float) -> None:
         settings, passed_ms = self._settings, now_ms - self._read_ms
         if self._battery_mj is not None and battery_mj > 0:
-            spent_mj = max(self._battery_mj - battery_mj - settings.hardware.idle_mw * passed_ms / 1000, 0)
+            spent_mj = max(self._battery_mj - battery_mj - settings.resting_mw * passed_ms / 1000, 0)
             spent_ms = earned_in_ms(settings, battery_mj, spent_mj)
             self._saved_ms = max(min(self._saved_ms + passed_ms - spent_ms, SAVED_MS), float(Use.RETRIES))
         self._read_ms, self._battery_mj = now_ms, battery_mj

@@ -219,7 +219,7 @@ def _bands(
 def find_tree(search: Search) -> Found:
     mesh, load, shunned, settings = search.mesh, search.load, search.shunned, search.settings
     strategy, effort, round_ms, left_ms = search.strategy, search.effort, search.round_ms, search.left_ms
-    burden_mj = search.spent_mj / HORIZON_ROUNDS + settings.hardware.idle_mw * round_ms / 1000
+    burden_mj = search.spent_mj / HORIZON_ROUNDS + settings.resting_mw * round_ms / 1000
     level_ms = TRIES_PER_LEVEL * Timing.of(settings).try_ms + SPELL_PER_LEVEL_MS * search.is_harsh
     affordable = int(WAVE_SHARE * min(left_ms, settings.deadline_ms // 2) / level_ms)
     affordable -= SPARE_LEVELS * (effort in (Effort.SKETCH, Effort.LAY))

@@ -10,12 +10,14 @@ from meshjoin.scenario.model import Fault, Scenario
 from meshjoin.scenario.topology import delivery_ratios
 from meshjoin.verify import budgets
 from meshjoin.verify.air import AirCheck
+from meshjoin.verify.duty import Duty, duty_of
 from meshjoin.verify.energy import Energy, charges_for, days_once_recovered, energy_of, flat_batteries
 from meshjoin.verify.outages import SLACK_MS, Outages
 from meshjoin.verify.record import FLEET, Record, Report, read_frames, read_record
 from meshjoin.verify.requests import check_requests
 from meshjoin.verify.restores import as_restored, stops_among
 from meshjoin.verify.results import ResultCheck
+from meshjoin.verify.spans import SpanCheck, read_spans
 from meshjoin.verify.stopped import cut_short, prolonged
 from meshjoin.verify.submissions import History
 from meshjoin.verify.violation import Promise, Violation, seconds
@@ -47,6 +49,7 @@ class Verdict:
     unwritable_ms: tuple[tuple[int, int], ...] = ()  # when the base said that its store took no commits
     settled_days: float | None = None  # if the season is judged by these, and not by `energy.days`
     unwired_ms: int = 0  # for which a deployment's base had no gateway, after its warm-up
+    duty: Duty | None = None
 
     @property
     def ok(self) -> bool:
@@ -116,10 +119,11 @@ def verify(
         record.unwired_ms is not None,
     )
     outages = Outages(scenario, faults, slack_ms, *of_the_base)
-    charges = charges_for(frames, deployment, ratios, outages)
+    spans = read_spans(run, deployment) if deployment.settings.radio.is_sampled else None
+    charges = spans.charges(deployment) if spans else charges_for(frames, deployment, ratios, outages)
     if flat := flat_batteries(charges, deployment):
         outages = Outages(scenario, [*faults, *flat], slack_ms, *of_the_base)
-        charges = charges_for(frames, deployment, ratios, outages)
+        charges = charges if spans else charges_for(frames, deployment, ratios, outages)
     energy = energy_of(charges, deployment)
     settled_days = None
     if deployment.settings.must_last_season and energy.days < deployment.settings.season_days:
@@ -137,6 +141,7 @@ def verify(
         *budgets.check_admission(scenario, record, outages, history.paused_when_due),
         *(budgets.check_season(scenario, record, energy) if must_last else ()),
         *AirCheck(frames, deployment, ratios, outages, scenario.air.burst_ms).check(),
+        *(SpanCheck(run, spans, frames, deployment, ratios, outages).check() if spans else ()),
         *check_requests(scenario, record),
         *_check_programs(record),
         *(Violation(Promise.NOT_LOST, _loss_at(ms)) for ms in record.restored_ms if ms not in excused_ms),
@@ -148,7 +153,8 @@ def verify(
     unwired_ms = sum(max(until_ms - max(ms, warmup_ms), 0) for ms, until_ms in record.unwired_ms or ())
     excused_ms += tuple(until_ms for _, until_ms in record.undone_ms)
     on_trust = history.live_changes, stopped_ms, excused_ms, unwritable_ms, settled_days, unwired_ms
-    return Verdict(violations, energy, delivery, len(frames.src), peak_ram_bytes, *on_trust)
+    duty = duty_of(*(spans.sent if spans else (frames.src, frames.start_us, frames.end_us)), deployment)
+    return Verdict(violations, energy, delivery, len(frames.src), peak_ram_bytes, *on_trust, duty)
 
 
 def _loss_at(at_ms: int) -> str:

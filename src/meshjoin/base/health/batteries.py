@@ -89,4 +89,4 @@ class Batteries:
         return Gauges(self.radio_mw(now_ms), self.used_j(now_ms), self.days_left(now_ms))
 
     def _idle_mj(self, now_ms: int) -> np.ndarray:
-        return self._deployment.settings.hardware.idle_mw * np.maximum(now_ms - self._new_ms, 0) / 1000
+        return self._deployment.settings.resting_mw * np.maximum(now_ms - self._new_ms, 0) / 1000

@@ -21,6 +21,7 @@ from meshjoin.emulator.gateways.driver import NOTES_NAME, Notes
 from meshjoin.emulator.gateways.field import played_on
 from meshjoin.emulator.gateways.records import RECORDS_NAME, Leg, legs_in, outages_of, unwired_ms
 from meshjoin.emulator.log_entries import entries
+from meshjoin.emulator.radio_time import frames_schema, write_spans
 from meshjoin.emulator.run_folder import FRAMES, ROW_GROUP_ROWS, SAVED, STORE_NAME, ParquetStream
 from meshjoin.scenario.fingerprint import require_scenario
 from meshjoin.scenario.model import Fault, Scenario, Trace
@@ -79,6 +80,9 @@ def export(scenario: Scenario, deployed: Folder, emulator: Path, run: Path, unti
         drain_ms=0,
         must_last_season=made.settings.must_last_season and ended_ms >= deployment.settings.duration_ms,
     )
+    if settings.radio.is_sampled:
+        spans = (entry.get("spans", ()) for entry in entries(emulator / RECORDS_NAME))
+        write_spans(spans, run, replace(deployment, settings=settings))
     return replace(
         played,
         deployment=replace(deployment, settings=settings, lookups=made.lookups),
@@ -122,7 +126,8 @@ def _with_the_unbuilt(scenario: Scenario, known: Deployment) -> Scenario:
 
 def _write_long_records(scenario: Scenario, path: Path, run: Path, ended_ms: int) -> dict[int, Trace]:
     """Returns what the sensors measured, which a storm may have changed."""
-    frames, saved = ParquetStream(run / "frames.parquet", FRAMES), ParquetStream(run / "saved.parquet", SAVED)
+    frames = ParquetStream(run / "frames.parquet", frames_schema(FRAMES, scenario.deployment.settings.radio))
+    saved = ParquetStream(run / "saved.parquet", SAVED)
     traces = {node: Trace(each.ts, each.values.copy()) for node, each in scenario.readings.items()}
     for entry in entries(path):
         frames.rows += (frame for frame in entry.get("frames", ()) if frame[1] <= 1000 * ended_ms)

@@ -43,6 +43,7 @@ class GatewayField(Field):
             return
         now_ms = self.agenda.now_ms
         entry: Entry = {"now_ms": now_ms, "frames": self._frames, "saved": self._saved}
+        entry["spans"], self.medium.spans = self.medium.spans, []
         if (outages := self.outages) != self._recorded_outages:
             entry["outages"], self._recorded_outages = tuple(map(astuple, outages)), outages
         if self.storms:

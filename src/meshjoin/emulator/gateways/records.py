@@ -17,7 +17,7 @@ from meshjoin.emulator.log_entries import Entry, encode_plainly, entries, whole_
 from meshjoin.scenario.model import Fault
 
 RECORDS_NAME = "records.log"
-LONG = "frames", "saved", "measured"  # each entry adds to these. Of all else, it has what has changed
+LONG = "frames", "spans", "saved", "measured"  # each entry adds to these. Of the rest, it has the changes
 
 
 class Recorder:

@@ -22,6 +22,7 @@ from meshjoin.emulator.parallel import work
 from meshjoin.emulator.parallel.agenda import SlicedAgenda
 from meshjoin.emulator.parallel.medium import FarMote, FirstMedium
 from meshjoin.emulator.run_folder import Summary
+from meshjoin.emulator.sampled_medium import require_scheduled
 from meshjoin.emulator.virtual import Simulation, rare_collections
 from meshjoin.net.ports import NEVER
 from meshjoin.scenario.model import Fault, Scenario
@@ -36,7 +37,7 @@ def usual_workers(deployment: Deployment) -> int:
     """0 if one process is quicker."""
     nodes = len(deployment.on_battery)
     workers = min(nodes // NODES_PER_WORKER, len(os.sched_getaffinity(0)))
-    return workers if nodes >= LEAST_NODES and workers > 1 else 0
+    return workers if nodes >= LEAST_NODES and workers > 1 and not deployment.settings.radio.is_sampled else 0
 
 
 def new_simulation(
@@ -50,6 +51,7 @@ def new_simulation(
     """With no hop latency there are no slices, and so no workers."""
     workers = usual_workers(scenario.deployment) if workers is None else workers
     if workers and scenario.deployment.settings.radio.hop_latency_ms:
+        require_scheduled(scenario)
         return SlicedSimulation(scenario, out, strategy, seed, software, workers)
     return Simulation(scenario, out, strategy, seed, software)
 

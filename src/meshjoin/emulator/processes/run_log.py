@@ -38,7 +38,7 @@ from meshjoin.store.store import CatalogCopy
 ENTRY_EVERY_MS = 1_000  # inside the 2 s by which a fault's edges may be out
 ACCOUNTS_EVERY_MS = 10_000  # they are long. The energy of later frames is worked out again from the frames
 
-_ROUTINE = {"now_ms", "frames", "saved", "accounts", "seen", "stuck_ms"}  # these wait for the second's sync
+_ROUTINE = {"now_ms", "frames", "spans", "saved", "accounts", "seen", "stuck_ms"}  # these wait to be synced
 
 
 @dataclass
@@ -58,7 +58,7 @@ class RunLog:
         self._gateways = {scenario.deployment.stations[index].node for index in scenario.deployment.gateways}
         self._synced_tick: int | None = None
         self._written: dict[str, Any] = {}  # the last value of each part of the state
-        self._frames = self._saved = self._confirmed = self._flashes = 0
+        self._frames = self._saved = self._spans = self._confirmed = self._flashes = 0
         self._accounts_due_ms = inf  # there are none until the log follows a running world
         self._spent_mj: dict[int, float] = {}  # by node, as logged. An entry has only those that changed
         self._usage: dict[int, tuple[int, ...]] = {}
@@ -86,6 +86,8 @@ class RunLog:
             frames, saved = entry.pop("frames", []), entry.pop("saved", [])
             folder.frames.rows += frames
             folder.saved.rows += saved
+            world.medium.spans += (spans := entry.pop("spans", []))
+            self._spans += len(spans)
             folder.spill()
             for node, ts in saved:
                 past.saved_ms[node].append(ts)
@@ -143,6 +145,8 @@ class RunLog:
         self._written |= state
         if frames := folder.frames.after(self._frames):
             changes["frames"], self._frames = frames, len(folder.frames)
+        if folder.spans and (spans := folder.spans.after(self._spans)):
+            changes["spans"], self._spans = spans, len(folder.spans)
         if saved := folder.saved.after(self._saved):
             changes["saved"], self._saved = saved, len(folder.saved)
         if news := world.base.confirmed.news[self._confirmed :]:
@@ -187,7 +191,7 @@ class RunLog:
             self.claim(scenario)
 
     def _tells_the_base(self, frame: LoggedFrame) -> bool:
-        *_, is_ack, heard, _, _ = frame
+        is_ack, heard = frame[5:7]
         return not is_ack and not self._gateways.isdisjoint(heard)
 
     def _tick(self) -> None:
