@@ -13,7 +13,7 @@ FROM read_parquet($folder || '/rain.parquet') r JOIN read_parquet($folder || '/s
 ON s.node = r.node + 1 WHERE r.mm > 8 AND s.wet > 8 AND r.ts // 60000 = $minute AND s.ts // 60000 = $minute"""
 
 
-@pytest.mark.parametrize("commit", ["8add9a9", "b00b891", "a52fd72"])
+@pytest.mark.parametrize("commit", ["8add9a9", "b00b891", "a52fd72", "66b8218", "cdc81c1"])
 @pytest.mark.parametrize("name", ["site", "restored"])
 def test_it_has_all_that_it_had_served_and_completes_its_open_windows_from_the_old_flash(
     tmp_path, name, commit
@@ -40,9 +40,10 @@ def test_it_has_all_that_it_had_served_and_completes_its_open_windows_from_the_o
         assert sorted(rows) == sorted(duckdb.execute(PAIRS, asked).fetchall()) != []
 
 
+@pytest.mark.parametrize("commit", ["a52fd72", "66b8218", "cdc81c1"])
 @pytest.mark.parametrize("name", ["site", "restored"])
-def test_it_keeps_its_alarms_its_fleet_and_what_its_receivers_have_yet_to_take(tmp_path, name):
-    unpack("a52fd72", tmp_path)
+def test_it_keeps_its_alarms_its_fleet_and_what_its_receivers_have_yet_to_take(tmp_path, name, commit):
+    unpack(commit, tmp_path)
     served = json.loads((tmp_path / "site.json").read_text())
     if name == "restored":
         assert meshjoin("restore", tmp_path / "site.zip", tmp_path / name).returncode == 0
@@ -52,6 +53,8 @@ def test_it_keeps_its_alarms_its_fleet_and_what_its_receivers_have_yet_to_take(t
         assert name == "restored" or site.call("GET", "/identity", served["bob"])["role"] == "operator"
     for path in "alarm-rules", "fleet/changes", "map-layers":
         assert then[path] and has_all_of(now[path], then[path])
+    for event in then["alarm-events"] if commit == "66b8218" else ():
+        del event["alarm"]["mildest_severity"]  # a working value that it let out, and no document had
     assert has_all_of(now["alarm-events"][: len(then["alarm-events"])], then["alarm-events"])
     lasting = "id", "place", "state", "acknowledged_by", "shelved_until_ms"
     alarms = [

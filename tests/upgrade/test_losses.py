@@ -1,4 +1,4 @@
-"""Runs that fc189c9 left inside a wipe and a rollback, with a table, a text and a pause to repeat."""
+"""Runs that earlier releases left inside a wipe and a rollback, with a table, a text and a pause to repeat."""
 
 import json
 
@@ -13,9 +13,10 @@ OVER = f"""SELECT node, ts, mm::DOUBLE, if(node = 1, 10.5, 7)::DOUBLE AS most FR
 WHERE mm > most AND ts >= {FROM_MS} AND ts < {1000 * DURATION_S}"""
 
 
+@pytest.mark.parametrize("commit", ["fc189c9", "cdc81c1"])
 @pytest.mark.parametrize("kind", ["wipe", "rollback"])
-def test_the_base_is_given_back_all_that_it_had_confirmed(tmp_path, kind):
-    unpack_state("fc189c9-losses", tmp_path)
+def test_the_base_is_given_back_all_that_it_had_confirmed(tmp_path, kind, commit):
+    unpack_state(f"{commit}-losses", tmp_path)
     then = json.loads((tmp_path / f"{kind}.json").read_text())
     with Served(tmp_path, kind, "--resume", "--keep-serving", "--port", unused_port()) as run:
         run.until(lambda: json.loads((run.out / "run.json").read_text())["finished"])
@@ -31,6 +32,6 @@ def test_the_base_is_given_back_all_that_it_had_confirmed(tmp_path, kind):
     rows = [tuple(row[:4]) for number in latest.values() for row in now["rows"][f"/reports/{number}/rows"]]
     truth = duckdb.execute(OVER, [str(tmp_path / "scenario/readings/rain.parquet")]).fetchall()
     assert sorted(rows) == sorted(truth) != []
-    if kind == "rollback":  # a wiped base of that release owed less than `verify` now asks for
+    if (kind, commit) != ("wipe", "fc189c9"):  # a wiped base then owed less than `verify` now asks for
         verified = meshjoin("verify", tmp_path / "scenario", tmp_path / kind)
         assert verified.returncode == 0, verified.stdout + verified.stderr

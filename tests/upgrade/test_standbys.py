@@ -3,15 +3,18 @@
 import json
 from contextlib import ExitStack
 
+import pytest
+
 from tests.support.deployments import await_ports
 from tests.support.installed import program
 from tests.support.releases import has_all_of, start, unpack_state
 from tests.support.rolling_upgrade import FIXTURE_PORTS, MACHINES, Machine, end, until
 
 
-def test_each_base_has_all_that_was_confirmed_though_the_last_commit_was_in_no_store(tmp_path):
+@pytest.mark.parametrize("commit", ["a52fd72", "cdc81c1"])
+def test_each_base_has_all_that_was_confirmed_though_the_last_commit_was_in_no_store(tmp_path, commit):
     program("etcd")
-    unpack_state("a52fd72-standbys", tmp_path)
+    unpack_state(f"{commit}-standbys", tmp_path)
     then = json.loads((tmp_path / "site.json").read_text())
     machines = [Machine(tmp_path, name) for name in MACHINES]
     with ExitStack() as held:
