@@ -58,3 +58,43 @@ def test_a_new_season_does_not_inherit_the_last_ones_accounts():
     settings = replace(DEPLOYMENT.settings, switched_on_ms=DAY_MS, warmup_ms=DAY_MS + WARM_MS)
     batteries = Batteries(replace(DEPLOYMENT, settings=settings), accounts().state)
     assert batteries.radio_mw(DAY_MS + LATER_MS).tolist() == [0, 0, 0]
+
+
+def refitted(at_ms):
+    base, relay, rain = DEPLOYMENT.stations
+    return replace(DEPLOYMENT, stations=(base, replace(relay, fitted_ms=at_ms), rain))
+
+
+def gauged():
+    """The relay's radio draws 0.5 mW, as its gauge has borne out. It has used 10,000 J."""
+    batteries, now_ms = Batteries(DEPLOYMENT), WARM_MS + 20_000_000_000
+    batteries.read_gauge(WARM_MS, 1, level_mj(WARM_MS, 0))
+    batteries.read_gauge(now_ms, 1, level_mj(now_ms, 10_000_000))
+    return batteries, now_ms
+
+
+@pytest.mark.parametrize("is_told_first", [True, False])
+def test_a_new_battery_is_full_and_drains_at_the_measured_rate(is_told_first):
+    batteries, now_ms = gauged()
+    full_mj, days = 1000 * HARDWARE.battery_j, HARDWARE.battery_j / (0.5 + HARDWARE.idle_mw) / 86.4
+    if not is_told_first:
+        batteries.read_gauge(now_ms, 1, full_mj)
+        assert batteries.days_left(now_ms)[1] == pytest.approx(days)
+    for later_s in 0, 60, 600:
+        batteries = Batteries(refitted(now_ms), json.loads(json.dumps(batteries.state, allow_nan=False)))
+        assert batteries.days_left(now_ms + 1000 * later_s)[1] == pytest.approx(days, rel=1e-3)
+        batteries.read_gauge(now_ms + 1000 * later_s, 1, full_mj - later_s * (0.5 + HARDWARE.idle_mw))
+    assert batteries.used_j(now_ms + 600_000)[1] == pytest.approx(0.6 * (0.5 + HARDWARE.idle_mw), abs=0.002)
+
+
+def test_a_restart_keeps_what_a_gauge_has_borne_out():
+    batteries, now_ms = gauged()
+    again = Batteries(DEPLOYMENT, json.loads(json.dumps(batteries.state)))
+    assert again.days_left(now_ms)[1] == pytest.approx(batteries.days_left(now_ms)[1])
+
+
+@pytest.mark.parametrize("lists", [3, 4, 5])
+def test_the_shorter_accounts_of_earlier_releases_open(lists):
+    batteries = accounts()
+    again = Batteries(DEPLOYMENT, batteries.state[:lists])
+    assert again.days_left(LATER_MS).tolist() == pytest.approx(batteries.days_left(LATER_MS).tolist())

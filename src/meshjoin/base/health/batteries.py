@@ -2,6 +2,7 @@
 
 The base keeps the accounts with the planner's cost model. Busy nodes report their fuel gauge now and then,
 which corrects the model where it matters. Start-up is left out of the rate, as it is spent only once.
+The rate belongs to a node's work, and what is left to its battery. So a new battery changes only the latter.
 """
 
 from itertools import repeat
@@ -14,6 +15,9 @@ from meshjoin.planner.energy import days_left
 
 SHORTEST_SAMPLE_MS = 60_000
 FORECAST_MARGIN = 1.4  # the accounts miss repairs, and have been as low as 0.73 of what a busy radio used
+MOST_SURPLUS_MJ = 50_000
+"""If a gauge shows more than this above the accounts, its battery was changed, or its node was off for days.
+That says nothing of the rate. Busy radios report after every 80 mJ, so the model is never so far out."""
 
 
 class Gauges(NamedTuple):
@@ -31,18 +35,30 @@ class Batteries:
         self._deployment, settings, size = deployment, deployment.settings, len(deployment.stations)
         self._fitted_ms = [station.fitted_ms for station in deployment.stations]
         self._new_ms = np.maximum(self._fitted_ms, settings.switched_on_ms)
-        self._since_ms = np.maximum(self._fitted_ms, settings.warmup_ms)
-        saved: list[list] = [[0.0] * size, [0.0] * size, [None] * size]
-        (season_ms,) = state[4] if state and state[4:] else [settings.switched_on_ms]
-        for index, (*accounts, fitted_ms) in enumerate(
-            zip(*[*state, repeat(0)][:4], strict=False) if state else ()
-        ):
-            if index < size and self._new_ms[index] == max(fitted_ms, season_ms):  # the same battery
-                saved[0][index], saved[1][index], saved[2][index] = accounts
-        self._model_mj = np.array(saved[0])  # since the first plan
-        self._warmup_mj = np.array(saved[1])  # the part of that which went on start-up
-        self._unmodelled_mj = np.array(saved[2], float)  # what its gauge showed had gone besides, at start-up
-        self._gauged_mj = np.zeros(size)  # the part of `spent_mj` that its gauge has borne out in this life
+        self._since_ms = np.maximum(self._fitted_ms, settings.warmup_ms)  # from when its rate is measured
+        self._model_mj = np.zeros(size)  # since the first plan, on all its batteries
+        self._warmup_mj = np.zeros(size)  # the part of that which went on start-up
+        self._earlier_mj = np.zeros(size)  # the part that earlier batteries paid for
+        self._unmodelled_mj = np.full(size, np.nan)  # what this battery's gauge first showed had gone besides
+        self._gauged_mj = np.zeros(size)  # the part of `spent_mj` that its gauges have borne out
+        if state:
+            self._restore(state)
+
+    def _restore(self, state: list[list]) -> None:
+        """Lists have been added to the state's end, so a stored one may lack the last of them."""
+        settings = self._deployment.settings
+        (season_ms,) = state[4] if state[4:] else [settings.switched_on_ms]
+        columns = [*state[:4], *state[5:], *[repeat(0)] * 4][:7]
+        for index, row in zip(range(len(self._new_ms)), zip(*columns, strict=False), strict=False):
+            model_mj, warmup_mj, unmodelled_mj, fitted_ms, since_ms, earlier_mj, gauged_mj = row
+            if self._new_ms[index] != max(fitted_ms, season_ms):
+                if season_ms != settings.switched_on_ms:
+                    continue
+                unmodelled_mj, earlier_mj = None, model_mj  # a new battery, for the same work
+            self._since_ms[index] = max(since_ms or fitted_ms, settings.warmup_ms)
+            self._model_mj[index], self._warmup_mj[index] = model_mj, warmup_mj
+            self._earlier_mj[index], self._gauged_mj[index] = earlier_mj, gauged_mj
+            self._unmodelled_mj[index] = unmodelled_mj
 
     @property
     def state(self) -> list[list]:
@@ -53,6 +69,9 @@ class Batteries:
             unmodelled_mj,
             self._fitted_ms,
             [self._deployment.settings.switched_on_ms],
+            self._since_ms.tolist(),
+            self._earlier_mj.round().astype(int).tolist(),
+            self._gauged_mj.round().astype(int).tolist(),
         ]
 
     @property
@@ -68,13 +87,18 @@ class Batteries:
     def read_gauge(self, now_ms: int, station: int, level_mj: int) -> None:
         capacity_mj = 1000 * self._deployment.battery_j(self._deployment.stations[station])
         radio_mj = capacity_mj - level_mj - self._idle_mj(now_ms)[station]
-        if is_first := now_ms < self._since_ms[station] or np.isnan(self._unmodelled_mj[station]):
-            self._unmodelled_mj[station] = radio_mj - self._model_mj[station]
-        self._model_mj[station] = radio_mj - self._unmodelled_mj[station]
-        self._gauged_mj[station] = 0 if is_first else self.spent_mj[station]
+        unmodelled_mj = radio_mj + self._earlier_mj[station] - self._model_mj[station]
+        error_mj = unmodelled_mj - self._unmodelled_mj[station]
+        if now_ms < self._since_ms[station] or np.isnan(error_mj) or error_mj < -MOST_SURPLUS_MJ:
+            self._unmodelled_mj[station] = unmodelled_mj
+        else:
+            self._model_mj[station] = radio_mj + self._earlier_mj[station] - self._unmodelled_mj[station]
+            self._gauged_mj[station] = self.spent_mj[station]
 
     def used_j(self, now_ms: int) -> np.ndarray:
-        return (self._model_mj + np.nan_to_num(self._unmodelled_mj) + self._idle_mj(now_ms)) / 1000
+        """Of the battery that it has now."""
+        radio_mj = self._model_mj - self._earlier_mj + np.nan_to_num(self._unmodelled_mj)
+        return (radio_mj + self._idle_mj(now_ms)) / 1000
 
     def radio_mw(self, now_ms: int) -> np.ndarray:
         return self.spent_mj / np.maximum(now_ms - self._since_ms, SHORTEST_SAMPLE_MS) * 1000
