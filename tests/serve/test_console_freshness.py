@@ -262,3 +262,38 @@ def test_a_short_pause_shows_as_a_gap_and_is_not_said_to_go_on(page, mesh, clien
     expect(page.locator("#places .place").first).to_contain_text("no window since it began again")
     mesh.advance(120)
     expect(page.locator("button.query", has_text="heavy").locator("i.window.nodata")).to_have_count(1)
+
+
+def test_nothing_is_green_while_the_base_knows_of_an_unreachable_node(mesh, page):
+    """A report names it only when its window is due."""
+
+    def with_one_cut_off(route):
+        status = route.fetch(headers=route.request.headers | {"if-none-match": '"none"'}).json()
+        status["nodes"][0]["state"] = "unreachable"
+        route.fulfill(json=status)
+
+    mesh.advance(WARMUP_S + 100)
+    page.goto(mesh.access.console_url)
+    green = page.locator(".tile.clear small")
+    expect(green).to_have_text(["Matches", "Picture", "Batteries"])
+    page.route("**/api/v1/status", with_one_cut_off)
+    expect(green).to_have_text(["Batteries"])
+    for name in "Matches", "Picture":
+        expect(page.get_by_role("status", name=name)).to_contain_text("1 node cannot be reached now")
+    page.unroute_all(behavior="ignoreErrors")
+    expect(green).to_have_count(3)
+
+
+def test_the_battery_list_has_the_nodes_that_run_out_first(tmp_path):
+    def unequal(scenario):
+        stations = [replace(each, fitted_j=20_000 - 500 * each.node) for each in scenario.deployment.stations]
+        return replace(scenario, deployment=replace(scenario.deployment, stations=tuple(stations)))
+
+    with closing(VirtualMesh(tmp_path, change=unequal)) as mesh, browsing(mesh) as page:
+        mesh.advance(WARMUP_S + 100)
+        nodes = mesh.http("GET", "/api/v1/status").json()["nodes"]
+        weakest = [each["node"] for each in sorted(nodes, key=lambda each: each["days_left"])[:6]]
+        assert weakest != [each["node"] for each in sorted(nodes, key=lambda each: -each["radio_mw"])[:6]]
+        page.goto(mesh.access.console_url)
+        listed = page.locator("section", has=page.get_by_role("heading", name="First to run out")).last
+        expect(listed.get_by_role("button")).to_have_text(list(map(str, weakest)))

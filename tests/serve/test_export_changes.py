@@ -152,6 +152,12 @@ def test_a_total_is_accumulative_however_it_is_written():
     ]
 
 
+def test_totals_of_windows_that_overlap_are_not_to_be_added_up():
+    mesh = valley(window=hopping(4)).run_to(630)
+    found = series(mesh, exported(mesh, 480, 600), by="locationId type")
+    assert list(found) == ["Mill instantaneous", "Weir instantaneous"]
+
+
 def test_a_number_from_a_data_frame_is_in_milliseconds():
     class Asking(ExportCalls):
         def _pieces(self, subject, name, parameters):

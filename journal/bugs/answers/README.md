@@ -108,3 +108,5 @@
 | [join-moves-and-forgets-a-dry-spell](join-moves-and-forgets-a-dry-spell.md) | A join that moved into the mesh forgot that a dead gauge had been dry | One more look through a window's rounds. |
 | [weight-has-a-scale](weight-has-a-scale.md) | Another gauge's decimals cost one with two thresholds its panes, and a leaver its rows | None. |
 | [ramp-excludes-a-leaver](ramp-excludes-a-leaver.md) | A ramp passed for a weight, so a change of decimals cost a leaver its rows | None. |
+| [new-battery-cuts-the-forecast](new-battery-cuts-the-forecast.md) | A new battery cut a relay's forecast | Three more numbers for each node in a checkpoint. |
+| [hopping-totals-are-added-up](hopping-totals-are-added-up.md) | FEWS was told to add up totals that overlap | Such a series changes its type. |

@@ -17,3 +17,5 @@
 | [search-with-more-words-finds-other-places](search-with-more-words-finds-other-places.md) | A search for `catchment A warning` found every catchment | None. |
 | [short-pause-is-misreported](short-pause-is-misreported.md) | A short pause left no gap, and was said to go on | None. |
 | [stale-page-acts-unseen](stale-page-acts-unseen.md) | A page's act covered what it had never shown | An operator's act on alarms may now hold 1 MiB, so that 5,000 still fit. |
+| [green-beside-unreachable-nodes](green-beside-unreachable-nodes.md) | The tiles stayed green beside a list of unreachable nodes | A dead node keeps two tiles from green until it is retired. |
+| [battery-list-goes-by-power](battery-list-goes-by-power.md) | The list of days left missed the nodes that ran out first | None. |

@@ -70,6 +70,8 @@ export const columnsOf = (query) => (state.columns?.version === query.version ? 
 export const ruleOf = ({ name }) => state.rules.find(({ query }) => query.toLowerCase() === name.toLowerCase());
 export const runningQueries = () => state.queries.filter((query) => query.state === "running");
 export const gatewayAt = (node) => state.status.gateways.find((gateway) => gateway.node === node);
+export const unreachableNodes = () =>
+  state.status.nodes.filter((node) => state.status.commissioned && node.state === "unreachable").map(({ node }) => node);
 export const deadSensors = () =>
   state.status.nodes.filter(({ sensor }) => sensor === "no readings").map(({ node }) => node);
 

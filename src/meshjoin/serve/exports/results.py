@@ -98,7 +98,8 @@ class ResultsExport:
             nodes = [self._names[name.lower()] for name in answerer.columns_showing("node")]
             keys = [name for name, kind, origin in columns if origin == STATIC or not is_number(kind)]
             own = [name for name in dict.fromkeys(place) if name in names[id_]] or nodes or keys
-            totals = [name for name, _, origin in columns if origin == TOTAL]
+            do_overlap = self._windows[id_].size_ms > self._windows[id_].advance_ms
+            totals = [name for name, _, origin in columns if origin == TOTAL and not do_overlap]
             numbers = {name: kind for name, kind, _ in columns if is_number(kind)}
             layouts[id_] = Layout(own, nodes, totals, answerer.deployment.fleet.version, numbers)
             values |= dict.fromkeys(name for name in names[id_] if name not in (*own, *nodes, *keys))

@@ -1,7 +1,7 @@
 // Decides what the map shows, from the state alone. Painting it is another module's business.
 
 import { clock, span } from "../format.js";
-import { deadSensors, keptWhile, runningQueries, state } from "../state.js";
+import { deadSensors, keptWhile, runningQueries, state, unreachableNodes } from "../state.js";
 import { findsMatches, presentOf } from "../windows.js";
 import { COLOURS, NODE_STATES, heatColour } from "./palette.js";
 
@@ -35,9 +35,7 @@ export const presentScene = keptWhile(
 
 function chooseSubject() {
   const { editor, selected, opened, explanation, status } = state;
-  const unreachable = status.nodes
-    .filter((node) => status.commissioned && node.state === "unreachable")
-    .map(({ node }) => node);
+  const unreachable = unreachableNodes();
   const planned = (title, plan) => ({ title, plan, paths: plan?.paths ?? [], missing: new Set(unreachable) });
   const nodesOf = (report) => [...report.missing.map(({ node }) => node), ...report.no_reading];
   if (editor) return planned("Plan of the query being written", editor.explanation?.plan);

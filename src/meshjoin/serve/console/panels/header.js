@@ -4,7 +4,7 @@ import { h } from "../dom.js";
 import { clock, count, number, stationName } from "../format.js";
 import { matchesByNode } from "../map/scene.js";
 import { isNarrow } from "../pages.js";
-import { deadSensors, ruleOf, runningQueries, state, update } from "../state.js";
+import { deadSensors, ruleOf, runningQueries, state, unreachableNodes, update } from "../state.js";
 import { findsMatches, presentOf } from "../windows.js";
 import { hasPlaces } from "./places.js";
 
@@ -19,6 +19,12 @@ const tile = (label, kind, value, detail) =>
 
 // An alarm whose query does not run proves no calm.
 const watched = () => state.queries.filter((query) => query.state === "running" || ruleOf(query));
+
+// The base knows of these up to a minute before a report names them.
+function unreachable() {
+  const { length } = unreachableNodes();
+  return length > 0 && `${count(length, "node")} cannot be reached now`;
+}
 
 export function header() {
   const { deployment, status } = state;
@@ -94,6 +100,7 @@ function matchesTile(present) {
     );
   }
   if (present.length && present.every(({ kind }) => kind === "clear")) {
+    if (unreachable()) return tile("Matches", "nodata", "None seen", `but ${unreachable()}`);
     return tile("Matches", "clear", "None", "proved, in every query's newest window");
   }
   const summaries = present.filter(({ kind, report }) => kind === "summary" && !report.no_reading.length);
@@ -121,6 +128,7 @@ function pictureOf(present) {
     const value = silent < present.length ? "Partly no data" : "No data";
     return ["nodata", value, unwatched() || `no recent window for ${count(silent, "query", "queries")}`];
   }
+  if (unreachable()) return ["incomplete", "Cut off", unreachable()];
   return ["clear", "Complete", waiting ? `${count(waiting, "earlier window")} still incomplete` : "no source is missing"];
 }
 

@@ -7,7 +7,7 @@ import { deadSensors, state } from "../state.js";
 import { bar, figure, nodeChip, section, table } from "./parts.js";
 import { hasPlaces, stationSearch } from "./places.js";
 
-const HOTTEST_SHOWN = 6;
+const WEAKEST_SHOWN = 6;
 const SILENT_SHOWN = 60;
 
 export function healthPanel() {
@@ -15,7 +15,7 @@ export function healthPanel() {
     ".panel",
     { "data-key": "health" },
     h(".heading", h("h2", "Mesh health"), h("span.faint", `strategy ${state.status.strategy}`)),
-    h(".body", !hasPlaces() && stationSearch(), delivery(), silent(), sensors(), activity(), hottest(), notices(), memory()),
+    h(".body", !hasPlaces() && stationSearch(), delivery(), silent(), sensors(), activity(), weakest(), notices(), memory()),
   );
 }
 
@@ -93,15 +93,15 @@ function activity() {
   );
 }
 
-function hottest() {
-  const nodes = state.status.nodes.toSorted((a, b) => b.radio_mw - a.radio_mw).slice(0, HOTTEST_SHOWN);
+function weakest() {
+  const nodes = state.status.nodes.toSorted((a, b) => a.days_left - b.days_left).slice(0, WEAKEST_SHOWN);
   const row = (node) => [
     nodeChip(node.node),
     days(node.days_left),
     percent(node.battery_j / state.stations.get(node.node).battery_j),
     node.radio_mw.toFixed(3),
   ];
-  return section("Hottest nodes", table(["node", "days left", "battery", "radio mW"], nodes.map(row)));
+  return section("First to run out", table(["node", "days left", "battery", "radio mW"], nodes.map(row)));
 }
 
 function memory() {
