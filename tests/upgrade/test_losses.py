@@ -1,4 +1,4 @@
-"""Runs that earlier releases left inside a wipe and a rollback, with a table, a text and a pause to repeat."""
+"""Runs that releases left inside a wipe and a rollback, with a table, a text and a pause to repeat."""
 
 import json
 
