@@ -69,7 +69,7 @@ class SampledRadio(Transceiver):
         self._sampled_us = 0  # that has been billed, but not logged
         self._noise_until_us = [-NEVER] * CHANNELS
         self._clash_until_us = [-NEVER] * CHANNELS  # until when two transmissions overlap
-        self._alarm_us = NEVER
+        self._alarm_us, self._alarms = NEVER, 0
 
     # What the MAC may do.
 
@@ -79,9 +79,9 @@ class SampledRadio(Transceiver):
     def set_alarm(self, at_us: int) -> None:
         at_us = max(at_us, self._agenda.now_us)
         if at_us != self._alarm_us:
-            self._alarm_us = at_us
+            self._alarm_us, self._alarms = at_us, self._alarms + 1
             if at_us != NEVER:
-                self._agenda.at(at_us, self._ring, at_us)
+                self._agenda.at(at_us, self._ring, self._alarms)
 
     def sample(self, channel: int, phase_us: int, period_us: int, until_us: int) -> None:
         self._bill_samples(self._agenda.now_us)
@@ -234,7 +234,8 @@ class SampledRadio(Transceiver):
             self._is_resting = False
             self.mac.on_energy(sampling.channel)
 
-    def _ring(self, at_us: int) -> None:
-        if at_us == self._alarm_us and self.mac is not None:
+    def _ring(self, number: int) -> None:
+        """By its number, since one that was replaced may be for the very time at which a frame ends."""
+        if number == self._alarms and self._alarm_us != NEVER and self.mac is not None:
             self._alarm_us = NEVER
             self.mac.on_alarm()
