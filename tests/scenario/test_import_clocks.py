@@ -38,8 +38,10 @@ def test_a_twelve_hour_clock_may_be_spelt_in_many_ways(tmp_path, spelt):
 
 
 def test_or_as_people_write_it(tmp_path):
-    lines = beside("9 am", "12 noon", "2.40pm", "10PM")
-    assert clocks(tmp_path, "date,time", lines) == ["04 09:00", "04 12:00", "04 14:40", "04 22:00"]
+    lines = beside("midnight", "9 am", "12 noon", "2.40pm", "15:00 PM", "10PM")
+    assert clocks(tmp_path, "date,time", lines) == [
+        f"04 {each}" for each in ("00:00", "09:00", "12:00", "14:40", "15:00", "22:00")
+    ]
 
 
 @pytest.mark.parametrize(
@@ -168,6 +170,17 @@ def test_a_midnight_that_closes_its_day_is_read_so(tmp_path, midnight, turn):
     lines = on(3, midnight) + on(4, "08:00", "16:00", midnight) + on(5, "08:00", "16:00", midnight)
     expected = [f"0{day} {hour:02}:00" for day in (4, 5) for hour in (0, 8, 16)]
     assert clocks(tmp_path, "time", lines[::turn]) == [*expected, "06 00:00"]
+
+
+def test_one_step_back_before_noon_is_not_taken_for_newest_first(tmp_path):
+    with pytest.raises(ScenarioError, match="AM and PM"):
+        mill(tmp_path, "time", on(4, "11:20", "01:05"))
+
+
+def test_downloads_that_run_both_ways_leave_the_hour_that_came_twice_in_doubt(tmp_path):
+    lines = [f"2026-10-{at}:00" for at in ("25 01", "25 01", "25 00", "26 05", "27 06", "28 06")]
+    with pytest.raises(ScenarioError, match="came twice"):
+        mill(tmp_path, "time", lines, zone="Europe/London")
 
 
 @pytest.mark.parametrize("between", ["", "time,mm\n"])

@@ -40,6 +40,8 @@ def test_a_column_that_names_the_stations_is_known_by_them(tmp_path, header, nam
         (of_both("x", ("", "Ridge")), ("Mill", "Ridge"), []),
         (of_both("x", ("Ridge", "Ridge")), ("Mill", "Ridge"), []),
         (of_both("gauge", "12"), "12", []),
+        (of_both("x", ("MILL", "RIDGE")), ("Mill", "Ridge"), ["x"]),
+        ("id,time,mm\n1,2026-05-04 10:00,1\n7,2026-05-04 10:15,1\n", "21", []),
         ("id,time,mm\n1,2026-05-04 10:00,1\n2,2026-05-04 10:15,1\n", "12", []),
     ],
 )
@@ -93,7 +95,15 @@ def blocks(title, between):
 @pytest.mark.parametrize("title", ["", "Mill,20447101\n", "Station: Mill\n"])
 @pytest.mark.parametrize(
     "second",
-    ["Weir,20447102", "Station: Weir", "Weir", "rain at Ridge", "Summit,20447102,54.6,-3.1", "20447102,Weir"],
+    [
+        "Weir,20447102",
+        "Station: Weir",
+        "Weir",
+        "--- Weir ---",
+        "rain at Ridge",
+        "Summit,20447102,54.6,-3.1",
+        "20447102,Weir",
+    ],
 )
 def test_a_second_title_is_never_left_out(tmp_path, title, second):
     with pytest.raises(ScenarioError, match=r"Mill\.csv:[45]: this title differs"):
@@ -139,6 +149,11 @@ TIPS = "time,mm\n2026-05-04 06:12,1\n2026-05-04 17:48,2\n2026-05-05 03:21,2\n"
         ),
         ({"Mill/a": TIPS, "Mill/b": "time,mm\n2026-05-05,3\n2026-05-06,2\n"}, "b:2: .* at other times"),
         (
+            {"Mill/a": "time,mm\n" + lines(1, 2), "Mill/b": "date,mm\n2026-05-05,3\n2026-05-06,0\n"},
+            "at other times",
+        ),
+        ({"Mill/a": of_both("gauge", ("Weir", "Ford"))}, "Ford is a second gauge"),
+        (
             {"Mill/a": "time,mm\n" + lines(*[0] * 9), "Mill/b": "time,mm\n" + lines(0, 0, 0, 5, step=60)},
             "at other times",
         ),
@@ -156,7 +171,7 @@ TIPS = "time,mm\n2026-05-04 06:12,1\n2026-05-04 17:48,2\n2026-05-05 03:21,2\n"
     ],
 )
 def test_two_series_of_a_station_are_not_merged_unasked(tmp_path, files, problem):
-    options = {"drop_duplicates": True, "skip_bad_lines": True, "skipped": ["period"]}
+    options = {"drop_duplicates": True, "skip_bad_lines": True, "skipped": ["period", "gauge"]}
     with pytest.raises(ScenarioError, match=f"{problem}.* --merge-series"):
         imported(tmp_path, TWO_GAUGES, files, **options)
     assert times(imported(tmp_path, TWO_GAUGES, files, merge_series=True, **options)[0])

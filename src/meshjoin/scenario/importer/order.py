@@ -36,7 +36,7 @@ def may_have_twelve_hours(local: Times) -> bool:
 
 
 def proposed_order(local: Times, series: Rows, rows: Mask) -> Order | None:
-    """That of most steps. If the hours may lack their PM, the dates decide."""
+    """That of most steps. If the hours may lack their PM, the dates decide, and one step back does not."""
     turn, continues = in_turn(series, rows, None)
     steps, days = np.sign(np.diff(local[turn]))[continues], np.diff(local[turn] // DAY_MS)[continues]
     days = np.sign(days[abs(days) < YEAR_MS // DAY_MS])  # a clock that was not set says nothing
@@ -49,7 +49,7 @@ def proposed_order(local: Times, series: Rows, rows: Mask) -> Order | None:
     is_short = may_have_twelve_hours(local[turn])
     if is_mixed(steps) and (is_mixed(days) if days.any() else not is_short):
         return Order.ANY
-    sign = -1 if ((is_short and days.sum()) or steps.sum()) < 0 else 1
+    sign = -1 if ((days.sum() or steps.sum() + 1) if is_short else steps.sum()) < 0 else 1
     against = np.flatnonzero(continues)[steps == -sign]
     is_slight = len(against) and abs(local[turn[against + 1]] - local[turn[against]]).max() <= LATE_ARRIVAL_MS
     if is_slight and not is_short and not _came_twice_somewhere(local[turn[against]]).any():
@@ -74,7 +74,7 @@ def midnight_ends_day(local: Times, series: Rows, rows: Mask, order: Order | Non
     is_midnight, steps = times % DAY_MS == 0, np.diff(with_closing_midnights(times))
     into, out_of = continues & is_midnight[1:], continues & is_midnight[:-1]
     is_late = into & (np.diff(times) < 0) & (np.diff(times // DAY_MS) == 0)
-    longest = steps[continues & ~into].max(initial=0)
+    longest = min(steps[continues & ~into].max(initial=0), 12 * HOUR_MS)
     return bool(is_late.any() and (steps[into | out_of] > 0).all() and (steps[is_late] <= longest).all())
 
 

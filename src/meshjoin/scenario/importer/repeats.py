@@ -15,7 +15,7 @@ import numpy as np
 from meshjoin.scenario.importer.model import NO_VALUE, Codes, Readings, Values
 from meshjoin.scenario.importer.sheets import Rows
 from meshjoin.scenario.importer.sources import SERIES_ADVICE, Remarks, Sources, is_among
-from meshjoin.scenario.importer.zones import Times
+from meshjoin.scenario.importer.zones import DAY_MS, Times
 from meshjoin.scenario.model import ScenarioError
 
 
@@ -70,20 +70,23 @@ def require_one_series(readings: Readings) -> None:
         for part in np.lexsort((firsts, nodes[starts])).tolist():
             if latest is None or nodes[starts[part]] != nodes[starts[latest]]:
                 latest = part
-            elif firsts[part] < lasts[latest] and _differ(np.unique(parts[latest]), np.unique(parts[part])):
+            elif firsts[part] <= lasts[latest] + DAY_MS and _differ(
+                np.unique(parts[latest]), np.unique(parts[part])
+            ):
                 problem = f"this station's {column.name} is also in {readings.place(rows[starts[latest]])}"
-                raise readings.error(
-                    rows[starts[part]], f"{problem}, at other times of the same span. {SERIES_ADVICE}"
-                )
+                raise readings.error(rows[starts[part]], f"{problem}, at other times. {SERIES_ADVICE}")
             latest = part if lasts[part] > lasts[latest] else latest
 
 
 def _differ(one: Times, other: Times) -> bool:
-    """A download that only fills a gap in the other does not."""
+    """A download that only fills a gap in the other does not. A total of days covers the day beside it."""
     inside = [a[(b[0] <= a) & (a <= b[-1])] for a, b in ((one, other), (other, one))]
     shared, (fewer, more) = len(np.intersect1d(*inside)), sorted(map(len, inside))
     periods = sorted(np.median(np.diff(each)) for each in (one, other) if len(each) > 1)
-    return bool(2 * shared < fewer or (fewer and 2 * shared <= more and periods[-1] >= 2 * periods[0]))
+    if 2 * shared < fewer:
+        return True
+    is_coarser = len(periods) == 2 and periods[1] >= 2 * periods[0]
+    return is_coarser and (periods[1] == DAY_MS or (fewer > 0 and 2 * shared <= more))
 
 
 def one_at_a_time(

@@ -15,32 +15,37 @@ from meshjoin.scenario.importer.order import may_have_twelve_hours
 from meshjoin.scenario.importer.sheets import DATE, Sheet, spelt_as
 from meshjoin.scenario.importer.sources import Sources, identifier, is_among
 from meshjoin.scenario.importer.times import AM, PM
-from meshjoin.scenario.importer.titles import STATION_WORDS, StationNames, composed
+from meshjoin.scenario.importer.titles import STATION_WORDS, StationNames
 from meshjoin.scenario.importer.zones import BRACKETS, DAY_MS, HOUR_MS, Times, yearly_offsets, zone_named
 from meshjoin.scenario.model import ScenarioError
 
 # What cells hold.
-_CLOCK = r"(?i)(?:^|\d[ T])\d\d?(?:[:h]\d\d|[.\d]*\s?[ap]\.?\s?m)"
+_CLOCK = r"(?i)(?:^|\d[ T])\d\d?(?:[:h]\d\d|[.\d]*\s?[ap]\.?\s?m|\d\d ?h)|^0\d[0-5]\d$"
+_NUMBER = r"^[-+]?[\d.,]+$"
 _PAST_MIDNIGHT = r":0?[1-9]|[1-9]0?:|\d{10}"
 _AM_OR_PM = r"(?i)^[ap]\.?\s?m\.?$"
 _OTHER_HALVES = r"(?i)^(?:morning|afternoon|evening|[vnfe]m|(?:vor|nach)m\S*|matin|soir|[上下]午|午[前後])$"
 _LIKE_A_ZONE = r"^(?:[A-Z]{1,4}T|UTC.*|GMT.+|MES?Z|\w+/\w+)$"
+_ALSO_WORDS = ({"WET"}, {"WEST"}, {"EAST"}, {"EAST", "WEST"})
 # What headers say, as `words_of` gives them.
 _TIME_OF_DAY = (
     r"(?:(?:obs\w*|read\w*|sampl\w*|local|log\w*|clock)_)?time(?:_of_(?:day|obs\w*|reading))?|clock|hour"
-    r"|(?:uhr)?zeit|heure|h?ora|tijd|tid"
+    r"|hour_?min\w*|hh_?mm|(?:uhr)?zeit|heure|h?ora|tijd|tid"
 )
-_OF_AN_EVENT = "max|min|peak|gust|duration|sun"  # a time of day that is not the reading's
+_OF_AN_EVENT = (
+    r"max|(?<!hour_)(?<!hour)min|peak|gust|duration|sun(?:rise|set|shine)"  # not the reading's time
+)
 _PARTS = {  # of a time that is a whole number of these, the column that may hold the rest
-    DAY_MS: rf"(?:hour|hr)(?:_\w+)?|hh|hh_?mm|hourmin\w*|hrmn|(?:\w+_)?time|stunde|uur|{_TIME_OF_DAY}",
+    DAY_MS: rf"(?:hour|hr)(?:_\w+)?|hh|hrmn|(?:\w+_)?time|stunde|uur|{_TIME_OF_DAY}",
     HOUR_MS: r"minutes?|minut[oa]|minuut|mi",
     60_000: r"seconds?|sec|ss|sekunde|seconde|segundo",
 }
 _HALF = r"a_?m_?p_?m|a_p|meridi\w+|half(?:_of)?(?:_day)?"
 _OF_A_STATION = rf"{STATION_WORDS}|(?:^|_)(?:id|no|nr|number|code|ref)$"
 _REMARKS = r"(?:\w+_)?(?:remarks?|comments?|notes?)|observer|bemerkung(?:en)?|commentaires?"
-_SERIES = r"(?:\w+_)?(?:parameter|variable|measure|measurement|series|sensor|interval|period|table|units?)"
+_SERIES = r"(?:\w+_)?(?:parameter|variable|measure\w*|series|sensor|interval|period|table|units?|type)"
 
+MOST_SERIES = 3  # a column with more numbers than this, such as a wave's period, is a measurement
 _ONE_EACH = (Role.STATION, Role.TIME, Role.DATE, Role.HALF, Role.ZONE, Role.BEGINNING)
 
 
@@ -77,7 +82,7 @@ class _Column:
 
     def stations(self, names: StationNames) -> set[str]:
         is_otherwise = self.is_bookkeeping or self.is_named_a_flag
-        return set() if is_otherwise else names.all.intersection(map(composed, self.texts()))
+        return set() if is_otherwise else names.among(self.texts())
 
 
 class Roles:
@@ -145,24 +150,24 @@ class Roles:
                 problem = f"the column {column.header!r} may be part of the time"
                 choices = f"--measured {column.name} or --role {column.name}=unused"
                 raise self._sheet.error(None, f"{problem}. Write the time in one column, or give {choices}")
-        is_short = may_have_twelve_hours(local) and (local % DAY_MS).any()
+        is_short, has_clock = may_have_twelve_hours(local), (local % DAY_MS).any()
         for column in self._open_for(Role.HALF):
             am, pm, other, spelt_out = map(column.share, (AM, PM, _OTHER_HALVES, _AM_OR_PM))
             is_named = re.fullmatch(_HALF, column.words)
             if (is_named and am + pm) or (am and pm and spelt_out > 0.5 and not column.is_skipped):
                 column.role = Role.HALF
                 return
-            if is_short and (
-                is_named or spelt_out or (am + pm + other >= 0.5 and not column.is_named_a_flag)
-            ):
+            is_alike = has_clock and am + pm + other >= 0.5 and not column.is_named_a_flag
+            if is_short and (is_named or spelt_out or is_alike):
                 raise self._doubt(column, Role.HALF, "part of the time, as AM and PM")
 
     def find_station(self, names: StationNames) -> None:
         form, own = self._sheet.format, set(names.of_file(self._sheet))
         for column in self._spelt_as(Role.STATION):
-            if self._counts_lines(column, names):
-                if set(column.texts()) <= names.all:
-                    raise self._doubt(column, Role.STATION, "the station, though it counts the lines")
+            if self._counts_lines(column):
+                numbers, listed = list(map(int, column.texts())), column.stations(names)
+                if listed and (len(listed) == len(numbers) or max(numbers) - min(numbers) >= len(numbers)):
+                    raise self._doubt(column, Role.STATION, "the station, or count the lines")
                 column.role = Role.UNUSED
         spelt = self._spelt_as(Role.STATION)
         listing = (
@@ -182,7 +187,7 @@ class Roles:
         if not (listed := column.stations(names)):
             return False
         is_long = min(map(len, listed)) > 2
-        is_hinted = re.search(_OF_A_STATION, column.words) and not self._counts_lines(column, names)
+        is_hinted = re.search(_OF_A_STATION, column.words) and not self._counts_lines(column)
         is_plain = not all(map(str.isdigit, listed)) or (is_hinted and is_long)
         is_full = column.cells.is_filled()[column.rows].all()
         if is_plain and is_full and not column.is_skipped and (not own or own & listed):
@@ -191,15 +196,14 @@ class Roles:
             raise self._doubt(column, Role.STATION, "the station")
         return False
 
-    def _counts_lines(self, column: _Column, names: StationNames) -> bool:
+    def _counts_lines(self, column: _Column) -> bool:
         """No number comes twice in one download. Lines that are all of one time are of several stations."""
         if re.search(STATION_WORDS, column.words) or column.share(r"^\d+$") < 1:
             return False
-        numbers, rows = list(map(int, column.texts())), column.rows
+        rows = column.rows
         pairs = self._sheet.downloads[rows] * len(column.cells.texts) + column.cells.codes[rows]
-        is_a_count = max(numbers) - min(numbers) < len(numbers) or not column.stations(names)
         is_timed = any(np.ptp(each.cells.codes[rows]) for each in self._having(Role.TIME, Role.DATE))
-        return len(numbers) > 1 and is_a_count and is_timed and len(np.unique(pairs)) == len(pairs)
+        return is_timed and len(column.texts()) > 1 and len(np.unique(pairs)) == len(pairs)
 
     def find_zone(self) -> None:
         """`zone` may also be a district, such as West."""
@@ -210,7 +214,7 @@ class Roles:
             texts = column.texts() if column in spelt or column.share(_LIKE_A_ZONE) == 1 else []
             zones = [t for t in texts if zone_named(t) or (column in spelt and re.fullmatch("[A-Z]+ST", t))]
             words = {each for each in zones if each.isalpha() and each.upper() not in ("UTC", "GMT", "Z")}
-            is_plain = not words or (all(map(str.isupper, words)) and not words <= {"EAST", "WEST"})
+            is_plain = not words or (all(map(str.isupper, words)) and words not in _ALSO_WORDS)
             if self._zone and (local := zone_named(self._zone)):
                 is_plain &= yearly_offsets(words, local) <= yearly_offsets([self._zone])
             if column in spelt and zones == texts and is_plain:
@@ -220,15 +224,24 @@ class Roles:
                 raise self._doubt(column, Role.ZONE, "the zone of the time")
 
     def find_values(self) -> None:
-        """Flags that are all numbers make a column like any other, unless a number is to be dropped."""
         for column in self._having(None):
-            is_remarks = re.fullmatch(_REMARKS, column.words) and column.share(r"^[-+]?[\d.,]+$") < 0.5
-            is_unused = column.is_skipped or column.is_bookkeeping or is_remarks
-            column.role = Role.UNUSED if is_unused else Role.VALUE
-            if re.fullmatch(_SERIES, column.words) if is_unused else column.is_named_a_flag:
-                has_words = any(number_in(text) is None for text in column.texts())
-                is_dropped = dropped_numbers(self._sources) and not column.is_measured
-                if is_unused and has_words:
-                    column.role = Role.SERIES
-                elif not is_unused and (has_words or is_dropped or not column.texts()):
-                    column.role = Role.FLAG
+            is_remarks = re.fullmatch(_REMARKS, column.words) and column.share(_NUMBER) < 0.5
+            if column.is_skipped or column.is_bookkeeping or is_remarks:
+                column.role = Role.SERIES if self._names_series(column) else Role.UNUSED
+            else:
+                column.role = Role.FLAG if self._holds_flags(column) else Role.VALUE
+
+    def _names_series(self, column: _Column) -> bool:
+        """Leaving out what tells two series apart would merge them."""
+        is_named = re.fullmatch(_SERIES, column.words) or (
+            re.fullmatch(rf"(?:{STATION_WORDS})(?:_(?:id|no|name))?", column.words)
+            and self._open_for(Role.STATION)
+        )
+        return bool(is_named) and (column.share(_NUMBER) < 1 or len(column.texts()) <= MOST_SERIES)
+
+    def _holds_flags(self, column: _Column) -> bool:
+        """Flags that are all numbers make a column like any other, unless a number is to be dropped."""
+        if not column.is_named_a_flag:
+            return False
+        is_dropped = dropped_numbers(self._sources) and not column.is_measured
+        return bool(is_dropped or not column.texts() or None in map(number_in, column.texts()))

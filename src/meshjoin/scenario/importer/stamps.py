@@ -39,9 +39,11 @@ _CLOCK = re.compile(
 _RESPELT = {  # other ways to write a twelve-hour clock
     r"[\x{a0}\x{202f}\x{2009}]": " ",
     r"(?i)(?:12(?::00)? *)?(?:noon|midday)$": "12:00 PM",
+    r"(?i)(?:12(?::00)? *)?midnight$": "12:00 AM",
     r"(?i) ([ap])\.? ?m\.? ?(\d[\d:]*)$": r" \2 \1M",
     r"(?i)(\d) *([ap])(?:\.? ?m)?\.?( |$)": r"\1 \2M\3",
     r"( \d\d?)\.(\d\d [AaPp]M)": r"\1:\2",
+    r"(?i)( (?:1[3-9]|2\d):[\d:]+) PM|( 0?0:[\d:]+) AM": r"\1\2",
 }
 
 
@@ -129,7 +131,7 @@ def stamps_of(sheet: Sheet, description: Description) -> Cells:
     if date and 2 * stamps.matching(DATE).sum() <= stamps.is_filled().sum():
         days = pc.replace_substring_regex(date.texts, r"[ T]0?0:00(:00)?$", "").take(date.codes)
         stamps = Cells.of(pc.binary_join_element_wise(days, stamps.texts.take(stamps.codes), " "))
-    if stamps.matching(r"(?i)[ap\x{a0}\x{202f}\x{2009}]|noon").any():
+    if stamps.matching(r"(?i)[ap\x{a0}\x{202f}\x{2009}]|noon|midnight").any():
         for pattern, replacement in _RESPELT.items():
             stamps = Cells(pc.replace_substring_regex(stamps.texts, pattern, replacement), stamps.codes)
     return stamps

@@ -139,6 +139,7 @@ class TimeReader:
                 )
         self._reject(before < after, f"the clocks of its zone skipped {{}}. {_FIXED_ADVICE}")
         is_twice = self.wanted & (before > after)
+        self._has_a_repeated_hour = is_twice.any()
         if is_twice.any() and description.order != Order.ANY:
             turn, continues = order.in_turn(self._series, self.wanted, description.order)
             for own in (
@@ -158,7 +159,9 @@ class TimeReader:
         for at, advice in order.missteps(self._local[turn], self.utc[turn], continues):
             row, other, stamps = turn[at], turn[at - 1], self._clock.stamps
             problem = f"{stamps[row]!r} is not after {stamps[other]!r} in line {self._sheet.lines[other]}"
-            other_way = "If the lines are only out of order, or were saved twice, give --order any"
+            other_way = "If the lines are only out of order, give --order any"
+            if self._has_a_repeated_hour:
+                other_way = "Only their order tells apart the hour that came twice: give each download a file"
             raise self._sheet.error(
                 row, f"{problem}, though the lines run {described}. {advice}. {other_way}"
             )

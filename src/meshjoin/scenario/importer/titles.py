@@ -46,11 +46,15 @@ class StationNames:
         self._labelled = rf"(?i)\b{_LABEL}\W{{1,6}}({either})(?![^\W_]|[-./:]\d)"
         self._mentioned = rf"(?<![^\W_])(?<!\d[-./:])({plainly})(?![^\W_]|(?<=\d)[-./:]\d)"
 
+    def among(self, texts: Iterable[str]) -> set[str]:
+        """In any case."""
+        known = (composed(text) for text in texts if composed(text).lower() in self._by_case)
+        return {each if each in self.all else self._by_case[each.lower()] for each in known}
+
     def found(self, text: str, is_labelled: bool) -> list[str]:
         """A label is as in `Location: Mill`. A name such as 1 or A counts only after one."""
         pattern = self._labelled if is_labelled else self._mentioned
-        found = re.findall(pattern, composed(text)) if text else []
-        return [each if each in self.all else self._by_case.get(each.lower(), each) for each in found]
+        return sorted(self.among(re.findall(pattern, composed(text)))) if text else []
 
     def of_file(self, sheet: Sheet, source: StationFrom | None = StationFrom.EITHER) -> list[str]:
         """Those that its title gives, or its name, or its folder's."""
@@ -113,12 +117,14 @@ def footers(
 
 def _may_name_a_station(text: str, titles: list[str], is_above_a_header: bool) -> bool:
     """One that is not listed. A remark such as `battery changed` does not, nor a total."""
-    first_word = re.findall(r"\w+", text.lower())[:1]
-    if any(re.findall(r"\w+", title.lower())[:1] == first_word for title in titles):
+    words = re.findall(r"\w+", text)
+    if not words or _FOOTER.fullmatch(text):
+        return False
+    if any(re.findall(r"\w+", title.lower())[:1] == [words[0].lower()] for title in titles):
         return True
     if _FOOTER.match(text):
         return False
-    is_a_name = text[0].isalnum() and not re.search(r"\b[a-z]", text)
+    is_a_name = not any(word[0].islower() for word in words)
     is_unlike_a_reading = titles or not re.search(r" -?\d{1,4}(?:[.,]\d+)?$", text)
     is_labelled = re.search(rf"(?i:\b{_LABEL})(?:\s*[:=]|\W+[A-Z\d])", text)
     return bool((is_a_name and is_unlike_a_reading) or is_labelled or (titles and is_above_a_header))
