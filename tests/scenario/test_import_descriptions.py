@@ -66,6 +66,7 @@ def test_it_settles_what_the_next_download_leaves_open(tmp_path):
     ("text", "options"),
     [
         (MAY, OPTIONS),
+        ({"Mill.csv": MAY, "Weir.csv": "time,c\n2026-05-04 10:00,1\n"}, OPTIONS | {"skip_bad_lines": True}),
         ('Zeit,"Regen ""ü"" (mm)"\n2026-05-04 10:00,1\n2026-05-04 10:15,2\n', {"roles": {"Zeit": Role.TIME}}),
         ("Time (CET),mm\n2026-05-04 10:00,1\n2026-05-04 10:00,1\n2026-05-04 10:15,2\n", {"summed": ["mm"]}),
         ("Time (CST),mm\n2026-05-04 10:00,1\n2026-05-04 10:15,2\n", {"zone": "Asia/Shanghai"}),

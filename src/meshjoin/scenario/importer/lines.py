@@ -75,6 +75,7 @@ class LineReader:
         self._note("totals and page breaks are left out", len(totals), "lines")
         node = self._stations(sheet, given, wanted)
         if not (wanted := wanted & (node >= 0)).any():
+            self._remarks.passed_over.append(given)
             return None
         description = proposal.completed(sheet, given, clock, sources)
         self._remarks.descriptions.append(description)

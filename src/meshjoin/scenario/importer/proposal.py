@@ -66,7 +66,8 @@ def propose(
     roles.find_values()
     has_column = Role.STATION in given.columns.values()
     station_from = None if has_column else given.station_from or StationFrom.EITHER
-    return replace(given, columns=roles.so_far(), station_from=station_from), clock
+    given = replace(given, files=(str(sheet.path),), format=sheet.format.name, station_from=station_from)
+    return replace(given, columns=roles.so_far()), clock
 
 
 def _with_dates(sheet: Sheet, given: Description) -> tuple[Description, Clock]:
@@ -159,8 +160,6 @@ def completed(sheet: Sheet, given: Description, clock: Clock, sources: Sources) 
     values = sheet.places(given, Role.VALUE)
     return replace(
         given,
-        files=(str(sheet.path),),
-        format=sheet.format.name,
         zone=_zone(sheet, given, rows & ~zones.is_filled(), sources),
         order=in_order,
         midnight_ends_day=midnight_ends_day,

@@ -27,7 +27,9 @@ def _chosen(sources: Sources) -> dict[str, Any]:
 
 def saved_text(sources: Sources, remarks: Remarks, most_files: int | None = None) -> str:
     choices = "".join(f"{each}\n" for each in pairs(_chosen(replace(sources, codes=remarks.codes))))
-    return choices + "\n" * bool(choices) + text_of(remarks.descriptions, most_files)
+    read = {(each.files, *each.columns) for each in remarks.descriptions}
+    unread = [each for each in remarks.passed_over if (each.files, *each.columns) not in read]
+    return choices + "\n" * bool(choices) + text_of([*remarks.descriptions, *unread], most_files)
 
 
 def with_saved(sources: Sources, path: Path) -> Sources:

@@ -55,10 +55,14 @@ class Cells:
         return str(self.texts[self.codes[row]].as_py())
 
     def is_filled(self) -> Mask:
-        return pc.not_equal(self.texts, "").to_numpy(False)[self.codes]
+        return self._of_rows(pc.not_equal(self.texts, "").to_numpy(False))
 
     def matching(self, pattern: str) -> Mask:
-        return pc.match_substring_regex(self.texts, pattern).to_numpy(False)[self.codes]
+        return self._of_rows(pc.match_substring_regex(self.texts, pattern).to_numpy(False))
+
+    def _of_rows(self, of_texts: Mask) -> Mask:
+        is_mixed = of_texts.any() and not of_texts.all()
+        return of_texts[self.codes] if is_mixed else np.full(len(self.codes), of_texts.any())
 
     def used(self, rows: Mask) -> dict[int, str]:
         """The texts of those rows, by their codes."""
@@ -68,7 +72,7 @@ class Cells:
     def having(self, codes: Sequence[int]) -> Mask:
         is_wanted = np.zeros(len(self.texts), bool)
         is_wanted[list(codes)] = True
-        return is_wanted[self.codes]
+        return self._of_rows(is_wanted)
 
 
 @dataclass(frozen=True, eq=False)

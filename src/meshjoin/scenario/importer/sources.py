@@ -98,6 +98,7 @@ class Remarks:
     may_skip: bool
     unused: list[str] = field(default_factory=list)  # a line each, with its file and number
     descriptions: list[Description] = field(default_factory=list)  # of each sheet that was read
+    passed_over: list[Description] = field(default_factory=list)  # in part, of those with no line for a table
     codes: dict[str, dict[str, list[str]]] = field(default_factory=dict)  # as in Sources
     _counts: Counter[tuple[str, str]] = field(default_factory=Counter)
 
