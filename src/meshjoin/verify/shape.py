@@ -2,7 +2,7 @@
 
 Each row of a listing comes from one reading of each sensor table that it mentions, which is called a
 side. So a listing can be answered for all its windows at once, by joining the sides on the window as
-well, and each row can say which readings it came from. A summary is at most given more columns.
+well, and each row can say which readings it came from.
 """
 
 from collections.abc import Collection, Iterator, Mapping, Sequence
@@ -86,11 +86,6 @@ def with_a_bare_column(tree: exp.Query) -> str:
     if isinstance(tree, exp.Select) and not tree.find(exp.From):
         tree = tree.from_("range(1)", dialect="duckdb")
     return tree.select(f"#1 AS {hidden('bare')}", dialect="duckdb").sql(_CallsAsWritten)
-
-
-def with_columns(tree: exp.Query, items: Sequence[str]) -> str:
-    """After its own. They are put in as they are written."""
-    return written(tree.select(*(exp.var(item) for item in items)))
 
 
 def written(part: exp.Expr) -> str:

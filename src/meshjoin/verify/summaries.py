@@ -6,13 +6,11 @@ report is instead compared with the query's own text, run again without the read
 
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
-from functools import partial
 
 import pyarrow as pa
 
 from meshjoin.verify.failures import as_counted, rows_if_any
 from meshjoin.verify.record import Report
-from meshjoin.verify.ties import with_ties_as_in
 from meshjoin.verify.truth import Meaning, Row, Truth
 from meshjoin.verify.values import beyond, shown
 from meshjoin.verify.violation import Promise, Violation, listed
@@ -36,21 +34,18 @@ def check_window(
 ) -> Iterator[Violation]:
     """Each row of `given` ends with whether it is provisional."""
     start_ms = revisions[0].window_start
-    whole, tied_as = rows_if_any(truth, meaning, start_ms), partial(with_ties_as_in, truth, meaning, start_ms)
-    is_settled = not (revisions[-1].missing or revisions[-1].failure)
-    last_word = [row[:-1] for row in given.get(revisions[-1].report, [])]  # which says how each tie is broken
+    whole = rows_if_any(truth, meaning, start_ms)
     for report in (report for report in revisions if not report.failure):
         rows, title, exact = given.get(report.report, []), report.title, whole
         counted = as_counted(truth, report)
         if report.left_out or exact is None:
             exact = truth.window_rows(meaning, start_ms, counted)
         stated, firm = [row[:-1] for row in rows], [row[:-1] for row in rows if not row[-1]]
-        exact = tied_as(stated, exact, counted)
         if false := beyond(stated, exact):
             yield Violation(Promise.EXACT, f"{title}: {_some(false, 'false or repeated')}")
         elif lacking := beyond(exact, stated):
             yield Violation(Promise.NEVER_PARTIAL, f"{title}: {_some(lacking, 'lacking')}")
-        elif whole is not None and (rash := beyond(firm, tied_as(last_word if is_settled else firm, whole))):
+        elif whole is not None and (rash := beyond(firm, whole)):
             yield Violation(Promise.EXACT, f"{title}: {_some(rash, 'not provisional, and not true')}")
         if len(firm) < len(stated) and not report.missing:
             yield Violation(Promise.NEVER_PARTIAL, f"{title}: is complete, and has provisional rows")
@@ -62,8 +57,7 @@ def check_window(
             )
         if not (other := another_world(truth, meaning, report, report.excluded, word, left_ms)):
             continue
-        there = tied_as(exact, other.rows, other.variant)
-        if beyond(there, exact) or beyond(exact, there):
+        if beyond(other.rows, exact) or beyond(exact, other.rows):
             detail = f"vouches for an answer that changes if {other.description}"
             yield Violation(Promise.OVER_THE_AIR, f"{title}: {detail}")
 

@@ -1,8 +1,8 @@
 """The truth: each query's SQL, run by DuckDB over the readings that were saved.
 
 `Truth.window_rows` is the definition: the query's own text, over one window, with no change but that
-its table names stand for that window's readings. A listing can have millions of rows in thousands of
-windows, so `Truth.list_rows` gives the same rows for all windows at once, and leaves them in DuckDB.
+its table names stand for that window's readings, and that `ties` are broken. A listing can have millions of rows
+in thousands of windows, so `Truth.list_rows` gives the same rows for all at once, and leaves them in DuckDB.
 
 DuckDB joins by distance by trying every pair of readings. So in a large mesh the pairs of stations that pass
 such a query's static conditions are found first, and it is run, with all its conditions, over only those.
@@ -30,6 +30,7 @@ from meshjoin.verify.geometry import lies_within
 from meshjoin.verify.question import NotAQuestion, Question
 from meshjoin.verify.record import Gap, Integers, Mask, integers
 from meshjoin.verify.shape import HIDDEN, hidden, quoted
+from meshjoin.verify.ties import with_ties_broken
 
 Row = tuple[Any, ...]
 Pairs = tuple[Integers, Integers]
@@ -160,7 +161,20 @@ class Truth:
         by_partner = (
             self._by_partner(shape.parse(sql), sides) if len(self.ids) >= LARGE_MESH_STATIONS else None
         )
+        if is_summary:
+            sql = self._untied(sql, views, tree)
+        if is_summary and by_partner:
+            one, other = (views[name] for name in sides)
+            by_partner = self._untied(by_partner[0], _paired(one, other, by_partner[1]), tree), by_partner[1]
         return Meaning(question, sql, tree, tuple(sides), types, is_summary, pairs, sources, by_partner)
+
+    def _untied(self, sql: str, views: Mapping[str, str], tree: exp.Query) -> str:
+        def binds(changed: str) -> bool:
+            with suppress(duckdb.Error):
+                return bool(self.db.sql(self._over(views, changed, tree)).columns)
+            return False
+
+        return with_ties_broken(self.db, sql, self._tables, binds)
 
     def _by_partner(self, tree: exp.Query, sides: Sequence[str]) -> tuple[str, str] | None:
         if shape.is_plain_join_by_distance(tree, self._tables):
@@ -190,9 +204,8 @@ class Truth:
         sql = meaning.sql
         if meaning.by_partner:
             (sql, pairs), (one, other) = meaning.by_partner, (views[name] for name in meaning.sides)
-            one = f"FROM ({one}) JOIN {pairs} ON node = {hidden('node')}"
-            views = {HIDDEN + "side 0": one, HIDDEN + "side 1": other}
-        # A tie goes to the row that is met first, and docs/sql.md says in which order a table is read.
+            views = _paired(one, other, pairs)
+        # As the base reads them, since the last digits of a sum of doubles follow the order of rows.
         views = {name: f"FROM ({view}) ORDER BY node, ts" for name, view in views.items()}
         items = _as_written(meaning, after=0)
         with _errors_as_no_answer(), self.db.cursor() as cursor:
@@ -250,6 +263,14 @@ class Truth:
         views = {name: self._lookups[name] for name in shape.tables_in(tree, self._lookups)} | dict(views)
         definitions = ", ".join(f"{quoted(name)} AS ({view})" for name, view in views.items())
         return f"{'WITH' if views else ''} {definitions} SELECT {items} FROM ({sql})"
+
+
+def _paired(one: str, other: str, pairs: str) -> dict[str, str]:
+    """The views that `shape.by_partner` reads."""
+    return {
+        HIDDEN + "side 0": f"FROM ({one}) JOIN {pairs} ON node = {hidden('node')}",
+        HIDDEN + "side 1": other,
+    }
 
 
 def _comes_as_it_is(kind: DuckDBPyType) -> bool:

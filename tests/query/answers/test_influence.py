@@ -1,6 +1,7 @@
 """A row that is not provisional is a row of the truth, and as few rows as can be are provisional."""
 
 from collections import Counter
+from itertools import product
 from random import Random
 
 import numpy as np
@@ -12,6 +13,7 @@ from meshjoin.query.pushdown.driver import plan_query
 from meshjoin.query.sandbox.process import QueryFailed
 from tests.query.pushdown import basin as awkward
 from tests.query.pushdown.random_sql import RandomSql
+from tests.support import ties
 from tests.support.catchments import BASIN, STORM
 
 NEAR = "ST_DWithin(r.pos, s.pos, 200)"
@@ -89,26 +91,17 @@ def in_doubt_without(select: str, dead: int) -> list[bool]:
 
 
 SAME_CATCHMENT = "FROM rain r JOIN soil s USING (catchment)"
-UNSEEN_TIE = "FROM rain r JOIN (SELECT * FROM soil) s USING (catchment)"  # one that is seen is refused
+THROUGH_A_SUBQUERY = "FROM rain r JOIN (SELECT * FROM soil) s USING (catchment)"
 
 
 @pytest.mark.parametrize(
     "select",
     [
-        f"SELECT r.node, arg_max(s.node, s.saturation) {SAME_CATCHMENT} GROUP BY r.node",
-        f"SELECT r.node, min_by(s.node, r.ts) {SAME_CATCHMENT} GROUP BY r.node",
-        f"SELECT DISTINCT ON (r.node) r.node, s.node {UNSEEN_TIE} ORDER BY r.node, r.ts",
-        f"SELECT r.node, first(s.node ORDER BY r.ts) {UNSEEN_TIE} GROUP BY r.node",
-        f"SELECT r.node, s.node, row_number() OVER (PARTITION BY r.node ORDER BY r.ts) {UNSEEN_TIE}",
         f"SELECT r.node, sum(s.saturation / 10) > 5 {SAME_CATCHMENT} GROUP BY r.node",
         "SELECT catchment, sum(part) FROM (SELECT catchment, mm * 1e-1 AS part FROM rain) GROUP BY 1",
         "SELECT node, mm / 10 AS cm, sum(cm) OVER (PARTITION BY node) FROM rain",
         "SELECT DISTINCT ON (node) node, * EXCLUDE (node) REPLACE (0 AS ts) FROM rain ORDER BY node, ts",
-        "SELECT DISTINCT ON (node) node, unnest([mm, 1]) FROM rain ORDER BY node, ts",
-        "SELECT catchment, node.arg_max(mm) FROM rain GROUP BY catchment",
         "SELECT node, mm / 10 AS cm, sum(cm.abs()) OVER (PARTITION BY node) FROM rain",
-        "SELECT catchment, arg_max(node, mm) FROM rain GROUP BY catchment",
-        "SELECT catchment, arg_max(mm, ts) FROM rain GROUP BY catchment, name",
     ],
 )
 def test_where_the_order_of_rows_may_matter_every_row_is_provisional(select):
@@ -130,6 +123,32 @@ def test_where_the_order_of_rows_may_matter_every_row_is_provisional(select):
 )
 def test_where_it_cannot_the_other_gauges_rows_stay_firm(select):
     assert set(in_doubt_without(select, dead=5)) == {False}
+
+
+@pytest.mark.parametrize(
+    "select",
+    [
+        f"SELECT r.node, arg_max(s.node, s.saturation) {SAME_CATCHMENT} GROUP BY r.node",
+        f"SELECT r.node, min_by(s.node, r.ts) {SAME_CATCHMENT} GROUP BY r.node",
+        f"SELECT DISTINCT ON (r.node) r.node, s.node {THROUGH_A_SUBQUERY} ORDER BY r.node, r.ts",
+        f"SELECT r.node, first(s.node ORDER BY r.ts) {THROUGH_A_SUBQUERY} GROUP BY r.node",
+        f"SELECT r.node, s.node, row_number() OVER (PARTITION BY r.node ORDER BY r.ts) {THROUGH_A_SUBQUERY}",
+        "SELECT DISTINCT ON (node) node, unnest([mm, 1]) FROM rain ORDER BY node, ts",
+        "SELECT catchment, node.arg_max(mm) FROM rain GROUP BY catchment",
+        "SELECT catchment, arg_max(node, mm) FROM rain GROUP BY catchment",
+        "SELECT catchment, arg_max(mm, ts) FROM rain GROUP BY catchment, name",
+    ],
+)
+def test_a_tie_is_broken_alike_whatever_the_other_gauges_measure(select):
+    answerer, told = ties.answerer_of(select), 0
+    for seed, dead in product(range(4), (1, 4, 5)):
+        readings = ties.tied_window(Random(seed))
+        truth, answer = map(answerer.answer, (readings, without(readings, ties.BASIN, [dead])))
+        flags = answerer.provisional(answer, [dead])
+        firm = Counter(row for row, flag in zip(as_text(answer), flags, strict=True) if not flag)
+        assert firm <= Counter(as_text(truth))
+        told += bool(firm)
+    assert told
 
 
 @pytest.mark.parametrize(

@@ -95,21 +95,6 @@ def test_columns_get_names_of_their_own():
         ("COPY rain TO 'out.csv'", "COPY", "a single SELECT"),
         ("SELECT $1", r"\$1", "no parameters"),
         ("SELECT 1\0; SELECT 2", "\0", "not text"),
-        ("SELECT mm FROM rain LIMIT 3", "3", "LIMIT depends on the order of rows"),
-        ("SELECT node, mm FROM rain ORDER BY mm LIMIT 3", "3", "LIMIT depends"),
-        ("SELECT node, mm FROM rain ORDER BY node OFFSET 3", "3", "LIMIT depends"),
-        ("SELECT node, max(mm) FROM rain GROUP BY node ORDER BY 2 DESC LIMIT 3", "3", "LIMIT depends"),
-        ("SELECT node, max(mm) AS m FROM rain GROUP BY ALL ORDER BY m LIMIT 3", "3", "LIMIT depends"),
-        ("SELECT * FROM rain ORDER BY mm LIMIT 3", "3", "LIMIT depends"),
-        ("SELECT mm FROM rain UNION SELECT level FROM river LIMIT 3", "3", "LIMIT depends"),
-        ("SELECT (SELECT mm FROM rain LIMIT 3)", "3", "LIMIT depends"),
-        ("SELECT DISTINCT ON (node) node, mm FROM rain", "node", "DISTINCT ON depends"),
-        ("SELECT node, first(mm) FROM rain GROUP BY node", "first", "first depends"),
-        ("SELECT string_agg(node::TEXT, ',') FROM rain", "string_agg", "string_agg depends"),
-        ("SELECT list(mm ORDER BY catchment) FROM rain", "list", "list depends"),
-        ("SELECT node, row_number() OVER (ORDER BY mm) FROM rain", "row_number", "row_number depends"),
-        ("SELECT lag(mm) OVER (PARTITION BY node) FROM rain", "lag", "lag depends"),
-        ("SELECT sum(mm) OVER (ROWS 2 PRECEDING) FROM rain", "sum", "sum depends"),
         ("SELECT 1 FROM rain POSITIONAL JOIN soil", "", "POSITIONAL JOIN depends"),
     ],
 )
@@ -189,7 +174,9 @@ def test_no_advice_is_given_where_the_mistake_is_another():
     assert "did you mean node?" in refusal(select.format("nod")).problem
 
 
-@pytest.mark.parametrize("item", ["mm.first()", "r.mm.list()", "first(mm.abs())", "max(rowid.abs())"])
+@pytest.mark.parametrize(
+    "item", ["mm.json_group_array()", "r.mm.approx_count_distinct()", "max(rowid.abs())"]
+)
 def test_a_chained_call_is_screened_like_any_other(item):
     assert "order of rows" in refusal(f"SELECT catchment, {item} FROM rain r GROUP BY catchment").problem
 

@@ -22,8 +22,9 @@ from meshjoin.query.model import QueryError, fold_case
 from meshjoin.query.pushdown.constants import Constants
 from meshjoin.query.sandbox.process import QueryFailed
 from meshjoin.query.sandbox.session import Prepared, sandbox_of
+from meshjoin.query.sandbox.steadiness import is_steady
 from meshjoin.query.sandbox.tables import partials_table
-from meshjoin.query.sandbox.ties import may_tie
+from meshjoin.query.sandbox.ties import goes_by_order
 from meshjoin.query.sql.deciding import deciding_names
 from meshjoin.query.sql.lineage import origins_of
 from meshjoin.query.sql.scope import Scopes
@@ -52,7 +53,7 @@ class Answerer:
         """From the partials, if there are any. Raises QueryFailed."""
         try:
             if partials is None:
-                readings = needed(self.joins, readings) if self._may_tie else readings
+                readings = needed(self.joins, readings) if self._hangs_on_the_plan else readings
                 answer = self.sandbox.run(self.prepared, readings, None, ANSWER_LIMIT_S, is_dated)
             else:
                 tables = self._as_tables(partials)
@@ -85,18 +86,7 @@ class Answerer:
         return possible_keys(self.tree, self.scopes, self.sandbox, columns) if is_understood else None
 
     def open_tie(self) -> QueryError | None:
-        """One that a join leaves open. It would fall to the sizes of the tables, and so to the strategy."""
-        if not self.sandbox.tie_in(self.prepared, self.query.sql):
-            return None
-        constants = Constants(self.deployment, self.sandbox)
-        uses = [constants.of(scope, use) for scope in self.scopes for use in scope.sources if use.sensor]
-        owners = {
-            (fold_case(lookup.table), fold_case(lookup.alias)): fold_case(use.source.alias)
-            for use in uses
-            if use.has_one_row_each
-            for lookup in use.lookups.tables
-        }
-        return self.sandbox.tie_in(self.prepared, self.query.sql, owners)
+        return self.sandbox.tie_in(self.prepared, self.query.sql)
 
     def station_columns(self) -> dict[str, tuple[str, str]]:
         """The table and the static column that each of its columns shows, if it reads only that table."""
@@ -125,8 +115,10 @@ class Answerer:
         return [field.name for field, origin in origins if origin == name and pa.types.is_integer(field.type)]
 
     @cached_property
-    def _may_tie(self) -> bool:
-        return may_tie(self.prepared.tree, self.prepared.untied)
+    def _hangs_on_the_plan(self) -> bool:
+        """Whether an order may go by what no tie-break fixes, such as the last digit of a sum of doubles."""
+        tree = self.prepared.tree
+        return goes_by_order(tree) and (self.prepared.objection is not None or not is_steady(tree))
 
     @cached_property
     def _origins(self) -> list[str | None]:

@@ -262,7 +262,9 @@ class Counter:
         if select not in self._answers:
             sandbox = self._sandbox
             prepared = sandbox.prepare(f"FROM ({select}) WHERE false")  # or that would count it all too
-            self._answers[select] = sandbox.run(replace(prepared, select=select), sandbox.no_readings)
+            self._answers[select] = sandbox.run(
+                replace(prepared, select=select, untied=None), sandbox.no_readings
+            )
         return self._answers[select]
 
 

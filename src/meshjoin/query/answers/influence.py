@@ -22,6 +22,8 @@ from meshjoin.query.model import QueryError, fold_case
 from meshjoin.query.pushdown.filters import conjuncts_in, qualified
 from meshjoin.query.sandbox.process import QueryFailed
 from meshjoin.query.sandbox.session import Prepared, Sandbox
+from meshjoin.query.sandbox.steadiness import is_steady
+from meshjoin.query.sandbox.tree import walk
 from meshjoin.query.sql.dialect import call_name, printed
 from meshjoin.query.sql.scope import Scope, Scopes, has_only
 
@@ -44,7 +46,7 @@ class _Key:
 
 class Influence:
     def __init__(self, tree: exp.Expr, scopes: Scopes, sandbox: Sandbox, prepared: Prepared) -> None:
-        self._keys, uses = _trace(tree, scopes) if sandbox.is_steady(prepared) else ([], [])
+        self._keys, uses = _trace(tree, scopes) if _is_traceable(prepared) else ([], [])
         self._by_use: list[tuple[Use, Met]] = []
         self.is_loose = any(use.is_loose for use in uses)
         """Then a node may be traced to many keys that it can never meet."""
@@ -104,6 +106,19 @@ def possible_keys(
             return None
         possible.update(_keys_of(met, range(len(keys))))
     return [columns.index(key.position) for key in keys], possible
+
+
+def _is_traceable(prepared: Prepared) -> bool:
+    """`#2` is one column in ORDER BY and another in the select list. A star may rename a key."""
+    parts = list(walk(prepared.tree))
+    kinds = {part.get(key) for part in parts for key in ("type", "ref_type")}
+    is_renamed = any(part.keys() & {"replace_list", "rename_list"} or part.get("columns") for part in parts)
+    return (
+        kinds.isdisjoint(("LIMIT_MODIFIER", "POSITIONAL_REFERENCE", "ASOF", "NEAREST"))
+        and not (is_renamed and any("distinct_on_targets" in part for part in parts))
+        and not prepared.objection
+        and is_steady(prepared.tree)
+    )
 
 
 def _trace(select: exp.Expr, scopes: Scopes, may_mix: bool = False) -> tuple[list[_Key], list[Use]]:

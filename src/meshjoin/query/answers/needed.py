@@ -1,7 +1,7 @@
 """The readings of a window that every strategy brings to the base: those with a match in some block.
 
 Whatever else has come depends on the strategy and on other queries. It changes no row by itself. But it
-changes the sizes of the tables, so DuckDB's plan, and so which of two tied rows is met first.
+changes the sizes of the tables, so DuckDB's plan, and so the order of rows: see `sandbox.steadiness`.
 """
 
 from collections.abc import Sequence

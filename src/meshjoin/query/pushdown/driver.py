@@ -171,7 +171,7 @@ def _rewritten(
 ) -> str:
     """The whole SELECT over the partials, once DuckDB has agreed that it has the same columns.
 
-    Its ties are those of the text, which has been judged."""
+    Its ties go as those of the text do, since it shows the same rows and has the same groups."""
     tree, original = statement.tree, cover.scope.select
     names = {fold_case(node.name) for node in tree.find_all(exp.Table, exp.TableAlias)}
     if PARTIALS_TABLE in names:

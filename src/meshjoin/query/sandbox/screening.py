@@ -14,6 +14,13 @@ from meshjoin.query.sandbox.tree import Node, Refusal, children, column_name, fu
 _QUERIES = {"SELECT_NODE", "SET_OPERATION_NODE", "RECURSIVE_CTE_NODE"}
 _TABLES = {"BASE_TABLE", "JOIN", "SUBQUERY", "TABLE_FUNCTION", "EXPRESSION_LIST", "PIVOT", "EMPTY"}
 _JOINS = {"INNER", "LEFT", "RIGHT", "FULL", "SEMI", "ANTI"}
+_NEVER_ORDERED = {
+    "json_group_array",
+    "json_group_object",
+    "json_group_structure",
+    "variant_group_array",
+    "variant_group_object",
+}
 _TABLE_FUNCTIONS = {"range", "generate_series", "unnest"}
 
 _CLOCK = r"now|today|ago|age|transaction_timestamp|(get_)?current_(local)?(date|time|timestamp)|localtime\w*"
@@ -62,8 +69,10 @@ def screen(query: Node, tables: Collection[str], columns: Collection[str]) -> se
     return read
 
 
-def check_joins(query: Node) -> None:
-    """Raises Refusal."""
+def check_new(query: Node) -> None:
+    """Raises Refusal, for what is safe to run, but may not be admitted."""
+    for call in (part for part in walk(query) if function_name(part) in _NEVER_ORDERED):
+        raise Refusal(call, f"{function_name(call)} depends on the order of rows; use list(... ORDER BY ...)")
     for table in (table for node in walk(query) for table in _table_references(node)):
         if table.get("join_type", "INNER") not in _JOINS:
             raise Refusal(

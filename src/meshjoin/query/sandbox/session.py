@@ -8,7 +8,7 @@ import re
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
-from functools import cache, cached_property, partial
+from functools import cached_property
 from itertools import count
 from typing import Any
 from weakref import WeakValueDictionary
@@ -22,21 +22,18 @@ from meshjoin.query.model import QueryError, fold_case, suggestion
 from meshjoin.query.sandbox.advice import advise
 from meshjoin.query.sandbox.casts import check_possible
 from meshjoin.query.sandbox.codes import check_casts, pointed_codes
-from meshjoin.query.sandbox.layout import Schema
-from meshjoin.query.sandbox.ordering import Columns, check_ordering
+from meshjoin.query.sandbox.draft import Draft
 from meshjoin.query.sandbox.process import TIME_LIMIT_S, QueryFailed, ask
-from meshjoin.query.sandbox.screening import check_joins, screen
+from meshjoin.query.sandbox.screening import check_new, screen
 from meshjoin.query.sandbox.spellings import check_collations, check_types
-from meshjoin.query.sandbox.steadiness import is_steady
 from meshjoin.query.sandbox.tables import (
     NODES_TABLE,
-    cells_of,
+    deciding_columns,
     lookup_table,
-    measuring,
     nodes_table,
     sensor_table,
 )
-from meshjoin.query.sandbox.ties import with_ties_broken
+from meshjoin.query.sandbox.ties import Stored, TieBreaker, goes_by_order
 from meshjoin.query.sandbox.tree import Node, Refusal, with_receiver
 from meshjoin.query.sandbox.trials import (
     casts_of_values,
@@ -62,6 +59,7 @@ class Prepared:
     schema: pa.Schema
     tree: Node = field(compare=False, repr=False)
     untied: str | None = field(compare=False, repr=False)  # which is run in its place: see `ties`
+    objection: Refusal | None = field(compare=False, repr=False)  # to admitting it, from `ties`
 
 
 class Sandbox:
@@ -75,10 +73,7 @@ class Sandbox:
         nothing = np.empty(0, np.int64)
         self.no_readings = Readings(nothing, nothing, np.empty((0, deployment.width), np.int64))
         static = {fold_case(name) for table in self._static.values() for name in table.column_names}
-        identifying = {"node"} | {fold_case(name) for name in nodes.column_names if _identifies(nodes[name])}
         measured = {name: {fold_case(c.name) for c in table.columns} for name, table in self._sensors.items()}
-        self._columns = Columns(self._sensors.keys(), static, identifying)
-        self._measured = measured
         self._column_names = static.union(*measured.values(), {"ts"})
 
     def prepare(
@@ -97,12 +92,11 @@ class Sandbox:
             query = parse(select, is_admitted)
             tables = screen(query, [*self._sensors, *self._static, *(more or {})], self._column_names)
             if not is_admitted:
-                check_joins(query)
-                check_ordering(query, self._columns)
+                check_new(query)
             empty = self._ask("run", select, given := self._tables(tables, self.no_readings, more))
             if empty.num_columns > MOST_COLUMNS and not is_admitted:
                 raise Refusal({}, f"an answer may have at most {MOST_COLUMNS:,} columns")
-            untied = self._untied(select, query, given, empty.schema)
+            untied, objection = self._untied(select, query, given, empty.schema)
         except Refusal as refusal:
             raise _placed(select, statement, refusal.offset_bytes, refusal.problem) from None
         except QueryFailed as failure:
@@ -115,7 +109,7 @@ class Sandbox:
         except RecursionError:
             raise _placed(select, statement, 0, "the query is nested too deeply") from None
         named = empty.rename_columns(list(_distinct_names(empty.column_names)))
-        return Prepared(select, frozenset(tables), named.schema, query, untied)
+        return Prepared(select, frozenset(tables), named.schema, query, untied, objection)
 
     def binds(self, select: str) -> bool:
         """Raises QueryError if the sandbox could not tell: what a text means must not hang on that."""
@@ -161,33 +155,10 @@ class Sandbox:
         except QueryFailed as failure:
             raise _placed(listing.select, statement, 0, failure.reason) from None
 
-    def tie_in(
-        self, prepared: Prepared, statement: str, owners: Mapping[tuple[str, str], str] = {}
-    ) -> QueryError | None:
-        """One that a join or a subquery leaves open. Earlier versions admitted those, so `prepare` does.
-
-        `owners` has the lookup tables that give each station of a sensor table one row: see `Columns`."""
-        try:
-            check_ordering(
-                prepared.tree,
-                replace(self._columns, measured=self._measured, tables=self._static, owners=owners),
-                self._schema,
-            )
-        except Refusal as refusal:
-            return _placed(prepared.select, statement, refusal.offset_bytes, refusal.problem)
-        return None
-
-    @cached_property
-    def _schema(self) -> Schema:
-        columns = self.columns_of([*self._sensors, *self._static])
-        never_null = {
-            name: {"node", "ts", *(fold_case(each.name) for each in table.columns if not each.nullable)}
-            for name, table in self._sensors.items()
-        }
-        names = {table: [name for name, _ in some] for table, some in columns.items()}
-        spellings = {name for table in self._static.values() for name in table.column_names}
-        spellings |= {column.name for table in self._sensors.values() for column in table.columns}
-        return Schema(names, never_null, cache(partial(cells_of, self._sensors, self._static)), spellings)
+    def tie_in(self, prepared: Prepared, statement: str) -> QueryError | None:
+        """One that cannot be broken as its writer would expect. It stops no query that is running."""
+        objection = prepared.objection
+        return objection and _placed(prepared.select, statement, objection.offset_bytes, objection.problem)
 
     def bad_cast_in(self, prepared: Prepared, statement: str) -> QueryError | None:
         """Earlier versions admitted those too. A plan that is too large to read is let through."""
@@ -209,7 +180,7 @@ class Sandbox:
         casts = casts_of_values(prepared.tree, self._column_names)
         for readings in past_windows(self._deployment) if any(casts.values()) else ():
             try:
-                self.run(prepared, readings)
+                self._try(prepared, readings)
             except QueryFailed as failure:
                 if casts.get(int(failure.details.get("position", -2)), all(casts.values())):
                     raise
@@ -234,7 +205,7 @@ class Sandbox:
                 return
         for readings in trial_windows(prepared.tree, self._deployment):
             try:
-                self.run(prepared, readings)
+                self._try(prepared, readings)
             except QueryFailed as failure:
                 if failure.is_overrun:
                     return  # which is for its price to show
@@ -242,27 +213,33 @@ class Sandbox:
                     offset_bytes = int(failure.details.get("position", 0))
                     raise _placed(prepared.select, statement, offset_bytes, cast_problem(failure)) from None
 
-    def is_steady(self, prepared: Prepared) -> bool:
-        """Whether its answer is known not to depend on the order of rows."""
-        columns = Columns(self._sensors.keys(), (), ())
-        if len(prepared.tables) == 1 and (table := self._sensors.get(min(prepared.tables))):
-            stations = self.nodes.filter(measuring(table, self.nodes))
-            static = {fold_case(name): stations[name] for name in stations.column_names}
-            names = {name for name, column in static.items() if _identifies(column) and not column.null_count}
-            columns = Columns(self._sensors.keys(), static.keys(), {"node", *names})
-        return is_steady(prepared.tree, columns)
+    def _try(self, prepared: Prepared, readings: Readings) -> None:
+        """As it was written, so that a failure has its place in that text."""
+        self.run(replace(prepared, untied=None), readings)
 
-    def _untied(self, select: str, query: Node, tables: dict[str, pa.Table], schema: pa.Schema) -> str | None:
-        """None if the query goes by the name that a column takes from the text of a call."""
-        if (untied := with_ties_broken(select, query)) == select:
-            return None
+    def _untied(
+        self, select: str, query: Node, tables: dict[str, pa.Table], schema: pa.Schema
+    ) -> tuple[str | None, Refusal | None]:
+        if not goes_by_order(query):
+            return None, None
         try:
-            empty = self._ask("run", untied, tables)
+            breaker = TieBreaker(Draft(select, tables, self._start_unix_ms), self._stored)
+            if self._ask("run", untied := breaker.select(), tables).schema.types == schema.types:
+                return untied, breaker.objection
         except QueryFailed as failure:
             if failure.is_overrun:
                 raise
-            return None
-        return untied if empty.schema.types == schema.types else None
+        return None, Refusal(
+            {}, "its ties cannot be broken; give each order and each aggregate plain columns"
+        )
+
+    @cached_property
+    def _stored(self) -> dict[str, Stored]:
+        readings = self._tables(self._sensors, self.no_readings, None)
+        return {name: Stored(table.num_columns, 2, True) for name, table in readings.items()} | {
+            name: Stored(table.num_columns, deciding_columns(table), False)
+            for name, table in self._static.items()
+        }
 
     def _ask(self, verb: str, select: str, tables: dict[str, pa.Table], limit_s: float = TIME_LIMIT_S) -> Any:
         return ask(verb, select, tables, self._start_unix_ms, limit_s=limit_s)
@@ -336,12 +313,6 @@ def _placed(select: str, statement: str | None, offset_bytes: int, problem: str)
     start = statement.find(select)
     problem = problem.partition("\n")[0][:LONGEST_PROBLEM]
     return QueryError.at(statement, start + len(before) if start >= 0 else 0, problem)
-
-
-def _identifies(column: pa.ChunkedArray) -> bool:
-    """A name can. A number such as x that happens to have no value twice is not meant to."""
-    values = column.drop_null()
-    return pa.types.is_string(column.type) and len(values.unique()) == len(values) > 0
 
 
 def _distinct_names(names: list[str]) -> Iterator[str]:

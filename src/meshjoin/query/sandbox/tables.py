@@ -5,8 +5,7 @@ measures, the columns of nodes.csv, and pos. Its rows are sorted by index and ti
 tie in an ORDER BY depends on the order in which readings arrived.
 """
 
-from collections.abc import Mapping, Sequence
-from decimal import Decimal
+from collections.abc import Sequence
 
 import numpy as np
 import pyarrow as pa
@@ -24,7 +23,6 @@ from meshjoin.deployment import (
 )
 from meshjoin.query.boxes import Readings
 from meshjoin.query.logical import Flags, Pairs, Partials, Totals, ends_of, partials_columns
-from meshjoin.query.model import fold_case
 
 NODES_TABLE = "nodes"
 WIDE_INTEGER = pa.decimal128(38, 0)  # Arrow has no integer of 128 bits
@@ -66,19 +64,15 @@ def sensor_table(table: Table, nodes: pa.Table, readings: Readings) -> pa.Table:
     return pa.table(columns | {name: static[name] for name in static.column_names if name not in columns})
 
 
-def cells_of(
-    sensors: Mapping[str, Table], static: Mapping[str, pa.Table], table: str, column: str
-) -> frozenset[str | Decimal | None] | None:
-    """Of a static column of numbers or text, by lower-case names. A sensor table has its own stations'."""
-    rows = static.get(NODES_TABLE if table in sensors else table)
-    names = [] if rows is None else list(map(fold_case, rows.column_names))
-    is_measured = table in sensors and column in ("ts", *(fold_case(c.name) for c in sensors[table].columns))
-    if rows is None or column not in names or is_measured:
-        return None
-    if pa.types.is_struct((cells := rows.column(names.index(column))).type):
-        return None
-    own = cells.filter(measuring(sensors[table], rows)) if table in sensors else cells
-    return frozenset(Decimal(each) if isinstance(each, int) else each for each in own.unique().to_pylist())
+def deciding_columns(table: pa.Table) -> int:
+    """How many of its first columns tell all its rows apart, so that the others never decide an order."""
+    numbered = table.rename_columns([str(number) for number in range(table.num_columns)])
+    for count in range(1, table.num_columns):
+        if len(numbered.group_by(numbered.column_names[:count], use_threads=False).aggregate([])) == len(
+            table
+        ):
+            return count
+    return int(table.num_columns)
 
 
 def partials_table(result: Flags | Pairs | Totals, nodes: pa.Table, partials: Partials) -> pa.Table:

@@ -4,9 +4,7 @@ Refusals rest on this tree and not on sqlglot's, so no text can mean one thing t
 to the engine. Keys whose values are null or empty are absent.
 """
 
-import re
 from collections.abc import Iterator
-from decimal import Decimal
 from typing import Any
 
 from meshjoin.query.model import fold_case
@@ -63,30 +61,6 @@ def column_name(node: Node) -> str:
     return fold_case(node["column_names"][-1]) if node.get("class") == "COLUMN_REF" else ""
 
 
-def column_of(*path: str) -> Node:
-    return {"class": "COLUMN_REF", "type": "COLUMN_REF", "column_names": list(path)}
-
-
-def constant_of(item: Node) -> str | bool | Decimal | None:
-    match item:
-        case {"literal": {"kind": "STRING", "text": text}}:
-            return str(text)
-        case {"literal": {"kind": "BOOLEAN", "text": text}}:
-            return bool(text == "true")
-        case {"literal": {"kind": "INTEGER" | "NUMERIC", "text": text}} if re.fullmatch(
-            r"-?[0-9.]{1,15}", text
-        ):
-            return Decimal(text)
-        case {"child": child} if is_cast_to_text(item):
-            return text if isinstance(text := constant_of(child), str) else None
-    return None
-
-
-def is_cast_to_text(node: Node) -> bool:
-    name = node.get("type_expr", {}).get("type_name", "")
-    return node.get("class") == "CAST" and fold_case(name) in ("text", "varchar")
-
-
 def is_column(node: Node) -> bool:
     """By its name, or by its place as in `#2`."""
     return node.get("class") in ("COLUMN_REF", "POSITIONAL_REFERENCE")
@@ -96,22 +70,16 @@ def is_unnest(node: Node) -> bool:
     return function_name(node) in ("unnest", "unlist")
 
 
-def keeps_one_row(query: Node) -> bool:
-    limits = (each for each in query.get("modifiers", ()) if each["type"] == "LIMIT_MODIFIER")
-    return any(each.get("limit", {}).get("literal", {}).get("text") == "1" for each in limits)
+def modifiers_of(query: Node) -> dict[str, Node]:
+    return {modifier["type"]: modifier for modifier in query.get("modifiers", ())}
 
 
-def alias_given(node: Node) -> str:
-    return fold_case(node.get("alias", ""))
-
-
-def alias_of(table: Node) -> str:
-    return fold_case(table.get("alias") or table.get("table_name") or str(id(table)))
-
-
-def joins_in(table: Node) -> Iterator[Node]:
-    if table.get("type") == "JOIN":
-        yield from (table, *joins_in(table["left"]), *joins_in(table["right"]))
+def own_parts(node: Node) -> Iterator[Node]:
+    """Those that lie outside any inner query or pivot."""
+    for child in children(node):
+        if "cte_map" not in child and child.get("type") != "PIVOT":
+            yield child
+            yield from own_parts(child)
 
 
 def shape_of(value: object) -> object:

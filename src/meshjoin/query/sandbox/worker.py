@@ -41,9 +41,6 @@ CREATE MACRO ST_DWithin(a, b, metres) AS
     b.x >= a.x - metres::DOUBLE AND b.x <= a.x + metres::DOUBLE
     AND (a.x - b.x) * (a.x - b.x) + (a.y - b.y) * (a.y - b.y) <= metres::DOUBLE * metres::DOUBLE;
 CREATE MACRO ST_Distance(a, b) AS sqrt((a.x - b.x) * (a.x - b.x) + (a.y - b.y) * (a.y - b.y));
-CREATE MACRO least_arg_min(a, b) AS arg_min(a, CASE WHEN b IS NOT NULL THEN row(b, a) END);
-CREATE MACRO least_arg_max(a, b) AS
-    arg_max(a, CASE WHEN b IS NOT NULL THEN row(b, create_sort_key(a, 'DESC NULLS LAST')) END);
 SET TimeZone = 'UTC';
 SET errors_as_json = true;
 SET python_enable_replacements = false;
@@ -72,6 +69,10 @@ class Engine:
         sql = "SELECT json_serialize_sql(?, skip_null := true, skip_empty := true)"
         [(tree,)] = self._db.execute(sql, [select]).fetchall()
         return str(tree)
+
+    def write(self, tree: str) -> str:
+        [(select,)] = self._db.execute("SELECT json_deserialize_sql(?)", [tree]).fetchall()
+        return str(select)
 
     def bind(self, select: str, tables: dict[str, pa.Table], start_unix_ms: int | None = None) -> str:
         """The plan, which shows the casts that DuckDB adds."""
