@@ -19,11 +19,11 @@ from meshjoin.scenario.generate.faults import CATCH_UP_MS, draw_fault, with_rand
 from meshjoin.scenario.generate.queries import window_clause
 from meshjoin.scenario.model import Fault, Scenario, ScheduledQuery, Trace
 
-UNUSUAL_SQL = [
-    line
-    for line in files("meshjoin.lab").joinpath("unusual.sql").read_text().splitlines()
-    if line and not line.startswith("--")
-]
+UNUSUAL_SQL, TIED_SQL = (
+    [line for line in files("meshjoin.lab").joinpath(name).read_text().splitlines() if line[:2].strip("-")]
+    for name in ("unusual.sql", "tied.sql")
+)
+FIRST_TIED_SEED = 20_000_000  # from here on, two queries of an odd trial hang on ties
 AWKWARD_WINDOWS_S = (
     (20, 20),
     (21, 21),
@@ -46,6 +46,8 @@ def with_oddities(scenario: Scenario, dice: Random) -> Scenario:
     scenario = _with_uneven_sampling(scenario, dice)
     settings = scenario.deployment.settings
     unusual = [_query(f"unusual_{n}", dice.choice(UNUSUAL_SQL), EVEN_WINDOWS_S, dice) for n in (1, 2, 3)]
+    if scenario.seed >= FIRST_TIED_SEED:
+        unusual[1:] = [_query(f"tied_{n}", dice.choice(TIED_SQL), EVEN_WINDOWS_S, dice) for n in (1, 2)]
     visitors = [_visitor(f"visitor_{n}", settings, dice) for n in range(1, dice.randint(2, 5))]
     scenario = replace(scenario, queries=(*scenario.queries, *unusual, *visitors))
     faults = [fault for visitor in visitors for fault in _beside_its_changes(scenario, visitor, dice)]
