@@ -125,7 +125,7 @@ def test_a_long_chain_of_or_is_not_deep(api):
 
 def test_a_text_that_an_earlier_version_admitted_is_still_loaded(tmp_path, monkeypatch):
     tables = "rain r JOIN soil s USING (catchment) JOIN thresholds USING (catchment)"
-    select = f"SELECT r.node, s.node FROM {tables} ORDER BY r.node, r.ts LIMIT 3"
+    select = f"FROM (SELECT r.node, s.node FROM {tables} ORDER BY r.node, r.ts) LIMIT 3"
     sql = f"CREATE QUERY {{}} AS {select} WINDOW TUMBLING (SIZE 1 MINUTE)"
     with closing(Store(tmp_path / "store", False, 0)) as store:
         with monkeypatch.context() as earlier:

@@ -197,7 +197,7 @@ def test_a_change_applies_to_the_first_window_that_ends_two_minutes_later(
         base.restart()
 
 
-def test_a_table_that_would_leave_a_tie_in_a_running_query_is_refused(base):
+def test_a_table_may_bring_a_tie_to_a_running_query(base):
     assert base.submit(f"{WARNINGS} ORDER BY node, ts LIMIT 3", name="first").admitted
     twice = Lookup(LOWER.columns, ((1, Decimal("1.500")), (1, Decimal("2.500"))))
-    assert "first could not run" in base.api.load_table(0, "thresholds", twice).reason
+    assert "first" in base.api.load_table(0, "thresholds", twice).first_windows_ms
