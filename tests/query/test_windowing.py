@@ -41,6 +41,9 @@ def dated(start_unix_ms):
         ("TUMBLING (SIZE 1 HOUR, TIME ZONE 'Europe/London')", "2026-10-25T00:00", [1, 1, 1]),
         ("TUMBLING (SIZE 1 HOUR, TIME ZONE 'Asia/Kathmandu')", "2026-10-25T00:15", [1, 1, 1]),
         ("TUMBLING (SIZE 1 DAY, TIME ZONE 'Australia/Lord_Howe')", "2026-04-03T13:00", [24, 24.5, 24]),
+        ("TUMBLING (SIZE 1 HOUR, TIME ZONE 'Australia/Lord_Howe')", "2026-04-04T13:00", [1, 1.5, 1]),
+        ("TUMBLING (SIZE 1 HOUR, TIME ZONE 'Australia/Lord_Howe')", "2026-10-03T14:30", [1, 0.5, 1]),
+        ("TUMBLING (SIZE 30 MINUTES, TIME ZONE 'Australia/Lord_Howe')", "2026-04-04T14:00", [0.5] * 4),
         ("TUMBLING (SIZE 7 DAYS, OFFSET 9 HOURS, TIME ZONE 'Europe/London')", "2026-03-16T09:00", [168, 167]),
         (WATER_DAY.replace("9 HOURS", "90 MINUTES"), "2026-03-28T01:30", [24, 23]),  # a time that is skipped
         (WATER_DAY.replace("9 HOURS", "90 MINUTES"), "2026-10-24T00:30", [24, 25]),  # and that comes twice

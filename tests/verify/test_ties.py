@@ -66,15 +66,48 @@ def calling(call):
         (calling("arg_max(s.node, s.saturation) FILTER (WHERE r.node = 1 OR s.node > 3)"), (3, 5), (5, 5)),
         (calling("max_by(s.node, saturation, 4)::TEXT"), ["[3, 3, 3, 3]"] * 2, ["[3, 5, 3, 5]"] * 2),
         (calling("last(s.node ORDER BY saturation)"), (5, 5), (3, 3)),
-        (f"SELECT r.node, min_by(s.node, -saturation, 3) AS wettest FROM {ONCE} GROUP BY 1", [[3, 5, 4]] * 2, [[5, 3, 4]] * 2),
+        (
+            f"SELECT r.node, min_by(s.node, -saturation, 3) AS wettest FROM {ONCE} GROUP BY 1",
+            [[3, 5, 4]] * 2,
+            [[5, 3, 4]] * 2,
+        ),
         (f"SELECT node, sum(wettest) OVER () AS wettest FROM ({WETTEST} LIMIT 2)", (6, 6), (8, 8)),
-        ("SELECT DISTINCT node, wettest FROM rain, (SELECT arg_max(-node, saturation) AS wettest FROM soil)", (-3, -3), (-5, -5)),
-        (f"SELECT r.node, s.node AS wettest FROM {ONCE} ORDER BY saturation DESC LIMIT 2 OFFSET 1", (5, 3), (3, 5)),
-        (f"SELECT DISTINCT ON (r.node) r.node, s.node AS wettest FROM {ONCE} ORDER BY saturation DESC", (3, 3), (5, 5)),
-        (f"SELECT r.node, s.node AS wettest FROM {ONCE} QUALIFY row_number() OVER (PARTITION BY r.node ORDER BY -saturation) = 2", (5, 5), (3, 3)),
-        (f"{BY_GAUGE} SELECT DISTINCT r.node, s.node AS wettest FROM rain r ASOF JOIN s ON gauge = r.node AND mm + 95 >= saturation", (3, 3), (3, 5)),
+        (
+            (
+                "SELECT DISTINCT node, wettest FROM rain, (SELECT arg_max(-node, saturation) AS "
+                "wettest FROM soil)"
+            ),
+            (-3, -3),
+            (-5, -5),
+        ),
+        (
+            f"SELECT r.node, s.node AS wettest FROM {ONCE} ORDER BY saturation DESC LIMIT 2 OFFSET 1",
+            (5, 3),
+            (3, 5),
+        ),
+        (
+            f"SELECT DISTINCT ON (r.node) r.node, s.node AS wettest FROM {ONCE} ORDER BY saturation DESC",
+            (3, 3),
+            (5, 5),
+        ),
+        (
+            (
+                f"SELECT r.node, s.node AS wettest FROM {ONCE} QUALIFY row_number() OVER (PARTITION BY "
+                "r.node ORDER BY -saturation) = 2"
+            ),
+            (5, 5),
+            (3, 3),
+        ),
+        (
+            (
+                f"{BY_GAUGE} SELECT DISTINCT r.node, s.node AS wettest FROM rain r ASOF JOIN s ON "
+                "gauge = r.node AND mm + 95 >= saturation"
+            ),
+            (3, 3),
+            (3, 5),
+        ),
     ],
-)  # fmt: skip
+)
 def test_only_the_smallest_of_the_tied_is_true(select, true, other_tied):
     is_true = judge_of(select)
     assert is_true(*true) and not is_true(*other_tied)

@@ -11,6 +11,7 @@ from bisect import bisect_left
 from collections.abc import Callable, Collection, Iterator
 from copy import deepcopy
 from dataclasses import dataclass, field
+from itertools import permutations, product
 from typing import Any
 
 import duckdb
@@ -189,13 +190,17 @@ class _Rule:
             is_reversed = join["nearest_order_type"] == "DESCENDING"
             join["ranking_expression"] = self._keyed(self.text(join["ranking_expression"]), row, is_reversed)
             return
+        if " COLLATE " in self.write(self.whole):
+            return  # the manual leaves that open
         places = self._columns("#", lambda place: self._may_test(join, place, join["right"]))
         left = self._columns(
             "#", lambda place: self._may_test(join, place, self.read("FROM range(1)")["from_table"])
         )
         row = places[len(left) - 1 :]
         for test in [each for each in _all(join["condition"]) if "THAN" in each.get("type", "")]:
-            for probing, probed in ("left", "right"), ("right", "left"):
+            for (probing, probed), plain in product(
+                permutations(("left", "right")), ("normalized_interval", "")
+            ):
                 looks_back = ("GREATER" in test["type"]) == (probing == "left")
                 common = f"if(true, {self.text(test['left'])}, {self.text(test['right'])})"
                 way = "DESC NULLS FIRST" if looks_back else "ASC NULLS LAST"
@@ -206,7 +211,8 @@ class _Rule:
                 sides = {
                     side: self.value(
                         f"if(({(own := self.text(test[side]))}) IS NULL, NULL, create_sort_key("
-                        f"cast_to_type({own}, {common}), 'ASC NULLS LAST', {rest}, '', 'ASC NULLS LAST'))"
+                        f"{plain}(cast_to_type({own}, {common})), 'ASC NULLS LAST', "
+                        f"{rest}, '', 'ASC NULLS LAST'))"
                     )
                     for side, rest in after.items()
                 }

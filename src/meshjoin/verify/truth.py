@@ -1,8 +1,8 @@
 """The truth: each query's SQL, run by DuckDB over the readings that were saved.
 
 `Truth.window_rows` is the definition: the query's own text, over one window, with no change but that
-its table names stand for that window's readings, and that `ties` are broken. A listing can have millions of rows
-in thousands of windows, so `Truth.list_rows` gives the same rows for all at once, and leaves them in DuckDB.
+its table names stand for that window's readings, and that `ties` are broken. A listing can have millions of
+rows in thousands of windows, so `Truth.list_rows` gives the same for all at once, and leaves them in DuckDB.
 
 DuckDB joins by distance by trying every pair of readings. So in a large mesh the pairs of stations that pass
 such a query's static conditions are found first, and it is run, with all its conditions, over only those.

@@ -41,7 +41,10 @@ PICKS = [
     "SELECT arg_max_nulls_last({v}, nullif({k}, {k})), arg_min_nulls_last({v}, nullif({k}, 9), 9) {rows}",
     "SELECT {v}, row_number() OVER w, lag({v}) OVER w, ntile(3) OVER w {rows} WINDOW w AS (ORDER BY {k})",
     "SELECT {v} {rows} QUALIFY row_number() OVER (PARTITION BY {k}) = 2",
-    "SELECT {v}, last_value({v}) OVER w, list({v}) OVER w, max_by({v}, {k}) OVER w {rows} WINDOW w AS (ORDER BY {k})",
+    (
+        "SELECT {v}, last_value({v}) OVER w, list({v}) OVER w, max_by({v}, {k}) OVER w {rows} "
+        "WINDOW w AS (ORDER BY {k})"
+    ),
     "SELECT {v}, max({v}) OVER w, first({v}) OVER w {rows} WINDOW w AS (ORDER BY {k} ROWS 1 PRECEDING)",
     "SELECT {v}, count(*), row_number() OVER (ORDER BY count(*)) {rows} GROUP BY ALL",
 ]
@@ -71,7 +74,10 @@ LATE = "FROM (SELECT 2000 AS ts, 1 AS one) r ASOF JOIN (SELECT -node AS n, ts, 1
         ("SELECT DISTINCT ON (catchment) catchment, -node FROM rain", [(1, -1), (2, -5)]),
         ("SELECT DISTINCT ts FROM rain ORDER BY abs(node * ts - 2900) LIMIT 1", [(1_000,)]),
         (f"SELECT arg_max(s.node, s.saturation), arg_max(r.node, r.mm) {JOIN}", [(2, 1)]),
-        (f"SELECT 'é', MIN_BY (-s.node, s.saturation), argmin('n' || r.node, r.mm) {JOIN}", [("é", -4, "n1")]),
+        (
+            f"SELECT 'é', MIN_BY (-s.node, s.saturation), argmin('n' || r.node, r.mm) {JOIN}",
+            [("é", -4, "n1")],
+        ),
         (f"WITH j AS (SELECT s.node, r.mm {JOIN}) SELECT (SELECT max_by(node, mm) FROM j)", [(2,)]),
         (f"SELECT arg_max(r.node, r.node), arg_min(r.node, -r.node::DOUBLE) {JOIN}", [(5, 5)]),
         (f"SELECT arg_max(nullif(r.node, 5), r.node), arg_min(r.node, nullif(r.node, 1)) {JOIN}", [(3, 3)]),
@@ -79,23 +85,38 @@ LATE = "FROM (SELECT 2000 AS ts, 1 AS one) r ASOF JOIN (SELECT -node AS n, ts, 1
         (f"SELECT arg_max(r.node, r.mm ORDER BY r.node DESC) {JOIN}", [(5,)]),
         (f"SELECT arg_max(r.node, r.mm, 5), (-r.node).arg_max(r.mm) {JOIN}", [([1, 1, 1, 1, 3], -5)]),
         (f'SELECT "arg_max(r.node, r.node)" FROM (SELECT arg_max(r.node, r.node) {JOIN})', [(5,)]),
-        (f"SELECT t::TEXT FROM (SELECT max_by(r.node, r.node) {JOIN}) t", [("{'max_by(r.node, r.node)': 5}",)]),
+        (
+            f"SELECT t::TEXT FROM (SELECT max_by(r.node, r.node) {JOIN}) t",
+            [("{'max_by(r.node, r.node)': 5}",)],
+        ),
         (f"SELECT arg_max(r.node, {SPAN}), arg_min(r.node, {SPAN}) {JOIN}", [(5, 1)]),
         (f"SELECT min_by(r.ts, r.ts) {JOIN} UNION BY NAME SELECT min_by(r.ts, r.ts) FROM rain r", [(1_000,)]),
-        ("SELECT arg_max(-node, mm), first(-ts), last(-ts), list(DISTINCT -node) FROM rain", [(-1, -1_000, -2_000, [-5, -3, -1])]),
+        (
+            "SELECT arg_max(-node, mm), first(-ts), last(-ts), list(DISTINCT -node) FROM rain",
+            [(-1, -1_000, -2_000, [-5, -3, -1])],
+        ),
         ("WITH rain AS (SELECT -node AS node, ts, mm FROM rain) SELECT arg_max(-node, mm) FROM rain", [(1,)]),
         ("SELECT -ts FROM rain QUALIFY row_number() OVER (ORDER BY mm) = 3", [(-1_000,)]),
         ("SELECT -node FROM rain GROUP BY 1 QUALIFY row_number() OVER (ORDER BY max(mm)) = 1", [(-5,)]),
-        ("SELECT DISTINCT rank() OVER (ORDER BY mm ROWS 1 PRECEDING), count(*) OVER (ORDER BY mm) FROM rain", [(1, 6)]),
+        (
+            (
+                "SELECT DISTINCT rank() OVER (ORDER BY mm ROWS 1 PRECEDING), count(*) OVER (ORDER BY "
+                "mm) FROM rain"
+            ),
+            [(1, 6)],
+        ),
         (f"SELECT n, s.ts {LATE} ON r.ts >= s.ts", [(-4, 2_000)]),
         (f"SELECT n, s.ts {LATE} ON s.ts < r.ts", [(-4, 1_000)]),
         (f"SELECT n, s.ts {LATE} ON r.ts <= s.ts", [(-4, 2_000)]),
         (f"SELECT n, s.ts {LATE} ON r.ts < s.ts", []),
         (f"SELECT n, s.ts {LATE} ON r.ts - 1500 < s.ts AND n + r.one > -2", [(-2, 1_000)]),
         (f"SELECT n, s.ts {LATE} USING (one, ts)", [(-4, 2_000)]),
-        ("SELECT s.node, s.ts FROM (SELECT 9 AS v) JOIN soil s NEAREST 1 BY SIMILARITY v * saturation", [(2, 1_000)]),
+        (
+            "SELECT s.node, s.ts FROM (SELECT 9 AS v) JOIN soil s NEAREST 1 BY SIMILARITY v * saturation",
+            [(2, 1_000)],
+        ),
     ],
-)  # fmt: skip
+)
 def test_the_smallest_row_is_taken(select, rows):
     assert rows_of(answerer_of(select).answer(ALL_TIED)) == rows
     assert are_same(by_the_verifier(select, ALL_TIED), rows)
@@ -110,13 +131,34 @@ def test_the_smallest_row_is_taken(select, rows):
         "SELECT nth_value(mm, 2) OVER (PARTITION BY node ORDER BY ts RANGE 1000 PRECEDING) FROM rain",
         "SELECT list(mm) OVER (PARTITION BY node ORDER BY ts GROUPS 1 PRECEDING EXCLUDE GROUP) FROM rain",
         "SELECT sum(mm) OVER (ORDER BY ts), sum(mm) OVER (ORDER BY ts, node ROWS 2 PRECEDING) FROM rain",
-        "SELECT arg_min(COLUMNS('mm|ts'), ts), arg_max_nulls_last(ts, nullif(ts, 3000), 3) FROM rain GROUP BY node",
-        "SELECT r.ts, s.ts FROM rain r ASOF FULL JOIN soil s ON r.catchment = s.catchment AND r.ts > s.ts + 0.5",
-        "SELECT r.ts, s.ts FROM rain r ASOF JOIN soil s ON r.y + 200 = s.y AND r.ts / 1000 >= s.ts // 1000 + 0.5",
-        "SELECT r.ts, s.ts FROM rain r ASOF JOIN soil s ON r.x = s.x AND to_hours(r.ts // 50) > to_days(s.ts // 1000)",
-        "SELECT r.ts, s.ts FROM rain r ASOF JOIN soil s ON r.x = s.x AND -r.ts <= 500 - s.ts AND r.mm + s.ts > 1009",
-        "SELECT node, ts FROM rain QUALIFY row_number() OVER (PARTITION BY node ORDER BY nullif(ts, 2000) DESC) = 1",
-        "SELECT node, ts FROM rain QUALIFY row_number() OVER (PARTITION BY x ORDER BY nullif(ts, 2000) NULLS FIRST) < 3",
+        (
+            "SELECT arg_min(COLUMNS('mm|ts'), ts), arg_max_nulls_last(ts, nullif(ts, 3000), 3) "
+            "FROM rain GROUP BY node"
+        ),
+        (
+            "SELECT r.ts, s.ts FROM rain r ASOF FULL JOIN soil s ON r.catchment = s.catchment AND "
+            "r.ts > s.ts + 0.5"
+        ),
+        (
+            "SELECT r.ts, s.ts FROM rain r ASOF JOIN soil s ON r.y + 200 = s.y AND r.ts / 1000 >= "
+            "s.ts // 1000 + 0.5"
+        ),
+        (
+            "SELECT r.ts, s.ts FROM rain r ASOF JOIN soil s ON r.x = s.x AND to_hours(r.ts // 50) "
+            "> to_days(s.ts // 1000)"
+        ),
+        (
+            "SELECT r.ts, s.ts FROM rain r ASOF JOIN soil s ON r.x = s.x AND -r.ts <= 500 - s.ts "
+            "AND r.mm + s.ts > 1009"
+        ),
+        (
+            "SELECT node, ts FROM rain QUALIFY row_number() OVER (PARTITION BY node ORDER BY "
+            "nullif(ts, 2000) DESC) = 1"
+        ),
+        (
+            "SELECT node, ts FROM rain QUALIFY row_number() OVER (PARTITION BY x ORDER BY "
+            "nullif(ts, 2000) NULLS FIRST) < 3"
+        ),
         "SELECT r.ts, s.ts FROM rain r ASOF LEFT JOIN soil s USING (catchment, ts)",
         "SELECT r.ts, s.ts FROM rain r LEFT JOIN soil s NEAREST 1 BY DISTANCE nullif(r.ts, 1000) + s.ts",
     ],

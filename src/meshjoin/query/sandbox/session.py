@@ -157,8 +157,9 @@ class Sandbox:
 
     def tie_in(self, prepared: Prepared, statement: str) -> QueryError | None:
         """One that cannot be broken as its writer would expect. It stops no query that is running."""
-        objection = prepared.objection
-        return objection and _placed(prepared.select, statement, objection.offset_bytes, objection.problem)
+        if (objection := prepared.objection) is None:
+            return None
+        return _placed(prepared.select, statement, objection.offset_bytes, objection.problem)
 
     def bad_cast_in(self, prepared: Prepared, statement: str) -> QueryError | None:
         """Earlier versions admitted those too. A plan that is too large to read is let through."""

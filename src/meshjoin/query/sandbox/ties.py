@@ -7,6 +7,7 @@ made total instead. Rows that still tie are equal in all that can be seen of the
 
 from collections.abc import Iterator, Mapping
 from copy import deepcopy
+from itertools import permutations, product
 from typing import NamedTuple
 
 from meshjoin.query.model import fold_case
