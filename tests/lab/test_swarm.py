@@ -17,6 +17,7 @@ from meshjoin.cli.swarm import follow
 from meshjoin.deployment import Hardware
 from meshjoin.lab.archive import SUFFIX, unpack
 from meshjoin.lab.draw import Trial, draw_trial
+from meshjoin.lab.oddities import FIRST_TIED_SEED
 from meshjoin.lab.spread import on_local_cores
 from meshjoin.lab.swarm import Outcome, Replay, run_saved, run_seed, swarm
 from meshjoin.scenario.generate.build import build_scenario
@@ -53,7 +54,7 @@ def test_every_promise_holds(seed):
     assert outcome.ok, "\n".join([outcome.summary, *outcome.problems, f"meshjoin swarm --seed {seed}"])
 
 
-@pytest.mark.parametrize("seed", SHORT_SWARM[:4])
+@pytest.mark.parametrize("seed", [*SHORT_SWARM[:4], FIRST_TIED_SEED])
 def test_every_promise_holds_with_odd_inputs(seed):
     outcome = run_seed(seed, is_odd=True)
     assert outcome.ok, "\n".join([outcome.summary, *outcome.problems, f"meshjoin swarm --odd --seed {seed}"])
