@@ -48,6 +48,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [gaps](decisions/gaps.md) | what a summary leaves out of a source that rebooted or is cut off |
 | [fidelity](decisions/fidelity.md) | checking that sqlglot has read a query as DuckDB does |
 | [pushdown](decisions/pushdown.md) | any SELECT: proving which readings can stay at home |
+| [ties](decisions/ties.md) | breaking ties, in place of proving that there are none |
 | [sandbox](decisions/sandbox.md), [answers](decisions/answers.md) | DuckDB at the base: its limits, its speed, and which rows are in doubt |
 | [beside-the-loop](decisions/beside-the-loop.md) | a slow query must stop neither the radio nor another query |
 | [changed-table](decisions/changed-table.md) | from which window a changed table applies |

@@ -19,7 +19,7 @@
 | [impossible-cast-fails-every-window](impossible-cast-fails-every-window.md) | `ts = INTERVAL '1 minute 30 seconds'` was admitted, and failed in every window | A new text is bound once more. |
 | [interval-beside-a-window-function](interval-beside-a-window-function.md) | An `INTERVAL` beside a window function that is ordered by `ts` became milliseconds | A text is bound once more for each such interval, and may have at most 40 of them. |
 | [join-by-type](join-by-type.md) | A join of one of DuckDB's internal types was admitted, and returned corrupt values | None. |
-| [join-on-an-expression-hides-a-tie](join-on-an-expression-hides-a-tie.md) | A lookup join on an expression of its key hides a tie | It is open. |
+| [join-on-an-expression-hides-a-tie](join-on-an-expression-hides-a-tie.md) | A lookup join on an expression of its key hides a tie | None: [ties are broken](../../decisions/ties.md). |
 | [leaver-is-blamed-for-its-partner](leaver-is-blamed-for-its-partner.md) | A retired gauge was left out whole for its partner's gap | The partner is named, and its other rows are provisional. |
 | [leavers-digest-passes-for-empty](leavers-digest-passes-for-empty.md) | A retired gauge's readings vanished from a join's last revision, unnamed | None. |
 | [long-summary-hides-a-dead-sensor](long-summary-hides-a-dead-sensor.md) | Flags and totals of several rounds never listed a dead sensor in `no_reading` | A bit or a few in a batch that has a blank source as such a window ends. |
@@ -93,7 +93,7 @@
 | [union-hides-an-open-order](union-hides-an-open-order.md) | A `UNION` hid an order that left ties | Those texts are refused. |
 | [set-operations-hide-ties](set-operations-hide-ties.md) | A set operation or a column's number hid a tie, which the strategy then broke | Those texts are refused. The base joins a window with a `LIMIT` once more. |
 | [conditions-hide-a-tie](conditions-hide-a-tie.md) | Conditions that exclude each other, or a star, hid a tie | An order by a replaced `ts` is refused unless that is only shifted. |
-| [settled-order-is-refused](settled-order-is-refused.md) | A row of totals, bands of one value, or `COLUMNS` was refused for a tie that cannot happen | A running query objects to a change of the fleet that would bring the tie. Rare forms are still refused. |
+| [settled-order-is-refused](settled-order-is-refused.md) | A row of totals, bands of one value, or `COLUMNS` was refused for a tie that cannot happen | None: [ties are broken](../../decisions/ties.md). |
 | [first-time-of-a-slot-is-taken-to-tie](first-time-of-a-slot-is-taken-to-tie.md) | An order by the first time of each slot was refused | None. |
 | [with-hides-an-open-order](with-hides-an-open-order.md) | `WITH` hid an order that left ties | Those texts are refused. |
 | [last-gauge-of-a-threshold-loses-its-rows](last-gauge-of-a-threshold-loses-its-rows.md) | A retired gauge lost its rows if those that stayed shared one threshold | One more fragment in the plan, for that leaver's windows. |

@@ -1,5 +1,7 @@
 # A row that was cast to text named a field least_arg_max
 
+**Replaced.** [Ties are now broken](../../decisions/ties.md). The code and tests named here have gone, and so has whatever was left open.
+
 **How it showed.** `SELECT t::VARCHAR FROM (SELECT arg_max(...) FROM a JOIN b ...) t` showed the field under the name of the macro that settles ties.
 
 **Found by.** An independent check.

@@ -1,5 +1,7 @@
 # Conditions that exclude each other, or a star, hid a tie
 
+**Replaced.** [Ties are now broken](../../decisions/ties.md). The code and tests named here have gone, and so has whatever was left open.
+
 **How it showed.** A `UNION` of the `warning` and the `severe` rows of one lookup table, `ORDER BY node, ts LIMIT 4`, was admitted, though a severe reading is in both parts. `verify` faulted its answer.
 So were `EXISTS` beside `NOT EXISTS`, and `rise > 0` beside `rise <= 0` over a `WITH` that has `lag`, both by `node`. So were `ORDER BY COLUMNS('NODE|ts')`, and `* REPLACE (ts // 30000 AS ts)` in the order of `node, ts`.
 

@@ -1,5 +1,7 @@
 # An order by the first time of each slot was refused
 
+**Replaced.** [Ties are now broken](../../decisions/ties.md). The code and tests named here have gone, and so has whatever was left open.
+
 **How it showed.** `lag(mm) OVER (PARTITION BY node ORDER BY ts)` over `min(ts) AS ts ... GROUP BY node, ts // 10000` has no tie, and was refused.
 
 **Found by.** An independent check, as a lead.

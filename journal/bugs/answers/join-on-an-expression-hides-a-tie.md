@@ -1,5 +1,7 @@
 # A lookup join on an expression of its key hides a tie
 
+**Replaced.** [Ties are now broken](../../decisions/ties.md). The code and tests named here have gone, and so has whatever was left open.
+
 **How it showed.** A join on a `coalesce`, `CAST`, `CASE` or comparison of a lookup column was admitted with `ORDER BY node, ts LIMIT 3`, though a reading had two rows. Each row was true, but which was kept was arbitrary, and `verify` faulted it.
 
 **Found by.** An independent check at `e40245a1`, on real processes.

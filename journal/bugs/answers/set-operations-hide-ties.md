@@ -1,5 +1,7 @@
 # A set operation or a column's number hid a tie, which the strategy then broke
 
+**Replaced.** [Ties are now broken](../../decisions/ties.md). The code and tests named here have gone, and so has whatever was left open.
+
 **How it showed.** A join under `EXCEPT` or `UNION BY NAME`, with `ORDER BY node, ts LIMIT 3`, was admitted. With 2,000 dry readings that only some strategies send, it kept other rows. So did one with `GROUP BY #11`.
 Also admitted were ties between the parts of a `UNION`, under `unnest` or `ROLLUP`, `SELECT * ... ORDER BY 1`, `OVER (ORDER BY 1)`, and an alias with the name of a column in `GROUP BY` or `OVER`.
 

@@ -1,5 +1,7 @@
 # A settled order was refused for a tie that cannot happen
 
+**Replaced.** [Ties are now broken](../../decisions/ties.md). The code and tests named here have gone, and so has whatever was left open.
+
 **How it showed.** Totals by catchment, `UNION ALL` a row of totals with a NULL, `ORDER BY 1 LIMIT 5`, was refused. So were two bands of `mm` in the order of `node, ts`, and `SELECT COLUMNS('node|ts|mm') FROM rain ORDER BY 1, 2 LIMIT 5`. The last release answered all three rightly.
 
 **Found by.** An independent check of [the fix that caused it](set-operations-hide-ties.md).

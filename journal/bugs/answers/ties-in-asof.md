@@ -1,5 +1,7 @@
 # The strategy decided ties in ASOF joins and unusual calls of arg_max
 
+**Replaced.** [Ties are now broken](../../decisions/ties.md). The code and tests named here have gone, and so has whatever was left open.
+
 **How it showed.** With 2,000 dry readings that the query filters out, an `ASOF` join of subqueries took another of two tied probes. So did `arg_max` under a join with `FILTER`, `OVER`, a third argument or `COLLATE`, and `arg_max_null`.
 
 **Found by.** An independent check.

@@ -1,5 +1,7 @@
 # Under a join, the strategy decided which rows `LIMIT` and `DISTINCT ON` kept
 
+**Replaced.** [Ties are now broken](../../decisions/ties.md). The code and tests named here have gone, and so has whatever was left open.
+
 **How it showed.** With `ORDER BY r.mm DESC, r.node, r.ts LIMIT 3` over gauges and probes, `auto` and `ship-all` showed different probes in every complete window, and `meshjoin verify` called the rows false.
 
 **Found by.** An independent tester of the core.

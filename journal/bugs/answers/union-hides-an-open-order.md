@@ -1,5 +1,7 @@
 # A `UNION` hid an order that left ties
 
+**Replaced.** [Ties are now broken](../../decisions/ties.md). The code and tests named here have gone, and so has whatever was left open.
+
 **How it showed.** `ORDER BY node LIMIT 2` over the readings of two tables was admitted. And the check of a sound `LIMIT` on a `UNION` of joins raised `KeyError`.
 
 **Found by.** An independent check, as a lead. The error showed while it was mended.

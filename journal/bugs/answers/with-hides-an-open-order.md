@@ -1,5 +1,7 @@
 # `WITH` hid an order that left ties
 
+**Replaced.** [Ties are now broken](../../decisions/ties.md). The code and tests named here have gone, and so has whatever was left open.
+
 **How it showed.** `WITH wet AS (FROM rain WHERE mm > 2) SELECT DISTINCT ON (node) node, mm FROM wet` was admitted, and so were `LIMIT`, `last` and `lag`. Over the table itself each is refused. No two answers differed, but the row shown was the oldest, whatever was meant.
 
 **Found by.** An independent check.

@@ -1,5 +1,7 @@
 # `meshjoin verify` called a right answer false when `arg_max` had a tie
 
+**Replaced.** [Ties are now broken](../../decisions/ties.md). The code and tests named here have gone, and so has whatever was left open.
+
 **How it showed.** In dry weather all probes tie for the wettest. The engine named one, the verifier another, and the
 run was called inexact.
 

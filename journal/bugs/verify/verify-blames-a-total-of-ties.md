@@ -1,5 +1,7 @@
 # `meshjoin verify` called a right total of tied choices false
 
+**Replaced.** [Ties are now broken](../../decisions/ties.md). The code and tests named here have gone, and so has whatever was left open.
+
 **How it showed.** Two gauges may each take probe 3 or 5. A sum of 6 passed, and one of 8 did not. Nor did a true choice with `DISTINCT`, a third argument, or an `ASOF` whose columns had no table's name.
 
 **Found by.** It was left open by [an earlier fix](verify-blames-a-tie.md).

@@ -1,5 +1,7 @@
 # `meshjoin verify` called a right answer false if it used a ranking with ties, or wrote `value.arg_max(key)`
 
+**Replaced.** [Ties are now broken](../../decisions/ties.md). The code and tests named here have gone, and so has whatever was left open.
+
 **How it showed.** Probes 3 and 5 tie, and `arg_max(s.node, s.saturation, 2)[2]` passed with only one of them. So did `s.node.arg_max(s.saturation)`.
 
 **Found by.** It was left open by [an earlier fix](verify-blames-a-total-of-ties.md).
