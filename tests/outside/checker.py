@@ -19,7 +19,7 @@ from tests.outside.outages import SLACK_MS, Outage, Outages
 from tests.outside.record import MISTAKEN, Event, Record, Row
 from tests.outside.terms import Term, Terms
 from tests.outside.truth import Answers, Fate, Match, Matches
-from tests.outside.wipes import awaits, never_made_good, rows_differ, told_twice
+from tests.outside.wipes import rows_differ, told_twice
 
 NEAR_MS = 60_000  # beyond a gap in a log and a period, that a summary may leave out
 CATCH_UP_MS = 600_000
@@ -51,7 +51,6 @@ class Check:
         scenario = read_scenario(record.scenario)
         self._truth, self._answers = Matches(scenario, self._outages), Answers(scenario, record.saved)
         self._terms, self._lost = Terms(record, scenario), record.lost_reports
-        self._stand_ins = record.stand_ins
         for breach in self._terms.breaches:
             self._demand(False, Promise.QUERIES_KEPT, breach)
         unsaved = self._truth.wrongly_saved(record.saved)
@@ -61,7 +60,6 @@ class Check:
             self._check_history(history, is_final=False)
         self._outages = Outages(record)
         self._check_history(record.reports, is_final=True)
-        self._check_stand_ins()
         self._check_repeats()
         self._check_the_archive()
         self._check_streams()
@@ -87,20 +85,6 @@ class Check:
     def _check_term(self, term: Term, reports: list[Event], wipe: Outage | None, is_final: bool) -> None:
         question = term.question
         firsts = [report["window_start_ms"] for report in reports if report["revision"] == 0]
-        afresh = set[int]()  # these have no turn
-        if wipe:
-            seen, made = (
-                [r for r in each.values() if self._terms.of(r) is term]
-                for each in (self._lost, self._stand_ins)
-            )
-            made_ms = [report["window_start_ms"] for report in made if not awaits(report)]
-            taken = never_made_good(wipe, term.owed_starts_ms, seen, made_ms + firsts, is_final)
-            self._demand(not taken, Promise.NOT_LOST, f"{question.name}: a wipe took the windows {taken}")
-            afresh = {
-                *(r["window_start_ms"] for r in made),
-                *(r["window_start_ms"] for r in seen if r["reported_at_ms"] < wipe.surely_until_ms),
-            }
-            firsts = [ms for ms in firsts if ms not in afresh]
         owed = term.owed_after(wipe, firsts, self._outages.due_ms) if wipe else term.owed_starts_ms
         if not is_final:
             owed = owed[: len(firsts)]
@@ -115,7 +99,7 @@ class Check:
         for start_ms in starts_ms:
             revisions = windows[start_ms]
             fetched = list(takewhile(lambda r: is_final or r["report"] in self._record.rows, revisions))
-            self._check_order(term, revisions, start_ms in afresh)
+            self._check_order(term, revisions)
             if meaning.is_summary:
                 self._check_answers(question, fetched)
             elif fetched:
@@ -126,16 +110,12 @@ class Check:
                 self._check_catching_up(revisions)
                 self.counts.update(windows=1, revisions=len(revisions) - 1)
 
-    def _check_order(self, term: Term, revisions: list[Event], is_afresh: bool) -> None:
+    def _check_order(self, term: Term, revisions: list[Event]) -> None:
         first = revisions[0]
         end_ms, at_ms, where = first["window_end_ms"], first["reported_at_ms"], _where(first)
         counted = [report["revision"] for report in revisions] == list(range(len(revisions)))
         self._demand(counted, Promise.IN_ORDER, f"{where}: revisions do not count up from 0")
         due_ms = self._outages.due_ms(end_ms)
-        if is_afresh and (wipe := self._outages.last_wipe(at_ms)):
-            stand_ins = (r for r in self._stand_ins.values() if r["report"] < first["report"] and awaits(r))
-            is_a_revision = _window(first) in map(_window, stand_ins)
-            due_ms = at_ms if is_a_revision else self._outages.due_ms(wipe.latest_ms + CATCH_UP_MS)
         whole = first["window_start_ms"] + term.question.size_ms == end_ms <= at_ms
         self._demand(whole, Promise.IN_ORDER, f"{where}: of the wrong size, or reported before its end")
         self._demand(at_ms <= due_ms, Promise.ON_TIME, f"{where}: came at {at_ms}")
@@ -254,29 +234,6 @@ class Check:
             holed |= _named_as(report, "hole")
             self.counts.update(f"names as {missing['cause']}" for missing in report["missing"])
 
-    def _check_stand_ins(self) -> None:
-        """Each is as true as any report. No stream lacks a window, or gets one for a window that it had."""
-        for number, report in self._stand_ins.items():
-            question, start_ms = self._terms.of(report).question, report["window_start_ms"]
-            self._check_order(self._terms.of(report), [report], is_afresh=True)
-            self._check_naming([report], self._truth.sources(question))
-            self._check_causes(question, [report])
-            if number in self._record.rows and self._truth.meaning_of(question).is_summary:
-                self._check_answers(question, [report])
-            elif number in self._record.rows:
-                matches = self._truth.by_window(question, [start_ms])[start_ms]
-                self._check_rows(self._truth.meaning_of(question).distinct, [report], matches, is_final=False)
-            self.counts["stand-ins"] += 1
-        every = [*self._record.reports, *self._lost.values(), *self._stand_ins.values()]
-        for (client, only), got in self._streams().items() if self._outages.last_wipe(math.inf) else ():
-            lacked = {_window(r) for r in every if only in ("", r["query"])} - set(map(_window, got))
-            self._demand(not lacked, Promise.STREAM, f"{client} never got the windows {sorted(lacked)}")
-            is_final = dict[tuple[int, int], bool]()
-            for report in got:
-                is_repeat = report["report"] in self._stand_ins and is_final.get(_window(report))
-                self._demand(not is_repeat, Promise.STREAM, f"{client} got {_where(report)} again")
-                is_final[_window(report)] = not awaits(report)
-
     def _check_repeats(self) -> None:
         """A wipe excuses no second first report, and a window that was complete keeps its rows."""
         wipes = [loss for loss in self._outages.store_losses if loss.kind == "wipe"]
@@ -297,11 +254,7 @@ class Check:
         for event in events["rows"]:
             digests[event["report"]].append(event["digest"])
         for number, seen in digests.items():
-            same = (
-                seen == seen[:1] * 2
-                or number in self._lost
-                or (number in self._stand_ins and len(set(seen)) == 1)
-            )
+            same = seen == seen[:1] * 2 or number in self._lost
             self._demand(same, Promise.REPORTS_KEPT, f"report {number}'s rows have changed")
         unasked_ms = self._record.end.get("restored_ms")  # nobody here restores a store
         self._demand(not unasked_ms, Promise.REPORTS_KEPT, f"the store lost commits unharmed: {unasked_ms}")
@@ -330,12 +283,11 @@ class Check:
         return streams
 
     def _check_streams(self) -> None:
-        unstored = self._lost | self._stand_ins
         for (client, only), got in (streams := self._streams()).items():
             expected = [report for report in self._record.reports if only in ("", report["query"])]
             rises = all(earlier["report"] < later["report"] for earlier, later in pairwise(got))
             self._demand(rises, Promise.STREAM, f"{client}'s numbers do not rise")
-            kept = [report for report in got if report != unstored.get(report["report"])]
+            kept = [report for report in got if report != self._lost.get(report["report"])]
             self._demand(
                 kept == expected, Promise.STREAM, f"{client}'s {len(kept)} are not the {len(expected)}"
             )

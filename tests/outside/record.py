@@ -83,20 +83,8 @@ class Record:
     @property
     def lost_reports(self) -> dict[int, Event]:
         """By number: those that any client got, and that the store did not hold at the end."""
-        kept = {report["report"] for report in self.reports} | self.stand_ins.keys()
+        kept = {report["report"] for report in self.reports}
         return {number: report for number, report in self._seen.items() if number not in kept}
-
-    @property
-    def stand_ins(self) -> dict[int, Event]:
-        """By number. Each follows none, and has a number from before a wipe's end but was made after it."""
-        wipes = (e for e in self.events["outage"] if e["kind"] == "wipe" and 0 in e["nodes"])
-        middles_ms = [(wipe["start_ms"][1] + wipe["end_ms"][0]) / 2 for wipe in wipes]
-        return {
-            number: report
-            for number, report in self._seen.items()
-            if not report["follows"]
-            and any(number / 1000 < ms < report["reported_at_ms"] for ms in middles_ms)
-        }
 
     @property
     def _seen(self) -> dict[int, Event]:

@@ -187,7 +187,7 @@ def _together(jobs: Sequence[Callable[[], None]], alarms: list[threading.Event])
 
 def _read_back(api: Api, pen: Pen) -> list[Event]:
     reports: list[Event] = []
-    while page := api.get("/reports", after=reports[-1]["report"] if reports else 0, lost=False):
+    while page := api.get("/reports", after=reports[-1]["report"] if reports else 0):
         reports += page
     for report in reports:
         clients.download(api, pen, report["report"])

@@ -1,23 +1,12 @@
 """Each finding about a wipe can be made. No record in real time is needed, so none depends on luck."""
 
 from tests.outside.examples import WIPE
-from tests.outside.wipes import never_made_good, rows_differ, told_twice
+from tests.outside.wipes import rows_differ, told_twice
 
 
 def report(start_s, at_s, **more):
     window = {"query_id": 1, "kind": "listing", "window_start_ms": 1000 * start_s, "missing": []}
     return window | {"report": at_s, "reported_at_ms": 1000 * at_s, "rows": 1, "total_rows": 1} | more
-
-
-def test_a_window_that_nobody_saw_or_that_awaited_a_source_has_to_come():
-    owed_ms = list(range(240_000, 420_000, 30_000))
-    seen = [
-        report(240, 275),
-        report(270, 305, missing=[{"cause": "unreachable"}]),
-        report(300, 335, missing=[{"cause": "hole"}]),
-    ]
-    assert never_made_good(WIPE, owed_ms, seen, [360_000, 390_000], True) == [270_000, 330_000]
-    assert never_made_good(WIPE, owed_ms, seen, [270_000, 330_000, 360_000, 390_000], True) == []
 
 
 def test_a_window_that_is_reported_on_both_sides_of_a_wipe_is_told_twice():

@@ -9,24 +9,6 @@ from tests.outside.outages import Outage
 from tests.outside.record import Event, Row
 
 
-def awaits(report: Event) -> bool:
-    return any(each["cause"] != "hole" for each in report["missing"])
-
-
-def never_made_good(
-    wipe: Outage, owed_ms: list[int], seen: list[Event], firsts_ms: list[int], is_final: bool
-) -> list[int]:
-    """The windows that the next store's `firsts_ms` leave out, though no client had `seen` them, or the last
-    that they had of them waited for a source."""
-    before = sorted(
-        (r for r in seen if r["reported_at_ms"] < wipe.surely_until_ms), key=lambda r: r["report"]
-    )
-    last, reached_ms = {report["window_start_ms"]: report for report in before}, max(firsts_ms, default=-1)
-    lacked = {ms for ms in owed_ms if ms not in last and ms <= reached_ms}
-    lacked |= {ms for ms, r in last.items() if awaits(r)}
-    return [ms for ms in owed_ms if ms in lacked and ms not in firsts_ms and (is_final or ms <= reached_ms)]
-
-
 def told_twice(
     histories: list[list[Event]], wipes: list[Outage]
 ) -> Iterator[tuple[list[Event], list[Event]]]:

@@ -151,7 +151,7 @@ def test_after_the_store_is_lost_a_stream_resumes_and_the_operator_is_told(mesh,
     kept = [report for report in stored if report in before]
     new = list(client.reports(after=before[-1].report))
     assert len(kept) < len(before) and new and kept + new == stored
-    listed = mesh.http("GET", f"/api/v1/reports?limit=1000&lost={kind != 'wipe'}").json()
+    listed = mesh.http("GET", "/api/v1/reports?limit=1000").json()
     assert [each["report"] for each in listed] == [each.report for each in stored]
     assert next(client.watch(after=before[-1].report)) == new[0]
     assert new[0].follows == (kept[-1].report if kept else 0)

@@ -20,7 +20,6 @@ import pytest
 from paho.mqtt.client import Client
 from paho.mqtt.publish import multiple
 
-from meshjoin.emulator.wipes import Remade
 from meshjoin.serve.access import LOOPBACK
 from meshjoin.serve.backend import Backend
 from meshjoin.serve.bases import BROKER_CURSOR, BROKER_NAME, acknowledged_in
@@ -31,7 +30,7 @@ from tests.support.commands import meshjoin
 from tests.support.known_issues import known_issue, promised
 from tests.support.mosquitto import Consumer, Mosquitto
 from tests.support.processes import pid_of
-from tests.support.served import WARMUP_S, VirtualMesh, eventually, flood, live_mesh, scrape, wipe
+from tests.support.served import WARMUP_S, VirtualMesh, eventually, flood, live_mesh, scrape
 
 
 def test_no_report_is_lost_when_the_broker_is_away_and_the_base_is_killed_meanwhile(tmp_path):
@@ -96,57 +95,6 @@ def test_a_run_that_ends_while_the_broker_is_away_fails_and_can_send_its_reports
         assert meshjoin(*words, "--resume").returncode == 0
         eventually(lambda: len(consumer.reports()) == len(numbers))
         assert [report["report"] for report in consumer.reports()] == numbers
-
-
-def test_windows_that_waited_for_the_broker_reach_it_after_a_wipe(tmp_path):
-    with (
-        closing(Mosquitto(tmp_path)) as broker,
-        closing(Consumer(broker.port)) as consumer,
-        closing(
-            VirtualMesh(tmp_path / "run", Broker.parse(f"mqtt://{LOOPBACK}:{broker.port}/basin"))
-        ) as mesh,
-        mesh.client() as client,
-    ):
-        broker.stop()
-        mesh.advance(WARMUP_S + 170)
-        waiting = {report.window_start_ms for report in client.reports()}
-        assert waiting
-        mesh.strike_base("wipe", 10)
-        broker.start()
-        mesh.advance(300)
-        [newest] = client.latest()
-        eventually(lambda: newest.id in {report["id"] for report in consumer.reports()})
-        lost = waiting - {report["window_start_ms"] for report in consumer.reports()}
-        assert not lost
-
-
-def test_a_subscriber_gets_the_rows_of_reports_that_the_broker_held_for_it_through_a_wipe(tmp_path):
-    """It does nothing but ask for the rows of each report that the broker gives it."""
-    with (
-        closing(Mosquitto(tmp_path)) as broker,
-        closing(Consumer(broker.port)) as consumer,
-        closing(
-            VirtualMesh(tmp_path / "run", Broker.parse(f"mqtt://{LOOPBACK}:{broker.port}/basin"))
-        ) as mesh,
-    ):
-
-        def take_all():
-            last = mesh.call(lambda base, _: base.store.last_report)
-            eventually(lambda: acknowledged_in(mesh.folder) == last)
-            eventually(lambda: last in {report["report"] for report in consumer.reports()})
-            return consumer.reports()
-
-        def with_rows(reports):
-            answers = ((r, mesh.http("GET", f"/api/v1/reports/{r['report']}/rows")) for r in reports)
-            return {r["window_start_ms"] for r, answer in answers if answer.json().get("rows")}
-
-        mesh.rain()
-        mesh.advance(WARMUP_S + 170)
-        held = take_all()
-        wipe(mesh)
-        assert len(held) > 3 and not with_rows(held)
-        mesh.advance(120)
-        assert with_rows(take_all()) >= {report["window_start_ms"] for report in held}
 
 
 def test_a_report_that_the_broker_refuses_waits_and_is_not_overtaken(tmp_path):
@@ -364,15 +312,3 @@ def test_the_cursor_that_a_copy_of_the_base_has_left_makes_it_skip_nothing(tmp_p
             url, results = f"mqtt://{LOOPBACK}:{broker.port}/basin", Backend(mesh, mesh.access, None).results
             Publisher(Broker.parse(url), results, mesh.folder).finish(threading.Event())
         eventually(lambda: own < {report["report"] for report in consumer.reports()})
-
-
-def test_what_a_wipe_took_from_the_broker_is_asked_for_however_late_its_thread_runs(tmp_path, monkeypatch):
-    monkeypatch.setattr(Publisher, "run", lambda _, stop: stop.wait())
-    with (
-        closing(Mosquitto(tmp_path)) as broker,
-        closing(VirtualMesh(tmp_path / "run", Broker.parse(f"mqtt://{LOOPBACK}:{broker.port}"))) as mesh,
-    ):
-        mesh.advance(WARMUP_S + 170)
-        mesh.strike_base("wipe", 10)
-        mesh.advance(300)
-        assert mesh.call(lambda base, _: base.store.read(Remade.of).stand_ins)

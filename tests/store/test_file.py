@@ -19,13 +19,10 @@ from meshjoin.base.results.answers import packed
 from meshjoin.base.results.archive import Archive
 from meshjoin.deployment import Lookup
 from meshjoin.emulator.backups import Backups
-from meshjoin.emulator.wipes import with_all_lost
 from meshjoin.store import paths
 from meshjoin.store.errors import UnreadableStore
 from meshjoin.store.store import QueryRecord, Report, Store, TableVersion
-from meshjoin.store.tables import CatalogCopy
 from meshjoin.store.watch import Watch
-from meshjoin.store.wiped import unpacked
 from tests.support.mesh import FLASH_FLOOD, STORM, deployment_of, line_of
 from tests.support.stores import PAGE_BYTES, damage
 
@@ -393,14 +390,12 @@ def test_nor_does_a_flipped_bit_of_its_number_its_times_or_its_page(tmp_path, re
     assert_no_flipped_bit_changes(on_opening(read), path, "reports", [*range(20), *range(-200, -90)])
 
 
-def test_no_flipped_bit_of_an_index_changes_what_a_wiped_base_is_asked_to_report_again(tmp_path):
+def test_no_flipped_bit_changes_where_a_wiped_base_is_told_to_go_on(tmp_path):
     archive = Archive(path := with_revised_windows(tmp_path / "base.sqlite"), deployment_of("base", "rain"))
-
-    def read(_):
-        return archive.at_one_moment(lambda db: with_all_lost(CatalogCopy().wipe, 100, 1_080, db))
-
-    assert read(path).reported_ms == {2: 30} and unpacked(read(path).lost)[-3:, 0].tolist() == [4, 5, 6]
-    assert_no_flipped_bit_changes(read, path, "sqlite_autoindex_reports_1", [*range(20), *range(-50, 0)])
+    assert archive.last_windows() == [(2, 40)]
+    assert_no_flipped_bit_changes(
+        lambda _: archive.last_windows(), path, "newest", [*range(20), *range(-50, 0)]
+    )
 
 
 def test_damaged_totals_are_not_served(tmp_path):

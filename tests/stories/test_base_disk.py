@@ -18,8 +18,7 @@ def test_an_empty_base_never_publishes_one_nodes_readings_as_anothers(asleep):
     mesh = columns_of(*FIELD, seconds=1200).noisy(tenths=20).running(FLASH_FLOOD)
     mesh.measure(**STORM)
     mesh.run_to(380).fault("sleep", *asleep, for_s=200)
-    arrived = [r for r in mesh.run_to(400).reports() if r.reported_at < 399_000]  # the rest is sent again
-    first_unreported_ms = arrived[-1].window_start + 30_000
+    first_unreported_ms = mesh.run_to(400).reports()[-1].window_start + 30_000
     mesh.fault("wipe", 0, for_s=10)
     mesh.keeps_every_promise()
     assert mesh.reports()[0].window_start == first_unreported_ms
@@ -120,7 +119,7 @@ def test_a_query_that_is_dropped_by_the_end_of_a_wipe_owes_nothing_more(drop_s, 
     wiped_at(mesh.running(ScheduledQuery("flash_flood", FLASH_FLOOD, 0, 1000 * drop_s)), 410, for_s=90)
     mesh.keeps_every_promise()
     assert in_the_folder_s(mesh) == owed_s
-    assert first_reports_s(mesh.reports()) == list(range(390, drop_s - 29, 30))
+    assert first_reports_s(mesh.reports()) == owed_s
 
 
 def test_a_query_that_was_paused_before_a_wipe_still_reports_the_windows_that_had_ended():
@@ -140,13 +139,13 @@ def test_it_does_so_though_it_is_dropped_just_after_the_return(before):
     assert first_reports_s(mesh.run_to(700).reports()) == [390]
 
 
-def test_a_window_that_went_with_one_wipe_is_kept_apart_after_the_next():
+def test_a_window_that_went_with_one_wipe_does_not_come_back_with_the_next():
     mesh = line_of("base", "relay", "soil", "rain").running(FLASH_FLOOD)
     mesh.run_to(420).base.desk.drop(420_000, "flash_flood")
     wiped_at(mesh, 420, for_s=10)
     assert mesh.run_to(440).base.desk.submit(440_000, FLASH_FLOOD).admitted
     wiped_at(mesh, 450, for_s=10)
-    assert first_reports_s(mesh.run_to(700).reports())[:2] == [390, 570]
+    assert first_reports_s(mesh.run_to(700).reports())[0] == 570
     mesh.verdict(operated=True)
     assert in_the_folder_s(mesh)[0] == 570
 
@@ -185,16 +184,6 @@ def test_a_complete_window_stays_complete_if_all_stop_just_after_it_and_the_stor
     assert mesh.reports(300)[-1].status == "complete"
 
 
-def test_a_window_that_was_incomplete_at_a_wipe_is_still_revised():
-    mesh = line_of("base", "relay", "soil", "rain", seconds=900).running(FLASH_FLOOD)
-    mesh.measure(**STORM)
-    mesh.run_to(290).fault("sleep", 3, for_s=300)
-    assert mesh.run_to(500).story_of(300) == [(0, {3: "unreachable"})]
-    mesh.fault("wipe", 0, for_s=10)
-    mesh.keeps_every_promise()
-    assert mesh.story_of(300)[-1:] == [complete(rows=9)]
-
-
 def test_windows_that_are_reported_again_after_the_store_was_deleted_by_hand_are_not_called_late():
     """To the base and to the run's records, a stop and a resumption are a crash."""
     mesh = line_of("base", "relay", "soil", "rain", seconds=900).running(FLASH_FLOOD)
@@ -216,18 +205,6 @@ def test_no_loss_by_hand_is_noted_where_there_was_none(kind):
     mesh.run_to(700).fault(kind, 0, for_s=10)
     mesh.run_to(715).fault("crash", 0, for_s=10)
     assert [outage.kind for outage in mesh.run_to(800).simulation.world.outages] == [kind, "crash"]
-
-
-def test_a_window_whose_report_is_wiped_before_anyone_reads_it_is_reported_again():
-    mesh = line_of("base", "relay", "soil", "rain", seconds=900).running(FLASH_FLOOD)
-    mesh.measure(**STORM)
-    mesh.run_to(329).run_until(lambda: mesh.reports(300), within_s=60)
-    mesh.fault("wipe", 0, for_s=10)
-    mesh.keeps_every_promise()
-    [again] = pq.read_table(mesh.folder / "stand-ins/reports.parquet").to_pylist()
-    assert (again["window_start"], again["status"]) == (300_000, "complete")
-    assert again["reported_at"] < 520_000
-    assert len(pq.read_table(mesh.folder / "stand-ins/rows/flash_flood.parquet")) == 9
 
 
 @pytest.mark.parametrize("is_dropped", [False, True])

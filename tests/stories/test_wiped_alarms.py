@@ -1,10 +1,7 @@
-"""After a wipe, a rule counts the matches that it would have counted anyway, and no others."""
-
-import pytest
+"""After a wipe, a rule counts only the windows that are reported from then on."""
 
 from meshjoin.alarms import records
 from meshjoin.alarms.model import Rule
-from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import STORM, columns_of, query, summary
 
 WET = "SELECT node, mm FROM rain WHERE mm > 8"
@@ -40,24 +37,9 @@ def test_two_showers_do_not_make_a_run_because_the_calm_between_was_lost():
     assert not raisings(mesh.run_to(1_200))
 
 
-@pytest.mark.parametrize("raise_after, is_told", [(4, True), (5, False)])
-def test_its_count_reaches_from_one_text_into_the_next(raise_after, is_told):
-    """The old text's last window lacks its probe. The new text needs none, and has three matches."""
-    mesh = columns_of("base", "rain soil", seconds=1_200).running(query("wet"))
-    mesh.base.alarms.set_rule(mesh.simulation.now_ms, "wet", Rule(place=["gauge"], raise_after=raise_after))
-    mesh.measure(soil=97)
-    mesh.run_to(310).base.desk.replace(310_000, summary("wet", WET.replace("node", "node AS gauge")))
-    mesh.run_to(380).fault("partition", 2, for_s=600)
-    rain(mesh, 390, 510)
-    assert not raisings(mesh.run_to(795))
-    mesh.fault("wipe", 0, for_s=10)
-    assert bool(raisings(mesh.run_to(1_200))) == is_told
-
-
-@known_issue("wipe-tells-a-flood-again")
 def test_a_flood_that_had_cleared_is_not_told_again_because_another_node_is_dead():
     (mesh := watched()).fault("crash", 2)
     rain(mesh, 330, 420)
     assert len(raisings(mesh.run_to(600))) == 1
     mesh.fault("wipe", 0, for_s=10)
-    promised(not (again := raisings(mesh.run_to(1_200))), again)
+    assert not raisings(mesh.run_to(1_200))

@@ -286,8 +286,8 @@ class Archive:
             version += kind in ("submit", "drop")
         return CatalogCopy(version, 0, [tuple(record) for record in records.values()], (), wiped_ms)
 
-    def at_one_moment(self, read):
-        return read(None)
+    def last_windows(self):
+        return []
 
     def joined_in_mesh(self, saved, found):
         return None

@@ -61,8 +61,6 @@ class Cycle:
         if windows.is_answering:
             windows.wait_for_due_answers(now_ms, BUSY_STEP_MS)
             windows.publish_answered(now_ms, repair.standing(now_ms))
-        if overdue := windows.overdue_afresh(now_ms):
-            windows.report_as_they_are(now_ms, overdue, repair.standing(now_ms))
         is_waiting, is_roll_call = windows.next_deadline_ms is not None, repair.is_calling_roll
         lacking = windows.settle(now_ms, repair.standing(now_ms)) if is_waiting else NOTHING_LACKING
         if is_waiting and windows.has_the_loop:
@@ -72,14 +70,11 @@ class Cycle:
         if not self.monitor.topology.knows_a_node:  # nobody can be asked, but a question must still end
             if repair.roll_call.is_isolated or self.past.is_starved(now_ms):
                 self.past.step(now_ms, repair.standing(now_ms))
-            if windows.retelling.has_work:  # and a reader must not wait for ever
-                windows.catch_up(now_ms, repair.standing(now_ms))
             return True
         repair.step(now_ms, lacking, partial(self._backlog, now_ms, lacking))
         is_busy = round_.is_collecting or is_roll_call or is_waiting or controller.is_planning
         if not is_busy and round_.phase == Phase.REPAIRING and windows.is_worth_revising:
             windows.revise(now_ms, repair.standing(now_ms))
-        is_busy = is_busy or bool(overdue)
         return is_busy or windows.is_in_reserve or windows.is_worth_revising or not repair.is_idle
 
     def _follow_round(self, now_ms: int) -> None:

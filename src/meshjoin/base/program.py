@@ -222,7 +222,6 @@ class Base:
         def load() -> None:
             self.past.load()
             self.alarms.load()
-            self.windows.retelling.load()
 
         self.orders.restore(now_ms, CatalogCopy(*copy), load)
 

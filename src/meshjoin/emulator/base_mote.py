@@ -3,6 +3,7 @@
 An order is kept until the store shows it. The operator also keeps a copy of the catalog, which takes in each
 change before that is confirmed, and within a second each that the base makes of itself. Whenever the base
 starts, it is first given what its store lacks of that copy, however that was lost, and then the orders.
+Of the reports that a wipe takes, the operator knows only the window of each query's last.
 """
 
 import sqlite3
@@ -21,7 +22,6 @@ from meshjoin.emulator.medium import Medium, Transceiver
 from meshjoin.emulator.mote import Device, Mote
 from meshjoin.emulator.orders import Confirmed, Order
 from meshjoin.emulator.run_folder import RunFolder
-from meshjoin.emulator.wipes import Remade, facts_of, with_all_lost, with_some_lost
 from meshjoin.scenario.model import Fault, Scenario
 from meshjoin.store.errors import UnreadableStore
 from meshjoin.store.store import NUMBERS_PER_MS, CatalogCopy, Store
@@ -94,11 +94,7 @@ class BaseMote(Mote):
             return
         self._publish_again()
         self._folder.insist(self._backups.begin_anew)
-        wipe = self.confirmed.wipe
         self.confirmed.undo_wipes_after(self._folder.insist(archive.catalog, self.confirmed.tables_version))
-        if wipe.numberings and wipe.lost == self.confirmed.wipe.lost:  # it may lack stand-ins
-            wipe = self.confirmed.wipe._replace(numberings=wipe.numberings)
-            self.confirmed.note_loss(with_some_lost(wipe, remade := self._remade(), remade))
         restore = Fault(at_ms, at_ms + 1, "rollback", (self.node,), max(at_ms - found[0], 1))
         losses.note_struck(restore, found)
         losses.restored_ms.append(at_ms)
@@ -113,7 +109,7 @@ class BaseMote(Mote):
     def facts_of_wipes(self) -> dict[str, Any]:
         """For run.json."""
         wipe = self.confirmed.wipe
-        facts = self._folder.insist(self._folder.archive().at_one_moment, facts_of) if wipe.ended_ms else {}
+        facts = {"reported_at_wipe": list(wipe.reported_ms.items())} if wipe.ended_ms else {}
         return facts | ({"outlived_wipe": sorted(wipe.outliving)} if wipe.outliving else {})
 
     def release(self, kind: str) -> None:
@@ -130,7 +126,7 @@ class BaseMote(Mote):
             self.note_changes()
             if fault.kind == "wipe":
                 with suppress(sqlite3.OperationalError):
-                    self._note_wipe(fault.start_ms)
+                    self.confirmed.add(CatalogCopy(reported_ms=self._folder.archive().last_windows()))
             self.losses.note_struck(fault, (0, 0))
             self._folder.write_ahead()
         elif any(self._folder.insist(self._folder.archive().progress)):
@@ -139,10 +135,7 @@ class BaseMote(Mote):
         if fault.kind == "wipe":
             self._folder.insist(self._backups.wipe, fault.start_ms)
         else:
-            before = self._remade()
             back_ms = self._folder.insist(self._backups.roll_back, fault.start_ms, fault.back_ms)
-            if before[:2] != (after := self._remade())[:2]:
-                self.confirmed.note_loss(with_some_lost(self.confirmed.wipe, before, after))
             if back_ms < fault.back_ms:
                 self.losses.shortened_ms.append((fault.start_ms, back_ms))
         self.losses.disowned.append(self._folder.insist(self._numbers_lost))
@@ -178,15 +171,6 @@ class BaseMote(Mote):
     def _unless_unreadable(self) -> AbstractContextManager[None]:
         """On a full disk it may not open even for reading. And a running base may be about to rebuild it."""
         return suppress(sqlite3.OperationalError, *[UnreadableStore] * self.powered)
-
-    def _note_wipe(self, at_ms: int) -> None:
-        read = partial(with_all_lost, self.confirmed.wipe, self._given_out, at_ms)
-        self.confirmed.note_loss(self._folder.archive().at_one_moment(read))
-
-    def _remade(self) -> Remade:
-        if not self.confirmed.wipe.numberings:
-            return Remade()
-        return self._folder.insist(self._folder.archive().at_one_moment, Remade.of)
 
     def _own_archive(self) -> Any:
         """Nothing may be taken from the store of another run, or of a copy. Raises UnreadableStore."""

@@ -41,7 +41,7 @@ KEY_NAME = "mesh.key"
 NODES_NAME = "nodes"
 FAILURES_NAME = "failures.log"
 _COPIES = [copy + state for copy in (STORE_NAME, "base.commits") for state in ("", ".new", ".replaced")]
-AFTER_A_WIPE = "stand-ins", "afresh"  # folders with reports and rows of their own
+AFTER_A_WIPE = "stand-ins", "afresh"  # of an earlier release, with reports and rows of their own
 OUR_FILES = (
     *("run.json", KEY_NAME, LOG_NAME, "resume.synced", FAILURES_NAME, "found.bin", KEPT_NAME),
     *(DRAFT_NAME, f"{DRAFT_NAME}/*", READY_NAME, f"{READY_NAME}/*"),

@@ -56,7 +56,6 @@ class Client(AlarmCalls, ExportCalls, MapCalls):
         """`url` may name several bases, with commas between. `certificates` are trusted too, and are in PEM.
         `reader` does nothing: the base needs only a client's last number."""
         self._url = url.split(",")[0].strip(" ").rstrip("/")
-        self._in_hand: dict[int, bool] = {}  # the report that each watch gave last: whether its rows are lost
         self._versions: dict[str, str] = {}  # by name: of the oldest text that its caller may be editing
         self._outdated: set[str] = set()  # the names of those that it has been told are no longer the query's
         headers = {"Content-Type": "application/json"}
@@ -185,18 +184,10 @@ class Client(AlarmCalls, ExportCalls, MapCalls):
         return self._get(list[FleetVersion], "/fleet/changes")
 
     def reports(self, query: str = "", after: int = 0) -> Iterator[schemas.Report]:
-        """Those that have been published so far. It waits while any that a wipe took are made again."""
-        while True:
-            with self._reaching():
-                place: dict[str, Any] = {"query": query, "after": after, "limit": 1_000, "wait": False}
-                answer = self._checked(self._http.get("/reports", params=place))
-            if page := self._parsed(list[schemas.Report], answer.content):
-                yield from page
-                after = page[-1].report
-            elif schemas.FETCHING in answer.headers:
-                time.sleep(RECONNECT_S)
-            else:
-                return
+        """Those that have been published so far."""
+        while page := self._get(list[schemas.Report], "/reports", query=query, after=after, limit=1_000):
+            yield from page
+            after = page[-1].report
 
     def report(self, number: int) -> schemas.Report:
         return self._get(schemas.Report, f"/reports/{number}")
@@ -216,9 +207,6 @@ class Client(AlarmCalls, ExportCalls, MapCalls):
     ) -> Iterator[schemas.Report]:
         """Each report once, in order, as it comes. Rides out a base that is away for up to `patience_s`.
 
-        A report counts as taken once the next is asked for. If its rows have proved lost before that, the
-        watch goes on from the report before it, and so gets that window again.
-
         Time for which this process was suspended says nothing of the base. So a try counts for no longer than
         it can take, and only one that began with all patience spent is the last.
         """
@@ -228,40 +216,16 @@ class Client(AlarmCalls, ExportCalls, MapCalls):
             try:
                 with closing(self._stream(query, after)) as lines:
                     for line in lines:
-                        is_lost = False
                         if line.startswith("data: "):
                             report = schemas.Report.model_validate_json(line.removeprefix("data: "))
-                            is_lost = yield from self._hand_over(report)
-                            after = after if is_lost else report.report
+                            yield report
+                            after = report.report
                         heard_s, away_s = time.monotonic(), 0.0
-                        if is_lost:
-                            break
             except (httpx.TransportError, Unreachable):
                 time.sleep(RECONNECT_S)
             if away_s > patience_s:
                 raise Unreachable(self._url)
             away_s += min(time.monotonic() - heard_s, SILENT_STREAM_S)
-
-    def _hand_over(self, report: schemas.Report) -> Generator[schemas.Report, None, bool]:
-        self._in_hand[report.report] = False
-        try:
-            yield report
-        finally:
-            is_lost = self._in_hand.pop(report.report, False)
-        return is_lost
-
-    def _of_rows(self, report: int, part: str, **parameters: Any) -> bytes:
-        """A watch goes back for a lost report by itself."""
-        is_watched = report in self._in_hand
-        parameters |= {"lost": False} if is_watched else {}
-        try:
-            return self._request("GET", f"/reports/{report}/{part}", params=parameters)
-        except NotFound:
-            if report in self._in_hand:
-                self._in_hand[report] = True
-            elif is_watched:  # another thread has taken the next
-                return self._of_rows(report, part, **parameters | {"lost": True})
-            raise
 
     def matches(self) -> list[schemas.Matches]:
         return self._get(list[schemas.Matches], "/matches")
@@ -270,14 +234,13 @@ class Client(AlarmCalls, ExportCalls, MapCalls):
         """Rides out a restart of the base. Raises `NotFound` if the report was lost with its store."""
         offset: int | None = 0
         while offset is not None:
-            answer = patiently(partial(self._of_rows, report, "rows", scope=scope, offset=offset))
-            page = self._parsed(schemas.Rows, answer)
-            report = page.report.report  # which may be a stand-in's
+            path = f"/reports/{report}/rows"
+            page = patiently(partial(self._get, schemas.Rows, path, scope=scope, offset=offset))
             yield from (dict(zip(page.columns, row, strict=True)) for row in page.rows)
             offset = page.next_offset
 
     def download(self, report: int, format: schemas.Format, scope: schemas.Scope = "window") -> bytes:
-        return self._of_rows(report, "download", format=format, scope=scope)
+        return self._request("GET", f"/reports/{report}/download", params={"format": format, "scope": scope})
 
     def preview_question(self, asking: Asking) -> QuestionPreview:
         return self._send(

@@ -2,8 +2,7 @@
 
 The queue is the base's store itself. All that is kept here is the number of the last report that the
 broker acknowledged, and it is written only after the acknowledgement. So an outage of the broker or
-a crash of the base can repeat a few reports, which their ids give away, but cannot lose one. If the store is
-wiped, the broker is a reader like any other: see `arrears`.
+a crash of the base can repeat a few reports, which their ids give away, but cannot lose one.
 
 Only MQTT 5 tells a refusal from an acknowledgement, so no older version is spoken. Reports go one at a time,
 since any that were already on their way would overtake one that is refused.
@@ -26,13 +25,11 @@ from paho.mqtt.client import Client, ReasonCode
 from paho.mqtt.enums import CallbackAPIVersion, MQTTProtocolVersion
 
 from meshjoin import disk
-from meshjoin.serve.arrears import Arrears
 from meshjoin.serve.bases import BROKER_CURSOR, BROKER_NAME, BROKER_SPANS, SharedCursor, acknowledged_in
 from meshjoin.serve.bookmark import Bookmark
 from meshjoin.serve.broker import Broker
 from meshjoin.serve.logs import log
 from meshjoin.serve.results import Results
-from meshjoin.store.errors import Removed
 from meshjoin.store.store import Report
 
 AT_LEAST_ONCE = 1
@@ -74,10 +71,7 @@ class Publisher:
         results: Results,
         run_folder: Path,
         shared: SharedCursor | None = None,
-        arrears: Arrears | None = None,
     ) -> None:
-        """With no `arrears`, there is no base to ask for what a wipe took."""
-        self._arrears = arrears or Arrears(results.archive, lambda _: None, lambda: True)
         self._broker, self._results, self._shared = broker, results, shared
         self._cursor = run_folder / BROKER_NAME
         self.acknowledged = acknowledged_in(run_folder)
@@ -96,7 +90,7 @@ class Publisher:
 
     @property
     def backlog(self) -> int:
-        return self._results.archive.count_after(self.acknowledged) + self._arrears.count(self.acknowledged)
+        return self._results.archive.count_after(self.acknowledged)
 
     def unsent_ms(self) -> int | None:
         """When the first report that the broker lacks was published."""
@@ -113,11 +107,6 @@ class Publisher:
         stop.set()
         running.join()
 
-    def ask_for_lost(self) -> None:
-        """For what a wipe took before the broker had it. A run can end too soon for `run` to do that."""
-        with suppress(Removed):
-            self._arrears.owed(self.acknowledged, "", BATCH_REPORTS)
-
     def run(self, stop: threading.Event) -> None:
         stored = self._results.archive.state(BROKER_CURSOR) or 0  # if it is, or ever was, one of several
         self.acknowledged = max(self.acknowledged, stored)
@@ -128,7 +117,7 @@ class Publisher:
             self._read_the_bookmark(stop)
             self._skip_taken()
         while not stop.is_set():
-            batch = self._next_batch()
+            batch = self._results.archive.kept_reports(self.acknowledged, BATCH_REPORTS)
             if not (batch and self.connected):
                 stop.wait(POLL_S)
             else:
@@ -163,17 +152,6 @@ class Publisher:
         while taken := list(takewhile(is_taken, archive.kept_reports(self.acknowledged))):
             self.acknowledged = taken[-1].report
         self._save()
-
-    def _next_batch(self) -> list[Report]:
-        try:
-            owed = self._arrears.owed(self.acknowledged, "", BATCH_REPORTS)
-        except Removed as error:
-            log("mqtt missed", logging.ERROR, after=self.acknowledged, reason=str(error))
-            self.acknowledged = self._arrears.last_unmade(self.acknowledged)
-            return []
-        if owed.stand_ins or owed.is_awaited:
-            return owed.stand_ins
-        return self._results.archive.kept_reports(self.acknowledged, BATCH_REPORTS)
 
     def _deliver(self, report: Report, stop: threading.Event) -> bool:
         """The client sends it again after each reconnection, until the broker has answered."""

@@ -13,7 +13,6 @@ from meshjoin.deployment import MAX_NODE_ID, ColumnType
 from meshjoin.serve.access import Role
 
 LONGEST_SQL = 16_384
-FETCHING = "Meshjoin-Fetching"  # a header of a page of reports: the next is being made again, after a wipe
 FOR_EVER_DAYS = 99_999  # JSON has no infinity
 
 Days = Annotated[float, BeforeValidator(lambda days: min(days, FOR_EVER_DAYS))]
@@ -188,7 +187,6 @@ class Report(BaseModel):
     follows_in_query: int = Field(
         description="The same among the reports of this name, for a filtered stream."
     )
-    stand_in: bool = Field(False, description="It was made again after a wipe. No `follows` shows it lost.")
     query: str
     query_id: int = Field(
         description="Changes when it is replaced, resumed or given a new table. Never used again."

@@ -57,7 +57,6 @@ from meshjoin.store.tables import (
     unpack_readings,
     wipe_of,
 )
-from meshjoin.store.wiped import stand_ins
 
 ZLIB_LEVEL = 1  # the quickest already leaves only a quarter
 NUMBERS_PER_MS = 1_000  # more than a base can give out, and with times below 2**40 they stay below 2**53
@@ -100,7 +99,7 @@ class Store:
         self._copies = followed if followed and followed.shared else Copies(path, key, durable)
         self.refusal: str | None = None
         """While it is set, every write fails for that reason."""
-        self.first_number = max(now_ms * NUMBERS_PER_MS, given_out, self.wipe.next_number) + 1
+        self.first_number = max(now_ms * NUMBERS_PER_MS, given_out) + 1
         """Every number below this may have been given out before this start, and then lost."""
         self._path, self._now_ms = path, now_ms
         self._unsaved_notices: list[Notice] = []
@@ -230,7 +229,6 @@ class Store:
                     )
             if copy.wipe.is_later_than(self.wipe):
                 self.put_state(WIPE, copy.wipe.as_state())
-        self.first_number = max(self.first_number, copy.wipe.next_number + 1)
 
     def add_report(self, report: Report, answer: bytes | None = None) -> None:
         with self.transaction():
@@ -247,16 +245,6 @@ class Store:
                 "SET report = excluded.report, window_start = max(window_start, excluded.window_start)",
                 [report.query_id, report.query, report.report, report.window_start],
             )
-
-    def add_stand_in(self, report: Report, answer: bytes | None) -> None:
-        with self.transaction():
-            self._put("INSERT INTO stand_ins", (report.report, report.final, json.dumps(report.as_row())))
-            if answer:
-                self._put("INSERT INTO answers", (report.report, answer))
-
-    @_reads
-    def stand_in(self, number: int) -> Report | None:
-        return next(iter(stand_ins(self._db, "report = ?", number)), None)
 
     def publish_again(self, after: int) -> None:
         caused = self.read(lambda db: events_by_cause(db, after))

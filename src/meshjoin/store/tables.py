@@ -6,7 +6,7 @@ A reader checks a table's checksum before it believes the table, so call each in
 import json
 import sqlite3
 import zlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import closing
 from hashlib import blake2s
 from pathlib import Path
@@ -68,7 +68,6 @@ FIRST_WIDTH = "first width"  # of readings, once a wider table has been added
 ALARM_RULES = "alarm rules"
 FLOOR = "floor"  # a key of the state
 AS_ASKED = "id", "asked", "asked_ms", "tables_version", "cost", "warning", "overridden"  # of a question
-_OF_A_WIPE = "wiped_ms", "reported_ms", "outliving", "unsettled_ms", "lost", "numberings", "unasked"
 
 Row = tuple[Any, ...]
 
@@ -191,43 +190,40 @@ class CatalogCopy(NamedTuple):
     reported_ms: Sequence[tuple[int, int]] = ()  # by query id: the start of its last window before that
     outliving: Sequence[int] = ()  # the ids of the queries that go on, though they had stopped by then
     questions: Sequence[Row] = ()  # as they were asked or cancelled, with nothing that the mesh has told
-    unsettled_ms: Sequence[tuple[int, Sequence[int]]] = ()  # by query id: see `Wipe`
     alarm_rules: Sequence[Row] = ()
-    lost: str = ""  # these too are as in `Wipe`
-    numberings: Sequence[Sequence[int]] = ()
-    unasked: Sequence[Sequence[int]] = ()
 
     @property
     def wipe(self) -> "Wipe":
-        parts = dict(self.reported_ms), set(self.outliving), dict(self.unsettled_ms)
-        return Wipe(self.wiped_ms, *parts, self.lost, self.numberings, self.unasked)
+        return Wipe(self.wiped_ms, dict(self.reported_ms), set(self.outliving))
 
     def with_wipe(self, wipe: "Wipe") -> "CatalogCopy":
-        return self._replace(**dict(zip(_OF_A_WIPE, wipe.as_state(), strict=True)))
+        wiped_ms, reported_ms, outliving = wipe.as_state()
+        return self._replace(wiped_ms=wiped_ms, reported_ms=reported_ms, outliving=outliving)
 
 
 class Wipe(NamedTuple):
-    """What the base has been told of its latest. Windows go by their starts, under the id of their query."""
+    """What the operator of a run has told the base of its latest wipe."""
 
     ended_ms: int
-    reported_ms: dict[int, int]  # the last window before it
-    outliving: set[int]
-    unsettled_ms: dict[int, Sequence[int]]  # in order: the windows of which a revision was still to come
-    lost: str  # every report that wipes have taken: see `wiped.packed`
-    numberings: Sequence[Sequence[int]]  # of their stand-ins, after each loss: the first number, and how many
-    unasked: Sequence[Sequence[int]]  # the windows whose stand-ins need no reader: see `wiped.Unasked`
-
-    @property
-    def next_number(self) -> int:
-        """Above every stand-in's."""
-        return sum(self.numberings[-1]) if self.numberings else 0
+    reported_ms: dict[int, int]  # by the id of a text: the start of its last window that had a report
+    outliving: set[int]  # the ids of the texts that were only paused by its end
 
     def is_later_than(self, other: "Wipe") -> bool:
-        return (self.ended_ms, len(self.numberings)) > (other.ended_ms, len(other.numberings))
+        return self.ended_ms > other.ended_ms
 
     def as_state(self) -> Row:
-        parts = list(self.reported_ms.items()), sorted(self.outliving), list(self.unsettled_ms.items())
-        return self.ended_ms, *parts, self.lost, self.numberings, self.unasked
+        return self.ended_ms, list(self.reported_ms.items()), sorted(self.outliving)
+
+    def took(self, record: QueryRecord, records: Iterable[QueryRecord]) -> bool:
+        """Whether the text's query was dropped by the wipe's end, and so owes nothing more. One that was
+        only replaced or paused goes on. `records` has all the submissions under its name, oldest first."""
+        if not self.ended_ms or record.dropped_ms is None or record.dropped_ms > self.ended_ms:
+            return False
+        for later in (each for each in records if each.admitted and each.name.lower() == record.name.lower()):
+            if later.id > record.id and later.submitted_ms < (record.dropped_ms or 0):
+                record = later
+        has_ended = record.dropped_ms is not None and record.dropped_ms <= self.ended_ms
+        return has_ended and record.id not in self.outliving
 
 
 class Floor(NamedTuple):
@@ -353,8 +349,19 @@ def catalog_copy(db: sqlite3.Connection, after_table: int) -> CatalogCopy:
 
 
 def wipe_of(db: sqlite3.Connection) -> Wipe:
-    """Earlier releases kept fewer of its parts."""
-    return CatalogCopy(**dict(zip(_OF_A_WIPE, state_of(db, WIPE) or (), strict=False))).wipe
+    """Earlier releases kept more parts, or fewer."""
+    parts = zip(("wiped_ms", "reported_ms", "outliving"), state_of(db, WIPE) or (), strict=False)
+    return CatalogCopy(**dict(parts)).wipe
+
+
+def stand_ins(db: sqlite3.Connection, where: str = "true", *parameters: int) -> list[Report]:
+    """The reports that an earlier release made again after a wipe. They lie outside the chain of the others,
+    and nothing adds to them any more."""
+    rows = db.execute(f"SELECT record FROM stand_ins WHERE {where} ORDER BY report", parameters).fetchall()
+    try:
+        return [Report.of_row(json.loads(record)) for (record,) in rows]
+    except (ValueError, TypeError):
+        raise sqlite3.DatabaseError("a row is not the one that was written") from None
 
 
 def _as_asked(question: dict[str, Any]) -> Row:

@@ -5,7 +5,7 @@ Frames refer to nodes by their position in `Deployment.stations`; everything els
 
 import operator
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -25,7 +25,6 @@ Integers = NDArray[np.int64]
 Mask = NDArray[np.bool_]
 
 EVERYONE = -1  # the addressee of a broadcast
-STAND_INS, AFRESH = "stand-ins", "afresh"  # folders with reports and rows of their own
 FLEET = "nodes"  # the name under which tables.json has changes of the fleet
 
 
@@ -65,15 +64,6 @@ class Report(NamedTuple):
     @property
     def title(self) -> str:
         return f"{self.query}, window to {seconds(self.window_end)}, revision {self.revision}"
-
-
-class Wanted(NamedTuple):
-    """The windows of one text that are to have stand-ins."""
-
-    query_id: int
-    since_ms: int
-    is_for_a_reader: bool
-    starts_ms: Sequence[int]
 
 
 class Admission(NamedTuple):
@@ -133,15 +123,10 @@ class Record:
     has_gaps: bool  # otherwise it is of a release that could only leave out whole nodes
     saved: pa.Table
     peaks_bytes: Mapping[int, tuple[int, int]]  # RAM, then flash
-    owed_again_ms: Mapping[int | None, list[int]]  # by query id: the windows that a wipe left open
+    owed_again_ms: Mapping[int | None, list[int]]  # by query id: those that early releases repeated
     outlived_wipe: frozenset[int | None]  # the ids of the queries that owe their windows, even if dropped
-    may_come_again_ms: Mapping[int | None, list[int]] = field(default_factory=dict)
-    """By query id: the windows whose stand-ins lacked a source."""
     reported_at_wipe_ms: Mapping[int | None, int] | None = None
     """By query id: the start of its last window before the wipe. None in an earlier release's run."""
-    afresh: frozenset[int] = frozenset()  # the numbers of the reports that are kept apart
-    stand_ins: Sequence[Report] = ()
-    stand_ins_wanted: Sequence[Wanted] = ()
     first_fleet: list[int] | None = None  # the nodes that the base knew at first, if not all
     base_alone_ms: Sequence[int] = ()  # the starts of the outages of node 0 in which its gateway went on
     unwired_ms: list[tuple[int, int]] | None = None  # of a deployment: when no gateway had a session
@@ -192,9 +177,7 @@ class Record:
 
     @property
     def _all_row_files(self) -> list[Path]:
-        return sorted(
-            path for part in (".", STAND_INS, AFRESH) for path in (self.folder / part).glob("rows/*.parquet")
-        )
+        return sorted(self.folder.glob("rows/*.parquet"))
 
 
 def read_record(folder: Path) -> Record:
@@ -208,15 +191,12 @@ def read_record(folder: Path) -> Record:
             for entry in read_json(folder / "admission.json")
         ]
         history = _read_history(folder / "queries.json")
-        owed_again_ms = dict(run.get("owed_again", ()))
-        may_come_again_ms = dict(run.get("may_come_again", ()))
         reported_at_wipe_ms = dict(run["reported_at_wipe"]) if "reported_at_wipe" in run else None
-        wanted = [Wanted._make(each) for each in run.get("stand_ins_wanted", ())]
+        owed_again_ms = dict(run.get("owed_again", ())) if reported_at_wipe_ms is None else {}
         outlived_wipe = frozenset(run.get("outlived_wipe", ()))
     except (KeyError, TypeError) as error:
         raise ScenarioError.at(folder, None, f"one of its JSON files is malformed: {error}") from None
     memory = read_rows(folder / "memory.csv", ["node", "peak_ram_bytes", "peak_flash_bytes"])
-    afresh = _reports_apart(folder / AFRESH)
     return Record(
         folder=folder,
         strategy=strategy,
@@ -231,7 +211,7 @@ def read_record(folder: Path) -> Record:
         program_failures=run.get("program_failures", 0),
         admissions=admissions,
         history=history,
-        reports=sorted([*_read_reports(folder / "reports.parquet"), *afresh], key=lambda each: each.report),
+        reports=_read_reports(folder / "reports.parquet"),
         has_gaps="gaps" in pq.read_schema(folder / "reports.parquet").names,
         saved=_read_parquet(folder / "saved.parquet", ["node", "ts"]),
         peaks_bytes={
@@ -241,10 +221,6 @@ def read_record(folder: Path) -> Record:
         owed_again_ms=owed_again_ms,
         outlived_wipe=outlived_wipe,
         reported_at_wipe_ms=reported_at_wipe_ms,
-        afresh=frozenset(report.report for report in afresh),
-        may_come_again_ms=may_come_again_ms,
-        stand_ins=_reports_apart(folder / STAND_INS),
-        stand_ins_wanted=wanted,
         given_queries=run.get("given_queries"),
         taken_back=run.get("taken_back", ()),
         dates_from_1970=run.get("dates_from_1970", False),
@@ -262,10 +238,6 @@ def _read_history(path: Path) -> list[Submission] | None:
     return [
         Submission(**{key: entry[key] for key in Submission._fields if key in entry}) for entry in entries
     ]
-
-
-def _reports_apart(folder: Path) -> list[Report]:
-    return _read_reports(folder / "reports.parquet") if folder.exists() else []
 
 
 def _read_reports(path: Path) -> list[Report]:

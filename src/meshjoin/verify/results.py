@@ -13,7 +13,7 @@ import pyarrow.compute as pc
 
 from meshjoin.deployment import DAY_MS, FOR_EVER_MS
 from meshjoin.scenario.model import Scenario
-from meshjoin.verify import failures, naming, shape, stand_ins, summaries, tables, windows
+from meshjoin.verify import failures, naming, shape, summaries, tables, windows
 from meshjoin.verify.fleet import Retirements, changed_tables, stations_at
 from meshjoin.verify.outages import Outages
 from meshjoin.verify.question import NotAQuestion, from_first
@@ -34,7 +34,7 @@ class ResultCheck:
         self._scenario, self._deployment = scenario, scenario.deployment
         self._tables_version = 0 if record.first_fleet is None else -1
         self._truth = Truth(scenario, record.saved, threads)
-        moments_ms = {report.reported_at for report in (*record.reports, *record.stand_ins)}
+        moments_ms = {report.reported_at for report in record.reports}
         size, gateways = len(self._deployment.stations), self._deployment.gateways
         self._left_ms: Mapping[int, int] = {}
         self._word = self._true_word = word_at_base(
@@ -49,21 +49,17 @@ class ResultCheck:
         yield from history.violations
         yield from windows.check_publication(record, judged, settings.finish_ms, self._outages)
         for name in record.queries_with_rows():
-            own = {report.report for report in (*judged, *record.stand_ins) if report.query == name}
+            own = {report.report for report in judged if report.query == name}
             if stray := record.reports_with_rows(name) - own:
                 yield Violation(Promise.EXACT, f"{name}: has rows under report {min(stray)}, not its own")
         for version in (_kept(each, record.removed_before_ms) for each in history.versions):
-            yield from windows.check_order(version, record.afresh)
+            yield from windows.check_order(version)
             yield from windows.check_revisions(version.reports)
             yield from windows.check_deadlines(version, settings, self._outages)
-            yield from stand_ins.check_made(version, record, settings, self._outages)
             self._use_tables(version.tables_version)
             try:
                 yield from tables.check_tables(version, record, changed)
                 yield from self._check_text(version)
-                for remade in stand_ins.as_versions(version):
-                    yield from windows.check_revisions(remade.reports)
-                    yield from self._check_text(remade)
             except NotAQuestion as error:
                 detail = f"{version.question.name} was admitted, but has no true answer: {error}"
                 yield Violation(Promise.EXACT, detail)
@@ -208,7 +204,6 @@ def _kept(version: Version, from_ms: int) -> Version:
 
 def _with_all_windows(version: Version) -> Version:
     """With those that are owed again."""
-    afresh_ms = version.afresh_ms.intersection(report.window_start for report in version.reports)
-    if not (again_ms := version.again_starts_ms | afresh_ms):
+    if not (again_ms := version.again_starts_ms):
         return version
     return replace(version, allowed_starts_ms=sorted({*again_ms, *version.allowed_starts_ms}))

@@ -17,7 +17,7 @@ from string import whitespace
 from meshjoin.scenario.model import Scenario, ScheduledQuery
 from meshjoin.verify.outages import Outages
 from meshjoin.verify.question import SETTLING_MS, NotAQuestion, Question, from_first, understand
-from meshjoin.verify.record import Record, Report, Submission, Wanted
+from meshjoin.verify.record import Record, Report, Submission
 from meshjoin.verify.violation import Promise, Violation, seconds
 
 
@@ -35,14 +35,9 @@ class Version:
     revised_until_ms: int
     tables_version: int = 0
     must_fit: bool = True  # the scenario says that the base can afford it
-    again_starts_ms: frozenset[int] = (
-        frozenset()
-    )  # also owed: a wipe took them before a reader had them whole
+    again_starts_ms: frozenset[int] = frozenset()  # also owed, by a release that repeated what a wipe took
     submission: Submission | None = None  # if an operator could have loaded tables
     submitted_ms: int = 0
-    afresh_ms: frozenset[int] = frozenset()  # the starts of the windows that may be reported afresh
-    stand_ins: Sequence[Report] = ()
-    wanted: Sequence[Wanted] = ()
 
 
 class History:
@@ -52,11 +47,6 @@ class History:
         self.live_changes = 0  # submissions and stops that only the base's history vouches for
         self._scenario, self._operated, self._outages = scenario, operated, outages
         self._owed_again_ms, self._outlived_wipe = record.owed_again_ms, record.outlived_wipe
-        self._reported_at_wipe_ms, self._may_come_again_ms = (
-            record.reported_at_wipe_ms,
-            record.may_come_again_ms,
-        )
-        self._stand_ins, self._wanted = record.stand_ins, record.stand_ins_wanted
         submissions = _as_scheduled(scenario, record) if record.history is None else record.history
         self.budget_overridden = operated and any(submission.overridden for submission in submissions)
         self.paused_when_due = {
@@ -180,20 +170,11 @@ class History:
             owed, allowed = (_taken_by(submission, question, each) for each in (owed, allowed))
         for renewal in parts[part + 1 : part + 2]:
             owed, allowed = (e[: len(e) - len(_taken_by(renewal, question, e))] for e in (owed, allowed))
-        again_ms = afresh_ms = frozenset[int]()
+        again_ms = frozenset[int]()
         if self._outages.base_remembers_from_ms:
             last = [whole, *later][-1]
             again_ms = frozenset(ms for ms in self._owed_again_ms.get(submission.id, ()) if ms in allowed)
-            if self._reported_at_wipe_ms is not None:
-                lost_to_ms = self._reported_at_wipe_ms.get(submission.id, -1)
-                is_over = self._went_with_the_wipe(last)
-                again_ms |= {ms for ms in owed if is_over and ms > lost_to_ms}
-                listed_ms = again_ms.union(self._may_come_again_ms.get(submission.id, ()))
-                afresh_ms = frozenset(
-                    ms for ms in allowed if ms in listed_ms or (is_over and ms > lost_to_ms)
-                )
-            old_ms = again_ms | afresh_ms
-            new = [report for report in reports if report.window_start not in old_ms]
+            new = [report for report in reports if report.window_start not in again_ms]
             owed, allowed = self._after_the_wipe(question, owed, allowed, last, new)
         until_ms = self._scenario.deployment.settings.finish_ms
         tables_version = submission.tables_version if self._operated else 0
@@ -210,9 +191,6 @@ class History:
             again_ms,
             submission if self._operated else None,
             submission.submitted_ms,
-            afresh_ms,
-            [report for report in self._stand_ins if _answers(report, submission)],
-            [wanted for wanted in self._wanted if wanted.query_id == submission.id],
         )
 
     def _went_with_the_wipe(self, last: Submission) -> bool:

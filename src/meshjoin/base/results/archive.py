@@ -54,12 +54,12 @@ from meshjoin.store.tables import (
     mark_of,
     query_records,
     recent_notices,
+    stand_ins,
     state_of,
     table_versions,
     unpack_readings,
     wipe_of,
 )
-from meshjoin.store.wiped import gone_with, stand_ins
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -189,10 +189,13 @@ class Archive:
         with self._snapshot() as db:
             return catalog_copy(db, after_table) if db else CatalogCopy()
 
-    def at_one_moment(self, read: Callable[[sqlite3.Connection | None], T]) -> T:
-        """It is given None if there is no store. Nothing is left open."""
+    def last_windows(self) -> list[tuple[int, int]]:
+        """Each text's id, and the start of the newest window that it has reported. Nothing is left open."""
         with self._snapshot() as db:
-            return read(db)
+            if not db:
+                return []
+            require_whole(db, "newest")
+            return db.execute("SELECT query_id, window_start FROM newest").fetchall()
 
     def wipe(self) -> Wipe:
         return next(iter(self._read(lambda db: [wipe_of(db)])), CatalogCopy().wipe)
@@ -262,13 +265,11 @@ class Archive:
         return sum(n for (n,) in self._select("SELECT count(*) FROM reports WHERE report > ?", [number]))
 
     def report(self, number: int) -> Report | None:
-        return next(iter(self._reports("report = ?", [number]) or self._stand_ins(number)), None)
+        return next(iter(self._reports("report = ?", [number]) or self.stand_ins(number)), None)
 
-    def is_stand_in(self, report: Report) -> bool:
-        return not report.follows and bool(self._stand_ins(report.report))
-
-    def _stand_ins(self, number: int) -> list[Report]:
-        return self._read(lambda db: stand_ins(db, "report = ?", number))
+    def stand_ins(self, number: int = 0) -> list[Report]:
+        """All that an earlier release has left, or the one with that number."""
+        return self._read(lambda db: stand_ins(db, "report = ?", number) if number else stand_ins(db))
 
     @_mending
     def newest(self, query_id: int) -> Report | None:
@@ -330,7 +331,7 @@ class Archive:
     @_unless_removed
     def revisions(self, report: Report) -> list[Report]:
         """Every report on the same window. What one index does not prove whole is looked for by the other."""
-        if self.is_stand_in(report):
+        if not report.follows and self.stand_ins(report.report):
             return [report]
         window = report.query_id, report.window_start
         found = self._reports("query_id = ? AND window_start = ? ORDER BY revision", window)
@@ -389,20 +390,18 @@ class Archive:
         return sorted(named & answerer.deployment.index_of.keys())
 
     def export(self, run_folder: Path) -> None:
-        """What a wipe took is kept apart, so that each query goes on from its first unreported window."""
-        wipe, afresh = self.wipe(), list[Report]()
-        up_to_ms = wipe.reported_ms | dict.fromkeys(gone_with(wipe, self.queries()), FOR_EVER_MS)
+        """What an earlier release made again after a wipe is kept apart, as that release did."""
+        wipe, records, afresh = self.wipe(), self.queries(), list[Report]()
+        up_to_ms = wipe.reported_ms | {each.id: FOR_EVER_MS for each in records if wipe.took(each, records)}
 
         def new_in(page: list[Report]) -> list[Report]:
             afresh.extend(each for each in page if each.window_start <= up_to_ms.get(each.query_id, -1))
             return [each for each in page if each.window_start > up_to_ms.get(each.query_id, -1)]
 
-        write_results(
-            run_folder, self.queries(), self.table_versions(), map(new_in, self._pages()), self.rows
-        )
+        write_results(run_folder, records, self.table_versions(), map(new_in, self._pages()), self.rows)
         if afresh:
             write_reports(run_folder / "afresh", [afresh], self.rows)
-        if remade := self._read(lambda db: stand_ins(db, "true")):
+        if remade := self.stand_ins():
             write_reports(run_folder / "stand-ins", [remade], self.rows)
 
     def _pages(self) -> Iterator[list[Report]]:

@@ -1,8 +1,7 @@
 """Opens each window when it ends, and says when its first report is to go out.
 
 That is as soon as it is complete, or as soon as everything that it lacks has been found to be out of reach,
-and in any case by its deadline. A query's first reports go in order. So after a wipe its first new
-window also waits for those that are reported afresh, but not beyond that deadline.
+and in any case by its deadline. A query's first reports go in order.
 """
 
 from collections import defaultdict, deque
@@ -18,7 +17,6 @@ from meshjoin.base.results.examiner import Examiner, Standing, Window
 from meshjoin.base.results.incomplete import Incomplete
 from meshjoin.base.results.overruns import MOST_BEHIND
 from meshjoin.base.results.publisher import Publisher
-from meshjoin.base.results.retelling import Retelling
 from meshjoin.base.results.waits import Wait, Waits, lacking_in
 from meshjoin.base.turn import Sweep, Turn
 
@@ -35,14 +33,13 @@ class FirstReports:
         dossier: Dossier,
         examiner: Examiner,
         incomplete: Incomplete,
-        retelling: Retelling,
         turn: Turn,
         has_read: Callable[[Entry, int, bool], bool],
     ) -> None:
         """`has_read` is given a text, a window's start and whether to hurry."""
         self._catalog, self._publisher, self._deadlines = catalog, publisher, deadlines
         self._examiner, self._incomplete, self._has_read = examiner, incomplete, has_read
-        self._dossier, self.blanks, self._retelling = dossier, Blanks(dossier), retelling
+        self._dossier, self.blanks = dossier, Blanks(dossier)
         self.put_off_ms = 0  # some windows that had ended by then wait for their evidence to be read
         self.live: dict[Entry, list[Window]] = {}
         self._crowded: set[str] = set()  # the queries that have more of an outage's windows to open
@@ -141,7 +138,6 @@ class FirstReports:
             ahead[entry] = deque(window for window in windows if not window.is_answering)
             texts[entry.query.name.lower()].append(entry)
         oldest_first = sorted(chain.from_iterable(ahead.values()), key=lambda window: window.end_ms)
-        behind = self._retelling.queries_behind()
         for window in self._first_reports.go_on(oldest_first, lambda w: now_ms >= self._deadlines.due_ms(w)):
             entry, own = window.entry, texts[window.entry.query.name.lower()]
             earlier = (ahead[text][0] for text in own[: own.index(entry)] if ahead[text])
@@ -153,8 +149,7 @@ class FirstReports:
             if window.is_judged or not (is_hurried and self.blanks.has_model(window, standing)):
                 self._incomplete.judge(window, standing)
             is_settled = waits.is_settled(window)
-            is_held = window.start_ms == entry.unbroken_from_ms and entry.query.name.lower() in behind
-            if is_due or (is_in_turn and is_settled and not is_held):
+            if is_due or (is_in_turn and is_settled):
                 if self._deadlines.reserve_ms and not (is_settled or is_hurried):
                     self.cut_short[window] = deadline_ms + self._deadlines.reserve_ms
                 yield ahead[entry].popleft()

@@ -14,7 +14,7 @@ The failure belongs to that one statement: its revisions, and the other windows,
 from collections.abc import Callable, Hashable, Mapping, Sequence
 from concurrent.futures import Future, wait
 from dataclasses import dataclass, replace
-from functools import cached_property, partial
+from functools import partial
 from typing import NamedTuple, Protocol
 from weakref import WeakKeyDictionary
 
@@ -39,7 +39,6 @@ from meshjoin.query.logical import Partials
 from meshjoin.query.sandbox.process import QueryFailed
 from meshjoin.store.store import Report, Store
 from meshjoin.store.tables import Gap
-from meshjoin.store.wiped import Key, Unasked, is_reported
 
 LEAST_LEAD_MS = 1_000  # for a window that is dearer than the one before, or a sandbox that has to start
 RETRYING_MS = (
@@ -48,14 +47,6 @@ RETRYING_MS = (
 NAMED_AT_ONCE = 100_000
 """Sources, in one commit of like statements. Those are made in no time, so no `Turn` limits them."""
 LAST_UNPROVABLE = "last report before digests"  # a key of the state. The evidence up to that one is void
-
-
-class Retold(NamedTuple):
-    """Of a window that a wipe took: see `retelling`."""
-
-    number: int = 0  # of the stand-in that it is to get. With none, it is reported afresh
-    replaces: Report | None = None  # its stand-in, which lacks a source
-    is_lead_in: bool = False  # so its alarm rule judges it again
 
 
 class Likeness:
@@ -86,13 +77,12 @@ class Statement:
     partials: Callable[[], Partials] | None = None  # if given, the answer's source, less the same
     gaps: tuple[Gap, ...] = ()  # what a summary leaves out of the other missing nodes
     with_leavers: Entry | None = None  # by which it is answered, if their readings count
-    retold: Retold | None = None
     likeness: Likeness | None = None
 
     @property
     def is_next(self) -> bool:
         """It is for the first report on the text's next window."""
-        return self.previous is None and self.retold is None
+        return self.previous is None
 
     @property
     def text(self) -> Entry:
@@ -220,12 +210,10 @@ class Publisher:
                 reports[statement] = report = (
                     self._report(now_ms, statement, answer, newest.get(name, 0)) if answer else None
                 )
-                if answer and report and statement.retold and statement.retold.number == report.report:
-                    self._store.add_stand_in(report, answer.stored)
-                elif answer and report:
+                if answer and report:
                     self._store.add_report(report, answer.stored)
                     newest[name] = report.report
-                if answer and report and self._alarms and self._is_for_alarms(statement):
+                if answer and report and self._alarms:
                     rows = _rows(statement, answer)
                     self._alarms.note_report(statement.answer_key, statement.text, rows, report)
         for statement, report in reports.items():
@@ -330,30 +318,7 @@ class Publisher:
             failure=answer.failure,
             gaps=statement.gaps,
         )
-        if statement.retold:
-            return self._retold(report, statement.retold)
         return None if before and _news(before) == _news(report) and not answer.is_changed else report
-
-    def _is_for_alarms(self, statement: Statement) -> bool:
-        """Not if it was final before a wipe: its alarms have then been raised, and may have been cleared."""
-        if not statement.retold or statement.retold.is_lead_in:
-            return True
-        wipe, id_, start_ms = self._catalog.wipe, statement.entry.record.id, statement.start_ms
-        return start_ms > wipe.reported_ms.get(id_, -1) or start_ms in wipe.unsettled_ms.get(id_, ())
-
-    def _retold(self, report: Report, retold: Retold) -> Report | None:
-        """A window that was final goes to all readers only if it is complete, as some may hold it so."""
-        key, is_whole = (report.query_id, report.window_start), report.status == "complete"
-        if self._store.read(partial(is_reported, key=key)):
-            return None
-        if retold.number and not (is_whole and key in self._awaited):
-            return report._replace(report=retold.number, follows=0, follows_in_query=0)
-        return report if is_whole or not retold.replaces else None
-
-    @cached_property
-    def _awaited(self) -> set[Key]:
-        """Nothing is retold before the store has been told of its wipe."""
-        return Unasked.AWAITED.keys_in(self._catalog.wipe)
 
 
 def _answer(

@@ -11,7 +11,6 @@ from meshjoin.base.evidence.dossier import Dossier
 from meshjoin.base.repair.needs import Need, Needs, oldest_run
 from meshjoin.base.results.examiner import Examiner, Standing, Window
 from meshjoin.base.results.incomplete import Incomplete
-from meshjoin.base.results.retelling import Retelling
 from meshjoin.base.turn import Sweep, Turn
 from meshjoin.deployment import Deployment
 from meshjoin.net.ports import NEVER
@@ -32,11 +31,10 @@ class Revisions:
         dossier: Dossier,
         examiner: Examiner,
         incomplete: Incomplete,
-        retelling: Retelling,
         turn: Turn,
     ) -> None:
         self._deployment, self._examiner, self._incomplete = deployment, examiner, incomplete
-        self._dossier, self._retelling, self._turn = dossier, retelling, turn
+        self._dossier, self._turn = dossier, turn
         self.unjudged = deque[Window]()  # those that were reported as blank, oldest first
         self._unrevised_before = 0  # how many, before the latest turn
         self._retrying: set[Window] = set()  # those that are owed a try, which is not yet due
@@ -73,9 +71,7 @@ class Revisions:
         self._note_retries(now_ms)
         self._note_stopped_blocks()
 
-    def ready(
-        self, now_ms: int, standing: Standing, answering: Counter[Entry], ready_ms: int
-    ) -> Iterable[Window]:
+    def ready(self, now_ms: int, standing: Standing, answering: Counter[Entry]) -> Iterable[Window]:
         """`answering` has how many revisions of each text are being worked out."""
 
         def is_ready(window: Window) -> bool:
@@ -85,23 +81,20 @@ class Revisions:
             self._incomplete.judge(window, standing)
             if answering[window.entry] >= MOST_ANSWERING:
                 return False
-            if window.is_lost and not window.latest:
-                return self._retelling.is_ready(window, now_ms, ready_ms, standing)
             is_held = any(standing.reachable[station] for station in window.needs)
             window.held_since_ms = min(window.held_since_ms, now_ms) if is_held else NEVER
             return not is_held or now_ms - window.held_since_ms >= LONGEST_UNREVISED_MS
 
         self._unrevised_before = len(self._incomplete.unrevised)
         self._to_judge = self._to_judge or deque(self._next_to_judge())
-        ready = filter(is_ready, self._turn.share_of(list(self._to_judge)))
-        return self._retelling.in_order(ready)
+        return filter(is_ready, self._turn.share_of(list(self._to_judge)))
 
     def needs(self, standing: Standing) -> Needs:
         news, incomplete, needs = self._dossier.news, self._incomplete, {}
         for station in self._debtors.go_on(s for s in incomplete.awaited if standing.reachable[s]):
             # A window that was judged before the source's latest word on it may have what it seems to lack.
-            changed_at, first = news.of(station), self._retelling.first_of(incomplete.waiting_for(station))
-            fresh = {w.needs[station] for w in first if w.judged_at >= changed_at(w.start_ms, w.end_ms)}
+            changed_at, waiting = news.of(station), incomplete.waiting_for(station)
+            fresh = {w.needs[station] for w in waiting if w.judged_at >= changed_at(w.start_ms, w.end_ms)}
             self._debts[station] = news.version, oldest_run(fresh) if fresh else None
         for station in incomplete.awaited:
             version, need = self._debts.get(station, (0, None))

@@ -2,31 +2,26 @@
 
 A stream is only a cursor into the base's store. The server keeps no queue for a client, so a slow one
 costs nothing, and one that comes back with its last id gets exactly what followed, whatever has
-restarted in between. If that id was lost with the store, it gets all that has been published since,
-and after a wipe it first gets what it lacks of the lost reports: see `arrears`.
+restarted in between. If that id was lost with the store, it gets all that has been published since.
 """
 
 import asyncio
 import time
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator
 from typing import Annotated
 
 import pyarrow as pa
-from fastapi import APIRouter, Depends, Header, HTTPException, Path, Query, Request, Response
+from fastapi import APIRouter, Depends, Header, HTTPException, Path, Query, Response
 from fastapi.concurrency import run_in_threadpool
 from fastapi.responses import StreamingResponse
-from starlette.types import Receive, Send
-from starlette.types import Scope as Connection
 
 from meshjoin.base.results.archive import PAGE_REPORTS
 from meshjoin.query.statements import NAME
-from meshjoin.serve import arrears
 from meshjoin.serve.access import Role
 from meshjoin.serve.backend import FOLLOW_EVERY_S, Backend
 from meshjoin.serve.downloads import WRITERS, file_name, status_of
-from meshjoin.serve.guard import problem
 from meshjoin.serve.routes.needs import ANY_TOKEN, Served, problems
-from meshjoin.serve.schemas import FETCHING, Format, Matches, Report, Rows, Scope
+from meshjoin.serve.schemas import Format, Matches, Report, Rows, Scope
 from meshjoin.serve.turns import Download, Page
 from meshjoin.store import store
 from meshjoin.store.errors import Removed
@@ -37,7 +32,6 @@ LARGEST_NUMBER = 2**53  # what SQLite and JavaScript can both count to
 LARGEST_PAGE_ROWS = 10_000
 STREAMED_AT_ONCE = 200
 KEEP_ALIVE_S = 1.0
-HELD_S, LOOK_AGAIN_S = 100.0, 0.25  # `Client` waits for 120 s
 REMOVED = problems(http_410="That is older than the base keeps, and has been removed.")
 UNKNOWN = problems(http_404="No report has this number.") | REMOVED
 
@@ -45,7 +39,6 @@ After = Annotated[int, Query(ge=0, le=LARGEST_NUMBER, description="Only reports 
 Number = Annotated[int, Path(ge=1, le=LARGEST_NUMBER)]
 Limit = Annotated[int, Query(ge=1, le=PAGE_REPORTS)]
 OfQuery = Annotated[str, Query(pattern=f"^({NAME.pattern})?$", description="Only this query's.")]
-Lost = Annotated[bool, Query(description="False: nothing that a wipe took is made again for this request.")]
 ScopeOfRows = Annotated[
     Scope,
     Query(description="`window`: all its rows as of this report. `report`: those that it adds to a listing."),
@@ -59,16 +52,6 @@ def _numbered(backend: Served, number: Number) -> store.Report:
     raise HTTPException(404, f"there is no report {number}")
 
 
-def _with_rows(backend: Backend, number: int, lost: bool, scope: Scope) -> store.Report:
-    if lost and not backend.archive.report(number):
-        try:
-            if stand_in := backend.arrears.with_rows_of(number, scope == "window"):
-                return stand_in
-        except arrears.Lost as error:
-            raise HTTPException(404, str(error), {"Retry-After": "5"} if error.may_return else None) from None
-    return _numbered(backend, number)
-
-
 Numbered = Annotated[store.Report, Depends(_numbered)]
 
 
@@ -78,29 +61,9 @@ def list_reports(
     after: After = 0,
     query: OfQuery = "",
     limit: Limit = 100,
-    lost: Lost = True,
-    wait: Annotated[
-        bool, Query(description="False: the page ends at a stand-in that is yet to be made.")
-    ] = True,
 ) -> Response:
-    """In order of their numbers. For the next page, pass the last `report` as `after`.
-
-    With the header `Meshjoin-Fetching`, the next was lost in a wipe, and is being made again."""
-    lost = lost and backend.arrears.are_owed(after, query)
-
-    def as_of_now() -> Response:
-        page, is_awaited = backend.arrears.owed(after, query, limit) if lost else ([], False)
-        if len(page) < limit and not is_awaited:
-            page += backend.reports(after, query, limit - len(page))
-        response = _listed(backend, page)
-        if is_awaited:
-            response.headers[FETCHING] = "true"
-        return response
-
-    def is_unfinished(response: Response) -> bool:
-        return wait and FETCHING in response.headers and not backend.has_ended()
-
-    return _HeldPage(as_of_now, is_unfinished) if is_unfinished(first := as_of_now()) else first
+    """In order of their numbers. For the next page, pass the last `report` as `after`."""
+    return _listed(backend, backend.reports(after, query, limit))
 
 
 @router.get("/leave", status_code=204, deprecated=True)
@@ -140,7 +103,6 @@ def stream_reports(
     after: After = 0,
     query: OfQuery = "",
     follow: Annotated[bool, Query(description="False: end once caught up.")] = True,
-    lost: Lost = True,
     last_event_id: Annotated[int, Header(ge=0, le=LARGEST_NUMBER, description="Overrides `after`.")] = 0,
 ) -> StreamingResponse:
     """Server-sent events named `report`. An event's id is the report's number, and its data a Report."""
@@ -151,8 +113,7 @@ def stream_reports(
         backend.archive.reports(after, query or None, 1)  # which says if it has missed some that have gone
         if after > backend.archive.floor().report and not backend.may_have_lost(after):
             raise HTTPException(409, f"report {after} has not been published: is it from another run?")
-    is_behind = lost and backend.arrears.are_owed(after, query) and any(backend.arrears.owed(after, query, 1))
-    events = _events(backend, after, query.lower() or None, follow, is_behind)
+    events = _events(backend, after, query.lower() or None, follow)
     unbuffered = {"X-Accel-Buffering": "no"}  # or nginx holds the events until it has 4 KB of them
     return StreamingResponse(events, headers=unbuffered, media_type="text/event-stream")
 
@@ -177,16 +138,12 @@ def get_matches(backend: Served, report: Numbered) -> Matches:
 def get_rows(
     backend: Served,
     role: Annotated[Role, ANY_TOKEN],
-    number: Number,
+    report: Numbered,
     scope: ScopeOfRows = "window",
     offset: Annotated[int, Query(ge=0, le=LARGEST_NUMBER)] = 0,
     limit: Annotated[int, Query(ge=1, le=LARGEST_PAGE_ROWS)] = 1_000,
-    lost: Lost = True,
 ) -> Response:
-    """The rows of a report never change, and nor does their order.
-
-    After a wipe the first page may be a stand-in's: ask for the others by the number in its `report`."""
-    report = _with_rows(backend, number, lost and not offset, scope)
+    """The rows of a report never change, and nor does their order."""
 
     def prepare() -> tuple[Rows, pa.Table]:
         table = backend.results.table(report.report, scope)
@@ -210,12 +167,10 @@ def get_rows(
 def download_rows(
     backend: Served,
     role: Annotated[Role, ANY_TOKEN],
-    number: Number,
+    report: Numbered,
     format: Format = "csv",
     scope: ScopeOfRows = "window",
-    lost: Lost = True,
 ) -> Response:
-    report = _with_rows(backend, number, lost, scope)
     results, writer = backend.results, WRITERS[format]
     described = results.describe(report)
     status = status_of(described, scope)
@@ -231,38 +186,11 @@ def _listed(backend: Backend, reports: list[store.Report]) -> Response:
     return Response(f"[{','.join(map(backend.results.as_json, reports))}]", media_type="application/json")
 
 
-class _HeldPage(Response):
-    """An empty page would pass for the end. While it waits, it has neither a thread nor a viewer's turn."""
-
-    def __init__(self, as_of_now: Callable[[], Response], is_unfinished: Callable[[Response], bool]) -> None:
-        super().__init__()
-        self._as_of_now, self._is_unfinished = as_of_now, is_unfinished
-
-    async def __call__(self, scope: Connection, receive: Receive, send: Send) -> None:
-        until_s, request = time.monotonic() + HELD_S, Request(scope, receive)
-        while self._is_unfinished(page := await run_in_threadpool(self._as_of_now)):
-            if time.monotonic() >= until_s or await request.is_disconnected():
-                if page.body == b"[]":
-                    page = problem(503, "reports that a wipe took are being made again", {"Retry-After": "1"})
-                break
-            await asyncio.sleep(LOOK_AGAIN_S)
-        await page(scope, receive, send)
-
-
-async def _events(
-    backend: Backend, after: int, query: str | None, follow: bool, is_behind: bool
-) -> AsyncIterator[str]:
-    """A client that `is_behind` lacks reports that a wipe took."""
+async def _events(backend: Backend, after: int, query: str | None, follow: bool) -> AsyncIterator[str]:
     yield "retry: 1000\n\n"
     spoke_s = time.monotonic()
-    while (head := backend.tally.last_report) > after or follow or is_behind:
-        if is_behind:
-            try:
-                events, after, is_behind = await run_in_threadpool(_next_stand_ins, backend, after, query)
-            except Removed:
-                return
-            await asyncio.sleep(0 if events else FOLLOW_EVERY_S)
-        elif fresh := backend.tally.following(after, STREAMED_AT_ONCE):
+    while (head := backend.tally.last_report) > after or follow:
+        if fresh := backend.tally.following(after, STREAMED_AT_ONCE):
             events = "".join(_event(backend, r) for r in fresh if query in (None, r.query.lower()))
             after = fresh[-1].report
         elif head > after:
@@ -277,12 +205,6 @@ async def _events(
         if events or time.monotonic() - spoke_s > KEEP_ALIVE_S:
             yield events or ": still here\n\n"
             spoke_s = time.monotonic()
-
-
-def _next_stand_ins(backend: Backend, after: int, query: str | None) -> tuple[str, int, bool]:
-    page, is_awaited = backend.arrears.owed(after, query or "", STREAMED_AT_ONCE)
-    events = "".join(_event(backend, report) for report in page)
-    return events, page[-1].report if page else after, bool(page) or is_awaited
 
 
 def _next_events(backend: Backend, after: int, query: str | None) -> tuple[str, int | None]:
