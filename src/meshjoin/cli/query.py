@@ -262,7 +262,7 @@ def _is_outdated(mesh: Client, report: Report) -> bool:
 
 
 def _was_stored(mesh: Client, number: int) -> bool:
-    """The number that a watch starts after may be of another query, or a stand-in's."""
+    """The number that a watch starts after may be of another query."""
     from meshjoin.serve.client import patiently
 
     try:

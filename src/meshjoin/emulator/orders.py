@@ -8,7 +8,7 @@ The copy holds nothing that the mesh has told: the base must fetch that again.
 from collections.abc import Sequence
 from typing import Any, Literal, NamedTuple
 
-from meshjoin.store.tables import CatalogCopy, QueryRecord, Row, Wipe
+from meshjoin.store.tables import CatalogCopy, QueryRecord, Row
 
 NEVER_WIPED = CatalogCopy(wiped_ms=-1)  # as news, it takes back all that was noted of wipes
 
@@ -69,20 +69,13 @@ class Confirmed:
             self.wipe = CatalogCopy().wipe
         if news.wiped_ms > self.wipe.ended_ms:
             self.wipe = self.wipe._replace(ended_ms=news.wiped_ms, outliving=set(news.outliving))
-        if news.numberings:
-            self.wipe = self.wipe._replace(lost=news.lost, numberings=news.numberings, unasked=news.unasked)
         self.wipe.reported_ms.update(news.reported_ms)
-        self.wipe.unsettled_ms.update(news.unsettled_ms)
         self._queries |= {row[0]: row for row in news.queries}
         self._tables |= {row[0]: row for row in news.tables}
         self._questions |= {row[0]: row for row in news.questions}
 
-    def note_loss(self, wipe: Wipe) -> None:
-        """See `wipes`."""
-        self.add(CatalogCopy().with_wipe(wipe))
-
     def note_wipes_end(self, now_ms: int) -> None:
-        """A query that has been dropped owes nothing more, unless a reader asks."""
+        """A query that has been dropped owes nothing more."""
         self.add(
             CatalogCopy(wiped_ms=now_ms, outliving=[record.id for record in self.records if record.paused])
         )
@@ -98,7 +91,7 @@ class Confirmed:
             changed = [row for row in stored.queries if row != self._queries.get(row[0])]
             questions = [row for row in stored.questions if row != self._questions.get(row[0])]
             news = stored._replace(queries=changed, questions=questions)
-            self.add(news._replace(reported_ms=(), unsettled_ms=(), lost="", numberings=(), unasked=()))
+            self.add(news._replace(reported_ms=()))
 
     def lacking_in(self, stored: CatalogCopy) -> CatalogCopy | None:
         if stored.version >= self.version and not self.wipe.is_later_than(stored.wipe):

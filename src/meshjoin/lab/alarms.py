@@ -25,8 +25,6 @@ from meshjoin.deployment import BASE
 from meshjoin.emulator.virtual import Simulation
 from meshjoin.scenario.model import Scenario
 from meshjoin.store.store import Report, StoreError
-from meshjoin.store.tables import wipe_of
-from meshjoin.store.wiped import stand_ins, unpacked
 
 MOST_RULES = 3
 SURE_LAPSES = 4.2  # so many times the shortest are always noticed, with room for rounding to seconds
@@ -72,13 +70,8 @@ class AlarmTrial:
         with archive.visit():
             events = archive.read(lambda db: records.events(db, 0, EVERYTHING))
             rules = archive.read(records.rules)
-            remade = archive.read(lambda db: stand_ins(db, "true"))  # with no reader, only for rules to judge
-            lost = unpacked(archive.read(lambda db: [wipe_of(db)])[0].lost).tolist()
             for name, rule, from_ms in rules:
-                lost_ms = {start_ms for _, query_id, start_ms in lost if (name, query_id) in self._sources}
-                lead_ins = (each for each in remade if each.query == name)
-                reports = [*lead_ins, *archive.reports(self._set_after[name], name, EVERYTHING)]
-                reports.sort(key=lambda report: report.reported_at)
+                reports = archive.reports(self._set_after[name], name, EVERYTHING)
                 seen = (
                     (each, _places(archive, each, rule)) for each in reports if each.window_end >= from_ms
                 )
@@ -87,7 +80,7 @@ class AlarmTrial:
                 skipping = partial(self._skipping, read if name in self._adding else set())
                 problems += (
                     f"alarms: {name}: {each}"
-                    for each in check(rule, seen, own, partial(self._lapsed, read), lost_ms, skipping)
+                    for each in check(rule, seen, own, partial(self._lapsed, read), skipping)
                 )
         return problems + ["alarms: a rule was lost"] * (len(rules) < len(self._set_after))
 
@@ -148,11 +141,9 @@ def check(
     reports: Iterable[tuple[Report, set[Place]]],
     events: Sequence[Event],
     lapsed_in: Callable[[Report], tuple[set[int], set[int]]],
-    lost_ms: set[int],
     skipping_in: Callable[[Report], set[int]],
 ) -> Iterator[str]:
-    """Each report comes with the places of all its window's rows. A wipe took the windows that start at
-    `lost_ms`, and no run reaches across one that has not been made again."""
+    """Each report comes with the places of all its window's rows."""
     by_end: dict[int, _Window] = {}
     in_alarm, caused = set[Place](), defaultdict[tuple[int | None, str], list[Place]](list)
     for event in events:
@@ -185,10 +176,8 @@ def check(
             if place in in_alarm:
                 windows[at].told.add(place)
                 by_end[since_ms[report.report, place]].begun.add(place)
-            known = [[*_until_lost(side, lost_ms)] for side in (windows[at::-1], windows[at:])]
-            del known[1][0]
-            run = [each for side in known for each in takewhile(lambda w: not w.is_quiet(place), side)]  # noqa: B023
-            in_a_row = sum(len([*takewhile(lambda w: place in w.places, side)]) for side in known)  # noqa: B023
+            run = [each for side in sides for each in takewhile(lambda w: not w.is_quiet(place), side)]  # noqa: B023
+            in_a_row = sum(len([*takewhile(lambda w: place in w.places, side)]) for side in sides)  # noqa: B023
             if place in in_alarm and (not is_news or sum(place in w.places for w in run) < rule.raise_after):
                 wrong[place] = "was raised by too few matches"
             spell = (each for side in sides for each in _until_cleared(rule, side, place))
@@ -209,7 +198,7 @@ def check(
         ):
             over = (place for place in in_alarm if all(w.is_quiet(place) for w in last))
             wrong |= {p: "was not cleared" for p in over if not any(_is_put_off(windows, w, p) for w in last)}
-        if len([*_until_lost(windows[-rule.raise_after :], lost_ms)]) == rule.raise_after:
+        if len(windows) >= rule.raise_after:
             matching = set.intersection(*(each.places for each in windows[-rule.raise_after :]))
             wrong |= dict.fromkeys(matching - in_alarm, "matches, and is not in alarm")
         yield from (f"at report {report.report}, the place {place} {what}" for place, what in wrong.items())
@@ -228,15 +217,6 @@ def _is_put_off(windows: Sequence[_Window], window: _Window, place: Place) -> bo
     return bool(
         window.skipping.intersection(*({*w.skipping, *w.report.missing, *w.report.no_reading} for w in since))
     )
-
-
-def _until_lost(windows: Sequence[_Window], lost_ms: set[int]) -> Iterator[_Window]:
-    yield windows[0]
-    for pair in pairwise(windows):
-        first_ms, last_ms = sorted(each.report.window_start for each in pair)
-        if any(first_ms < start_ms < last_ms for start_ms in lost_ms):
-            return
-        yield pair[1]
 
 
 def _until_cleared(rule: Rule, windows: Sequence[_Window], place: Place) -> Iterator[_Window]:

@@ -26,7 +26,6 @@ from meshjoin.query.windowing import Windowing
 from meshjoin.scenario.model import Origin
 from meshjoin.serve import schemas
 from meshjoin.serve.access import Access, Role
-from meshjoin.serve.arrears import Arrears
 from meshjoin.serve.audit import HAS_ENDED, NOT_AUDITED, asked
 from meshjoin.serve.host import Host
 from meshjoin.serve.kept import Newest
@@ -122,7 +121,6 @@ class Backend:
         self.results = Results(self.archive, host.deployment, origin, access.run_id)
         self.results.present = lambda: host.deployment
         self.tally = Tally(self.archive)
-        self.arrears = Arrears(self.archive, lambda lack: ask("lack", lack).result(), self.has_ended)
         self._statuses, self._plans = Recent(STATUS_KEPT_S), Recent(PLAN_KEPT_S, PLAN_REST)
         self._queries, self._matches = Recent(STATUS_KEPT_S), Recent(STATUS_KEPT_S)
         self.open_alarms = Newest()

@@ -15,7 +15,6 @@ from meshjoin.deployment import Deployment
 from meshjoin.scenario.model import Origin
 from meshjoin.serve.access import Access, take_port
 from meshjoin.serve.app import build_app
-from meshjoin.serve.arrears import Arrears
 from meshjoin.serve.audit import Auditor
 from meshjoin.serve.backend import FOLLOW_EVERY_S, STATUS_KEPT_S, Backend, Recent
 from meshjoin.serve.bases import Bases, SharedCursor, once_active
@@ -62,8 +61,7 @@ def serve(
     backend = Backend(host, access, origin)
     backend.note_change()
     shared = SharedCursor(host, backend.archive, bases) if bases or is_deployment else None
-    arrears = Arrears(backend.archive, host.call, backend.has_ended)
-    publisher = Publisher(broker, backend.results, run_folder, shared, arrears) if broker else None
+    publisher = Publisher(broker, backend.results, run_folder, shared) if broker else None
 
     def share(line: str) -> None:
         host.call(lambda base, now_ms: base.store.add_audit(now_ms, line))
@@ -95,7 +93,6 @@ def serve(
             "first number": lambda: in_a_thread(first_number),
             "is real": lambda: in_a_thread(is_real),
             "time": lambda: host.now_ms,
-            "lack": lambda lack: in_a_thread(partial(host.call, lack)),
         }
         parts: list[Callable[[threading.Event], None]] = [
             *[partial(supervisor.keep_one, handlers)] * max(processes, 1),
@@ -109,8 +106,6 @@ def serve(
         active: list[Callable[[threading.Event], None]] = [call_out]
         if publisher:
             active.append(publisher.run)
-        if publisher and not shared:  # only a run is ever wiped
-            publisher.ask_for_lost()
         if keep_ms:
             active.append(partial(keep_up, backend, publisher, audit, keep_ms))
 

@@ -28,8 +28,7 @@ def check_naming(
         if strangers := set(report.missing) - missing:
             yield Violation(promise, f"{report.title}: names {listed(strangers)}, not among its sources")
         if newly := missing - named.get(report.window_start, set()):
-            is_timed = first and report.window_start not in version.afresh_ms
-            from_ms, to_ms = _excusable_span(report, is_timed, deployment.settings.deadline_ms, outages)
+            from_ms, to_ms = _excusable_span(report, first, deployment.settings.deadline_ms, outages)
             if innocent := _unexcused(newly, report, from_ms, to_ms, deployment, outages):
                 yield Violation(promise, f"{report.title}: names {listed(innocent)}, reachable and whole")
         if missing:

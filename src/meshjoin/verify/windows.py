@@ -5,8 +5,8 @@ These checks need only the reports. Who may be named is in `naming`, and the row
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterator, Sequence
-from itertools import chain, pairwise
+from collections.abc import Iterator, Sequence
+from itertools import pairwise
 
 from meshjoin.deployment import Settings
 from meshjoin.verify.outages import Outages
@@ -50,23 +50,16 @@ def check_publication(
         yield Violation(Promise.IN_ORDER, f"{query}: has {count} reports, but was not admitted")
 
 
-def check_order(version: Version, apart: Collection[int] = ()) -> Iterator[Violation]:
-    """The reports with the numbers in `apart` are in the folder for those that came afresh."""
-    reports, among_new_ms = version.reports, version.again_starts_ms - version.afresh_ms
-    for report in reports:
-        if report.report in apart:
-            is_allowed = report.window_start in version.afresh_ms
-        else:
-            is_allowed = (
-                report.window_start in version.allowed_starts_ms or report.window_start in among_new_ms
-            )
+def check_order(version: Version) -> Iterator[Violation]:
+    for report in version.reports:
+        is_allowed = any(
+            report.window_start in each for each in (version.allowed_starts_ms, version.again_starts_ms)
+        )
         if not is_allowed or report.window_end != version.question.end_of(report.window_start):
             yield Violation(Promise.IN_ORDER, f"{report.title}: this window is not owed")
         if report.reported_at < report.window_end:
             yield Violation(Promise.IN_ORDER, f"{report.title}: came before the window ended")
-    in_turn = (r for r in reports if r.revision == 0 and r.window_start not in version.afresh_ms)
-    again = (r for r in reports if r.revision == 0 and r.window_start in version.again_starts_ms)
-    for earlier, later in chain(pairwise(in_turn), pairwise(again) if version.afresh_ms else ()):
+    for earlier, later in pairwise(report for report in version.reports if report.revision == 0):
         if later.window_start <= earlier.window_start:
             yield Violation(Promise.IN_ORDER, f"{later.title}: came after {earlier.title}")
 
@@ -95,9 +88,7 @@ def check_deadlines(version: Version, settings: Settings, outages: Outages) -> I
         if start_ms in windows:
             if (first := windows[start_ms][0]).reported_at > due_ms:
                 yield Violation(Promise.ON_TIME, f"{first.title}: {seconds(first.reported_at - due_ms)} late")
-        elif due_ms <= settings.finish_ms or (
-            start_ms < last_reported_ms and start_ms not in version.afresh_ms
-        ):
+        elif due_ms <= settings.finish_ms or start_ms < last_reported_ms:
             yield _never_reported(version, end_ms)
 
 

@@ -4,7 +4,7 @@ This is the store's table of queries, held in memory. It changes only after the 
 so a write that fails leaves both as they were.
 """
 
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from functools import cached_property
@@ -36,7 +36,6 @@ from meshjoin.query.sandbox.process import allowance
 from meshjoin.query.sql.statement import read_windows
 from meshjoin.query.windowing import Windowing
 from meshjoin.store.store import CatalogCopy, QueryRecord, Store, TableVersion
-from meshjoin.store.wiped import went_with_the_wipe
 
 INSTALL_MS = 120_000
 """A query owes no window that starts sooner than this after it was submitted. A changed table applies to
@@ -358,14 +357,6 @@ class Catalog:
     def owes(self, entry: Entry, start_ms: int) -> bool:
         return self._has_window(entry, start_ms) and not self._went_with_the_wipe(entry.record)
 
-    def cut_short(self, query_id: int) -> Iterator[int]:
-        """The starts of the windows that a text would still owe, had it not gone with a wipe."""
-        if self._went_with_the_wipe(self._records[query_id]):
-            start_ms = (entry := self.entry(query_id)).unbroken_from_ms
-            while self._has_window(entry, start_ms):
-                yield start_ms
-                start_ms = entry.start_after(start_ms)
-
     def _has_window(self, entry: Entry, start_ms: int) -> bool:
         dropped_ms, end_ms = entry.record.dropped_ms, entry.query.windows.end_of(start_ms)
         return end_ms <= self._deployment.settings.duration_ms and (
@@ -437,8 +428,7 @@ class Catalog:
         return entry
 
     def _went_with_the_wipe(self, record: QueryRecord) -> bool:
-        """Its last windows are then reported afresh, and it owes no others."""
-        return bool(self.wipe.ended_ms) and went_with_the_wipe(record, self.named(record.name), self.wipe)
+        return self.wipe.took(record, self._records.values())
 
     def _is_over(self, record: QueryRecord) -> bool:
         """It surely owes nothing, so a start need not plan it. A season may leave thousands of those."""

@@ -7,7 +7,6 @@ from meshjoin.base.results.publisher import Publisher
 from meshjoin.base.results.stalls import Stalls
 
 MARGIN_MS = 700
-AFRESH_LEAD_MS = 1_000  # the step of an idle base
 MOST_DUE_TOGETHER = 500  # windows. So many can be answered in the last seconds before their deadline
 WINDOW_MS, STATION_MS = 15, 0.1  # about twice what it takes to judge and answer one, and more by the station
 NAMED_QUERIES = 3
@@ -51,10 +50,6 @@ class Deadlines:
             return due_ms
         each_ms = WINDOW_MS + STATION_MS * len(window.entry.deployment.stations)
         return max(due_ms - round(later * each_ms), self.watching_ms)
-
-    def afresh_due_ms(self, window: Window) -> int:
-        """Of one that a wipe took. It goes before its query's new ones."""
-        return self._alone_due_ms(window) - AFRESH_LEAD_MS
 
     def _alone_due_ms(self, window: Window) -> int:
         allowed_ms, lead_ms = self._allowed_ms, self._publisher.lead_ms(window.entry)

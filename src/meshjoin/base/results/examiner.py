@@ -76,9 +76,6 @@ class Window:
     is_answering: bool = False  # its statement is with the publisher
     is_ageing: bool = False  # the partners of its missing sources may soon overwrite it
     retry_ms: int = 0  # if it is owed a try, when that is due
-    is_lost: bool = False  # in a wipe, and not yet reported afresh. Its `latest` is then a stand-in
-    stand_in: int = 0  # the number of the one that it was opened for
-    is_lead_in: bool = False  # it was final, but its matches may have yet to count towards an alarm
     heavy_ms: int = -1  # until when many sources were away, whose past it leaves to the backlog
     names: bytes | None = None  # while it rests: those of `latest`, which then lacks them
     _spared_partners: bool = False

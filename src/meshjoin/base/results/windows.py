@@ -25,9 +25,8 @@ from meshjoin.base.results.examiner import Examiner, Standing, Window
 from meshjoin.base.results.first_reports import FirstReports
 from meshjoin.base.results.forerun import Forerun
 from meshjoin.base.results.incomplete import Incomplete
-from meshjoin.base.results.publisher import Publisher, Retold, Statement
+from meshjoin.base.results.publisher import Publisher, Statement
 from meshjoin.base.results.reload import Reload
-from meshjoin.base.results.retelling import Retelling
 from meshjoin.base.results.revisions import Revisions
 from meshjoin.base.results.shelf import Shelf
 from meshjoin.base.turn import Turn
@@ -38,7 +37,6 @@ from meshjoin.planner.placement import keyed_blocks
 from meshjoin.planner.workload import Workload
 from meshjoin.query.model import TS_LIMIT_MS
 from meshjoin.store.store import Report, Store, StoreError
-from meshjoin.store.wiped import open_stand_ins
 
 HORIZON_MS = 24 * 3_600_000
 """An incomplete window stays in memory for as long as a running source's log can hold it, and for at least
@@ -78,8 +76,7 @@ class Windows:
         recent_ms = min(now_ms, store.last_reported_ms()) - KEPT_MS
         since_ms = min(recent_ms - longest_ms, self._shelf.held_from_ms)
         self._looked_back_ms: int | None = since_ms  # until it has noted which old windows it holds
-        reports = [] if reloads else store.open_reports(since_ms) + store.read(open_stand_ins)
-        self.retelling = Retelling(store, catalog, allowed_ms)
+        reports = [] if reloads else store.open_reports(since_ms)
         self._turn = turn = turn or Turn()
         self._heirs: list[Entry] = []  # to which the dossier has handed on all that there is
         self._answering: dict[Statement, Window] = {}
@@ -102,13 +99,10 @@ class Windows:
             self.dossier,
             self.examiner,
             incomplete,
-            self.retelling,
             turn,
             self._has_read,
         )
-        self._revisions = Revisions(
-            self._deployment, self.dossier, self.examiner, incomplete, self.retelling, turn
-        )
+        self._revisions = Revisions(self._deployment, self.dossier, self.examiner, incomplete, turn)
         self._forerun = Forerun(catalog, self.examiner)
 
     @property
@@ -121,13 +115,11 @@ class Windows:
 
     @property
     def incomplete_windows(self) -> int:
-        return sum(not window.is_lost for window in self._incomplete.open)
+        return len(self._incomplete.open)
 
     @property
     def has_backlog(self) -> bool:
-        return bool(
-            self._incomplete.open or self._shelf.spans or self._forerun.has_work or self.retelling.has_work
-        )
+        return bool(self._incomplete.open or self._shelf.spans or self._forerun.has_work)
 
     @property
     def is_reloading(self) -> bool:
@@ -184,7 +176,6 @@ class Windows:
     def open_ended(self, now_ms: int, end_ms: int, standing: Standing) -> None:
         """Opens those that ended by `end_ms`, shelves those past the horizon, and reopens shelved ones."""
         self._catalog.retire(now_ms)
-        self.retelling.note_drops()
         self._first.open_ended(end_ms)
         self._note_ageing(now_ms)
         self._change_shelf(now_ms, standing)
@@ -284,7 +275,6 @@ class Windows:
             w
             for w in self._incomplete.open
             if w.end_ms <= (now_ms - KEPT_MS if w in orphans else oldest_ms[w.entry]) and not w.is_answering
-            if w.latest or not w.is_lost
         ]
         self._age(window for window in old if window in orphans)  # on the shelf none would
         stuck = []
@@ -312,7 +302,6 @@ class Windows:
     def _reopen(self, from_ms: int, until_ms: int) -> None:
         held = {window.latest.report for window in self._incomplete.open if window.latest}
         reports = self._store.open_reports_starting(from_ms, until_ms)
-        reports += (r for r in self._store.read(open_stand_ins) if from_ms <= r.window_start < until_ms)
         windows = dict.fromkeys(self._window_of(report) for report in reports if report.report not in held)
         if ends_ms := [window.end_ms for window in windows if not window.entry.is_long]:
             self.dossier.recall(from_ms - KEPT_MS, max(ends_ms) + KEPT_MS)
@@ -322,33 +311,11 @@ class Windows:
         self._reopened = set(windows)
 
     def _window_of(self, report: Report) -> Window:
-        entry, is_lost = self._catalog.entry(report.query_id), self._is_stand_in(report)
-        return Window(entry, report.window_start, report.window_end, report, is_lost=is_lost)
-
-    def _is_stand_in(self, report: Report | None) -> bool:
-        return report is not None and report.report < self._catalog.wipe.next_number
-
-    def _open_lost(self, now_ms: int) -> None:
-        if self.retelling.has_work and (windows := dict.fromkeys(self.retelling.open_more(now_ms))):
-            self._incomplete.add(windows)
-            self._incomplete.unrevised |= windows
-            self.dossier.forget_before(self._floor_ms(now_ms, self._incomplete.open))
-            self.keep_panes()
+        return Window(self._catalog.entry(report.query_id), report.window_start, report.window_end, report)
 
     def settle(self, now_ms: int, standing: Standing) -> Lacking:
         """Publishes the first reports that are ready or due. Returns what the others lack."""
         return self._first.settle(now_ms, standing, lambda ready: self._publish(now_ms, ready, standing))
-
-    def overdue_afresh(self, now_ms: int) -> list[Window]:
-        return list(self.retelling.overdue(now_ms, self.deadlines.afresh_due_ms))
-
-    def report_as_they_are(self, now_ms: int, windows: list[Window], standing: Standing) -> None:
-        def judged() -> Iterator[Window]:
-            for window in self._turn.share_of(windows):
-                self._incomplete.judge(window, standing)
-                yield window
-
-        self._publish(now_ms, judged(), standing)
 
     def use_reserve(self, now_ms: int, standing: Standing) -> None:
         """Revises a window that was reported early, when a base with no standby would have reported it."""
@@ -356,7 +323,6 @@ class Windows:
 
     def catch_up(self, now_ms: int, standing: Standing) -> Needs:
         """Revises the incomplete windows that have all they can get for now. Returns what they still lack."""
-        self._open_lost(now_ms)
         self._revisions.note_news(now_ms, standing)
         if self._revisions.unjudged and not self._first.is_behind:
             self._revisions.take_up_blanks(standing)
@@ -371,7 +337,7 @@ class Windows:
     def revise(self, now_ms: int, standing: Standing) -> None:
         """Only so many at a time, because the loop also serves the radio and the deadlines."""
         answering = Counter(each.entry for each in self._answering if not each.is_next)
-        ready = self._revisions.ready(now_ms, standing, answering, self.deadlines.ready_ms)
+        ready = self._revisions.ready(now_ms, standing, answering)
         self._publish(now_ms, ready, standing)
 
     def _backlog(self, standing: Standing) -> Needs:
@@ -393,7 +359,6 @@ class Windows:
             if window in self._first.live.get(window.entry, ()):
                 self._first.live[window.entry].remove(window)
             window.latest, window.held_since_ms, window.is_answering = report or window.latest, NEVER, False
-            window.is_lost = self._is_stand_in(window.latest)
             is_open = window.is_owed_a_try or (bool(window.latest) and not statement.final)
             if window.is_owed_a_try:
                 self._revisions.note_failure(now_ms, window)
@@ -425,9 +390,7 @@ class Windows:
     ) -> None:
         """Does nothing if the store cannot be written."""
         idle = self._with_few_failed(window for window in windows if not window.is_answering)
-        if statements := {
-            _as_told(each, w): w for w in idle if (each := self._statement(w, standing, is_last_word))
-        }:
+        if statements := {each: w for w in idle if (each := self._statement(w, standing, is_last_word))}:
             with suppress(StoreError):
                 self._submit(now_ms, list(statements))
                 self._answering |= statements
@@ -440,8 +403,7 @@ class Windows:
         if not window.is_judged:
             return self._first.blanks.statement(window)
         statement = self.examiner.statement(window, standing, is_last_word)
-        is_first = not (window.latest or window.is_lost)
-        if statement and is_first and window.end_ms < self.deadlines.hurried_before_ms:
+        if statement and not window.latest and window.end_ms < self.deadlines.hurried_before_ms:
             return self._first.blanks.note(window, statement, standing)
         return statement
 
@@ -485,11 +447,3 @@ class Windows:
         for window in windows:
             if window.entry.is_long == of_long and window not in self._reopened:
                 yield window.entry, window.start_ms
-
-
-def _as_told(statement: Statement, window: Window) -> Statement:
-    """A stand-in has no revisions, since only some readers have it. Its window begins again, for all."""
-    if not window.is_lost:
-        return statement
-    retold = Retold(replaces=window.latest) if window.latest else Retold(window.stand_in)
-    return replace(statement, previous=None, retold=retold._replace(is_lead_in=window.is_lead_in))

@@ -138,7 +138,7 @@ export async function* reportsAfter(number) {
     const alarm = setTimeout(() => silence.abort(), SILENT_STREAM_MS);
     return promise.finally(() => clearTimeout(alarm));
   };
-  const path = `/stream?after=${number}&lost=false&follow=false`;
+  const path = `/stream?after=${number}&follow=false`;
   const response = await unlessSilent(request("GET", path, { signal: silence.signal }));
   const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
   for (let unread = ""; ; ) {

@@ -68,7 +68,7 @@ async function fetchWindow() {
   const isSame = (other) => other?.number === number && other?.offset === offset;
   if (!number || isSame(state.opened)) return;
   const [page, revisions, { nodes }] = await Promise.all(
-    [`rows?offset=${offset}&limit=${PAGE_ROWS}&lost=false`, "revisions", "matches"].map((part) =>
+    [`rows?offset=${offset}&limit=${PAGE_ROWS}`, "revisions", "matches"].map((part) =>
       get(`/reports/${number}/${part}`, AbortSignal.timeout(WINDOW_MS)),
     ),
   );

@@ -26,7 +26,6 @@ from meshjoin.serve.exports.model import TIME, CannotExport, Layout, Series, des
 from meshjoin.serve.exports.texts import as_type, common_type, fits_a_double, is_number, terms_of
 from meshjoin.serve.results import Results
 from meshjoin.store.tables import QueryRecord, Report
-from meshjoin.store.wiped import stand_ins
 
 PAGE_WINDOWS = 2_000
 TABLE_ROWS = 20_000
@@ -62,7 +61,7 @@ class ResultsExport:
         by_text = {sql: read_windows(sql, settings.start_unix_ms) for sql in {each.sql for each in records}}
         self._windows = {record.id: by_text[record.sql] for record in records}
         self._terms = terms_of(records, self._windows, settings, end_ms)
-        self._stand_ins = results.archive.read(lambda db: stand_ins(db, "true ORDER BY report"))
+        self._stand_ins = results.archive.stand_ins()
         self._ids = [id_ for id_ in self._windows if any(self._reports(id_, 1))] or [records[-1].id]
         self._schemas = {id_: self._own_schema(id_) for id_ in self._ids}
         self._stations: dict[int, pa.Table] = {}  # by the version of the fleet
@@ -164,7 +163,7 @@ class ResultsExport:
                     yield _Window(starts_ms[0], windows.end_of(starts_ms[1]), status)
 
     def _reports(self, query_id: int, at_once: int = PAGE_WINDOWS) -> Iterator[Report]:
-        """The last word on each window, as it was when the export began. It may be a stand-in."""
+        """The last word on each window, as it was when the export began. It may be an old stand-in."""
         first_ms, last_ms = _starts_ms(self._windows[query_id], *self._span) or (0, -1)
         remade = (
             r for r in self._stand_ins if r.query_id == query_id and first_ms <= r.window_start <= last_ms

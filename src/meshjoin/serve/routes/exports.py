@@ -18,7 +18,6 @@ from meshjoin.serve.moments import TIMES, moment_ms
 from meshjoin.serve.processes.line import HungUp
 from meshjoin.serve.routes.needs import ANY_TOKEN, Served, problems
 from meshjoin.serve.routes.reports import LARGEST_NUMBER, REMOVED
-from meshjoin.serve.schemas import FETCHING
 from meshjoin.serve.turns import Download
 
 ASKING_THE_TIME_S = 5.0  # an export goes on even if the base's process is frozen
@@ -119,14 +118,8 @@ def export_results(
         list[str], Query(default_factory=list, description="For `pi-xml`: the columns that name a location.")
     ],
 ) -> Response:
-    """Each window that ends after the span's start and by its end, as its latest report has it.
-
-    With the header `Meshjoin-Fetching`, a wipe took some of them, and they are being made again."""
+    """Each window that ends after the span's start and by its end, as its latest report has it."""
     records = [r for r in backend.archive.queries() if r.admitted and r.name.lower() == name.lower()]
     if not records:
         raise HTTPException(404, f"no query called {name} has run")
-    is_fetching = backend.arrears.ask_for_span(name, *span_ms)
-    response = send(ResultsExport(backend.results, records, *span_ms), place)
-    if is_fetching:
-        response.headers[FETCHING] = "true"
-    return response
+    return send(ResultsExport(backend.results, records, *span_ms), place)

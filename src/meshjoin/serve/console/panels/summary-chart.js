@@ -36,7 +36,7 @@ export async function followSummary() {
   const load = async (window) => {
     const { report, total_rows } = window;
     const placeOf = (row) => keys.map(({ at, kind }) => [row[at], kind === "node" && formerName(row[at], window)]);
-    const { rows } = total_rows ? await get(`/reports/${report}/rows?limit=${PAGE_ROWS}&lost=false`) : { rows: [] };
+    const { rows } = total_rows ? await get(`/reports/${report}/rows?limit=${PAGE_ROWS}`) : { rows: [] };
     pages.set(report, Map.groupBy(rows, (row) => JSON.stringify(placeOf(row))));
   };
   const lacking = windows.filter(({ report }) => !pages.has(report));
