@@ -51,6 +51,7 @@ class Results:
                 "id": f"{self.run_id}-{report.report}",
                 "version": self._version(report.query_id),
                 "status": report.status,
+                "stand_in": self.archive.is_stand_in(report),
                 "kind": "summary" if report.is_summary else "listing",
                 "provisional_rows": report.provisional_rows or 0,
                 "missing": [

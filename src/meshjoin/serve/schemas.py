@@ -187,6 +187,7 @@ class Report(BaseModel):
     follows_in_query: int = Field(
         description="The same among the reports of this name, for a filtered stream."
     )
+    stand_in: bool = Field(False, description="An earlier release made it again after a wipe.")
     query: str
     query_id: int = Field(
         description="Changes when it is replaced, resumed or given a new table. Never used again."

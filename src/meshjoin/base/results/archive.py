@@ -267,6 +267,9 @@ class Archive:
     def report(self, number: int) -> Report | None:
         return next(iter(self._reports("report = ?", [number]) or self.stand_ins(number)), None)
 
+    def is_stand_in(self, report: Report) -> bool:
+        return not report.follows and bool(self.stand_ins(report.report))
+
     def stand_ins(self, number: int = 0) -> list[Report]:
         """All that an earlier release has left, or the one with that number."""
         return self._read(lambda db: stand_ins(db, "report = ?", number) if number else stand_ins(db))
@@ -331,7 +334,7 @@ class Archive:
     @_unless_removed
     def revisions(self, report: Report) -> list[Report]:
         """Every report on the same window. What one index does not prove whole is looked for by the other."""
-        if not report.follows and self.stand_ins(report.report):
+        if self.is_stand_in(report):
             return [report]
         window = report.query_id, report.window_start
         found = self._reports("query_id = ? AND window_start = ? ORDER BY revision", window)
