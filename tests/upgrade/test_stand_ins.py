@@ -1,4 +1,4 @@
-"""A finished run of cdc81c1, whose wiped base made stand-ins for a reader and reported open windows afresh."""
+"""A run of cdc81c1, whose wiped base made stand-ins for a reader and reported open windows afresh."""
 
 import pyarrow.parquet as pq
 
