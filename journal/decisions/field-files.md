@@ -1,5 +1,7 @@
 # Reading field files as they were saved
 
+**In part replaced** by [an import obeys a description](import-descriptions.md): how columns, titles and the order of lines are understood.
+
 **The problem.** An independent check imported what hydrologists really have. None of seven loggers' and agencies' exports went in, nor did a
 file with semicolons. What did go in was damaged: -99.9 was rain, a Suspect 77.4 mm was a good one, Chicago's times were UTC and lost an hour in autumn,
 five tips came to 0.6 mm, and one line from an unset clock made a scenario of 26 years.

@@ -2,7 +2,7 @@
 
 Every option that may lose or change something is off, and the import stops at the first line that would
 need it, and names it. What each gains is therefore the import of such a file. See
-journal/decisions/import.md.
+journal/decisions/import.md and journal/decisions/import-descriptions.md.
 """
 
 import re
