@@ -53,7 +53,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [beside-the-loop](decisions/beside-the-loop.md) | a slow query must stop neither the radio nor another query |
 | [changed-table](decisions/changed-table.md) | from which window a changed table applies |
 | [past](decisions/past.md) | questions about the past, beside the live windows |
-| [import](decisions/import.md), [field-files](decisions/field-files.md), [calendar](decisions/calendar.md) | field data that does not fit a node; files as they were saved; giving `ts` a date |
+| [import](decisions/import.md), [field-files](decisions/field-files.md), [import-descriptions](decisions/import-descriptions.md), [calendar](decisions/calendar.md) | field data that does not fit a node; files as they were saved; stating how a file is read; giving `ts` a date |
 | [water-days](decisions/water-days.md), [week-totals](decisions/week-totals.md), [exports](decisions/exports.md) | windows on a local clock; totals that outlast the logs; files of any span |
 
 | the service and its store | |
