@@ -18,6 +18,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 |---|---|
 | [path-join](decisions/path-join.md) | one join operator, on the collection path |
 | [due-joins](decisions/due-joins.md) | joins that outlast a round, and series that outlast a lost one |
+| [sampled-radio](decisions/sampled-radio.md) | a radio that collides and pays to listen |
 | [node-states](decisions/node-states.md) | one table for the states of a round at a node |
 | [tree-search](decisions/tree-search.md) | choosing the tree |
 | [dissemination](decisions/dissemination.md) | the query plan in every node's flash |
@@ -47,11 +48,12 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [gaps](decisions/gaps.md) | what a summary leaves out of a source that rebooted or is cut off |
 | [fidelity](decisions/fidelity.md) | checking that sqlglot has read a query as DuckDB does |
 | [pushdown](decisions/pushdown.md) | any SELECT: proving which readings can stay at home |
+| [ties](decisions/ties.md) | breaking ties, in place of proving that there are none |
 | [sandbox](decisions/sandbox.md), [answers](decisions/answers.md) | DuckDB at the base: its limits, its speed, and which rows are in doubt |
 | [beside-the-loop](decisions/beside-the-loop.md) | a slow query must stop neither the radio nor another query |
 | [changed-table](decisions/changed-table.md) | from which window a changed table applies |
 | [past](decisions/past.md) | questions about the past, beside the live windows |
-| [import](decisions/import.md), [field-files](decisions/field-files.md), [calendar](decisions/calendar.md) | field data that does not fit a node; files as they were saved; giving `ts` a date |
+| [import](decisions/import.md), [field-files](decisions/field-files.md), [import-descriptions](decisions/import-descriptions.md), [calendar](decisions/calendar.md) | field data that does not fit a node; files as they were saved; stating how a file is read; giving `ts` a date |
 | [water-days](decisions/water-days.md), [week-totals](decisions/week-totals.md), [exports](decisions/exports.md) | windows on a local clock; totals that outlast the logs; files of any span |
 
 | the service and its store | |
