@@ -70,7 +70,7 @@ def test_an_answer_has_the_newest_rounds_that_fit_and_the_next_goes_on_from_ther
     source = mixture.number_of[2]
     while fact := sensor.digests.answer(mixture, source, (300_000, until_ms), 900_000, 400):
         assert len(fact.data) <= 400 and fact.start_ms < fact.end_ms == until_ms
-        found |= {end_ms: sections for end_ms, _, sections in opened(fact, mixture)[0]}
+        found |= {end_ms: sections for end_ms, _, sections in opened(fact, mixture)}
         until_ms = fact.start_ms
     ends_ms = range(330_000, 900_001, 30_000)
     assert found == {ms: sensor.digests.due(mixture, source, ms, 900_000)[0] for ms in ends_ms}

@@ -13,23 +13,10 @@ from typing import NamedTuple
 from meshjoin.digest import Digest, Row
 from meshjoin.net.pools import Pool
 from meshjoin.node.fragments import Fragments
-from meshjoin.node.lapses import last_skip, nulls_read
 from meshjoin.node.log import Log
 from meshjoin.wire.band import NOTHING
 from meshjoin.wire.bits import BitReader, BitWriter, Malformed
 from meshjoin.wire.digest_code import MOST_ROWS, Due, Known, read_digests, write_digests
-from meshjoin.wire.lapses import (
-    LAPSE_BYTES,
-    SKIP,
-    Lapses,
-    lapses_in,
-    longest,
-    read_lapses,
-    shortest_lapse_ms,
-    telling,
-    united,
-    write_lapses,
-)
 from meshjoin.wire.messages import Bounded, Digested
 from meshjoin.wire.model import Readings
 from meshjoin.wire.sections import HOLES, SLICES, SPOILT, Section, Sections, digest_bytes
@@ -48,13 +35,10 @@ class Own(NamedTuple):
 
     parts: tuple[Digest, Digest, Digest]  # on the left, on the right, and the holes
     has_readings: bool
-    lapses: Lapses  # the longest, and those that may go on beyond the span
 
     @property
     def size_bytes(self) -> int:
-        return (
-            4 + LAPSE_BYTES * len(self.lapses) + sum(digest_bytes(part) for part in set(self.parts) if part)
-        )
+        return 4 + sum(digest_bytes(part) for part in set(self.parts) if part)
 
 
 class Digests:
@@ -68,13 +52,9 @@ class Digests:
         self._pool.give_back(self._size_bytes)
         self._slabs, self._size_bytes = {}, 0
 
-    def due(
-        self, plan: Fragments, source: int, end_ms: int, now_ms: int
-    ) -> tuple[Sections, set[int], Lapses]:
-        """In that round. With the starts of the windows in which it is sure to have taken no reading, and the
-        longest lapse in each of the others."""
+    def due(self, plan: Fragments, source: int, end_ms: int, now_ms: int) -> tuple[Sections, set[int]]:
+        """In that round. With the starts of the windows in which it is sure to have taken no reading."""
         sections: Sections = {}
-        lapses: Lapses = ()
         idle = set()
         for number, start_ms in plan.rolling_windows(end_ms):
             if plan.sides(number, source):
@@ -83,9 +63,7 @@ class Digests:
                 sections |= {(number, start_ms, at): {source: part} for at, part in parts if part}
                 if not (own.has_readings or any(own.parts)):
                     idle.add(start_ms)
-                else:
-                    lapses += own.lapses
-        return sections, idle, lapses
+        return sections, idle
 
     def answer(
         self, plan: Fragments, source: int, span: tuple[int, int], now_ms: int, room_bytes: int
@@ -97,21 +75,16 @@ class Digests:
         out, layout, round_ms = BitWriter(), _Alone(plan, source), plan.round_ms
         from_ms = until_ms = min(span[1] + -span[1] % round_ms, now_ms - now_ms % round_ms)
         earliest_ms = max(span[0], until_ms - LONGEST_ANSWER_ROUNDS * round_ms)
-        lapses: Lapses = ()
         for count, end_ms in enumerate(_due_rounds(plan, earliest_ms, until_ms)):
             if count == MOST_ANSWERED_ROUNDS:
                 break
-            sections, _, more = self.due(plan, source, end_ms, now_ms)
-            lapses_bytes = LAPSE_BYTES * len(more := united(lapses + more))
-            coded = _fitted(sections, layout, end_ms, room_bytes - lapses_bytes * (not count))
-            if count and out.length + coded.length + 8 * lapses_bytes > 4 * room_bytes:
+            coded = _fitted(self.due(plan, source, end_ms, now_ms)[0], layout, end_ms, room_bytes)
+            if count and out.length + coded.length > 4 * room_bytes:
                 break
             out.put(coded.bits, coded.length)
-            from_ms, lapses = end_ms - round_ms, more
+            from_ms = end_ms - round_ms
         else:
             from_ms = earliest_ms - earliest_ms % round_ms
-        if lapses:
-            write_lapses(out, lapses, until_ms)
         return (
             Digested(plan.nodes[source], from_ms, until_ms, plan.checksum, out.to_bytes())
             if out.length
@@ -148,11 +121,7 @@ class Digests:
             plan.forms[number][part].added_up(row for own in pieces for row in own.parts[part])
             for part in range(3)
         )
-        least_ms = shortest_lapse_ms(plan.shape_of(source).period_ms)
-        lapses = longest(united([each for own in pieces for each in own.lapses if each[1] > from_ms]))
-        least_ms = min(least_ms, max(end_ms - from_ms, 2_000))
-        lapses = telling(tuple([e for e in lapses if e[1] - e[0] >= least_ms or e[2] == SKIP]))
-        whole = Own((left, right, _joined_up(holes)), any(own.has_readings for own in pieces), lapses)
+        whole = Own((left, right, _joined_up(holes)), any(own.has_readings for own in pieces))
         return whole, pieces[-1].parts[:HOLES] if slice_ms else ()
 
     def _pieces(
@@ -200,15 +169,7 @@ class Digests:
             (max(first, start_ms), min(last, end_ms), SPOILT if is_spoilt else int(lost))
             for first, last, lost, is_spoilt in found
         }
-        holes = tuple(sorted(rows))
-        least_ms = min(shortest_lapse_ms(plan.shape_of(source).period_ms), end_ms - start_ms)
-        nulls = nulls_read(plan, source, self._log)
-        lapses: Lapses = ()
-        for stretch in stretches:
-            lapses += lapses_in(stretch.readings, stretch.start_ms, stretch.end_ms, least_ms, nulls)
-            lapses += last_skip(plan, source, number, self._log, stretch, now_ms)
-        at_edges = [each for each in lapses if each[0] == start_ms or each[1] == end_ms]
-        return Own((left, right, holes), bool(readings), united([*at_edges, *longest(lapses)]))
+        return Own((left, right, tuple(sorted(rows))), bool(readings))
 
 
 def own_digests_bytes(tuples_bytes: int) -> int:
@@ -216,7 +177,7 @@ def own_digests_bytes(tuples_bytes: int) -> int:
     return 3 * min(256, tuples_bytes // 8)
 
 
-def opened(fact: Digested, plan: Fragments) -> tuple[list[Spoken], Lapses]:
+def opened(fact: Digested, plan: Fragments) -> list[Spoken]:
     """Raises Malformed."""
     start_ms, until_ms, round_ms = fact.start_ms, fact.end_ms, plan.round_ms
     is_long = until_ms - start_ms > (LONGEST_ANSWER_ROUNDS + 1) * round_ms
@@ -228,7 +189,7 @@ def opened(fact: Digested, plan: Fragments) -> tuple[list[Spoken], Lapses]:
         is_whole = bits.flag()
         given = [output for output in plan.rolling_windows(end_ms) if is_whole or bits.flag()]
         rounds.append((end_ms, given, read_digests(bits, layout, Known(end_ms, 0, {}, {}))))
-    return rounds, read_lapses(bits, until_ms) if bits.bits else ()
+    return rounds
 
 
 class _Alone:

@@ -59,7 +59,7 @@ def add_lapses(batch: Batch, source: int, lapses: Lapses) -> None:
         batch.lapses[source] = united(batch.lapses.get(source, ()) + lapses)
 
 
-def add_digests(plan: Fragments, batch: Batch, own: Sections, idle: set[int], lapses: Lapses) -> None:
+def add_digests(plan: Fragments, batch: Batch, own: Sections, idle: set[int]) -> None:
     """To a source's own batch. `idle` are the starts of the rolling windows in which it took no reading."""
     source = batch.covered.bit_length() - 1
     for start_ms, among in plan.long_windows(batch.end_ms).items():
@@ -69,7 +69,6 @@ def add_digests(plan: Fragments, batch: Batch, own: Sections, idle: set[int], la
             and start_ms not in idle
         ):
             batch.read_earlier[start_ms] = batch.blank
-    add_lapses(batch, source, lapses)
     batch.digests = dict(own)
     for match in rolling.matches(plan, own, own):
         _record(plan, batch, *match)

@@ -229,10 +229,10 @@ class Source:
         if end_ms <= self._timed_until_ms:
             batch.wanted |= batch.held
         if plan.rolling_windows(end_ms):
-            own, idle, lapses = self._digests.due(plan, number, end_ms, now_ms)
+            own, idle = self._digests.due(plan, number, end_ms, now_ms)
             if sections_bytes(own) > own_digests_bytes(self._transport.memory.tuples.capacity_bytes):
                 return readings, None
-            add_digests(plan, batch, own, idle, lapses)
+            add_digests(plan, batch, own, idle)
         most = max(map(len, batch.tuples.values()), default=0)
         return readings, batch if most * plan.shape_of(number).columns <= self._tuple_values else None
 
