@@ -121,9 +121,7 @@ class Intake:
     def take_digests(self, station: int, fact: Digested, edition: Edition) -> None:
         """Raises Malformed."""
         plan = edition.plan
-        rounds, lapses = opened(fact, plan)
-        self._take_lapses(station, lapses)
-        for end_ms, given, sections in rounds:
+        for end_ms, given, sections in opened(fact, plan):
             rolled = tuple(
                 each if output in given else each._replace(parts=())
                 for output in plan.rolling_windows(end_ms)
