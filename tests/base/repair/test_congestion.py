@@ -3,20 +3,20 @@
 import pytest
 
 from meshjoin.base.repair.needs import CROWD, MANY_SOURCES
-from tests.base.crowd import GAUGES
+from tests.base.crowd import GAUGES, needs
 from tests.support.mesh import query
 from tests.support.scheduling import END_S, Station
 
 IN_MID_ROUND = query(size_s=45)
 
 
+def hearing(base, frame_gap_ms):
+    """The base is sent a frame so often. None is of a batch."""
+    return lambda: setattr(base.radio, "last_frame_ms", base.now_ms - base.now_ms % frame_gap_ms)
+
+
 def in_its_last_chance(folder, sources, frame_gap_ms):
-    """For 15 s, the base is sent a frame so often. None is of a batch."""
-    base = Station(folder, IN_MID_ROUND)
-
-    def hear():
-        base.radio.last_frame_ms = base.now_ms - base.now_ms % frame_gap_ms
-
+    hear = hearing(base := Station(folder, IN_MID_ROUND), frame_gap_ms)
     base.due = sources
     base.run_to(END_S + 10, hear).lack(sources, deadline_s=END_S + 27)
     return base.run_to(END_S + 25, hear)
@@ -51,3 +51,13 @@ def test_only_a_few_are_called_for_their_readings_and_a_crowd_gets_paced_request
     pages = base.run_to(END_S + 25).radio.pages
     assert {node for _, node in base.requests()} == set(sources)
     assert all(page.bands for page in pages) and bool(pages) == (len(sources) <= CROWD)
+
+
+@pytest.mark.parametrize("lacking", [MANY_SOURCES, MANY_SOURCES + 1], ids=["busy", "jammed"])
+def test_the_past_waits_for_the_end_of_a_jam_and_no_longer(tmp_path, lacking):
+    hear = hearing(base := Station(tmp_path, IN_MID_ROUND), frame_gap_ms=100)
+    base.due = GAUGES[:lacking]
+    base.run_to(END_S + 5, hear).lack(base.due, deadline_s=END_S + 600)
+    base.backlog = needs(GAUGES[-3:], 0, 30_000)
+    assert bool(base.run_to(END_S + 70, hear).requests(start_ms=0)) == (lacking <= MANY_SOURCES)
+    assert {node for _, node in base.run_to(END_S + 75).requests(start_ms=0)} == set(GAUGES[-3:])

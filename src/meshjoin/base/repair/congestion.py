@@ -3,11 +3,13 @@
 A source's own answer takes ten times the bytes of its part in a batch. So to ask a crowd whose wave is only
 queued delays the next wave, which makes more sources look lost. Two brakes stop that:
 
-    while frames keep the channel into the base full     no crowd whose wave is due is asked
-    at any time                                          a call asks few sources for their own answers
+    in a *jam*     the channel into the base is full, and live windows lack many sources within reach. Those
+                   are not asked if their wave is due, and get no last chance. The backlog waits, and so do
+                   the parents that can
+    at any time    a call asks only a few sources for their own answers, since nothing paces those
 
-Other brakes come off in a window's last chance. These do not, because where windows end every few seconds,
-some window always has its last chance. See journal/decisions/congestion.md.
+A last chance takes the other brakes off, and where windows end every few seconds some window always has one.
+A jam ends by itself, as the base adds nothing to it but paced requests. See journal/decisions/congestion.md.
 """
 
 from collections import deque

@@ -8,6 +8,7 @@
     the backlog, other orders     with what is left, and at least once a round   what can drain in the round
 
 Nothing is asked for that is only slow. A broken tree can wait, because the nodes work round it themselves.
+In a jam, all that can wait does: see `congestion`.
 """
 
 from collections.abc import Callable
@@ -70,7 +71,7 @@ class Scheduler:
     def __post_init__(self) -> None:
         self._backlog = Backlog(self.workload, self.controller, self.monitor, self.rechecks)
         self.rest = Rest(self.controller, self.monitor)
-        self._occupancy = Occupancy(self.radio.timing)
+        self._occupancy, self._is_jammed = Occupancy(self.radio.timing), False
         self._roll_call_ms: int | None = None
         self._called_ms = 0  # when the latest roll call began, though it may have ended with no verdict
         self._scouted_ms = 0
@@ -80,11 +81,19 @@ class Scheduler:
         self, now_ms: int, lacking: Lacking, backlog: Callable[[], Needs], roll_call_ms: int | None
     ) -> None:
         """`backlog` is called only when it is its turn. `roll_call_ms` is when one began that is not over."""
-        urgency = lacking.urgency(now_ms, self.workload.deployment.settings.deadline_ms)
+        settings = self.workload.deployment.settings
+        urgency = lacking.urgency(now_ms, settings.deadline_ms)
+        self._occupancy.observe(now_ms, self.radio.last_frame_ms)
+        self._is_jammed = (
+            self._occupancy.is_full
+            and self._within_reach(lacking.urgent) > MANY_SOURCES
+            and has_brakes(settings, self.controller)
+        )
+        if self._is_jammed and self._within_reach(lacking.earliest) > MANY_SOURCES:
+            urgency = min(urgency, Urgency.LATE)
         self._roll_call_ms, self._called_ms = roll_call_ms, roll_call_ms or self._called_ms
         self.calls.roll_call_ms = roll_call_ms
         self.calls.observe(now_ms, lacking, urgency == Urgency.LAST_CHANCE)
-        self._occupancy.observe(now_ms, self.radio.last_frame_ms)
         if self.downlink.is_draining(now_ms, self.round.end_ms):
             self.round.note_held_up(now_ms)
         if needs := self._up_to_date(self._not_merely_slow(now_ms, lacking, urgency)):
@@ -95,8 +104,9 @@ class Scheduler:
             if roll_call_ms is None and not self.monitor.is_returning(now_ms):
                 self._scout(now_ms)
             self._mend(now_ms, lacking, urgency)
-        is_pressed = self._within_reach(needs) > 0 and urgency >= Urgency.LATE
-        self._serve_backlog(now_ms, lacking, backlog, is_pressed, is_resting)
+        if not self._is_jammed:
+            is_pressed = self._within_reach(needs) > 0 and urgency >= Urgency.LATE
+            self._serve_backlog(now_ms, lacking, backlog, is_pressed, is_resting)
 
     @property
     def would_send_to_a_suspect(self) -> bool:
@@ -134,7 +144,7 @@ class Scheduler:
         is_lot_due = is_quiet or now_ms - self._lot_ms > LOT_PATIENCE_MS
         if pressing:
             owed = {hop: owed[hop] for station in pressing for hop in routes[station] if hop in owed}
-        elif controller.is_planning or not (is_between_waves and is_lot_due):
+        elif controller.is_planning or self._is_jammed or not (is_between_waves and is_lot_due):
             return
         orders = reconciler.added_to({station: owed[station] for station in owed if station in routes})
         parent = controller.parent or []
@@ -257,8 +267,7 @@ class Scheduler:
                 ends_ms[s] = needs[s].end_ms
             elif round_.due[s] or has_spoken[s]:
                 ends_ms[s] = next_multiple(max(needs[s].start_ms, int(spoke_ms[s])), round_ms)
-        is_jammed = self._occupancy.is_full and len(ends_ms) > MANY_SOURCES
-        if is_jammed and has_brakes(self.workload.deployment.settings, self.controller):
+        if self._is_jammed and len(ends_ms) > MANY_SOURCES:
             return {station: need for station, need in needs.items() if station not in ends_ms}
         is_undamaged, rounds_ms = not self.monitor.new_failures, set(ends_ms.values())
         failed_ms = detector.suspected_ms[(detector.state != ALIVE) & self.monitor.has].max(initial=0)
