@@ -56,8 +56,8 @@ def test_only_a_few_are_called_for_their_readings_and_a_crowd_gets_paced_request
 @pytest.mark.parametrize("lacking", [MANY_SOURCES, MANY_SOURCES + 1], ids=["busy", "jammed"])
 def test_the_past_waits_for_the_end_of_a_jam_and_no_longer(tmp_path, lacking):
     hear = hearing(base := Station(tmp_path, IN_MID_ROUND), frame_gap_ms=100)
-    base.due = GAUGES[:lacking]
+    base.due = GAUGES[-lacking:]
     base.run_to(END_S + 5, hear).lack(base.due, deadline_s=END_S + 600)
-    base.backlog = needs(GAUGES[-3:], 0, 30_000)
+    base.backlog = needs(GAUGES[:3], 0, 30_000)
     assert bool(base.run_to(END_S + 70, hear).requests(start_ms=0)) == (lacking <= MANY_SOURCES)
-    assert {node for _, node in base.run_to(END_S + 75).requests(start_ms=0)} == set(GAUGES[-3:])
+    assert {node for _, node in base.run_to(END_S + 75).requests(start_ms=0)} == set(GAUGES[:3])
