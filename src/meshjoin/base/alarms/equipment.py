@@ -39,13 +39,14 @@ RECOVERED_SHARE = 1.2  # of the days needed, so that a forecast at the limit doe
 
 SILENT_NODE, DEAD_SENSOR = "mesh.silent_node", "mesh.dead_sensor"
 WEAK_BATTERY, LOST_GATEWAY = "mesh.weak_battery", "mesh.lost_gateway"
-FAILING_RECEIVER = "mesh.failing_receiver"
+FAILING_RECEIVER, ONE_DISK = "mesh.failing_receiver", "mesh.one_disk"
 RULES = {
     SILENT_NODE: Rule(place=("node",), severity=Severity.ADVISORY),
     DEAD_SENSOR: Rule(place=("node",), severity=Severity.ADVISORY),
     WEAK_BATTERY: Rule(place=("node",), severity=Severity.ADVISORY, value="days_left", worst="lowest"),
     LOST_GATEWAY: Rule(place=("gateway",), severity=Severity.SEVERE),
     FAILING_RECEIVER: Rule(place=("receiver",), severity=Severity.WARNING),
+    ONE_DISK: Rule(place=("unsaved",), severity=Severity.WARNING),
 }
 
 
@@ -80,6 +81,11 @@ class Equipment:
         }
         self._store.put_state(TIMERS, ages_s)
         self._store.put_state(TIMERS_ROUND, [now_ms, (now_ms // overview.round_ms + 1) * overview.round_ms])
+
+    def check_copies(self, now_ms: int, is_copied: Mapping[str, bool | None]) -> None:
+        """Likewise. What is on the base's disk only raises an alarm at once."""
+        if is_copied:
+            self._check_peers(now_ms, ONE_DISK, is_copied, away_ms=0)
 
     def _check_nodes(self, overview: Overview) -> None:
         now_ms, settings, stations = overview.now_ms, self._deployment.settings, self._deployment.stations
@@ -148,7 +154,9 @@ class Equipment:
         self._since_ms[SILENT_NODE] = {names[at]: int(failed_ms[at]) for at in present if is_failing[at]}
         return since_ms, failed_ms
 
-    def _check_peers(self, now_ms: int, name: str, is_well: Mapping[str, bool | None]) -> None:
+    def _check_peers(
+        self, now_ms: int, name: str, is_well: Mapping[str, bool | None], away_ms: int = PEER_AWAY_MS
+    ) -> None:
         """Gateways or receivers, by their names. None means that nothing shows yet how it is."""
         alarms, rule, cause, earlier = (
             self._register.of(name),
@@ -165,15 +173,17 @@ class Equipment:
             alarm = alarms.pop(place_of([peer]), None)
             if alarm and verdict:
                 self._register.change(cause, alarm, Change.CLEARED)
-            elif not alarm and verdict is False and now_ms - unwell_ms[peer] > PEER_AWAY_MS - JITTER_MS:
+            elif not alarm and verdict is False and now_ms - unwell_ms[peer] > away_ms - JITTER_MS:
                 site = Site(f"{rule.place[0]} {peer}", None, [])
                 self._begin(now_ms, name, peer, site, Match(rule.severity), unwell_ms[peer])
         for alarm in alarms.values():
             self._register.change(cause, alarm, Change.WITHDRAWN)
 
     def _begin(self, now_ms: int, name: str, cell: Cell, site: Site, match: Match, since_ms: int) -> None:
-        """A receiver is real, whatever the mesh is."""
-        is_exercise = name != FAILING_RECEIVER and self._exercises.touch(now_ms - PEER_AWAY_MS // 2, now_ms)
+        """Receivers and disks are real, whatever the mesh is."""
+        is_exercise = name not in (FAILING_RECEIVER, ONE_DISK) and self._exercises.touch(
+            now_ms - PEER_AWAY_MS // 2, now_ms
+        )
         dated = now_ms, match._replace(exercise=is_exercise)
         self._register.begin(
             Cause(now_ms), name, RULES[name], (cell,), site, dated, dated, since_ms=since_ms, late=False

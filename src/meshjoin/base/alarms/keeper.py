@@ -79,6 +79,8 @@ class Alarms:
         self._trials = Allowance()
         self._last_judged: dict[str, Finding] = {}  # so that an outage's windows need not be read back
         self.receivers = Receivers(store, key)
+        self.is_copied: Callable[[], Mapping[str, bool | None]] = dict
+        """Whether changes and reports have a copy off the base's disk. Only a deployment says."""
         self._unset = dict(deployment.alarm_rules)
         self._expected: Rule | None = None
         self.load()
@@ -251,6 +253,7 @@ class Alarms:
         """Inside a transaction."""
         register, cause = self._register, Cause(now_ms := overview.now_ms)
         self._equipment.check(overview, {name: each.is_well for name, each in self.receivers.current.items()})
+        self._equipment.check_copies(now_ms, self.is_copied())
         self.exercises.save()
         for alarm in register.superseded():
             register.change(cause._replace(note="its place has a later alarm"), alarm, Change.WITHDRAWN)
