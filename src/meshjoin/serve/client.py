@@ -30,6 +30,7 @@ from meshjoin.serve.fleet_schemas import FleetChange, FleetVersion
 from meshjoin.serve.map_layers import MapCalls
 from meshjoin.serve.questions import Answer, Asking, Question, QuestionPreview
 from meshjoin.serve.signing import Proving
+from meshjoin.serve.unsaved import UnsavedNotes
 from meshjoin.serve.values import from_json
 
 T = TypeVar("T")
@@ -49,7 +50,7 @@ ERRORS: dict[int, type[ApiError]] = {
 }
 
 
-class Client(AlarmCalls, ExportCalls, MapCalls):
+class Client(AlarmCalls, ExportCalls, MapCalls, UnsavedNotes):
     """Raises `Refused` if the base says no, `Unreachable` if it says nothing, or else `ApiError`."""
 
     def __init__(self, url: str, token: str, reader: str = "", certificates: str = "") -> None:
@@ -66,6 +67,7 @@ class Client(AlarmCalls, ExportCalls, MapCalls):
                 auth=Proving(token),
                 timeout=ANSWER_S,
                 trust_env=False,
+                event_hooks={"response": [self._note_unsaved]},
                 transport=Failover(url.split(","), _trusting(url, certificates)),
             )
         except (httpx.InvalidURL, UnicodeError):

@@ -31,6 +31,7 @@ from meshjoin.serve.processes.line import Handlers
 from meshjoin.serve.processes.relay import Reception
 from meshjoin.serve.processes.supervisor import Supervisor, in_a_process, in_this_process
 from meshjoin.serve.processes.worker import Setup
+from meshjoin.serve.unsaved import AwaitCopy
 from meshjoin.serve.upkeep import keep_up
 from meshjoin.store.borrowed import vouch
 from meshjoin.store.errors import NotActive
@@ -50,6 +51,7 @@ def serve(
     keep_ms: int | None = None,
     bases: Bases | None = None,
     is_deployment: bool = False,
+    await_copy: AwaitCopy | None = None,
 ) -> None:
     """Until `stop` is set. If any part fails, this raises. With 0 `processes`, a thread stands for one.
 
@@ -68,7 +70,7 @@ def serve(
 
     app = build_app(backend, Metrics(backend, publisher), bool(bases))
     app.add_middleware(
-        Auditor, access, audit := Audit(run_folder, share if shared else None), backend.has_ended
+        Auditor, access, audit := Audit(run_folder, share if shared else None), backend.has_ended, await_copy
     )
     recent = Recent(STATUS_KEPT_S)
 
