@@ -4,22 +4,19 @@ Every text that reads a table which has changed goes on as a new one, from its f
 minutes or more from now, just as for a lookup table. The others are left alone.
 """
 
-import json
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Iterator, Mapping
 from functools import partial
 from typing import NamedTuple
 
 from meshjoin.base.catalog.budget import fits_a_window
 from meshjoin.base.catalog.fleet import FLEET, contents_of
-from meshjoin.base.catalog.queries import Entry, Planned, ended_by, plan_and_price
+from meshjoin.base.catalog.queries import Planned, plan_and_price
 from meshjoin.base.catalog.tables import TableChange
 from meshjoin.base.program import Base
 from meshjoin.deployment import Deployment, Lookup, Station
 from meshjoin.query.logical import Query
 from meshjoin.query.model import QueryError
 from meshjoin.store.tables import FIRST_WIDTH
-
-RESTATED = "fleet restated"  # a key of the state: by `fact_key`, when it was last set to what it was already
 
 
 class Proposal(NamedTuple):
@@ -55,11 +52,6 @@ class Proposal(NamedTuple):
                 self.queries[sql] = outcome[0].query
 
 
-def fact_key(node: int, name: str | tuple[str]) -> str:
-    """Of a node's place or battery, or of a column, whose name is in a tuple."""
-    return json.dumps([node, name])
-
-
 def _is_too_dear(planned: Planned) -> bool:
     return not isinstance(planned.outcome, QueryError) and not fits_a_window(planned.outcome[1])
 
@@ -76,23 +68,14 @@ def carry_out(
     now_ms: int,
     lookup: Lookup,
     planned: Mapping[str, Query] = {},
-    at_ms: int | None = None,
     state: Mapping[str, object] = {},
-    unfit: Mapping[str, str] = {},
 ) -> TableChange:
     """Raises StoreError, and then nothing has changed. Otherwise the base must be rebuilt at once.
 
-    It may be dated back to `at_ms`, if nothing has been reported since. `state` is committed with it.
-    The `unfit` texts stop then. A query whose newest text is one of them is paused, with that reason."""
-    at_ms = now_ms if at_ms is None else at_ms
-    table, before, store = base.catalog.next_version(at_ms, FLEET, lookup), base.deployment, base.store
-    texts = base.desk.texts_reading(at_ms, set(changed_tables(before, lookup)))
-    stopped = _stopped(texts, unfit)
-    records, first_windows_ms = base.desk.renewals(at_ms, [e for e in texts if e not in stopped], table)
-    for old in (each.record for each in stopped):
-        records.append(
-            ended_by(old, at_ms)._replace(paused=old.state == "running", reason=unfit.get(old.sql))
-        )
+    `state` is committed with it."""
+    table, before, store = base.catalog.next_version(now_ms, FLEET, lookup), base.deployment, base.store
+    texts = base.desk.texts_reading(now_ms, set(changed_tables(before, lookup)))
+    records, first_windows_ms = base.desk.renewals(now_ms, texts, table)
     moved = {new.node for old, new in _pairs(before, lookup) if old and (old.x, old.y) != (new.x, new.y)}
     base.save(now_ms)
     with store.transaction(now_ms):
@@ -108,11 +91,6 @@ def carry_out(
         store.raise_catalog_version()
     base.is_outgrown, base.renewed = True, {(sql, table.version): query for sql, query in planned.items()}
     return TableChange(table.version, first_windows_ms)
-
-
-def _stopped(texts: Collection[Entry], unfit: Collection[str]) -> list[Entry]:
-    paused = {e.record.name for e in texts if e.record.sql in unfit and e.record.state == "running"}
-    return [each for each in texts if each.record.sql in unfit or each.record.name in paused]
 
 
 def _pairs(deployment: Deployment, lookup: Lookup) -> Iterator[tuple[Station | None, Station]]:

@@ -18,7 +18,7 @@ from meshjoin.emulator.medium import LoggedFrame, Medium
 from meshjoin.emulator.mote import Device, Mote
 from meshjoin.emulator.sampled_medium import medium_for
 from meshjoin.emulator.sensor import Sensor
-from meshjoin.gateway.program import Kept
+from meshjoin.gateway.kept import Kept
 from meshjoin.scenario.model import FAULT_KINDS, Fault, Scenario
 
 BATTERY_CHECK_MS = 1_000  # a node can outlive its battery by this: less than a fault's edges may be out

@@ -24,7 +24,8 @@ from meshjoin.emulator.huge_pages import gather_heap
 from meshjoin.emulator.mote import Device, Mote, Reading
 from meshjoin.emulator.run_folder import RunFolder, Summary
 from meshjoin.emulator.world import World
-from meshjoin.gateway.program import GatewayProgram, Kept
+from meshjoin.gateway.kept import Kept
+from meshjoin.gateway.program import GatewayProgram
 from meshjoin.scenario.model import Fault, Scenario
 from meshjoin.wire.frame import Frame
 

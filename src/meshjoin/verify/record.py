@@ -132,7 +132,6 @@ class Record:
     unwired_ms: list[tuple[int, int]] | None = None  # of a deployment: when no gateway had a session
     undone_ms: Sequence[tuple[int, int]] = ()  # of a deployment: from each backup until it was restored
     given_queries: Sequence[str] | None = None  # of a deployment: the names in its queries.sql
-    taken_back: Sequence[int] = ()  # the versions of the changes of the fleet that a gateway gave back
     dates_from_1970: bool = False  # all its reports are of a release whose SQL knew no calendar
 
     @cached_property
@@ -222,7 +221,6 @@ def read_record(folder: Path) -> Record:
         outlived_wipe=outlived_wipe,
         reported_at_wipe_ms=reported_at_wipe_ms,
         given_queries=run.get("given_queries"),
-        taken_back=run.get("taken_back", ()),
         dates_from_1970=run.get("dates_from_1970", False),
         first_fleet=run.get("first_fleet"),
         base_alone_ms=run.get("base_alone_ms", ()),

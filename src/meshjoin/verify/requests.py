@@ -28,19 +28,15 @@ def check_requests(scenario: Scenario, record: Record) -> Iterator[Violation]:
     audit, admitted = list(_audit(record.folder)), [each for each in record.history or () if each.admitted]
     audited_ms = record.removed_before_ms and record.removed_before_ms + CARRIED_OUT_MS
     texts = _new_texts(scenario, record.given_queries or (), admitted, audited_ms)
-    loaded = (
-        e for e in record.tables if e["loaded_ms"] >= audited_ms and e["version"] not in record.taken_back
-    )
-    tables = [entry["name"] for entry in loaded]
+    tables = [entry["name"] for entry in record.tables if entry["loaded_ms"] >= audited_ms]
     changes = [
         ("new texts", len(texts), "POST /api/v1/queries|PUT /api/v1/(queries|alarm-rules)/.*"),
         ("changes of the fleet", tables.count(FLEET), r"\w+ /api/v1/fleet.*"),
         ("new tables", len(tables) - tables.count(FLEET), r"\w+ /api/v1/tables.*"),
     ]
-    forced = _forced_stops(record, admitted)
     for name, times_ms in _stops(scenario, admitted).items():
         path = f"/api/v1/queries/{re.escape(name)}"
-        count = sum(ms >= audited_ms and (name, ms) not in forced for ms in times_ms)
+        count = sum(ms >= audited_ms for ms in times_ms)
         changes.append((f"stops of {name}", count, f"DELETE {path}|POST {path}/pause"))
     for what, count, pattern in changes:
         if count > (requests := _not_refused(audit, pattern)):
@@ -74,12 +70,6 @@ def _stops(scenario: Scenario, admitted: Sequence[Submission]) -> dict[str, set[
             if all(ms > at_ms for ms in causes_ms):
                 stops[name].add(at_ms)
     return stops
-
-
-def _forced_stops(record: Record, admitted: Sequence[Submission]) -> set[tuple[str, int | None]]:
-    """A text that cannot run on a change that a gateway has given back stops at its date, and says why."""
-    dates_ms = {entry["loaded_ms"] for entry in record.tables if entry["version"] in record.taken_back}
-    return {(e.name.lower(), e.dropped_ms) for e in admitted if e.reason and e.dropped_ms in dates_ms}
 
 
 def _not_refused(audit: Sequence[tuple[str, Any]], pattern: str) -> int:

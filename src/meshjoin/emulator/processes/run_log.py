@@ -30,7 +30,7 @@ from meshjoin.emulator.orders import Order
 from meshjoin.emulator.processes.number_clock import NumberClock
 from meshjoin.emulator.run_folder import KEY_NAME, LOG_NAME
 from meshjoin.emulator.world import RESUME_AFTER_MS, World
-from meshjoin.gateway.program import Kept
+from meshjoin.gateway.kept import Kept
 from meshjoin.scenario.fingerprint import fingerprint, require_scenario
 from meshjoin.scenario.model import Fault, Scenario
 from meshjoin.store.store import CatalogCopy

@@ -10,11 +10,11 @@ from hashlib import blake2s
 
 from fastapi import APIRouter, HTTPException, Response
 
-from meshjoin.base.catalog.fleet import FLEET, as_lookup, contents_of
+from meshjoin.base.catalog.fleet import FLEET, MADE_ONCE, as_lookup, contents_of
 from meshjoin.base.catalog.queries import INSTALL_MS
-from meshjoin.base.fleet_change import RESTATED, Proposal, carry_out, changed_tables, propose
+from meshjoin.base.fleet_change import Proposal, carry_out, propose
 from meshjoin.base.program import Base
-from meshjoin.deployment import FOR_EVER_MS, GATEWAY, Deployment, Lookup
+from meshjoin.deployment import FOR_EVER_MS, Deployment, Lookup
 from meshjoin.scenario.manifest import sensor_table
 from meshjoin.scenario.model import Origin, ScenarioError
 from meshjoin.serve import fleet_schemas as f
@@ -25,7 +25,6 @@ from meshjoin.serve.routes.needs import OPERATOR, Served, exact, problems
 from meshjoin.store.tables import TableVersion
 
 LULL_AWAITED_S, LOOK_EVERY_S = 10.0, 0.1
-MADE_ONCE = "fleet changes by steps"  # a key of the state: by digest, when each was made and whom it added
 
 router = APIRouter(prefix="/fleet", tags=["fleet"])
 
@@ -61,11 +60,7 @@ def change_fleet(backend: Served, order: f.FleetOrder) -> f.FleetChange:
 
     def commit(proposal: Proposal, base: Base, now_ms: int) -> f.FleetChange | None:
         lookup, state = _change(base, now_ms, order.steps, origin)
-        if _needs_whole_fleet(base, order.steps, lookup):
-            base.desk.require_whole_fleet()
         if not lookup.rows:
-            if RESTATED in state:  # this store may have lost a change, which that overrules
-                base.store.put_state(RESTATED, state[RESTATED])
             changed_ms = [
                 each.loaded_ms + INSTALL_MS for each in base.store.table_versions() if each.name == FLEET
             ]
@@ -74,7 +69,7 @@ def change_fleet(backend: Served, order: f.FleetOrder) -> f.FleetChange:
             )
         if not proposal.covers(propose(base, now_ms, lookup)):
             return None
-        version, first_windows_ms, _ = carry_out(base, now_ms, lookup, proposal.queries, now_ms, state)
+        version, first_windows_ms, _ = carry_out(base, now_ms, lookup, proposal.queries, state)
         return f.FleetChange(
             version=version, applies_from_ms=now_ms + INSTALL_MS, first_windows_ms=first_windows_ms
         )
@@ -95,17 +90,6 @@ def change_fleet(backend: Served, order: f.FleetOrder) -> f.FleetChange:
     return change.model_copy(update={"unfit": misfits_on(host)})
 
 
-def _needs_whole_fleet(base: Base, steps: Sequence[f.Step], lookup: Lookup) -> bool:
-    """A battery does not. Nor does a gateway that comes or goes, unless a text would show it: no lost change
-    could then be dated before this one."""
-    changed = set(changed_tables(base.deployment, lookup))
-    return (
-        any(isinstance(step, f.Move | f.AddTable) for step in steps)
-        or not changed <= {FLEET, GATEWAY}
-        or any(changed.intersection(each.answerer.tables) for each in base.catalog.owing)
-    )
-
-
 def _change(
     base: Base, now_ms: int, steps: Sequence[f.Step], origin: Origin | None
 ) -> tuple[Lookup, dict[str, object]]:
@@ -123,15 +107,13 @@ def _change(
     edits = _edits(deployment, now_ms, steps, origin)
     added = [node for node, each in edits.stations.items() if not each.is_absent and node not in present]
     state: dict[str, object] = {MADE_ONCE: made | {digest: (now_ms, added)}} if edits.happens_once else {}
-    if edits.restated:
-        state[RESTATED] = (base.store.state(RESTATED) or {}) | dict.fromkeys(edits.restated, now_ms)
     return edits.lookup, state
 
 
 def _would_give(
     change: TableVersion, today: Deployment, steps: Sequence[f.Step], origin: Origin | None
 ) -> bool:
-    """For a change whose steps are not known, such as one that has come back from a gateway."""
+    """For a change whose steps are not known, as an earlier release has left it."""
     named = {getattr(step, field, None) for step in steps for field in ("node", "by")}
     stations, added = contents_of(change.lookup)
     if {each.node for each in stations} <= named:

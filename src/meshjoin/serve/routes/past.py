@@ -50,7 +50,6 @@ def ask_question(request: Request, backend: Served, body: Asking) -> Question:
     asked = _asked(body)
 
     def ask(base: Base, now_ms: int) -> questions.Question | Decision:
-        base.desk.require_whole_fleet()
         return base.past.ask(now_ms, asked, body.override_energy)
 
     outcome = backend.change(ask, text(asked.statement))

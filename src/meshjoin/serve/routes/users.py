@@ -9,7 +9,7 @@ from meshjoin.serve.access import Role
 from meshjoin.serve.removals import answer_to_removal
 from meshjoin.serve.routes.needs import ANY_TOKEN, Served, problems
 from meshjoin.serve.schemas import NewUser, User, UserWithToken
-from meshjoin.serve.users import AccessWithUsers
+from meshjoin.serve.users import AccessWithUsers, stored_users
 
 
 async def _as_owner(request: Request, role: Annotated[Role, ANY_TOKEN]) -> AccessWithUsers:
@@ -41,7 +41,7 @@ def remove_user(backend: Served, access: Owned, name: str) -> User:
     """Their token stops working at once, and their streams and downloads get nothing more."""
 
     def remove(base: Base, _: int) -> dict[str, Any] | None:
-        named = (User(name=u.name, role=u.role, added=u.added) for u in access.users)
+        named = (User(name=u.name, role=u.role, added=u.added) for u in base.store.read(stored_users))
         user = next((user for user in named if user.name.lower() == name.lower()), None)
         answer = answer_to_removal(base.store, "user", name.lower(), user)
         access.remove(base.store, name)
