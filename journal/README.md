@@ -68,6 +68,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [inheritance](decisions/inheritance.md) | which evidence passes to a query's next text, table or fleet |
 | [stand-ins](decisions/stand-ins.md) | after a wipe, a reader's cursor alone says what it is owed |
 | [lost-store](decisions/lost-store.md) | what a base can find out when its store is lost whole |
+| [journal-at-the-gateways](decisions/journal-at-the-gateways.md) | how what operators change outlives the base's disk |
 | [windows-across-releases](decisions/windows-across-releases.md) | a window keeps the meaning that it has published |
 | [alarm-spells](decisions/alarm-spells.md) | every match that counts belongs to an alarm that is as severe |
 | [lapses](decisions/lapses.md) | how the base knows that a sensor stopped within a window |

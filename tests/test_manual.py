@@ -95,3 +95,9 @@ def test_the_known_issues_are_those_that_tests_are_expected_to_fail_for():
     }
     assert with_tests == expected_to_fail
     assert not without & expected_to_fail
+
+
+def test_each_limit_that_has_a_proof_has_a_test_that_shows_it():
+    section = (ROOT / "docs" / "promises.md").read_text("utf-8").split("\n### What no design could do\n")[1]
+    shown = (re.findall(r'\blimit\("([^"]+)"\)', path.read_text("utf-8")) for path in sources("tests"))
+    assert set(re.findall(r"^\| `([^`]+)` \|", section, re.MULTILINE)) == set().union(*shown)

@@ -11,6 +11,11 @@ def known_issue(name: str) -> pytest.MarkDecorator:
     return pytest.mark.xfail(strict=True, raises=StillOpen, reason=f"known issue: {name}")
 
 
+def limit(name: str) -> pytest.MarkDecorator:
+    """For what no design could do. docs/promises.md has a row for each name, with the proof."""
+    return pytest.mark.xfail(strict=True, raises=StillOpen, reason=f"limit: {name}")
+
+
 def promised(is_kept: object, otherwise: object) -> None:
     if not is_kept:
         raise StillOpen(otherwise)
