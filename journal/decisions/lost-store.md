@@ -1,5 +1,7 @@
 # A store that is lost whole: what the base can find out, and what nobody can
 
+The receipts and the merging that this describes are replaced by [the gateways' journal](journal-at-the-gateways.md). The proofs still hold.
+
 **Problem.** When both copies went back together, as with a snapshot of their disk, the base served the old state as if it were current. It even let in a user who had been removed.
 The manual admitted that, along with other losses that need every copy to be gone. Each was taken up again here.
 

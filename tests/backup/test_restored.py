@@ -9,7 +9,7 @@ from meshjoin.backup.folder import back_up, restore
 from meshjoin.service.folder import Folder
 from meshjoin.store.recovery import place_log
 from tests.support.deployments import once
-from tests.support.sites import life_of, new_site
+from tests.support.sites import Gateway, life_of, new_site
 
 
 @pytest.fixture
@@ -51,17 +51,20 @@ def test_a_log_that_has_survived_brings_back_exactly_its_users(site, backup, tmp
         assert [life.admits(token) for token in (ada, bea, cal)] == [False, True, True]
 
 
-def test_without_one_they_are_removed_and_named_once(site, backup, tmp_path):
+def test_without_one_or_a_journal_they_are_removed_and_named_once(site, backup, tmp_path):
     with life_of(site, 10) as life:
         ada = life.add_user("ada")
     back_up(site, backup)
     restore(backup, again := tmp_path / "again")
     Folder.open(again).open_store().close()  # a start that ends early, but has made a log
     with life_of(again, 20) as life:
-        assert not life.admits(ada) and "ada (operator)" in life.notices
+        assert not life.admits(ada)
         bea = life.add_user("bea")
-    with life_of(again, 30) as life:
-        assert [life.admits(ada), life.admits(bea)] == [False, True]
+    for at_s in 30, 50:
+        with life_of(again, at_s, Gateway()) as life:
+            life.at(at_s + 6)._speak()
+            assert [life.admits(ada), life.admits(bea)] == [False, True]
+            assert life.notices.count("ada (operator)") == 1
 
 
 def test_unless_their_owner_vouches_for_them(site, backup, tmp_path):
@@ -135,6 +138,9 @@ def test_users_that_a_log_cannot_vouch_for_are_named_or_kept(
     shutil.rmtree(site)
     restore(backup, site, keeps_users)
     with life_of(site, 20) as life:
+        assert life.admits(ada) == keeps_users
+        life.meet(Gateway())
+        life.at(26)._speak()
         assert life.admits(ada) == keeps_users != ("ada (operator)" in life.notices)
         bea = life.add_user("bea")
     with life_of(site, 30) as life:

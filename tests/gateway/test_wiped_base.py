@@ -4,7 +4,8 @@ from unittest.mock import Mock
 
 from meshjoin.gateway import messages as g
 from meshjoin.gateway.interface import FETCHING_MS
-from meshjoin.gateway.program import GatewayProgram, Kept
+from meshjoin.gateway.kept import Kept
+from meshjoin.gateway.program import GatewayProgram
 from meshjoin.gateway.remote import RemoteGateway
 from meshjoin.wire import messages as m
 from tests.support.basin import SETTINGS, compiled

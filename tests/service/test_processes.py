@@ -148,12 +148,14 @@ def test_a_backup_of_a_running_deployment_serves_the_same_reports_and_carries_on
         record.wait_for_a_new_window()
         token = client.add_user("ada", Role.OPERATOR).token
         assert meshjoin("backup", folder, tmp_path / "backup.zip").returncode == 0
+        client.remove_user("ada")
+        assert not client.unsaved
         base.kill()
         assert meshjoin("restore", tmp_path / "backup.zip", again).returncode == 0
         start("serve", again)
         with Client.for_run(again) as restored:
             (later := Record(restored)).wait_for_a_new_window()
-            assert restored.users() == [], "she may have been removed since the backup"
+            assert restored.users() == [], "she has been removed since the backup"
             with pytest.raises(ApiError, match="needs a valid token"):
                 Client(Access.load(again).url, token).status()
     assert later.reports[: len(record.reports)] == record.reports and (tmp_path / "second-disk").exists()

@@ -2,20 +2,19 @@
 
 import threading
 from contextlib import contextmanager
+from unittest.mock import Mock
 
 import pytest
 
-from meshjoin.gateway import messages as g
 from meshjoin.serve.access import Access
 from meshjoin.serve.client import Client
 from meshjoin.serve.errors import ApiError
 from meshjoin.serve.service import serve
 from meshjoin.serve.users import AccessWithUsers
-from meshjoin.service.config import Api, Gateways
+from meshjoin.service.config import Api, Config, Gateways
 from meshjoin.service.folder import Folder
 from meshjoin.service.main import Service
 from meshjoin.service.restored import DOUBTED_NAME
-from meshjoin.store.errors import AwaitsGateway
 from tests.support.copies import lose_every_copy
 from tests.support.deployments import free_port, once
 from tests.support.mesh import TOTAL
@@ -50,8 +49,7 @@ def test_a_lost_move_keeps_its_time_if_the_gateway_takes_some_seconds_to_dial(si
         run(life, 400, 410)
         life._speak()
         assert not life.base.store.last_report and "until a gateway" in life.warnings
-        with pytest.raises(AwaitsGateway):
-            load(life, 8)
+        assert life.base.desk.may_lack_fleet
         life.meet(gateway)
         load(life, 8)
         submit(life, LIMITED)
@@ -64,7 +62,7 @@ def test_a_base_that_no_gateway_dials_reports_on_time_and_obeys_its_owner(site):
             run(life, at_s, at_s + 1)
             life._speak()
         assert life.base.catalog.running[0].next_start_ms >= 390_000
-        load(life, 8)
+        assert not life.base.desk.may_lack_fleet
 
 
 def start_empty(site):
@@ -100,15 +98,13 @@ def test_a_gateway_that_has_missed_the_move_does_not_speak_for_another(site, doe
     other = lose(site, move)
     with life_of(site, 400, Gateway()) as life:
         life.at(405)._speak()
-        with pytest.raises(AwaitsGateway):
-            load(life, 8)
+        assert life.base.desk.may_lack_fleet
         if does_it_dial:
-            life._take((other, g.Hello(g.VERSION, 1, 60, 1, 0, life.now_ms, b"")))
-            life._take((other, g.Keeps(other.deposit)))
+            life.meet(Gateway(60, kept=other.safe.kept))
             assert times_s(life) == [20, 100]
         else:
             life.at(406)._speak()
-        load(life, 8)
+        assert not life.base.desk.may_lack_fleet
 
 
 @contextmanager
@@ -184,3 +180,42 @@ def test_a_shelving_never_waits_for_a_gateway_since_a_later_act_could_overtake_i
             [alarm] = [each for each in bea.alarms() if "gateway" in each.rule]
             with pytest.raises(ApiError, match="once a gateway"):
                 Client(access.url, token).shelve(alarm, for_s=600)
+
+
+def test_a_restored_base_changes_nothing_of_the_catalog_until_a_gateway_has_shown_its_journal(
+    site, monkeypatch
+):
+    monkeypatch.setattr("meshjoin.serve.backend.DIALLING_S", 0, raising=False)
+    gateway = lose(site, move)
+    restore_one_of_several_with_its_log(site)
+    with life_of(site, 400):
+        pass
+    with life_of(site, 500) as life, served(life) as access:
+        life.call(lambda *_: life.at(900)._speak())
+        owner = Client(access.url, access.operator_token)
+        changes = [
+            lambda: owner.submit(TOTAL),
+            lambda: owner.load_table("limits", "most\n8\n"),
+            lambda: owner.pause("flash_flood"),
+            lambda: owner.set_alarm("total"),
+        ]
+        for each in *changes[:3], lambda: owner.set_alarm("flash_flood"):
+            with pytest.raises(ApiError, match="once a gateway"):
+                each()
+        life.call(lambda *_: (life.meet(gateway), life.at(906)._speak()))
+        assert all(each() for each in changes) and times_s(life) == [100]
+
+
+def test_several_bases_doubt_the_users_of_the_store_that_they_began_with_but_only_once(site, monkeypatch):
+    with life_of(site, 20) as life:
+        ada = life.add_user("ada")
+    gateway = lose(site, lambda life: life.access.remove(life.base.store, "ada"))
+    monkeypatch.setattr("meshjoin.service.folder.Roster.of", lambda _: Mock(cluster="7"))
+    monkeypatch.setattr(Config, "on", lambda config, _: config)
+    with life_of(site, 400) as life:
+        life.at(900)._speak()
+        assert life.base.desk.may_lack_users and not life.base.desk.may_lack_fleet
+        life.meet(gateway)
+        assert not life.base.desk.may_lack_users and not life.admits(ada)
+    with life_of(site, 1_000) as life:
+        assert not life.base.desk.may_lack_users

@@ -10,7 +10,7 @@ import pytest
 
 from meshjoin.gateway import messages as g
 from meshjoin.gateway.sessions import Wires, over_tls
-from meshjoin.service.deposit import Deposit
+from meshjoin.service.changes.sealed import Seal
 from meshjoin.standby import member, tokens
 from meshjoin.standby.recovery import Report
 from meshjoin.standby.roster import is_listening
@@ -27,7 +27,9 @@ def test_no_base_serves_from_a_log_that_lacks_what_a_gateway_has_seen(tmp_path):
     with founded(tmp_path) as members:
         pair = Pair(members)
         folder, machine = pair.folders[pair.active], pair.roster.machine(pair.active)
-        credentials, key = folder.credentials_of(0), folder.tls_path.read_bytes()
+        credentials, seal = folder.credentials_of(0), Seal(folder.tls_path.read_bytes())
+
+        kept = [b""]
 
         def hello(session):
             return g.Hello(g.VERSION, session, 0, 1, 0, 0, credentials.token.encode())
@@ -36,10 +38,12 @@ def test_no_base_serves_from_a_log_that_lacks_what_a_gateway_has_seen(tmp_path):
             while not inbox.empty():
                 session, message = inbox.get()
                 if isinstance(message, g.Welcome):
-                    session.send([g.Keeps(b"")])
+                    session.send([g.Keeps(kept[-1])])
                 elif isinstance(message, g.Keep):
-                    receipt = Deposit.opened(message.deposit, key).receipt._replace(number=10**9)
-                    session.send([g.Keeps(Deposit(receipt=receipt).sealed(key))])
+                    head = seal.open_head(message.deposit)
+                    receipt = head.receipt.model_copy(update={"number": 10**9})
+                    kept.append(seal.head(head.model_copy(update={"receipt": receipt})))
+                    session.end("it dials again")
             said = members.log.read_text()
             assert "The store has gone back" not in said
             return said.count("no base will serve") == 2

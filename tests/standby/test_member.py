@@ -18,7 +18,7 @@ from meshjoin.standby.roster import Roster
 from tests.standby.members import answer, founded
 from tests.support.commands import meshjoin
 from tests.support.deployments import once
-from tests.support.known_issues import known_issue, promised
+from tests.support.known_issues import limit, promised
 
 
 @pytest.fixture
@@ -78,7 +78,7 @@ def test_a_member_with_old_data_makes_no_quorum_that_lacks_a_commit(three, the_o
     assert [three.read(name) for name in "bca"] == [b"by a and c"] * 3
 
 
-@known_issue("memory-snapshot-keeps-its-vote")
+@limit("memory-snapshot-keeps-its-vote")
 def test_a_machine_that_is_taken_back_with_its_memory_makes_no_quorum_that_lacks_a_commit(three):
     """A resumed machine does not start. So etcd alone stands in for c, and for b, which was paused."""
     three.kill("b")

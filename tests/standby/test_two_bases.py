@@ -15,7 +15,7 @@ from meshjoin.standby.log import EtcdLog
 from meshjoin.standby.tokens import SharedTokens
 from tests.standby.members import answer, founded
 from tests.support.deployments import PATIENCE_S, once
-from tests.support.known_issues import known_issue, promised
+from tests.support.known_issues import limit, promised
 from tests.support.two_bases import Pair
 
 pytestmark = pytest.mark.slow
@@ -53,7 +53,7 @@ def test_the_base_that_the_gateway_reaches_takes_over_from_one_that_it_does_not(
     assert welcome.epoch != g.STANDBY_EPOCH
 
 
-@known_issue("old-change-undoes-a-later")
+@limit("old-change-undoes-a-later")
 def test_a_change_with_no_ticket_that_a_proxy_held_up_undoes_no_later_one(pair):
     def load(age):
         return pair.ask(pair.standby, "PUT", "/tables/limits", text=f"age\n{age}\n").raise_for_status()

@@ -14,7 +14,7 @@ from meshjoin.store import paths
 from meshjoin.store.errors import DamagedStore
 from meshjoin.store.store import Store
 from meshjoin.store.watch import Watch
-from tests.support.known_issues import StillOpen, known_issue, promised
+from tests.support.known_issues import StillOpen, limit, promised
 from tests.support.mesh import STORM, line_of, summary
 
 RAINFALL = summary("rainfall", "SELECT sum(mm) AS mm FROM rain")
@@ -31,7 +31,7 @@ def test_the_watch_needs_no_read_of_the_store(tmp_path, monkeypatch):
     assert is_noticed
 
 
-@known_issue("latent-damage")
+@limit("latent-damage")
 def test_a_store_outlives_the_loss_of_one_copy_while_the_other_has_unseen_damage(tmp_path):
     with closing(Store(path := tmp_path / "base.sqlite", False, 0)) as store:
         store.put_state("said", "this")
@@ -47,7 +47,7 @@ def test_a_store_outlives_the_loss_of_one_copy_while_the_other_has_unseen_damage
         raise StillOpen(error) from None
 
 
-@known_issue("log-wraps")
+@limit("log-wraps")
 def test_a_source_that_is_cut_off_for_longer_than_its_log_lasts_still_completes_its_windows():
     mesh = line_of("base", "rain rain", seconds=9_000, hardware=Hardware(flash_bytes=3_600)).running(RAINFALL)
     mesh.measure(**STORM)
@@ -57,7 +57,7 @@ def test_a_source_that_is_cut_off_for_longer_than_its_log_lasts_still_completes_
     promised(last.status == "complete", last)
 
 
-@known_issue("store-grows")
+@limit("store-grows")
 def test_a_node_that_is_gone_for_good_does_not_hold_the_store(monkeypatch):
     monkeypatch.setattr(windows.Windows, "_horizon_ms", lambda *_: 300_000)
     mesh = line_of("base", "rain rain", seconds=4_000).running(RAINFALL)

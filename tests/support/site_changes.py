@@ -1,16 +1,20 @@
 """What an operator does to a deployment's base in this process."""
 
+from functools import partial
 from threading import Lock
 from unittest.mock import Mock, patch
 
 import numpy as np
 
+from meshjoin.alarms import records
+from meshjoin.alarms.model import Choice, Rule
 from meshjoin.base.catalog.fleet import FLEET
 from meshjoin.base.fleet_change import carry_out
 from meshjoin.deployment import Lookup
 from meshjoin.serve.fleet_edits import Edits
 from meshjoin.serve.fleet_schemas import FleetOrder
 from meshjoin.serve.routes import fleet as routes
+from meshjoin.store import map_layers
 from tests.support.deployments import PATIENCE_S
 from tests.support.mesh import summary
 
@@ -60,3 +64,38 @@ def run(life, from_s, to_s):
         life.at(at_s).base.step(life.now_ms)
         windows = life.base.windows
         windows._publisher.wait_for(list(windows._answering), 1000 * PATIENCE_S)
+
+
+def set_rule(life, name, **fields):
+    life.base.alarms.set_rule(life.now_ms, name, Rule(**fields))
+
+
+def set_receiver(life, name, url):
+    life.base.alarms.receivers.put(life.now_ms, name, url, Choice(kind="webhook"))
+
+
+def load_layer(life, name, data):
+    map_layers.put(life.base.store, life.now_ms, {"name": name}, map_layers.packed(data))
+
+
+def all_that_is_set(life):
+    """By the base's own readers, and not the journal's."""
+    store, receivers = life.base.store, life.base.alarms.receivers
+    layers = store.read(map_layers.entries)
+    return {
+        "queries": life.base.catalog.records,
+        "tables": store.table_versions(),
+        "fleet": life.deployment.stations,
+        "rules": store.read(records.rules),
+        "receivers": {name: (receivers.url_of(each), each.kind) for name, each in receivers.current.items()},
+        "users": {user.name: user for user in life.access.users},
+        "layers": {e["name"]: store.read(partial(map_layers.shapes, name=e["name"])) for e in layers},
+    }
+
+
+def answer_to(life, method, path):
+    """Why the request, which has been carried out, is not saved. None if it is."""
+    life._speak()
+    life.call = lambda function: function(life.base, life.now_ms)
+    with patch("meshjoin.service.changes.saved.COPYING_S", 0):
+        return life.await_copy(method, f"/api/v1/{path}")

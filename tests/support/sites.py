@@ -4,6 +4,7 @@ from contextlib import closing, contextmanager
 from datetime import UTC, datetime, timedelta
 
 from meshjoin.gateway import messages as g
+from meshjoin.gateway.kept import JOURNAL_BYTES, Kept, Safe
 from meshjoin.serve.access import Access, Role
 from meshjoin.serve.schemas import NewUser
 from meshjoin.serve.users import AccessWithUsers
@@ -20,13 +21,42 @@ def new_site(tmp_path):
 
 
 class Gateway:
-    deposit = b""
+    """With no room, it is one of an earlier release, which keeps no journal."""
+
+    def __init__(self, node=0, room_bytes=JOURNAL_BYTES, kept=None):
+        self.node, self.room_bytes, self.safe = (
+            node,
+            room_bytes,
+            Safe(kept or Kept(), lambda _: None, room_bytes),
+        )
+        self.unsent, self.endings, self.received, self.is_cut = [], [], [], False
+
+    @property
+    def deposit(self):
+        return self.safe.kept.deposit
+
+    def greetings(self, now_ms):
+        self.unsent, self.is_cut = [], False
+        shown = self.safe.show()
+        return [g.Hello(g.VERSION, 1, self.node, 1, 0, now_ms, b""), *shown[not self.room_bytes :]]
 
     def send(self, messages):
-        self.deposit = next((each.deposit for each in messages if isinstance(each, g.Keep)), self.deposit)
+        for message in messages if not self.is_cut else ():
+            self.received.append(message)
+            if (answer := self.safe.answer(message)) is not None:
+                self.unsent.append(answer)
 
     def end(self, reason):
-        assert "dialled again" in reason
+        self.endings.append(reason)
+
+
+class ToInbox(list):
+    """Stands for a gateway's `unsent`, while the base reads its inbox itself."""
+
+    def __init__(self, inbox, gateway, first):
+        self.append = lambda message: inbox.put((gateway, message))
+        for message in first:
+            self.append(message)
 
 
 class Life(Loop):
@@ -40,9 +70,32 @@ class Life(Loop):
         return self
 
     def meet(self, gateway):
-        self._take((gateway, g.Hello(g.VERSION, 1, 0, 1, 0, self.now_ms, b"")))
-        self._take((gateway, g.Keeps(gateway.deposit)))
+        for message in gateway.greetings(self.now_ms):
+            self._take((gateway, message))
         self._speak()
+
+    def cut(self, gateway):
+        gateway.is_cut = True
+        self._take((gateway, g.Goodbye(b"its wire is cut")))
+
+    def _take(self, item):
+        """Whatever the test does to the base directly, it does as an operator."""
+        with self._keeper.history.asked(False):
+            super()._take(item)
+
+    def _speak(self):
+        """Until its gateways have no more to say."""
+        while True:
+            with self._keeper.history.asked(False):
+                super()._speak()
+            if not (
+                talking := [
+                    each for each in self._keeper.mirrors if getattr(each, "unsent", None) and not each.is_cut
+                ]
+            ):
+                return
+            for gateway in talking:
+                self._take((gateway, gateway.unsent.pop(0)))
 
     @property
     def access(self):
@@ -69,12 +122,14 @@ class Life(Loop):
 def life_of(folder, at_s, gateway=None, dialling=None):
     life = Life(Folder.open(folder)).at(at_s)
     life.inbox.put(None)
-    life.inbox.put(dialling and (dialling, g.Hello(g.VERSION, 1, 0, 1, 0, life.now_ms, b"")))
     if dialling:
-        life.inbox.put((dialling, g.Keeps(dialling.deposit)))
+        dialling.unsent = ToInbox(life.inbox, dialling, dialling.greetings(life.now_ms))
+    else:
+        life.inbox.put(None)
     assert life.start()
     with closing(life):
         life.base.orders.carry_out(life.now_ms)
+        life._keeper.history._is_asked = True
         if gateway:
             life.meet(gateway)
         yield life

@@ -7,7 +7,8 @@ from meshjoin.base.beliefs import Beliefs
 from meshjoin.base.program import Base
 from meshjoin.emulator.board import MESHJOIN
 from meshjoin.gateway import messages as g
-from meshjoin.gateway.program import GatewayProgram, Kept
+from meshjoin.gateway.kept import Kept
+from meshjoin.gateway.program import GatewayProgram
 from meshjoin.gateway.remote import RemoteGateway
 from meshjoin.gateway.several import Gateways
 from meshjoin.net.ports import NEVER, Outbox

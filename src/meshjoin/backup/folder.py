@@ -26,6 +26,7 @@ from meshjoin.folder_lock import FolderLock
 from meshjoin.serve.users import USERS_NAME
 from meshjoin.service.alone import allow_alone
 from meshjoin.service.folder import CONFIG_NAME, UNIT_NAME
+from meshjoin.service.last_backup import LastBackup
 from meshjoin.service.restored import DOUBTED_NAME, VOUCHED_NAME
 from meshjoin.service.systemd import unit_for
 from meshjoin.standby.confirmed import Confirmed
@@ -40,7 +41,7 @@ SCENARIO_NAME, DRAFT_NAME = "scenario", "restore.draft"
 SCENARIO_FILES = "*.toml", "*.csv", "*.sql", "readings/*", "history/*", "tables/*"
 LEFT_OUT = re.compile(
     r"base\.(sqlite|commits(?!\.mount$)|backups).*|"
-    r"bases|alone\.since|emulator|scenario|writer\.id|users\.vouched|restore\.draft|.*\.(pid|new)"
+    r"bases|alone\.since|backup\.last|emulator|scenario|writer\.id|users\.vouched|restore\.draft|.*\.(pid|new)"
 )
 """The store, which is read through SQLite, and its copies; the emulated nodes of a deployment, which are not
 the base's; what ties it to other bases; a run's scenario, which is taken from wherever it lies; and what is
@@ -59,8 +60,10 @@ class Restored(NamedTuple):
     logs_owner: Path | None  # the store of another folder that still has it
 
 
-def back_up(folder: Path, path: Path, scenario: Path | None = None) -> int:
-    """Returns how many reports it holds. Raises OSError or UnreadableStore, and then leaves no file."""
+def back_up(folder: Path, path: Path, scenario: Path | None = None, leaves_disk: bool = False) -> int:
+    """Returns how many reports it holds. Raises OSError or UnreadableStore, and then leaves no file.
+
+    A deployment is told of one that is on another disk, or that its owner says `leaves_disk`."""
     facts = facts_of(folder)
     if not (is_a_run(facts) or (folder / CONFIG_NAME).is_file()):
         raise FileNotFoundError(f"{folder} is not the folder of a run or of a deployment")
@@ -101,10 +104,18 @@ def back_up(folder: Path, path: Path, scenario: Path | None = None) -> int:
         if not is_a_run(facts):
             with disk_errors_explained("copied"):
                 mark_as_restored(copy)  # also for whoever unpacks it by hand
+        reach = LastBackup.held_by(copy)
         with copy.open("rb") as file:
             writer.add(STORE_NAME, file)
         paths.remove(copy)
+    if not is_a_run(facts) and (leaves_disk or not is_on_same_disk(folder, path)):
+        with suppress(OSError):  # the backup is whole, though the alarm stays open
+            reach.note_in(folder)
     return copied.reports
+
+
+def is_on_same_disk(folder: Path, path: Path) -> bool:
+    return folder.stat().st_dev == path.stat().st_dev
 
 
 def restore(path: Path, folder: Path, keeps_users: bool = False) -> Restored:
@@ -138,6 +149,7 @@ def restore(path: Path, folder: Path, keeps_users: bool = False) -> Restored:
                 disk.put(draft / UNIT_NAME, unit_for(folder, folder.resolve().name, log).encode())
                 with disk_errors_explained("restored"):
                     mark_as_restored(draft / STORE_NAME, keeps_users)
+                    LastBackup.held_by(draft / STORE_NAME).note_in(draft)
                 allow_alone(draft)
                 if keeps_users:
                     disk.put(draft / VOUCHED_NAME, b"")

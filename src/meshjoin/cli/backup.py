@@ -15,22 +15,28 @@ def backup(
     scenario: Annotated[
         Path | None, Option(help="A run's scenario folder.", show_default="the one that it names")
     ] = None,
+    leaves_disk: Annotated[
+        bool, Option("--leaves-disk", help="You will copy the file to another disk, so count it as there.")
+    ] = False,
 ) -> None:
     """Copy all that a base needs into one file: its store, key and tokens, and its mesh's description."""
-    from meshjoin.backup.folder import back_up
+    from meshjoin.backup.folder import back_up, is_on_same_disk
 
-    reports = back_up(folder, file, scenario)
+    reports = back_up(folder, file, scenario, leaves_disk)
     print(
         f"Wrote {file}: {reports:,} reports, {file.stat().st_size / 1e6:,.1f} MB. "
         "It holds the mesh's key and the tokens, so keep it private."
     )
+    if is_on_same_disk(folder, file) and not leaves_disk:
+        print("It is on the base's own disk, so it counts as no copy. If you move it, give --leaves-disk.")
 
 
 def restore(
     file: Annotated[Path, Argument(help="A file that `meshjoin backup` wrote.")],
     folder: Annotated[Path, Argument(help="A new or empty folder.")],
-    # Gains the users' tokens. Off, since a backup cannot know who was removed after it, whose tokens would
-    # work again. Turn it on if you know that nobody was. See journal/decisions/lost-store.md.
+    # Gains the users' tokens before any gateway has connected, or where none keeps a journal. Off, since a
+    # backup cannot know who was removed after it. Turn it on if you know that nobody was.
+    # See journal/decisions/journal-at-the-gateways.md.
     keep_users: Annotated[
         bool, Option("--keep-users", help="Let the backup's users in. Only if none has been removed since.")
     ] = False,
@@ -43,8 +49,8 @@ def restore(
     print(f"Restored {folder}.")
     if not (is_run or is_linked or keep_users):
         print(
-            "It has no named users, as some may have been removed since. Add them with `meshjoin user add`, "
-            "or if none has been, restore with --keep-users."
+            "Later changes come back from the gateways, once they connect. Until then it has no named users, "
+            "as some may have been removed since. If none has been, you may restore with --keep-users."
         )
     if is_linked and log and not log.is_file():
         print(

@@ -13,6 +13,7 @@ from meshjoin.wire.bits import Malformed
 VERSION = 5  # it rises whenever the mesh's packets change too, since they cross as they are
 STANDBY_EPOCH = 0  # a session that is welcomed with it carries only pings, until its base takes over
 DEPOSIT_BYTES = 1 << 15  # at most
+PIECE_BYTES = 1 << 14  # of a journal. A serial line carries it in 1.5 s
 
 
 class Ping(NamedTuple):
@@ -93,6 +94,24 @@ class Keeps(NamedTuple):
     deposit: bytes
 
 
+class Stored(NamedTuple):
+    """How large a journal it can keep, and the length and CRC-32 of the one that it has."""
+
+    room: int
+    length: int
+    crc: int
+
+
+class Piece(NamedTuple):
+    """Of its journal, in answer to `Read`."""
+
+    data: bytes
+
+
+class Drafted(NamedTuple):
+    """It has taken a `Draft`, and may be sent the next."""
+
+
 class Emulated(NamedTuple):
     """Only an emulator sends it: the mesh's readings have been made up since then."""
 
@@ -135,10 +154,28 @@ class Keep(NamedTuple):
     deposit: bytes
 
 
+class Read(NamedTuple):
+    offset: int
+
+
+class Draft(NamedTuple):
+    """More for the next `Commit` of this session."""
+
+    data: bytes
+
+
+class Commit(NamedTuple):
+    """All or nothing: the journal is cut to `length`, the drafts are added, and the deposit is replaced."""
+
+    length: int
+    deposit: bytes
+
+
 Message = (
     Ping | Hello | Welcome | Goodbye
     | Heard | Unreached | State | Links | Surveyed | Holds | Keeps | Emulated | Fetched
-    | Progress | Publish | Flood | Send | Keep
+    | Stored | Piece | Drafted
+    | Progress | Publish | Flood | Send | Keep | Read | Draft | Commit
 )  # fmt: skip
 
 
@@ -191,11 +228,17 @@ LAYOUTS: dict[Any, tuple[int, str, _Tail | None]] = {
     Keeps: (0x16, "", _BYTES),
     Emulated: (0x17, "Q", None),
     Fetched: (0x18, "Q", None),
+    Stored: (0x19, "III", None),
+    Piece: (0x1A, "", _BYTES),
+    Drafted: (0x1B, "", None),
     Progress: (0x20, "QI", None),
     Publish: (0x21, "", _BYTES),
     Flood: (0x22, "Q", _PACKETS),
     Send: (0x23, "QH", _BYTES),
     Keep: (0x24, "", _BYTES),
+    Read: (0x25, "I", None),
+    Draft: (0x26, "", _BYTES),
+    Commit: (0x27, "I", _BYTES),
 }
 """Each message's kind, its fixed fields in the notation of `struct`, and its tail."""
 _KINDS = {kind: message for message, (kind, _, _) in LAYOUTS.items()}

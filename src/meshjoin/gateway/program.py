@@ -12,11 +12,11 @@ from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 from random import Random
-from typing import NamedTuple
 
 from meshjoin.deployment import BASE, GATEWAY, Settings, Station
 from meshjoin.gateway import messages as g
 from meshjoin.gateway.interface import Arrival
+from meshjoin.gateway.kept import Kept, Safe
 from meshjoin.gateway.radio import Radio, Shelf
 from meshjoin.net.dissemination import plan_area_bytes, plan_room_bytes
 from meshjoin.net.ports import NEVER, Outbox
@@ -39,14 +39,6 @@ MOST_SURVEY_FRAMES = 20_000  # so that they fit one message
 _HEARD_BYTES = 23  # on the wire, besides its packet
 
 
-class Kept(NamedTuple):
-    """All that a gateway needs to survive a power cut."""
-
-    epoch: int = 0
-    plan: bytes = b""
-    deposit: bytes = b""
-
-
 class GatewayProgram:
     def __init__(
         self,
@@ -61,7 +53,7 @@ class GatewayProgram:
         """`keep` returns once that is durable."""
         self.outbox = Outbox()
         self.boot = Random(f"boot/{seed}").getrandbits(64)
-        self.kept, self._keep = kept, keep
+        self._safe = Safe(kept, keep)
         self.stale_orders = 0
         self._settings, self._shape = settings, usual_shape(settings)
         self._node, self._key, self._seeds = node, key, Random(f"roles/{seed}")
@@ -79,6 +71,10 @@ class GatewayProgram:
         self.wake_at_ms = now_ms
 
     @property
+    def kept(self) -> Kept:
+        return self._safe.kept
+
+    @property
     def rejected_frames(self) -> int:
         return self._radio.rejected_frames
 
@@ -90,11 +86,11 @@ class GatewayProgram:
         """Returns whether the session may go on. A base that has been superseded is not obeyed."""
         if welcome.epoch < self.kept.epoch:
             return False
-        self._note(self.kept._replace(epoch=welcome.epoch))
+        self._safe.note(self.kept._replace(epoch=welcome.epoch))
         if self._relay:
             self._relay, self._radio = None, self._as_root(now_ms, self._seeds.getrandbits(63))
         self._tick_ms, self._is_opening = max(welcome.tick_ms, 1), True
-        self._unsent, self._told = [g.Keeps(self.kept.deposit), *self._buffer], {}
+        self._unsent, self._told = [*self._safe.show(), *self._buffer], {}
         self._orders.clear()
         self._state_at_ms = self._links_at_ms = now_ms
         self._rearm()
@@ -114,15 +110,15 @@ class GatewayProgram:
                 with suppress(Malformed):
                     self._unpublished = fragments.load(plan, self._settings)
                     has_missed_it = self._is_opening and self._radio.plan and plan != self.kept.plan
-                    self._note(self.kept._replace(plan=plan))
+                    self._safe.note(self.kept._replace(plan=plan))
                     if has_missed_it and self._settings.has_gateways:  # the others have spread it meanwhile
                         self._radio = self._as_root(now_ms, self._seeds.getrandbits(63))
-            case g.Keep(deposit) if len(deposit) <= g.DEPOSIT_BYTES:
-                self._note(self.kept._replace(deposit=deposit))
             case g.Flood() | g.Send() if abs(message.at_ms - now_ms) > ORDER_LIFE_MS:
                 self.stale_orders += 1
             case g.Flood() | g.Send():
                 self._orders.append(message)
+            case _ if (answer := self._safe.answer(message)) is not None:
+                self._tell(answer)
         self._is_opening = False
         self._obey(now_ms)
         self._rearm()
@@ -262,11 +258,6 @@ class GatewayProgram:
             radio.repeated_frames % (1 << 32),
             tuple(awaited),
         )
-
-    def _note(self, kept: Kept) -> None:
-        if kept != self.kept:
-            self._keep(kept)
-            self.kept = kept
 
     def _tell(self, message: g.Message) -> None:
         if self._unsent is not None:

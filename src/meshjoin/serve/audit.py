@@ -12,6 +12,7 @@ from contextvars import ContextVar
 from typing import NamedTuple
 
 from starlette.concurrency import run_in_threadpool
+from starlette.datastructures import MutableHeaders
 from starlette.requests import Request
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
@@ -19,6 +20,7 @@ from meshjoin.serve.access import Access, Role
 from meshjoin.serve.guard import READING_METHODS, not_active, problem, replaying, text_of
 from meshjoin.serve.logs import Audit
 from meshjoin.serve.map_layers import LAYERS_PATH
+from meshjoin.serve.unsaved import UNSAVED_HEADER, AwaitCopy
 from meshjoin.store.errors import NotActive
 
 HAS_ENDED = "the run has ended, so nothing can be changed"
@@ -44,8 +46,16 @@ asked = ContextVar("asked", default=UNASKED)
 
 
 class Auditor:
-    def __init__(self, app: ASGIApp, access: Access, audit: Audit, has_ended: Callable[[], bool]) -> None:
+    def __init__(
+        self,
+        app: ASGIApp,
+        access: Access,
+        audit: Audit,
+        has_ended: Callable[[], bool],
+        await_copy: AwaitCopy | None = None,
+    ) -> None:
         self._app, self._access, self._audit, self._has_ended = app, access, audit, has_ended
+        self._await_copy = await_copy
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         request = Request(scope, receive)
@@ -75,10 +85,16 @@ class Auditor:
             return await problem(507, reason)(scope, receive, send)
 
         async def answer(message: Message) -> None:
-            if is_audited and message["type"] == "http.response.start":
-                outcome = {"status": message["status"], **getattr(request.state, "audited", {})}
+            if message["type"] != "http.response.start":
+                return await send(message)
+            outcome = {"status": message["status"], **getattr(request.state, "audited", {})}
+            if self._await_copy and message["status"] < 300:
+                unsaved = await run_in_threadpool(self._await_copy, request.method, scope["path"])
+                if unsaved:
+                    MutableHeaders(scope=message)[UNSAVED_HEADER], outcome["unsaved"] = unsaved, True
+            if is_audited:
                 with suppress(NotActive):
                     await run_in_threadpool(self._audit.record, "answered", **facts, **outcome)
-            await send(message)
+            return await send(message)
 
         return await app(scope, replaying(body, receive), answer)

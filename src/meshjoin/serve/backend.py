@@ -57,6 +57,10 @@ UNSURE_OF_THE_USERS = (
     "this base's store may be an old copy, which lacks a user's removal. "
     "Nothing has changed: use the owner's token, or repeat this once a gateway has connected"
 )
+UNSURE_OF_THE_CATALOG = (
+    "this base's store may be an old copy, which lacks changes that its gateways keep. "
+    "Nothing has changed: repeat this once a gateway has connected"
+)
 UNSURE_OF_THE_TIME = "this base cannot date a change until a gateway or NTP bears its machine's clock out"
 
 
@@ -265,6 +269,8 @@ class Backend:
                 raise HTTPException(401, "this token has been removed", {"WWW-Authenticate": "Bearer"})
             if request.is_dated and base.may_lag:
                 raise NotActive(UNSURE_OF_THE_TIME)
+            if request.is_dated and base.desk.may_lack_fleet:
+                raise AwaitsGateway(UNSURE_OF_THE_CATALOG)
             base.orders.carry_out(now_ms)
             base.store.refusal = None if request.is_audited else NOT_AUDITED
             try:

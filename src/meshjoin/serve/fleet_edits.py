@@ -5,7 +5,6 @@ from collections.abc import Mapping
 from dataclasses import replace
 
 from meshjoin.base.catalog.fleet import FLEET, as_lookup
-from meshjoin.base.fleet_change import fact_key
 from meshjoin.deployment import (
     BASE,
     GATEWAY,
@@ -33,8 +32,6 @@ class Edits:
         self.stations: dict[int, Station] = {}
         """Those that have changed, by id."""
         self.tables: dict[str, Table] = {}
-        self.restated: list[str] = []
-        """What has been set to the value that it had, which no new state can show. By `fact_key`."""
         self._deployment, self._now_ms = deployment, now_ms
         self._before = {station.node: station for station in deployment.stations}
         self._all = dict(self._before)
@@ -73,10 +70,7 @@ class Edits:
     def move(self, node: int, place: tuple[int, int] | None, cells: Mapping[str, str] = {}) -> None:
         station = self._present(node)
         x, y = place or (station.x, station.y)
-        before, static = self._before.get(node, station), self._typed(cells)
-        self.restated += [fact_key(node, "place")] * (place == (before.x, before.y))
-        self.restated += [fact_key(node, (name,)) for name in static if static[name] == before.static[name]]
-        self._note(replace(station, x=x, y=y, static={**station.static, **static}))
+        self._note(replace(station, x=x, y=y, static={**station.static, **self._typed(cells)}))
 
     def retire(self, node: int) -> None:
         if node == BASE:
@@ -93,7 +87,6 @@ class Edits:
     def fit_battery(self, node: int, joules: int | None = None) -> None:
         if node == BASE or (station := self._present(node)).kind == GATEWAY:
             raise ScenarioError(f"node {node} has mains power")
-        self.restated += [fact_key(node, "fitted j")] * (joules == self._before.get(node, station).fitted_j)
         self._note(replace(station, fitted_ms=self._now_ms, fitted_j=joules or station.fitted_j))
 
     def add_table(self, table: Table) -> None:

@@ -21,6 +21,7 @@ from meshjoin.store.tables import state_of
 
 MOST_USERS = 200  # every request is searched for all their tokens
 USERS = "users by name"  # a key of the state
+UNDOUBTED = "users not in doubt"  # another, unless none is in doubt: their salts
 USERS_NAME = "users.id"
 REPEAT_WITHIN = timedelta(minutes=10)
 
@@ -36,13 +37,29 @@ def stored_users(db: sqlite3.Connection) -> list[StoredUser]:
     return _LIST.validate_python(state_of(db, USERS) or [])
 
 
-def remove_users(store: Store, users: Sequence[StoredUser], why: str) -> None:
-    """Those that may have been removed by a commit which is lost. A notice names them. Raises StoreError."""
-    if users:
-        names = ", ".join(f"{user.name} ({user.role})" for user in users)
-        with store.transaction():
-            _put(store, [user for user in store.read(stored_users) if user not in users])
-            store.add_notice(f"These users are removed, since {why}: {names}. Add again those that you want")
+def put_users(store: Store, users: Sequence[StoredUser]) -> None:
+    store.put_state(USERS, _LIST.dump_python(list(users), mode="json"))
+
+
+def doubt_users(store: Store) -> None:
+    """Shuts out all but those who are added from now on, since a lost commit may have removed them."""
+    store.put_state(UNDOUBTED, [])
+
+
+def settle_doubt(store: Store, are_vouched_for: bool) -> None:
+    """Lets them in again, or removes them. A notice names them. Inside a transaction."""
+    if (salts := store.state(UNDOUBTED)) is None:
+        return
+    users = store.read(stored_users)
+    store.put_state(UNDOUBTED, None)
+    if not (names := ", ".join(f"{user.name} ({user.role})" for user in users if user.salt not in salts)):
+        return
+    if are_vouched_for:
+        store.add_notice(f"The gateways show that these users still have access: {names}")
+    else:
+        put_users(store, [user for user in users if user.salt in salts])
+        why = "no gateway knows who was removed after the backup"
+        store.add_notice(f"These users are removed, since {why}: {names}. Add again those that you want")
 
 
 def upgrade_users(store: Store, folder: Path) -> None:
@@ -57,10 +74,6 @@ def upgrade_users(store: Store, folder: Path) -> None:
     store.put_state(USERS, users or [])
 
 
-def _put(store: Store, users: list[StoredUser]) -> None:
-    store.put_state(USERS, _LIST.dump_python(users, mode="json"))
-
-
 class AccessWithUsers(Access):
     """Its users change only on the base's loop, once the store has the change, or are read from the store."""
 
@@ -73,41 +86,43 @@ class AccessWithUsers(Access):
         return self._users
 
     def load_users(self, state_of: Callable[[str], Any]) -> None:
-        self._take(_LIST.validate_python(state_of(USERS) or []))
+        users, salts = _LIST.validate_python(state_of(USERS) or []), state_of(UNDOUBTED)
+        self._take([user for user in users if salts is None or user.salt in salts])
 
     def add(self, store: Store, new: NewUser) -> UserWithToken:
         """A repeat gets the same token, as the first answer may be lost. Raises ValueError, or StoreError."""
-        if old := self._find(new.name):
+        self.load_users(store.state)
+        if old := _named(self._users, new.name):
             if (old.name, old.role) == (new.name, new.role) and datetime.now(UTC) < old.added + REPEAT_WITHIN:
                 return UserWithToken(name=old.name, role=old.role, added=old.added, token=self._token_of(old))
             raise ValueError(
                 f"there is already a user {new.name}: to change a role or a token, remove it first"
             )
-        if len(self._users) >= MOST_USERS:
+        stored = store.read(stored_users)
+        doubted = _named(stored, new.name)
+        if len(others := [user for user in stored if user is not doubted]) >= MOST_USERS:
             raise ValueError(f"a deployment has at most {MOST_USERS} users")
         added = datetime.now(UTC).replace(microsecond=0)
         user = StoredUser(name=new.name, role=new.role, added=added, salt=secrets.token_hex(16))
-        self._save(store, [*self._users, user])
+        with store.transaction():
+            put_users(store, [*others, user])
+            if (salts := store.state(UNDOUBTED)) is not None:
+                store.put_state(UNDOUBTED, [*salts, user.salt])
+        self.load_users(store.state)
         return UserWithToken(name=user.name, role=user.role, added=added, token=self._token_of(user))
 
     def remove(self, store: Store, name: str) -> User | None:
         """Raises StoreError."""
-        if user := self._find(name):
-            self._save(store, [each for each in self._users if each is not user])
+        if user := _named(stored := store.read(stored_users), name):
+            put_users(store, [each for each in stored if each is not user])
+        self.load_users(store.state)
         return user
 
     def _holders(self) -> Mapping[str, Holder]:
         return self._all_holders
 
-    def _find(self, name: str) -> StoredUser | None:
-        return next((user for user in self._users if user.name.lower() == name.lower()), None)
-
     def _token_of(self, user: StoredUser) -> str:
         return proof(self.operator_token, f"user {user.salt}")
-
-    def _save(self, store: Store, users: list[StoredUser]) -> None:
-        _put(store, users)
-        self._take(users)
 
     def _take(self, users: list[StoredUser]) -> None:
         holders = dict(super()._holders())
@@ -115,3 +130,7 @@ class AccessWithUsers(Access):
             temporary = proof(token := self._token_of(user), self.nonce)
             holders |= dict.fromkeys((token, temporary), Holder(user.role, temporary, user.name))
         self._users, self._all_holders = users, holders
+
+
+def _named(users: Sequence[StoredUser], name: str) -> StoredUser | None:
+    return next((user for user in users if user.name.lower() == name.lower()), None)

@@ -143,7 +143,7 @@ class BaseLoop:
             case _Call(function, outcome):
                 self._base.may_lag = self._clock.may_lag
                 try:
-                    result = function(self._base, self.now_ms)
+                    result = self._carry_out(function)
                 except Exception as error:
                     outcome.set_exception(error)
                 else:
@@ -163,6 +163,9 @@ class BaseLoop:
                 self._gateways[node].on_message(self._clock.now_ms(), message, self._base)
             case BaseException():
                 raise item
+
+    def _carry_out(self, function: Callable[[Base, int], T]) -> T:
+        return function(self._base, self.now_ms)
 
     def _meet(self, session: g.Peer, hello: g.Hello) -> None:
         """The newest session wins, since a gateway that has restarted cannot end its old one."""

@@ -2,12 +2,13 @@
 
 import logging
 import time
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from contextlib import closing, suppress
+from datetime import UTC, datetime
 from functools import partial
 from queue import Empty
-from typing import Any
-from weakref import WeakKeyDictionary, WeakSet
+from typing import Any, TypeVar
+from weakref import WeakKeyDictionary
 
 from meshjoin.base.catalog.fleet import with_changes
 from meshjoin.base.program import Base
@@ -15,25 +16,24 @@ from meshjoin.gateway import messages as g
 from meshjoin.gateway.remote import DIALLING_MS
 from meshjoin.query.logical import Query
 from meshjoin.query.model import TS_LIMIT_MS
-from meshjoin.serve.bases import note_spans
 from meshjoin.serve.host import NoEmulator
 from meshjoin.serve.users import stored_users
 from meshjoin.service.alone import alone_since, stop_for_good
 from meshjoin.service.base_loop import BaseLoop
+from meshjoin.service.changes.keeper import Keeper
+from meshjoin.service.changes.mirror import Mirror
+from meshjoin.service.changes.saved import ON_ONE_DISK, changed_at
+from meshjoin.service.changes.sealed import Receipt
+from meshjoin.service.changes.stamps import Stamps
 from meshjoin.service.clock import ANCHOR, EMULATED_TICK_MS, EmulatedClock, WallClock
-from meshjoin.service.deposit import Deposit
-from meshjoin.service.disowned import disown, unused_numbers
 from meshjoin.service.drills import EmulatorHandle, ask_emulator_of, has_emulator
 from meshjoin.service.folder import Folder
-from meshjoin.service.lost_fleet import changes_in, lost_changes, make_again
 from meshjoin.service.restored import (
     MAY_LACK_FLEET,
-    has_heard_its_mesh,
     note_given_queries,
     take_up_backup,
     unstored_queries,
 )
-from meshjoin.service.rollback import Receipt, Rollback
 from meshjoin.service.shared_records import complete_audit, share_audit
 from meshjoin.store.abandoned import give_up_earlier_log
 from meshjoin.store.store import NUMBERS_PER_MS, StoreError
@@ -41,8 +41,9 @@ from meshjoin.wire.frame import CLOCK_SKEW_MS
 
 EPOCH = "epoch"
 LAST_EPOCH = 2**62  # that is passed, so that the next ones still fit a message
-OTHERS_DIAL_MS = 6_000  # after the first gateway. One that is running tries at least this often
+WENT_BACK = "went back from"  # a key of the state: the last epoch of which it has been found to lack commits
 
+T = TypeVar("T")
 log = logging.getLogger(__name__)
 
 
@@ -52,13 +53,9 @@ class Loop(BaseLoop):
         self._folder, self._credentials = folder, folder.equip_gateways(folder.deployment)
         self._is_emulated = folder.config.clock == "emulated"
         self._told_ms = 0
-        self._deposit_key, self._deposits = folder.tls_path.read_bytes(), dict[g.Peer, bytes]()
-        self._deposit: tuple[Receipt, bytes] | None = None  # its own, once that has been worked out
-        self._unread = WeakSet[g.Peer]()  # the sessions whose deposits could not be taken in
         self._strangers = WeakKeyDictionary[g.Peer, int]()  # the sessions of gateways that the fleet lacks
         self._heard_out: set[int] = set()  # those of them that have been heard out
         self._welcomed: set[int] = set()  # gateways, in this life
-        self._shown_ms: dict[int, int] = {}  # when each of them first showed what it keeps
         self._known: Mapping[tuple[str, int], Query] = {}  # the texts that it has planned as a standby
         self._open()
 
@@ -150,9 +147,10 @@ class Loop(BaseLoop):
                 has_standby=bool(folder.roster),
             )
         )
-        self._unused = unused_numbers(self._base.store)
-        with suppress(StoreError):  # any start may be on a snapshot, which no receipt need show
-            disown(self._base.store, [self._unused])
+        self._keeper = Keeper(folder, self._base, now_ms)
+        self._hand_over()
+        with suppress(StoreError):
+            self._keeper.history.now()  # or what this start has changed would pass for an operator's doing
         note_given_queries(self._base.store, folder)
         texts = unstored_queries(self._base.store, folder, now_ms)
         for query, since_ms in texts.items():
@@ -163,27 +161,34 @@ class Loop(BaseLoop):
         ):  # it was built to take no evidence from that far back
             self._base.orders.carry_out(now_ms)
             self._rebuild()
-        names, epoch = (query.name for query in texts), self._stored_epoch
-        self._rollback = Rollback(self._base.store, epoch, names, folder.roster)
+        epoch = self._stored_epoch
         self._lone_epochs = range(0) if folder.roster else range(alone_since(folder.path, epoch), epoch)
         self._date_notices()
-        # Any start of a lone base may be on a snapshot. Several bases have their quorum's word.
-        may_be_old = not folder.roster and has_heard_its_mesh(self._base.store)
-        is_restored = bool(self._base.store.state(MAY_LACK_FLEET))
-        self._is_unvouched = may_be_old or is_restored
-        self._held_until_ms = TS_LIMIT_MS if is_restored else now_ms + DIALLING_MS
-        self._base.doubt_fleet(self._is_unvouched)
         self._take(first)
         if not folder.roster and self._base.store.read(stored_users):
-            self._await_a_deposit(dialled_s)
+            self._await_a_journal(dialled_s)
         return True
 
-    def _await_a_deposit(self, dialled_s: float) -> None:
+    def await_copy(self, method: str, path: str) -> str | None:
+        """An `AwaitCopy`. Several bases have saved a change by the time that it is committed."""
+
+        def begin_copying(*_: object) -> Stamps:
+            self._keep_changes()
+            return self._keeper.history.now().stamps
+
+        if self._folder.roster or not (is_meant := changed_at(path)):
+            return None
+        with suppress(StoreError):
+            stamps = self.call(begin_copying)
+            return self._keeper.saved.await_copy(stamps, is_meant, is_removal=method == "DELETE")
+        return ON_ONE_DISK
+
+    def _await_a_journal(self, dialled_s: float) -> None:
         """Before any request is answered, since it may show that a user had been removed.
         A gateway that is running has dialled by then."""
         shown_s = time.monotonic() + DIALLING_MS / 1000
         with suppress(Empty):
-            while not self._deposits and (now_s := time.monotonic()) < shown_s:
+            while not self._keeper.trust.has_met_one and (now_s := time.monotonic()) < shown_s:
                 until_s = shown_s if self._sessions else dialled_s
                 if not (item := self.inbox.get(timeout=max(until_s - now_s, 0))):
                     return
@@ -200,7 +205,7 @@ class Loop(BaseLoop):
         return None
 
     def _may_have_been_added(self, node: int) -> bool:
-        """By a change that the store has lost. With the right token, it may show its deposit."""
+        """By a change that the store has lost. With the right token, it may show its journal."""
         return node not in self.deployment.index_of and node not in self._heard_out
 
     def _may_pass(self, hello: g.Hello) -> bool:
@@ -227,103 +232,87 @@ class Loop(BaseLoop):
 
     def _warnings(self) -> list[str]:
         held = ["this base's store may be an old copy, so it reports no window until a gateway has connected"]
+        shut_out = ["named users can change nothing until half of the gateways have connected"]
+        desk = self._base.desk
+        has_users = desk.may_lack_users and bool(self._base.store.read(stored_users))
         return [
             *super()._warnings(),
-            *held * self._base.desk.may_lack_fleet,
-            *self._rollback.warnings(self.now_ms),
+            *held * desk.may_lack_fleet,
+            *shut_out * has_users,
+            *self._keeper.saved.warnings(self.now_ms),
         ]
 
+    def _carry_out(self, function: Callable[[Base, int], T]) -> T:
+        with self._keeper.history.asked(True):
+            return super()._carry_out(function)
+
     def _take(self, item: Any) -> None:
-        self._base.desk.may_lack_users = self._is_unvouched
         super()._take(item)
         match item:
-            case (session, g.Keeps(deposit)) if session in self._sessions:
+            case (session, message) if session in self._keeper.mirrors:
                 try:
-                    self._catch_up(Deposit.opened(deposit, self._deposit_key))
-                    self._deposits[session] = deposit
-                    self._note_shown(session)
+                    if mirror := self._keeper.take(self.now_ms, session, message):
+                        self._catch_up(session, mirror)
                 except StoreError:
-                    self._unread.add(session)
+                    self._keeper.mirrors.pop(session, None)
                     session.end("the base cannot yet store what it keeps")
-            case (session, g.Keeps() | g.State() as message) if session in self._strangers:
-                self._hear_out(session, message)
-            case (session, g.State()) if session in self._sessions and session not in self._unread:
-                self._note_shown(session)  # a gateway need keep nothing
 
     def _meet(self, session: g.Peer, hello: g.Hello) -> None:
+        self._keeper.meet(session, hello.node)
         if hello.node in self.deployment.index_of:
             super()._meet(session, hello)
-        else:
+        else:  # nothing but its journal is taken from it until it has dialled again
             self._strangers[session] = hello.node
             self._welcomed.discard(hello.node)
             self._clock.note_stamp(hello.at_ms)
 
-    def _hear_out(self, session: g.Peer, message: object) -> None:
-        """A stranger's deposit, if it keeps one. Nothing else is taken from it until it has dialled again."""
-        node, kept = self._strangers.pop(session), message.deposit if isinstance(message, g.Keeps) else b""
-        with suppress(StoreError):
-            if (deposit := Deposit.opened(kept, self._deposit_key)).changes:
-                self._catch_up(deposit)
-            self._heard_out.add(node)
-        session.end("the base did not know it, so it must dial again")
-
-    def _catch_up(self, deposit: Deposit) -> None:
+    def _catch_up(self, session: g.Peer, mirror: Mirror) -> None:
         """With what a gateway knows better than the store. Raises StoreError."""
-        if deposit.receipt and deposit.receipt.is_of_several and deposit.receipt.epoch in self._lone_epochs:
-            stop_for_good(self._folder.path)
-        for lost in lost_changes(self._base, deposit.changes, deposit.left_out):
-            self._base.orders.carry_out(self.now_ms)  # which a rebuild would forget
-            make_again(self._base, self.now_ms, lost)
-            if self._base.is_outgrown:
-                self._rebuild()
-        if deposit.receipt and self._rollback.is_shown_by(deposit.receipt):
-            self._base.orders.carry_out(self.now_ms)
-            self._base.store.skip_to(self.now_ms * NUMBERS_PER_MS + self._numbers_lead)
-            self._base.save(self.now_ms)
-            if disown(self._base.store, [self._unused, *(deposit.receipt.disowned or ())]):
-                self._rebuild()
-            self._rollback.note(self.now_ms, deposit.receipt)
-        note_spans(self._base.store, (deposit.receipt and deposit.receipt.taken) or ())
-        if (epoch := self._epoch) != self._rollback.epoch:
+        store = self._base.store
+        if store.state(MAY_LACK_FLEET) and not self._keeper.trust.has_met_one:  # the time is now known
+            store.skip_to(self.now_ms * NUMBERS_PER_MS + self._numbers_lead)
+        if mirror.head:
+            self._heed(mirror.head.receipt)
+        if (epoch := self._epoch) != self._stored_epoch:
             if not self._is_emulated:  # the start whose epoch it has passed took numbers from that clock
                 ahead_ms = (
                     epoch - (self.deployment.settings.start_unix_ms or 0) + self.now_ms - self._written_ms
                 )
-                self._base.store.skip_to(min(ahead_ms, TS_LIMIT_MS) * NUMBERS_PER_MS)
-            self._base.store.put_state(EPOCH, epoch)
-            self._rollback.epoch = epoch
+                store.skip_to(min(ahead_ms, TS_LIMIT_MS) * NUMBERS_PER_MS)
+            store.put_state(EPOCH, epoch)
+            self._stored_epoch = epoch
+        self._keeper.take_in(self.now_ms, mirror, self._rebuild)
+        if (node := self._strangers.pop(session, None)) is not None:
+            self._heard_out.add(node)
+            del self._keeper.mirrors[session]
+            session.end("the base did not know it, so it must dial again")
+        self._keep_changes()
 
-    def _note_shown(self, session: g.Peer) -> None:
-        if session in self._sessions:  # or its own deposit has retired it
-            self._shown_ms.setdefault(self._sessions[session], self._clock.now_ms())
-        self._trust_the_store()
+    def _heed(self, receipt: Receipt) -> None:
+        """Raises StoreError."""
+        store = self._base.store
+        if receipt.is_of_several and receipt.term in self._lone_epochs:
+            stop_for_good(self._folder.path)
+        if self._has_gone_back(receipt):
+            store.skip_to(self.now_ms * NUMBERS_PER_MS + self._numbers_lead)
+            when = f"{datetime.fromtimestamp(receipt.unix_s, UTC):%F %T} UTC"
+            with store.transaction(self.now_ms):
+                store.add_notice(f"The store has gone back: it lacks commits that a gateway saw at {when}")
+                store.put_state(WENT_BACK, receipt.term)
 
-    def _trust_the_store(self) -> None:
-        """Once every gateway has shown what it keeps, or has had time to. The first may be behind itself.
-
-        If none comes, windows are owed all the same, unless the store is known to be old."""
-        if not self._is_unvouched:
-            return
-        base, first_ms = self._base, min(self._shown_ms.values(), default=None)
-        # A store that is known to be old may lack gateways, too.
-        have_all_shown = self._held_until_ms < TS_LIMIT_MS and self._gateways.keys() <= self._shown_ms.keys()
-        if first_ms is None:
-            base.doubt_fleet(
-                self.now_ms < self._held_until_ms or (base.desk.may_lack_fleet and bool(self._sessions))
-            )
-        elif have_all_shown or self.now_ms >= first_ms + OTHERS_DIAL_MS:
-            with suppress(StoreError):
-                if base.store.state(MAY_LACK_FLEET):  # the time is now known
-                    base.store.skip_to(self.now_ms * NUMBERS_PER_MS + self._numbers_lead)
-                    base.store.put_state(MAY_LACK_FLEET, False)
-                    base.windows.back_ms = first_ms  # no deadline has run until then
-                base.doubt_fleet(False)
-                self._is_unvouched = base.desk.may_lack_users = False
+    def _has_gone_back(self, receipt: Receipt) -> bool:
+        """Further than it has been found to."""
+        return receipt.term > (self._base.store.state(WENT_BACK) or 0) and self._keeper.lacks(receipt)
 
     def _rebuild(self) -> None:
         super()._rebuild()
-        self._deposit = None
+        self._hand_over()
         self._credentials = self._folder.equip_gateways(self.deployment)
+
+    def _hand_over(self) -> None:
+        """To the parts of a base that has just been built."""
+        self._base.desk.may_lack_users = not self._keeper.trust.knows_users
+        self._base.alarms.is_copied = lambda: self._keeper.saved.verdicts(self.now_ms, self.deployment)
 
     def _speak(self) -> None:
         if self._is_emulated and self._told_ms != self.now_ms:  # the emulator waits for that
@@ -331,18 +320,8 @@ class Loop(BaseLoop):
             for gateway in self._gateways.values():
                 gateway.tell_progress(self.now_ms)
         super()._speak()
-        self._trust_the_store()
         self._date_notices()
-        with suppress(StoreError):
-            self._leave_deposits()
+        self._keep_changes()
 
-    def _leave_deposits(self) -> None:
-        """Only with a gateway that has shown its own."""
-        receipt = self._rollback.receipt(self.now_ms)
-        if not self._deposit or self._deposit[0] is not receipt:
-            self._deposit = receipt, Deposit(changes_in(self._base.store), receipt).sealed(self._deposit_key)
-        sessions, (_, sealed) = self._deposits.keys() & self._sessions.keys(), self._deposit
-        for session in sessions:
-            if self._deposits[session] != sealed:
-                session.send([g.Keep(sealed)])
-        self._deposits = dict.fromkeys(sessions, sealed)
+    def _keep_changes(self) -> None:
+        self._keeper.speak(self.now_ms, self._stored_epoch, self._sessions, set(self._gateways))

@@ -139,6 +139,7 @@ class Service:
                     self._https,
                     bases=self._bases,
                     is_deployment=True,
+                    await_copy=loop.await_copy,
                     keep_ms=self._folder.config.keep_ms,
                 )
             except BaseException as error:

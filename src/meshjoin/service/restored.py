@@ -6,7 +6,8 @@ from typing import Any
 
 from meshjoin.node.log import horizon_ms
 from meshjoin.scenario.model import ScheduledQuery
-from meshjoin.serve.users import USERS, USERS_NAME, remove_users, stored_users, upgrade_users
+from meshjoin.serve.users import USERS, USERS_NAME, doubt_users, upgrade_users
+from meshjoin.service.changes.history import stamp_earlier_release
 from meshjoin.service.folder import Folder
 from meshjoin.store.errors import StoreError
 from meshjoin.store.restored import RESTORED, mark_in
@@ -19,7 +20,7 @@ DOUBTED_NAME = "users.doubted"  # it was one of several bases, so the others may
 _OWED_SINCE = "queries owed since"  # a key of the state
 GIVEN_QUERIES = "given queries"  # another: every name that the folder's queries.sql has had at a start
 BACKUPS_ENDED = "restored backups ended"  # another: when each did, that this store has come through
-MAY_LACK_FLEET = "may lack changes of the fleet"  # another: true until a gateway has shown its deposit
+MAY_LACK_FLEET = "may lack changes of the fleet"  # another: true until a gateway has shown its journal
 
 
 def take_up_backup(store: Store, folder: Folder) -> None:
@@ -34,12 +35,14 @@ def take_up_backup(store: Store, folder: Folder) -> None:
         if is_unnamed and (last := store.read(_last_list_of_earlier_release)):
             store.put_state(USERS, last)
             is_doubted = True  # an earlier restore may have ended that list
-        if (mark or is_doubted) and not (is_vouched or (mark and mark.keeps_users)):
-            remove_users(store, store.read(stored_users), "a backup cannot know who was removed after it")
+        stamp_earlier_release(store)
+        is_vouched |= bool(mark and mark.keeps_users)
+        if (mark or is_doubted) and not is_vouched:
+            doubt_users(store)
         if mark:
             _owe_given_queries(store, folder)
         if mark or (folder.path / DOUBTED_NAME).exists():
-            store.put_state(MAY_LACK_FLEET, has_heard_its_mesh(store))  # or it may have no gateway yet
+            store.put_state(MAY_LACK_FLEET, has_heard_its_mesh(store) or not is_vouched)
         store.write("DELETE FROM state WHERE key = ?", [RESTORED])
     for name in VOUCHED_NAME, DOUBTED_NAME:
         (folder.path / name).unlink(missing_ok=True)

@@ -25,8 +25,8 @@ from meshjoin.query.model import QueryError
 from meshjoin.serve.access import Access
 from meshjoin.service.alone import allow_alone
 from meshjoin.service.base_loop import Stopping
+from meshjoin.service.changes.sealed import Receipt
 from meshjoin.service.clock import WallClock
-from meshjoin.service.deposit import Deposit
 from meshjoin.service.folder import CONFIG_NAME, WARMED_UP, Folder, warmed_up_at
 from meshjoin.service.listening import record_address
 from meshjoin.service.loop import Loop
@@ -214,13 +214,12 @@ class StandbyLoop(Loop):
             time.monotonic() - began_s,
         )
 
-    def _catch_up(self, deposit: Deposit) -> None:
+    def _heed(self, receipt: Receipt) -> None:
         """If this very log has lost commits, another base's store may have them. New ones would bury them."""
-        receipt, store = deposit.receipt, self._base.store
-        if receipt and receipt.cluster == self._cluster != "" and self._rollback.is_shown_by(receipt):
-            store.put_state(LOG_WENT_BACK, self._cluster)
-            self._require_whole_log(store)
-        super()._catch_up(deposit)
+        if receipt.cluster == self._cluster != "" and self._has_gone_back(receipt):
+            self._base.store.put_state(LOG_WENT_BACK, self._cluster)
+            self._require_whole_log(self._base.store)
+        super()._heed(receipt)
 
     def _require_whole_log(self, store: Store) -> None:
         if store.state(LOG_WENT_BACK) == self._cluster:

@@ -90,6 +90,8 @@ class Copies:
             raise
         self.failure: str | None = None
         """Why the latest commit failed, if it did."""
+        self.before_commit: Callable[[], None] = lambda: None
+        """It may add to any transaction that has written something."""
         self._statements: list[Statement] | None = None  # of the transaction, while there is one
         self._changes = self._unchecked_commits = self._unchecked_bytes = 0
         self._closed = threading.Event()
@@ -288,6 +290,7 @@ class Copies:
         assert self._changes == self.db.total_changes, "a write bypassed the log"
         if not self._statements:
             return
+        self.before_commit()
         if self.position == self._opened_at:
             self._again_once_mended(self._begin_life)
         entry = Entry.after(self.position, now_ms, pack(self._statements))

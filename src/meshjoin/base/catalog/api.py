@@ -20,7 +20,6 @@ from meshjoin.base.catalog.tables import TableChange, lookup_named, undeclared_c
 from meshjoin.deployment import Lookup
 from meshjoin.query.model import QueryError
 from meshjoin.query.statements import statement_name, version_of
-from meshjoin.store.errors import AwaitsGateway
 from meshjoin.store.store import QueryRecord, TableVersion
 
 AROUND_A_STATEMENT = whitespace + ";"
@@ -51,6 +50,7 @@ class CatalogApi:
         self.enforces_season = enforces_season
         self._admit = admit
         self.may_lack_fleet = False
+        """Or any other change: the gateways have yet to show that the store is not an old copy."""
         self.watcher: Watcher | None = None
         self.fetch_objections: Callable[[Entry], Sequence[Objection]] = lambda _: ()
         """To reading the earlier part of its first window from the logs."""
@@ -159,7 +159,6 @@ class CatalogApi:
             lookup_named(self.catalog.deployment_with(None), name), lookup, retyped
         ):
             return TableChange(0, {}, reason)
-        self.require_whole_fleet()
         table = self.catalog.next_version(now_ms, name, lookup)
         running, entries, first_windows_ms = self.catalog.running, list[Entry](), dict[str, int]()
         records: list[QueryRecord] = []
@@ -336,14 +335,6 @@ class CatalogApi:
                 ended.append(ended_by(old.record, end_ms))
         return ended
 
-    def require_whole_fleet(self) -> None:
-        """A lost change of the fleet could not keep its time after a new table, fleet or stop."""
-        if self.may_lack_fleet:
-            raise AwaitsGateway(
-                "this base's store may be an old copy, which lacks changes of the fleet or the users. "
-                "Nothing has changed: repeat this once a gateway has connected"
-            )
-
     def _end(self, now_ms: int, latest: QueryRecord, end_ms: int, paused: bool) -> None:
         texts = [record for record in self.catalog.named(latest.name) if record.admitted]
         ended = [
@@ -351,7 +342,6 @@ class CatalogApi:
             for text in texts
         ]
         if changed := [new for new, old in zip(ended, texts, strict=True) if new != old]:
-            self.require_whole_fleet()
             self.catalog.commit(now_ms, changed)
 
     def _not_dropped(self, name: str) -> QueryRecord:

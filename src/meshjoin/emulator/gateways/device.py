@@ -10,7 +10,8 @@ from meshjoin.emulator.board import Firmware, Usage
 from meshjoin.emulator.field import Field
 from meshjoin.emulator.mote import Mote, Reading
 from meshjoin.gateway import messages as g
-from meshjoin.gateway.program import GatewayProgram, Kept
+from meshjoin.gateway.kept import Kept
+from meshjoin.gateway.program import GatewayProgram
 from meshjoin.gateway.sessions import REDIAL_S, SILENCE_S
 from meshjoin.scenario.model import Fault
 

@@ -27,7 +27,7 @@ from meshjoin.emulator.processes.mesh import PATIENCE_S, SHORTEST_SLEEP_S, Emula
 from meshjoin.emulator.processes.pace import Pace
 from meshjoin.emulator.processes.run_log import Past
 from meshjoin.folder_lock import FolderLock
-from meshjoin.gateway.program import Kept
+from meshjoin.gateway.kept import Kept
 from meshjoin.gateway.sessions import Open, Wires
 from meshjoin.net.ports import NEVER
 from meshjoin.net.timing import next_multiple
@@ -59,6 +59,7 @@ class Notes(BaseModel):
     epoch: int = 0
     plan: str = ""
     deposits: dict[int, str] = {}  # by gateway
+    journals: dict[int, str] = {}  # likewise
     others: dict[int, tuple[int, str]] = {}  # those two of each gateway but node 0
 
     @classmethod
@@ -94,8 +95,9 @@ class Emulation(EmulatedMesh[GatewayField]):
         self.most_behind_ms = 0
         """That the medium has been of the wall clock."""
         kept = {BASE: (self._notes.epoch, self._notes.plan), **self._notes.others}
+        deposits, journals = self._notes.deposits, self._notes.journals
         self.field.kept = {
-            node: Kept(epoch, bytes.fromhex(plan), bytes.fromhex(self._notes.deposits.get(node, "")))
+            node: Kept(epoch, *map(bytes.fromhex, (plan, deposits.get(node, ""), journals.get(node, ""))))
             for node, (epoch, plan) in kept.items()
         }
         self._kept, self._deployed, self._fingerprint = (
@@ -189,6 +191,7 @@ class Emulation(EmulatedMesh[GatewayField]):
             self._kept, notes = dict(self.field.kept), self._notes
             notes.others = {node: (kept.epoch, kept.plan.hex()) for node, kept in self._kept.items()}
             notes.deposits = {node: kept.deposit.hex() for node, kept in self._kept.items()}
+            notes.journals = {node: kept.journal.hex() for node, kept in self._kept.items()}
             notes.epoch, notes.plan = notes.others.pop(BASE)
             self._write_notes()
         wired = tuple(node for node, gateway in self._gateways.items() if gateway.base_ms is not None)

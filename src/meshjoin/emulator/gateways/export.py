@@ -27,7 +27,6 @@ from meshjoin.scenario.fingerprint import require_scenario
 from meshjoin.scenario.model import Fault, Scenario, Trace
 from meshjoin.serve.logs import AUDIT_NAME
 from meshjoin.service.folder import WARMED_UP, Folder
-from meshjoin.service.lost_fleet import FIRST_MADE
 from meshjoin.service.restored import BACKUPS_ENDED, GIVEN_QUERIES
 from meshjoin.service.shared_records import stored_audit, whole_audit
 from meshjoin.store.snapshot import Snapshot
@@ -68,7 +67,6 @@ def export(scenario: Scenario, deployed: Folder, emulator: Path, run: Path, unti
             *(archive.state(GIVEN_QUERIES) or ()),
             *(query.name for query in (*deployed.queries, *scenario.queries)),
         ],
-        "taken_back": [version for version, _ in archive.state(FIRST_MADE) or ()],
     }
     (run / "run.json").write_text(json.dumps(facts))
     (run / AUDIT_NAME).write_bytes(whole_audit(deployed, stored))

@@ -1,0 +1,108 @@
+"""Stamps each change to what operators have set, in the very commit that makes it.
+
+So no backup or snapshot can hold a change without its stamp. It looks at the rows, and not at who wrote them,
+so no way of changing them can be forgotten.
+"""
+
+import sqlite3
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from functools import partial
+from hashlib import blake2s
+from pathlib import Path
+from typing import NamedTuple
+
+from meshjoin.service.changes.audit import AUDIT, with_later_lines
+from meshjoin.service.changes.contents import STATE_KEYS, Contents, ContentsReader, Parts, checksums_of_tables
+from meshjoin.service.changes.stamps import EARLIER_RELEASES, Dot, Stamps
+from meshjoin.store.copies import Copies
+from meshjoin.store.store import Store
+
+STAMPS = "stamps of changes"  # a key of the state
+_WATCHED = (*STATE_KEYS, STAMPS)
+
+
+class Stamped(NamedTuple):
+    stamps: Stamps
+    contents: Contents
+
+
+class History:
+    def __init__(self, store: Store, path: Path) -> None:
+        self._is_asked = False
+        self._store, self._reader, self._life = store, ContentsReader(), time.time_ns() // 1_000
+        self._stamped, self._digests = Stamped(Stamps(), {}), dict[str, str]()
+        self._rows: object = None  # as they were when that was last worked out
+        self._position: object = None
+        copies = Copies.of(path)
+        assert copies
+        copies.before_commit = self._stamp
+
+    @contextmanager
+    def asked(self, is_asked: bool) -> Iterator[None]:
+        """Says whether an operator is behind the commits that are made inside it."""
+        before, self._is_asked = self._is_asked, is_asked
+        try:
+            yield
+        finally:
+            self._is_asked = before
+
+    def now(self) -> Stamped:
+        """The same object until something changes. Raises StoreError."""
+        if self._position != self._store.position:
+            self._stamp()
+            self._position = self._store.position
+        return self._stamped
+
+    def read_again(self) -> None:
+        """After lines have been put into the middle of the audit log."""
+        self._stamped, self._rows, self._position = Stamped(Stamps(), {}), None, None
+
+    def _stamp(self) -> None:
+        store = self._store
+        if store.read(_watched_rows) == self._rows:
+            return
+        self._position, (last, before) = None, self._stamped
+        contents, stamps = store.read(self._reader.read), stamps_in(store)
+        digests = {
+            thing: self._digests[thing] if before.get(thing) == parts else _digest(parts)
+            for thing, parts in contents.items()
+        }
+        if (new := stamps.noting(digests, stamps.next_dot(self._life), self._is_asked)) is not stamps:
+            put_stamps(store, new)
+        if new != last or not before:
+            contents[AUDIT] = store.read(partial(with_later_lines, before.get(AUDIT, {})))
+            self._stamped, self._digests = Stamped(new, contents), digests
+        self._rows = store.read(_watched_rows)
+
+
+def stamps_in(store: Store) -> Stamps:
+    return Stamps.model_validate(store.state(STAMPS) or {})
+
+
+def put_stamps(store: Store, stamps: Stamps) -> None:
+    store.put_state(STAMPS, stamps.model_dump(mode="json"))
+
+
+def stamp_earlier_release(store: Store) -> None:
+    """Stamps what such a store holds by when it was last written, so that its backups count as behind it.
+
+    Call it before any commit that has a time. Raises StoreError."""
+    if store.state(STAMPS) is None:
+        digests = {thing: _digest(parts) for thing, parts in store.read(ContentsReader().read).items()}
+        dot = Dot(EARLIER_RELEASES, store.written_ms)
+        put_stamps(store, Stamps().noting(digests, dot, is_asked=False))
+
+
+def _watched_rows(db: sqlite3.Connection) -> object:
+    sql = f"SELECT key, data FROM state WHERE key IN ({', '.join('?' * len(_WATCHED))})"
+    return checksums_of_tables(db), db.execute(sql, _WATCHED).fetchall()
+
+
+def _digest(parts: Parts) -> str:
+    digest = blake2s(digest_size=8)
+    for name, data in sorted(parts.items()):
+        digest.update(f"{name} {len(data)}\n".encode())
+        digest.update(data)
+    return digest.hexdigest()

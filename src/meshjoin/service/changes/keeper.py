@@ -1,0 +1,135 @@
+"""Keeps the gateways' journals and the store in step, in both directions.
+
+Nothing on a disk can show that the disk is old. So each head has a receipt: a commit of the store. A store
+whose history lacks that commit has gone back. A head is left after its commit, so it can be out of date, but
+is never false.
+"""
+
+import time
+from collections.abc import Callable, Mapping
+from contextlib import suppress
+from datetime import UTC, datetime
+
+from meshjoin import disk
+from meshjoin.base.program import Base
+from meshjoin.gateway import messages as g
+from meshjoin.service.changes.contents import CATALOG
+from meshjoin.service.changes.history import History, Stamped
+from meshjoin.service.changes.mirror import Mirror, State
+from meshjoin.service.changes.replay import judge, named, replay, set_aside
+from meshjoin.service.changes.saved import Saved
+from meshjoin.service.changes.sealed import Head, Receipt, Seal
+from meshjoin.service.changes.trust import Trust
+from meshjoin.service.folder import Folder
+from meshjoin.store.errors import StoreError
+from meshjoin.store.lineage import life_of_commit
+
+RENEW_EVERY_MS = 600_000  # while only reports are added. A gateway writes each head to its flash
+SET_ASIDE_NAME = "lost-changes-{}.json"
+
+
+class Keeper:
+    def __init__(self, folder: Folder, base: Base, now_ms: int) -> None:
+        self._folder, self._base = folder, base
+        self._seal = Seal(folder.tls_path.read_bytes())
+        self.history, self.saved = History(base.store, folder.store_path), Saved(folder, base.store)
+        self.trust = Trust(base, now_ms, folder.roster.cluster if folder.roster else None)
+        self.mirrors: dict[g.Peer, Mirror] = {}
+        self._held: dict[int, Stamped | None] = {}  # by gateway, connected or not
+        self._head: Head | None = None  # but for its extent
+        self._renew_ms = 0
+
+    def meet(self, session: g.Peer, node: int) -> None:
+        self.mirrors[session] = Mirror(node, self._seal)
+
+    def take(self, now_ms: int, session: g.Peer, message: g.Message) -> Mirror | None:
+        """Returns the session's mirror, if all that it keeps has now been shown. Raises StoreError."""
+        if isinstance(message, g.Goodbye):
+            self.mirrors.pop(session, None)
+        if not (mirror := self.mirrors.get(session)):
+            return None
+        mirror.take(now_ms, message, self.history.now)
+        self._send(session, mirror)
+        return mirror if mirror.state is State.SHOWN else None
+
+    def lacks(self, receipt: Receipt) -> bool:
+        store, number = self._base.store, receipt.number
+        return number > store.position.number or self._life_of(number) != receipt.life
+
+    def take_in(self, now_ms: int, mirror: Mirror, rebuild: Callable[[], None]) -> None:
+        """Whatever it has newer. Only then may it be written to. Raises StoreError."""
+        head = mirror.head
+        for theirs in mirror.journal, head and Stamped(head.stamps, {}):
+            if head and theirs and self.history.now().stamps.lacks_any_of(theirs.stamps):
+                self._replay(now_ms, theirs, head.receipt, rebuild)
+        mirror.journal, mirror.state = None, State.IDLE
+        if mirror.node in self._base.deployment.index_of:
+            self.trust.note_shown(now_ms, mirror.node, bool(head and head.is_witness))
+
+    def speak(self, now_ms: int, term: int, sessions: Mapping[g.Peer, int], gateways: set[int]) -> None:
+        for session in [each for each, mirror in self.mirrors.items() if mirror.has_failed(now_ms)]:
+            del self.mirrors[session]
+            session.end("it has not stored or shown its journal")
+        is_showing = any(each.state in (State.WAITING, State.READING) for each in self.mirrors.values())
+        self.trust.follow(now_ms, gateways, is_showing)
+        with suppress(StoreError):
+            present = self.history.now()
+            head = self._head_now(now_ms, term, present)
+            mirrors = {each: self.mirrors[each] for each in sessions.keys() & self.mirrors.keys()}
+            for session, mirror in mirrors.items():
+                mirror.follow(now_ms, present, head)
+                self._send(session, mirror)
+                if mirror.state is State.IDLE:
+                    self._held[mirror.node] = mirror.held
+            held = {node: each for node, each in self._held.items() if node in gateways}
+            is_copying = any(each.room_bytes or each.state is State.WAITING for each in mirrors.values())
+            self.saved.follow(now_ms, present.stamps, held, len(gateways), is_copying)
+
+    def _replay(self, now_ms: int, theirs: Stamped, receipt: Receipt, rebuild: Callable[[], None]) -> None:
+        base = self._base
+        base.orders.carry_out(now_ms)  # which a rebuild would forget
+        own = self.history.now()
+        verdict = judge(base, own, theirs)
+        taken, overruled, unkept = (named(each, own.contents, theirs.contents) for each in verdict)
+        when = f"{datetime.fromtimestamp(receipt.unix_s, UTC):%F %T} UTC"
+        told = [f"Put back as they were: {taken}"] * bool(taken)
+        told += [f"Not put back, since changes have been made here meanwhile: {overruled}"] * bool(overruled)
+        if CATALOG in verdict.overruled and theirs.contents:
+            path = self._folder.path / SET_ASIDE_NAME.format(receipt.unix_s)
+            try:
+                disk.put(path, set_aside(own.contents, theirs.contents), mode=0o600)
+            except OSError as error:
+                raise StoreError(f"{path} cannot be written: {error}") from error
+            told += [f"Repeat those that you want, from {path.name}"]
+        told += [f"Lost, since it had no room for them: {unkept}. Set them again"] * bool(unkept)
+        notice = ". ".join([f"The store lacked changes that a gateway had at {when}", *told]) * bool(told)
+        replay(base, now_ms, own, theirs, verdict, notice)
+        self.history.read_again()
+        if CATALOG in verdict.taken:
+            rebuild()
+
+    def _head_now(self, now_ms: int, term: int, present: Stamped) -> Head:
+        """The same one, until there is cause for another."""
+        store, roster, last = self._base.store, self._folder.roster, self._head
+        news = present.stamps, self.trust.knows_users, term
+        if not last or news != (last.stamps, last.is_witness, last.receipt.term) or now_ms >= self._renew_ms:
+            receipt = Receipt(
+                term=term,
+                number=(number := store.position.number),
+                life=self._life_of(number),
+                unix_s=int(time.time()),
+                is_of_several=bool(roster),
+                cluster=roster.cluster if roster else "",
+            )
+            last = Head(receipt=receipt, stamps=present.stamps, is_witness=self.trust.knows_users)
+            self._head, self._renew_ms = last, now_ms + RENEW_EVERY_MS
+        return last
+
+    def _life_of(self, number: int) -> str:
+        return self._base.store.read(lambda db: life_of_commit(db, number))
+
+    @staticmethod
+    def _send(session: g.Peer, mirror: Mirror) -> None:
+        if mirror.unsent:
+            messages, mirror.unsent = mirror.unsent, []
+            session.send(messages)

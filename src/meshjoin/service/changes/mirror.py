@@ -1,0 +1,142 @@
+"""The base's end of one session's talk about the journal. It does no I/O and reads no clock.
+
+    WAITING -> READING -> SHOWN -> IDLE <-> WRITING
+
+The gateway shows its head. Only if that has news is its journal read. Nothing is written over either until
+the store has taken in what they hold. One piece is on the wire at a time, so orders never queue behind many.
+"""
+
+import zlib
+from collections.abc import Callable
+from enum import Enum, auto
+from hashlib import blake2s
+
+from meshjoin.gateway import messages as g
+from meshjoin.service.changes.contents import LAYER, SHAPES
+from meshjoin.service.changes.history import Stamped
+from meshjoin.service.changes.sealed import Extent, Head, Seal
+
+LEAST_GROWTH_BYTES = 1 << 16  # a journal begins again with a snapshot once it has doubled, and by this much
+ANSWER_MS = 30_000  # for a piece, even behind a full buffer on a serial line
+
+
+class State(Enum):
+    WAITING = auto()
+    READING = auto()
+    SHOWN = auto()
+    IDLE = auto()
+    WRITING = auto()
+
+
+class Mirror:
+    def __init__(self, node: int, seal: Seal) -> None:
+        self.node, self.state, self._seal = node, State.WAITING, seal
+        self.head: Head | None = None
+        """As the gateway showed it."""
+        self.journal: Stamped | None = None
+        """Likewise, if that had to be read."""
+        self.held: Stamped | None = None
+        """What its journal is known to come to now."""
+        self.room_bytes = 0
+        self.unsent: list[g.Message] = []
+        self._extent, self._snapshot_bytes = Extent(), 0
+        self._read, self._unwritten = bytearray(), list[g.Message]()
+        self._offered: Stamped | None = None
+        self._expected: tuple[Extent, Stamped] | None = None
+        self._told: Head | None = None
+        self._due_ms = 0
+
+    def take(self, now_ms: int, message: g.Message, own: Callable[[], Stamped]) -> None:
+        if isinstance(message, g.Keeps | g.Piece | g.Drafted):
+            self._due_ms = now_ms + ANSWER_MS
+        match self.state, message:
+            case State.WAITING, g.Stored(room, length, crc):
+                self.room_bytes, self._extent = room, Extent(length=length, crc=crc)
+            case State.WAITING, g.Keeps(deposit):
+                self.head = head = self._seal.open_head(deposit)
+                if head and head.extent.model_copy(update={"holds": ""}) == self._extent:
+                    self._extent = head.extent
+                has_news = bool(head and own().stamps.lacks_any_of(head.stamps))
+                self._read_on(is_wanted=has_news and bool(self._extent.holds))
+            case State.WAITING, g.State():  # a gateway need keep nothing
+                self.state = State.SHOWN
+            case State.READING, g.Piece(data):
+                self._read += data
+                self._read_on(is_wanted=bool(data))
+            case State.WRITING, g.Drafted() if self._unwritten:
+                self._write_on()
+            case State.WRITING, g.Stored(_, length, crc) if self._expected:
+                extent, held = self._expected
+                if (length, crc) == (extent.length, extent.crc):
+                    self._extent, self.held, self.state = extent, held, State.IDLE
+                else:
+                    self.held, self._due_ms = None, 0
+
+    def has_failed(self, now_ms: int) -> bool:
+        """The gateway does not answer, or has stored something else. The session must begin again."""
+        return self.state in (State.READING, State.WRITING) and now_ms >= self._due_ms
+
+    def follow(self, now_ms: int, present: Stamped, head: Head) -> None:
+        """Brings the gateway up to date, once the store has taken in what it has shown."""
+        if self.state is State.IDLE and self._offered is not present:
+            self._offered, self._due_ms = present, now_ms + ANSWER_MS
+            if self.room_bytes:
+                self._write(_fitted(present, self.room_bytes), head)
+        if self.state is State.IDLE and head is not self._told:
+            self.unsent.append(g.Keep(self._sealed(head, self._extent)))
+
+    def _read_on(self, is_wanted: bool) -> None:
+        if is_wanted and len(self._read) < self._extent.length:
+            self.state = State.READING
+            self.unsent.append(g.Read(len(self._read)))
+            return
+        if self._read:
+            self.journal, self._read = self._seal.open_journal(bytes(self._read)), bytearray()
+        self.state = State.SHOWN
+
+    def _write(self, wanted: Stamped, head: Head) -> None:
+        kept, holds = self._extent, _digest(wanted)
+        if kept.holds == holds:
+            self.held = wanted
+            return
+        record = self._seal.record(self.held.contents, wanted) if self.held else b""
+        first_bytes = self._snapshot_bytes or sum(
+            len(d) for p in wanted.contents.values() for d in p.values()
+        )
+        if not record or kept.length + len(record) > min(
+            self.room_bytes, 2 * first_bytes + LEAST_GROWTH_BYTES
+        ):
+            kept, record = Extent(), self._seal.record({}, wanted)
+            self._snapshot_bytes = len(record)
+        if len(record) > self.room_bytes:
+            return
+        extent = Extent(length=kept.length + len(record), crc=zlib.crc32(record, kept.crc), holds=holds)
+        self._expected, self.state = (extent, wanted), State.WRITING
+        pieces = (record[at : at + g.PIECE_BYTES] for at in range(0, len(record), g.PIECE_BYTES))
+        self._unwritten = [*map(g.Draft, pieces), g.Commit(kept.length, self._sealed(head, extent))]
+        self._write_on()
+
+    def _sealed(self, head: Head, extent: Extent) -> bytes:
+        self._told = head
+        is_witness = head.is_witness or bool(self.head and self.head.is_witness)
+        return self._seal.head(head.model_copy(update={"extent": extent, "is_witness": is_witness}))
+
+    def _write_on(self) -> None:
+        """The commit goes with the last piece, so a small change takes one round trip."""
+        count = 2 if len(self._unwritten) == 2 else 1
+        self.unsent += self._unwritten[:count]
+        del self._unwritten[:count]
+
+
+def _fitted(present: Stamped, room_bytes: int) -> Stamped:
+    """Map layers have half of the room, the smallest first."""
+    contents, left_bytes = dict(present.contents), room_bytes // 2
+    for size, thing in sorted((len(p[SHAPES]), t) for t, p in contents.items() if t.startswith(LAYER)):
+        if (left_bytes := left_bytes - size) < 0:
+            del contents[thing]
+    return Stamped(present.stamps, contents)
+
+
+def _digest(stamped: Stamped) -> str:
+    named = f"{stamped.stamps.model_dump_json()} {sorted(stamped.contents)}"
+    return blake2s(named.encode(), digest_size=16).hexdigest()

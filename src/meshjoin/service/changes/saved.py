@@ -1,0 +1,124 @@
+"""What has a copy off the base's disk: at a gateway, in a backup, on a second disk or at a standby."""
+
+import sqlite3
+import threading
+from collections.abc import Callable, Mapping
+from contextlib import suppress
+
+from meshjoin.deployment import Deployment
+from meshjoin.node.log import horizon_ms
+from meshjoin.serve.tickets import thing_at
+from meshjoin.service.changes.contents import CATALOG, CATALOG_IN_WORDS, LAYER, RECEIVER, USER
+from meshjoin.service.changes.history import Stamped
+from meshjoin.service.changes.stamps import Stamp, Stamps
+from meshjoin.service.changes.trust import majority_of
+from meshjoin.service.folder import Folder
+from meshjoin.service.last_backup import LastBackup
+from meshjoin.store.errors import StoreError
+from meshjoin.store.paths import share_a_disk
+from meshjoin.store.store import Store
+
+COPYING_S = 2.0  # for which an answer waits
+COPIED = "changes copied"  # a key of the state: the stamps' `seen`, when gateways last had all of them
+ON_ONE_DISK = "this change has taken effect, but is on the base's disk only, until a gateway has copied it"
+ON_TOO_FEW = (
+    "this removal has taken effect, but too few gateways have copied it yet: "
+    "if the base's disk is lost now, the user may come back"
+)
+_KINDS = {"users": USER, "receivers": RECEIVER, "map-layers": LAYER}  # by the start of a request's path
+_OF_THE_CATALOG = "queries", "tables", "alarm-rules", "fleet"
+
+
+def changed_at(path: str) -> Callable[[str], bool] | None:
+    """Tells the things that a request may have changed, if there are any."""
+    match thing_at(path):
+        case (kind, *_) if kind in _OF_THE_CATALOG:
+            return lambda thing: thing == CATALOG
+        case (kind, name) if kind in _KINDS:
+            return lambda thing: thing.lower() == _KINDS[kind] + name
+        case (kind,) if kind in _KINDS:
+            return lambda thing: thing.startswith(_KINDS[kind])
+    return None
+
+
+class Saved:
+    def __init__(self, folder: Folder, store: Store) -> None:
+        self._folder, self._store = folder, store
+        self._has_second_disk = bool(folder.roster) or not share_a_disk(folder.store_path)
+        self._news = threading.Condition()
+        self._present, self._held = Stamps(), dict[int, Stamped | None]()
+        self._gateways, self._is_copying = 1, False
+        self._copied = Stamps(seen=store.state(COPIED) or {})
+        self._uncopied: dict[str, Stamp] = {}
+        self._uncopied_ms = 0  # since when there has been any
+
+    def follow(
+        self,
+        now_ms: int,
+        present: Stamps,
+        held: Mapping[int, Stamped | None],
+        gateways: int,
+        is_copying: bool,
+    ) -> None:
+        """On the loop. `held` has what each gateway keeps that has shown it, and `is_copying` says whether
+        any that can keep a journal is connected."""
+        news = present, held, gateways, is_copying
+        if news == (self._present, self._held, self._gateways, self._is_copying):
+            return
+        with self._news:
+            self._present, self._held, self._gateways = present, dict(held), gateways
+            self._is_copying = is_copying
+            self._news.notify_all()
+        self._uncopied_ms = self._uncopied_ms if self._uncopied else now_ms
+        self._uncopied = {name: each for name, each in present.things.items() if not self._copies(name, each)}
+        if not (self._uncopied or self._has_second_disk) and self._copied.lacks_any_of(present):
+            with suppress(StoreError):
+                self._store.put_state(COPIED, present.seen)
+                self._copied = present
+
+    def await_copy(self, stamps: Stamps, is_meant: Callable[[str], bool], is_removal: bool) -> str | None:
+        """On a request's thread. Returns what its answer must say, unless those things are saved in time."""
+        meant = [(name, stamp) for name, stamp in stamps.things.items() if is_meant(name)]
+
+        def have(copies: int) -> bool:
+            return all(self._copies(*each) >= copies for each in meant)
+
+        with self._news:
+            is_of_a_user = any(name.startswith(USER) for name, _ in meant)
+            needed = majority_of(self._gateways) if is_removal and is_of_a_user else 1
+            self._news.wait_for(lambda: have(needed) or not self._is_copying, COPYING_S)
+            return None if have(needed) else ON_TOO_FEW if have(1) else ON_ONE_DISK
+
+    def verdicts(self, now_ms: int, deployment: Deployment) -> dict[str, bool | None]:
+        """For the mesh's alarm: whether changes and reports are safe. None while changes are on their way."""
+        settings, first_ms = deployment.settings, self._store.read(_first_reported_ms)
+        logs_ms = (horizon_ms(table, settings.hardware.flash_bytes) for table in settings.tables.values())
+        age_ms = 0
+        if first_ms is not None and not self._has_second_disk:
+            age_ms = now_ms - max(first_ms, LastBackup.of(self._folder.path).written_ms)
+        return {"changes": self._are_changes_safe(now_ms), "reports": age_ms <= min(logs_ms, default=age_ms)}
+
+    def warnings(self, now_ms: int) -> list[str]:
+        if self._are_changes_safe(now_ms) is not False:
+            return []
+        names = ", ".join(CATALOG_IN_WORDS if each == CATALOG else each for each in self._uncopied)
+        remedy = "connect a gateway that has room for them, or take a backup to another disk"
+        return [f"changes to {names} are on the base's disk only: {remedy}"]
+
+    def _are_changes_safe(self, now_ms: int) -> bool | None:
+        dots = [each.asked for each in self._uncopied.values() if each.asked]
+        if not dots or all(map(LastBackup.of(self._folder.path).stamps.has_seen, dots)):
+            return True
+        return False if now_ms - self._uncopied_ms >= 1000 * COPYING_S or not self._is_copying else None
+
+    def _copies(self, thing: str, stamp: Stamp) -> int:
+        """Of an operator's last change to it. Until every gateway has shown, an earlier count stands."""
+        if self._has_second_disk or not (dot := stamp.asked):
+            return self._gateways
+        holders = (each for each in self._held.values() if each and each.stamps.has_seen(dot))
+        copies = sum(thing in each.contents or not each.stamps.digest_of(thing) for each in holders)
+        return max(copies, len(self._held) < self._gateways and self._copied.has_seen(dot))
+
+
+def _first_reported_ms(db: sqlite3.Connection) -> int | None:
+    return (db.execute("SELECT reported_at FROM reports ORDER BY report LIMIT 1").fetchone() or [None])[0]

@@ -1,0 +1,81 @@
+"""What a base may do before its gateways have shown their journals. Any start may be on an old disk.
+
+It opens no window and changes nothing of the catalog until all have shown, or have had time to. Users wait
+for more: a removal is saved once most gateways have it, so half of them are sure to include one that does.
+"""
+
+from contextlib import suppress
+
+from meshjoin.base.program import Base
+from meshjoin.gateway.remote import DIALLING_MS
+from meshjoin.query.model import TS_LIMIT_MS
+from meshjoin.serve.users import settle_doubt
+from meshjoin.service.restored import MAY_LACK_FLEET, has_heard_its_mesh
+from meshjoin.store.errors import StoreError
+
+OTHERS_DIAL_MS = 6_000  # after the first gateway. One that is running tries at least this often
+VOUCHED_CLUSTER = "log that lacks nothing"  # a key of the state: the id of the bases' cluster
+
+
+def majority_of(gateways: int) -> int:
+    return gateways // 2 + 1
+
+
+class Trust:
+    def __init__(self, base: Base, now_ms: int, cluster: str | None) -> None:
+        """Several bases have their quorum's word, but not for the store that they began with."""
+        self._base, self._cluster, store = base, cluster, base.store
+        self._is_restored = bool(store.state(MAY_LACK_FLEET))
+        has_word = cluster is not None and store.state(VOUCHED_CLUSTER) == cluster
+        self._is_held = self._is_restored or (cluster is None and has_heard_its_mesh(store))
+        self.knows_users = not self._is_restored and (has_word or not has_heard_its_mesh(store))
+        self._is_settled = False
+        self._held_until_ms = TS_LIMIT_MS if self._is_restored else now_ms + DIALLING_MS
+        self._shown_ms: dict[int, int] = {}  # by gateway
+        self._witnesses: set[int] = set()  # see `Head.is_witness`
+        self.tell_base(self._is_held)
+
+    @property
+    def has_met_one(self) -> bool:
+        return bool(self._shown_ms)
+
+    def note_shown(self, now_ms: int, node: int, is_a_witness: bool) -> None:
+        self._shown_ms.setdefault(node, now_ms)
+        self._witnesses |= {node} if is_a_witness else set()
+
+    def follow(self, now_ms: int, gateways: set[int], is_showing: bool) -> None:
+        """`is_showing` if a gateway has connected, and the store has yet to take in what it keeps."""
+        with suppress(StoreError):
+            if self._is_held:
+                self._follow_hold(now_ms, gateways, is_showing)
+            if not (self._is_settled or self._is_held):
+                self._follow_users(gateways)
+
+    def tell_base(self, is_held: bool) -> None:
+        self._base.doubt_fleet(is_held)
+        self._base.desk.may_lack_users = not self.knows_users
+
+    def _follow_hold(self, now_ms: int, gateways: set[int], is_showing: bool) -> None:
+        """If no gateway comes, windows are owed all the same, unless the store is known to be old."""
+        base, first_ms = self._base, min(self._shown_ms.values(), default=None)
+        is_showing &= base.desk.may_lack_fleet
+        # A store that is known to be old may lack gateways, too.
+        have_all_shown = not self._is_restored and gateways <= self._shown_ms.keys()
+        if first_ms is None:
+            self.tell_base(now_ms < self._held_until_ms or is_showing)
+        elif have_all_shown or (now_ms >= first_ms + OTHERS_DIAL_MS and not is_showing):
+            if self._is_restored:
+                base.store.put_state(MAY_LACK_FLEET, False)
+                base.windows.back_ms = first_ms  # no deadline has run until then
+            self._is_held = False
+            self.tell_base(False)
+
+    def _follow_users(self, gateways: set[int]) -> None:
+        store, enough = self._base.store, len(gateways) - majority_of(len(gateways)) + 1
+        if len(self._witnesses & gateways) >= enough or gateways <= self._shown_ms.keys():
+            with store.transaction():
+                settle_doubt(store, are_vouched_for=bool(self._witnesses))
+                if self._cluster is not None and store.state(VOUCHED_CLUSTER) != self._cluster:
+                    store.put_state(VOUCHED_CLUSTER, self._cluster)
+            self._is_settled = self.knows_users = True
+            self.tell_base(False)

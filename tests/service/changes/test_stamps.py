@@ -1,0 +1,43 @@
+"""Copies that change, go back and catch up in any order."""
+
+from hypothesis import given
+from hypothesis import strategies as st
+
+from meshjoin.service.changes.stamps import MOST_LIVES, MOST_REMOVED, Stamps
+
+
+def changed(stamps, life, thing, digest):
+    digests = {name: each.digest for name, each in stamps.things.items()} | {thing: digest}
+    return stamps.noting({name: each for name, each in digests.items() if each}, stamps.next_dot(life), True)
+
+
+def caught_up(own, theirs):
+    return own.taking(theirs, own.newer_in(theirs) - own.asked_since(theirs))
+
+
+def contents(stamps):
+    return {name: each.digest for name, each in stamps.things.items() if each.digest}
+
+
+CHANGES = st.lists(st.tuples(st.sampled_from("abc"), st.sampled_from([None, "1", "2"])), max_size=8)
+
+
+@given(CHANGES, st.data())
+def test_any_earlier_copy_ends_as_the_last_in_whatever_order_the_journals_come(changes, data):
+    copies = [Stamps()]
+    for number, change in enumerate(changes):
+        copies.append(changed(copies[-1], 1 + number // 3, *change))
+    own = data.draw(st.sampled_from(copies))
+    for theirs in data.draw(st.permutations(copies)):
+        own = caught_up(own, theirs)
+    assert contents(own) == contents(copies[-1]) and not own.lacks_any_of(copies[-1])
+
+
+def test_a_gateway_from_long_ago_revives_nobody_and_an_old_backup_loses_whom_it_should():
+    ancient = now = changed(Stamps(), 1, "ada", "1")
+    now = changed(now, 2, "ada", None)
+    for life in range(3, MOST_LIVES + MOST_REMOVED):
+        now = changed(changed(now, life, str(life), "1"), life, str(life), None)
+    assert "ada" not in now.things and len(now.seen) == MOST_LIVES and len(now.things) == MOST_REMOVED
+    assert not now.lacks_any_of(ancient) and not contents(caught_up(now, ancient))
+    assert not contents(caught_up(ancient, now))

@@ -1,0 +1,313 @@
+"""A drill: a deployment's base loses its disk again and again, while operators keep changing things.
+
+    python -m tests.support.disk_losses FOLDER --gateways 3 --losses 34 --seed 1
+
+The base and the mesh are real processes, on the wall clock and with default settings. Each loss kills the
+base and deletes its folder. An older backup is then restored, or an older snapshot is put back. The drill
+knows only what clients are told. It checks that each thing ends as its last change that was confirmed as
+saved left it, or as a later one did, and that no token whose removal was saved changes anything.
+"""
+
+import argparse
+import json
+import os
+import shutil
+import signal
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from dataclasses import replace
+from itertools import count
+from pathlib import Path
+from random import Random
+from threading import Event
+
+from meshjoin.deployment import Station
+from meshjoin.scenario.write import write_scenario
+from meshjoin.serve.access import Access, Role
+from meshjoin.serve.client import Client
+from meshjoin.serve.errors import ApiError, NotFound, Refused
+from meshjoin.service.drills import ask_emulator_of
+from tests.support.commands import meshjoin
+from tests.support.deployments import commands, once, ports, showers
+from tests.support.mesh import summary
+
+SECRET = "not-for-thieves"  # in each receiver's address
+CATALOG = "query a", "query b", "table limits", "rule flash_flood", "node 5"
+OTHERS = "user ada", "user bea", "receiver day", "layer rivers"
+ROUND_S = 35
+CUT_S = 14  # longer than a base waits for its gateways
+
+
+def text_of(name, value):
+    sql = f"SELECT count(*) + {value} AS n FROM soil s, limits l WHERE s.saturation > l.most"
+    return summary(name, sql, "TUMBLING (SIZE 10 SECONDS)")
+
+
+def layer_of(points):
+    point = {"type": "Feature", "properties": {}, "geometry": {"type": "Point", "coordinates": [100, 0]}}
+    return json.dumps({"type": "FeatureCollection", "units": "metres", "features": [point] * points}).encode()
+
+
+class Drill:
+    def __init__(self, folder, gateways, seed, start):
+        self.folder, self.site, self.start, self.dice = folder, folder / "site", start, Random(seed)
+        scenario = showers(folder / "first", hours=3)
+        added = [Station(6 + at, "gateway", 540, 10 * at) for at in range(gateways - 1)]
+        deployment = replace(scenario.deployment, stations=(*scenario.deployment.stations, *added))
+        write_scenario(replace(scenario, folder=folder / "scenario", deployment=deployment))
+        assert not meshjoin("init", self.site, "--scenario", folder / "scenario", *ports()).returncode
+        self.field = shutil.copytree(self.site, folder / "field")  # the mesh is on another disk
+        self.gateways, self.access = [0, *(each.node for each in added)], Access.load(self.site)
+        self.may_be = {thing: [None] for thing in (*CATALOG, *OTHERS)}  # the last saved, and all since
+        self.may_be["node 5"] = [20]
+        self.tokens, self.removed = {}, []
+        self.copies, self.values = [], count(1)
+        self.tally, self.violations, self.waits_s = Counter(), [], []
+        self.owner = self.client()
+        self.base = start("serve", self.site)
+        start("emulate", folder / "scenario", "--base", self.field)
+        self.settle()
+        self.change(self.owner, "table limits", self.dice)
+        once(lambda: any(each.heard_ms for each in self.owner.status().nodes))
+        time.sleep(ROUND_S)  # in which the base notes that in its store
+
+    def client(self, token=None):
+        return Client(self.access.url, token or self.access.operator_token)
+
+    # What operators do
+
+    def change(self, client, thing, dice):
+        kind, name = thing.split()
+        value, was = next(self.values), self.may_be[thing][-1]
+        may_go = kind in ("query", "rule", "receiver", "layer") and dice.random() < 0.25
+        if was and (may_go or kind == "user"):
+            value = None
+        elif kind in ("rule", "layer", "node", "receiver"):
+            value = 1 + value % 59
+        self.may_be[thing].append(value)
+        try:
+            self.carry_out(client, kind, name, value)
+        except (Refused, NotFound):
+            self.may_be[thing].pop()
+            self.tally["refused"] += 1
+        except ApiError:
+            self.tally["unanswered"] += 1
+        else:
+            self.tally["unsaved" if client.unsaved else "saved"] += 1
+            if not client.unsaved:
+                self.may_be[thing] = [value]
+                if kind == "user" and value is None:
+                    self.removed += [self.tokens[was]] if was in self.tokens else []
+
+    def carry_out(self, client, kind, name, value):
+        match kind, value:
+            case "query", None:
+                client.drop(name)
+            case "query", _:
+                try:
+                    client.replace(name, text_of(name, value), version="*")
+                except (NotFound, Refused):
+                    client.submit(text_of(name, value))
+            case "table", _:
+                noise = Random(value).randbytes(20 * 2 ** (value % 12)).hex()
+                client.load_table(name, f"most,noise\n{value},x{noise}\n")
+            case "rule", None:
+                client.remove_alarm(name)
+            case "rule", _:
+                client.set_alarm(name, clear_after=value)
+            case "node", _:
+                client.change_fleet({"do": "move", "node": 5, "x": 360, "y": value})
+            case "user", None:
+                client.remove_user(name)
+            case "user", _:
+                self.tokens[value] = client.add_user(name, Role.OPERATOR).token
+            case "receiver", None:
+                client.remove_receiver(name)
+            case "receiver", _:
+                client.set_receiver(
+                    name, "webhook", f"{self.access.url}/{SECRET}", digest_s=value, rules=["none"]
+                )
+            case "layer", None:
+                client.remove_map_layer(name)
+            case "layer", _:
+                client.load_map_layer(name, layer_of(value))
+
+    def operate(self, things, stop, seed):
+        dice = Random(seed)
+        with self.client() as client:
+            while not stop.wait(dice.random() / 3):
+                self.change(client, dice.choice(things), dice)
+
+    def intrude(self, stop, act):
+        while not stop.wait(0.05):
+            for token in self.removed[-4:]:
+                self.tally["tries by removed users"] += 1
+                with self.client(token) as client, suppress(ApiError):
+                    act(client)
+                    self.violations.append(
+                        f"a removed user has changed something in loss {self.tally['losses']}"
+                    )
+
+    def under_load(self, groups, meanwhile):
+        acts = (
+            lambda c: c.load_map_layer("intruder", layer_of(1)),
+            lambda c: c.load_table("intruder", "n\n1\n"),
+        )
+        with ThreadPoolExecutor(8) as pool:
+            stop = Event()
+            busy = [pool.submit(self.operate, things, stop, self.dice.random()) for things in groups]
+            busy += [pool.submit(self.intrude, stop, act) for act in acts]
+            try:
+                meanwhile(stop)
+            finally:
+                stop.set()
+        for each in busy:
+            each.result()
+
+    # What goes wrong
+
+    def fault(self, kind, nodes, duration_ms=None):
+        ask_emulator_of(self.field, "inject", kind, nodes, duration_ms, 0)
+
+    def cut_some_wires(self):
+        """The emulator can part gateway 0 from the base only by cutting its power."""
+        for node in self.dice.sample(self.gateways, self.dice.randint(1, len(self.gateways))):
+            self.fault("backhaul" if node else "crash", [node])
+
+    def take_a_copy(self):
+        copy = self.folder / f"copy-{next(self.values)}"
+        if self.dice.random() < 0.5:
+            assert not meshjoin("backup", self.site, copy).returncode
+        else:
+            os.killpg(self.base.pid, signal.SIGSTOP)
+            shutil.copytree(self.site, copy)
+            os.killpg(self.base.pid, signal.SIGCONT)
+        self.copies = [*self.copies, copy][-4:]
+
+    def lose_the_disk(self):
+        dice, everything = self.dice, [CATALOG[:4], CATALOG[4:], OTHERS[:2], OTHERS[2:]]
+        is_cut_before, is_cut_after, is_mid_change = (dice.random() < odds for odds in (0.3, 0.3, 0.7))
+        meddles = is_cut_after and dice.random() < 0.3
+        if dice.random() < 0.15:
+            self.tally["gateways that lost their journals"] += 1
+            self.fault("wipe", [dice.choice(self.gateways)], 1_000)
+            time.sleep(3)
+            self.settle()
+
+        def work(stop):
+            time.sleep(dice.uniform(0, 2))
+            self.take_a_copy()
+            time.sleep(dice.uniform(2, 5))
+            if is_cut_before:
+                self.cut_some_wires()
+                time.sleep(dice.uniform(0, 7))
+            if is_mid_change:
+                stop.set()
+                os.killpg(self.base.pid, signal.SIGKILL)
+
+        self.under_load(everything, work)
+        with suppress(ProcessLookupError):
+            os.killpg(self.base.pid, signal.SIGKILL)
+        self.base.wait()
+        shutil.rmtree(self.site)
+        ask_emulator_of(self.field, "heal")
+        if is_cut_after:
+            self.cut_some_wires()
+        if (copy := dice.choice(self.copies)).is_dir():
+            shutil.copytree(copy, self.site)
+        else:
+            assert not meshjoin("restore", copy, self.site).returncode
+        self.base, began_s = self.start("serve", self.site), time.monotonic()
+        kinds = {"snapshots": copy.is_dir(), "in mid-change": is_mid_change, "cut before": is_cut_before}
+        self.tally.update(
+            {"losses": 1, **kinds, "cut after": is_cut_after, "catalog changed in a cut": meddles}
+        )
+        if is_cut_after:
+            groups = [OTHERS[2:], *[CATALOG[:4]] * meddles]
+            self.under_load(groups, lambda _: (once(self.owner.status), time.sleep(CUT_S)))
+            ask_emulator_of(self.field, "heal")
+        self.under_load([], lambda _: self.settle())
+        self.waits_s += [time.monotonic() - began_s] * (not is_cut_after)
+        self.check(may_set_aside=meddles)
+
+    # What must hold
+
+    def settle(self):
+        def is_settled():
+            status = self.owner.status()
+            is_waiting = any(word in each for each in status.warnings for word in ("until", "disk only"))
+            return not is_waiting and all(each.state in ("working", "deaf") for each in status.gateways)
+
+        once(is_settled)
+        time.sleep(1.5)  # for which the API keeps its answers
+
+    def observe(self):
+        owner, found = self.owner, dict.fromkeys(self.may_be)
+        for each in (each for each in owner.queries() if each.state == "running" and len(each.name) == 1):
+            found[f"query {each.name}"] = int(each.sql.split("+ ")[1].split()[0])
+        found |= {f"table {each.name}": each.rows[0][0] for each in owner.tables()}
+        found |= {f"rule {each.query}": each.clear_after for each in owner.alarm_rules()}
+        found |= {f"receiver {each.name}": each.digest_s for each in owner.receivers()}
+        found |= {f"layer {each.name}": each.features for each in owner.map_layers()}
+        found["node 5"] = next(each.y for each in owner.deployment().stations if each.node == 5)
+        for thing in (f"user {each.name}" for each in owner.users()):
+            found[thing] = next(
+                (each for each in self.may_be[thing][::-1] if self.is_admitted(each)), "another"
+            )
+        return found
+
+    def is_admitted(self, value):
+        """The token of a user whose addition went unanswered is not known."""
+        with suppress(ApiError), self.client(self.tokens.get(value, "none")) as client:
+            return bool(client.queries())
+        return value is not None and value not in self.tokens
+
+    def check(self, may_set_aside):
+        found, is_listed = self.observe(), any(self.site.glob("lost-changes-*"))
+        wrong = [thing for thing, value in found.items() if value not in self.may_be.get(thing, ())]
+        if may_set_aside and is_listed and set(wrong) & set(CATALOG):
+            self.tally["losses that set saved changes aside"] += 1
+            wrong = [thing for thing in wrong if thing not in CATALOG]
+        for thing in wrong:
+            said = f"{thing} is {found[thing]}, and not one of {self.may_be.get(thing)}"
+            self.violations.append(f"after loss {self.tally['losses']}, {said}")
+        self.may_be = {thing: [found[thing]] for thing in self.may_be}
+
+    def check_the_gateways_disks(self):
+        notes = json.loads((self.field / "emulator" / "emulation.json").read_text())
+        flash = b"".join(
+            bytes.fromhex(each) for key in ("journals", "deposits") for each in notes[key].values()
+        )
+        secrets = SECRET, self.access.operator_token, self.access.viewer_token, *self.tokens.values()
+        assert len(notes["journals"]) == len(self.gateways) and all(notes["journals"].values())
+        self.violations += [f"a gateway shows {each}" for each in secrets if each.encode() in flash]
+
+
+def drill(folder, gateways, losses, seed, say=lambda _: None):
+    folder.mkdir(parents=True, exist_ok=True)
+    with commands(log := folder / "log") as start:
+        drilled = Drill(folder, gateways, seed, start)
+        for _ in range(losses):
+            drilled.lose_the_disk()
+            say(f"{dict(drilled.tally)} {drilled.violations}")
+        drilled.check_the_gateways_disks()
+    drilled.violations += ["a program has failed"] * ("Traceback" in log.read_text())
+    return drilled
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+    parser.add_argument("folder", type=Path)
+    for option, default in ("--gateways", 1), ("--losses", 10), ("--seed", 1):
+        parser.add_argument(option, type=int, default=default)
+    done = drill(**vars(parser.parse_args()), say=lambda line: print(line, flush=True))
+    print(
+        dict(done.tally),
+        "seconds until all was back:",
+        sorted(map(round, done.waits_s)),
+        *done.violations,
+        sep="\n",
+    )
+    raise SystemExit(bool(done.violations))
