@@ -74,6 +74,10 @@ class Column:
     # shorter, and a product of three is left to the base. It is chosen for data that needs it. See
     # journal/decisions/wide-readings.md.
     bits: int = NARROW_BITS
+    # What a sound sensor keeps to: a range, and the most between two readings. Others clear no alarm.
+    least: int | None = field(default=None, repr=False)
+    most: int | None = field(default=None, repr=False)
+    step: int | None = field(default=None, repr=False)
 
     @classmethod
     def filling(cls, name: str, bits: int, scale: int, nullable: bool = False) -> "Column":
@@ -107,6 +111,7 @@ class Table:
     period_ms: int
     burst: int
     columns: tuple[Column, ...]
+    tips_only: bool = field(default=False, repr=False)  # its sensors are silent while it is dry
 
     @cached_property
     def limits(self) -> Limits:

@@ -110,6 +110,7 @@ def sensor_health(deployment: Deployment, overview: Overview) -> list[str | None
     skipping_from_ms = activity.blank_ms - SKIPPED_SAMPLES * period_ms
     has_skipped = skipping_from_ms >= np.maximum(activity.reading_ms, activity.blank_from_ms).clip(0)
     is_dead = has_skipped & (skipping_from_ms >= overview.presence.up_since_ms)
+    is_dead &= [not (s.kind in tables and tables[s.kind].tips_only) for s in deployment.stations]
     is_fresh = activity.reading_ms >= np.maximum(0, overview.now_ms - READING_FRESH_MS - period_ms)
     dead_since_ms = [overview.dead_sensors.get(s.node, -1) for s in deployment.stations]
     is_fresh &= revived_ms(activity, period_ms) >= dead_since_ms

@@ -112,12 +112,22 @@ class _Air(_Section):
     drift_ppm: NonNegative = 0
 
 
+class _Limits(BaseModel):
+    model_config = ConfigDict(allow_inf_nan=False, extra="forbid")
+
+    least: float | None = None
+    most: float | None = None
+    step: Positive | None = None
+
+
 class _Table(_Section):
     period_s: Positive
     burst: Count = 1
     columns: dict[str, str] = Field(min_length=1, max_length=MAX_COLUMNS)
     nullable: list[str] = []
     wide: list[str] = []
+    limits: dict[str, _Limits] = {}
+    tips_only: bool = False
 
 
 class _Origin(_Section):
@@ -263,11 +273,14 @@ def _table(name: str, table: _Table, has_run: bool = False) -> Table:
         if not max(scale, 1) <= precision <= _MAX_PRECISION:
             raise _BadKey(keys, f"the type must look like DECIMAL(5,1), not {declared!r}")
         bits = WIDE_BITS if column in table.wide else NARROW_BITS
-        columns.append(Column(column, precision, scale, column in table.nullable, bits))
-    for key, listed in ("nullable", table.nullable), ("wide", table.wide):
+        limits = {k: round(v * 10**scale) for k, v in table.limits.get(column, _Limits()) if v is not None}
+        if limits.keys() >= {"least", "most"} and limits["least"] > limits["most"]:
+            raise _BadKey(["tables", name, "limits"], f"the least {column} is above the most")
+        columns.append(Column(column, precision, scale, column in table.nullable, bits, **limits))
+    for key, listed in ("nullable", table.nullable), ("wide", table.wide), ("limits", [*table.limits]):
         if unknown := set(listed) - table.columns.keys():
             raise _BadKey(["tables", name, key], f"the table has no column {min(unknown)}")
-    return Table(name, round(table.period_s * 1000), table.burst, tuple(columns))
+    return Table(name, round(table.period_s * 1000), table.burst, tuple(columns), table.tips_only)
 
 
 def repeated_name(names: Iterable[str]) -> str | None:
@@ -321,12 +334,19 @@ def manifest_text(scenario: Scenario) -> str:
     for table in settings.tables.values():
         nullable = [column.name for column in table.columns if column.nullable]
         wide = [column.name for column in table.columns if column.bits == WIDE_BITS]
+        limits = {
+            c.name: own
+            for c in table.columns
+            if (own := {k: v / 10**c.scale for k in _Limits.model_fields if (v := getattr(c, k)) is not None})
+        }
         sections[f"tables.{table.name}"] = {
             "period_s": table.period_ms / 1000,
             "burst": table.burst,
             "columns": {c.name: f"DECIMAL({c.precision},{c.scale})" for c in table.columns},
             **({"nullable": nullable} if nullable else {}),
             **({"wide": wide} if wide else {}),
+            **({"limits": limits} if limits else {}),
+            **({"tips_only": True} if table.tips_only else {}),
         }
     if origin := scenario.origin:
         sections["origin"] = asdict(origin) | {"start": origin.start.isoformat()}

@@ -62,6 +62,8 @@ class AddTable(_Request):
     burst: Annotated[int, WHOLE] = 1
     nullable: list[str] = Field([])
     wide: list[str] = Field([], description="The columns that take 32 bits, not 16.")
+    limits: dict[str, dict[str, float]] = Field({}, description="By column: `least`, `most` and `step`.")
+    tips_only: bool = Field(False, description="Its sensors are silent while it is dry.")
 
 
 Step = Annotated[Add | Move | Retire | Replace | NewBattery | AddTable, Field(discriminator="do")]

@@ -45,8 +45,8 @@ def contents_of(lookup: Lookup) -> tuple[list[Station], list[Table]]:
     rows: Sequence[Sequence[Any]] = lookup.rows
     for table, node, kind, x, y, is_retired, fitted_ms, fitted_j, *cells in rows:
         if table:
-            name, period_ms, burst, columns = json.loads(table)
-            tables.append(Table(name, period_ms, burst, tuple(Column(*each) for each in columns)))
+            name, period_ms, burst, columns, *more = json.loads(table)
+            tables.append(Table(name, period_ms, burst, tuple(Column(*each) for each in columns), *more))
         else:
             static = dict(zip(names, cells, strict=True))
             stations.append(Station(node, kind, x, y, static, bool(is_retired), fitted_ms, fitted_j))
