@@ -7,6 +7,7 @@ they lack goes to `Repair`.
 from dataclasses import dataclass
 from functools import partial
 
+from meshjoin.base.alarms.keeper import Alarms
 from meshjoin.base.checkpoint import Checkpoint
 from meshjoin.base.control.controller import Controller
 from meshjoin.base.desk import Desk
@@ -46,6 +47,7 @@ class Cycle:
     past: Questions
     desk: Desk
     checkpoint: Checkpoint
+    alarms: Alarms
 
     def step(self, now_ms: int) -> bool:
         """Returns whether there is more to do soon."""
@@ -131,7 +133,7 @@ class Cycle:
         return has_begun and has_settled and is_quiet
 
     def _backlog(self, now_ms: int, lacking: Lacking) -> Needs:
-        """What incomplete windows and questions about the past lack."""
+        """What incomplete windows, open alarms and questions about the past lack."""
         windows, round_ = self.windows, self.round
         backlog = {}
         if windows.has_backlog:  # a verdict that came at the very end of a round has lapsed unseen
@@ -146,4 +148,4 @@ class Cycle:
             backlog |= {
                 station: need for station, need in past.items() if self.monitor.reach.reachable[station]
             }
-        return past | backlog
+        return past | (self.alarms.needs if has_time else {}) | backlog

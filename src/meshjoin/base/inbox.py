@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
+from meshjoin.base.alarms.keeper import Alarms
 from meshjoin.base.control.controller import Controller
 from meshjoin.base.evidence.intake import Edition, Intake
 from meshjoin.base.evidence.subscriptions import Subscriptions
@@ -46,6 +47,7 @@ class Inbox:
     batteries: Batteries
     downlink: Downlinks
     rechecks: Rechecks
+    alarms: Alarms
     malformed: int = 0
     joined: list[JoinedBatch] = field(default_factory=list)
     """Those that have yet to be saved."""
@@ -179,6 +181,7 @@ class Inbox:
 
     def _take_answer(self, station: int, fact: m.Logged | m.Bounded | m.Hole) -> None:
         controller, readings = self.controller, self.intake.take_fact(station, fact)
+        self.alarms.take_fact(station, fact, readings)
         if self.past.take(station, fact):
             readings = ()  # they say nothing of the weather now
         is_round = fact.end_ms == self.round.end_ms and fact.end_ms - fact.start_ms <= controller.round_ms

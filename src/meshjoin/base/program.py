@@ -116,7 +116,9 @@ class Base:
             known = self._plans.read(deployment, store.table_versions())
         self.catalog = Catalog(deployment, store, known)
         self._workers: Workers = OnThreads() if durable else AtOnce()
-        self.alarms = Alarms(deployment, store, self.catalog, self._key, now_ms, lambda: self.windows.dossier)
+        self.alarms = Alarms(
+            deployment, store, self.catalog, self._key, now_ms, lambda: self.windows.dossier, self._workers
+        )
         self._publisher = publisher = Publisher(store, self.catalog, self._workers, self.alarms)
         self.windows = Windows(
             workload, store, self.catalog, publisher, now_ms, self._has_standby, reloads, self.turn
@@ -162,7 +164,7 @@ class Base:
         self.desk.fetch_objections = self.past.objections_to_fetching
         self._inbox = inbox = Inbox(
             deployment, workload.zones, intake, subscriptions, self.past, controller, monitor,
-            repair.roll_call, round_, self.batteries, repair.downlinks, repair.rechecks,
+            repair.roll_call, round_, self.batteries, repair.downlinks, repair.rechecks, self.alarms,
         )  # fmt: skip
         replanning = Replanning(
             round_, controller, knowledge, repair, inbox, gateways, now_ms < timing.surveyed_ms
@@ -170,7 +172,7 @@ class Base:
         self._checkpoint = Checkpoint(store, knowledge, inbox, radio, self.alarms, self.desk)
         self._cycle = Cycle(
             settings, round_, radio, controller, replanning, monitor, self.batteries, repair, intake,
-            self.windows, self.past, self.desk, self._checkpoint,
+            self.windows, self.past, self.desk, self._checkpoint, self.alarms,
         )  # fmt: skip
         self.step_at_ms = now_ms
         self.renewed: dict[tuple[str, int], Query] = {}
@@ -261,7 +263,7 @@ class Base:
                 self.windows.deadlines.stalls.note(self.step_at_ms, now_ms)
             self.roots.follow(now_ms)
             if is_free:
-                self.alarms.set_given_rules(now_ms)
+                self.alarms.step(now_ms)
             if self.opened_ms and (not self._cycle.radio.is_soliciting or now_ms >= self._reopen_by_ms):
                 self.windows.open_ended(now_ms, self.opened_ms, self.repair.standing(now_ms))
                 self.opened_ms = 0
