@@ -16,6 +16,7 @@ from meshjoin.query.statements import NAME
 from meshjoin.scenario.lookups import Typing, read_lookup
 from meshjoin.scenario.model import ScenarioError
 from meshjoin.scenario.polygons import warning_about
+from meshjoin.serve.alarms import warnings
 from meshjoin.serve.backend import Backend
 from meshjoin.serve.downloads import plain_rows
 from meshjoin.serve.routes.needs import OPERATOR, Served, exact, problems
@@ -83,7 +84,10 @@ def load_table(backend: Served, name: Name, body: TableFile) -> TableChange:
     )
     if change.reason:
         raise HTTPException(409, change.reason)
-    warning = warning_about(lookup, backend.host.deployment.stations)
+    unwatched = backend.host.call(lambda base, _: base.alarms.unwatched(name)).values()
+    warning = warnings(
+        warning_about(lookup, backend.host.deployment.stations), *(each() for each in unwatched)
+    )
     return TableChange(
         name=name,
         version=change.version,
