@@ -71,7 +71,6 @@ def test_every_promise_holds_in_a_saved_trial(archive, pytestconfig):
     ("seed", "excused"),
     [
         pytest.param(9600084, "on time: ", marks=known_issue("late-in-a-small-trial")),
-        pytest.param(9600096, "by too few matches", marks=known_issue("revision-joins-two-matches")),
     ],
 )
 def test_and_in_one_that_has_never_held(seed, excused):

@@ -63,6 +63,11 @@ def swarm(
     gateways: Annotated[
         bool, Option("--gateways", help="Add one to four gateways, and faults of them and their wires.")
     ] = False,
+    # Gains alarms that fetch their evidence, over sensors that skip and fail. Off, so that each seed keeps
+    # its meaning. Turn it on after a change to alarms. See journal/decisions/measured-all-clear.md.
+    floods: Annotated[
+        bool, Option("--floods", help="Try alarms instead, on sensors that skip and fail.")
+    ] = False,
     # Gains collisions, and the price of listening. Off, so that each seed keeps its meaning. Turn it on after
     # any change to the traffic. See journal/decisions/sampled-radio.md.
     sampled: Annotated[
@@ -77,6 +82,7 @@ def swarm(
     from meshjoin.lab.archive import archives_in
     from meshjoin.lab.draw import hard_seeds
     from meshjoin.lab.figures import comparison
+    from meshjoin.lab.floods import run_flood_seed
     from meshjoin.lab.spread import on_cluster, on_local_cores
 
     if compare:
@@ -101,9 +107,17 @@ def swarm(
     if (save or gateways) and replay:
         option = "--save" if save else "--gateways"
         raise typer.BadParameter("is for trials that are drawn, not for --replay", param_hint=option)
+    if floods and (full_size or replay or odd or gateways or sampled or save):
+        raise typer.BadParameter(
+            "draws trials of its own, which no other option changes", param_hint="--floods"
+        )
     mapper = on_cluster(cluster) if cluster else on_local_cores(workers)
     outcomes: Iterable[Outcome]
-    if len(replays) == 1:
+    if floods and seed is None:
+        outcomes = mapper(run_flood_seed, range(first, first + count))
+    elif floods:
+        outcomes, count = [run_flood_seed(seed or 0, keep)], 1
+    elif len(replays) == 1:
         outcomes, count = [lab.run_saved(replays[0], keep)], 1
     elif replays:
         outcomes, count = mapper(lab.run_saved, replays), len(replays)

@@ -16,7 +16,7 @@ from random import Random
 from meshjoin.deployment import Hardware
 from meshjoin.emulator.virtual import Simulation
 from meshjoin.lab.aim import TALLY, TARGETS, with_aimed_faults, with_faults
-from meshjoin.lab.alarms import AlarmTrial
+from meshjoin.lab.alarms import UNASKING, AlarmTrial
 from meshjoin.lab.archive import Notes, pack, unpack
 from meshjoin.lab.draw import Trial, draw_odd_trial, draw_trial, on_sampled_radio, with_gateways
 from meshjoin.lab.oddities import with_oddities
@@ -175,7 +175,7 @@ def _judge(seed: int, notes: Notes, prepare: Callable[[], Path], run: Path) -> O
 
 def _simulate(scenario: Scenario, run: Path, strategy: str, seed: int) -> tuple[tuple[Wait, ...], list[str]]:
     """Also returns what is wrong with the alarms."""
-    simulation = Simulation(scenario, run, strategy, seed)
+    simulation = Simulation(scenario, run, strategy, seed, UNASKING)
     stopwatch = Stopwatch(scenario, simulation)
     alarms = AlarmTrial(scenario, simulation)
     simulation.run_to_end(alarms.set_rules)
