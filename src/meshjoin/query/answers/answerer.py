@@ -4,7 +4,7 @@ The answer is the query's own SQL over the readings, or its rewriting over the p
 keeps anything of a window, so any thread may ask, and asking twice gives the same rows.
 """
 
-from collections.abc import Collection, Sequence
+from collections.abc import Collection
 from dataclasses import replace
 from functools import cached_property
 
@@ -12,7 +12,7 @@ import pyarrow as pa
 from sqlglot import exp
 
 from meshjoin.deployment import Deployment
-from meshjoin.query.answers.influence import Influence, Reach, possible_keys
+from meshjoin.query.answers.influence import Influence
 from meshjoin.query.answers.needed import needed
 from meshjoin.query.answers.pair_listing import PairListing
 from meshjoin.query.boxes import Readings
@@ -71,19 +71,6 @@ class Answerer:
         if left_out and is_traced and self.query.fidelity == Fidelity.WHOLE:
             return self._influence.could_change(answer, left_out)
         return [bool(left_out)] * len(answer)
-
-    def reach(self, columns: Sequence[int]) -> Reach | None:
-        """See `Influence.reach`. None if any node could change any row."""
-        return self._influence.reach(columns) if self.query.fidelity == Fidelity.WHOLE else None
-
-    @property
-    def has_loose_reach(self) -> bool:
-        return self._influence.is_loose
-
-    def possible_keys(self, columns: Sequence[int]) -> tuple[list[int], set[tuple[object, ...]]] | None:
-        """See `influence.possible_keys`."""
-        is_understood = self.query.fidelity == Fidelity.WHOLE
-        return possible_keys(self.tree, self.scopes, self.sandbox, columns) if is_understood else None
 
     def open_tie(self) -> QueryError | None:
         return self.sandbox.tie_in(self.prepared, self.query.sql)

@@ -11,7 +11,7 @@ use, unless the answer is known not to depend on the order of rows: see `sandbox
 """
 
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator
 from dataclasses import dataclass, replace
 
 import pyarrow as pa
@@ -34,7 +34,6 @@ _PLAIN_TYPES = (*exp.DataType.NUMERIC_TYPES, *exp.DataType.TEXT_TYPES, exp.DataT
 
 Met = dict[int, set[tuple[object, ...]]]
 """By node: the keys that it can meet."""
-Reach = tuple[list[int], list[tuple[Use, Met]], set[int]]
 
 
 @dataclass(frozen=True)
@@ -48,8 +47,6 @@ class Influence:
     def __init__(self, tree: exp.Expr, scopes: Scopes, sandbox: Sandbox, prepared: Prepared) -> None:
         self._keys, uses = _trace(tree, scopes) if _is_traceable(prepared) else ([], [])
         self._by_use: list[tuple[Use, Met]] = []
-        self.is_loose = any(use.is_loose for use in uses)
-        """Then a node may be traced to many keys that it can never meet."""
         traced = set()
         for use in uses:
             own_node = printed(exp.column("node", use.source.alias, quoted=True))
@@ -70,42 +67,12 @@ class Influence:
         stations = zip(sandbox.nodes["node"].to_pylist(), sandbox.nodes["kind"].to_pylist(), strict=True)
         self._everywhere = {node for node, kind in stations if fold_case(kind) in untraced}
 
-    def reach(self, columns: Sequence[int]) -> Reach:
-        """Which of these columns of the answer are keys, by their place among them; for each use of a table,
-        the values that each node can meet in those; and the nodes that could change any row."""
-        keys = [key.position for key in self._keys]
-        traced = [at for at, column in enumerate(columns) if column in keys]
-        kept = [keys.index(columns[at]) for at in traced]
-        by_use = [
-            (use, {node: {tuple(key[at] for at in kept) for key in each} for node, each in met.items()})
-            for use, met in self._by_use
-        ]
-        return traced, by_use, self._everywhere
-
     def could_change(self, answer: pa.Table, nodes: Collection[int]) -> list[bool]:
         """For each row of an answer that lacks some or all of these nodes' readings."""
         if not self._everywhere.isdisjoint(nodes):
             return [True] * len(answer)
         in_doubt = set().union(*(met.get(node, ()) for _, met in self._by_use for node in nodes))
         return [key in in_doubt for key in _keys_of(answer, [key.position for key in self._keys])]
-
-
-def possible_keys(
-    tree: exp.Expr, scopes: Scopes, sandbox: Sandbox, columns: Sequence[int]
-) -> tuple[list[int], set[tuple[object, ...]]] | None:
-    """Which of these columns of the answer come from static ones, by their place among them, and all the
-    values that a source could give those. That is known even where rows affect each other."""
-    keys, uses = _trace(tree, scopes, may_mix=True)
-    if not (keys := [key for key in keys if key.position in columns]) or not uses:
-        return None
-    possible, items = set[tuple[object, ...]](), ", ".join(key.sql for key in keys)
-    for use in uses:
-        try:
-            met = sandbox.run(sandbox.prepare(f"SELECT DISTINCT {items} {use.clauses}"), sandbox.no_readings)
-        except (QueryError, QueryFailed):
-            return None
-        possible.update(_keys_of(met, range(len(keys))))
-    return [columns.index(key.position) for key in keys], possible
 
 
 def _is_traceable(prepared: Prepared) -> bool:
@@ -121,33 +88,29 @@ def _is_traceable(prepared: Prepared) -> bool:
     )
 
 
-def _trace(select: exp.Expr, scopes: Scopes, may_mix: bool = False) -> tuple[list[_Key], list[Use]]:
+def _trace(select: exp.Expr, scopes: Scopes) -> tuple[list[_Key], list[Use]]:
     scope = next((scope for scope in scopes if scope.select is select), None)
     if scope is None or not scope.is_plain:
         return [], []
     if len(scope.sources) == 1 and (inner := _inner_select(scope.sources[0].node)):
-        keys, uses = _trace(inner, scopes, may_mix)
-        return list(_passed_on(scope, keys, may_mix)), uses
+        keys, uses = _trace(inner, scopes)
+        return list(_passed_on(scope, keys)), uses
     join = StationJoin(scope, scopes)
     keys = [
         _Key(position, _name_of(item), qualified(each))
-        for position, item in _separating_items(scope, may_mix)
+        for position, item in _separating_items(scope)
         for each in conjuncts_in(scope, [item.unalias()])
         if each.references() and is_static(each, join.firm) and _has_one_spelling(item)
     ]
     return keys, list(join.uses())
 
 
-def _separating_items(scope: Scope, may_mix: bool) -> Iterator[tuple[int, exp.Expr]]:
+def _separating_items(scope: Scope) -> Iterator[tuple[int, exp.Expr]]:
     """The items, with their positions, by which rows are never mixed. GROUP BY needs no check: DuckDB
-    accepts an item with no aggregate only if all the rows of a group agree in it.
-
-    With `may_mix`, all those whose values the rows keep."""
+    accepts an item with no aggregate only if all the rows of a group agree in it."""
     select = scope.select
     own = list(select.walk(prune=lambda node: node is not select and isinstance(node, exp.Query)))
-    if any(isinstance(node, _SUBTOTALS if may_mix else _MIXING) for node in own) or select.args.get(
-        "windows"
-    ):
+    if any(isinstance(node, _MIXING) for node in own) or select.args.get("windows"):
         return
     partitions = [node.args.get("partition_by") or [] for node in own if isinstance(node, exp.Window)]
     if (distinct := select.args.get("distinct")) and (on := distinct.args.get("on")):
@@ -155,7 +118,7 @@ def _separating_items(scope: Scope, may_mix: bool) -> Iterator[tuple[int, exp.Ex
     for position, item in enumerate(select.expressions):
         if any(map(_may_expand, item.walk())):
             return  # later positions are not known
-        if may_mix or all(item.unalias() in partition for partition in partitions):
+        if all(item.unalias() in partition for partition in partitions):
             yield position, item
 
 
@@ -176,12 +139,12 @@ def _has_one_spelling(item: exp.Expr) -> bool:
     return all(kind.is_type(*_PLAIN_TYPES) for kind in item.find_all(exp.DataType))
 
 
-def _passed_on(scope: Scope, inner: list[_Key], may_mix: bool) -> Iterator[_Key]:
+def _passed_on(scope: Scope, inner: list[_Key]) -> Iterator[_Key]:
     """The keys of a subquery in FROM that the SELECT around it hands on."""
     if has_only(scope.select, "with_", "expressions", "from_", "where", "order") and _is_only_star(scope):
         yield from inner
     by_name = {key.name: key for key in inner if key.name}
-    for position, item in _separating_items(scope, may_mix):
+    for position, item in _separating_items(scope):
         column = item.unalias()
         is_own = isinstance(column, exp.Column) and fold_case(column.table) in ("", scope.sources[0].alias)
         if is_own and (key := by_name.get(fold_case(column.name))):

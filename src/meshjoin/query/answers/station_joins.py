@@ -15,8 +15,6 @@ from meshjoin.query.sql.dialect import printed
 from meshjoin.query.sql.scalars import columns_of, is_scalar
 from meshjoin.query.sql.scope import NODES, Reference, Role, Scope, Scopes, Source, has_only
 
-_COMPARISONS = exp.EQ, exp.NEQ, exp.GT, exp.GTE, exp.LT, exp.LTE, exp.Between
-
 
 @dataclass(frozen=True)
 class Use:
@@ -25,8 +23,6 @@ class Use:
     source: Source
     clauses: str
     pairs_readings: bool = True  # False for a subquery that looks at no reading of the outer SELECT
-    is_loose: bool = False  # a condition that may choose its partners has been left out
-    is_needed: bool = True  # no row can do without it
 
 
 class StationJoin:
@@ -46,58 +42,33 @@ class StationJoin:
         """Those in FROM, and those in subqueries of WHERE."""
         scope, firm = self._scope, self.firm
         where = [qualified(each) for each in required_of(scope) if is_static(each, firm)]
-        is_loose = any(_may_pair_stations(each) for each in required_of(scope) if not is_static(each, firm))
         for source in scope.sensors(Role.REQUIRED):
-            yield Use(source, self._from + _where(where), is_loose=is_loose)
-        for source, links, has_more in self._loose_sources() if firm else ():
+            yield Use(source, self._from + _where(where))
+        for source, links in self._loose_sources() if firm else ():
             if source.alias not in [each.alias for each in firm]:
                 on = [qualified(each) for each in links if is_static(each, [*firm, source])]
                 mentioned = [reference for each in links for reference in each.references() if reference]
                 sees_readings = any(each.source in firm and not each.is_static for each in mentioned)
                 clauses = f"{self._from} CROSS JOIN {_stations(source)}{_where(where + on)}"
-                has_more |= any(
-                    _may_pair_stations(each) for each in links if not is_static(each, [*firm, source])
-                )
-                yield Use(
-                    source,
-                    clauses,
-                    sees_readings or source in scope.sources,
-                    is_loose or has_more,
-                    _is_needed(source, scope),
-                )
+                yield Use(source, clauses, sees_readings or source in scope.sources)
 
-    def _loose_sources(self) -> Iterator[tuple[Source, list[Conjunct], bool]]:
-        """Those under an outer join or in a subquery, each with what a reading must meet to count, and
-        whether it is compared in some further way."""
+    def _loose_sources(self) -> Iterator[tuple[Source, list[Conjunct]]]:
+        """Those under an outer join or in a subquery, each with what a reading must meet to count."""
         scope = self._scope
         for source in scope.sensors(Role.OPTIONAL):
-            yield source, conjuncts_in(scope, source.on), False
+            yield source, conjuncts_in(scope, source.on)
         for inner in (each for each in self._scopes if self._scopes.outer(each) is scope):
             compared = _links_of_in(scope, inner)
             of_stations = [
                 each for each in compared or () if all(not r or r.is_static for r in each.references())
             ]
             for source in inner.sensors(Role.REQUIRED):
-                yield source, [*required_of(inner, scope), *of_stations], compared is None
+                yield source, [*required_of(inner, scope), *of_stations]
 
 
 def is_static(conjunct: Conjunct, tables: Collection[Source]) -> bool:
     references = conjunct.references()
     return is_scalar(conjunct.node) and all(r and r.is_static and r.source in tables for r in references)
-
-
-def _is_needed(source: Source, scope: Scope) -> bool:
-    """Whether that SELECT is sure to have no row without a reading of this use."""
-    select = source.node.parent_select
-    if select is not scope.select:
-        test = select and select.find_ancestor(exp.Exists, exp.In, exp.EQ, exp.Not)
-        return not isinstance(test, exp.Not) and any(each is test for each in scope.conjuncts)
-    tests = (each for each in required_of(scope) if isinstance(each.node, _COMPARISONS))
-    is_tested = any(
-        reference and reference.source is source for each in tests for reference in each.references()
-    )
-    is_semi = isinstance(join := source.node.parent, exp.Join) and join.kind == "SEMI"
-    return source.role is Role.REQUIRED or is_semi or is_tested
 
 
 def _comparison_with(inner: Scope) -> exp.Expr | None:
@@ -157,12 +128,6 @@ def _equal(left: Conjunct, right: Conjunct, is_strict: bool) -> Conjunct:
     for side in () if is_strict else (left, right):
         equal = exp.Or(this=equal, expression=exp.Is(this=copy_of(side), expression=exp.null()))
     return Conjunct(equal, lambda column: references[id(column)])
-
-
-def _may_pair_stations(conjunct: Conjunct) -> bool:
-    """Whether it may tie the static columns of two tables. A subquery's are judged with the subquery."""
-    references = [] if conjunct.node.find(exp.Select) else conjunct.references()
-    return len({each and each.source for each in references if not each or each.is_static}) > 1
 
 
 def _stations(source: Source) -> str:
