@@ -59,7 +59,7 @@
 | [retiring-a-gauge-gives-the-all-clear](retiring-a-gauge-gives-the-all-clear.md) | Retiring a flooded gauge gave the all-clear | Where a place's columns are no node's, one lost source keeps all those alarms open until they are withdrawn. |
 | [retried-greeting-loses-raising](retried-greeting-loses-raising.md) | A greeting that was tried again lost the alarms that had ended meanwhile | None. |
 | [retyped-place-clears-a-live-flood](retyped-place-clears-a-live-flood.md) | A change of a column's type gave the all-clear in a flood | A look-up for each cell of a place that is read from the store. |
-| [revision-joins-two-matches](revision-joins-two-matches.md) | A revision raises an alarm for two matches that are far apart | It is open. |
+| [revision-joins-two-matches](revision-joins-two-matches.md) | A revision raises an alarm for two matches that are far apart | Mended by the redesign. |
 | [revived-sensor-clears-a-flood](revived-sensor-clears-a-flood.md) | A sensor that had stopped for some minutes gave the all-clear when it worked again | An alarm stays open until its window has passed the lapse. |
 | [rule-overwrites-a-colleagues](rule-overwrites-a-colleagues.md) | Saving a rule or dropping a query silently undid a colleague's change | None. |
 | [second-acknowledgement-loses-its-note](second-acknowledgement-loses-its-note.md) | A second acknowledgement was confirmed, and its note was not kept | None. |
@@ -70,10 +70,10 @@
 | [shortened-alarm-tells-a-flood-twice](shortened-alarm-tells-a-flood-twice.md) | After its windows were shortened, an alarm told one flood twice | None. |
 | [shower-after-a-late-calm-pages](shower-after-a-late-calm-pages.md) | One match after a calm that was proved late escalated the alarm | None. |
 | [since-stays-late](since-stays-late.md) | An alarm kept its late date when revisions showed that the flood had begun sooner | None. |
-| [skip-clears-a-run-of-readings](skip-clears-a-run-of-readings.md) | One skipped sample still clears an alarm that wants several readings in a row | It is open. |
+| [skip-clears-a-run-of-readings](skip-clears-a-run-of-readings.md) | One skipped sample still clears an alarm that wants several readings in a row | Mended by the redesign. |
 | [slow-gauges-pass-for-dead](slow-gauges-pass-for-dead.md) | Sound gauges that sample once a minute were all in alarm as dead sensors | A slow sensor that dies in mid-window may be called dead only at the next window's end. No frame changes. |
 | [slow-mail-server-gets-one-mail-for-ever](slow-mail-server-gets-one-mail-for-ever.md) | A slow receiver got one message for ever | A mail server that hangs holds its own mail for 2 minutes or more, where it was 15 s. |
-| [split-flood-is-raised-twice](split-flood-is-raised-twice.md) | A returning gauge's second flood is raised twice | It is open. |
+| [split-flood-is-raised-twice](split-flood-is-raised-twice.md) | A returning gauge's second flood is raised twice | Mended by the redesign. |
 | [stale-removal-withdraws-unseen-flood](stale-removal-withdraws-unseen-flood.md) | The removal of a rule covered what its maker had not seen | `alarm remove` needs `--event` while alarms are open. |
 | [stopped-sensor-clears-a-total](stopped-sensor-clears-a-total.md) | A sensor that stopped in a flood gave the all-clear | Such an alarm stays open until the sensor reads again. |
 | [subtotal-arrives-without-its-null](subtotal-arrives-without-its-null.md) | A subtotal could arrive without word that its column was NULL | The wire's format. |
