@@ -1,5 +1,7 @@
 # Every match that counts belongs to an alarm that is as severe
 
+**Replaced** by [a pure function of verdicts](measured-all-clear.md). What it promises still holds.
+
 **The problem.** Independent checks showed nineteen bugs in the alarms. The worst came from judging each report by what had happened so far: a late flood was told at its first window's severity, or not at all.
 [The first design](alarms.md) claimed not to depend on order. That held for whether an alarm came, and not for how severe it was, or how many there were.
 

@@ -1,5 +1,7 @@
 # Lapses travel with whatever stands for the readings
 
+**Mostly replaced:** [an all-clear now fetches the readings](measured-all-clear.md). Alarms go by the lapses on the air only in windows of over a day.
+
 **The problem.** A total of a gauge that has stopped looks like that of a dry one. The keeper went by the open `mesh.dead_sensor`, which [comes too late after an outage](../bugs/alarms/sensor-that-dies-unseen-clears-a-flood.md), and [ends with the first new reading](../bugs/alarms/revived-sensor-clears-a-flood.md).
 
 The first guess was that the base already had the evidence, in the blank batches. It has that only for a source that speaks in every round and is heard. A pane's total, a subtotal, a digest and a band all vouch for a span, and say nothing of the minutes that it lacks.

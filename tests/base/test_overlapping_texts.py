@@ -5,15 +5,15 @@ from contextlib import closing
 import pytest
 
 from meshjoin.alarms import records
-from meshjoin.alarms.findings import Finding, Match, Past, Site
+from meshjoin.alarms.findings import Match, Site
 from meshjoin.alarms.judge import Judge
 from meshjoin.alarms.model import Rule, Severity
 from meshjoin.alarms.register import Cause, Register
 from meshjoin.alarms.timeline import Timeline
+from meshjoin.alarms.verdicts import QUIET, Window
 from meshjoin.store.store import Store
-from tests.support.known_issues import known_issue, promised
 
-PLACE, SITE, PAST = (2,), Site("Weir", None, [2]), Past(False, lambda *_: False)
+PLACE, SITE = (2,), Site("Weir", None, [2])
 RULE = Rule(place=["node"])
 LONG = {"first": (0, 1, 14), "second": (8, 9, 14)}  # each text's last window: start, where filed, end
 WINDOWS = {**LONG, **{end: (end - 1, end, end) for end in range(2, 19) if end != 9}}
@@ -29,11 +29,13 @@ def pages(folder, wet, order, rule=RULE):
             is_wet = is_known and any(start < each <= end for each in wet)
             matches = {PLACE: Match(Severity.WARNING)} if is_wet else {}
             doubts = {} if is_known else {(): "cut off"}
-            finding = Finding(filed, 1, start, matches, (), doubts, {}, {}, set())
+            window = Window(filed, 1, start, start, end * (filed < end), doubts=doubts, matches=matches)
             with store.transaction():
-                timeline = Timeline(store, "wet", rule, PAST, finding[:2])
-                judge = Judge(register, Cause(20), "wet", rule, timeline, lambda _: SITE, lambda *_: None, 0)
-                judge.take(finding._replace(reaches_ms=end * (filed < end)), True, False)
+                timeline = Timeline(store, "wet", rule, window.key)
+                judge = Judge(register, Cause(20), timeline, lambda *_: SITE, lambda _: 0)
+                judge.take(window)
+                if is_known and not is_wet:
+                    judge.take_examination({PLACE: QUIET})
 
         for name in sorted(WINDOWS, key=lambda name: WINDOWS[name][2]):
             report(name, name not in order)
@@ -67,8 +69,5 @@ def test_a_long_windows_page_does_not_stand_for_two_floods(tmp_path, wet, order)
     assert pages(tmp_path, wet, order) == 2
 
 
-@known_issue("twice-shortened-alarm-tells-again")
 def test_two_floods_are_told_once_each(tmp_path):
-    told = pages(tmp_path, [3, 4, 13, 14], [10, "second", 6, 8, "first", 7, 5])
-    assert told >= 2
-    promised(told == 2, told)
+    assert pages(tmp_path, [3, 4, 13, 14], [10, "second", 6, 8, "first", 7, 5]) == 2

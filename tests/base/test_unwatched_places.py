@@ -9,7 +9,6 @@ from meshjoin.alarms.model import Rule
 from meshjoin.emulator.board import MESHJOIN
 from tests.support.fleet import change
 from tests.support.growing import alarms_at, growing
-from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import DRY, STORM, Mesh, deployment_of, summary
 
 HALF_MINUTE = "TUMBLING (SIZE 30 SECONDS)"
@@ -129,18 +128,18 @@ def test_a_probe_alone_does_not_watch_a_place_whose_gauge_is_retired(select, win
 
 
 @pytest.mark.parametrize(
-    "where, unknown",
+    "where",
     [
-        ("x IN (SELECT x FROM rain WHERE mm > 5)", [4]),
-        ("x + 1 = ANY (SELECT x + 1 FROM rain WHERE mm > 5)", [4]),
-        ("x IN (SELECT x FROM rain GROUP BY x HAVING sum(mm) > 5)", [4]),
-        ("(x, true) IN (SELECT x, mm > 5 FROM rain)", [4]),
-        ("x IN (SELECT x FROM rain WHERE mm > 5 ORDER BY x LIMIT 99)", [2, 4]),
-        ("x IN (SELECT n.x FROM rain r JOIN nodes n ON r.node = n.node WHERE mm > 5)", [2, 4]),
-        ("EXISTS (FROM rain r WHERE r.x = s.x AND mm > 5 OR r.x = s.x + 1 AND mm > 6)", [2, 4]),
+        "x IN (SELECT x FROM rain WHERE mm > 5)",
+        "x + 1 = ANY (SELECT x + 1 FROM rain WHERE mm > 5)",
+        "x IN (SELECT x FROM rain GROUP BY x HAVING sum(mm) > 5)",
+        "(x, true) IN (SELECT x, mm > 5 FROM rain)",
+        "x IN (SELECT x FROM rain WHERE mm > 5 ORDER BY x LIMIT 99)",
+        "x IN (SELECT n.x FROM rain r JOIN nodes n ON r.node = n.node WHERE mm > 5)",
+        "EXISTS (FROM rain r WHERE r.x = s.x AND mm > 5 OR r.x = s.x + 1 AND mm > 6)",
     ],
 )
-def test_nor_does_a_gauge_elsewhere_however_the_join_is_spelt(where, unknown):
+def test_nor_does_a_gauge_elsewhere_however_the_join_is_spelt(where):
     mesh = Mesh(deployment_of("base", "rain soil", "rain soil", seconds=900))
     mesh.running(summary("wet", f"SELECT node FROM soil s WHERE {where}")).measure(**STORM)
     mesh.base.alarms.set_rule(mesh.simulation.now_ms, "wet", Rule(place=["node"]))
@@ -148,9 +147,7 @@ def test_nor_does_a_gauge_elsewhere_however_the_join_is_spelt(where, unknown):
     told = [e.change for e in mesh.run_to(900).base.store.read(records.events)]
     assert told.count("raised") == 2 and "cleared" not in told
     mesh.measure(**DRY)
-    assert (
-        sorted(each.nodes[0] for each in mesh.run_to(1_100).base.store.read(records.open_alarms)) == unknown
-    )
+    assert sorted(each.nodes[0] for each in mesh.run_to(1_100).base.store.read(records.open_alarms)) == [4]
 
 
 PAIRED = "rain b WHERE b.x = a.x AND b.node <> a.node AND b.mm > 5"
@@ -268,7 +265,6 @@ def test_a_table_that_a_new_text_adds_blinds_a_place_only_if_it_is_needed(rest, 
     assert [each.nodes for each in mesh.run_to(700).base.store.read(records.open_alarms)] == [[1]] * is_needed
 
 
-@known_issue("retired-stranger-keeps-alarms-open")
 def test_a_place_from_the_far_side_of_a_left_join_clears_though_a_stranger_is_retired():
     mesh = Mesh(deployment_of("base", "rain soil", "rain soil", seconds=900))
     mesh.running(
@@ -278,8 +274,7 @@ def test_a_place_from_the_far_side_of_a_left_join_clears_though_a_stranger_is_re
     change(mesh.run_to(400), lambda fleet: fleet.retire(3))
     mesh.run_to(700).measure(**DRY)
     left = [each.nodes for each in mesh.run_to(900).base.store.read(records.open_alarms)]
-    assert [4] in left
-    promised([2] not in left, left)
+    assert left == [[4]]
 
 
 def test_a_far_side_place_whose_only_wet_gauge_is_retired_gets_no_all_clear():

@@ -2,39 +2,67 @@
 
 import pytest
 
-from meshjoin.alarms.findings import Finding
 from meshjoin.alarms.judge import Judge
-from meshjoin.lab.alarms import AlarmTrial
-from tests.support.mesh import DRY, FLAGS, STORM, columns_of
+from meshjoin.alarms.model import Rule
+from meshjoin.alarms.verdicts import QUIET, Window
+from meshjoin.base.alarms import clearing
+from meshjoin.base.alarms.evidence import Gathering
+from meshjoin.lab.alarms import AlarmTrial, Truth
+from meshjoin.lab.floods import run_flood_seed
+from tests.support.mesh import DRY, STORM, columns_of, summary
 
-TAKE = Judge._take_match
+TOTAL = summary("wet", "SELECT node FROM rain GROUP BY node HAVING sum(mm) >= 27")
+WEIGH = Judge._weigh
 
 
-def only_live(judge, place):
-    return judge._is_newest(0) and TAKE(judge, place)
+def only_live(judge, *arguments, **options):
+    return judge._timeline.get(1) or WEIGH(judge, *arguments, **options)
 
 
 @pytest.mark.parametrize(
     "spoilt, complaint",
     [
-        (None, ""),
-        ((Finding, "doubt_of", lambda *_: None), "was cleared without proof"),
-        ((Finding, "is_quiet", lambda *_: False), "was not cleared"),
-        ((Judge, "_take_match", only_live), "matched, and nobody was told"),
+        ([], ""),
+        (
+            [(Window, "why_unknown", lambda *_: None), (Gathering, "of", lambda *_: ({}, {}))],
+            "cleared without proof",
+        ),
+        ([(clearing, "examine", lambda _, __, cases: dict.fromkeys(cases, QUIET))], "cleared without proof"),
+        ([(clearing, "calm_end", lambda *_: None)], "was not cleared"),
+        ([(Judge, "_weigh", only_live)], "matched, and nobody was told"),
     ],
+    ids=["sound", "blind to doubt", "blind to skips", "never clears", "deaf to revisions"],
 )
-def test_two_storms_of_which_one_comes_and_goes_unheard(monkeypatch, spoilt, complaint):
-    if spoilt:
-        monkeypatch.setattr(*spoilt)
-    mesh = columns_of("base", "relay", "rain soil", seconds=1_500).running(FLAGS)
-    trial = AlarmTrial(mesh.scenario, mesh.simulation)
+def test_storms_in_which_a_gauge_skips_and_of_which_one_comes_and_goes_unheard(
+    monkeypatch, spoilt, complaint
+):
+    for each in spoilt:
+        monkeypatch.setattr(*each)
+    mesh, whole = (columns_of("base", "relay", "rain soil", seconds=2_400) for _ in range(2))
+    mesh.not_sampling(2, 340, 350).not_sampling(2, 370, 380).running(TOTAL)
+    true = whole.running(TOTAL).simulation.world.motes[2].sensor
+    readings = {}
+    trial = AlarmTrial(mesh.scenario, mesh.simulation, Truth(readings, {"wet": Rule(place=["node"])}))
     trial.set_rules(mesh.simulation.now_ms)
-    mesh.measure(**STORM)
-    mesh.run_to(405).fault("partition", 2, for_s=200)
-    mesh.measure(rain=0)
-    mesh.run_to(900).fault("partition", 2, for_s=300)
-    mesh.run_to(930).measure(**STORM)
-    mesh.run_to(1_080).measure(**DRY)
-    mesh.run_to(1_600)
+    for at_s, levels, cut_off_s in (
+        (240, STORM, 0),
+        (405, STORM, 200),
+        (500, DRY, 0),
+        (900, DRY, 300),
+        (930, STORM, 0),
+        (1_080, DRY, 0),
+    ):
+        for each in mesh, whole:
+            each.run_to(at_s).measure(**levels)
+        if cut_off_s:
+            mesh.fault("partition", 2, for_s=cut_off_s)
+    mesh.run_to(2_500)
+    readings[2], mesh.scenario.readings[2] = true.trace, mesh.simulation.world.motes[2].sensor.trace
     problems = "\n".join(trial.problems())
-    assert complaint in problems and bool(problems) == bool(spoilt)
+    assert complaint in problems and bool(problems) == bool(spoilt), problems
+
+
+@pytest.mark.parametrize("seed", range(1, 9))
+def test_every_promise_holds_in_a_trial_of_floods(seed):
+    outcome = run_flood_seed(seed)
+    assert outcome.ok and outcome.windows, outcome.problems

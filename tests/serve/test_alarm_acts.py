@@ -3,18 +3,22 @@
 import json
 import re
 import zlib
+from collections import defaultdict
 from contextlib import closing
+from functools import partial
+from types import SimpleNamespace
 
 import pytest
 from typer.testing import CliRunner
 
 from meshjoin.alarms.exercises import Exercises
+from meshjoin.alarms.floods import SILENT_WINDOWS
 from meshjoin.alarms.model import Change
 from meshjoin.alarms.register import Cause
-from meshjoin.alarms.timeline import SPELL_WINDOWS
 from meshjoin.cli.main import app
 from meshjoin.serve.callouts.wording import sentence
 from meshjoin.serve.errors import Refused
+from meshjoin.store.migrations.v014_verdicts import migrate
 from tests.support.floods import Floods
 
 
@@ -59,12 +63,20 @@ def test_a_first_flood_is_told_at_its_worst_though_the_page_for_a_second_had_cov
 
 @pytest.mark.parametrize("is_exercise", [False, True])
 def test_windows_that_an_earlier_release_judged_are_told_once_and_can_still_be_parted(mesh, is_exercise):
+    def through_the_log(store, sql, values=()):
+        is_write = sql.startswith("UPDATE")
+        return store.write(sql, values) if is_write else store.read(lambda db: db.execute(sql, values))
+
     def as_0_2_kept_them(base, _):
         rows = base.store.read(lambda db: db.execute("SELECT end_ms, record FROM alarm_windows").fetchall())
         with base.store.transaction():
             for end_ms, record in rows:
-                old = zlib.compress(json.dumps(json.loads(zlib.decompress(record))[:6]).encode())
+                new = defaultdict(list, json.loads(zlib.decompress(record)))
+                new["matches"] = [place for place, _ in new["matches"]]
+                names = "end_ms", "query_id", "follows_ms", "matches", "traced", "doubts"
+                old = zlib.compress(json.dumps([new[name] for name in names]).encode())
                 base.store.write("UPDATE alarm_windows SET record = ? WHERE end_ms = ?", [old, end_ms])
+            migrate(SimpleNamespace(execute=partial(through_the_log, base.store)))
 
     mesh.call(lambda base, _: setattr(base.alarms.exercises, "is_all", is_exercise))
     mesh.live("xx??x")
@@ -107,7 +119,7 @@ def test_a_flood_is_told_once_though_the_rows_that_raised_it_are_taken_back(mesh
 
 
 def test_floods_that_are_longer_than_a_spell_is_looked_for_are_each_told_once(mesh, monkeypatch):
-    monkeypatch.setattr("meshjoin.alarms.timeline.SPELL_WINDOWS", 4)
+    monkeypatch.setattr("meshjoin.alarms.floods.SILENT_WINDOWS", 4)
     mesh.live("x" * 9 + "??" + "w" * 8 + "s..")
     for window in 9, 10:
         mesh.report(window, ".")
@@ -119,7 +131,7 @@ def test_a_match_after_a_silence_that_is_too_long_to_look_through_asks_again(mes
     mesh.rule(raise_after=raise_after)
     mesh.live("xx")
     acknowledge(mesh)
-    mesh.live("?" * SPELL_WINDOWS + "x")
+    mesh.live("?" * SILENT_WINDOWS + "x")
     assert mesh.story()[2:] == ["escalated extreme"]
 
 

@@ -37,7 +37,7 @@ def pages_in(events):
         if rank == ranks.get(alarm.alarm):
             yield event, window_of(alarm.again_ms or alarm.last_match_ms), RANK[alarm.repeated_severities[-1]]
         else:
-            yield event, window_of(alarm.since_ms if event.change == "raised" else alarm.severity_ms), rank
+            yield event, window_of(alarm.severity_ms), rank
         ranks[alarm.alarm] = rank
 
 

@@ -1,8 +1,11 @@
 """No change of a rule, a text or a table's types hides a flood, or ends one."""
 
 import pytest
+from typer.testing import CliRunner
 
 from meshjoin.alarms.findings import place_of
+from meshjoin.cli.main import app
+from meshjoin.serve.errors import ApiError
 from tests.support.served import WARMUP_S
 
 COLUMNS = {"node": "node", "kind": "kind", "mm": "max(rain.mm)", "level": "'extreme'"}
@@ -115,3 +118,53 @@ def test_a_place_whose_last_gauge_is_given_to_another_gets_no_all_clear(mesh, cl
     mesh.advance(330)
     assert [e.alarm.name for e in story(client) if e.change == "cleared"] == ["East"]
     assert "no longer reads" in client.alarms()[0].unknown_because
+
+
+def test_setting_a_rule_or_loading_its_table_names_the_sources_that_it_cannot_watch(mesh, client):
+    first, *others = (each.node for each in mesh.deployment.stations if each.kind == "rain")
+
+    def load(*nodes):
+        return client.load_table("limits", "node,lim\n" + "".join(f"{node},8\n" for node in nodes)).warning
+
+    sql = heavy().replace("WHERE mm > 8", "JOIN limits USING (node) WHERE mm > lim")
+    assert not load(*others)
+    assert (
+        f"heavy cannot watch node {first} ("
+        in client.set_alarm("heavy", sql=sql, override_energy=True).warning
+    )
+    assert not load(first, *others) and not client.set_alarm("heavy", override_energy=True).warning
+    assert f"heavy cannot watch node {others[0]} (" in load(first, *others[1:])
+
+
+@pytest.mark.parametrize(
+    "rule, problem",
+    [
+        ({"thresholds": {"severe": 9}}, "need a `value`"),
+        ({"value": "mm", "thresholds": {"severe": 9}, "severity_column": "level"}, "take the place of"),
+        ({"value": "mm", "thresholds": {"severe": 9, "warning": 9}}, "of severe, 9, must lie above"),
+        ({"value": "mm", "thresholds": {"severe": 9}, "clear_at": 5, "worst": "lowest"}, "must lie below"),
+        ({"value": "mm", "clear_at": 5}, "needs thresholds"),
+        ({"value": "mm", "thresholds": {"dire": 9}}, "thresholds"),
+    ],
+)
+def test_thresholds_that_make_no_sense_are_refused(client, rule, problem):
+    with pytest.raises(ApiError, match=problem):
+        client.set_alarm("heavy", sql=heavy(), **rule)
+
+
+def test_the_command_sets_thresholds_and_the_worst_value_is_listed_first_whatever_its_rule(flooded, client):
+    def command(*words):
+        env = {"MESHJOIN_RUN": flooded.access.url, "MESHJOIN_TOKEN": flooded.access.operator_token}
+        return CliRunner().invoke(app, ["alarm", *words], env=env)
+
+    graded = ["--place", "gauge", "--value", "mm", "--threshold", "severe=20", "--threshold", "warning=9.5"]
+    assert command("set", "flood", *graded, "--threshold", "warning").exit_code == 2
+    assert command("set", "flood", *graded, "--clear-at", "9").exit_code == 0
+    assert "warning at 9.5, severe at 20" in command("rules").stdout
+    sql = heavy(mm="10 * max(rain.mm)")
+    client.set_alarm("heavy", sql=sql, place=["node"], value="mm", severity="severe", override_energy=True)
+    flooded.advance(200)
+    assert [*dict.fromkeys((a.rule, a.severity, a.value) for a in client.alarms())] == [
+        ("heavy", "severe", 250),
+        ("flood", "severe", 25),
+    ]

@@ -224,3 +224,28 @@ def test_a_changed_rule_counts_the_matches_of_a_place_that_has_since_been_cut_of
     mesh.live("x??")
     mesh.rule(raise_after=1)
     assert mesh.story() == ["raised extreme"]
+
+
+@pytest.mark.parametrize(
+    "order", [(0, 1, 2, 5, 6, 7, 3, 4), (7, 6, 5, 2, 1, 0, 4, 3), (0, 1, 7, 2, 6, 5, 3, 4)]
+)
+def test_two_floods_that_passed_for_one_are_each_told_at_their_own_severity(mesh, order):
+    mesh.rule(raise_after=3)
+    mesh.live("????????..")
+    for window in order:
+        mesh.report(window, "sss..xxx"[window])
+    pages = (each.alarm for each in mesh.events() if each.change in ("raised", "escalated"))
+    told = [
+        (a.repeated_severities[-1], a.again_ms) if a.again_ms else (a.severity, a.severity_ms) for a in pages
+    ]
+    assert sorted((word, ms // WINDOW_MS - 2 < 3) for word, ms in told) == [
+        ("extreme", False),
+        ("severe", True),
+    ]
+
+
+def test_a_revision_that_names_a_hole_in_a_calm_does_not_join_two_showers(mesh):
+    mesh.rule(raise_after=2)
+    mesh.live("w.w")
+    mesh.report(1, "?")
+    assert not mesh.story()

@@ -1,5 +1,6 @@
 """What is done in the console touches only what was meant, and worse news asks again."""
 
+import re
 from contextlib import closing
 from dataclasses import replace
 from itertools import cycle
@@ -68,3 +69,19 @@ def test_a_new_alarm_does_not_overwrite_one_that_a_colleague_has_just_made(page,
         press(page, "Submit")
     assert it.value.status == 409
     assert [each.severity for each in mesh.api.alarm_rules() if each.query == "rain_alarm"] == ["extreme"]
+
+
+def test_the_form_grades_an_alarm_so_that_a_worse_flood_asks_again(page, mesh):
+    page.goto(mesh.access.console_url)
+    press(page, "New alarm")
+    page.get_by_label("Extreme at").fill("90")
+    page.get_by_label("Clears at").fill("4")
+    expect(page.get_by_label("SQL")).to_have_value(re.compile('WHERE "mm" >= 4'))
+    expect(page.get_by_text("days of battery it costs")).to_be_visible()
+    press(page, "Submit")
+    expect(page.get_by_role("form", name="Alarm")).to_contain_text("It is an alarm")
+    page.get_by_label("Severe at").fill("50")
+    press(page, "Save the alarm")
+    expect(page.get_by_role("button", name="Save the alarm")).to_be_disabled()
+    [rule] = (each for each in mesh.api.alarm_rules() if each.query == "rain_alarm")
+    assert (rule.thresholds, rule.clear_at) == ({"warning": 10, "severe": 50, "extreme": 90}, 4)

@@ -73,7 +73,7 @@ def test_a_new_rule_knows_of_a_lapse_whose_evidence_has_been_let_go():
     mesh.running(summary("wet", TOTAL.replace("400", "1200"), "TUMBLING (SIZE 30 MINUTES)")).measure(**STORM)
     mesh.base.alarms.set_rule(mesh.simulation.now_ms, "wet", Rule(place=["node"]))
     mesh.run_to(6_900).base.alarms.set_rule(6_900_000, "wet", Rule(place=["node"], clear_after=1))
-    assert story(mesh) == ["raised", "unknown"]
+    assert story(mesh.run_to(6_960)) == ["raised", "unknown"]
 
 
 def test_a_sensor_that_skips_two_samples_keeps_no_alarm_open():

@@ -5,7 +5,6 @@ import pytest
 
 from meshjoin.alarms import records
 from meshjoin.alarms.model import Rule
-from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import STORM, columns_of, summary
 
 GAUGE = 2
@@ -95,7 +94,7 @@ def test_nor_does_a_sensor_that_begins_to_skip_in_the_flood_until_the_rain_stops
 
 def test_a_sensor_that_has_always_skipped_does_not_keep_an_alarm_open_through_drizzle():
     (mesh := flood(TOTAL, MINUTE, range(20, 3_000, 60), 5)).measure(rain=1)
-    assert story(mesh.run_to(1_460)) == ["raised", "unknown", "cleared"]
+    assert story(mesh.run_to(1_460)) == ["raised", "cleared"]
 
 
 def test_a_sensor_that_has_always_skipped_and_skips_more_gives_no_all_clear():
@@ -112,15 +111,13 @@ def test_one_that_skips_more_for_a_while_is_believed_again_in_drizzle():
     assert story(mesh.run_to(1_760)) == ["raised", "unknown", "cleared"]
 
 
-@known_issue("skip-clears-a-run-of-readings")
 def test_nor_under_a_query_that_wants_readings_in_a_row():
     select = """SELECT node FROM (SELECT node, mm, ts - lag(ts) OVER (PARTITION BY node ORDER BY ts) AS step
         FROM rain) GROUP BY node HAVING max(step) < 11000 AND min(mm) > 5"""
-    promised("cleared" not in (told := story(flood(select, MINUTE, [1_520, 1_580], 6).run_to(1_700))), told)
+    assert story(flood(select, MINUTE, [1_520, 1_580], 6).run_to(1_700)) == ["raised", "unknown", "known"]
 
 
-@known_issue("skipping-sensor-clears-a-flood")
 def test_nor_does_one_that_skips_only_a_little_more():
     skipped_s = [*range(20, 3_000, 40), *range(1_360, 3_000, 120)]
     mesh = flood(TOTAL, "TUMBLING (SIZE 2 MINUTES)", skipped_s, 9)
-    promised("cleared" not in (told := story(mesh.run_to(1_900))), told)
+    assert "cleared" not in story(mesh.run_to(1_900))

@@ -6,6 +6,8 @@ from itertools import count
 import pyarrow as pa
 
 from meshjoin.alarms.receivers import Receivers
+from meshjoin.base.alarms import clearing
+from meshjoin.base.alarms.evidence import Gathering
 from meshjoin.base.results.answers import PROVISIONAL, packed
 from meshjoin.serve.callouts import dispatcher
 from meshjoin.store.store import Report
@@ -26,6 +28,8 @@ class Floods(VirtualMesh):
     def __init__(self, folder, monkeypatch, **options):
         monkeypatch.setattr(dispatcher, "POLL_S", 0.01)
         monkeypatch.setattr(dispatcher, "LONGEST_RETRY_S", 0.05)
+        monkeypatch.setattr(Gathering, "of", lambda *_: ({}, {}))  # so a window with no row is quiet
+        monkeypatch.setattr(clearing, "STEP_MS", 0)
         super().__init__(folder, **options)
         self.api, self.windows, self._revisions = self.client(), [], defaultdict(count)
         self.advance(WARMUP_S)
@@ -34,7 +38,9 @@ class Floods(VirtualMesh):
 
     def rule(self, **fields):
         usual = {"place": ["node"], "value": "peak", "severity_column": "level", "at_once": False}
-        return self.api.set_alarm("wet", **usual | fields)
+        rule = self.api.set_alarm("wet", **usual | fields)
+        self.call(lambda base, now_ms: base.alarms.step(now_ms))
+        return rule
 
     def live(self, letters):
         """New windows, with a letter for the first gauge in each."""
@@ -85,3 +91,4 @@ class Floods(VirtualMesh):
             )  # fmt: skip
             base.store.add_report(report, packed(rows))
             base.alarms.note_report(entry, entry, lambda: rows, report)
+        base.alarms.step(now_ms)

@@ -1,5 +1,7 @@
 # Revisions after a shortening told a flood twice, or took two for one
 
+**What this leaves open has since been mended** by [the redesign](../../decisions/measured-all-clear.md).
+
 **How it showed.** A flood in a replaced text's last window was raised or escalated again: when another gauge returned during the next flood, when its own gauge had been cut off since before the new text began, and when the alarm was shortened twice.
 Random orders of revision then showed worse: a second flood inside that window could go untold.
 

@@ -1,5 +1,7 @@
 # Retiring one gauge kept other places' alarms open for good
 
+**What this leaves open has since been mended** by [the redesign](../../decisions/measured-all-clear.md).
+
 **How it showed.** The query was a union of two tables, or a join of their totals by catchment. The reason given was false: that no source was read for the place.
 
 **Found by.** An independent check, on real processes.

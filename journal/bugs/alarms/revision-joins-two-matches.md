@@ -1,5 +1,7 @@
 # A revision raises an alarm for two matches that are far apart
 
+**What this leaves open has since been mended** by [the redesign](../../decisions/measured-all-clear.md).
+
 **How it showed.** In seed 9600096, with `raise_after = 2`, a gauge matched at 1,410 s and at 1,620 s, and no alarm was raised. At 2,901 s revisions with no new row raised one, dated back to the first.
 
 **Found by.** The swarm, with fresh seeds. It fails in the same way at `97919a6d`.

@@ -1,5 +1,7 @@
 # A total that lacked a sample or two gave the all-clear
 
+**What this leaves open has since been mended** by [the redesign](../../decisions/measured-all-clear.md).
+
 **How it showed.** A gauge stopped 20 s before a minute ended. That minute's total fell short, and the alarm cleared in a flood.
 
 **Found by.** An independent check, on real processes.

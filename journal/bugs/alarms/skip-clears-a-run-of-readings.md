@@ -1,5 +1,7 @@
 # One skipped sample still clears an alarm that wants several readings in a row
 
+**What this leaves open has since been mended** by [the redesign](../../decisions/measured-all-clear.md).
+
 **How it showed.** In steady rain, one sample of three was skipped in two windows. Alarms cleared and were raised again under `ts - lag(ts) < 11000`, a step of a step, a rank renamed by `t(node, n)`, and a self-join of three readings. One NULL does the same to `mm - lag(mm)`.
 
 **Found by.** An independent check of the fixes, on real processes. The release does the same for the skips.

@@ -1,5 +1,7 @@
 # A returning gauge's second flood is raised twice
 
+**What this leaves open has since been mended** by [the redesign](../../decisions/measured-all-clear.md).
+
 **How it showed.** With `raise_after = 3`, a gauge was cut off through a severe flood, a dry spell and an extreme flood. Both alarms were raised as extreme. It showed in two runs of three.
 
 **Found by.** An independent check at `e40245a1`, on real processes.

@@ -1,13 +1,14 @@
 """Rules, alarms and their events, and the one table of an alarm's states.
 
-An alarm is one spell of trouble at one place. Once it has ended it never opens again: the next spell is
+An alarm is one time of trouble at one place. Once it has ended it never opens again: the next is
 another alarm. Whether anything is known of the place now is no state, as it can be so in any of them.
 """
 
 from enum import StrEnum
-from typing import Annotated, Literal
+from itertools import pairwise
+from typing import Annotated, Literal, Self
 
-from pydantic import BaseModel, BeforeValidator, ConfigDict, Field
+from pydantic import AfterValidator, BaseModel, BeforeValidator, ConfigDict, Field, model_validator
 
 MOST_WINDOWS = 60  # that a rule may count
 LAST_NUMBER = 2**53
@@ -17,6 +18,7 @@ WHOLE = BeforeValidator(lambda n: int(n) if type(n) is float and n.is_integer() 
 Windows = Annotated[int, Field(ge=1, le=MOST_WINDOWS, strict=True), WHOLE]
 Number = Annotated[int, Field(ge=0, le=LAST_NUMBER, strict=True), WHOLE]
 ColumnName = Annotated[str, Field(min_length=1, max_length=200)]
+Level = Annotated[float, Field(allow_inf_nan=False, strict=True)]
 
 
 class Severity(StrEnum):
@@ -27,6 +29,7 @@ class Severity(StrEnum):
 
 
 RANKS = {severity: rank for rank, severity in enumerate(Severity)}
+IN_ORDER = AfterValidator(lambda levels: {each: levels[each] for each in Severity if each in levels})
 
 
 class State(StrEnum):
@@ -69,7 +72,7 @@ class AlarmRefused(Exception):
 
 
 class Rule(BaseModel):
-    """Makes a query an alarm: a place matches in a window that has a row for it."""
+    """Makes a query an alarm: a place matches in a window that has a row for it, at a threshold if any."""
 
     model_config = ConfigDict(frozen=True, extra="forbid")
 
@@ -84,6 +87,42 @@ class Rule(BaseModel):
     severity_column: ColumnName | None = None
     raise_after: Windows = Field(default=1, description="Matching windows, with no quiet between.")
     clear_after: Windows = Field(default=2, description="The newest windows, all proved quiet.")
+    thresholds: Annotated[dict[Severity, Level], IN_ORDER] = Field(
+        default={},
+        description="The `value` from which a place has each severity. Short of all, it does not match.",
+    )
+    clear_at: Level | None = Field(
+        default=None,
+        description="With `thresholds`: the `value` to which a place must come back to be quiet.",
+    )
+    covered_by: tuple[ColumnName, ...] = Field(
+        default=(), max_length=8, description="Lookup tables that must have a row for every reading."
+    )
+
+    @model_validator(mode="after")
+    def _check_thresholds(self) -> Self:
+        if self.thresholds and (not self.value or self.severity_column):
+            raise ValueError("thresholds need a `value`, and take the place of a `severity_column`")
+        if self.clear_at is not None and not self.thresholds:
+            raise ValueError("`clear_at` needs thresholds")
+        levels = [("clear_at", self.clear_at), *((each, self.thresholds.get(each)) for each in Severity)]
+        for (one, mild), (other, bad) in pairwise((name, at) for name, at in levels if at is not None):
+            if self.sign * mild >= self.sign * bad:
+                side = "above" if self.worst == "highest" else "below"
+                raise ValueError(
+                    f"the threshold of {other}, {bad:g}, must lie {side} that of {one}, {mild:g}"
+                )
+        return self
+
+    @property
+    def sign(self) -> int:
+        """Times a value, it is higher for a worse one."""
+        return 1 if self.worst == "highest" else -1
+
+    def severity_of(self, value: float) -> Severity | None:
+        """By its thresholds."""
+        reached = (each for each, level in self.thresholds.items() if self.sign * value >= self.sign * level)
+        return max(reached, key=RANKS.__getitem__, default=None)
 
 
 class Alarm(BaseModel):
@@ -136,11 +175,11 @@ class Alarm(BaseModel):
 
     @property
     def urgency(self) -> tuple[object, ...]:
-        """Sorts the worst first. Values are compared only within a rule, as they have their own units."""
+        """Sorts the worst first: by severity, and then by value, whichever rule it has."""
         value = (self.value or 0) * (-1 if self.worst == "highest" else 1)
-        rule = "." in self.rule, self.rule
         rank = RANKS[self.last_severity or self.severity]
-        return self.state == State.SHELVED, -rank, rule, self.value is None, value, self.alarm
+        kind = "." in self.rule, self.value is None, self.worst
+        return self.state == State.SHELVED, -rank, kind, value, self.rule, self.alarm
 
 
 class Seen(BaseModel):

@@ -8,11 +8,10 @@ import sqlite3
 import zlib
 from collections.abc import Iterable
 from contextlib import closing
-from functools import cache
 from itertools import islice, takewhile
 
-from meshjoin.alarms.findings import Finding, Past
 from meshjoin.alarms.model import Alarm, Event, Rule
+from meshjoin.alarms.verdicts import Key, Window
 from meshjoin.store.file import require_whole
 from meshjoin.store.tables import ALARM_RULES, state_of
 
@@ -98,32 +97,14 @@ def endings(db: sqlite3.Connection, limit: int, since_ms: int = 0) -> list[Event
         return list(takewhile(lambda event: event.at_ms >= since_ms, map(_event, rows)))
 
 
-def text_from(db: sqlite3.Connection, name: str, end_ms: int) -> int | None:
-    """The query id of the rule's first window that is kept from then on."""
-    sql = "SELECT query_id FROM alarm_windows WHERE rule = ? AND end_ms >= ? ORDER BY end_ms LIMIT 1"
-    return (db.execute(sql, [name, end_ms]).fetchone() or [None])[0]
-
-
-def findings(
-    db: sqlite3.Connection, name: str, rule: Rule, past: Past, side: str, window: tuple[int, int], limit: int
-) -> list[Finding]:
-    """Those on that side (<, = or >) of a window's end and query id, the nearest first."""
+def windows(db: sqlite3.Connection, name: str, rule: Rule, side: str, key: Key, limit: int) -> list[Window]:
+    """Those on that side (<, =, >= or >) of a window's end and query id, the nearest first."""
     order = "DESC" if side == "<" else "ASC"
     sql = (
-        f"SELECT end_ms, record FROM alarm_windows WHERE rule = ? AND (end_ms, query_id) {side} (?, ?) "
+        f"SELECT record FROM alarm_windows WHERE rule = ? AND (end_ms, query_id) {side} (?, ?) "
         f"ORDER BY end_ms {order}, query_id {order} LIMIT ?"
     )
-    rows = db.execute(sql, [name, *window, limit]).fetchall()
-
-    @cache
-    def alarms() -> list[Alarm]:
-        ended = (event.alarm for event in endings(db, -1, min(end_ms for end_ms, _ in rows)))
-        return [each for each in (*ended, *open_alarms(db)) if each.rule == name]
-
-    def alarms_at(end_ms: int) -> list[Alarm]:
-        return [each for each in alarms() if each.since_ms <= end_ms <= each.last_match_ms]
-
-    return [Finding.of_json(zlib.decompress(data), rule, past, alarms_at) for _, data in rows]
+    return [Window.unpacked(record, rule) for (record,) in db.execute(sql, [name, *key, limit]).fetchall()]
 
 
 def _events(db: sqlite3.Connection, where: str, *parameters: int) -> list[Event]:

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import csv
 import getpass
+import math
 import sys
 from typing import TYPE_CHECKING, Annotated
 
@@ -52,6 +53,14 @@ def set_(
     worst: Annotated[str, Option(metavar="highest|lowest", help="Which value is the worst.")] = "highest",
     severity: Annotated[str, Option(metavar=SEVERITIES)] = "warning",
     severity_column: Annotated[str | None, Option(metavar="COLUMN", help="What may name another.")] = None,
+    threshold: Annotated[
+        list[str] | None,
+        Option(metavar="SEVERITY=VALUE", help="From which it has that severity. Repeatable."),
+    ] = None,
+    clear_at: Annotated[float | None, Option(help="The value to which it must come back.")] = None,
+    covered_by: Annotated[
+        list[str] | None, Option(metavar="TABLE", help="Must have a row for every reading. Repeatable.")
+    ] = None,
     raise_after: Annotated[int, Option(help="Matching windows.")] = 1,
     clear_after: Annotated[int, Option(help="Windows that are proved quiet.")] = 2,
     wait: Annotated[bool, Option("--wait", help="Read no window under way from the nodes' logs.")] = False,
@@ -60,7 +69,7 @@ def set_(
     as_json: Json = False,
 ) -> None:
     """Make a query an alarm, or replace its rule. A place is in alarm while the query has rows for it."""
-    sql = None
+    sql, thresholds = None, _thresholds(threshold or [])
     if not NAME.fullmatch(query):
         statement, *others = read_statements(query)
         if others:
@@ -70,10 +79,24 @@ def set_(
         rule = mesh.set_alarm(
             query, sql=sql, place=place or (), value=value, worst=worst, severity=severity,
             severity_column=severity_column, raise_after=raise_after, clear_after=clear_after,
+            thresholds=thresholds, clear_at=clear_at, covered_by=covered_by or (),
             at_once=not wait, override_energy=override,
         )  # fmt: skip
     caveat = f" Warning: {rule.warning}" if rule.warning else ""
     return print_json(rule) if as_json else print(f"{rule.query} is an alarm.{caveat}")
+
+
+def _thresholds(given: list[str]) -> dict[str, float]:
+    found = {}
+    for severity, _, value in (each.lower().partition("=") for each in given):
+        try:
+            if severity in found or severity not in SEVERITIES.split("|") or not math.isfinite(float(value)):
+                raise ValueError
+        except ValueError:
+            problem = f"give each of {SEVERITIES} at most once, with a number, as in severe=50"
+            raise typer.BadParameter(problem, param_hint="--threshold") from None
+        found[severity] = float(value)
+    return found
 
 
 @app.command()
@@ -95,9 +118,11 @@ def rules(run: Run = None, as_json: Json = False) -> None:
             r.query,
             ", ".join(r.place),
             r.value or "",
-            r.severity_column or r.severity,
+            ", ".join(f"{each} at {level:g}" for each, level in r.thresholds.items())
+            or r.severity_column
+            or r.severity,
             r.raise_after,
-            r.clear_after,
+            r.clear_after if r.clear_at is None else f"{r.clear_after} at {r.clear_at:g}",
         )
         for r in found
     )

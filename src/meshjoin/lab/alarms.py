@@ -1,239 +1,288 @@
 """Makes some of a trial's queries alarms, and checks their events against a model of the manual.
 
-The model sees only the reports, and when each sensor truly sampled. It shares no code with the alarms, and
-cannot tell which sources matter to a place. So it is sure that a window is quiet only if that lacks nobody
-and has no lapse, and that it is in doubt if it lacks the place's own node, or has a long lapse of that.
-Under a sum or a count, a late sample may also put a clearing off, for as long as the manual says.
-For the rest it has hindsight: no revision may find a match in a window that has cleared an alarm.
+The model shares no code with the alarms. It sees the reports, and what each sensor would have read had none
+skipped or failed. An all-clear is wrong if those readings match in a window of its calm, but for the one
+assumption: a sample that was skipped counts as no worse than those around it.
 """
 
 import re
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
-from dataclasses import dataclass, field
-from functools import partial
-from itertools import pairwise, takewhile
+from dataclasses import dataclass, field, replace
+from itertools import groupby
 from random import Random
+from typing import Any
 
 import numpy as np
 
 from meshjoin.alarms import records
 from meshjoin.alarms.model import Event, Rule
 from meshjoin.base.results.archive import Archive
+from meshjoin.base.with_radio import BaseWithRadio
 from meshjoin.deployment import BASE
+from meshjoin.emulator.board import MESHJOIN
 from meshjoin.emulator.virtual import Simulation
-from meshjoin.scenario.model import Scenario
+from meshjoin.query.answers.answerer import Answerer
+from meshjoin.query.boxes import Readings
+from meshjoin.query.sandbox.process import QueryFailed
+from meshjoin.scenario.model import Scenario, Trace
 from meshjoin.store.store import Report, StoreError
 
 MOST_RULES = 3
-SURE_LAPSES = 4.2  # so many times the shortest are always noticed, with room for rounding to seconds
+CLEARING_MS = 180_000  # after a calm, by which its alarm must have cleared
+RECOVERY_MS = 600_000  # after a fault, for which that is not demanded
 EVERYTHING = 1 << 40
 
 Place = tuple[object, ...]
 
 
+class Unasking(BaseWithRadio):
+    """Its alarms ask the mesh for nothing, and so clear only on readings that come anyway. A rehearsal has no
+    rules, and the faults that it aims would miss if rules changed a frame."""
+
+    def _build(self, *arguments: Any) -> None:
+        super()._build(*arguments)
+        self.alarms.may_ask = False
+
+
+UNASKING = replace(MESHJOIN, base=f"{__name__}:{Unasking.__name__}")
+
+
+@dataclass(frozen=True)
+class Truth:
+    """What a trial knows beyond its scenario."""
+
+    readings: Mapping[int, Trace] = field(default_factory=dict)  # had no sensor skipped or failed
+    rules: Mapping[str, Rule] = field(default_factory=dict)
+    texts: Mapping[str, Answerer] = field(default_factory=dict)  # what a query means, if a table hides that
+
+
+@dataclass
+class _Window:
+    report: Report  # its last
+    places: set[Place]
+    ever: set[Place]
+    hidden: set[Place] = field(default_factory=set)  # that match by what the query means
+    unsound: set[int] | None = None  # its sources that are not whole
+    true: set[Place] | None = None
+
+
 class AlarmTrial:
-    def __init__(self, scenario: Scenario, simulation: Simulation) -> None:
-        self._scenario, self._simulation = scenario, simulation
+    def __init__(self, scenario: Scenario, simulation: Simulation, truth: Truth | None = None) -> None:
+        self._scenario, self._simulation, self._truth = scenario, simulation, truth or Truth()
         self._set_after: dict[str, int] = {}  # by query: the last report before it had its rule
-        self._sources: dict[tuple[str, int], set[int]] = {}  # by query and text
-        self._adding: dict[str, set[str]] = {}  # by query with a sum or a count: what all its texts test
+        self._sources: dict[int, set[int]] = {}  # by query id
+        self._may_ask = True
+        self.delays_ms: list[int] = []
+        """Of each all-clear, after the report on the last window of its calm."""
 
     def set_rules(self, now_ms: int) -> None:
         base = self._simulation.base
         if not self._simulation.world.motes[BASE].running or base.is_stuck:
             return
+        self._may_ask = base.alarms.may_ask
         for entry in base.catalog.running:
-            if (text := (entry.record.name, entry.record.id)) not in self._sources:
-                stations = entry.deployment.stations
-                self._sources[text] = {stations[at].node for join in entry.joins for at in join.stations}
-                if re.search(
-                    r"(sum|count|product|histogram|list|_agg|_concat)\w*\s*\(",
-                    entry.record.sql,
-                    re.IGNORECASE,
-                ):
-                    names = set(entry.answerer.deciding_names)
-                    self._adding[entry.record.name] = self._adding.get(entry.record.name, names) & names
+            if entry.record.id not in self._sources:
+                stations = (entry.deployment.stations[at] for join in entry.joins for at in join.stations)
+                self._sources[entry.record.id] = {each.node for each in stations}
             if (name := entry.record.name) not in self._set_after and len(self._set_after) < MOST_RULES:
                 dice, nodes = Random(f"{name} {self._scenario.seed}"), entry.answerer.columns_showing("node")
                 columns = nodes or [each for each in entry.answerer.schema.names if each == "catchment"]
                 place = tuple(dice.sample(columns, min(len(columns), 1)))
                 rule = Rule(place=place, raise_after=dice.randint(1, 3), clear_after=dice.randint(1, 3))
                 with suppress(StoreError):
-                    base.alarms.set_rule(now_ms, name, rule)
+                    base.alarms.set_rule(now_ms, name, self._truth.rules.get(name, rule))
                     self._set_after[name] = base.store.last_report
 
     def problems(self) -> list[str]:
         """Once the run has ended."""
+        self._readings = {**self._scenario.readings, **self._truth.readings}
         archive, problems = Archive(self._simulation.store_path, self._scenario.deployment), list[str]()
+        losses = (f for f in self._scenario.faults if BASE in f.nodes and f.kind in ("wipe", "rollback"))
+        lost_ms = max((each.end_ms or EVERYTHING for each in losses), default=-1)
         with archive.visit():
-            events = archive.read(lambda db: records.events(db, 0, EVERYTHING))
-            rules = archive.read(records.rules)
+            events, rules = (
+                archive.read(lambda db: records.events(db, 0, EVERYTHING)),
+                archive.read(records.rules),
+            )
             for name, rule, from_ms in rules:
-                reports = archive.reports(self._set_after[name], name, EVERYTHING)
-                seen = (
-                    (each, _places(archive, each, rule)) for each in reports if each.window_end >= from_ms
+                by_end: dict[int, _Window] = {}
+                for report in archive.reports(self._set_after[name], name, EVERYTHING):
+                    if report.window_end >= from_ms:
+                        places, known = _places(archive, report, rule), by_end.get(report.window_end)
+                        by_end[report.window_end] = _Window(
+                            report, places, places | (known.ever if known else set())
+                        )
+                windows, by_place = (
+                    [by_end[ms] for ms in sorted(by_end)],
+                    defaultdict[Place, list[Event]](list),
                 )
-                own = [event for event in events if event.alarm.rule == name]
-                read = {node for text, nodes in self._sources.items() if text[0] == name for node in nodes}
-                skipping = partial(self._skipping, read if name in self._adding else set())
-                problems += (
-                    f"alarms: {name}: {each}"
-                    for each in check(rule, seen, own, partial(self._lapsed, read), skipping)
-                )
+                for window in windows if name in self._truth.texts else ():
+                    window.hidden = self._true_places(archive, window.report, rule)
+                for event in (each for each in events if each.alarm.rule == name):
+                    by_place[tuple(event.alarm.place.values())].append(event)
+                for place in sorted({*by_place}.union(*(each.places for each in windows)), key=repr):
+                    own, kept = (
+                        by_place[place],
+                        [each for each in windows if each.report.window_start > lost_ms],
+                    )
+                    found = [*self._false_all_clears(archive, rule, windows, place, own)]
+                    found += [
+                        *self._untold(rule, kept, place, own),
+                        *self._uncleared(archive, rule, kept, place, own),
+                    ]
+                    found += _needless(rule, windows, place, own) if lost_ms < 0 else ()
+                    problems += (f"alarms: {name}: the place {place} {each}" for each in found)
         return problems + ["alarms: a rule was lost"] * (len(rules) < len(self._set_after))
 
-    def _lapsed(self, nodes: set[int], report: Report) -> tuple[set[int], set[int]]:
-        """Those whose sensors may count as lapsed in its window, and those that must."""
-        deployment, may, must = self._scenario.deployment, set(), set()
-        span = report.window_start, report.window_end
-        for node in nodes & self._scenario.readings.keys():
-            ts, kind = self._scenario.readings[node].ts, deployment.stations[deployment.index_of[node]].kind
-            first, last = ts.searchsorted(span)
-            gaps_ms = np.diff([max(span[0], 0) - 1, *ts[first:last], span[1]]) - 1
-            gap_ms = gaps_ms.max()
-            if gaps_ms[0] >= deployment.settings.tables[kind].period_ms:  # it is measured from its own start
-                gaps_ms[0] += span[0] - (ts[first - 1] if first else 0)
-            least_ms = max(3 * deployment.settings.tables[kind].period_ms, 30_000)
-            if gaps_ms.max() >= np.clip((span[1] - span[0]) // 20, least_ms, 2 * least_ms):
-                may.add(node)
-            if gap_ms >= SURE_LAPSES * least_ms:
-                must.add(node)
-        return may, must
+    def _false_all_clears(
+        self, archive: Archive, rule: Rule, windows: Sequence[_Window], place: Place, events: Sequence[Event]
+    ) -> Iterator[str]:
+        for event in (each for each in events if each.change == "cleared"):
+            if not (last := archive.report(event.report or 0)):
+                yield f"was cleared without proof, by event {event.event}"
+                continue
+            self.delays_ms.append(event.at_ms - last.reported_at)
+            for window in [w for w in windows if w.report.window_end <= last.window_end][-rule.clear_after :]:
+                if window.true is None:
+                    window.true = set()
+                    with suppress(QueryFailed):
+                        window.true = self._true_places(archive, window.report, rule)
+                if place in window.places or place in window.true:
+                    yield f"was cleared without proof: it matches at {window.report.window_end}"
 
-    def _skipping(self, nodes: set[int], report: Report) -> set[int]:
-        """Those of which a sample was skipped or NULL in its window, beside a reading that may add."""
-        deployment, found = self._scenario.deployment, set()
-        for node in nodes & self._scenario.readings.keys():
-            ts, values = self._scenario.readings[node].ts, self._scenario.readings[node].values
-            table = deployment.settings.tables[deployment.stations[deployment.index_of[node]].kind]
-            first, last = ts.searchsorted([report.window_start, report.window_end])
-            jitter_ms = table.period_ms // 2 * (table.burst > 1)
-            end_ms = min([report.window_end + jitter_ms, *ts[last : last + 1]])
-            gap_ms = np.diff([ts[first - 1] if first else -1, *ts[first:last], end_ms]).max()
-            near = values[max(first - 1, 0) : last + 1]
-            has_null = any(c.nullable and c.null in near[:, at] for at, c in enumerate(table.columns))
-            is_dry = not near.any() and self._adding[report.query] & {c.name.lower() for c in table.columns}
-            if has_null or (gap_ms >= table.period_ms + max(jitter_ms, 1) and not is_dry):
-                found.add(node)
-        return found
+    def _untold(
+        self, rule: Rule, windows: Sequence[_Window], place: Place, events: Sequence[Event]
+    ) -> Iterator[str]:
+        """Each flood needs an alarm, and a page of its own if a sure calm parts it from the others."""
+        pages = [e.alarm for e in events if e.change in ("raised", "escalated")]
+        paged_ms = {ms for each in pages for ms in (each.severity_ms, each.again_ms)}
+        for spell in self._spells(rule, windows, place):
+            runs = ([*run] for is_wet, run in groupby(spell, lambda each: place in each.places) if is_wet)
+            if first := next((run[0].report for run in runs if len(run) >= rule.raise_after), None):
+                ends_ms = {each.report.window_end for each in spell}
+                is_owed = spell[0] is not windows[0] or not any(
+                    ms and ms < first.window_end for ms in paged_ms
+                )
+                is_open = (
+                    events and events[-1].alarm.ended_ms is None and not self._is_settled(first.window_end)
+                )
+                if is_owed and ends_ms.isdisjoint(paged_ms) and not is_open:
+                    yield f"matched, and nobody was told: in the window to {first.window_end}"
+
+    def _spells(self, rule: Rule, windows: Sequence[_Window], place: Place) -> Iterator[list[_Window]]:
+        spell = list[_Window]()
+        for is_quiet, run in groupby(windows, lambda each: self._is_surely_quiet(each, place, None)):
+            if len(some := [*run]) >= rule.clear_after and is_quiet:
+                yield spell
+                spell = []
+            else:
+                spell += some
+        yield spell
+
+    def _uncleared(
+        self, archive: Archive, rule: Rule, windows: Sequence[_Window], place: Place, events: Sequence[Event]
+    ) -> Iterator[str]:
+        """Once its own sources have been whole and quiet for long enough."""
+        own = _own_node(archive.query(windows[0].report.query_id).sql, rule, place) if windows else None
+        for is_quiet, run in groupby(windows, lambda each: self._is_surely_quiet(each, place, own)):
+            calm = [each.report for each in run]
+            for last, later in zip(calm[rule.clear_after - 1 :] if is_quiet else (), calm, strict=False):
+                due_ms, until_ms = last.reported_at + CLEARING_MS, calm[-1].window_end
+                state = [each.alarm for each in events if each.at_ms <= due_ms][-1:]
+                is_open = state and state[0].ended_ms is None and state[0].raised_ms <= last.reported_at
+                if (
+                    is_open
+                    and due_ms <= until_ms
+                    and later.query_id == calm[-1].query_id
+                    and self._is_settled(due_ms)
+                ):
+                    yield f"was not cleared by {due_ms}: {state[0].unknown_because}"
+                    break
+
+    def _is_settled(self, time_ms: int) -> bool:
+        """Whether the readings of a calm could have been fetched by then."""
+        near = (
+            f
+            for f in self._scenario.faults
+            if f.start_ms <= time_ms <= (f.end_ms or EVERYTHING) + RECOVERY_MS
+        )
+        return self._may_ask and not any(near)
+
+    def _is_surely_quiet(self, window: _Window, place: Place, own: int | None) -> bool:
+        report = window.report
+        if window.unsound is None:
+            nodes = self._sources.get(report.query_id, ())
+            window.unsound = {
+                *report.missing,
+                *report.no_reading,
+                *(n for n in nodes if not self._is_whole(n, report)),
+            }
+        is_lacking = report.failure or (window.unsound if own is None else own in window.unsound)
+        return not (is_lacking or place in window.ever or place in window.hidden)
+
+    def _is_whole(self, node: int, report: Report) -> bool:
+        """Its samples in that window and just before were sound, and none was even late."""
+        deployment, trace, true = (
+            self._scenario.deployment,
+            self._scenario.readings.get(node),
+            self._readings.get(node),
+        )
+        if not (trace and true):
+            return False
+        period_ms = deployment.settings.tables[deployment.stations[deployment.index_of[node]].kind].period_ms
+        span = report.window_start - period_ms, report.window_end
+        taken, due = (slice(*each.ts.searchsorted(span)) for each in (trace, true))
+        gaps_ms = np.diff([span[0], *trace.ts[taken], span[1]])
+        is_even = gaps_ms.max() <= period_ms and len(np.unique(gaps_ms[1:-1])) <= 1
+        return bool(is_even and np.array_equal(trace.values[taken], true.values[due]))
+
+    def _true_places(self, archive: Archive, report: Report, rule: Rule) -> set[Place]:
+        answerer = self._truth.texts.get(report.query) or archive.answerer(report.query_id)
+        deployment, parts = answerer.deployment, [answerer.sandbox.no_readings]
+        windows = answerer.query.windows
+        before_ms = report.window_start - windows.advance_ms
+        for node, true in sorted(self._readings.items(), key=lambda each: deployment.index_of[each[0]]):
+            ts, values = (
+                each[slice(*true.ts.searchsorted([report.window_start, report.window_end]))]
+                for each in (true.ts, true.values)
+            )
+            taken = self._scenario.readings[node]
+            if len(around := taken.values[slice(*taken.ts.searchsorted([before_ms, report.window_end]))]):
+                likely = values.clip(around.min(axis=0), around.max(axis=0))
+                values = np.where(np.isin(ts, taken.ts)[:, None], values, likely)
+            padded = np.pad(values, ((0, 0), (0, deployment.width - values.shape[1])))
+            parts.append(Readings(np.full(len(ts), deployment.index_of[node]), ts, padded))
+        rows = answerer.answer(Readings(*map(np.concatenate, zip(*parts, strict=True))))
+        return _places_in(rows, rule)
 
 
-@dataclass
-class _Window:
-    report: Report
-    places: set[Place]
-    told: set[Place] = field(default_factory=set)  # matched here while in alarm
-    begun: set[Place] = field(default_factory=set)  # has an alarm that began here
-    cleared: set[Place] = field(default_factory=set)  # on this window's word
-    lapsed: set[int] = field(default_factory=set)
-    long_lapsed: set[int] = field(default_factory=set)
-    skipping: set[int] = field(default_factory=set)
-
-    def is_quiet(self, place: Place) -> bool:
-        is_whole = self.report.status == "complete" and not (self.report.no_reading or self.lapsed)
-        return is_whole and place not in self.places
+def _needless(rule: Rule, windows: Sequence[_Window], place: Place, events: Sequence[Event]) -> Iterator[str]:
+    ever_ms = [each.report.window_end for each in windows if place in each.ever]
+    raised = [each.alarm for each in events if each.change == "raised"]
+    for alarm in raised:
+        if sum(alarm.since_ms <= ms <= alarm.last_match_ms for ms in ever_ms) < rule.raise_after:
+            yield f"was raised by too few matches, as alarm {alarm.alarm}"
+    if len({each.severity_ms for each in raised}) < len(raised):
+        yield "was raised twice for one window"
 
 
-def check(
-    rule: Rule,
-    reports: Iterable[tuple[Report, set[Place]]],
-    events: Sequence[Event],
-    lapsed_in: Callable[[Report], tuple[set[int], set[int]]],
-    skipping_in: Callable[[Report], set[int]],
-) -> Iterator[str]:
-    """Each report comes with the places of all its window's rows."""
-    by_end: dict[int, _Window] = {}
-    in_alarm, caused = set[Place](), defaultdict[tuple[int | None, str], list[Place]](list)
-    for event in events:
-        caused[event.report, event.change].append(tuple(event.alarm.place.values()))
-    since_ms: dict[tuple[int | None, Place], int] = {
-        (e.report, tuple(e.alarm.place.values())): e.alarm.since_ms for e in events if e.change == "raised"
-    }
-    for report, places in reports:
-        window = by_end.setdefault(report.window_end, _Window(report, set()))
-        new, window.report, window.places = places - window.places, report, places
-        window.lapsed, window.long_lapsed = lapsed_in(report)
-        window.skipping = skipping_in(report)
-        windows = [by_end[end_ms] for end_ms in sorted(by_end)]
-        last = windows[-rule.clear_after :]
-        raised, cleared = (caused.pop((report.report, change), []) for change in ("raised", "cleared"))
-        wrong = dict.fromkeys(places & window.cleared, "was cleared by a window that matches")
-        wrong |= dict.fromkeys(in_alarm.intersection(raised), "was raised twice")
-        in_alarm.update(raised)
-        window.told |= places & in_alarm
-        for place in {*raised, *(new - in_alarm)}:
-            is_parted = place not in places and report.revision > 0  # it may have made two spells of one
-            at = sorted(by_end).index(since_ms[report.report, place] if is_parted else report.window_end)
-            sides = windows[at::-1], windows[at + 1 :]
-            is_news = place in new
-            if is_parted:
-                here = windows.index(window)
-                beyond = windows[here:] if at < here else windows[: here + 1]
-                is_news = place in windows[at].places - windows[at].begun
-                is_news &= any(place in each.told for each in beyond)
-            if place in in_alarm:
-                windows[at].told.add(place)
-                by_end[since_ms[report.report, place]].begun.add(place)
-            run = [each for side in sides for each in takewhile(lambda w: not w.is_quiet(place), side)]  # noqa: B023
-            in_a_row = sum(len([*takewhile(lambda w: place in w.places, side)]) for side in sides)  # noqa: B023
-            if place in in_alarm and (not is_news or sum(place in w.places for w in run) < rule.raise_after):
-                wrong[place] = "was raised by too few matches"
-            spell = (each for side in sides for each in _until_cleared(rule, side, place))
-            if in_a_row >= rule.raise_after and not any(place in each.told for each in spell):
-                wrong[place] = "matched, and nobody was told"
-        for place in cleared:
-            if (
-                place not in in_alarm
-                or len(last) < rule.clear_after
-                or any(_may_match(rule, w, place) for w in last)
-            ):
-                wrong[place] = "was cleared without proof"
-            for each in last:
-                each.cleared.add(place)
-        in_alarm.difference_update(cleared)
-        if len(last) == rule.clear_after and all(
-            a.report.query_id == b.report.query_id for a, b in pairwise(last)
-        ):
-            over = (place for place in in_alarm if all(w.is_quiet(place) for w in last))
-            wrong |= {p: "was not cleared" for p in over if not any(_is_put_off(windows, w, p) for w in last)}
-        if len(windows) >= rule.raise_after:
-            matching = set.intersection(*(each.places for each in windows[-rule.raise_after :]))
-            wrong |= dict.fromkeys(matching - in_alarm, "matches, and is not in alarm")
-        yield from (f"at report {report.report}, the place {place} {what}" for place, what in wrong.items())
-    yield from (
-        f"{places} {change} by no report"
-        for (_, change), places in caused.items()
-        if change in ("raised", "cleared")
+def _own_node(sql: str, rule: Rule, place: Place) -> Any:
+    """If the text plainly shows that no other matters."""
+    is_plain = len(re.findall(r"\b(FROM|JOIN|OVER|LIMIT|ON)\b", sql, re.IGNORECASE)) == 1
+    return (
+        place[0] if is_plain and rule.place == ("node",) and not re.search(r"FROM \w+( \w+)?,", sql) else None
     )
-
-
-def _is_put_off(windows: Sequence[_Window], window: _Window, place: Place) -> bool:
-    """By a skip within a window's length of the last match, or by a source that has skipped ever since."""
-    end_ms, length_ms = window.report.window_end, window.report.window_end - window.report.window_start
-    near_ms = max((w.report.window_end for w in windows if place in w.places | w.told), default=0) + length_ms
-    since = (w for w in windows if near_ms + length_ms <= w.report.window_end < end_ms)
-    return bool(
-        window.skipping.intersection(*({*w.skipping, *w.report.missing, *w.report.no_reading} for w in since))
-    )
-
-
-def _until_cleared(rule: Rule, windows: Sequence[_Window], place: Place) -> Iterator[_Window]:
-    quiet = 0
-    for window in windows:
-        if (quiet := quiet + 1 if window.is_quiet(place) else 0) == rule.clear_after:
-            return
-        yield window
-
-
-def _may_match(rule: Rule, window: _Window, place: Place) -> bool:
-    lacked = {*window.report.missing, *window.report.no_reading, *window.long_lapsed}
-    is_lacked = bool(lacked) and rule.place != ("catchment",) and lacked.issuperset(place)
-    return place in window.places or bool(window.report.failure) or is_lacked
 
 
 def _places(archive: Archive, report: Report, rule: Rule) -> set[Place]:
     if not (report.total_rows and rule.place):
         return {()} if report.total_rows else set()
-    return {(cell,) for cell in archive.rows(report, whole_window=True)[rule.place[0]].unique().to_pylist()}
+    return _places_in(archive.rows(report, whole_window=True), rule)
+
+
+def _places_in(rows: Any, rule: Rule) -> set[Place]:
+    if not rule.place:
+        return {()} if len(rows) else set()
+    return {(cell,) for cell in rows[rule.place[0]].unique().to_pylist()}

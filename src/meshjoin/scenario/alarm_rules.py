@@ -44,8 +44,14 @@ def write_alarm_rules(folder: Path, rules: Mapping[str, str], queries: Collectio
         fields = json.loads(rules[name]).items()
         lines += [
             f"[{name}]",
-            *(f"{key} = {json.dumps(value, ensure_ascii=False)}" for key, value in fields),
+            *(f"{key} = {_toml(value)}" for key, value in fields),
             "",
         ]
     if lines:
         (folder / ALARMS_NAME).write_text("\n".join(lines), encoding="utf-8")
+
+
+def _toml(value: object) -> str:
+    if isinstance(value, dict):
+        return "{ " + ", ".join(f"{key} = {_toml(each)}" for key, each in value.items()) + " }"
+    return json.dumps(value, ensure_ascii=False)

@@ -43,7 +43,9 @@ class Message(BaseModel):
 
 class NamedRule(Rule):
     query: str
-    warning: str | None = Field(default=None, description="Of the admission that setting it took.")
+    warning: str | None = Field(
+        default=None, description="From setting it: of its admission, and the sources that it cannot watch."
+    )
 
 
 class NewRule(Rule):
@@ -85,3 +87,7 @@ class Receiver(Choice):
     done: int = Field(description="It has taken all that it wants of the events up to this one.")
     waiting: int = Field(description="The events after that.")
     failure: str | None = Field(description="Why a try has failed, until it next takes a message.")
+
+
+def warnings(*some: str | None) -> str | None:
+    return ". ".join(filter(None, some)) or None

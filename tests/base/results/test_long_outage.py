@@ -4,8 +4,8 @@ from unittest.mock import patch
 
 import pytest
 
-from meshjoin.alarms.findings import Finding
 from meshjoin.alarms.model import Rule
+from meshjoin.alarms.verdicts import Window
 from meshjoin.base.alarms import places
 from meshjoin.base.alarms.keeper import Alarms
 from meshjoin.base.results import deadlines, first_reports, windows
@@ -83,8 +83,8 @@ def test_an_alarm_does_not_go_through_all_its_places_again_for_each_blank_window
     alarms.set_rule(0, "wet", Rule(place=("node",)))
     base.windows.open_ended(base.now_ms, base.now_ms, standing := base.standing())
     with (
-        counting(places, "_lacking") as worded,
-        patch.object(Finding, "of_json", wraps=Finding.of_json) as read_back,
+        counting(places, "lacking") as worded,
+        patch.object(Window, "unpacked", wraps=Window.unpacked) as read_back,
     ):
         base.windows.settle(base.now_ms, standing)
     assert base.store.last_report >= 2_000 and (worded.call_count, read_back.call_count) == (3, 0)

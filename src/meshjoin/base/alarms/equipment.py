@@ -101,6 +101,7 @@ class Equipment:
         is_dead = np.array([each == "no readings" for each in sensor_health(self._deployment, overview)])
         period_ms = np.array([table.period_ms if table else 0 for table in tables])
         is_dead |= (period_ms > 0) & (self._count_skipped(overview, period_ms) >= SKIPPED_SAMPLES * period_ms)
+        is_dead &= [not (table and table.tips_only) for table in tables]
         self._judge(now_ms, DEAD_SENSOR, is_dead, activity.blank_ms, revived_ms(activity, period_ms) + 1)
 
         if now_ms > settings.warmup_ms + FORECAST_AFTER_MS:

@@ -4,10 +4,10 @@ A report's alarms are written in its own transaction, so no kill can part them. 
 beforehand, beside the loop. An operator's change is one commit, or raises and changes nothing.
 """
 
-from collections.abc import Callable, Collection, Hashable, Iterator, Mapping
-from contextlib import contextmanager
-from functools import cache, lru_cache, partial
-from itertools import pairwise
+from collections.abc import Callable, Collection, Hashable, Iterator, Mapping, Sequence
+from contextlib import contextmanager, suppress
+from functools import cache
+from itertools import chain, pairwise
 from weakref import WeakKeyDictionary
 
 import pyarrow as pa
@@ -15,44 +15,38 @@ import pyarrow as pa
 from meshjoin.alarms import records
 from meshjoin.alarms.acts import act, require_all_seen
 from meshjoin.alarms.exercises import Exercises
-from meshjoin.alarms.findings import Finding, Past, Place, Site, fitted
+from meshjoin.alarms.findings import Place, Site, fitted, place_of
 from meshjoin.alarms.judge import Judge
 from meshjoin.alarms.model import Alarm, AlarmRefused, Change, Rule, Seen
 from meshjoin.alarms.receivers import Receivers
 from meshjoin.alarms.register import Cause, Register
 from meshjoin.alarms.timeline import Timeline
-from meshjoin.base.alarms.changes import Allowance, Comparison
+from meshjoin.alarms.verdicts import Window
+from meshjoin.base.alarms.clearing import Clearing
+from meshjoin.base.alarms.coverage import Coverage
 from meshjoin.base.alarms.equipment import DEAD_SENSOR, Equipment
-from meshjoin.base.alarms.lapses import skipped_in_flood, turned_null, with_lapses
-from meshjoin.base.alarms.measures import Measure, note_measured
-from meshjoin.base.alarms.places import (
-    NARROWED,
-    UNWATCHED,
-    Names,
-    Narrowing,
-    Origins,
-    Reach,
-    Sighting,
-    begins_late,
-    may_be_blind,
-    site_of,
-)
+from meshjoin.base.alarms.evidence import told_of_gaps
+from meshjoin.base.alarms.places import Origins, Sighting, Watch
 from meshjoin.base.catalog import Catalog, Entry, NoSuchQuery
 from meshjoin.base.catalog.handover import last_needed_ms, overlap_from_ms
 from meshjoin.base.evidence.dossier import Dossier
 from meshjoin.base.overview import Overview
+from meshjoin.base.repair.needs import Needs, gathered
 from meshjoin.base.results.answers import Rows
+from meshjoin.base.results.workers import AtOnce, Workers
 from meshjoin.deployment import Deployment
 from meshjoin.query.answers.answerer import Answerer
 from meshjoin.query.model import QueryError
 from meshjoin.query.sql.statement import read_windows
 from meshjoin.store.store import QueryRecord, Report, Store, StoreError
 from meshjoin.store.tables import ALARM_RULES
+from meshjoin.wire.messages import Bounded, Hole, Logged
+from meshjoin.wire.model import Reading
 
 EVER_ALARMS, FORMER_RULES = "ever alarms", "former alarm rules"  # keys of the state
 PLACE_ORIGINS = "alarm place origins"
 STOPPED = "its query is"  # begins a reason for doubt
-KEPT_COMPARISONS = 1_000  # of two texts
+KEPT_WATCHES = 200  # of texts, besides one for each rule
 MOST_FORMER_RULES = 20  # of one query, which named other columns
 
 Newest = tuple[Report, pa.Table]
@@ -68,17 +62,20 @@ class Alarms:
         key: bytes,
         now_ms: int,
         dossier: Callable[[], Dossier],
+        workers: Workers | None = None,
     ) -> None:
         self._dossier = dossier
         self._store, self._catalog, self._register = store, catalog, Register(store)
         self.exercises = Exercises(store)
         self._equipment = Equipment(deployment, store, self._register, self.exercises, now_ms)
         self._sightings = WeakKeyDictionary[Hashable, Sighting]()
-        self._reaches = WeakKeyDictionary[Entry, dict[Names, Reach]]()
-        self._comparison = lru_cache(KEPT_COMPARISONS)(self._compare)
-        self._trials = Allowance()
-        self._last_judged: dict[str, Finding] = {}  # so that an outage's windows need not be read back
+        self._watches: dict[tuple[object, ...], Watch] = {}  # the least lately used first
+        parts = store, self._register, self.exercises, workers or AtOnce()
+        self._clearing = Clearing(deployment, *parts, self, lambda: dossier().ledger)
+        self._coverage = Coverage(*parts)
         self.receivers = Receivers(store, key)
+        self.may_ask = True
+        """The mesh for readings. Only a trial whose frames must not depend on its rules turns it off."""
         self.is_copied: Callable[[], Mapping[str, bool | None]] = dict
         """Whether changes and reports have a copy off the base's disk. Only a deployment says."""
         self._unset = dict(deployment.alarm_rules)
@@ -95,6 +92,23 @@ class Alarms:
 
     def is_alarm(self, name: str) -> bool:
         return name in self._rules
+
+    def rule(self, name: str) -> Rule | None:
+        return self._rules[name][0] if name in self._rules else None
+
+    def is_current(self, name: str, end_ms: int) -> bool:
+        """Whether the query has run ever since that window."""
+        texts = [each.record for each in self._catalog.running if each.record.name == name]
+        return bool(texts) and end_ms >= self._unbroken_from_ms(texts[-1])
+
+    def unwatched(self, table: str | None = None) -> dict[str, Callable[[], str | None]]:
+        """By running query that is an alarm, or that also reads that table. Any thread may make the call."""
+        texts = (each for each in self._catalog.running if each.record.name in self._rules)
+        return {
+            each.record.name: self.watch(each.record.name, each.record.id).unwatched
+            for each in texts
+            if table is None or table.lower() in each.answerer.tables
+        }
 
     def require_columns(self, entry: Entry) -> None:
         """Raises QueryError if a new text would blind the alarm of its name."""
@@ -160,19 +174,18 @@ class Alarms:
                 self._keep_former(name, old)
             is_running = entry.record.state == "running"
             if is_running and newest and (end_ms := newest[0].window_end) >= max(from_ms, unbroken_ms):
-                report = newest[0]
+                report, rules = newest[0], self._rules
                 text = self._catalog.entry(report.query_id).with_leavers(report.window_start)
-                self._judge(
-                    Cause(now_ms, report.report),
-                    text,
-                    report,
-                    self._sight(rule, text, lambda: newest[1]),
-                    end_ms,
-                )
+                self._rules = rules | {name: (rule, from_ms)}
+                try:
+                    sighting = Sighting.of(self._watch(rule, text), lambda: newest[1])
+                    self._take(Cause(now_ms, report.report), report, sighting, end_ms, is_new_rule=True)
+                finally:
+                    self._rules = rules
 
     def _keep_former(self, name: str, rule: Rule) -> None:
         """The latest first. They say which columns an earlier text's windows have."""
-        rules = [*dict.fromkeys([rule, *self._former.get(name, ())])][:MOST_FORMER_RULES]
+        rules = [rule, *(each for each in self._former.get(name, ()) if each != rule)][:MOST_FORMER_RULES]
         self._former = {each: kept for each, kept in self._former.items() if each in self._rules} | {
             name: rules
         }
@@ -185,7 +198,28 @@ class Alarms:
         ends_ms = ((old.dropped_ms or 0, new.submitted_ms) for old, new in pairwise([*texts, latest]))
         return max((end_ms + 1 for end_ms, next_ms in ends_ms if end_ms <= next_ms), default=0)
 
-    def set_given_rules(self, now_ms: int) -> None:
+    def step(self, now_ms: int) -> None:
+        self._set_given_rules(now_ms)
+        with suppress(StoreError, OSError):  # it waits for room on the disk, or for the SQL engine
+            self._clearing.step(now_ms, self._rules)
+            self._coverage.step(now_ms, self._covered(), self._clearing.evidence, self._dossier().ledger)
+
+    @property
+    def needs(self) -> Needs:
+        """What to ask of the sources' logs."""
+        return (
+            gathered(chain(self._clearing.needs.items(), self._coverage.needs.items()))
+            if self.may_ask
+            else {}
+        )
+
+    def _covered(self) -> dict[str, Watch]:
+        """By query, for the rules that name tables which must cover their readings."""
+        names = {name for name, (rule, _) in self._rules.items() if rule.covered_by}
+        texts = (each.record for each in (self._catalog.running if names else ()))
+        return {each.name: self.watch(each.name, each.id) for each in texts if each.name in names}
+
+    def _set_given_rules(self, now_ms: int) -> None:
         """The deployment's, each when its query first runs, unless that has ever had a rule."""
         running = {entry.record.name for entry in self._catalog.running} if self._unset else ()
         for name in [name for name in self._unset if name in running]:
@@ -234,16 +268,19 @@ class Alarms:
     def prepare(self, key: Hashable, entry: Entry, rows: Rows) -> None:
         """On any thread: the slow part of `note_report` with the same key."""
         if known := self._rules.get(entry.record.name):
-            self._sightings[key] = self._sight(known[0], entry, rows)
+            self._sightings[key] = Sighting.of(self._watch(known[0], entry), rows)
 
     def note_report(self, key: Hashable, entry: Entry, rows: Rows, report: Report) -> None:
         """Inside the transaction that adds it."""
         known = self._rules.get(entry.record.name)
         if known and (end_ms := self._counts_until_ms(report)) >= known[1]:
             sighting = self._sightings.get(key)
-            if not sighting or sighting.rule != known[0] or sighting.failure:
-                sighting = self._sight(known[0], entry, rows)
-            self._judge(Cause(report.reported_at, report.report), entry, report, sighting, end_ms)
+            if not sighting or sighting.watch.rule != known[0] or sighting.failure:
+                sighting = Sighting.of(self._watch(known[0], entry), rows)
+            self._take(Cause(report.reported_at, report.report), report, sighting, end_ms)
+
+    def take_fact(self, station: int, fact: Logged | Bounded | Hole, readings: Sequence[Reading]) -> None:
+        self._clearing.evidence.take(station, fact, readings)
 
     def dead_sensors(self) -> dict[int, int]:
         """By node: since when."""
@@ -255,6 +292,7 @@ class Alarms:
         self._equipment.check(overview, {name: each.is_well for name, each in self.receivers.current.items()})
         self._equipment.check_copies(now_ms, self.is_copied())
         self.exercises.save()
+        self._coverage.withdraw_others(cause, self._covered())
         for alarm in register.superseded():
             register.change(cause._replace(note="its place has a later alarm"), alarm, Change.WITHDRAWN)
         for alarm in register.all():
@@ -283,144 +321,64 @@ class Alarms:
         """On all of them or none. It is safe to repeat, and leaves alone one that has ended meanwhile."""
         views = {each.alarm: each for each in seen}
         with self._store.transaction(cause.at_ms):
-            return [
-                act(self._register, cause, change, n, for_ms, views.get(n)) for n in dict.fromkeys(numbers)
-            ]
+            return [self._act(cause, change, n, for_ms, views.get(n)) for n in dict.fromkeys(numbers)]
 
-    def _sight(self, rule: Rule, entry: Entry, rows: Rows) -> Sighting:
-        former = self._former.get(entry.record.name, ())
-        origins = self._origins.get(entry.record.name, {})
-        return Sighting.of(rule, former, origins, entry, rows, self._reaches.setdefault(entry, {}))
+    def _act(self, cause: Cause, change: Change, number: int, for_ms: int, seen: Seen | None) -> Alarm:
+        before = self._register.numbered(number)
+        alarm = act(self._register, cause, change, number, for_ms, seen)
+        rule = self.rule(alarm.rule) if change == Change.WITHDRAWN and alarm != before else None
+        if rule and (newest := Timeline.at_newest(self._store, alarm.rule, rule)):
+            self.judge(cause, newest).close(place_of(alarm.place.values()))
+            newest.save()
+        return alarm
 
-    def _dry(self, rule: Rule, entry: Entry) -> Sighting:
-        return self._sight(rule, entry, lambda: entry.answerer.schema.empty_table())
+    # Windows
 
-    def _compare(self, rule: Rule, *query_ids: int) -> Comparison:
-        earlier, later = map(self._catalog.entry, query_ids)
-        return Comparison(
-            earlier, later, lambda text, rows: self._sight(rule, text, lambda: rows), self._trials
-        )
+    def watch(self, name: str, query_id: int, start_ms: int | None = None) -> Watch:
+        """With the leavers of a window that starts then."""
+        entry = self._catalog.entry(query_id)
+        return self._watch(self._rules[name][0], entry if start_ms is None else entry.with_leavers(start_ms))
 
-    def _past(self, name: str, rule: Rule) -> Past:
-        had_other_places = any(each.place != rule.place for each in self._former.get(name, ()))
-        return Past(had_other_places, self.exercises.touch, self._catalog.wipe.ended_ms)
+    def _watch(self, rule: Rule, entry: Entry) -> Watch:
+        """On any thread."""
+        name, key = entry.record.name, (entry.record.id, *entry.left_ms)
+        watch = self._watches.pop(key, None)
+        if not watch or watch.rule != rule:
+            watch = Watch(rule, self._former.get(name, ()), self._origins.get(name, {}), entry)
+        self._watches[key] = watch
+        for old in [*self._watches][: -KEPT_WATCHES - len(self._rules)]:
+            self._watches.pop(old, None)
+        return watch
 
-    def _judge(self, cause: Cause, entry: Entry, report: Report, sighting: Sighting, end_ms: int) -> None:
-        name, rule, query = entry.record.name, sighting.rule, entry.query
-        window, span = (end_ms, report.query_id), (report.window_start, report.window_end)
-        timeline, matches = (
-            Timeline(self._store, name, rule, self._past(name, rule), window),
-            sighting.matches,
-        )
-        if is_exercise := self.exercises.touch(report.window_start, report.window_end):
+    def judge(self, cause: Cause, timeline: Timeline) -> Judge:
+        catalog, name = self._catalog, timeline.name
+
+        @cache
+        def site_of(query_id: int, place: Place) -> Site:
+            return self.watch(name, query_id).site(place)
+
+        overlap = cache(lambda ms: overlap_from_ms(catalog, catalog.entry(timeline[0].query_id), ms))
+        return Judge(self._register, cause, timeline, site_of, overlap)
+
+    def _take(
+        self, cause: Cause, report: Report, sighting: Sighting, end_ms: int, is_new_rule: bool = False
+    ) -> None:
+        watch, span, matches = sighting.watch, (report.window_start, report.window_end), sighting.matches
+        entry, windows = watch.entry, watch.entry.query.windows
+        timeline = Timeline(self._store, entry.record.name, watch.rule, (end_ms, report.query_id))
+        if self.exercises.touch(*span):
             matches = {place: match._replace(exercise=True) for place, match in matches.items()}
-        if (earlier := timeline.get(0)) and report.failure and not query.is_summary:
+        if (earlier := timeline.get(0)) and report.failure and not entry.query.is_summary:
             matches = earlier.matches  # a listing's rows stay true
-        alarms = self._register.of(name)
-        self._trials.renew(cause.at_ms)
-        before_ms = query.windows.end_of(query.windows.last_before(report.window_start))
-        finding = Finding(*window, before_ms, matches, (), {}, {}, {}, set())
-        finding = finding._replace(reaches_ms=report.window_end * (end_ms < report.window_end))
-        before = self._last_judged.get(name)
-        if not before or before[:2] != (before_ms, report.query_id):
-            before = timeline.get(-1)
-        finding = self._last_judged[name] = with_lapses(
-            finding, entry, report, self._dossier().ledger, earlier, before
-        )
-        measured_ms = note_measured(self._store, self._dossier(), entry, report, finding, bool(alarms))
-        why_blind = self._blindness(entry, sighting, alarms, span, is_exercise, finding, measured_ms)
-        traced, doubts = sighting.doubts(report, finding.lapsed, alarms, why_blind)
-        is_running = any(each.record.name == name for each in self._catalog.running)
-        known, _ = self._rules.get(name, (None, 0))
-
-        views: dict[tuple[int, int], Callable[[Collection[Place]], dict[Place, str]]] = {}
-
-        def why_unwatched(seen: Finding, place: Place, alarm: Alarm) -> str | None:
-            alarms[place] = alarm
-            if seen[:2] not in views:
-                text = self._catalog.entry(seen.query_id)
-                its = text.query.windows.first_ending_from(seen.end_ms), seen.end_ms
-                dry = self._dry(rule, text := text.with_leavers(its[0]))
-                why_blind = self._blindness(
-                    text, dry, alarms, its, self.exercises.touch(*its), seen, measured_ms
-                )
-                views[seen[:2]] = partial(dry.unwatched, why_blind=why_blind)
-            return views[seen[:2]]([place]).get(place)
-
-        site_at, overlap_ms = (
-            partial(_site, entry, sighting),
-            overlap_from_ms(self._catalog, entry, before_ms),
-        )
-        judge = Judge(self._register, cause, name, rule, timeline, site_at, why_unwatched, overlap_ms)
-        judge.take(finding._replace(traced=traced, doubts=doubts), is_running, rule != known)
-
-    def _blindness(
-        self,
-        entry: Entry,
-        sighting: Sighting,
-        alarms: Mapping[Place, Alarm],
-        span: tuple[int, int],
-        is_exercise: bool,
-        finding: Finding,
-        measured_ms: Mapping[Measure, int],
-    ) -> Callable[[Place, bool], str | None]:
-        """As `Sighting.doubts` takes it."""
-        name = entry.record.name
-        narrowing = cache(lambda query_id: Narrowing.between(self._catalog.entry(query_id), entry))
-        successors = cache(lambda query_id: narrowing(query_id).successors())
-        text_from = cache(lambda ms: self._store.read(lambda db: records.text_from(db, name, ms)))
-
-        @cache
-        def matched(end_ms: int) -> Sighting:
-            """Of the text that had that window, with its leavers."""
-            text = self._catalog.entry(entry.record.id if (found := text_from(end_ms)) is None else found)
-            return self._dry(sighting.rule, text.with_leavers(text.query.windows.first_ending_from(end_ms)))
-
-        @cache
-        def first_from(end_ms: int) -> Finding | None:
-            rule, past = sighting.rule, self._past(name, sighting.rule)
-            found = self._store.read(lambda db: records.findings(db, name, rule, past, ">", (end_ms, -1), 1))
-            return found[0] if found else finding if end_ms > span[0] else None
-
-        nulled_since = cache(partial(turned_null, entry.deployment, finding, first_from, measured_ms))
-
-        def why_unmatchable(place: Place, alarm: Alarm, first: int | None) -> str | None:
-            """A real match is proof for its own text, unless a node that was leaving had a part in it."""
-            last, own = text_from(end_ms := alarm.last_match_ms), entry.record.id
-            text = self._catalog.entry(own if last is None else last)
-            start_ms = text.query.windows.first_ending_from(end_ms)
-            had_leavers = any(each.at_ms > start_ms for each in text.retired)
-            texts = {
-                each for each in (last, first if had_leavers else None) if each is not None and each < own
-            }
-            compared = (self._comparison(sighting.rule, each, own) for each in sorted(texts))
-            return next(
-                filter(None, (each.why_blind(place, alarm, alarms.values()) for each in compared)), None
-            )
-
-        def why_blind(place: Place, is_traced: bool) -> str | None:
-            if (alarm := alarms[place]).exercise is False and is_exercise:
-                return "its readings are those of an exercise"
-            if _site(entry, sighting, place).is_other_than(alarm) or not sighting.reach.is_possible(place):
-                return UNWATCHED
-            if is_traced and sighting.has_lost_a_partner(place, matched(alarm.last_match_ms)):
-                return UNWATCHED
-            needed = [nodes for _, nodes in sighting.sources_at(place)] if is_traced else []
-            first = text_from(alarm.since_ms - (span[1] - span[0]))
-            if (sighting.reach.is_loose or not is_traced) and first not in (None, entry.record.id):
-                if may_be_blind(alarm, narrowing(first)):
-                    return NARROWED
-                needed += successors(first)
-            if why := why_unmatchable(place, alarm, first):
-                return why
-            if any(begins_late(entry, span[0], nodes) for nodes in needed):
-                return "for a part of the window it had no source"
-            causes = dict.fromkeys(skipped_in_flood(finding, span[0], alarm), "skipped samples")
-            nulled = nulled_since(alarm.since_ms) | nulled_since(alarm.last_match_ms)
-            causes |= dict.fromkeys(nulled, "a measure has turned NULL")
-            return sighting.why_lacking(place, causes)
-
-        return why_blind
+        follows_ms = windows.end_of(windows.last_before(span[0]))
+        window = Window(
+            end_ms, report.query_id, span[0], follows_ms, span[1] * (end_ms < span[1]), report.report,
+            watch.stride(span[1] - span[0], span[1] - follows_ms),
+            told_of_gaps(self._dossier().ledger, entry, *span) if entry.is_long else (),
+            *sighting.doubts(report), matches, sighting.lingering,
+        )  # fmt: skip
+        self.judge(cause, timeline).take(window, is_new_rule)
+        self._clearing.note(cause, timeline)
 
     def _save(self, rules: Mapping[str, tuple[Rule, int]], forgotten: str | None) -> None:
         stored = [(name, rule.model_dump_json(), from_ms) for name, (rule, from_ms) in rules.items()]
@@ -432,12 +390,6 @@ class Alarms:
         self._store.write("DELETE FROM alarm_windows WHERE rule = ?", [forgotten])
 
 
-def _site(entry: Entry, sighting: Sighting, place: Place) -> Site:
-    return site_of(
-        entry.deployment, dict(zip(sighting.rule.place, place, strict=True)), sighting.node_columns
-    )
-
-
 def _spelling(rule: Rule | None) -> str | None:
     return rule.model_dump_json().lower() if rule else None
 
@@ -446,4 +398,9 @@ def _fitted(rule: Rule, answerer: Answerer) -> Rule:
     rule = fitted(rule, answerer.schema)
     if times := set(rule.place) & set(answerer.columns_showing("ts")):
         raise AlarmRefused(f"the alarm cannot take its place from {min(times)}, which is a time")
+    lookups = answerer.tables.intersection(map(str.lower, answerer.deployment.lookups))
+    if others := [name for name in rule.covered_by if name.lower() not in lookups]:
+        raise AlarmRefused(
+            f"the alarm must be covered by {others[0]}, and the query reads no such lookup table"
+        )
     return rule

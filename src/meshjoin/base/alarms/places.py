@@ -1,200 +1,193 @@
-"""The places of one query: what each is called, which match, and which a report leaves in doubt."""
+"""The places of one query: what each is called, which sources it has, and what a report says of it."""
 
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, field
-from typing import NamedTuple
+from functools import cached_property
 
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from meshjoin.alarms.findings import MOST_PLACES, Columns, Match, Place, Site, matches_in, place_of
-from meshjoin.alarms.model import Alarm, Cell, Rule
+from meshjoin.alarms.model import Cell, Rule
 from meshjoin.base.catalog import Entry
 from meshjoin.base.catalog.fleet import RETIRED
 from meshjoin.base.results.answers import PROVISIONAL, reason_for
-from meshjoin.deployment import Deployment, Station
+from meshjoin.deployment import Deployment, Table
 from meshjoin.query.answers.answerer import Answerer
-from meshjoin.query.answers.apart import separating_columns
-from meshjoin.query.answers.station_joins import Use
+from meshjoin.query.answers.sources import goes_by_time, sources_of, stretched_texts
+from meshjoin.query.answers.tracing import Role
 from meshjoin.query.model import fold_case
 from meshjoin.store.store import Report
-from meshjoin.wire.lapses import LEAST_MS
+from meshjoin.wire.lapses import shortest_lapse_ms
 
 MOST_NAMED = 5
-UNWATCHED = "the query no longer reads any source for this place"
-NARROWED = "the query no longer reads a source that this place may need"
-
-Names = tuple[str | None, ...]
 Origins = Mapping[str, Sequence[str]]
 """By a column of a rule: the sensor table, and the static column of that, which it shows."""
 
 
-class Reach(NamedTuple):
-    """Which places each source's readings could make match. By default, any."""
+class Traced:
+    """The nodes that have one role at each place."""
 
-    traced: Sequence[int] = ()  # the positions in a place that static columns decide
-    by_node: Mapping[int, Collection[Place]] | None = None  # the cells at those positions
-    everywhere: Collection[int] = ()  # the sources of which that is not known
-    possible: tuple[Sequence[int], Collection[Place]] = (), {()}  # failing that: positions, and their cells
-    uses: Sequence[tuple[Use, Mapping[Place, Collection[int]]]] = ()  # each with its nodes, by cells
-    is_loose: bool = False  # so a source that is traced to a place may not watch it
+    def __init__(
+        self, answerer: Answerer, place: Sequence[str | None], role: Role, at_ms: int | None = None
+    ) -> None:
+        self.positions, found = sources_of(answerer, place, role, at_ms)
+        self.by_key = {place_of(key): nodes for key, nodes in found.items()}
+        self.all = set[int]().union(*found.values())
 
-    @classmethod
-    def of(cls, answerer: Answerer, place: Names) -> "Reach":
-        if None in place:
-            return cls()
-        reach, columns = cls(), [*map(answerer.schema.names.index, place)]
-        if found := answerer.reach(columns):
-            traced, by_use, everywhere = found
-            by_node, uses = defaultdict[int, set[Place]](set), []
-            for use, met in by_use:
-                uses.append((use, by_place := defaultdict[Place, list[int]](list)))
-                for node, cells in met.items():
-                    for key in map(place_of, cells):
-                        by_node[node].add(key)
-                        by_place[key].append(node)
-            reach = cls(traced, by_node, everywhere, uses=uses, is_loose=answerer.has_loose_reach)
-        if (reach.everywhere or len(reach.traced) < len(place)) and (keys := answerer.possible_keys(columns)):
-            return reach._replace(possible=(keys[0], set(map(place_of, keys[1]))))
-        return reach
+    def at(self, place: Place) -> set[int]:
+        return self.by_key.get(tuple(place[at] for at in self.positions), set())
 
-    def is_possible(self, place: Place) -> bool:
-        """Whether any source could still make it match."""
-        positions, cells = self.possible
-        return tuple(place[at] for at in positions) in cells
+    @cached_property
+    def by_node(self) -> dict[int, list[Place]]:
+        keys = defaultdict[int, list[Place]](list)
+        for key, nodes in self.by_key.items():
+            for node in nodes:
+                keys[node].append(key)
+        return dict(keys)
+
+
+class Watch:
+    """One text under one rule. Each part is worked out when it is first needed, on any thread."""
+
+    def __init__(self, rule: Rule, former: Sequence[Rule], origins: Origins, entry: Entry) -> None:
+        self.rule, self.entry, self._former = rule, entry, former
+        asked = {name.lower() for name in rule.place}.difference(map(str.lower, entry.answerer.schema.names))
+        self._lacked = {name: origins[name] for name in asked if name in origins}
+        self.columns = Columns.of(entry.answerer.schema, rule, former)
+
+    @cached_property
+    def sources(self) -> Traced:
+        return Traced(self.entry.answerer, self.columns.place, Role.MATTERS)
+
+    @cached_property
+    def watchers(self) -> Traced:
+        return self.watchers_at(None)
+
+    def watchers_at(self, at_ms: int | None) -> Traced:
+        return Traced(self.entry.answerer, self.columns.place, Role.WATCHES, at_ms)
+
+    @cached_property
+    def read(self) -> set[int]:
+        return Traced(self.entry.answerer, (), Role.IS_READ).all
+
+    @cached_property
+    def goes_by_time(self) -> bool:
+        return goes_by_time(self.entry.answerer)
+
+    @cached_property
+    def stretched(self) -> dict[bool, str]:
+        return stretched_texts(self.entry.answerer)
+
+    @cached_property
+    def tables(self) -> list[Table]:
+        tables = self.entry.deployment.settings.tables.values()
+        return [each for each in tables if fold_case(each.name) in self.entry.answerer.tables]
+
+    @cached_property
+    def node_columns(self) -> list[str]:
+        shown = self.entry.answerer.columns_showing("node")
+        names = zip(map(str.lower, self.rule.place), self.columns.place, strict=True)
+        return [name for name, its in names if its in shown or "node" in self._lacked.get(name, ())[1:]]
+
+    def stride(self, length_ms: int, advance_ms: int) -> int:
+        """As a `Window` has it."""
+        period_ms = max((each.period_ms for each in self.tables if not each.tips_only), default=0)
+        return 1 + max(-((length_ms - period_ms) // max(advance_ms, 1)), 0)
+
+    def matches(self, rows: pa.Table) -> tuple[dict[Place, Match], dict[Place, float | None]]:
+        """As `matches_in`."""
+        rows, columns = _with_station_columns(rows, self.entry.answerer, self._lacked), self.columns
+        columns = Columns.of(rows.schema, self.rule, self._former) if self._lacked else columns
+        return matches_in(
+            self.rule, columns, rows, rows[PROVISIONAL] if PROVISIONAL in rows.column_names else None
+        )
+
+    def lost_since(self, then: "Watch", place: Place, counts_each: bool) -> list[int]:
+        """The sources that watched it, and have no successor on their spot. Unless it `counts_each`, only
+        those of a table that has none left there."""
+        is_subtotal = None in place or not then.watchers.at(place)
+        before, now = (each.sources if is_subtotal else each.watchers for each in (then, self))
+        watching = now.all if {*now.positions} > {*before.positions} else now.at(place)
+        taken = {self._spot_of(node) for node in watching - before.at(place)}
+        kinds = {each.name for each in self.tables}
+        kinds.difference_update(() if counts_each else (self._spot_of(node)[0] for node in watching))
+        spots = {node: then._spot_of(node) for node in before.at(place) - watching}
+        return [node for node, spot in spots.items() if spot not in taken and spot[0] in kinds]
+
+    def _spot_of(self, node: int) -> tuple[str, int, int]:
+        station = self.entry.deployment.stations[self.entry.deployment.index_of[node]]
+        return station.kind, station.x, station.y
+
+    def unwatched(self) -> str | None:
+        """In words: the sources that it reads, and at which it can never match."""
+        deployment = self.entry.deployment
+
+        def name_of(node: int) -> str:
+            site = site_of(deployment, {"node": node}, ["node"])
+            words = filter(None, [site.name.removeprefix(f"node {node}"), site.catchment])
+            return f"{node} ({', '.join(words)})".removesuffix(" ()")
+
+        if nodes := self.read - self.watchers.all:
+            name, which = self.entry.record.name, named(nodes, name_of)
+            return f"{name} cannot watch {which}, for want of a row in a table or of a threshold"
+        return None
+
+    def site(self, place: Place) -> Site:
+        return site_of(
+            self.entry.deployment, dict(zip(self.rule.place, place, strict=True)), self.node_columns
+        )
 
 
 @dataclass(frozen=True)
 class Sighting:
     """One answer, as one rule sees it."""
 
-    rule: Rule
+    watch: Watch
     matches: Mapping[Place, Match] = field(default_factory=dict)
-    reach: Reach = field(default_factory=Reach)
-    node_columns: Collection[str] = ()
+    lingering: Mapping[Place, float | None] = field(default_factory=dict)
     failure: str | None = None
-    leavers: Collection[int] = ()
     _doubts: dict[tuple, dict[Place, str]] = field(default_factory=dict, init=False, compare=False)
 
     @classmethod
-    def of(
-        cls,
-        rule: Rule,
-        former: Sequence[Rule],
-        origins: Origins,
-        entry: Entry,
-        read: Callable[[], pa.Table],
-        reaches: dict[Names, Reach],
-    ) -> "Sighting":
+    def of(cls, watch: Watch, read: Callable[[], pa.Table]) -> "Sighting":
         """On any thread. It never raises, as no alarm may hold up a report."""
-        matches = {}
+        matches, lingering = dict[Place, Match](), dict[Place, float | None]()
         try:
-            answerer, asked = entry.answerer, {name.lower() for name in rule.place}
-            lacked = {
-                name: origins[name]
-                for name in asked.difference(map(str.lower, answerer.schema.names))
-                if name in origins
-            }
-            rows = _with_station_columns(read(), answerer, lacked)
-            columns = Columns.of(rows.schema if lacked else answerer.schema, rule, former)
-            flags = rows[PROVISIONAL] if PROVISIONAL in rows.column_names else None
-            matches = matches_in(rule, columns, rows, flags)
-            shown = answerer.columns_showing("node") + [name for name in lacked if lacked[name][1] == "node"]
-            nodes = [
-                name.lower() for name, its in zip(rule.place, columns.place, strict=True) if its in shown
-            ]
-            own = tuple(None if name in lacked else name for name in columns.place)
-            reach = reaches[own] = reaches.get(own) or Reach.of(answerer, own)
-            failure = "its text has no column for the place" if matches and None in columns.place else None
-            return cls(
-                rule, matches, reach, nodes, failure, entry.deployment.registry.nodes_at(entry.left_ms)
-            )
+            matches, lingering = watch.matches(read())
+            _ = watch.sources, matches and watch.watchers  # so that the loop need not work them out
+            return cls(watch, matches, lingering)
         except Exception as error:
-            return cls(rule, matches, failure=reason_for(error))
+            return cls(watch, matches, lingering, reason_for(error))
 
-    def doubts(
-        self,
-        report: Report,
-        lapsed: Collection[int],
-        in_alarm: Collection[Place],
-        why_blind: Callable[[Place, bool], str | None],
-    ) -> tuple[Sequence[int], dict[Place, str]]:
-        """As a `Finding` holds them. `why_blind` gives any other reason why a place in alarm is not watched,
-        and is told whether its sources could be traced.
-
-        `lapsed` are as a `Finding` holds them too."""
-        traced, by_node, everywhere, *_ = self.reach
+    def doubts(self, report: Report) -> tuple[Sequence[int], dict[Place, str]]:
+        """As a `Window` holds them."""
         if failure := report.failure or self.failure:
             return (), {(): f"the window has no answer: {failure}"}
-        if len(self.matches) >= MOST_PLACES:
+        if len(self.matches) + len(self.lingering) >= MOST_PLACES:
             return (), {(): f"{MOST_PLACES:,} places are worse"}
-        causes = dict.fromkeys(lapsed, "skipped samples") | dict.fromkeys(report.no_reading, "no reading")
-        causes |= dict(zip(report.missing, report.causes, strict=True))
-        retired = {node for node in causes if causes[node] == RETIRED}.difference(self.leavers)  # untraced
-        if unbounded := [node for node in causes if by_node is None or node in everywhere or node in retired]:
-            return (), {(): _lacking(unbounded, causes)}
-        doubts = dict(self._by_place(causes))
-        if blind := self.unwatched([place for place in in_alarm if place not in self.matches], why_blind):
-            traced = traced if doubts else [*range(len(self.rule.place))]
-            doubts |= {tuple(place[at] for at in traced): why for place, why in blind.items()}
-        return traced, doubts
-
-    def _by_place(self, causes: dict[int, str]) -> dict[Place, str]:
-        """An outage's thousands of reports share one sighting, and have the same causes."""
-        if (named := tuple(causes.items())) not in self._doubts:
-            lacking = defaultdict(list)
+        sources, causes = self.watch.sources, self._causes(report)
+        if untraced := [node for node in causes if causes[node] == RETIRED and node not in sources.all]:
+            return (), {(): lacking(untraced, causes)}
+        if (named := tuple(causes.items())) not in self._doubts:  # an outage's reports share one sighting
+            by_key = defaultdict[Place, list[int]](list)
             for node in causes:
-                for key in (self.reach.by_node or {}).get(node, ()):
-                    lacking[key].append(node)
-            self._doubts[named] = {key: _lacking(lacking[key], causes) for key in sorted(lacking, key=repr)}
-        return self._doubts[named]
+                for key in sources.by_node.get(node, ()):
+                    by_key[key].append(node)
+            self._doubts[named] = {key: lacking(by_key[key], causes) for key in sorted(by_key, key=repr)}
+        return tuple(sources.positions), self._doubts[named]
 
-    def unwatched(
-        self, places: Collection[Place], why_blind: Callable[[Place, bool], str | None]
-    ) -> dict[Place, str]:
-        traced, by_node, everywhere, *_ = self.reach
-        is_traced = bool(by_node is not None and traced and not everywhere)
-
-        def why_not(place: Place) -> str | None:
-            is_unread = is_traced and all(
-                n in self.leavers for _, nodes in self.sources_at(place) for n in nodes
-            )
-            return why_blind(place, is_traced) or (UNWATCHED if is_unread else None)
-
-        return {place: why for place in places if (why := why_not(place))}
-
-    def why_lacking(self, place: Place, causes: Mapping[int, str]) -> str | None:
-        """If any of those nodes could matter to it."""
-        traced, by_node, everywhere, *_ = self.reach
-        key = tuple(place[at] for at in traced)
-        own = [n for n in causes if by_node is None or n in everywhere or key in by_node.get(n, ())]
-        return _lacking(own, causes) if own else None
-
-    def sources_at(self, place: Place) -> list[tuple[Use, Collection[int]]]:
-        """For each use of a table that is traced. They include the leavers."""
-        key = tuple(place[at] for at in self.reach.traced)
-        return [(use, nodes.get(key, ())) for use, nodes in self.reach.uses]
-
-    def has_lost_a_partner(self, place: Place, matched: "Sighting") -> bool:
-        """Since that window. A probe watches nothing without the gauges that it needs, or has had."""
-        bare = [use for use, nodes in self.sources_at(place) if all(node in self.leavers for node in nodes)]
-        then = matched.sources_at(place)
-        lost = Counter(use.source.table for use in bare) - Counter(
-            use.source.table for use, nodes in then if not nodes
-        )
-        return any(use.source.table in lost for use, nodes in then if nodes) or any(
-            use.is_needed and use.source.table in lost for use in bare
-        )
-
-
-def begins_late(entry: Entry, start_ms: int, nodes: Collection[int]) -> bool:
-    """Whether the window that starts then has a time before any of these came into service."""
-    deployment = entry.deployment
-    nodes = [node for node in nodes if not deployment.stations[deployment.index_of[node]].is_absent]
-    left_ms = {node: entry.left_ms.get(deployment.index_of[node]) for node in nodes}
-    added_ms = min((deployment.fleet.added_ms[node] for node in nodes if left_ms[node] is None), default=0)
-    return added_ms >= max([start_ms, *filter(None, left_ms.values())]) + LEAST_MS
+    def _causes(self, report: Report) -> dict[int, str]:
+        """No reading is a cause only if several were due. Otherwise the examination decides."""
+        deployment, length_ms = self.watch.entry.deployment, report.window_end - report.window_start
+        due = {
+            t.name
+            for t in self.watch.tables
+            if not t.tips_only and shortest_lapse_ms(t.period_ms) <= length_ms
+        }
+        silent = (n for n in report.no_reading if deployment.stations[deployment.index_of[n]].kind in due)
+        return dict.fromkeys(silent, "no reading") | dict(zip(report.missing, report.causes, strict=True))
 
 
 def _with_station_columns(rows: pa.Table, answerer: Answerer, lacked: Origins) -> pa.Table:
@@ -207,62 +200,6 @@ def _with_station_columns(rows: pa.Table, answerer: Answerer, lacked: Origins) -
                 own = nodes.filter([fold_case(kind) == table for kind in nodes["kind"].to_pylist()])
                 rows = rows.append_column(name, own[column].take(pc.index_in(rows[shown[0]], own["node"])))
     return rows
-
-
-class Narrowing(NamedTuple):
-    """How the sources that a query reads have changed, with its text, its tables or the fleet."""
-
-    before: list[Station]
-    now: list[Station]
-    lost: list[Station]  # with no successor on the same spot
-    separating: Mapping[str, str]  # of the later text: see `separating_columns`
-
-    @classmethod
-    def between(cls, earlier: Entry, later: Entry) -> "Narrowing":
-        before, now = sources_of(earlier), sources_of(later)
-        stood, stand = ({(each.node, each.kind, each.x, each.y) for each in some} for some in (before, now))
-        taken = {each[1:] for each in stand - stood}  # one that was already there succeeds nobody
-        gone = {each[0] for each in stood - stand if each[1:] not in taken}
-        lost = [each for each in before if each.node in gone]
-        return cls(before, now, lost, separating_columns(later.answerer) if lost else {})
-
-    def successors(self) -> list[list[int]]:
-        """For each spot on which a new node has come to stand: the nodes that were there, and that are."""
-        known, by_spot = {each.node for each in self.before}, defaultdict(list)
-        for each in (*self.before, *(each for each in self.now if each.node not in known)):
-            by_spot[each.kind, each.x, each.y].append(each.node)
-        return [nodes for nodes in by_spot.values() if nodes[0] in known and nodes[-1] not in known]
-
-
-def sources_of(entry: Entry) -> list[Station]:
-    indices = {at for join in entry.joins for at in join.stations.tolist()}.difference(entry.left_ms)
-    return [entry.deployment.stations[at] for at in sorted(indices)]
-
-
-def may_be_blind(alarm: Alarm, narrowing: Narrowing) -> bool:
-    """For rows that cannot be traced to their sources: whether the place may have needed a lost one."""
-    before, now, lost, separating = narrowing
-    if alarm.nodes:
-        own = [each for each in before if each.node in alarm.nodes]
-        is_gone = {each.node for each in own}.difference(each.node for each in now)
-        if "node" in (separating.get(fold_case(name)) for name in alarm.place):
-            return bool(is_gone)
-        return bool(is_gone or {each.kind for each in lost}.difference(each.kind for each in own))
-
-    blank = {name.lower() for each in before for name, value in each.static.items() if value is None}
-
-    def stands_there(station: Station, if_unsaid: bool) -> bool:
-        static = {name.lower(): place_of([value])[0] for name, value in station.static.items()}
-        static |= {name: getattr(station, name) for name in {"x", "y"}.intersection(separating.values())}
-        names = (separating.get(fold_case(name), name.lower()) for name in alarm.place)
-        cells = zip(names, place_of(alarm.place.values()), strict=True)
-        said = (
-            (name, cell) for name, cell in cells if cell is not None or name in blank
-        )  # or else a subtotal
-        return all(static[name] == cell if name in static else if_unsaid for name, cell in said)
-
-    kinds = {each.kind for each in lost if stands_there(each, True)}
-    return bool(kinds and kinds.difference(each.kind for each in now if stands_there(each, False)))
 
 
 def site_of(deployment: Deployment, place: Mapping[str, Cell], node_columns: Collection[str]) -> Site:
@@ -284,7 +221,10 @@ def site_of(deployment: Deployment, place: Mapping[str, Cell], node_columns: Col
     return site._replace(x=first.x, y=first.y) if first else site
 
 
-def _lacking(nodes: list[int], causes: Mapping[int, str]) -> str:
-    named = ", ".join(f"{node} ({causes[node]})" for node in sorted(nodes)[:MOST_NAMED])
-    more = f" and {len(nodes) - MOST_NAMED} more" if len(nodes) > MOST_NAMED else ""
-    return f"it lacks node{'s' * (len(nodes) > 1)} {named}{more}"
+def lacking(nodes: Collection[int], causes: Mapping[int, str]) -> str:
+    return f"it lacks {named(nodes, lambda node: f'{node} ({causes[node]})')}"
+
+
+def named(nodes: Collection[int], name_of: Callable[[int], str] = str) -> str:
+    more = f" and {len(nodes) - MOST_NAMED:,} more" if len(nodes) > MOST_NAMED else ""
+    return f"node{'s' * (len(nodes) > 1)} {', '.join(map(name_of, sorted(nodes)[:MOST_NAMED]))}{more}"

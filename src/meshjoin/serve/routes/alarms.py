@@ -13,7 +13,7 @@ from meshjoin.base.alarms.keeper import Newest
 from meshjoin.base.catalog import Decision
 from meshjoin.base.program import Base
 from meshjoin.query.statements import NAME, statement_name
-from meshjoin.serve.alarms import Action, Alarm, Event, NamedRule, NewRule, Shelving
+from meshjoin.serve.alarms import Action, Alarm, Event, NamedRule, NewRule, Shelving, warnings
 from meshjoin.serve.answer_columns import AnswerColumns, columns_of
 from meshjoin.serve.backend import Backend, text
 from meshjoin.serve.board import Board
@@ -152,7 +152,8 @@ def set_alarm_rule(request: Request, backend: Served, name: Name, body: NewRule)
     if decision:
         admitted(request, decision)
     assert named
-    return named
+    unwatched = backend.host.call(lambda base, _: base.alarms.unwatched()).get(named.query)
+    return named.model_copy(update={"warning": warnings(named.warning, unwatched and unwatched())})
 
 
 @router.delete("/alarm-rules/{name}", dependencies=[OPERATOR], responses=UNKNOWN | REFUSED)

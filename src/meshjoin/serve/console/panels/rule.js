@@ -9,13 +9,14 @@ import { attempt, columnsOf, isOperator, ruleOf, state, update } from "../state.
 import { openEditor } from "./editor.js";
 import { field, menu, notice, numberField, operatorButton } from "./parts.js";
 
-export const USUAL_RULE = { worst: "highest", severity: "warning", severity_column: null, raise_after: 1, clear_after: 2 };
+export const USUAL_RULE = { worst: "highest", severity: "warning", severity_column: null, raise_after: 1, clear_after: 2, thresholds: {}, clear_at: null, covered_by: [] };
 const FIELDS = ["place", "value", ...Object.keys(USUAL_RULE)];
 
 const edits = new Map(); // by query: { rule, original }
 const warnings = new Map();
 
-const textOf = (rule) => JSON.stringify(rule, FIELDS);
+const inOrder = (fields, names) => Object.fromEntries(names.map((name) => [name, fields[name]]));
+const textOf = (rule) => JSON.stringify(rule && { ...inOrder(rule, FIELDS), thresholds: inOrder(rule.thresholds, Object.keys(SEVERITIES)) });
 
 export const ruleAsRead = (name) => JSON.parse(textOf(ruleOf({ name })) ?? null);
 
@@ -71,6 +72,7 @@ export function ruleView(query, lackOfData) {
           change({ severity_column }),
         ),
       ),
+      gradeFields(rule, Object.keys(SEVERITIES), change, !rule.value || Boolean(rule.severity_column)),
       numberField("Windows to raise it", rule.raise_after, (raise_after) => change({ raise_after }), { min: 1, max: 60 }),
       numberField("Quiet windows to clear it", rule.clear_after, (clear_after) => change({ clear_after }), { min: 1, max: 60 }),
     ),
@@ -87,10 +89,28 @@ export function ruleView(query, lackOfData) {
   );
 }
 
-export const severityField = ({ severity, severity_column }, change) => [
+export const severityField = ({ severity, severity_column, thresholds = {} }, change) => [
   field(menu("Severity", Object.keys(SEVERITIES), severity, (chosen) => change({ severity: chosen }))),
-  h("p.faint.wide", { hidden: Boolean(severity_column) }, "It has one severity. Once acknowledged it will not ask again, however bad it gets."),
+  h(
+    "p.faint.wide",
+    { hidden: Boolean(severity_column) || Object.keys(thresholds).length > 0 },
+    "It has one severity. Once acknowledged it will not ask again, however bad it gets, unless you give a value for a worse one.",
+  ),
 ];
+
+// The value from which a place has each of those severities, and that to which it must come back. All may be left empty.
+export function gradeFields(rule, severities, change, disabled = false) {
+  const optional = { step: "any", required: false, disabled };
+  let { thresholds = {} } = rule;
+  const grade = (severity) => (level) => {
+    thresholds = Object.fromEntries(Object.entries({ ...thresholds, [severity]: level }).filter(([, each]) => each !== ""));
+    change({ thresholds });
+  };
+  return [
+    severities.map((each) => numberField(`${each[0].toUpperCase()}${each.slice(1)} at`, thresholds[each] ?? "", grade(each), optional)),
+    numberField("Clears at", rule.clear_at ?? "", (level) => change({ clear_at: level === "" ? null : level }), optional),
+  ];
+}
 
 function save({ name }, rule) {
   const replaces = edits.has(name) ? JSON.parse(edits.get(name).original ?? null) : ruleAsRead(name);

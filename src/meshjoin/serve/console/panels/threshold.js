@@ -3,9 +3,10 @@
 
 import { h } from "../dom.js";
 import { quoted } from "../format.js";
+import { SEVERITIES } from "../map/palette.js";
 import { state } from "../state.js";
 import { field, menu, numberField } from "./parts.js";
-import { severityField } from "./rule.js";
+import { gradeFields, severityField } from "./rule.js";
 
 const STATISTICS = { highest: "max", total: "sum", mean: "avg", lowest: "min" };
 const SIDES = { "at or above": [">=", "highest"], "at or below": ["<=", "lowest"] };
@@ -29,14 +30,21 @@ export function firstThreshold() {
 
 const valueName = ({ statistic, measure }) => `${statistic}_${measures().get(measure)[1]}`;
 
-export const ruleFor = (form) => ({ place: ["node"], value: valueName(form), worst: SIDES[form.side][1], severity: form.severity });
+const worseThan = ({ severity }) => Object.keys(SEVERITIES).slice(Object.keys(SEVERITIES).indexOf(severity) + 1);
+
+export function ruleFor(form) {
+  const { severity, clear_at = null } = form;
+  const worse = Object.entries(form.thresholds ?? {}).filter(([each]) => worseThan(form).includes(each));
+  const thresholds = worse.length || clear_at !== null ? Object.fromEntries([[severity, form.threshold], ...worse]) : {};
+  return { place: ["node"], value: valueName(form), worst: SIDES[form.side][1], severity, thresholds, clear_at };
+}
 
 // Where one reading decides it, the test goes into WHERE, and a node that passes none need send none.
 export function textFor(form) {
   const [table, column] = measures().get(form.measure).map(quoted);
   const [[sign, worst], value] = [SIDES[form.side], `${STATISTICS[form.statistic]}(${column})`];
-  const test = `${sign} ${form.threshold}`;
-  return `CREATE QUERY ${form.name.trim().replace(/\s+/g, "_")} AS
+  const test = `${sign} ${form.clear_at ?? form.threshold}`;
+  return `CREATE QUERY ${form.name.trim().replace(/[\s-]+/g, "_")} AS
 SELECT node, ${value} AS ${quoted(valueName(form))}
 FROM ${table}
 ${form.statistic === worst ? `WHERE ${column} ${test}\nGROUP BY node` : `GROUP BY node\nHAVING ${value} ${test}`}
@@ -56,5 +64,6 @@ export function thresholdForm({ alarm: form, sql }, change) {
     choice("Is", "side", Object.keys(SIDES)),
     numberField("Threshold", form.threshold, (threshold) => change({ threshold }), { step: "any" }),
     choice("Over the last", "over", Object.keys(WINDOWS)),
+    gradeFields(form, worseThan(form), change),
   );
 }

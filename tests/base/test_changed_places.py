@@ -1,13 +1,11 @@
-"""Made-up floods prove what they can, a few in each turn, and what they leave open is in doubt."""
+"""A change that takes a source from a place leaves that in doubt, and a harmless one does not."""
 
-from collections import Counter
 from dataclasses import replace
 
 import pytest
 
 from meshjoin.alarms import records
 from meshjoin.alarms.model import Rule
-from meshjoin.base.alarms import changes
 from meshjoin.deployment import Lookup
 from tests.support.fleet import change
 from tests.support.mesh import DRY, STORM, Mesh, deployment_of, summary
@@ -53,20 +51,11 @@ def test_a_place_whose_only_partner_goes_to_another_catchment_gets_no_all_clear(
 def test_nor_one_whose_successor_has_no_threshold():
     mesh = flooded(f"SELECT station FROM {TOTALS} JOIN limits USING (node) WHERE mm = lim + 1", "station")
     change(mesh, lambda fleet: fleet.replace(2, 12))
-    comparison = mesh.base.alarms._comparison(Rule(place=["station"]), *texts(mesh))
-    (alarm,) = (a for a in mesh.base.store.read(records.open_alarms) if a.place == {"station": "S2"})
-    for turn_ms in range(9):
-        mesh.base.alarms._trials.renew(turn_ms)
-        assert comparison.why_blind(("S2",), alarm, [alarm])
+    mesh.run_to(470).measure(**DRY)
+    assert places(mesh.run_to(850)) == {"S2"}
 
 
-def texts(mesh):
-    newest = max(each.record.id for each in mesh.base.catalog.running)
-    return newest - 1, newest
-
-
-def test_a_trial_that_fails_is_no_proof(monkeypatch):
-    monkeypatch.setattr(changes, "answer_to", lambda *_: None)
+def test_nor_one_that_needs_a_number_of_gauges():
     gauges = "(SELECT count(DISTINCT node) FROM rain)"
     mesh = flooded(f"SELECT station FROM {TOTALS} WHERE mm > 8 AND {gauges} > 1", "station")
     change(mesh, lambda fleet: fleet.retire(1))
@@ -89,12 +78,7 @@ def test_a_harmless_table_lets_the_wettest_of_each_catchment_clear(select):
     assert not places(mesh.run_to(850))
 
 
-def test_few_are_tried_in_one_turn(monkeypatch):
-    mesh, turns = (
-        flooded(f"SELECT node FROM {TOTALS} JOIN limits USING (node) WHERE mm > lim", "node"),
-        Counter(),
-    )
-    monkeypatch.setattr(changes, "answer_to", lambda *_: turns.update([mesh.simulation.now_ms]))
+def test_nor_any_once_the_table_is_emptied():
+    mesh = flooded(f"SELECT node FROM {TOTALS} JOIN limits USING (node) WHERE mm > lim", "node")
     assert not mesh.base.desk.load_table(400_000, "limits", limits(0)).reason
     assert places(mesh.run_to(850)) == {1, 2}
-    assert max(turns.values()) <= 8

@@ -1,0 +1,65 @@
+# An all-clear is a measurement
+
+**The problem.** A complete window with no row passed for quiet, and 2,412 lines of exceptions tried to say when it should not: lapses, skips, doubled skips, NULLs that were excused, made-up floods, lost partners.
+Independent checks still found false all-clears of new kinds: a river above its rating, a forecast that ran out, two skipped samples under `lag`, a sensor that failed to zero.
+The other way round, one dead probe held every catchment, and a gauge slower than its window never cleared. Three more bugs hung on the order of revisions.
+
+## Floods: a pure function
+
+A window stores a verdict on each place. `alarms/floods.py` turns one place's verdicts and pages into floods, each covered or not, and the judge pages those that are not. A page is only ever added, at the worst window of its flood.
+That replaced the marks `told` and `spanned`, and the moving of pages. It mended `twice-shortened-alarm-tells-again` and `split-flood-is-raised-twice` with no rule for either.
+
+What a first prototype of 22 lines had left out, and each of which a test then demanded:
+
+| | |
+|---|---|
+| a row that is taken back | its page is spare, and covers one flood of the windows that have ever matched |
+| an alarm that has ended | it marks its window, and no flood reaches across that. Else a longer `clear_after`, or a withdrawal, hid the next flood |
+| a replaced text's last window | its match counts in the flood of the worst match inside it, or of the one that its unknown end runs into |
+| a window that awaits its readings | it is unknown while its alarm is open. As quiet, one skipped sample behind a cut made two floods of one |
+| a revision that names a hole | it adds no doubt to a calm. That was `revision-joins-two-matches` |
+
+## Quiet: answer the query again
+
+| option | |
+|---|---|
+| no completion of the missing samples could match | sound, but one unbounded sample passes any threshold, so nothing clears. Not built |
+| each source states its missing count and a filled total | needs a new wire, and serves only totals. Not built |
+| **fetch the place's readings, fill the gaps with the least and the greatest around them, and run the query's own SQL** | needs no analysis of the SQL and no new frame. Built |
+
+[The last design](lapses.md) turned fetching down, since a week cannot be fetched and the all-clear would leave its report's commit. The second is now so. For the first, a window of over a day fetches only its last hour, unless a source has told of a gap.
+
+- **Only the last `clear_after` windows of a run are fetched,** in one request, once the run is long enough. The window before is fetched only if a sample is missing.
+- **A source whose partners are all dry is spared,** by the blocks' own predicates. Else a dead probe, of which no report speaks in dry weather, would hold its gauge for good.
+- **A wrong guess:** that filling is always enough. A gauge stopped in a storm and woke dry 18 minutes later. One dry minute filled a window of ten, and it cleared. A gap of 12 periods, or one with no reading before it, is now no skip.
+- **A slow gauge.** A verdict "no sample was due" fails where a place has several gauges out of phase: every window lacks one. So quiet must last for `clear_after` periods instead.
+- **A rating.** The query is run again with each band stretched to the next, and the last to infinity. Stretching both ways was the first idea, but then a dry gauge under bands of thresholds matches the lowest for good. So the rule's `worst` gives the side, and the other side counts only if its value is worse than the alarm's, as a freeboard's is.
+- **A step.** Judged only within the window, a sensor that failed to zero passed one window later. So the readings are read from the last match on.
+
+## Whose readings
+
+`query/answers/tracing.py` rewrites the whole query as one over stations, through subqueries, unions and outer joins. It gives the sources that matter to each place, those that watch it, and those that a table leaves out. In 240 random queries, each place's rows follow from its own sources' readings.
+It replaced the made-up floods. After a change, a place is unknown if it has lost a watcher with no successor. That is stricter than before: retiring one of several dead probes after the flood leaves the alarm to be withdrawn. The laxer rule would clear a place whose only wet gauge was retired.
+
+## What evidence costs
+
+In ten small trials an all-clear came 0.2 to 5.6 s after the report on its last window.
+
+## The swarm
+
+`meshjoin swarm --floods` draws showers over sensors that skip, stop and fail, and judges each all-clear against what they would have read.
+In the other trials the alarms ask for nothing, since a rehearsal has no rules, and the faults that it aims would miss if rules changed a frame.
+
+## Size
+
+The aim was a third less than 2,412 lines. It is missed: there are about 3,200.
+
+## What is left
+
+- A calm that cannot be fetched stays unknown. A second flood behind it, within 60 windows, asks again only if it is worse.
+- The fill tries the two extremes. A query that matches only for a mix of them, or compares sources that are both in a band, can be missed.
+- A range is known by its form: two bounds or an equality on one expression, or an upper bound with `ASOF`, `LIMIT` or `QUALIFY`, among the plain conjuncts. One under `OR`, or in a text that cannot be traced, is taken for a threshold.
+- A forecast is tried at five moments of a window, so a short hole in a long window can be missed.
+- `covered_by` sees a range on a reading, or on its least or greatest, and not on a sum.
+- A sample that is skipped at a window's very end, where sampling jitters, looks like one that is not yet due.
+- The provisional rows of a summary are traced by older code, `influence.py`, which the new tracer could replace.

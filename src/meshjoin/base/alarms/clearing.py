@@ -1,0 +1,248 @@
+"""Takes each open alarm to its all-clear: has its calm's readings fetched and examined, or says why not.
+
+Only the results are stored. What is wanted follows from the stored windows, so a restart loses nothing.
+"""
+
+from collections import defaultdict
+from collections.abc import Callable, Collection, Iterable, Iterator
+from concurrent.futures import Future
+from functools import partial
+from itertools import takewhile
+from typing import NamedTuple, Protocol
+
+from meshjoin.alarms.calms import SLACK, calm_end, last_word, needed, to_examine
+from meshjoin.alarms.exercises import Exercises
+from meshjoin.alarms.findings import Place
+from meshjoin.alarms.judge import Judge
+from meshjoin.alarms.model import Alarm, Rule
+from meshjoin.alarms.register import Cause, Register
+from meshjoin.alarms.timeline import Timeline
+from meshjoin.alarms.verdicts import AWAITED, Key, Verdict, Window
+from meshjoin.base.alarms.evidence import Evidence, Gathering
+from meshjoin.base.alarms.examination import Case, examine
+from meshjoin.base.alarms.places import Watch, lacking, named
+from meshjoin.base.alarms.samples import Life
+from meshjoin.base.evidence.ledger import Ledger
+from meshjoin.base.repair.needs import Need, Needs
+from meshjoin.base.results.workers import Workers
+from meshjoin.deployment import Deployment
+from meshjoin.store.store import Store
+
+STEP_MS = 1_000
+LEAD_MS = 20_000  # for which a source is not asked, since its partners may prove dry
+PATIENCE_MS = 120_000  # after which an alarm says that it waits for readings
+UNWATCHED = "the query no longer reads {} for this place"
+
+
+class Rules(Protocol):
+    def rule(self, name: str) -> Rule | None: ...
+
+    def watch(self, name: str, query_id: int, start_ms: int | None = None) -> Watch: ...
+
+    def judge(self, cause: Cause, timeline: Timeline) -> Judge: ...
+
+    def is_current(self, name: str, end_ms: int) -> bool: ...
+
+
+class Clearing:
+    def __init__(
+        self, deployment: Deployment, store: Store, register: Register, exercises: Exercises,
+        workers: Workers, rules: Rules, live: Callable[[], Ledger],
+    ) -> None:  # fmt: skip
+        self._deployment, self._store, self._register, self._rules = deployment, store, register, rules
+        self._exercises, self._workers, self._live = exercises, workers, live
+        self.evidence = Evidence(deployment)
+        self.needs: Needs = {}
+        self._wanted = defaultdict[tuple[str, Key], dict[Place, int]](dict)  # each with since when
+        self._awaited: dict[tuple[str, Place], str] = {}  # for too long, and why
+        self._jobs: dict[tuple[str, Key], tuple[Rule, Future[dict[Place, str]]]] = {}
+        self._resumed: dict[str, Rule | None] = {}
+        self._stepped_ms = self._forgot_ms = 0
+
+    def note(self, cause: Cause, timeline: Timeline) -> None:
+        """Inside the transaction that has changed its window 0."""
+        name, alarms = timeline.name, self._register.of(timeline.name)
+        if not alarms:
+            return
+        newest = Timeline.at_newest(self._store, name, timeline.rule) if timeline.get(1) else timeline
+        if not (newest and self._rules.is_current(name, newest[0].end_ms)):
+            return
+        judge = self._rules.judge(cause, newest)
+        for place, alarm in alarms.items():
+            at = calm_end(newest, place)
+            last = newest.first_from(alarm.last_match_ms) if at is not None else None
+            if at is not None and not (last and last.reaches_ms > newest[at].end_ms):
+                judge.clear(place, at)
+                continue
+            word = newest[last_word(newest, place)]
+            why = word.why_unknown(place)
+            if word is not newest[0] and not why:  # only an examination can make it known
+                is_wet = word.verdict(place) is not Verdict.QUIET
+                why = self._awaited.get((name, place)) or (alarm.unknown_because if is_wet else None)
+            self._register.note_doubt(cause, alarm, why, max(word.follows_ms, alarm.last_match_ms))
+            for each in dict.fromkeys([timeline, newest]):
+                self._want(cause.at_ms, each, place, 0, bool(why))
+        newest.save()
+        self._keep_what_came(timeline, alarms)
+        if any(
+            place not in alarms or each.alarm != alarms[place].alarm
+            for place, each in self._register.of(name).items()
+        ):
+            self.note(cause, newest)  # a clearing has parted two floods, and the other has been raised
+
+    def step(self, now_ms: int, names: Collection[str]) -> None:
+        """`names` are those of the rules. Raises StoreError, and then does the same again next time."""
+        for name in [each for each in names if self._resumed.get(each) is not self._rules.rule(each)]:
+            self._resume(now_ms, name)
+        if now_ms - self._stepped_ms >= STEP_MS:
+            self._stepped_ms, self.needs, said = now_ms, {}, self._awaited
+            self._awaited = {}
+            for name, key in [each for each in self._wanted if each not in self._jobs]:
+                self._gather(now_ms, name, key)
+            for name in sorted({name for (name, _), _ in self._awaited.items() - said.items()}):
+                self._conclude(now_ms, name, None, {})
+        for (name, key), (rule, job) in [*self._jobs.items()]:
+            if job.done():
+                if not job.exception() and rule == self._rules.rule(name):
+                    self._conclude(now_ms, name, key, job.result())
+                del self._jobs[name, key]
+        if now_ms - self._forgot_ms >= PATIENCE_MS:
+            self._forgot_ms, floors_ms = now_ms, (ms for name in names for ms in self._needed_from_ms(name))
+            self.evidence.forget_before(min([now_ms - 2 * PATIENCE_MS, *floors_ms]))
+
+    def _resume(self, now_ms: int, name: str) -> None:
+        """After a restart, or under a new rule: what its open alarms wait for."""
+        alarms, rule = self._register.of(name), self._rules.rule(name)
+        newest = Timeline.at_newest(self._store, name, rule) if alarms and rule else None
+        for place, alarm in alarms.items() if newest else ():
+            assert newest
+            for at in takewhile(lambda at: newest[at].end_ms > alarm.since_ms, newest.walk(0, -1)):  # noqa: B023
+                if not at or newest[at].examined.get(place) == AWAITED:
+                    self._want(now_ms, newest, place, at, bool(alarm.unknown_because))
+        self._resumed[name] = rule
+
+    def _want(self, now_ms: int, timeline: Timeline, place: Place, at: int, is_unknown: bool) -> None:
+        wanted, stale = to_examine(timeline, place, at, is_unknown)
+        for each in wanted:
+            self._wanted[timeline.name, timeline[each].key].setdefault(place, now_ms)
+        for each in stale:
+            self._wanted.get((timeline.name, timeline[each].key), {}).pop(place, None)
+
+    def _keep_what_came(self, timeline: Timeline, places: Iterable[Place]) -> None:
+        """The windows' evidence may have let go of it by the time that it is needed."""
+        window = timeline[0]
+        if unexamined := [place for place in places if window.verdict(place) is Verdict.UNEXAMINED]:
+            sources, live = (
+                self._rules.watch(timeline.name, window.query_id, window.start_ms).sources,
+                self._live(),
+            )
+            for node in set[int]().union(*map(sources.at, unexamined)):
+                start_ms = max(window.start_ms, window.follows_ms)
+                self.evidence.copy(live, self._deployment.index_of[node], start_ms, window.end_ms)
+
+    def _gather(self, now_ms: int, name: str, key: Key) -> None:
+        """Sets about the places whose readings are in, and asks for those of the others."""
+        rule, alarms, wanted = self._rules.rule(name), self._register.of(name), self._wanted[name, key]
+        window = (timeline := Timeline(self._store, name, rule, key)).get(0) if rule else None
+        for place in [
+            p for p in wanted if not (window and p in alarms and window.verdict(p) is Verdict.UNEXAMINED)
+        ]:
+            del wanted[place]
+        if not (rule and window and wanted):
+            del self._wanted[name, key]
+            return
+        watch, stations = self._rules.watch(name, window.query_id, window.start_ms), self._deployment.stations
+        gathering = Gathering(self.evidence, self._live(), watch.entry, window)
+        results, cases = dict[Place, str](), dict[Place, Case]()
+        for place, since_ms in wanted.items():
+            flood = _Flood.of(timeline, alarms[place])
+            if why := self._why_unwatched(name, window, place, alarms[place], flood):
+                results[place] = why
+                continue
+            own = sorted(self._deployment.index_of[node] for node in watch.sources.at(place))
+            samples, awaited = gathering.of(own, flood.life, not watch.stretched, now_ms - since_ms < LEAD_MS)
+            faults = {stations[s].node: each.fault for s, each in samples.items() if each.fault}
+            faults |= {
+                stations[s].node: "retired" for s, span in awaited.items() if span and stations[s].is_absent
+            }
+            if faults:
+                results[place] = lacking(faults, faults)
+            elif not awaited:
+                cases[place] = Case(samples, alarms[place].value)
+            elif now_ms - since_ms >= PATIENCE_MS:
+                self._awaited[name, place] = (
+                    f"it waits for the log of {named([stations[s].node for s in awaited])}"
+                )
+            for station, span in awaited.items() if not faults else ():
+                if span:
+                    self.needs[station] = Need(span.start_ms, span.end_ms, frozenset()).along_with(
+                        self.needs.get(station)
+                    )
+        if results or cases:
+            work = partial(_examined, results, watch, window, cases)
+            self._jobs[name, key] = rule, self._workers.start(("examination", name), work)
+
+    def _why_unwatched(
+        self, name: str, window: Window, place: Place, alarm: Alarm, flood: "_Flood"
+    ) -> str | None:
+        """A flood may have rested on any source that watched it. Only another match shows that it did not."""
+        if alarm.exercise is False and self._exercises.touch(window.start_ms, window.end_ms):
+            return "its readings are those of an exercise"
+        now = self._rules.watch(name, window.query_id)
+        if now.site(place).is_other_than(alarm) or not now.sources.at(place):
+            return UNWATCHED.format("any source")
+        for earlier, is_last in (flood.first, False), (flood.last, True):
+            then = self._rules.watch(name, earlier.query_id, earlier.start_ms)
+            if (
+                then is not now
+                and earlier.key <= window.key
+                and (lost := now.lost_since(then, place, is_last))
+            ):
+                return UNWATCHED.format(named(lost))
+        return None
+
+    def _conclude(self, now_ms: int, name: str, key: Key | None, results: dict[Place, str]) -> None:
+        """With no key, it only brings the reasons up to date."""
+        if rule := self._rules.rule(name):
+            timeline = (
+                Timeline(self._store, name, rule, key) if key else Timeline.at_newest(self._store, name, rule)
+            )
+            if timeline and timeline.get(0):
+                with self._store.transaction(now_ms):
+                    cause = Cause(now_ms, timeline[0].report)
+                    self._rules.judge(cause, timeline).take_examination(results)
+                    self.note(cause, timeline)
+
+    def _needed_from_ms(self, name: str) -> Iterator[int]:
+        alarms, rule = self._register.of(name).values(), self._rules.rule(name)
+        if alarms and rule and (newest := Timeline.at_newest(self._store, name, rule)):
+            window, columns = (
+                newest[0],
+                [c for t in self._deployment.settings.tables.values() for c in t.columns],
+            )
+            ends_ms = [window.end_ms, *(key[0] for each, key in self._wanted if each == name)]
+            if any(each.nullable or each.step is not None for each in columns):
+                ends_ms += (alarm.since_ms for alarm in alarms)
+            before_ms = (needed(newest) + SLACK) * (window.end_ms - window.follows_ms)
+            yield min(ends_ms) - (window.end_ms - window.start_ms) - before_ms
+
+
+class _Flood(NamedTuple):
+    """The first window that an alarm has matched in, and the last."""
+
+    first: Window
+    last: Window
+
+    @classmethod
+    def of(cls, timeline: Timeline, alarm: Alarm) -> "_Flood":
+        return cls(*(timeline.first_from(ms) or timeline[0] for ms in (alarm.since_ms, alarm.last_match_ms)))
+
+    @property
+    def life(self) -> Life:
+        return Life(self.first.start_ms, self.last.start_ms, self.last.end_ms)
+
+
+def _examined(
+    known: dict[Place, str], watch: Watch, window: Window, cases: dict[Place, Case]
+) -> dict[Place, str]:
+    return known | (examine(watch, window, cases) if cases else {})

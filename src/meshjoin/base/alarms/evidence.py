@@ -1,0 +1,129 @@
+"""The readings that examinations need: which are at hand, and which must be asked of the sources' logs.
+
+They are kept apart from the windows' evidence, which lets go of a window once it is final. Nothing here is
+saved: after a restart the logs are asked again.
+"""
+
+from collections.abc import Collection, Sequence
+
+import numpy as np
+
+from meshjoin.alarms.verdicts import Window
+from meshjoin.base.alarms.samples import RECENT_MS, Lacking, Life, Samples, Source
+from meshjoin.base.catalog import Entry
+from meshjoin.base.evidence.ledger import Ledger, Span
+from meshjoin.deployment import Deployment
+from meshjoin.query.boxes import Boxes
+from meshjoin.query.model import TRUE
+from meshjoin.wire.band import NOTHING
+from meshjoin.wire.lapses import ALL
+from meshjoin.wire.messages import Bounded, Hole, Logged
+from meshjoin.wire.model import Reading
+
+
+class Evidence:
+    def __init__(self, deployment: Deployment) -> None:
+        self.ledger, self._asked = Ledger(deployment, 0), set[int]()
+
+    def take(self, station: int, fact: Logged | Bounded | Hole, readings: Sequence[Reading]) -> None:
+        if station in self._asked and isinstance(fact, Logged):
+            self.ledger.add_readings(station, readings)
+            self.ledger.narrow(station, Span(fact.start_ms, fact.end_ms, NOTHING))
+        elif station in self._asked and isinstance(fact, Hole):
+            self.ledger.narrow(
+                station, Span(fact.start_ms, fact.end_ms, self.ledger.anything[station], lost=True)
+            )
+
+    def copy(self, live: Ledger, station: int, start_ms: int, end_ms: int) -> bool:
+        """Whatever the windows' evidence has all the readings of. Returns whether any was new."""
+        self._asked.add(station)
+        unseen = self.ledger.unseen(station, *(whole := (start_ms, end_ms)))
+        for span in [*live.unseen(station, start_ms, end_ms), Span(end_ms, end_ms, NOTHING)]:
+            if start_ms < span.start_ms and not live.was_down(station, start_ms, span.start_ms):
+                self.ledger.add_readings(station, live.readings_of(station, start_ms, span.start_ms))
+                self.ledger.narrow(station, Span(start_ms, span.start_ms, NOTHING))
+            start_ms = span.end_ms
+        return self.ledger.unseen(station, *whole) != unseen
+
+    def forget_before(self, floor_ms: int) -> None:
+        if self._asked:
+            self.ledger.forget_before(floor_ms)
+            self._asked.intersection_update(self.ledger.heard_after(floor_ms))
+        self.ledger.floor_ms = 0  # an older flood may yet be learnt of
+
+
+def told_of_gaps(live: Ledger, entry: Entry, start_ms: int, end_ms: int) -> list[int]:
+    """The nodes that have told of a missing sample beside their totals: see `wire.lapses`."""
+    return [
+        entry.deployment.stations[at].node
+        for at in sorted({at for join in entry.joins for at in join.stations.tolist()})
+        if live.told_skips(at, start_ms, end_ms)
+        or any(live.lapses(at, start_ms, end_ms, column) for column in (ALL, *live.nulls[at]))
+    ]
+
+
+class Gathering:
+    """For the places of one window, in one step."""
+
+    def __init__(self, evidence: Evidence, live: Ledger, entry: Entry, window: Window) -> None:
+        self._evidence, self._live, self._entry, self._window = evidence, live, entry, window
+        self._found: dict[tuple[int, int, Life], Samples | Lacking] = {}
+        self._is_dry: dict[tuple[int, int, int, Life], bool] = {}
+
+    def of(
+        self, stations: Collection[int], life: Life, may_spare: bool, may_wait: bool
+    ) -> tuple[dict[int, Samples], dict[int, Lacking | None]]:
+        """One place's sources: those whose samples are in, and those that are awaited, each with what to ask.
+
+        A source is spared if all its partners are dry. So it is not asked while they may yet prove so."""
+        window, is_own = self._window, np.zeros(len(self._entry.deployment.stations), bool)
+        nodes = self._entry.deployment.registry.nodes_at(stations)
+        is_recent = self._entry.is_long and {*window.skipping}.isdisjoint(nodes)
+        start_ms = window.end_ms - RECENT_MS if is_recent else window.start_ms
+        found = {station: self._samples(station, start_ms, life) for station in stations}
+        doubtful = {s for s, each in found.items() if isinstance(each, Lacking) or each.fault}
+        needed, waiting = set() if may_spare and not is_recent else doubtful.copy(), set[int]()
+        is_own[[*stations]] = True
+        for number, join in enumerate(self._entry.joins if doubtful - needed else ()):
+            pairs, sides = is_own[join.left] & is_own[join.right], range(len(join.block.tables))
+            first = min(sides, key=lambda side: (join.block.own[side] == TRUE, join.paired[side].sum()))
+            for ends in zip(join.left[pairs].tolist(), join.right[pairs].tolist(), strict=True):
+                lead = ends[first]
+                if not any(
+                    self._is_dry_at(number, side, ends[side], found[ends[side]], life) for side in sides
+                ):
+                    is_early = may_wait and join.block.own[first] != TRUE and isinstance(found[lead], Lacking)
+                    waiting.update(ends)
+                    needed.update([lead] if is_early else ends)
+        awaited = {s: each if s in needed else None for s, each in found.items() if isinstance(each, Lacking)}
+        samples = {
+            s: each
+            for s, each in found.items()
+            if isinstance(each, Samples) and (s in needed or not each.fault)
+        }
+        return samples, {s: each for s, each in awaited.items() if s in needed or s in waiting}
+
+    def _samples(self, station: int, start_ms: int, life: Life) -> Samples | Lacking:
+        key = station, start_ms, life
+        while key not in self._found:
+            try:
+                self._found[key] = Source(self._evidence.ledger, self._entry, station).samples(
+                    self._window, start_ms, life
+                )
+            except Lacking as span:
+                if not self._evidence.copy(self._live, station, span.start_ms, span.end_ms):
+                    self._found[key] = span
+        return self._found[key]
+
+    def _is_dry_at(
+        self, number: int, side: int, station: int, samples: Samples | Lacking, life: Life
+    ) -> bool:
+        """Whether none of its samples, not even a missing one, could pass its own predicate."""
+        if isinstance(samples, Lacking) or samples.fault:
+            return False
+        if (key := (number, side, station, life)) not in self._is_dry:
+            box, join = Boxes(samples.least[None], samples.most[None]), self._entry.joins[number]
+            self._is_dry[key] = not (
+                len(samples.ts) and join.each_may_pass(side, box, np.array([station]))[0]
+            )
+        return self._is_dry[key]

@@ -1,0 +1,179 @@
+"""One source's readings in one window: whether they can be believed, and which samples they lack.
+
+The one assumption is that a sample which was skipped was no worse than those around it. So each that is
+missing is given the least or the greatest value of its window and the one before.
+"""
+
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+
+from meshjoin.alarms.verdicts import Window
+from meshjoin.base.catalog import Entry
+from meshjoin.base.evidence.ledger import Ledger
+from meshjoin.deployment import Column, Table
+from meshjoin.query.model import fold_case
+from meshjoin.wire.lapses import shortest_lapse_ms
+
+LONGEST_SKIP = 4  # times the shortest lapse, which makes 12 periods and two minutes
+RECENT_MS = 3_600_000  # that is examined of a window which outlasts the logs, if its sources tell of no gap
+
+
+@dataclass
+class Lacking(Exception):
+    """A span of which the source's readings must be fetched first."""
+
+    start_ms: int
+    end_ms: int
+
+
+class Life(NamedTuple):
+    """Of an open alarm: the windows that it has matched in."""
+
+    from_ms: int  # the start of the first
+    last_from_ms: int
+    last_until_ms: int
+
+
+@dataclass(frozen=True)
+class Samples:
+    ts: np.ndarray  # of all that were due
+    values: np.ndarray
+    is_missing: np.ndarray  # by sample and column
+    least: np.ndarray  # by column, of those around them
+    most: np.ndarray
+    fault: str | None = None  # why none can be believed
+
+    @classmethod
+    def faulty(cls, why: str) -> "Samples":
+        nothing = np.empty(0, np.int64)
+        return cls(nothing, nothing, nothing, nothing, nothing, why)
+
+    def filled(self, is_high: np.ndarray) -> np.ndarray:
+        """`is_high` is by column."""
+        return np.where(self.is_missing, np.where(is_high, self.most, self.least), self.values)
+
+
+class Source:
+    def __init__(self, ledger: Ledger, entry: Entry, station: int) -> None:
+        deployment, names = entry.deployment, entry.answerer.deciding_names
+        self._ledger, self._station = ledger, station
+        self._table = table = deployment.settings.tables[deployment.stations[station].kind]
+        self._deciding = [
+            (at, each) for at, each in enumerate(table.columns) if fold_case(each.name) in names
+        ]
+        self._added_ms = deployment.fleet.added_ms[deployment.stations[station].node]
+        self._left_ms = entry.left_ms.get(station)
+
+    def samples(self, window: Window, start_ms: int, life: Life) -> Samples:
+        """From then to the window's end. Raises Lacking."""
+        table, end_ms = self._table, min(window.end_ms, self._left_ms or window.end_ms)
+        ts, values = self._readings(start_ms, end_ms)
+        around_ts, around, is_null = ts, values, self._nulls(values)
+        due = ts[:0] if table.tips_only else _missing_ms(table, ts, start_ms, end_ms)
+        if len(due) or is_null.any():
+            before_ms = start_ms - max(window.end_ms - window.follows_ms, shortest_lapse_ms(table.period_ms))
+            around_ts, around = self._readings(before_ms, end_ms)
+            due = _missing_ms(table, around_ts, start_ms, end_ms) if len(due) else due
+            if not table.tips_only and self._has_stopped(around_ts, due, start_ms, end_ms):
+                return Samples.faulty("its sensor has stopped for a time")
+        if table.tips_only and self._has_hole(start_ms, end_ms):
+            return Samples.faulty("hole")
+        least, most = np.zeros((2, values.shape[1]), np.int64)
+        if len(around):
+            least, most = around.min(axis=0), around.max(axis=0)
+        for at, column in self._deciding:
+            is_known, nulls_ms = ~self._nulls(around)[:, at], ts[is_null[:, at]]
+            has_turned = len(nulls_ms) and self._has_stopped(around_ts[is_known], nulls_ms, start_ms, end_ms)
+            if has_turned and not self._has_always_lacked(at, end_ms, life):
+                return Samples.faulty(f"{column.name} has turned NULL")
+            if why := self._why_implausible(
+                at, column, values[~is_null[:, at], at], (start_ms, end_ms), life
+            ):
+                return Samples.faulty(why)
+            least[at] = around[is_known, at].min(initial=most[at])
+        is_missing = np.concatenate([is_null, np.ones((len(due), len(least)), bool)])
+        values = np.concatenate([values, np.zeros((len(due), len(least)), np.int64)])
+        return Samples(np.concatenate([ts, due]), values, is_missing, least, most)
+
+    def _readings(self, start_ms: int, end_ms: int) -> tuple[np.ndarray, np.ndarray]:
+        spans = self._ledger.unseen(self._station, max(start_ms, self._added_ms, 0), end_ms)
+        if spans := [each for each in spans if not each.lost]:
+            raise Lacking(spans[0].start_ms, spans[-1].end_ms)
+        return self._ledger.readings(start_ms, end_ms, [self._station])[1:]
+
+    def _has_stopped(self, known_ms: np.ndarray, missing_ms: np.ndarray, start_ms: int, end_ms: int) -> bool:
+        """Whether samples are missing that have none around them. That is more than a skip."""
+        lapse_ms = shortest_lapse_ms(self._table.period_ms)
+        if not len(known_ms) or end_ms - known_ms[-1] > lapse_ms or (missing_ms < known_ms[0]).any():
+            return True
+        return bool((np.diff(known_ms.clip(start_ms)) >= LONGEST_SKIP * lapse_ms).any())
+
+    def _has_hole(self, start_ms: int, end_ms: int) -> bool:
+        return bool(self._ledger.unseen(self._station, max(start_ms, self._added_ms, 0), end_ms))
+
+    def _nulls(self, values: np.ndarray) -> np.ndarray:
+        is_null = np.zeros(values.shape, bool)
+        for at, column in self._deciding:
+            is_null[:, at] = column.nullable & (values[:, at] == column.null)
+        return is_null
+
+    def _has_always_lacked(self, at: int, end_ms: int, life: Life) -> bool:
+        """The flood went on without that column of this station, which has had no value since it began."""
+        ts, values = self._readings(life.from_ms, end_ms)
+        return bool(self._nulls(values)[:, at].all() and (ts < life.last_until_ms).any())
+
+    def _why_implausible(
+        self, at: int, column: Column, known: np.ndarray, span: tuple[int, int], life: Life
+    ) -> str | None:
+        def shown(value: int) -> str:
+            return f"{value / 10**column.scale:.{column.scale}f}"
+
+        for limit, side, sign in (column.least, "below", -1), (column.most, "above", 1):
+            if limit is not None and len(wrong := known[sign * known > sign * limit]):
+                return f"{column.name} is {shown(wrong[-1])}, {side} its limit of {shown(limit)}"
+        if column.step is None:
+            return None
+        ts, values = self._readings(min(life.last_from_ms, span[0]), span[1])
+        ts, series = (each[~self._nulls(values)[:, at]] for each in (ts, values[:, at]))
+        if self._added_ms < life.last_until_ms and not (ts < life.last_until_ms).any():
+            return f"its log has lost the {column.name} of the flood, so no step can be ruled out"
+        if jump := _standing_jump(series, column.step, int(ts.searchsorted(span[0]))):
+            return f"{column.name} has jumped from {shown(jump[0])} to {shown(jump[1])}"
+        return None
+
+
+def _missing_ms(table: Table, ts: np.ndarray, start_ms: int, end_ms: int) -> np.ndarray:
+    """When the samples were due that these lack in that span. In a burst they are due at its own pace."""
+    period_ms = table.period_ms
+    if not len(ts):
+        return np.arange(start_ms, end_ms, period_ms)
+    gaps_ms = np.diff(ts)
+    beside_ms = np.maximum(np.append(period_ms, gaps_ms)[:-1], np.append(gaps_ms, period_ms)[1:])
+    paces_ms = np.minimum(beside_ms if table.burst > 1 else np.full_like(gaps_ms, period_ms), period_ms)
+    counts = (2 * gaps_ms - paces_ms) // (2 * paces_ms)
+    inner = (
+        ts[at] + gaps_ms[at] * np.arange(1, counts[at] + 1) // (counts[at] + 1)
+        for at in np.flatnonzero(counts > 0)
+    )
+    ends = (
+        np.arange(ts[0] - period_ms, start_ms - 1, -period_ms),
+        np.arange(ts[-1] + period_ms, end_ms, period_ms),
+    )
+    due = np.concatenate([*ends, *inner])
+    return due[due >= start_ms]
+
+
+def _standing_jump(series: np.ndarray, step: int, first: int) -> tuple[int, int] | None:
+    """The step that discredits any reading from the `first` on. One does so until the readings are back
+    within a step of the last good one, or have jumped that way again."""
+    steps, at = np.diff(series), 0
+    for jump in np.flatnonzero(abs(steps) > step).tolist():
+        if jump >= at:
+            good, later = series[jump], series[jump + 1 :]
+            is_back = (abs(later - good) <= step) | (steps[jump:] * np.sign(steps[jump]) < -step)
+            at = jump + 1 + (int(is_back.argmax()) if is_back.any() else len(later))
+            if at > first:
+                return int(good), int(later[0])
+    return None
