@@ -225,8 +225,9 @@ def test_another_stations_title_may_not(tmp_path):
         first_clock(tmp_path, f"At Mill\n{july()}At Weir\n{july(day=2)}", skip_bad_lines=True)
 
 
-def test_a_zone_under_the_header_needs_the_option_that_a_titles_does(tmp_path):
-    text = july("time,mm\nCEST,mm")
+def test_a_zone_under_the_header_is_read_among_units_and_else_needs_the_option(tmp_path):
+    assert first_clock(tmp_path / "units", july("time,mm\nCEST,mm")) == "10:00"
+    text = july("time,mm\nCEST,gauge")
     with pytest.raises(ScenarioError, match=r"Mill\.csv:2: this speaks of a zone"):
         first_clock(tmp_path, text, skip_bad_lines=True)
     assert first_clock(tmp_path, text, skip_bad_lines=True, zone="+02:00") == "10:00"

@@ -5,7 +5,7 @@ A format says only what that leaves open. Its patterns are regular expressions.
 """
 
 import re
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from meshjoin.scenario.importer.description import DateOrder, DecimalMark
 
@@ -55,6 +55,12 @@ class Format:
 
 
 PLAIN = Format("a table", sign="")
+WITH_UNITS = replace(PLAIN, lines_under_header=1, has_units_line=True)
+UNIT = (  # what may stand under the header of a plain table. Under that of the time, its layout or zone
+    r"(?i)[(\[]?(?:-|[mck]?(?:m|pa|v|bar)|hpa|mb|in|inch(?:es)?|ft|feet|(?:milli|centi)?met(?:er|re)s?"
+    r"|cfs|[cf]|volts?|deg.*|celsius|percent|(?!\d).*[/%°].*"
+    r"|[ymdhs]{2,4}[-.:][ymdhs.:\- ]+|utc.*|gmt.*|(?-i:[A-Z]ES?[TZ]))?[)\]]?"
+)
 FORMATS = (
     Format(
         "Campbell TOA5",

@@ -217,7 +217,7 @@ class LineReader:
             self._note(f"the column {sheet.headers[place]!r} is called {name}")
         self._require_letters(sheet, column, sheet.headers[place])
         if sheet.format.has_units_line:
-            self._require_unit(sheet, column, "".join(sheet.under[0][place : place + 1]))
+            self._require_unit(sheet, column, sheet.unit(place))
         codes, words = np.full(len(cells.texts), NO_VALUE, np.int32), []
         for code, text in cells.used(wanted).items():
             if markers.include(text, number := number_in(text, mark)):

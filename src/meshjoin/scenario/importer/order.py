@@ -1,7 +1,8 @@
 """What the order of a station's lines says about their times.
 
-A time that steps against that order was probably misread: its clock has twelve hours, its date was not moved
-on at midnight, or its zone has a summer time. It stops the import, unless it plainly begins another download.
+A time that steps against that order may have been misread: its clock has twelve hours, its date is wrong, or
+its zone has a summer time. It stops the import if that would explain it. Else it came late, or begins
+another download.
 """
 
 from collections.abc import Iterator
@@ -50,10 +51,6 @@ def proposed_order(local: Times, series: Rows, rows: Mask) -> Order | None:
     if is_mixed(steps) and (is_mixed(days) if days.any() else not is_short):
         return Order.ANY
     sign = -1 if ((days.sum() or steps.sum() + 1) if is_short else steps.sum()) < 0 else 1
-    against = np.flatnonzero(continues)[steps == -sign]
-    is_slight = len(against) and abs(local[turn[against + 1]] - local[turn[against]]).max() <= LATE_ARRIVAL_MS
-    if is_slight and not is_short and not _came_twice_somewhere(local[turn[against]]).any():
-        return Order.ANY
     return Order.OLDEST_FIRST if sign > 0 else Order.NEWEST_FIRST
 
 
@@ -91,16 +88,33 @@ def passes(local: Times, is_twice: Mask) -> Iterator[tuple[Rows, Rows | None]]:
         yield rows, rows[back[0] + 1 :] if len(back) == 1 and is_one_run else None
 
 
-def missteps(local: Times, utc: Times, continues: Mask) -> Iterator[tuple[int, str]]:
-    """Of times that are `in_turn`: each that steps against the one before, with the likely cause."""
+def _came_late(utc: Times, continues: Mask, at: Rows) -> Mask:
+    """Of these steps back. A misread line leaves a gap where it stands, and one that came late fills one."""
+    spacing = np.ptp(utc) + 2 * YEAR_MS  # between series
+    keys = utc + spacing * np.r_[0, np.cumsum(~continues)]
+    latest, end = np.maximum.accumulate(keys), keys.max() + spacing
+    every, leading = np.append(np.unique(keys), end), np.append(latest, end)
+    gap = leading[np.searchsorted(latest, latest[at], "right")] - latest[at]
+    to_next = every[np.searchsorted(every, keys[at], "right")] - keys[at]
+    is_in_step = np.maximum(gap, to_next) < 2 * min(np.diff(every).min(), YEAR_MS)
+    return np.asarray(is_in_step | (latest[at] - keys[at] <= LATE_ARRIVAL_MS))
+
+
+def missteps(local: Times, utc: Times, continues: Mask, is_bare: Mask) -> Iterator[tuple[int, str]]:
+    """Of times that are `in_turn`: each that steps against the one before, with the likely cause.
+
+    Those that are bare state no zone."""
     steps = np.diff(utc)
-    near = np.flatnonzero(continues & (steps <= 0) & (steps > -HOUR_MS)) + 1
+    near = np.flatnonzero(continues & is_bare[1:] & (steps <= 0) & (steps > -HOUR_MS)) + 1
     near = near[(steps[near - 1] < 0) | (local[near] % HOUR_MS == 0)]
     for at in near[_came_twice_somewhere(local[near])] if len(near) else ():
         yield at, "If that hour came twice, as the clocks went back, give a --zone such as Europe/London"
     starts = np.r_[0, np.flatnonzero(~continues | (steps < 0)) + 1, len(utc)]
     is_short = may_have_twelve_hours(local)
-    for run in np.flatnonzero(continues[starts[1:-1] - 1]):
+    runs = np.flatnonzero(continues[starts[1:-1] - 1])
+    if len(runs) and not (is_short and np.ptp(local % DAY_MS)):
+        runs = runs[~_came_late(utc, continues, starts[runs + 1])]
+    for run in runs:
         first, at, end = starts[run : run + 3]
         earlier, later = utc[first:at], utc[at:end]
         is_copy = later[0] in earlier or earlier[0] in later

@@ -18,6 +18,7 @@ from meshjoin.scenario.importer.description import (
     Stamps,
     StationFrom,
 )
+from meshjoin.scenario.importer.formats import WITH_UNITS
 from meshjoin.scenario.importer.numbers import decimal_mark
 from meshjoin.scenario.importer.roles import Roles, words_of
 from meshjoin.scenario.importer.sheets import Cells, Mask, Sheet
@@ -100,7 +101,10 @@ def _with_dates(sheet: Sheet, given: Description) -> tuple[Description, Clock]:
 
 
 def _time_headers(sheet: Sheet, description: Description) -> list[str]:
-    return [sheet.headers[p] for role in (Role.TIME, Role.DATE) for p in sheet.places(description, role)]
+    """A line of units may give their layout or their zone."""
+    places = [place for role in (Role.TIME, Role.DATE) for place in sheet.places(description, role)]
+    units = {place: sheet.unit(place) * (sheet.format is WITH_UNITS) for place in places}
+    return [sheet.headers[place] + f" ({unit})" * bool(unit) for place, unit in units.items()]
 
 
 def _possible_orders(
@@ -173,7 +177,9 @@ def _stamps(sheet: Sheet, given: Description) -> Stamps:
     said = [each for line in (sheet.headers, *sheet.under) for p in places for each in line[p : p + 1]]
     said += stations.texts.to_pylist() if stations and sheet.format.station_in_cell else []
     is_closing = any(re.search(sheet.format.closing or "(?!)", each) for each in said)
-    is_said = re.search(r"(?i)\bend(?:ing)?\b", _time_headers(sheet, given)[0])
+    is_said = re.search(
+        r"(?:(?i:(?<![a-z])end(?:ing)?)|End(?:ing)?)(?![a-z])", _time_headers(sheet, given)[0]
+    )
     return Stamps.END if is_closing or is_said else Stamps.MOMENT
 
 

@@ -18,6 +18,8 @@ from meshjoin.scenario.importer.sources import SERIES_ADVICE, Remarks, Sources, 
 from meshjoin.scenario.importer.zones import DAY_MS, Times
 from meshjoin.scenario.model import ScenarioError
 
+COUNTER_RISES = 10  # for each fall. Amounts of rain fall about as often as they rise
+
 
 class _Repeats:
     """Of one column. Each row of `again` has a value, and so had the earlier row beside it in `first`."""
@@ -25,7 +27,7 @@ class _Repeats:
     def __init__(self, readings: Readings, index: int, group: Rows, stations: Sequence[str]) -> None:
         self.column, self.codes = readings.columns[index], readings.codes[index]
         self._readings, self._stations = readings, stations
-        self._counters: dict[int, bool] = {}
+        self._trends: dict[int, tuple[int, int, bool]] = {}
         rows = np.flatnonzero(self.codes != NO_VALUE)
         is_lead = np.diff(group[rows], prepend=-1) != 0
         self.leads, self.again = rows[is_lead], rows[~is_lead]
@@ -39,18 +41,27 @@ class _Repeats:
     def conflict(self, at: int) -> ScenarioError:
         return self.error(at, f", with another value. {self.advice(at)}")
 
-    def advice(self, at: int) -> str:
+    def _trend(self, at: int) -> tuple[int, int, bool]:
+        """Of that station's values: how often they rise and fall, and whether they dwarf their steps."""
+        if (node := self._readings.node[self.again[at]]) not in self._trends:
+            own = slice(*np.searchsorted(self._readings.node, [node, node + 1]))
+            has_value = self.codes[own] != NO_VALUE
+            values = np.array([*map(float, self.column.codes)])[self.codes[own][has_value]]
+            steps = np.diff(values[np.lexsort((values, self._readings.time_ms[own][has_value]))])
+            self._trends[node] = (steps > 0).sum(), (steps < 0).sum(), values.max() > 5 * steps.max()
+        return self._trends[node]
+
+    def require_no_counter(self) -> None:
         """To add up the readings of a counter would double it."""
-        name, node = self.column.name, self._readings.node[self.again[at]]
-        if node not in self._counters:
-            own = self.codes[slice(*np.searchsorted(self._readings.node, [node, node + 1]))]
-            values = np.array([*map(float, self.column.codes)])[own[own != NO_VALUE]]
-            times = self._readings.time_ms[slice(*np.searchsorted(self._readings.node, [node, node + 1]))]
-            steps = np.diff(values[np.lexsort((values, times[own != NO_VALUE]))])
-            rises, falls = (steps > 0).sum(), (steps < 0).sum()
-            self._counters[node] = rises > 3 * falls and (rises > 2 or values.max() > 5 * steps.max())
+        for at in np.unique(self._readings.node[self.again], return_index=True)[1]:
+            rises, falls, _ = self._trend(at)
+            if rises > COUNTER_RISES * (falls + 1):
+                raise self.error(at, f", and --sum would double a counter. {self.advice(at)}")
+
+    def advice(self, at: int) -> str:
+        name, (rises, falls, is_high) = self.column.name, self._trend(at)
         as_total = f"a running total, --running-total {name} keeps the greatest"
-        if self._counters[node]:
+        if rises > 3 * falls and (rises > 2 or is_high):
             return f"It keeps rising. If it is {as_total}"
         return f"If each line is a tip, --sum {name} adds them up; if {as_total}"
 
@@ -125,6 +136,7 @@ def one_at_a_time(
             if (is_apart := order[each.again] - order[each.first] != each.again - each.first).any():
                 problem = "Other times lie between them, as in downloads that overlap"
                 raise each.error(is_apart.argmax(), f". {problem}. Cut one short, or sort the tips by time")
+            each.require_no_counter()
             _combine(each.column, codes, group[each.again], each.codes[each.again], add)
             remarks.note(
                 f"{readings.table}: {name} is added up where a time repeats", len(each.again), "lines"

@@ -41,6 +41,7 @@ _PARTS = {  # of a time that is a whole number of these, the column that may hol
     60_000: r"seconds?|sec|ss|sekunde|seconde|segundo",
 }
 _HALF = r"a_?m_?p_?m|a_p|meridi\w+|half(?:_of)?(?:_day)?"
+_ONE_HALF = r"(?:is_)?(?:[ap]_?m|morning|afternoon)(?:_flag)?"  # over yes and no
 _OF_A_STATION = rf"{STATION_WORDS}|(?:^|_)(?:id|no|nr|number|code|ref)$"
 _REMARKS = r"(?:\w+_)?(?:remarks?|comments?|notes?)|observer|bemerkung(?:en)?|commentaires?"
 _SERIES = r"(?:\w+_)?(?:parameter|variable|measure\w*|series|sensor|interval|period|table|units?|type)"
@@ -158,7 +159,8 @@ class Roles:
                 column.role = Role.HALF
                 return
             is_alike = has_clock and am + pm + other >= 0.5 and not column.is_named_a_flag
-            if is_short and (is_named or spelt_out or is_alike):
+            is_yes_or_no = has_clock and re.fullmatch(_ONE_HALF, column.words) and len(column.texts()) <= 2
+            if is_short and (is_named or spelt_out or is_alike or is_yes_or_no):
                 raise self._doubt(column, Role.HALF, "part of the time, as AM and PM")
 
     def find_station(self, names: StationNames) -> None:
@@ -192,7 +194,8 @@ class Roles:
         is_full = column.cells.is_filled()[column.rows].all()
         if is_plain and is_full and not column.is_skipped and (not own or own & listed):
             return True
-        if listed != own and (is_plain or is_hinted or (is_long and len(listed) == len(column.texts()))):
+        are_all = len(listed) == len(column.texts())
+        if (listed != own or not are_all) and (is_plain or is_hinted or (is_long and are_all)):
             raise self._doubt(column, Role.STATION, "the station")
         return False
 

@@ -21,7 +21,7 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from meshjoin.scenario.importer.description import Description, Role
-from meshjoin.scenario.importer.formats import SPELLINGS, Format, format_of
+from meshjoin.scenario.importer.formats import PLAIN, SPELLINGS, UNIT, WITH_UNITS, Format, format_of
 from meshjoin.scenario.importer.sources import Sources, identifier
 from meshjoin.scenario.importer.zones import BRACKETS, without_the_understood
 from meshjoin.scenario.model import ScenarioError
@@ -116,6 +116,9 @@ class Sheet:
     def bare(self, header: str) -> str:
         """Without what differs from one logger to the next."""
         return re.sub(r" *\([ ,]*\)", "", re.sub(self.format.noise, "", header))
+
+    def unit(self, place: int) -> str:
+        return "".join(self.under[0][place : place + 1]).strip("()[] ") if self.format.has_units_line else ""
 
     def places(self, description: Description, *roles: Role) -> list[int]:
         return [place for place, label in enumerate(self.labels) if description.columns.get(label) in roles]
@@ -237,7 +240,10 @@ def _sheets(path: Path, file: TextIO, key: str, sources: Sources) -> Iterator[Sh
     head, separator = _head(path, file, key, sources)
     form, above = format_of("".join(head)), "".join(head[:-1])
     quoting: Any = csv.QUOTE_NONE if form.has_comments else csv.QUOTE_MINIMAL
-    text = chain(head[-1:], file)
+    second = list(islice(file, 1))
+    for units in _records(second, separator) if form is PLAIN and key == "time" else ():
+        form = WITH_UNITS if all(re.fullmatch(UNIT, each.strip()) for each in units) else form
+    text = chain(head[-1:], second, file)
     reader = csv.reader(text, delimiter=separator, strict=True, skipinitialspace=True, quoting=quoting)
     offset = last = len(head) - 1  # `last` is the last line that has been read
     try:

@@ -156,7 +156,8 @@ class TimeReader:
         if (described := self._description.order or Order.OLDEST_FIRST) == Order.ANY:
             return
         turn, continues = order.in_turn(self._series, self.wanted, described)
-        for at, advice in order.missteps(self._local[turn], self.utc[turn], continues):
+        is_bare = ~own_zones(self._sheet, self._description, self._clock).is_filled()
+        for at, advice in order.missteps(self._local[turn], self.utc[turn], continues, is_bare[turn]):
             row, other, stamps = turn[at], turn[at - 1], self._clock.stamps
             problem = f"{stamps[row]!r} is not after {stamps[other]!r} in line {self._sheet.lines[other]}"
             other_way = "If the lines are only out of order, give --order any"

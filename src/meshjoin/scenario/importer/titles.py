@@ -44,6 +44,7 @@ class StationNames:
         ]
         either, plainly = ("|".join(map(re.escape, each)) or "(?!)" for each in (longest_first, plain))
         self._labelled = rf"(?i)\b{_LABEL}\W{{1,6}}({either})(?![^\W_]|[-./:]\d)"
+        self._stated = rf"(?i)(?<![^\W\d] )\b(?:rain )?{_LABEL}\W{{1,6}}({either})(?!\w|[./:]\d|[- ]\w)"
         self._mentioned = rf"(?<![^\W_])(?<!\d[-./:])({plainly})(?![^\W_]|(?<=\d)[-./:]\d)"
 
     def among(self, texts: Iterable[str]) -> set[str]:
@@ -57,8 +58,11 @@ class StationNames:
         return sorted(self.among(re.findall(pattern, composed(text)))) if text else []
 
     def of_file(self, sheet: Sheet, source: StationFrom | None = StationFrom.EITHER) -> list[str]:
-        """Those that its title gives, or its name, or its folder's."""
-        titled = [_title(sheet)] * bool(sheet.format.station_in_head) + self.found(_title(sheet), True)
+        """Those that its title gives, or its name, or its folder's.
+
+        `Nearest gauge: Mill` does not give Mill, nor does `Station: Mill Lane`."""
+        stated = sorted(self.among(re.findall(self._stated, composed(_title(sheet)))))
+        titled = [_title(sheet)] * bool(sheet.format.station_in_head) + stated
         named = [sheet.path.stem, sheet.path.absolute().parent.name]
         given = titled * (source != StationFrom.NAME) + named * (source != StationFrom.TITLE)
         return [name for name in dict.fromkeys(map(composed, given)) if name in self.all]
@@ -66,8 +70,10 @@ class StationNames:
     def only_one(self, sheet: Sheet, source: StationFrom | None) -> str | None:
         """A logger that has been moved may still give its old name, so the names must not disagree."""
         names = self.of_file(sheet, source)
-        for text in (_title(sheet), sheet.path.stem) if source == StationFrom.EITHER and names else ():
-            names += [] if names[0] in (mentioned := self.found(text, False)) else mentioned
+        if names and source == StationFrom.EITHER:
+            names += [name for name in self.found(_title(sheet), True) if name not in names]
+            for text in _title(sheet), sheet.path.stem:
+                names += [] if names[0] in (mentioned := self.found(text, False)) else mentioned
         if len(names) > 1:
             problem = f"this file may be of the station {names[0]} or of {names[1]}"
             raise sheet.error(None, f"{problem}. Correct one, or give --station-from name or title")
