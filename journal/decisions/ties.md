@@ -51,6 +51,7 @@ The code went from 1,823 lines to 696, against an aim of 450, which had not coun
 
 `tests/query/sandbox/test_ties.py` asks that over 100 queries give one answer over shuffled tables, with hundreds of needless readings, from only what the mesh would send, and in the verifier.
 The 213 whole queries of the deleted tests of admission passed the same check once.
+Seven odd trials from seed 20,000,000 held, and one of them again with all 16 queries of `lab/tied.sql`. The referee and `meshjoin verify` both passed `hydrology` on a new seed.
 
 ## What is left
 

@@ -57,6 +57,8 @@ NEAR = "rain r JOIN soil s ON ST_DWithin(r.pos, s.pos, 200)"
             "SELECT sum(node) FROM soil a JOIN soil b USING (node) WHERE ST_DWithin(a.pos, b.pos, 1)",
             True,
         ),
+        (f"SELECT -s.ts, r.ts FROM {NEAR} ORDER BY s.node LIMIT 2", True),
+        (f"SELECT arg_max(-s.ts, r.node), list(r.ts - s.ts) FROM {NEAR}", True),
         (f"SELECT * FROM {NEAR}", False),
         (f"SELECT r FROM {NEAR}", False),
         (f"SELECT count(*) FROM {NEAR.replace('JOIN', 'RIGHT JOIN')}", False),
