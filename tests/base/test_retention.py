@@ -11,7 +11,7 @@ from meshjoin.alarms import records
 from meshjoin.alarms.model import Rule
 from meshjoin.base.catalog import Catalog, queries
 from meshjoin.base.past.questions import Asked
-from meshjoin.base.results import windows
+from meshjoin.base.results import shelving
 from meshjoin.base.results.batches import JoinedBatch, pack_batches
 from meshjoin.base.results.shelf import saved_spans
 from meshjoin.base.retention import Keeping
@@ -28,8 +28,7 @@ KEEP_MS = 600_000
 
 @pytest.fixture
 def mesh(monkeypatch):
-    monkeypatch.setattr(windows, "HORIZON_MS", 300_000)
-    monkeypatch.setattr(windows.Windows, "_horizon_ms", lambda *_: 300_000)
+    monkeypatch.setattr(shelving, "HORIZON_MS", 300_000)
     monkeypatch.setattr(retention, "REPORTS_AT_ONCE", 7)
     mesh = line_of("base", "relay", "soil", "rain", seconds=15_000).running(FLASH_FLOOD, TOTAL)
     mesh.measure(**STORM)
@@ -158,7 +157,7 @@ def test_a_start_plans_no_text_that_has_ended(mesh, monkeypatch):
 
 
 def test_to_retire_a_dead_node_lets_its_windows_go(monkeypatch):
-    monkeypatch.setattr(windows.Windows, "_horizon_ms", lambda *_: 300_000)
+    monkeypatch.setattr(shelving, "HORIZON_MS", 300_000)
     mesh = line_of("base", "soil", "rain", "soil", seconds=6_000)
     mesh.with_software(replace(MESHJOIN, base="tests.support.wired:Wired")).running(FLASH_FLOOD).measure(
         **STORM
@@ -179,7 +178,7 @@ def test_to_retire_a_dead_node_lets_its_windows_go(monkeypatch):
 
 
 def test_a_retired_node_holds_nothing_even_if_logs_last_longer_than_the_period_kept(monkeypatch):
-    monkeypatch.setattr(windows.Windows, "_horizon_ms", lambda *_: 10 * KEEP_MS)
+    monkeypatch.setattr(shelving, "HORIZON_MS", 10 * KEEP_MS)
     mesh = line_of("base", "soil", "rain", "soil", seconds=6_000)
     mesh.with_software(replace(MESHJOIN, base="tests.support.wired:Wired")).running(FLASH_FLOOD)
     mesh.measure(**STORM)

@@ -8,7 +8,7 @@ from meshjoin.alarms.findings import Finding
 from meshjoin.alarms.model import Rule
 from meshjoin.base.alarms import places
 from meshjoin.base.alarms.keeper import Alarms
-from meshjoin.base.results import deadlines, first_reports, windows
+from meshjoin.base.results import deadlines, first_reports, shelving
 from meshjoin.base.results.blanks import Blanks
 from meshjoin.base.results.examiner import Examiner
 from meshjoin.base.results.publisher import Publisher
@@ -127,7 +127,7 @@ def test_the_windows_that_waited_for_nobody_are_all_completed(monkeypatch, littl
 
 def test_a_blank_window_that_is_shelved_waits_for_its_sources(tmp_path, monkeypatch, little_time):
     monkeypatch.setattr(deadlines, "MOST_DUE_TOGETHER", 1)
-    monkeypatch.setattr(windows.Windows, "_horizon_ms", lambda *_: 300_000)
+    monkeypatch.setattr(shelving, "HORIZON_MS", 300_000)
     base = back_after(tmp_path, HOUR_MS, COUNT)
     report_all(base)
     base.windows.open_ended(base.now_ms, END_MS, base.standing(cut_off=base.sources))

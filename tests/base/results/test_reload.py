@@ -9,7 +9,7 @@ import pytest
 from meshjoin.base import program
 from meshjoin.base.catalog import queries
 from meshjoin.base.evidence import panes
-from meshjoin.base.results import reload
+from meshjoin.base.results import reload, shelving
 from meshjoin.base.results.windows import Windows
 from meshjoin.base.retention import Keeping
 from meshjoin.store.tables import reports_back_from
@@ -91,7 +91,7 @@ def test_an_ended_text_is_planned_once_for_all_its_open_windows_and_no_two_in_on
 
 
 def test_a_second_restart_after_a_long_outage_forgets_no_old_window(monkeypatch):
-    monkeypatch.setattr(Windows, "_horizon_ms", lambda *_: 300_000)
+    monkeypatch.setattr(shelving, "HORIZON_MS", 300_000)
     mesh = line_of("base", "soil", "rain", seconds=2_700).running(FLASH_FLOOD)
     mesh.measure(**STORM)
     mesh.run_to(310).fault("sleep", 2, for_s=1_700)

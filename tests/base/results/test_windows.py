@@ -5,9 +5,9 @@ from random import Random
 
 import pytest
 
-from meshjoin.base.results import overruns, publisher, revisions, shelf, windows
+from meshjoin.base.results import overruns, publisher, revisions, windows
 from meshjoin.base.results.answers import failed
-from meshjoin.base.results.windows import HORIZON_MS
+from meshjoin.base.results.shelving import HORIZON_MS, Shelving
 from meshjoin.node.log import horizon_ms
 from meshjoin.query.sandbox.process import CRASHED, QueryFailed
 from meshjoin.wire import band
@@ -138,7 +138,7 @@ def test_past_the_horizon_it_leaves_memory_and_is_completed_when_its_source_retu
 
 
 def test_a_shelved_window_is_revised_for_each_source_that_returns_slice_by_slice(shelved, monkeypatch):
-    monkeypatch.setattr(shelf, "SLICE_MS", 30_000)
+    monkeypatch.setattr(Shelving, "_longest_slice_ms", lambda _: 30_000)
     base = shelved(FLASH_FLOOD, PROBE, OTHER)
     fetch(base, only=[GAUGE, PROBE], cut_off=[OTHER], steps=60)
     assert [(r.missing, r.total_rows) for r in first_windows(base)] == [([OTHER], 9)] * 2
@@ -152,7 +152,7 @@ def test_a_shelved_window_is_revised_for_each_source_that_returns_slice_by_slice
 
 @pytest.mark.parametrize("away", [(OTHER,), (PROBE, OTHER)], ids=["one", "one of two"])
 def test_the_next_slice_does_not_wait_for_the_next_round(shelved, monkeypatch, away):
-    monkeypatch.setattr(shelf, "SLICE_MS", 30_000)
+    monkeypatch.setattr(Shelving, "_longest_slice_ms", lambda _: 30_000)
     base = shelved(FLASH_FLOOD, *away)
     for _ in range(12):
         base.now_ms += 2_000
@@ -174,7 +174,7 @@ def test_a_source_that_speaks_of_the_present_is_asked_for_all_its_absence_at_onc
 
 
 def test_a_source_that_is_back_and_says_nothing_keeps_no_other_source_waiting(shelved, monkeypatch):
-    monkeypatch.setattr(shelf, "SLICE_MS", 30_000)
+    monkeypatch.setattr(Shelving, "_longest_slice_ms", lambda _: 30_000)
     base = shelved(FLASH_FLOOD, PROBE, OTHER)
     for _ in range(20):
         base.step(after_ms=60_000)
@@ -435,7 +435,7 @@ def test_few_failed_windows_of_a_query_wait_for_an_answer_at_once(tmp_path, monk
 
 
 def test_a_window_that_always_crashes_the_sandbox_keeps_no_later_one_on_the_shelf(tmp_path, monkeypatch):
-    monkeypatch.setattr(shelf, "SLICE_MS", 30_000)
+    monkeypatch.setattr(Shelving, "_longest_slice_ms", lambda _: 30_000)
     base = Offline(tmp_path, PAIR, summary("middle", "SELECT median(mm) FROM rain"))
     base.take_log(GAUGE)
     crashing, answer = {START_MS, MIDDLE_MS}, publisher._answer

@@ -86,6 +86,8 @@ class Dossier:
         self._new_batches: list[Coverage] = []
         self._draft = Draft()
         self.news, self._heirs = News(self._size), Heirs()
+        self.has_spoken = np.zeros(self._size, bool)
+        """By station: set by any word, even of a time that is not in memory. Whoever reads it clears it."""
         self._spans: dict[tuple[int, int], SpanView] = {}
         self._floor_ms = self._thinned_ms = floor_ms
         self._recalled: tuple[int, int] | None = None
@@ -94,6 +96,7 @@ class Dossier:
         self._restore(floor_ms)
 
     def narrow(self, station: int, span: Span) -> None:
+        self.has_spoken[station] = True
         if span.end_ms <= self.ledger.floor_ms:
             return
         self.ledger.narrow(station, span)
@@ -147,6 +150,7 @@ class Dossier:
         self._in_memory = totals
 
     def add_batch(self, coverage: Coverage) -> None:
+        self.has_spoken[list(coverage.covered)] = True
         for each in (coverage, *self._heirs.of(coverage)):
             self._add_batch(each)
 
@@ -336,11 +340,20 @@ class Dossier:
 
     def recall(self, start_ms: int, end_ms: int) -> None:
         """Brings the evidence for an old span back from the store, and keeps it until `forget_recalled`."""
-        self._recalled = start_ms, end_ms
-        if start_ms < self._floor_ms:
+        for _ in self.recalling(start_ms, end_ms):
+            pass
+
+    def recalling(self, start_ms: int, end_ms: int) -> Iterator[None]:
+        """The same, a piece at a time. A second span widens the first. Only the first piece can raise
+        StoreError, and nothing has changed then."""
+        first_ms, last_ms = self._recalled or (start_ms, start_ms)
+        parts = (start_ms, min(first_ms, self._floor_ms)), (last_ms, min(end_ms, self._floor_ms))
+        loads = [self._loading(*part) for part in parts if part[0] < part[1]]
+        self._recalled = min(start_ms, first_ms), max(end_ms, last_ms)
+        if loads:
             self.ledger.floor_ms = min(self.ledger.floor_ms, start_ms)
             self._thinned_ms = min(self._thinned_ms, start_ms)
-            self._load(start_ms, min(end_ms, self._floor_ms))
+        yield from chain(*loads)
 
     def reach_back(self, floor_ms: int) -> None:
         """Lowers the floor, while nothing is recalled. Raises StoreError, and can then be repeated."""
@@ -407,28 +420,41 @@ class Dossier:
         self._in_memory = []
         self._views: dict[tuple, View] = {}
         self._rolling: dict[tuple, RollingView] = {}
-        self._load(floor_ms, NEVER)
-        if self._recalled:
-            self.recall(*self._recalled)
+        for _ in self._loading(floor_ms, NEVER):
+            pass
+        if recalled := self._recalled:
+            self._recalled = None
+            self.recall(*recalled)
         self._touch(list(range(self._size)), 0, NEVER)
 
-    def _load(self, start_ms: int, end_ms: int) -> None:
-        """What the store holds of this span, and what it has yet to be given. Word of a source counts only
-        together with its readings, so both are cut off at the same moment."""
-        fetched = list(self._fetched(start_ms, end_ms, self._deployment.width))
-        chunks = map(np.ndarray.tolist, self._store.readings_since(start_ms, self._deployment.width, end_ms))
-        for station, ts, *values in chain.from_iterable(chain(chunks, [self._new_readings])):
-            if start_ms <= ts < end_ms:
-                self.ledger.add_readings(station, [(ts, tuple(values))])
+    def _loading(self, start_ms: int, end_ms: int) -> Iterator[None]:
+        """Reads what the store holds of this span, and what it has yet to be given. Returns the steps that
+        take that in. Word of a source counts only with its readings, so both are as of this moment."""
+        store, width = self._store, self._deployment.width
+        fetched, chunks = (
+            list(self._fetched(start_ms, end_ms, width)),
+            list(store.readings_since(start_ms, width, end_ms)),
+        )
         # The proof of readings that have been removed may have outlived them.
-        kept_ms = max(start_ms, self._store.floor.readings_ms)
-        for record in self._store.recalled_evidence(kept_ms, end_ms):
-            self._take_saved(*unpacked(record), kept_ms, end_ms)
-        for record in self._store.evidence_since(start_ms, end_ms):
-            self._take_saved(*unpacked(record), start_ms, end_ms)
-        self._take_saved(self._new_spans, self._new_batches, start_ms, end_ms)
-        self._adopt(fetched)
-        self._forget_views()
+        kept_ms = max(start_ms, store.floor.readings_ms)
+        records = [(record, kept_ms) for record in store.recalled_evidence(kept_ms, end_ms)]
+        records += ((record, start_ms) for record in store.evidence_since(start_ms, end_ms))
+        chunks.append(np.array(self._new_readings, np.int64).reshape(-1, 2 + width))
+        spans, batches = list(self._new_spans), list(self._new_batches)
+
+        def steps() -> Iterator[None]:
+            for rows in chunks:
+                for station, ts, *values in rows[(start_ms <= rows[:, 1]) & (rows[:, 1] < end_ms)].tolist():
+                    self.ledger.add_readings(station, [(ts, tuple(values))])
+                yield
+            for record, from_ms in records:
+                self._take_saved(*unpacked(record), from_ms, end_ms)
+                yield
+            self._take_saved(spans, batches, start_ms, end_ms)
+            self._adopt(fetched)
+            self._forget_views()
+
+        return steps()
 
     def _take_saved(
         self, spans: list[tuple[int, Span]], batches: list[Coverage], start_ms: int, end_ms: int

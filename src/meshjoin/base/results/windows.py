@@ -4,22 +4,20 @@
 alone: what is learnt meanwhile goes into the next revision. One `Turn` does only so much of all this, and
 first reports go before the rest.
 
-No window is ever given up. An old one whose sources are out of reach leaves memory for the `Shelf`, and is
-reopened from the store when one of them is back. One that failed for a reason that may pass waits for the
-base itself in the same way, and is tried again, ever more rarely.
+No window is ever given up. An old one that can gain nothing for now leaves memory: see `Shelving`. One that
+failed for a reason that may pass waits for the base itself in the same way, and is tried again.
 """
 
 from collections import Counter
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from dataclasses import replace
-from itertools import chain
 
 from meshjoin.base.catalog import Catalog, Entry
 from meshjoin.base.evidence.dossier import Dossier
 from meshjoin.base.evidence.panes import LongTotal
 from meshjoin.base.evidence.records import letting_go, make_room
-from meshjoin.base.repair.needs import Lacking, Need, Needs
+from meshjoin.base.repair.needs import Lacking, Needs
 from meshjoin.base.results.deadlines import Deadlines
 from meshjoin.base.results.examiner import Examiner, Standing, Window
 from meshjoin.base.results.first_reports import FirstReports
@@ -29,22 +27,16 @@ from meshjoin.base.results.publisher import Publisher, Retold, Statement
 from meshjoin.base.results.reload import Reload
 from meshjoin.base.results.retelling import Retelling
 from meshjoin.base.results.revisions import Revisions
-from meshjoin.base.results.shelf import Shelf
+from meshjoin.base.results.shelving import Shelving, look_back_ms
 from meshjoin.base.turn import Turn
 from meshjoin.deployment import Deployment
 from meshjoin.net.ports import NEVER
-from meshjoin.node.log import horizon_ms, most_records_per_period
 from meshjoin.planner.placement import keyed_blocks
 from meshjoin.planner.workload import Workload
 from meshjoin.query.model import TS_LIMIT_MS
 from meshjoin.store.store import Report, Store, StoreError
 from meshjoin.store.wiped import open_stand_ins
 
-HORIZON_MS = 24 * 3_600_000
-"""An incomplete window stays in memory for as long as a running source's log can hold it, and for at least
-this long."""
-AGEING_SHARE = 2 / 3  # of a log. With one step on top, a quarter of it is left for the fetching
-AGEING_STEP_MS = 3_600_000  # windows age together, so that one request to a partner serves many
 FAILOVER_MS = 10_000  # a base with a standby stops waiting this much sooner, in case it fails just then
 KEPT_MS = 600_000  # of the evidence, beyond what windows need: a tuple may leave out what is in it
 FAILED_AT_ONCE = 40  # of a query's windows that wait to be tried again: each holds its readings meanwhile
@@ -72,11 +64,9 @@ class Windows:
         self.deadlines = Deadlines(catalog, publisher, allowed_ms, reserve_ms, now_ms)
         self._deployment: Deployment = workload.deployment
         self._catalog, self._publisher = catalog, publisher
-        self._store, self._shelf = store, Shelf(store)
-        self._reopened: set[Window] = set()  # of the open windows, those that are back from the shelf
-        longest_ms = self._horizon_ms(self._deployment.settings.tables)
+        self._store = store
         recent_ms = min(now_ms, store.last_reported_ms()) - KEPT_MS
-        since_ms = min(recent_ms - longest_ms, self._shelf.held_from_ms)
+        since_ms = look_back_ms(self._deployment, store, recent_ms)
         self._looked_back_ms: int | None = since_ms  # until it has noted which old windows it holds
         reports = [] if reloads else store.open_reports(since_ms) + store.read(open_stand_ins)
         self.retelling = Retelling(store, catalog, allowed_ms)
@@ -110,6 +100,10 @@ class Windows:
             self._deployment, self.dossier, self.examiner, incomplete, self.retelling, turn
         )
         self._forerun = Forerun(catalog, self.examiner)
+        self._shelving = Shelving(
+            self._deployment, store, catalog, self.dossier, incomplete, turn, self, KEPT_MS
+        )
+        self._shelf = self._shelving.shelf
 
     @property
     def back_ms(self) -> int:
@@ -143,7 +137,7 @@ class Windows:
 
     @property
     def is_worth_revising(self) -> bool:
-        return self._revisions.are_worth_a_turn(self.is_answering)
+        return self._shelving.is_opening or self._revisions.are_worth_a_turn(self.is_answering)
 
     @property
     def has_the_loop(self) -> bool:
@@ -186,7 +180,7 @@ class Windows:
         self._catalog.retire(now_ms)
         self.retelling.note_drops()
         self._first.open_ended(end_ms)
-        self._note_ageing(now_ms)
+        self._shelving.age(now_ms)
         self._change_shelf(now_ms, standing)
         if not any(self._first.live.values()):  # no report will save this round, and its sources may not last
             with suppress(StoreError):
@@ -200,10 +194,10 @@ class Windows:
             self._reload.hurry(start_ms)
         return not self._reload or self._reload.has_reached(start_ms)
 
-    def keep_panes(self, reopened: Iterable[Window] = ()) -> None:
+    def keep_panes(self) -> None:
         """Has the dossier hold the long totals', and hand evidence on to new texts. Raises StoreError."""
         self.dossier.bequeath(texts := self._catalog.with_forebears)
-        self.dossier.keep_panes(self._store, self._long_totals(reopened))
+        self.dossier.keep_panes(self._store, self._long_totals())
         self._heirs = [] if self._reload else texts
 
     def _reading_panes(self) -> Iterator[None]:
@@ -211,13 +205,13 @@ class Windows:
         yield from self.dossier.reading_panes(self._store, self._long_totals())
         self.keep_panes()  # of any text that has come meanwhile
 
-    def _long_totals(self, reopened: Iterable[Window] = ()) -> list[LongTotal]:
-        old, spans = self._reopened.union(reopened), dict[tuple[Entry, bool], tuple[int, int]]()
+    def _long_totals(self) -> list[LongTotal]:
+        spans = dict[tuple[Entry, bool], tuple[int, int]]()
         each = [
             (entry, start_ms, TS_LIMIT_MS)
-            for entry, start_ms in self._starts_ms(self._incomplete.open, of_long=True)
+            for entry, start_ms in self._starts_ms(self._unshelved, of_long=True)
         ]
-        each += [(w.entry, w.start_ms, w.end_ms) for w in old if w.entry.is_long]
+        each += [(w.entry, w.start_ms, w.end_ms) for w in self._shelving.reopened if w.entry.is_long]
         for entry, start_ms, end_ms in each:
             first_ms, last_ms = spans.get(kind := (entry, end_ms < TS_LIMIT_MS), (start_ms, end_ms))
             spans[kind] = min(first_ms, start_ms), max(last_ms, end_ms)
@@ -233,93 +227,29 @@ class Windows:
             self.dossier.bequeath(self._catalog.with_forebears)
             return
         with suppress(StoreError):
-            self._note_held(now_ms)
-            self._shelve(now_ms, standing)
-        self._reopened.intersection_update(self._incomplete.open)
-        self._shelf.note_awaited(now_ms, [station for window in self._reopened for station in window.awaited])
-        if not self._reopened:
-            self.dossier.forget_recalled()
-        self.dossier.forget_before(self._floor_ms(now_ms, self._incomplete.open))
+            self._shelving.note_held(now_ms, self.unreported)
+            self._looked_back_ms = None
+        self._shelving.change(now_ms, standing)
+
+    def forget_unneeded(self, now_ms: int) -> None:
+        """Has the dossier hold just the evidence of the windows in memory. Raises StoreError."""
+        self.dossier.forget_before(self._floor_ms(now_ms, self._unshelved))
         self.keep_panes()
-        with suppress(StoreError):
-            if not self._reopened and (starts_ms := self._shelf.take_down(standing.reachable)):
-                self._reopen(*starts_ms)
 
-    def _note_ageing(self, now_ms: int) -> None:
-        """A pair waits on its missing source alone, which spares the partner. But a partner's log goes on
-        wrapping, so it is asked after all, before it could be full at the worst rate."""
-        settings = self._deployment.settings
-        flash_bytes, tables = settings.hardware.flash_bytes, settings.tables.values()
-        logs_ms = (horizon_ms(table, flash_bytes) // most_records_per_period(table) for table in tables)
-        safe_ms = int(min(logs_ms, default=0) * AGEING_SHARE)
-        aged_ms = now_ms - safe_ms - now_ms % max(min(AGEING_STEP_MS, safe_ms // 8), 1)
-        self._age(window for window in self._incomplete.open if window.start_ms <= aged_ms)
-
-    def _age(self, windows: Iterable[Window]) -> None:
-        for window in windows:
-            if not window.is_ageing and not window.is_answering:
-                window.is_ageing = True
-                if window.spares_partners or window.entry.leavers_since(window.start_ms):
-                    window.involved, self._incomplete.unrevised[window] = None, None
-
-    def _note_held(self, now_ms: int) -> None:
-        held = chain(self._incomplete.open.keys() - self._reopened, *self._first.live.values())
-        self._shelf.note_held(min((w.end_ms for w in held if w.end_ms <= now_ms - HORIZON_MS), default=NEVER))
-        self._looked_back_ms = None
-
-    def _shelve(self, now_ms: int, standing: Standing) -> None:
-        """An old window leaves once all that is known has been published, if nobody can be asked. One that
-        waits only for retired nodes is soon old, or it would keep the store from letting anything go."""
-        oldest_ms = {
-            entry: now_ms - self._horizon_ms(name for block in entry.query.blocks for name in block.tables)
-            for entry in {window.entry for window in self._incomplete.open}
-        }
-        gone = {
-            station for station in self._incomplete.awaited if self._deployment.stations[station].is_absent
-        }
-        orphans = {
-            w for station in gone for w in self._incomplete.waiting_for(station) if w.needs.keys() <= gone
-        }
-        old = [
-            w
-            for w in self._incomplete.open
-            if w.end_ms <= (now_ms - KEPT_MS if w in orphans else oldest_ms[w.entry]) and not w.is_answering
-            if w.latest or not w.is_lost
-        ]
-        self._age(window for window in old if window in orphans)  # on the shelf none would
-        stuck = []
-        for window in self._turn.share_of(old):
-            if window in self._incomplete.unrevised or self._incomplete.has_news(window):
-                self._incomplete.unrevised[window] = None
-                self._incomplete.judge(window, standing)
-            if self._is_stuck(window, standing):
-                stuck.append(window)
-        unrevised = [w for w in stuck if w in self._incomplete.unrevised and not w.is_owed_a_try]
-        self._publish(now_ms, unrevised, standing, is_last_word=True)
-        idle = (w for w in stuck if w in self._incomplete.open and not w.is_answering)
-        leaving = [w for w in idle if w.is_owed_a_try or w not in self._incomplete.unrevised]
-        self._shelf.put((station, window.start_ms) for window in leaving for station in window.awaited)
-        for window in leaving:
-            del self._incomplete.open[window]
-            self._incomplete.unrevised.pop(window, None)
-            self._incomplete.index(window, is_waiting=False)
-
-    def _is_stuck(self, window: Window, standing: Standing) -> bool:
-        if window in self._reopened:
-            return not any(standing.reachable[s] and s not in self._shelf.out_of_turn for s in window.awaited)
-        return not any(standing.reachable[station] for station in window.needs)
-
-    def _reopen(self, from_ms: int, until_ms: int) -> None:
-        held = {window.latest.report for window in self._incomplete.open if window.latest}
+    def stored_windows(self, from_ms: int, until_ms: int) -> list[Window]:
+        """The incomplete ones that start in that span. Raises StoreError."""
         reports = self._store.open_reports_starting(from_ms, until_ms)
         reports += (r for r in self._store.read(open_stand_ins) if from_ms <= r.window_start < until_ms)
-        windows = dict.fromkeys(self._window_of(report) for report in reports if report.report not in held)
-        if ends_ms := [window.end_ms for window in windows if not window.entry.is_long]:
-            self.dossier.recall(from_ms - KEPT_MS, max(ends_ms) + KEPT_MS)
-        self.keep_panes(windows)
-        self._incomplete.add(windows)
-        self._incomplete.unrevised |= windows
-        self._reopened = set(windows)
+        return list(map(self._window_of, reports))
+
+    def say_last_words(self, now_ms: int, windows: list[Window], standing: Standing) -> None:
+        """Revises windows that are about to leave memory."""
+        self._publish(now_ms, windows, standing, is_last_word=True)
+
+    @property
+    def _unshelved(self) -> Iterator[Window]:
+        """The open windows that have not been on the shelf."""
+        return (window for window in self._incomplete.open if window not in self._shelving.reopened)
 
     def _window_of(self, report: Report) -> Window:
         entry, is_lost = self._catalog.entry(report.query_id), self._is_stand_in(report)
@@ -332,8 +262,7 @@ class Windows:
         if self.retelling.has_work and (windows := dict.fromkeys(self.retelling.open_more(now_ms))):
             self._incomplete.add(windows)
             self._incomplete.unrevised |= windows
-            self.dossier.forget_before(self._floor_ms(now_ms, self._incomplete.open))
-            self.keep_panes()
+            self.forget_unneeded(now_ms)
 
     def settle(self, now_ms: int, standing: Standing) -> Lacking:
         """Publishes the first reports that are ready or due. Returns what the others lack."""
@@ -361,26 +290,21 @@ class Windows:
         if self._revisions.unjudged and not self._first.is_behind:
             self._revisions.take_up_blanks(standing)
         self.revise(now_ms, standing)
-        is_slice_done = all(self._is_stuck(w, standing) for w in self._reopened if w in self._incomplete.open)
-        if is_slice_done and standing.reachable[list(self._shelf.spans)].any():
-            self._change_shelf(now_ms, standing)
+        if not self._reload:
+            self._shelving.follow(now_ms, standing)
         if self._reload and not self._reload.has_the_present:
             return self._backlog(standing)
         return self._forerun.needs(now_ms, standing) | self._backlog(standing)
 
     def revise(self, now_ms: int, standing: Standing) -> None:
         """Only so many at a time, because the loop also serves the radio and the deadlines."""
+        self._shelving.go_on(standing)
         answering = Counter(each.entry for each in self._answering if not each.is_next)
         ready = self._revisions.ready(now_ms, standing, answering, self.deadlines.ready_ms)
         self._publish(now_ms, ready, standing)
 
     def _backlog(self, standing: Standing) -> Needs:
-        shelved = {  # any answer will show that it is back
-            station: Need(first_ms, first_ms + 1, frozenset())
-            for station, (first_ms, _) in self._shelf.spans.items()
-            if not standing.reachable[station]
-        }
-        return shelved | self._revisions.needs(standing)
+        return self._shelving.needs() | self._revisions.needs(standing)
 
     def publish_answered(self, now_ms: int, standing: Standing) -> None:
         """Publishes the reports whose answers are ready, if the store can be written."""
@@ -405,7 +329,7 @@ class Windows:
                 self._revisions.unjudged.append(window)
             elif is_open and self._incomplete.has_news(window):
                 self._incomplete.unrevised[window] = None
-            elif not is_open or window.is_owed_a_try or self._is_stuck(window, standing):
+            elif not is_open or window.is_owed_a_try or self._shelving.is_stuck(window, now_ms, standing):
                 self._incomplete.unrevised.pop(window, None)
         self._first.open_more()
 
@@ -447,7 +371,7 @@ class Windows:
 
     def _submit(self, now_ms: int, statements: list[Statement]) -> None:
         if statements and self._looked_back_ms is not None:  # a start looks back from the last report
-            self._shelf.note_held(max(self._looked_back_ms, 1))
+            self._shelving.note_open_from(max(self._looked_back_ms, 1))
         evidence = self.dossier.unsaved()
         if statements or not self.dossier.is_saved:
             floor_ms = 0 if self._reload else min(evidence.floor_ms, self._shelf.first_ms - KEPT_MS)
@@ -469,21 +393,16 @@ class Windows:
             if not has_failed or failed[window.entry] <= FAILED_AT_ONCE:
                 yield window
 
-    def _horizon_ms(self, tables: Iterable[str]) -> int:
-        settings = self._deployment.settings
-        logs_ms = (horizon_ms(settings.tables[name], settings.hardware.flash_bytes) for name in tables)
-        return max([HORIZON_MS, *logs_ms])
-
     def _floor_ms(self, now_ms: int, windows: Iterable[Window]) -> int:
         return min([now_ms, *(start_ms for _, start_ms in self._starts_ms(windows, of_long=False))]) - KEPT_MS
 
     def _starts_ms(self, windows: Iterable[Window], of_long: bool) -> Iterator[tuple[Entry, int]]:
-        """Of each text's next window, and of the open ones that have not been on the shelf."""
+        """Of each text's next window, and of those windows."""
         for entry in self._catalog.owing:
             if entry.is_long == of_long and self._catalog.owes(entry, entry.next_start_ms):
                 yield entry, entry.next_start_ms
         for window in windows:
-            if window.entry.is_long == of_long and window not in self._reopened:
+            if window.entry.is_long == of_long:
                 yield window.entry, window.start_ms
 
 
