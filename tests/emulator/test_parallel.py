@@ -10,7 +10,8 @@ import pyarrow.parquet as pq
 import pytest
 
 from meshjoin.emulator.found import MATCH
-from meshjoin.emulator.parallel.simulation import SlicedSimulation, new_simulation, shares_of
+from meshjoin.emulator.parallel.simulation import SlicedSimulation, new_simulation
+from meshjoin.emulator.parallel.slices import shares_of
 from meshjoin.lab.aim import with_faults
 from meshjoin.scenario.generate.build import build_scenario
 from meshjoin.scenario.generate.recipe import Recipe

@@ -69,4 +69,8 @@ class SlicedAgenda(Agenda):
     def end_slice(self) -> None:
         """What is added from now until the next one begins comes before all that happens in it."""
         self.run_before((self.end_us, -LAST_TURN))
-        self.end_us, self.cause = 0, ((self.now_us, -LAST_TURN),)
+        self.rest_at(self.now_us)
+
+    def rest_at(self, time_us: int) -> None:
+        """Moves on to a time between two slices."""
+        self.now_us, self.end_us, self.cause = time_us, 0, ((time_us, -LAST_TURN),)

@@ -1,6 +1,6 @@
 """The medium and the motes of a run that is sliced: they note what the other processes need to know."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from typing import Any
 
 from meshjoin.emulator.medium import Medium, Transceiver
@@ -10,7 +10,7 @@ from meshjoin.scenario.model import Fault
 from meshjoin.wire.frame import Frame
 
 # What can befall a node. The first two concern its listeners too.
-RADIATED, HEARD, SENT, STARTED, STRUCK, RELEASED = 0, 1, 2, 3, 4, 5
+RADIATED, HEARD, SENT, STARTED, STRUCK, RELEASED, STORMED = 0, 1, 2, 3, 4, 5, 6
 EVENTS_AT_ONCE = 200  # so that the workers can begin a busy slice while the medium is still at it
 
 
@@ -81,6 +81,12 @@ class FarMote(Mote):
     def release(self, kind: str) -> None:
         self._note(RELEASED, kind)
         super().release(kind)
+
+    def storm(self, until_ms: int, values: Mapping[int, int]) -> None:
+        self._note(STORMED, (until_ms, values))
+        assert self.sensor
+        self.sensor.skip_past(self._agenda.now_ms)  # only its worker's has ticked
+        super().storm(until_ms, values)
 
     def _note(self, kind: int, detail: object) -> None:
         assert isinstance(self._medium, FirstMedium)

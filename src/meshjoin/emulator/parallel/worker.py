@@ -3,28 +3,37 @@
 import pickle
 from contextlib import suppress
 from multiprocessing.connection import Connection
+from pathlib import Path
 from random import Random
 from typing import Any
 
 from meshjoin.deployment import Deployment
 from meshjoin.emulator.board import Firmware, Usage, witnessed_by
 from meshjoin.emulator.energy import Batteries
+from meshjoin.emulator.flash_files import load_flash, save_flash
 from meshjoin.emulator.huge_pages import gather_heap
 from meshjoin.emulator.links import Links
 from meshjoin.emulator.mote import Mote
 from meshjoin.emulator.parallel.agenda import SlicedAgenda, Stamp
-from meshjoin.emulator.parallel.medium import HEARD, RADIATED, SENT, STARTED, STRUCK, SlicedMedium
+from meshjoin.emulator.parallel.medium import HEARD, RADIATED, SENT, STARTED, STORMED, STRUCK, SlicedMedium
 from meshjoin.emulator.sensor import Sensor
-from meshjoin.emulator.virtual import GATHER_HEAP_EVERY_MS, node_devices, rare_collections
+from meshjoin.emulator.virtual import GATHER_HEAP_EVERY_MS, new_chips, node_devices, rare_collections
 from meshjoin.net.ports import NEVER
 from meshjoin.wire.frame import Frame
 
 
 class Worker:
     def __init__(
-        self, deployment: Deployment, firmware: Firmware, sensors: dict[int, Sensor | None], links: Links
+        self,
+        deployment: Deployment,
+        firmware: Firmware,
+        sensors: dict[int, Sensor | None],
+        links: Links,
+        from_ms: int,
+        spent_mj: dict[int, float],
+        flash_folder: Path | None,
     ) -> None:
-        """It has the nodes of `sensors`, and of the links those that lead to them."""
+        """It has the nodes of `sensors`, and of the links those that lead to them. The rest is their past."""
         self._agenda = agenda = SlicedAgenda()
         self._medium = medium = SlicedMedium(deployment.settings.radio, links, agenda, Random(), [])
         medium.own = set(sensors)
@@ -32,11 +41,22 @@ class Worker:
         self._saved: list[tuple[int, int]] = []
         self.found: list[tuple[int, ...]] = []
         batteries, index_of = Batteries(deployment, medium.transceivers), deployment.index_of
+        batteries.restore(spent_mj, batteries.meter)
+        for sensor in sensors.values():
+            if sensor and from_ms:
+                sensor.skip_past(from_ms)
+        self._flash_folder, self._flash_bytes = flash_folder, deployment.settings.hardware.flash_bytes
+        self._chips = dict(zip(sensors, new_chips(firmware, len(sensors)), strict=True))
+        if flash_folder:
+            for node, chip in self._chips.items():
+                load_flash(flash_folder, node, chip, self._flash_bytes)
         self._motes = {
             node: Mote(deployment.stations[index_of[node]], sensor, agenda, medium, batteries, self._saved)
             for node, sensor in sensors.items()
         }
-        self._devices = node_devices(list(self._motes.values()), agenda, firmware, {})
+        self._devices = node_devices(
+            list(self._motes.values()), agenda, firmware, {}, list(self._chips.values())
+        )
         self._gather_at_ms = 0
 
     def run(self, turns: list[int], end_us: int, events: list[tuple[Stamp, int, int, Any]]) -> None:
@@ -65,7 +85,11 @@ class Worker:
         medium.handed, self._saved[:], self.found[:] = [], [], []
         return answer
 
-    def usage(self) -> dict[int, Usage]:
+    def close(self) -> dict[int, Usage]:
+        """Saves its nodes' flash, if that has a folder. Returns their usage."""
+        if self._flash_folder:
+            for node, chip in self._chips.items():
+                save_flash(self._flash_folder, node, chip, self._flash_bytes)
         return {node: device.usage() for node, device in self._devices.items()}
 
     def _undergo(self, stamp: Stamp, kind: int, node: int, detail: Any) -> None:
@@ -79,6 +103,8 @@ class Worker:
             self._motes[node].start(self._devices[node])
         elif kind == STRUCK:
             self._motes[node].strike(detail)
+        elif kind == STORMED:
+            self._motes[node].storm(detail[0], detail[1])
         else:
             self._motes[node].release(detail)
 
@@ -93,4 +119,4 @@ def serve(pipe: Connection) -> None:
                 worker.run(message[0], end_us, events)
                 if is_last:
                     pipe.send_bytes(worker.end_slice())
-        pipe.send(worker.usage())
+        pipe.send(worker.close())

@@ -223,9 +223,9 @@ class LiveRun(EmulatedMesh[World]):
         # A copy of the folder may have been resumed before, with the same key. Its nonces must not recur.
         seed = secrets.randbits(63) if options.resume else options.seed
         firmware = Firmware(options.software, self.world.settings, folder.kept_key(), seed, history_ms)
-        share = self._start_nodes(folder.path, firmware)
+        self._start_nodes(folder.path, firmware)
         self._machines_used = len(self._hosts)
-        return self._add_base(share)
+        return self._add_base(self._share)
 
     def _add_base(self, share: Share) -> RemoteBase:
         options, scenario = self._options, self.world.scenario

@@ -12,7 +12,9 @@ from typing import Generic, TypeVar
 from meshjoin import disk
 from meshjoin.emulator.board import Firmware, Usage
 from meshjoin.emulator.field import Field
+from meshjoin.emulator.flash_files import require_saved
 from meshjoin.emulator.gateways.device import GatewayDevice
+from meshjoin.emulator.mote import Device, Mote
 from meshjoin.emulator.processes.context import Context
 from meshjoin.emulator.processes.datagrams import Address
 from meshjoin.emulator.processes.exchanges import Exchanges
@@ -42,18 +44,13 @@ NODES_PER_EXCHANGE = 2_000
 F = TypeVar("F", bound=Field)
 
 
-def _switchboard_for(nodes: int, address: Address, waits: bool) -> Switchboard:
-    secret, count = secrets.token_bytes(32), 0 if waits else nodes // NODES_PER_EXCHANGE
-    return Exchanges(address, secret, count) if count else Switchboard(address, secret, waits)
-
-
 class EmulatedMesh(Generic[F]):
     def __init__(
         self, world: F, machines: Machines, patience_s: float, past: Past, waits: bool = True
     ) -> None:
         self.world, self._past = world, past
         self._machines, self._patience_s = machines, patience_s
-        self._switchboard = _switchboard_for(len(world.motes), machines.medium_address, waits)
+        self._switchboard = self._new_switchboard(machines.medium_address, waits)
         self._context = Context(world, self._switchboard, self._wait_until)
         self._hosts: dict[Host, Machine] = {}
         self._devices: dict[int, RemoteDevice] = {}
@@ -70,21 +67,38 @@ class EmulatedMesh(Generic[F]):
         """End the run early and in good order. Safe to call from a signal handler or another thread."""
         self._give_up_at_s = self._give_up_at_s or time.monotonic() + LAST_ANSWERS_S
 
-    def _start_nodes(self, folder: Path, firmware: Firmware, tokens: Mapping[int, str] = {}) -> Share:
+    def _new_switchboard(self, address: Address, waits: bool) -> Switchboard:
+        secret, count = secrets.token_bytes(32), 0 if waits else len(self.world.motes) // NODES_PER_EXCHANGE
+        return Exchanges(address, secret, count) if count else Switchboard(address, secret, waits)
+
+    def _start_nodes(self, folder: Path, firmware: Firmware, tokens: Mapping[int, str] = {}) -> None:
         deployment, motes = self.world.scenario.deployment, self.world.motes
         (node_folder := folder / NODES_NAME).mkdir(exist_ok=True)
+        require_saved(node_folder)
         disk.sync(folder)
         for stale in node_folder.glob("*.pid"):
             stale.unlink()
         for node in deployment.registry.nodes_at(deployment.gateways):
             self._gateways[node] = GatewayDevice(motes[node], self.world, firmware, tokens.get(node, ""))
+        self._start_battery_nodes(node_folder, firmware)
+
+    def _start_battery_nodes(self, folder: Path, firmware: Firmware) -> None:
+        motes = self.world.motes
         nodes = [node for node in motes if node not in self._gateways]
         for rendezvous, some in self._switchboard.divide(nodes).items():
-            share = Share({node: motes[node].station for node in some}, firmware, node_folder, rendezvous)
+            self._share = share = Share(
+                {node: motes[node].station for node in some}, firmware, folder, rendezvous
+            )
             for host in self._machines.start(share, self._patience_s):
                 devices = [RemoteDevice(motes[n], host, self._context, self._patience_s) for n in host.nodes]
                 self._adopt(host, devices)
-        return share
+
+    def _device_of(self, mote: Mote) -> Device:
+        return self._gateways.get(mote.node) or self._devices[mote.node]
+
+    def _audit(self, node: int, times_ms: list[int]) -> None:
+        """Finds out which of these readings reached its flash, and notes them as saved."""
+        self._devices[node].audit(times_ms)
 
     def _adopt(self, host: Host, devices: Sequence[RemoteDevice]) -> None:
         self._hosts[host] = Machine(self.world, devices)
