@@ -9,6 +9,7 @@ import sys
 from contextlib import closing
 from datetime import UTC, datetime
 from enum import StrEnum
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any
 
@@ -173,10 +174,14 @@ def emulate(
     speed: Annotated[float, Option(min=0.01, max=1e6, help="Times real time, on an emulated clock.")] = 1,
     host: Annotated[str, Option(help="The machine that the base runs on.")] = LOOPBACK,
     serial: Annotated[str | None, Option(metavar="DEVICE", help="Reach the base by a serial port.")] = None,
+    workers: Annotated[
+        int, Option(min=0, max=256, help="Pool the nodes in so many processes.", show_default="one for each")
+    ] = 0,
 ) -> None:
     """Run a scenario's nodes as processes, behind a gateway that dials a deployment's base."""
     from meshjoin.base.garbage import keep_collections_short
     from meshjoin.emulator.gateways.driver import Emulation
+    from meshjoin.emulator.gateways.pooled import PooledEmulation
     from meshjoin.gateway.sessions import over_serial, over_tls
     from meshjoin.scenario.read import read_scenario
     from meshjoin.service.credentials import Credentials
@@ -190,7 +195,8 @@ def emulate(
     wire = over_serial(serial) if serial else over_tls(host, port, certificate)
     others = deployed.roster.others if deployed.roster else []
     standbys = [over_tls(each.host, each.gateway_port, certificate) for each in others if each.has_base]
-    emulation = Emulation(read_scenario(scenario), deployed, out or base / "emulator", wire, speed, *standbys)
+    make = partial(PooledEmulation, workers) if workers else Emulation
+    emulation = make(read_scenario(scenario), deployed, out or base / "emulator", wire, speed, *standbys)
     settings = emulation.field.settings
     first, last = (clock(ms, deployed.config.start) for ms in (settings.switched_on_ms, settings.finish_ms))
     if emulation.is_over:

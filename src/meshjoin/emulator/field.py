@@ -146,7 +146,7 @@ class Field(ABC):
             station = mote.station
             inside = (station.x - x) ** 2 + (station.y - y) ** 2 <= radius_m**2
             if inside and mote.sensor and station.kind in values:
-                mote.sensor.override(until_ms, values[station.kind])
+                mote.storm(until_ms, values[station.kind])
                 struck += 1
         if struck:
             self.storms.append(storm)

@@ -6,7 +6,7 @@ flagged, so they may overlap in any way: the node runs again when the last one l
 """
 
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from typing import Any, Protocol
 
 from meshjoin.deployment import Station, Values
@@ -112,6 +112,11 @@ class Mote:
     def release(self, kind: str) -> None:
         self._faults[kind] -= 1
         self._settle(NEVER)
+
+    def storm(self, until_ms: int, values: Mapping[int, int]) -> None:
+        """Overrides what its sensor measures, by column."""
+        assert self.sensor
+        self.sensor.override(until_ms, values)
 
     def _spoil(self, fault: Fault) -> None:
         self.device.spoil_flash(fault)

@@ -143,7 +143,7 @@ class Simulation:
             return self.world.finish(**facts)
 
     def _node_devices(self, motes: list[Mote], firmware: Firmware) -> dict[int, Device]:
-        return node_devices(motes, self.world.agenda, firmware, self.nodes)
+        return node_devices(motes, self.world.agenda, firmware, self.nodes, new_chips(firmware, len(motes)))
 
     def _gather_heap(self) -> None:
         gather_heap()
@@ -156,11 +156,14 @@ class Simulation:
             device.collect()
 
 
+def new_chips(firmware: Firmware, count: int) -> list[Chip]:
+    """All at once, since each chip that lay between two parts of the heap would keep them on small pages."""
+    return [Chip.in_memory(firmware.settings.hardware.flash_bytes, firmware.history_ms) for _ in range(count)]
+
+
 def node_devices(
-    motes: list[Mote], agenda: Agenda, firmware: Firmware, programs: dict[int, Any]
+    motes: list[Mote], agenda: Agenda, firmware: Firmware, programs: dict[int, Any], chips: list[Chip]
 ) -> dict[int, Device]:
-    # All at once, since each chip that lay between two parts of the heap would keep them on small pages.
-    chips = [Chip.in_memory(firmware.settings.hardware.flash_bytes, firmware.history_ms) for _ in motes]
     return {
         mote.node: _VirtualNode(mote, agenda, programs, Board(mote.station, firmware, chip))
         for mote, chip in zip(motes, chips, strict=True)

@@ -18,6 +18,7 @@ from meshjoin import disk
 from meshjoin.deployment import BASE
 from meshjoin.emulator.board import MESHJOIN, Firmware
 from meshjoin.emulator.drills import Drills, DrillSocket
+from meshjoin.emulator.field import PLAIN_PARTS
 from meshjoin.emulator.gateways.field import GatewayField, played_on, require_same_mesh
 from meshjoin.emulator.gateways.records import RECORDS_NAME, legs_in
 from meshjoin.emulator.log_entries import Entry
@@ -72,6 +73,8 @@ class Notes(BaseModel):
 class Emulation(EmulatedMesh[GatewayField]):
     """In a folder that holds an earlier one, it carries on. To the mesh, every node has then lost power."""
 
+    makers = PLAIN_PARTS
+
     def __init__(
         self, scenario: Scenario, deployed: Folder, out: Path, wire: Open, speed: float, *standbys: Open
     ) -> None:
@@ -85,7 +88,7 @@ class Emulation(EmulatedMesh[GatewayField]):
         self._lock = FolderLock(out)
         self._notes = self._first_notes(scenario, deployed.deployment.settings.switched_on_ms)
         deployment = deployed.switched_on_at(self._notes.switched_on_ms)
-        self.field = GatewayField(played_on(scenario, deployment), out)
+        self.field = GatewayField(played_on(scenario, deployment), out, self.makers)
         # A node may have logged a reading a little ahead of the clock, as its power failed.
         first_ms = self._wall.now_ms() + BROWN_OUT_MS if self._wall else self._notes.until_ms
         self.field.agenda.now_us = first_ms * 1000
@@ -132,13 +135,13 @@ class Emulation(EmulatedMesh[GatewayField]):
             self._wait_until(self._all_settled)
 
     def _boot(self) -> None:
-        field, devices, legs = self.field, self._devices | self._gateways, legs_in(self._out / RECORDS_NAME)
+        field, legs = self.field, legs_in(self._out / RECORDS_NAME)
         for node, trace in field.scenario.readings.items() if legs else ():
-            self._devices[node].audit(trace.ts[abs(trace.ts - legs[-1].end_ms) < IN_DOUBT_MS].tolist())
+            self._audit(node, trace.ts[abs(trace.ts - legs[-1].end_ms) < IN_DOUBT_MS].tolist())
         is_whole = bool(legs) or not self._notes.until_ms  # an earlier release kept no records
         self._note_time(field.agenda.now_ms)
         field.more = self._more
-        field.start(lambda mote: devices[mote.node], {"scenario": is_whole and self._fingerprint})
+        field.start(self._device_of, {"scenario": is_whole and self._fingerprint})
         self._wait_until(self._all_settled)
 
     def _first_notes(self, scenario: Scenario, commissioned_ms: int) -> Notes:

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from meshjoin import disk
 from meshjoin.deployment import Deployment, Station
-from meshjoin.emulator.field import Field
+from meshjoin.emulator.field import PLAIN_PARTS, Field, Makers
 from meshjoin.emulator.gateways.records import RECORDS_NAME, Recorder
 from meshjoin.emulator.log_entries import Entry
 from meshjoin.emulator.medium import LoggedFrame
@@ -20,10 +20,10 @@ RECORD_EVERY_MS, USAGE_EVERY_MS = 1_000, 30_000
 
 
 class GatewayField(Field):
-    def __init__(self, scenario: Scenario, folder: Path) -> None:
+    def __init__(self, scenario: Scenario, folder: Path, makers: Makers = PLAIN_PARTS) -> None:
         self._frames, self._saved = list[LoggedFrame](), list[tuple[int, int]]()
         self._folder, self._failures = folder, folder / FAILURES_NAME
-        super().__init__(scenario, secrets.randbits(63), self._frames, self._saved)
+        super().__init__(scenario, secrets.randbits(63), self._frames, self._saved, makers)
         self._recorder: Recorder | None = None
         self._usage_due_ms = self.failures = 0
         self._recorded_outages: list[Fault] = []
