@@ -125,7 +125,8 @@ def test_a_report_that_goes_while_it_is_read_is_not_taken_for_damage(mesh):
 def test_a_window_that_always_fails_does_not_hold_the_store_for_ever(mesh):
     mesh.run_to(3_000).base.windows._shelf.put([(0, 300_000)])
     assert prune(mesh).base.store.floor.windows_ms > 2_000_000
-    assert mesh.base.windows._shelf.take_down([True]) is None
+    mesh.base.windows._shelf.release()
+    assert not mesh.base.windows._shelf.spans
 
 
 def test_only_the_history_of_an_alarm_that_has_ended_goes(mesh):

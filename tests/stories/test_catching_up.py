@@ -9,14 +9,19 @@ from tests.support.mesh import FLASH_FLOOD, STORM, Mesh, deployment_of, line_of,
 CATCH_UP_S = 602  # with the 2 s that are allowed around a fault's edge
 
 
+def incomplete_in(mesh):
+    """By the store, so those that have left memory count too."""
+    return len(mesh.base.store.open_reports(0))
+
+
 def test_fourteen_hours_of_forty_queries_are_caught_up_in_ten_minutes():
     away_s = 14 * 3_600
     queries = [query(f"q{n}", where=f"r.mm > {8 + n / 10} AND s.saturation >= 95") for n in range(40)]
     mesh = line_of("base", "soil rain", seconds=away_s + 2_000).running(*queries)
     mesh.measure(soil=97.0)
     mesh.run_to(400).fault("sleep", 2, for_s=away_s)
-    assert mesh.run_to(400 + away_s).base.windows.incomplete_windows > 60_000
-    left = mesh.run_to(400 + away_s + CATCH_UP_S).base.windows.incomplete_windows
+    assert incomplete_in(mesh.run_to(400 + away_s)) > 60_000
+    left = incomplete_in(mesh.run_to(400 + away_s + CATCH_UP_S))
     assert not left
 
 
@@ -28,8 +33,8 @@ def test_ten_minutes_are_enough_to_revise_a_day_and_a_half_of_forty_queries(monk
     mesh = line_of("base", "soil rain", seconds=away_s + 2_000).running(FLASH_FLOOD)
     mesh.measure(soil=97.0)
     mesh.run_to(400).fault("sleep", 2, for_s=away_s)
-    assert mesh.run_to(400 + away_s).base.windows.incomplete_windows >= scaled
-    assert not mesh.run_to(400 + away_s + CATCH_UP_S).base.windows.incomplete_windows
+    assert incomplete_in(mesh.run_to(400 + away_s)) >= scaled
+    assert not incomplete_in(mesh.run_to(400 + away_s + CATCH_UP_S))
 
 
 def test_windows_are_revised_under_a_deadline_of_five_seconds():

@@ -39,5 +39,6 @@ def mark_saved(folder: Path) -> None:
 def require_saved(folder: Path) -> None:
     if (folder / _MARK_NAME).exists():
         raise FileExistsError(
-            f"the flash in {folder} is out of date, as an emulator with --workers was killed: choose another --out"
+            f"the flash in {folder} is out of date, as an emulator with --workers was killed: "
+            "choose another --out"
         )

@@ -40,7 +40,8 @@ def restarted(at_s):
 
 
 @pytest.mark.parametrize("at_s", [5_000, 7_190])
-def test_new_windows_do_not_wait_for_the_past_and_nothing_of_that_is_lost(at_s):
+def test_new_windows_do_not_wait_for_the_past_and_nothing_of_that_is_lost(at_s, monkeypatch):
+    monkeypatch.setattr(shelving, "HORIZON_MS", 3_000 * HOUR)  # so that there is much to read
     mesh, before = restarted(at_s)
     last = mesh.base.store.last_report
     base = mesh.run_to(at_s + 70).base

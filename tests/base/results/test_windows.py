@@ -78,6 +78,7 @@ def test_a_source_that_is_away_for_days_is_joined_while_its_log_can_hold_the_win
     base.step(cut_off=[OTHER], after_ms=log_ms(base) - 60_000, end_ms=END_MS + 30_000)
     if has_restarted:
         base.restart()
+    base.take_log(OTHER, START_MS, START_MS + 1)  # which shows that it is back
     assert base.step()[OTHER][:2] == (START_MS, END_MS)
     base.take_log(OTHER)
     base.step()
@@ -186,9 +187,9 @@ def test_a_source_that_is_back_and_says_nothing_keeps_no_other_source_waiting(sh
 
 def test_a_shelved_window_that_its_source_has_overwritten_gets_its_last_word(shelved):
     base = shelved(FLASH_FLOOD, OTHER)
-    base.step()
-    base.intake.take_fact(OTHER, Hole(OTHER, 0, 720_000, False))
-    base.step()
+    for _ in range(3):
+        if need := base.step().get(OTHER):
+            base.intake.take_fact(OTHER, Hole(OTHER, *need[:2], False))
     assert [(r.missing, r.causes, r.final) for r in first_windows(base)] == [([OTHER], ["hole"], True)] * 2
 
 

@@ -1,4 +1,4 @@
-"""The first process's end of a field that is sliced. It starts the workers, and puts all that they do in order."""
+"""The first process of a field that is sliced. It starts the workers, and puts all that they do in order."""
 
 import multiprocessing
 import os
@@ -110,7 +110,7 @@ class Slices:
     """Of a field that is made of SLICED_PARTS."""
 
     def __init__(self, field: Field, firmware: Firmware, workers: int, flash_folder: Path | None) -> None:
-        """The nodes start from the flash files in that folder, and leave theirs there when they are closed."""
+        """The nodes start from the flash files in that folder, and leave theirs there in the end."""
         assert isinstance(field.medium, FirstMedium)
         self._field, self._medium, deployment = field, field.medium, field.scenario.deployment
         self.slice_us = 1000 * deployment.settings.radio.hop_latency_ms
