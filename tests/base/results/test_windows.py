@@ -1,7 +1,9 @@
 """When a window is published, whom it names, and that its answer is right whatever arrives."""
 
 from collections import Counter
+from itertools import count
 from random import Random
+from unittest.mock import Mock
 
 import pytest
 
@@ -10,6 +12,7 @@ from meshjoin.base.results.answers import failed
 from meshjoin.base.results.shelving import HORIZON_MS, Shelving
 from meshjoin.node.log import horizon_ms
 from meshjoin.query.sandbox.process import CRASHED, QueryFailed
+from meshjoin.store.store import StoreError
 from meshjoin.wire import band
 from meshjoin.wire.messages import Bounded, Hole
 from meshjoin.wire.plan import Mode
@@ -78,7 +81,7 @@ def test_a_source_that_is_away_for_days_is_joined_while_its_log_can_hold_the_win
     base.step(cut_off=[OTHER], after_ms=log_ms(base) - 60_000, end_ms=END_MS + 30_000)
     if has_restarted:
         base.restart()
-    base.take_log(OTHER, START_MS, START_MS + 1)  # which shows that it is back
+    base.take_log(OTHER, 590_000, 600_000)  # which shows that it is back
     assert base.step()[OTHER][:2] == (START_MS, END_MS)
     base.take_log(OTHER)
     base.step()
@@ -182,6 +185,51 @@ def test_a_source_that_is_back_and_says_nothing_keeps_no_other_source_waiting(sh
         fetch(base, only=[GAUGE, PROBE], steps=2)
     assert [(r.missing, r.total_rows) for r in first_windows(base)] == [([OTHER], 9)] * 2
     fetch(base, only=[OTHER], steps=60)
+    assert [r.status for r in first_windows(base)] == ["complete"] * 2
+
+
+def test_nor_does_one_that_falls_silent_in_the_middle_of_its_slice(tmp_path):
+    base = Offline(tmp_path, PAIR, FLASH_FLOOD)
+    base.take_log(GAUGE, START_MS, 600_000)
+    base.take_log(PROBE, END_MS, 600_000)
+    base.take_log(OTHER, START_MS, END_MS)
+    base.step(cut_off=[PROBE, OTHER], after_ms=300_000, end_ms=600_000)
+    base.step(cut_off=[PROBE, OTHER], after_ms=2 * HORIZON_MS)
+    base.take_log(PROBE, START_MS, START_MS + 1)
+    assert base.step(cut_off=[OTHER])[PROBE][1] == END_MS
+    fetch(base, only=[OTHER])
+    assert [r.window_start for r in base.store.open_reports(0)] == [START_MS, MIDDLE_MS]
+
+
+def test_a_slice_is_read_and_judged_a_piece_at_a_time(shelved):
+    base = shelved(FLASH_FLOOD, OTHER)
+    base.turn.clock = count().__next__  # so that each piece uses up a turn
+    base.take_log(OTHER, START_MS, START_MS + 1)
+    base.step()
+    assert base.windows.is_worth_revising and not base.windows.incomplete_windows
+    fetch(base, only=[OTHER], steps=20)
+    assert [(r.status, base.rows(r)) for r in first_windows(base)] == [
+        ("complete", base.truth(r)) for r in first_windows(base)
+    ]
+
+
+def test_a_slice_that_cannot_be_read_is_taken_down_again(shelved, monkeypatch):
+    base = shelved(FLASH_FLOOD, OTHER)
+    with monkeypatch.context() as failing:
+        failing.setattr(base.store, "evidence_since", Mock(side_effect=StoreError))
+        fetch(base, only=[OTHER])
+    fetch(base, only=[OTHER])
+    assert [r.status for r in first_windows(base)] == ["complete"] * 2
+
+
+def test_a_source_that_seems_within_reach_and_never_answers_pins_no_evidence(tmp_path):
+    base = Offline(tmp_path, PAIR, FLASH_FLOOD)
+    base.catalog.owing[0].record = base.catalog.owing[0].record._replace(dropped_ms=END_MS)
+    base.take_batch([GAUGE, PROBE])
+    for _ in range(4):
+        base.step(after_ms=HORIZON_MS)
+    assert base.dossier.ledger.floor_ms > 3 * HORIZON_MS
+    fetch(base, only=[OTHER])
     assert [r.status for r in first_windows(base)] == ["complete"] * 2
 
 
