@@ -9,6 +9,7 @@ from meshjoin.emulator.board import MESHJOIN, Firmware, Software
 from meshjoin.emulator.mote import Device, Mote
 from meshjoin.emulator.parallel.slices import SLICED_PARTS, Slices
 from meshjoin.emulator.run_folder import Summary
+from meshjoin.emulator.sampled_medium import require_scheduled
 from meshjoin.emulator.virtual import Simulation, rare_collections
 from meshjoin.scenario.model import Scenario
 
@@ -20,7 +21,7 @@ def usual_workers(deployment: Deployment) -> int:
     """0 if one process is quicker."""
     nodes = len(deployment.on_battery)
     workers = min(nodes // NODES_PER_WORKER, len(os.sched_getaffinity(0)))
-    return workers if nodes >= LEAST_NODES and workers > 1 else 0
+    return workers if nodes >= LEAST_NODES and workers > 1 and not deployment.settings.radio.is_sampled else 0
 
 
 def new_simulation(
@@ -34,6 +35,7 @@ def new_simulation(
     """With no hop latency there are no slices, and so no workers."""
     workers = usual_workers(scenario.deployment) if workers is None else workers
     if workers and scenario.deployment.settings.radio.hop_latency_ms:
+        require_scheduled(scenario)
         return SlicedSimulation(scenario, out, strategy, seed, software, workers)
     return Simulation(scenario, out, strategy, seed, software)
 
