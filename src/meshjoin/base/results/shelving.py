@@ -182,7 +182,7 @@ class Shelving:
             w
             for w in incomplete.open
             if w.end_ms <= now_ms - (self._kept_ms if w in orphans else HORIZON_MS) or w in self.reopened
-            if w.latest and not w.is_answering
+            if not w.is_answering
         ]
         self._age(window for window in old if window in orphans)
         stuck, stalled = [], []
@@ -250,11 +250,13 @@ class Shelving:
     def _concerning(self, slice_: Slice) -> Callable[[Window], bool]:
         """Tells the windows that may wait for one of its stations."""
         stations, reads = list(slice_.stations), dict[Entry, bool]()
+        nodes = {self._deployment.stations[station].node for station in stations}
 
         def concerns(window: Window) -> bool:
             if (entry := window.entry) not in reads:
                 reads[entry] = slice_.is_for_all or any(join.sources[stations].any() for join in entry.joins)
-            return reads[entry] or bool(entry.leavers_since(window.start_ms))
+            names = window.latest.missing if window.latest else ()
+            return reads[entry] or not nodes.isdisjoint(names) or bool(entry.leavers_since(window.start_ms))
 
         return concerns
 

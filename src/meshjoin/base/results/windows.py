@@ -23,9 +23,8 @@ from meshjoin.base.results.examiner import Examiner, Standing, Window
 from meshjoin.base.results.first_reports import FirstReports
 from meshjoin.base.results.forerun import Forerun
 from meshjoin.base.results.incomplete import Incomplete
-from meshjoin.base.results.publisher import Publisher, Retold, Statement
+from meshjoin.base.results.publisher import Publisher, Statement
 from meshjoin.base.results.reload import Reload
-from meshjoin.base.results.retelling import Retelling
 from meshjoin.base.results.revisions import Revisions
 from meshjoin.base.results.shelving import Shelving, look_back_ms
 from meshjoin.base.turn import Turn
@@ -35,7 +34,6 @@ from meshjoin.planner.placement import keyed_blocks
 from meshjoin.planner.workload import Workload
 from meshjoin.query.model import TS_LIMIT_MS
 from meshjoin.store.store import Report, Store, StoreError
-from meshjoin.store.wiped import open_stand_ins
 
 FAILOVER_MS = 10_000  # a base with a standby stops waiting this much sooner, in case it fails just then
 KEPT_MS = 600_000  # of the evidence, beyond what windows need: a tuple may leave out what is in it
@@ -68,8 +66,7 @@ class Windows:
         recent_ms = min(now_ms, store.last_reported_ms()) - KEPT_MS
         since_ms = look_back_ms(self._deployment, store, recent_ms)
         self._looked_back_ms: int | None = since_ms  # until it has noted which old windows it holds
-        reports = [] if reloads else store.open_reports(since_ms) + store.read(open_stand_ins)
-        self.retelling = Retelling(store, catalog, allowed_ms)
+        reports = [] if reloads else store.open_reports(since_ms)
         self._turn = turn = turn or Turn()
         self._heirs: list[Entry] = []  # to which the dossier has handed on all that there is
         self._answering: dict[Statement, Window] = {}
@@ -92,13 +89,10 @@ class Windows:
             self.dossier,
             self.examiner,
             incomplete,
-            self.retelling,
             turn,
             self._has_read,
         )
-        self._revisions = Revisions(
-            self._deployment, self.dossier, self.examiner, incomplete, self.retelling, turn
-        )
+        self._revisions = Revisions(self._deployment, self.dossier, self.examiner, incomplete, turn)
         self._forerun = Forerun(catalog, self.examiner)
         self._shelving = Shelving(
             self._deployment, store, catalog, self.dossier, incomplete, turn, self, KEPT_MS
@@ -115,13 +109,11 @@ class Windows:
 
     @property
     def incomplete_windows(self) -> int:
-        return sum(not window.is_lost for window in self._incomplete.open)
+        return len(self._incomplete.open)
 
     @property
     def has_backlog(self) -> bool:
-        return bool(
-            self._incomplete.open or self._shelf.spans or self._forerun.has_work or self.retelling.has_work
-        )
+        return bool(self._incomplete.open or self._shelf.spans or self._forerun.has_work)
 
     @property
     def is_reloading(self) -> bool:
@@ -178,7 +170,6 @@ class Windows:
     def open_ended(self, now_ms: int, end_ms: int, standing: Standing) -> None:
         """Opens those that ended by `end_ms`, shelves those past the horizon, and reopens shelved ones."""
         self._catalog.retire(now_ms)
-        self.retelling.note_drops()
         self._first.open_ended(end_ms)
         self._shelving.age(now_ms)
         self._change_shelf(now_ms, standing)
@@ -238,9 +229,7 @@ class Windows:
 
     def stored_windows(self, from_ms: int, until_ms: int) -> list[Window]:
         """The incomplete ones that start in that span. Raises StoreError."""
-        reports = self._store.open_reports_starting(from_ms, until_ms)
-        reports += (r for r in self._store.read(open_stand_ins) if from_ms <= r.window_start < until_ms)
-        return list(map(self._window_of, reports))
+        return list(map(self._window_of, self._store.open_reports_starting(from_ms, until_ms)))
 
     def say_last_words(self, now_ms: int, windows: list[Window], standing: Standing) -> None:
         """Revises windows that are about to leave memory."""
@@ -252,32 +241,11 @@ class Windows:
         return (window for window in self._incomplete.open if window not in self._shelving.reopened)
 
     def _window_of(self, report: Report) -> Window:
-        entry, is_lost = self._catalog.entry(report.query_id), self._is_stand_in(report)
-        return Window(entry, report.window_start, report.window_end, report, is_lost=is_lost)
-
-    def _is_stand_in(self, report: Report | None) -> bool:
-        return report is not None and report.report < self._catalog.wipe.next_number
-
-    def _open_lost(self, now_ms: int) -> None:
-        if self.retelling.has_work and (windows := dict.fromkeys(self.retelling.open_more(now_ms))):
-            self._incomplete.add(windows)
-            self._incomplete.unrevised |= windows
-            self.forget_unneeded(now_ms)
+        return Window(self._catalog.entry(report.query_id), report.window_start, report.window_end, report)
 
     def settle(self, now_ms: int, standing: Standing) -> Lacking:
         """Publishes the first reports that are ready or due. Returns what the others lack."""
         return self._first.settle(now_ms, standing, lambda ready: self._publish(now_ms, ready, standing))
-
-    def overdue_afresh(self, now_ms: int) -> list[Window]:
-        return list(self.retelling.overdue(now_ms, self.deadlines.afresh_due_ms))
-
-    def report_as_they_are(self, now_ms: int, windows: list[Window], standing: Standing) -> None:
-        def judged() -> Iterator[Window]:
-            for window in self._turn.share_of(windows):
-                self._incomplete.judge(window, standing)
-                yield window
-
-        self._publish(now_ms, judged(), standing)
 
     def use_reserve(self, now_ms: int, standing: Standing) -> None:
         """Revises a window that was reported early, when a base with no standby would have reported it."""
@@ -285,7 +253,6 @@ class Windows:
 
     def catch_up(self, now_ms: int, standing: Standing) -> Needs:
         """Revises the incomplete windows that have all they can get for now. Returns what they still lack."""
-        self._open_lost(now_ms)
         self._revisions.note_news(now_ms, standing)
         if self._revisions.unjudged and not self._first.is_behind:
             self._revisions.take_up_blanks(standing)
@@ -300,7 +267,7 @@ class Windows:
         """Only so many at a time, because the loop also serves the radio and the deadlines."""
         self._shelving.go_on(standing)
         answering = Counter(each.entry for each in self._answering if not each.is_next)
-        ready = self._revisions.ready(now_ms, standing, answering, self.deadlines.ready_ms)
+        ready = self._revisions.ready(now_ms, standing, answering)
         self._publish(now_ms, ready, standing)
 
     def _backlog(self, standing: Standing) -> Needs:
@@ -317,7 +284,6 @@ class Windows:
             if window in self._first.live.get(window.entry, ()):
                 self._first.live[window.entry].remove(window)
             window.latest, window.held_since_ms, window.is_answering = report or window.latest, NEVER, False
-            window.is_lost = self._is_stand_in(window.latest)
             is_open = window.is_owed_a_try or (bool(window.latest) and not statement.final)
             if window.is_owed_a_try:
                 self._revisions.note_failure(now_ms, window)
@@ -349,9 +315,7 @@ class Windows:
     ) -> None:
         """Does nothing if the store cannot be written."""
         idle = self._with_few_failed(window for window in windows if not window.is_answering)
-        if statements := {
-            _as_told(each, w): w for w in idle if (each := self._statement(w, standing, is_last_word))
-        }:
+        if statements := {each: w for w in idle if (each := self._statement(w, standing, is_last_word))}:
             with suppress(StoreError):
                 self._submit(now_ms, list(statements))
                 self._answering |= statements
@@ -364,8 +328,7 @@ class Windows:
         if not window.is_judged:
             return self._first.blanks.statement(window)
         statement = self.examiner.statement(window, standing, is_last_word)
-        is_first = not (window.latest or window.is_lost)
-        if statement and is_first and window.end_ms < self.deadlines.hurried_before_ms:
+        if statement and not window.latest and window.end_ms < self.deadlines.hurried_before_ms:
             return self._first.blanks.note(window, statement, standing)
         return statement
 
@@ -404,11 +367,3 @@ class Windows:
         for window in windows:
             if window.entry.is_long == of_long:
                 yield window.entry, window.start_ms
-
-
-def _as_told(statement: Statement, window: Window) -> Statement:
-    """A stand-in has no revisions, since only some readers have it. Its window begins again, for all."""
-    if not window.is_lost:
-        return statement
-    retold = Retold(replaces=window.latest) if window.latest else Retold(window.stand_in)
-    return replace(statement, previous=None, retold=retold._replace(is_lead_in=window.is_lead_in))
