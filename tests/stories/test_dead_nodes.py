@@ -55,7 +55,9 @@ def test_memory_work_and_a_restart_are_the_same_after_five_hours_as_after_two(mo
 
 
 @pytest.mark.parametrize("kills_s", [(), (3, 20, 45)])
-def test_a_gauge_whose_absence_takes_many_slices_is_joined_in_ten_minutes(short_horizon, monkeypatch, kills_s):
+def test_a_gauge_whose_absence_takes_many_slices_is_joined_in_ten_minutes(
+    short_horizon, monkeypatch, kills_s
+):
     monkeypatch.setattr(shelving, "SLICE_WINDOWS", 60)
     mesh = columns_of("base", "relay", "rain soil soil", seconds=5_400).running(LISTING, FLASH_FLOOD, TOTAL)
     mesh.run_to(290).fault("sleep", 2, for_s=4_310)
