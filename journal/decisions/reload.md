@@ -1,5 +1,7 @@
 # Reading the past while the base runs
 
+*Partly replaced: since [dead-nodes](dead-nodes.md), only the last hour's windows are read back.*
+
 **The problem.** Every drill of the standby had a store under an hour old, and a takeover took 0.6 s. But a base that starts reads every report that a log could still bear on, which is 4.7 days of them,
 and all the evidence since its oldest incomplete window. One dead gauge makes that days too. A takeover and a change of the fleet do the same, and neither is excused a deadline.
 

@@ -17,6 +17,7 @@ from meshjoin.wire import band
 from meshjoin.wire.messages import Bounded, Hole
 from meshjoin.wire.plan import Mode
 from tests.support.answering import ByHand
+from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import FLAGS, FLASH_FLOOD, TOTAL, query, summary
 from tests.support.offline import END_MS, MIDDLE_MS, START_MS, Offline
 
@@ -211,6 +212,20 @@ def test_a_slice_is_read_and_judged_a_piece_at_a_time(shelved):
     assert [(r.status, base.rows(r)) for r in first_windows(base)] == [
         ("complete", base.truth(r)) for r in first_windows(base)
     ]
+
+
+@known_issue("long-absence-is-revised-slowly")
+def test_a_source_that_returns_has_only_its_partners_evidence_read(tmp_path):
+    base = Offline(tmp_path, ("rain soil", *["soil soil"] * 4), FLASH_FLOOD)
+    for node in base.sources[1:]:
+        base.take_log(node)
+    base.step(cut_off=[GAUGE])
+    base.catalog.owing[0].record = base.catalog.owing[0].record._replace(dropped_ms=END_MS)
+    base.step(cut_off=[GAUGE], after_ms=2 * HORIZON_MS)
+    assert not len(base.dossier.ledger.readings(START_MS, END_MS).ts)
+    base.take_log(GAUGE, START_MS, START_MS + 1)
+    assert GAUGE in base.step()
+    promised(not base.dossier.ledger.readings_of(base.sources[-1], START_MS, END_MS), "it is no partner")
 
 
 def test_a_slice_that_cannot_be_read_is_taken_down_again(shelved, monkeypatch):
