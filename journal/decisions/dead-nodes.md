@@ -15,7 +15,7 @@ wrap unasked. Windows came back an hour at a time, each hour after a round trip,
 | the shelf has a span for `PARTNERS`, which is due when their logs are two thirds full | a dormant probe overwrites what the gauge will match |
 | a slice is as long as 3.6 million samples or 200,000 windows allow: an hour at 10,000 nodes, and two days at 200 | 120 round trips for five days |
 | it is read and judged a piece at a time, in the turn's share | a turn of 35 s at 10,000 nodes, by the study's rate |
-| it brings back only the queries that read the source | a return would cost all 400 queries, where it cost 14 |
+| it brings back only the queries that read the source | a return would cost all 400 queries, and not some 14 |
 | another source joins an open slice, if the budget has room | one that falls silent holds the others up for 300 s, which used to matter only after days |
 | a source is back once it has spoken, and not when it seems within reach | each restart reads a slice, as a new base takes the dead for living |
 | a slice stays for a minute when its source drops out | a poor link has it read again and again |
@@ -53,7 +53,7 @@ The gauge then woke, with 28,500 windows naming it. The last was revised 24 s la
 
 **Frames** are the same until a window has waited for an hour. After that a source that is away is asked for a millisecond instead of a window, unless a newer window waits for it too.
 
-**Wrong guess.** That the shelf could stay as it was, with a shorter horizon. Reading it showed the first three faults. It also showed that a store which failed while a slice was read lost that slice for good.
+**Found on the way,** by reading: a store that failed while a slice was read lost that slice for good.
 
 ## What is left
 
