@@ -61,6 +61,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [seams](decisions/seams.md) | splitting the base's program |
 | [zones](decisions/zones.md) | a plan, floods and repair for each part of a large mesh |
 | [gateway](decisions/gateway.md), [several gateways](decisions/several-gateways.md), [service](decisions/service.md), [fleet](decisions/fleet.md) | a base that runs for ever, behind a gateway |
+| [dead-nodes](decisions/dead-nodes.md) | a dead node's windows wait in the store, and not in memory |
 | [api-processes](decisions/api-processes.md), [retention](decisions/retention.md), [reload](decisions/reload.md) | no client delays a report; the store lets the past go; a base reads its past while it runs |
 | [standby](decisions/standby.md) | the commit log in etcd, and a warm takeover |
 | [member-recovery](decisions/member-recovery.md) | a member of etcd votes only once it has heard both other machines |
@@ -83,6 +84,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [scheduled-mac](decisions/scheduled-mac.md), [mesh-time](decisions/mesh-time.md) | the emulated radio, and time among real processes |
 | [process-memory](decisions/process-memory.md), [cluster](decisions/cluster.md) | 1,000 processes, on one machine and on several |
 | [resume](decisions/resume.md) | a run that is killed |
+| [pooled-emulator](decisions/pooled-emulator.md) | many nodes to a process on the wall clock, and a mesh that is formed once |
 | [growth](decisions/growth.md), [sliced-simulation](decisions/sliced-simulation.md), [ten-thousand-processes](decisions/ten-thousand-processes.md), [bounded-turns](decisions/bounded-turns.md) | the base, the simulator and the emulator at 10,000 nodes |
 | [long-outage](decisions/long-outage.md) | how a base comes to the present after hours away |
 | [simulation-speed](decisions/simulation-speed.md), [first-minutes](decisions/first-minutes.md), [test-suite](decisions/test-suite.md) | where the time goes in a simulation, in `make run` and in the tests |

@@ -20,6 +20,7 @@
 | [hourly-source-written-off](hourly-source-written-off.md) | A gauge that speaks once an hour was written off, and never asked again | A source that is dead for good, and still named, costs one probe in 200 s from the next change of the plan on, as a dormant one always did. |
 | [last-chance-waits-its-turn](last-chance-waits-its-turn.md) | A window had no last chance while an earlier one waited for two dead sources | The first window shares its last seconds with the next. |
 | [late-wave-is-lost](late-wave-is-lost.md) | A load that the air could carry made window after window late, with no fault | Late waves are acknowledged. |
+| [long-absence-is-revised-slowly](long-absence-is-revised-slowly.md) | On a large mesh, a long absence is not revised within ten minutes | Not mended. |
 | [long-absence-caught-up-slowly](long-absence-caught-up-slowly.md) | A source that came back after 14 hours was still named ten minutes later | Eight bytes of the base's memory for each node and each five minutes of open windows. |
 | [long-fetch-starves-a-question](long-fetch-starves-a-question.md) | A long fetch made a question name a healthy source | A revision can wait for one more answer. |
 | [long-roll-call-starves-requests](long-roll-call-starves-requests.md) | A roll call that lasted for minutes kept all requests to a trickle | A survey that runs while windows fall due takes longer. |

@@ -2,7 +2,7 @@
 
 Storms and faults of every kind recur, one gauge dies for good, logs are small enough to wrap many
 times a day, and frame counters wrap every 18.6 hours. Every promise is verified at the end. Memory is
-weighed along the way: the base holds incomplete windows for a day, so it may grow for a day after the
+weighed along the way: the base holds incomplete windows for an hour, so it may grow for an hour after the
 gauge dies, and must then stay level.
 """
 
