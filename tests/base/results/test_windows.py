@@ -1,19 +1,23 @@
 """When a window is published, whom it names, and that its answer is right whatever arrives."""
 
 from collections import Counter
+from itertools import count
 from random import Random
+from unittest.mock import Mock
 
 import pytest
 
-from meshjoin.base.results import overruns, publisher, revisions, shelf, windows
+from meshjoin.base.results import overruns, publisher, revisions, windows
 from meshjoin.base.results.answers import failed
-from meshjoin.base.results.windows import HORIZON_MS
+from meshjoin.base.results.shelving import HORIZON_MS, Shelving
 from meshjoin.node.log import horizon_ms
 from meshjoin.query.sandbox.process import CRASHED, QueryFailed
+from meshjoin.store.store import StoreError
 from meshjoin.wire import band
 from meshjoin.wire.messages import Bounded, Hole
 from meshjoin.wire.plan import Mode
 from tests.support.answering import ByHand
+from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import FLAGS, FLASH_FLOOD, TOTAL, query, summary
 from tests.support.offline import END_MS, MIDDLE_MS, START_MS, Offline
 
@@ -78,6 +82,7 @@ def test_a_source_that_is_away_for_days_is_joined_while_its_log_can_hold_the_win
     base.step(cut_off=[OTHER], after_ms=log_ms(base) - 60_000, end_ms=END_MS + 30_000)
     if has_restarted:
         base.restart()
+    base.take_log(OTHER, 590_000, 600_000)  # which shows that it is back
     assert base.step()[OTHER][:2] == (START_MS, END_MS)
     base.take_log(OTHER)
     base.step()
@@ -138,7 +143,7 @@ def test_past_the_horizon_it_leaves_memory_and_is_completed_when_its_source_retu
 
 
 def test_a_shelved_window_is_revised_for_each_source_that_returns_slice_by_slice(shelved, monkeypatch):
-    monkeypatch.setattr(shelf, "SLICE_MS", 30_000)
+    monkeypatch.setattr(Shelving, "_longest_slice_ms", lambda _: 30_000)
     base = shelved(FLASH_FLOOD, PROBE, OTHER)
     fetch(base, only=[GAUGE, PROBE], cut_off=[OTHER], steps=60)
     assert [(r.missing, r.total_rows) for r in first_windows(base)] == [([OTHER], 9)] * 2
@@ -152,7 +157,7 @@ def test_a_shelved_window_is_revised_for_each_source_that_returns_slice_by_slice
 
 @pytest.mark.parametrize("away", [(OTHER,), (PROBE, OTHER)], ids=["one", "one of two"])
 def test_the_next_slice_does_not_wait_for_the_next_round(shelved, monkeypatch, away):
-    monkeypatch.setattr(shelf, "SLICE_MS", 30_000)
+    monkeypatch.setattr(Shelving, "_longest_slice_ms", lambda _: 30_000)
     base = shelved(FLASH_FLOOD, *away)
     for _ in range(12):
         base.now_ms += 2_000
@@ -174,7 +179,7 @@ def test_a_source_that_speaks_of_the_present_is_asked_for_all_its_absence_at_onc
 
 
 def test_a_source_that_is_back_and_says_nothing_keeps_no_other_source_waiting(shelved, monkeypatch):
-    monkeypatch.setattr(shelf, "SLICE_MS", 30_000)
+    monkeypatch.setattr(Shelving, "_longest_slice_ms", lambda _: 30_000)
     base = shelved(FLASH_FLOOD, PROBE, OTHER)
     for _ in range(20):
         base.step(after_ms=60_000)
@@ -184,11 +189,70 @@ def test_a_source_that_is_back_and_says_nothing_keeps_no_other_source_waiting(sh
     assert [r.status for r in first_windows(base)] == ["complete"] * 2
 
 
+def test_nor_does_one_that_falls_silent_in_the_middle_of_its_slice(tmp_path):
+    base = Offline(tmp_path, PAIR, FLASH_FLOOD)
+    base.take_log(GAUGE, START_MS, 600_000)
+    base.take_log(PROBE, END_MS, 600_000)
+    base.take_log(OTHER, START_MS, END_MS)
+    base.step(cut_off=[PROBE, OTHER], after_ms=300_000, end_ms=600_000)
+    base.step(cut_off=[PROBE, OTHER], after_ms=2 * HORIZON_MS)
+    base.take_log(PROBE, START_MS, START_MS + 1)
+    assert base.step(cut_off=[OTHER])[PROBE][1] == END_MS
+    fetch(base, only=[OTHER])
+    assert [r.window_start for r in base.store.open_reports(0)] == [START_MS, MIDDLE_MS]
+
+
+def test_a_slice_is_read_and_judged_a_piece_at_a_time(shelved):
+    base = shelved(FLASH_FLOOD, OTHER)
+    base.turn.clock = count().__next__  # so that each piece uses up a turn
+    base.take_log(OTHER, START_MS, START_MS + 1)
+    base.step()
+    assert base.windows.is_worth_revising and not base.windows.incomplete_windows
+    fetch(base, only=[OTHER], steps=20)
+    assert [(r.status, base.rows(r)) for r in first_windows(base)] == [
+        ("complete", base.truth(r)) for r in first_windows(base)
+    ]
+
+
+@known_issue("long-absence-is-revised-slowly")
+def test_a_source_that_returns_has_only_its_partners_evidence_read(tmp_path):
+    base = Offline(tmp_path, ("rain soil", *["soil soil"] * 4), FLASH_FLOOD)
+    for node in base.sources[1:]:
+        base.take_log(node)
+    base.step(cut_off=[GAUGE])
+    base.catalog.owing[0].record = base.catalog.owing[0].record._replace(dropped_ms=END_MS)
+    base.step(cut_off=[GAUGE], after_ms=2 * HORIZON_MS)
+    assert not len(base.dossier.ledger.readings(START_MS, END_MS).ts)
+    base.take_log(GAUGE, START_MS, START_MS + 1)
+    assert GAUGE in base.step()
+    promised(not base.dossier.ledger.readings_of(base.sources[-1], START_MS, END_MS), "it is no partner")
+
+
+def test_a_slice_that_cannot_be_read_is_taken_down_again(shelved, monkeypatch):
+    base = shelved(FLASH_FLOOD, OTHER)
+    with monkeypatch.context() as failing:
+        failing.setattr(base.store, "evidence_since", Mock(side_effect=StoreError))
+        fetch(base, only=[OTHER])
+    fetch(base, only=[OTHER])
+    assert [r.status for r in first_windows(base)] == ["complete"] * 2
+
+
+def test_a_source_that_seems_within_reach_and_never_answers_pins_no_evidence(tmp_path):
+    base = Offline(tmp_path, PAIR, FLASH_FLOOD)
+    base.catalog.owing[0].record = base.catalog.owing[0].record._replace(dropped_ms=END_MS)
+    base.take_batch([GAUGE, PROBE])
+    for _ in range(4):
+        base.step(after_ms=HORIZON_MS)
+    assert base.dossier.ledger.floor_ms > 3 * HORIZON_MS
+    fetch(base, only=[OTHER])
+    assert [r.status for r in first_windows(base)] == ["complete"] * 2
+
+
 def test_a_shelved_window_that_its_source_has_overwritten_gets_its_last_word(shelved):
     base = shelved(FLASH_FLOOD, OTHER)
-    base.step()
-    base.intake.take_fact(OTHER, Hole(OTHER, 0, 720_000, False))
-    base.step()
+    for _ in range(3):
+        if need := base.step().get(OTHER):
+            base.intake.take_fact(OTHER, Hole(OTHER, *need[:2], False))
     assert [(r.missing, r.causes, r.final) for r in first_windows(base)] == [([OTHER], ["hole"], True)] * 2
 
 
@@ -435,7 +499,7 @@ def test_few_failed_windows_of_a_query_wait_for_an_answer_at_once(tmp_path, monk
 
 
 def test_a_window_that_always_crashes_the_sandbox_keeps_no_later_one_on_the_shelf(tmp_path, monkeypatch):
-    monkeypatch.setattr(shelf, "SLICE_MS", 30_000)
+    monkeypatch.setattr(Shelving, "_longest_slice_ms", lambda _: 30_000)
     base = Offline(tmp_path, PAIR, summary("middle", "SELECT median(mm) FROM rain"))
     base.take_log(GAUGE)
     crashing, answer = {START_MS, MIDDLE_MS}, publisher._answer
