@@ -86,6 +86,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [process-memory](decisions/process-memory.md), [cluster](decisions/cluster.md) | 1,000 processes, on one machine and on several |
 | [resume](decisions/resume.md) | a run that is killed |
 | [pooled-emulator](decisions/pooled-emulator.md) | many nodes to a process on the wall clock, and a mesh that is formed once |
+| [where-the-time-goes](decisions/where-the-time-goes.md) | a round of 900 nodes on the wall clock, beside its limit |
 | [growth](decisions/growth.md), [sliced-simulation](decisions/sliced-simulation.md), [ten-thousand-processes](decisions/ten-thousand-processes.md), [bounded-turns](decisions/bounded-turns.md) | the base, the simulator and the emulator at 10,000 nodes |
 | [long-outage](decisions/long-outage.md) | how a base comes to the present after hours away |
 | [simulation-speed](decisions/simulation-speed.md), [first-minutes](decisions/first-minutes.md), [test-suite](decisions/test-suite.md) | where the time goes in a simulation, in `make run` and in the tests |
