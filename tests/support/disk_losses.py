@@ -67,7 +67,7 @@ class Drill:
         self.tally, self.violations, self.waits_s = Counter(), [], []
         self.owner = self.client()
         self.base = start("serve", self.site)
-        start("emulate", folder / "scenario", "--base", self.field)
+        self.mesh = start("emulate", folder / "scenario", "--base", self.field)
         self.settle()
         self.change(self.owner, "table limits", self.dice)
         once(lambda: any(each.heard_ms for each in self.owner.status().nodes))
@@ -276,12 +276,13 @@ class Drill:
         self.may_be = {thing: [found[thing]] for thing in self.may_be}
 
     def check_the_gateways_disks(self):
+        self.mesh.terminate()
+        self.mesh.wait()
         notes = json.loads((self.field / "emulator" / "emulation.json").read_text())
-        flash = b"".join(
-            bytes.fromhex(each) for key in ("journals", "deposits") for each in notes[key].values()
-        )
+        journals = [(self.field / "emulator" / name).read_bytes() for name in notes["journals"].values()]
+        flash = b"".join([*journals, *map(bytes.fromhex, notes["deposits"].values())])
         secrets = SECRET, self.access.operator_token, self.access.viewer_token, *self.tokens.values()
-        assert len(notes["journals"]) == len(self.gateways) and all(notes["journals"].values())
+        assert len(journals) == len(self.gateways) and all(journals)
         self.violations += [f"a gateway shows {each}" for each in secrets if each.encode() in flash]
 
 

@@ -387,3 +387,24 @@ def test_a_change_that_was_planned_before_the_numbers_leapt_is_planned_again(sit
     with life_of(site, 400, gateway) as life:
         order(life, {"do": "add", "node": 77, "kind": "rain", "x": 40, "y": 40})
         assert versions[-1] == life.deployment.fleet.version
+
+
+def test_a_change_that_comes_late_keeps_its_time_and_the_windows_since_are_no_longer_the_old_texts(
+    site, gateway
+):
+    lose = by_a_snapshot(site)
+    with life_of(site, 200, gateway) as life:
+        move(life)
+    lose()
+    with life_of(site, 400) as life:
+        life.at(410)._speak()
+        run(life, 410, 600)
+        [old] = life.base.catalog.records
+        assert life.base.store.last_window_start(old.id) >= 500_000
+        life.meet(gateway)
+        run(life, 600, 700)
+        old, new = life.base.catalog.records
+        assert (times_s(life), old.dropped_ms) == ([200], 300_000)
+        reported = [(each.query_id, each.window_start // 1000) for each in life.base.store.open_reports(0)]
+        assert [start for id_, start in reported if id_ == new.id][:3] == [300, 330, 360]
+        assert life.base.windows.incomplete_windows == len({start for _, start in reported})

@@ -189,3 +189,11 @@ def test_reports_with_no_copy_for_longer_than_the_logs_last_raise_an_alarm(site,
     restore(tmp_path / "away.zip", tmp_path / "again")
     with life_of(tmp_path / "again", 1_000) as life, brief_logs:
         assert not is_alarmed(life, 800_000), "the backup that it came from is a copy"
+
+
+def test_a_gateway_whose_flash_takes_nothing_saves_nothing_and_keeps_its_session(site):
+    with life_of(site, 20, gateway := Gateway()) as life:
+        gateway.safe.note = lambda _: None
+        submit(life, TOTAL)
+        assert answer_to(life, "POST", "queries") == ON_ONE_DISK
+        assert unsaved(life, 100) == ["unsaved changes"] and not gateway.endings

@@ -35,7 +35,7 @@ from meshjoin.query.pushdown.driver import as_refusals, plan_by_old_rules, plan_
 from meshjoin.query.sandbox.process import allowance
 from meshjoin.query.sql.statement import read_windows
 from meshjoin.query.windowing import Windowing
-from meshjoin.store.store import CatalogCopy, QueryRecord, Store, TableVersion
+from meshjoin.store.store import CatalogCopy, QueryRecord, Report, Store, TableVersion
 
 INSTALL_MS = 120_000
 """A query owes no window that starts sooner than this after it was submitted. A changed table applies to
@@ -362,6 +362,11 @@ class Catalog:
         return end_ms <= self._deployment.settings.duration_ms and (
             dropped_ms is None or end_ms <= dropped_ms
         )
+
+    def has_given_up(self, report: Report) -> bool:
+        """Its window, as a text does if a lost change comes back only after that was reported."""
+        record = self._records.get(report.query_id)
+        return bool(record and record.dropped_ms is not None and record.dropped_ms < report.window_end)
 
     def retire(self, now_ms: int) -> None:
         """Forgets queries that have been dropped and owe nothing more."""

@@ -9,6 +9,7 @@ import math
 import secrets
 import time
 from contextlib import ExitStack, closing
+from hashlib import sha256
 from pathlib import Path
 from typing import Self
 
@@ -37,7 +38,7 @@ from meshjoin.service.clock import EMULATED_TICK_MS, WallClock
 from meshjoin.service.folder import Folder
 from meshjoin.store.tables import mark_of
 
-NOTES_NAME = "emulation.json"
+NOTES_NAME, JOURNAL_PREFIX = "emulation.json", "journal-"
 NOTE_EVERY_MS = 30_000
 AHEAD_OF_BASE_MS = 3 * EMULATED_TICK_MS  # that an emulated clock may run
 BOOT_MS, BOOT_MS_PER_NODE = 2_000, 5  # for the processes to start, before the survey does
@@ -59,7 +60,7 @@ class Notes(BaseModel):
     epoch: int = 0
     plan: str = ""
     deposits: dict[int, str] = {}  # by gateway
-    journals: dict[int, str] = {}  # likewise
+    journals: dict[int, str] = {}  # likewise: the names of their files, which may be large
     others: dict[int, tuple[int, str]] = {}  # those two of each gateway but node 0
 
     @classmethod
@@ -95,9 +96,10 @@ class Emulation(EmulatedMesh[GatewayField]):
         self.most_behind_ms = 0
         """That the medium has been of the wall clock."""
         kept = {BASE: (self._notes.epoch, self._notes.plan), **self._notes.others}
-        deposits, journals = self._notes.deposits, self._notes.journals
+        deposits = {node: bytes.fromhex(each) for node, each in self._notes.deposits.items()}
+        journals = {node: (out / name).read_bytes() for node, name in self._notes.journals.items()}
         self.field.kept = {
-            node: Kept(epoch, *map(bytes.fromhex, (plan, deposits.get(node, ""), journals.get(node, ""))))
+            node: Kept(epoch, bytes.fromhex(plan), deposits.get(node, b""), journals.get(node, b""))
             for node, (epoch, plan) in kept.items()
         }
         self._kept, self._deployed, self._fingerprint = (
@@ -191,11 +193,21 @@ class Emulation(EmulatedMesh[GatewayField]):
             self._kept, notes = dict(self.field.kept), self._notes
             notes.others = {node: (kept.epoch, kept.plan.hex()) for node, kept in self._kept.items()}
             notes.deposits = {node: kept.deposit.hex() for node, kept in self._kept.items()}
-            notes.journals = {node: kept.journal.hex() for node, kept in self._kept.items()}
+            notes.journals = {node: self._file_of(kept.journal) for node, kept in self._kept.items()}
             notes.epoch, notes.plan = notes.others.pop(BASE)
             self._write_notes()
+            for path in self._out.glob(f"{JOURNAL_PREFIX}*"):
+                if path.name not in notes.journals.values():
+                    path.unlink()
         wired = tuple(node for node, gateway in self._gateways.items() if gateway.base_ms is not None)
         return {"failures": self.field.failures, "wired": wired}
+
+    def _file_of(self, journal: bytes) -> str:
+        """Named by its contents, so it changes with the notes, at once."""
+        path = self._out / f"{JOURNAL_PREFIX}{sha256(journal).hexdigest()[:16]}"
+        if not path.exists():
+            _put(path, journal)
+        return path.name
 
     def _note_time(self, now_ms: int) -> None:
         self._notes.until_ms = now_ms + NOTE_EVERY_MS + BROWN_OUT_MS
@@ -204,7 +216,8 @@ class Emulation(EmulatedMesh[GatewayField]):
 
     def _write_notes(self) -> None:
         self._notes.spent_mj, self._notes.spoilt = self.field.batteries.spent_mj(), self.field.spoilt_flashes
-        data = self._notes.model_dump_json().encode()
-        disk.once_there_is_room(
-            lambda: disk.put(self._out / NOTES_NAME, data), lambda _: time.sleep(disk.RETRY_EVERY_S)
-        )
+        _put(self._out / NOTES_NAME, self._notes.model_dump_json().encode())
+
+
+def _put(path: Path, data: bytes) -> None:
+    disk.once_there_is_room(lambda: disk.put(path, data), lambda _: time.sleep(disk.RETRY_EVERY_S))

@@ -27,6 +27,11 @@ class Stamped(NamedTuple):
     stamps: Stamps
     contents: Contents
 
+    @property
+    def digest(self) -> str:
+        named = f"{self.stamps.model_dump_json()} {sorted(self.contents)}"
+        return blake2s(named.encode(), digest_size=16).hexdigest()
+
 
 class History:
     def __init__(self, store: Store, path: Path) -> None:

@@ -9,7 +9,6 @@ the store has taken in what they hold. One piece is on the wire at a time, so or
 import zlib
 from collections.abc import Callable
 from enum import Enum, auto
-from hashlib import blake2s
 
 from meshjoin.gateway import messages as g
 from meshjoin.service.changes.contents import LAYER, SHAPES
@@ -68,12 +67,13 @@ class Mirror:
             case State.WRITING, g.Stored(_, length, crc) if self._expected:
                 extent, held = self._expected
                 if (length, crc) == (extent.length, extent.crc):
-                    self._extent, self.held, self.state = extent, held, State.IDLE
-                else:
-                    self.held, self._due_ms = None, 0
+                    self._extent, self.held = extent, held
+                else:  # its flash has failed. It serves the mesh all the same
+                    self.held, self.room_bytes = None, 0
+                self.state = State.IDLE
 
     def has_failed(self, now_ms: int) -> bool:
-        """The gateway does not answer, or has stored something else. The session must begin again."""
+        """The gateway does not answer, so the session must begin again."""
         return self.state in (State.READING, State.WRITING) and now_ms >= self._due_ms
 
     def follow(self, now_ms: int, present: Stamped, head: Head) -> None:
@@ -95,18 +95,18 @@ class Mirror:
         self.state = State.SHOWN
 
     def _write(self, wanted: Stamped, head: Head) -> None:
-        kept, holds = self._extent, _digest(wanted)
+        kept, holds = self._extent, wanted.digest
         if kept.holds == holds:
             self.held = wanted
             return
-        record = self._seal.record(self.held.contents, wanted) if self.held else b""
+        record = self._seal.record(self.held, wanted) if self.held else b""
         first_bytes = self._snapshot_bytes or sum(
             len(d) for p in wanted.contents.values() for d in p.values()
         )
         if not record or kept.length + len(record) > min(
             self.room_bytes, 2 * first_bytes + LEAST_GROWTH_BYTES
         ):
-            kept, record = Extent(), self._seal.record({}, wanted)
+            kept, record = Extent(), self._seal.record(None, wanted)
             self._snapshot_bytes = len(record)
         if len(record) > self.room_bytes:
             return
@@ -135,8 +135,3 @@ def _fitted(present: Stamped, room_bytes: int) -> Stamped:
         if (left_bytes := left_bytes - size) < 0:
             del contents[thing]
     return Stamped(present.stamps, contents)
-
-
-def _digest(stamped: Stamped) -> str:
-    named = f"{stamped.stamps.model_dump_json()} {sorted(stamped.contents)}"
-    return blake2s(named.encode(), digest_size=16).hexdigest()

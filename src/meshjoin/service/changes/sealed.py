@@ -54,6 +54,7 @@ class Head(BaseModel, frozen=True):
 class Seal:
     def __init__(self, secret: bytes) -> None:
         self._cipher = AESGCM(HKDF(SHA256(), 32, None, b"meshjoin journal").derive(secret))
+        self._records: dict[tuple[str | None, str], bytes] = {}
 
     def head(self, head: Head) -> bytes:
         return self._sealed(head.model_dump_json().encode(), _HEAD)
@@ -64,8 +65,14 @@ class Seal:
             return Head.model_validate_json(self._opened(sealed, _HEAD))
         return None
 
-    def record(self, before: Contents, after: Stamped) -> bytes:
-        """What makes a journal that comes to `before` come to `after`."""
+    def record(self, before: Stamped | None, after: Stamped) -> bytes:
+        """What makes a journal that comes to `before` come to `after`. Gateways that are alike share it."""
+        if (step := (before.digest if before else None, after.digest)) not in self._records:
+            self._records = {its: each for its, each in self._records.items() if its[1] == step[1]}
+            self._records[step] = self._record(before.contents if before else {}, after)
+        return self._records[step]
+
+    def _record(self, before: Contents, after: Stamped) -> bytes:
         new = after.contents | {STAMPS: {RECORD: after.stamps.model_dump_json().encode()}}
         changes = [
             (thing, (name, data))
