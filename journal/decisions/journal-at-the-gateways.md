@@ -36,7 +36,7 @@ Four cases were not in the plan:
   A first version let a base that was still unsure mark a gateway as no witness, so three restarts in a row never reached the half. The mark now stays until the gateway loses its journal.
 - **`meshjoin verify` holds changes against the audit log,** so changes that came back looked unasked. The log's last lines now travel too, which an authority wants anyway.
 
-A restored base now refuses every change to the catalog until a gateway has shown its journal. It used to take new queries and batteries, which would now forfeit the rest. With no gateway it has no readings, so no flood waits for that.
+A restored base now refuses every change to the catalog until a gateway has shown its journal. It used to take new queries and batteries, which would now forfeit the rest. With no gateway it has no readings, so no flood waits for that. The owner can overrule it with `serve --no-wait`, which is not the default because one repeated query would cost every saved change.
 
 **Several bases** never doubted their store, so a backup that was restored with its users and then given standbys let a removed user load a table. They now doubt it once.
 

@@ -20,7 +20,7 @@ from tests.support.deployments import free_port, once
 from tests.support.mesh import TOTAL
 from tests.support.site_changes import LIMITED, change, hear, load, node_4, run, submit, times_s
 from tests.support.site_snapshots import go_back, snapshot_of
-from tests.support.sites import Gateway, life_of, new_site
+from tests.support.sites import Gateway, Life, life_of, new_site
 
 
 @pytest.fixture
@@ -219,3 +219,14 @@ def test_several_bases_doubt_the_users_of_the_store_that_they_began_with_but_onl
         assert not life.base.desk.may_lack_users and not life.admits(ada)
     with life_of(site, 1_000) as life:
         assert not life.base.desk.may_lack_users
+
+
+def test_its_owner_can_choose_to_go_on_and_is_told_what_that_has_cost(site, monkeypatch):
+    monkeypatch.setattr(Life, "no_wait", True)
+    gateway = lose(site, move)
+    restore_one_of_several_with_its_log(site)
+    with life_of(site, 400) as life, served(life) as access:
+        life.call(lambda *_: life.at(410)._speak())
+        assert Client(access.url, access.operator_token).submit(TOTAL).admitted
+        life.call(lambda *_: life.meet(gateway))
+        assert life.base.catalog.latest("total") and "meanwhile: query flash_flood, the fleet" in life.notices

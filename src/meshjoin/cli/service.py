@@ -134,6 +134,12 @@ def serve(
     start_empty: Annotated[
         bool, Option("--start-empty", help="Make a new store, if both its copies are lost.")
     ] = False,
+    # Gains changes and reports at a restored base that no gateway can reach. Off, since such a change keeps the
+    # saved ones from being put back. Turn it on if the gateways are gone for good, or a change cannot wait.
+    # See journal/decisions/journal-at-the-gateways.md.
+    no_wait: Annotated[
+        bool, Option("--no-wait", help="After a restore, go on without the changes that the gateways keep.")
+    ] = False,
 ) -> None:
     """Run a deployment's base, with its console and API, until it is stopped."""
 
@@ -147,7 +153,7 @@ def serve(
 
         broker, deployed = broker_at(mqtt), Folder.open(folder)
         log_to_terminal(deployed.roster.name if deployed.roster else "")
-        service = Service(deployed, broker, commit_log, start_empty)
+        service = Service(deployed, broker, commit_log, start_empty, no_wait)
     with closing(service), stopped_by_signals(service.stop):
         access, gateways = service.access, deployed.config.gateways
         without_token = f"{access.url}, with the operator_token or viewer_token from {folder / ACCESS_NAME}"

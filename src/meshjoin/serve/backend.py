@@ -59,7 +59,7 @@ UNSURE_OF_THE_USERS = (
 )
 UNSURE_OF_THE_CATALOG = (
     "this base's store may be an old copy, which lacks changes that its gateways keep. "
-    "Nothing has changed: repeat this once a gateway has connected"
+    "Nothing has changed: repeat this once a gateway has connected, or start the base with --no-wait"
 )
 UNSURE_OF_THE_TIME = "this base cannot date a change until a gateway or NTP bears its machine's clock out"
 

@@ -48,6 +48,9 @@ log = logging.getLogger(__name__)
 
 
 class Loop(BaseLoop):
+    no_wait = False
+    """Its owner has chosen that a restored store waits no longer for the gateways than any other."""
+
     def __init__(self, folder: Folder) -> None:
         super().__init__(folder.deployment, folder.store_path)
         self._folder, self._credentials = folder, folder.equip_gateways(folder.deployment)
@@ -125,6 +128,8 @@ class Loop(BaseLoop):
         folder = self._folder
         with closing(folder.open_store()) as store:
             self.next_season_ms = folder.keep_season(store, now_ms, bool(store.state(MAY_LACK_FLEET)))
+            if self.no_wait and store.state(MAY_LACK_FLEET):
+                store.put_state(MAY_LACK_FLEET, False)
             self.deployment = with_changes(folder.deployment, store.table_versions())
             if self._is_first_life:  # so that it is not taken for a return from an outage
                 with suppress(StoreError), store.transaction(now_ms):

@@ -50,6 +50,7 @@ class Service:
         broker: Broker | None = None,
         commit_log: Path | None = None,
         start_empty: bool = False,
+        no_wait: bool = False,
     ) -> None:
         self._folder, self._broker = folder, broker
         self.must_begin_again = False
@@ -84,6 +85,7 @@ class Service:
             else:
                 self._loop = Loop(folder)
                 self._bases, self.access = None, access.resumed(LOOPBACK, config.api.port)
+            self._loop.no_wait = no_wait
             if asdict(self.access) != asdict(access):  # so a standby can begin again on a full disk
                 self.access.save(folder.path)
             self.close: Callable[[], None] = held.pop_all().close
