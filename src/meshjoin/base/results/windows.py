@@ -229,7 +229,8 @@ class Windows:
 
     def stored_windows(self, from_ms: int, until_ms: int) -> list[Window]:
         """The incomplete ones that start in that span. Raises StoreError."""
-        return list(map(self._window_of, self._store.open_reports_starting(from_ms, until_ms)))
+        reports = self._store.open_reports_starting(from_ms, until_ms)
+        return [self._window_of(report) for report in reports if not self._catalog.has_given_up(report)]
 
     def say_last_words(self, now_ms: int, windows: list[Window], standing: Standing) -> None:
         """Revises windows that are about to leave memory."""
