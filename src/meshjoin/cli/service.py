@@ -134,7 +134,7 @@ def serve(
     start_empty: Annotated[
         bool, Option("--start-empty", help="Make a new store, if both its copies are lost.")
     ] = False,
-    # Gains changes and reports at a restored base that no gateway can reach. Off, since such a change keeps the
+    # Gains changes and reports at a restored base that no gateway can reach. Off, since a change keeps the
     # saved ones from being put back. Turn it on if the gateways are gone for good, or a change cannot wait.
     # See journal/decisions/journal-at-the-gateways.md.
     no_wait: Annotated[
