@@ -14,7 +14,7 @@ from enum import StrEnum
 from functools import cached_property
 from typing import Any, Literal
 
-from meshjoin.listening import Listening
+from meshjoin.listening import HOP_PERIODS, Listening
 from meshjoin.registry import Registry, StaticValue, Station
 
 BASE = 0
@@ -156,7 +156,7 @@ class Radio:
     @property
     def hop_wait_ms(self) -> int:
         """For which a frame waits for its turn, in clear air."""
-        return self.listening.period_us // 1000 if self.is_sampled else self.hop_latency_ms
+        return int(HOP_PERIODS * self.listening.period_us) // 1000 if self.is_sampled else self.hop_latency_ms
 
     @property
     def frame_bytes(self) -> int:

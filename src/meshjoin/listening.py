@@ -10,12 +10,16 @@ from typing import NamedTuple
 WAKE_UP_CHANNEL, BROADCAST_CHANNEL = 0, 1
 CHANNELS = 4  # the other two carry unicasts
 PERIOD_US = 128_000  # about. It is much of a battery's drain, and most of a hop's wait
-MOST_SLOTS = 8  # in a period
+HOP_PERIODS = 1.0  # that timers allow for a hop's wait
+LEAST_SLOT_US = 16_000
 LEAST_SLOT_SAMPLES = 8  # a slot is as long as so many samples, or an alert radio would hardly sleep
 GUARD_US = 1_000  # by which a neighbour's clock may differ, either way
 TURN_US = 200  # to change the channel, or between sending and listening
 SENSE_BITS, LEAST_SENSE_US = 8, 128  # as in IEEE 802.15.4
 BACKOFF_STEPS = 8  # among which senders contend
+WARM_SLOTS = 2  # after a unicast, in each of which both its ends sample the wake-up channel
+LINGER_STEPS = 3  # in which the next frame of a train begins
+PRICED = 1
 _GOLDEN = 0x9E3779B1  # spreads consecutive ids evenly over 32 bits
 
 
@@ -28,9 +32,8 @@ class Listening(NamedTuple):
     @classmethod
     def of(cls, bitrate: int, wake_ms: float, frame_us: int) -> "Listening":
         wake_us, sense_us = round(1000 * wake_ms), max(SENSE_BITS * 1_000_000 // bitrate, LEAST_SENSE_US)
-        contention_us = (BACKOFF_STEPS + 1) * (sense_us + TURN_US)
-        slot_us = frame_us + contention_us + 2 * GUARD_US + 3 * TURN_US
-        slot_us = max(slot_us, PERIOD_US // MOST_SLOTS, LEAST_SLOT_SAMPLES * (wake_us + sense_us))
+        slot_us = frame_us + (BACKOFF_STEPS + 2) * (sense_us + TURN_US) + 2 * GUARD_US
+        slot_us = max(slot_us, LEAST_SLOT_US, LEAST_SLOT_SAMPLES * (wake_us + sense_us))
         return cls(wake_us, sense_us, slot_us, slot_us * max(round(PERIOD_US / slot_us), 1))
 
     @property
@@ -50,13 +53,18 @@ class Listening(NamedTuple):
 
     @property
     def contention_us(self) -> int:
-        """For which a receiver waits for a frame to begin."""
-        return (BACKOFF_STEPS + 1) * self.step_us
+        """From a sample until the last sender's frame has begun, however the two clocks differ."""
+        return 2 * GUARD_US + (BACKOFF_STEPS + 1) * self.step_us
 
     @property
     def tone_us(self) -> int:
         """It covers one sample, however the two clocks differ."""
         return 2 * GUARD_US + self.sense_us
+
+    @property
+    def meeting_us(self) -> int:
+        """For which each end of a unicast listens around its frames, on average."""
+        return self.contention_us // 2 + LINGER_STEPS * self.step_us + WARM_SLOTS * self.sample_us
 
     def phase_us(self, node: int) -> int:
         """Of its samples of the wake-up channel. They keep clear of those of the broadcast channel."""

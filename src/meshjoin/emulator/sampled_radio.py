@@ -87,7 +87,9 @@ class SampledRadio(Transceiver):
         self._bill_samples(self._agenda.now_us)
         sampling = Sampling(channel, phase_us, period_us)
         sampling.from_us, sampling.until_us = self._agenda.now_us + self._wake_us, until_us
-        self._samplings = [each for each in self._samplings if each.channel != channel]
+        self._samplings = [
+            each for each in self._samplings if each.channel != channel or each.period_us != period_us
+        ]
         self._samplings.append(sampling)
 
     def rest(self, channel: int | None) -> None:

@@ -25,8 +25,10 @@ from meshjoin.listening import (
     BACKOFF_STEPS,
     BROADCAST_CHANNEL,
     GUARD_US,
+    LINGER_STEPS,
     TURN_US,
     WAKE_UP_CHANNEL,
+    WARM_SLOTS,
     channel_of,
     next_sample_us,
 )
@@ -35,8 +37,8 @@ from meshjoin.wire.frame import BROADCAST, Frame
 
 SPREAD_SLOTS = 6  # among which a broadcast chooses
 ALERT_US = 2_000_000  # after a broadcast
-BACKOFF_PERIODS = 0, 1, 2, 3, 4, 6  # at most, after so many setbacks in a row on one link
-BACKOFF_SLOTS = 0.5, 2, 4, 8, 16, 32  # the same, on the way to node 0
+BACKOFF_PERIODS = 0.0, 0.0, 1.0, 2.0, 3.0, 5.0  # at most, after so many setbacks in a row on one link
+BACKOFF_SLOTS = 0.5, 2.0, 4.0, 8.0, 16.0, 32.0  # the same, on the way to node 0
 REMEMBERED_LINKS = 4  # whose backoff outlives their frames, as in TSCH: the link layer's retry is a new frame
 LONGEST_TRAIN_FRAMES = 12
 TRAIN_MISSES = 2  # in a row, after which a receiver that has answered is taken to have gone
@@ -89,6 +91,7 @@ class SampledMac:
         self._queues: dict[int, deque[Frame]] = {}  # by addressee, as are the next two
         self._ready_us: dict[int, int] = {}  # when its backoff ends
         self._setbacks: dict[int, int] = {}
+        self._warm_until_us: dict[int, int] = {}
         self._task: Task | None = None
         self._next_dst, self._next_us = 0, NEVER
         self._is_catching = self._has_caught = self._is_acked = False
@@ -151,9 +154,11 @@ class SampledMac:
             at_us, lead_us = max(ready_us, now_us), 0
             if dst != BROADCAST and dst != BASE:
                 lead_us = self._waking_us + GUARD_US
-                at_us = next_sample_us(at_us + lead_us, times.phase_us(dst), times.period_us)
+                at_us = next_sample_us(at_us + lead_us, times.phase_us(dst), times.slot_us)
+                if at_us > self._warm_until_us.get(dst, 0):
+                    at_us = next_sample_us(at_us, times.phase_us(dst), times.period_us)
             elif dst == BROADCAST and not self._needs_tone(at_us):
-                lead_us = self._waking_us + GUARD_US + times.contention_us
+                lead_us = self._waking_us + GUARD_US + (BACKOFF_STEPS + 1) * times.step_us
                 at_us = next_sample_us(at_us + lead_us, 0, times.slot_us)
             if at_us - lead_us < start_us:
                 start_us, self._next_dst, self._next_us = at_us - lead_us, dst, at_us
@@ -182,12 +187,13 @@ class SampledMac:
         if dst != BASE:
             yield sample_us - GUARD_US - self._delay_us
             yield phy.send(WAKE_UP_CHANNEL, times.tone_us, None)
-            steps = self._random.randrange(BACKOFF_STEPS - self._guard_steps)
+            steps = self._random.randrange(BACKOFF_STEPS)
         yield phy.listen(channel) + times.sense_us + steps * times.step_us
-        misses = TRAIN_MISSES - 1
+        misses, wait_us = TRAIN_MISSES - 1, 0
         for _ in range(LONGEST_TRAIN_FRAMES):
             if phy.is_busy():
                 self._suffer_setback(dst)
+                wait_us = times.slot_us * (dst != BASE)  # for which its receiver may be busy
                 break
             frame = self._queues[dst][0]
             # Node 0 leaves its channel for a moment in each slot.
@@ -204,18 +210,16 @@ class SampledMac:
             if dst not in self._queues or misses >= TRAIN_MISSES:
                 break
             yield phy.listen(channel) + times.step_us
+        self._stay_warm()
+        _remember(self._warm_until_us, dst, phy.now_us() + WARM_SLOTS * times.slot_us)
         if dst in self._queues:
             self._back_off(dst)
+            self._ready_us[dst] += wait_us
 
     @property
     def _delay_us(self) -> int:
         """From the order to send until the first bit."""
         return TURN_US if self._has_mains else self._waking_us
-
-    @property
-    def _guard_steps(self) -> int:
-        """Of a receiver's wait, that its clock's error may use up."""
-        return min(-(-2 * GUARD_US // self._times.step_us), BACKOFF_STEPS - 2)
 
     def _wake_neighbours(self) -> Task:
         """The tone outlasts the last neighbour's wait, who then senses again and knows it for a long one."""
@@ -248,14 +252,17 @@ class SampledMac:
             self._finish(BROADCAST, False)
 
     def _follow_tone(self) -> Task:
-        phy = self._phy
+        phy, times = self._phy, self._times
+        until_us = phy.listen(self._channel) + times.contention_us
         while True:
-            yield from self._catch(phy.listen(self._channel) + self._times.contention_us)
+            yield from self._catch(max(until_us, phy.listen(self._channel) + LINGER_STEPS * times.step_us))
             if not self._has_caught:
                 break
         yield phy.listen(WAKE_UP_CHANNEL) + self._times.sense_us
         if phy.is_busy():
             self._stay_alert(phy.now_us() + self._times.period_us + self._slots_us)
+        else:
+            self._stay_warm()
 
     def _receive_broadcast(self) -> Task:
         yield from self._catch(0)
@@ -275,9 +282,17 @@ class SampledMac:
     def _take(self, frame: Frame) -> Task:
         is_answered = frame.wants_ack and frame.dst != BROADCAST
         end_us = self._phy.acknowledge(frame) if is_answered else 0
+        if frame.dst != BROADCAST:
+            _remember(self._warm_until_us, frame.src, self._phy.now_us() + WARM_SLOTS * self._times.slot_us)
         self._on_frame(frame)
         if is_answered:
             yield end_us
+
+    def _stay_warm(self) -> None:
+        times = self._times
+        until_us = self._phy.now_us() + WARM_SLOTS * times.slot_us + 2 * GUARD_US
+        if times.slot_us < times.period_us:
+            self._phy.sample(WAKE_UP_CHANNEL, times.phase_us(self._node), times.slot_us, until_us)
 
     def _stay_alert(self, until_us: int) -> None:
         if until_us > self._alert_until_us:
@@ -297,9 +312,7 @@ class SampledMac:
             self._suffer_setback(dst)
 
     def _suffer_setback(self, dst: int) -> None:
-        self._setbacks[dst] = min(self._setbacks.pop(dst, 0) + 1, len(BACKOFF_PERIODS) - 1)
-        if len(self._setbacks) > REMEMBERED_LINKS:
-            del self._setbacks[next(iter(self._setbacks))]
+        _remember(self._setbacks, dst, min(self._setbacks.get(dst, 0) + 1, len(BACKOFF_PERIODS) - 1))
 
     def _back_off(self, dst: int) -> None:
         times, setbacks, now_us = self._times, self._setbacks.get(dst, 0), self._phy.now_us()
@@ -308,5 +321,13 @@ class SampledMac:
         elif dst == BASE:
             spread_us = int(BACKOFF_SLOTS[setbacks] * times.slot_us)
         else:
-            spread_us = BACKOFF_PERIODS[setbacks] * times.period_us
+            spread_us = int(BACKOFF_PERIODS[setbacks] * times.period_us)
         self._ready_us[dst] = now_us + int(self._random.random() * spread_us)
+
+
+def _remember(by_link: dict[int, int], node: int, value: int) -> None:
+    """In place of the oldest, if there is no room."""
+    by_link.pop(node, 0)
+    by_link[node] = value
+    if len(by_link) > REMEMBERED_LINKS:
+        del by_link[next(iter(by_link))]

@@ -40,12 +40,25 @@ def link_cost(radio: Radio, forward: Any, back: Any) -> LinkCost:
 
     tries, replies = either(1 / (forward * back), 1 / forward), either(1 / back, (1 / forward - 1) / back)
     frame_s, reply_s = tries * radio.awake_s(0), replies * either(radio.awake_s(0), radio.awake_s(1))
+    waking_mj, woken_mj = meeting_mj(radio)
+    nacks = either(0, replies)
     return LinkCost(
-        frame_s * radio.tx_mw + reply_s * radio.rx_mw,
+        frame_s * radio.tx_mw + reply_s * radio.rx_mw + tries * waking_mj + nacks * woken_mj,
         tries * radio.tx_mw / radio.bitrate,
-        frame_s * radio.rx_mw + reply_s * radio.tx_mw,
+        frame_s * radio.rx_mw + reply_s * radio.tx_mw + tries * woken_mj + nacks * waking_mj,
         tries * radio.rx_mw / radio.bitrate,
     )
+
+
+def meeting_mj(radio: Radio) -> tuple[float, float]:
+    """What a sampled radio adds to a frame at its sender and its receiver. That a train shares this is left
+    out, which stands for the repeats that collisions cause."""
+    from meshjoin.listening import PRICED
+    if not radio.is_sampled or not PRICED:
+        return 0, 0
+    times = radio.listening
+    listening_mj = times.meeting_us * radio.rx_mw / 1e6
+    return listening_mj + times.tone_us * radio.tx_mw / 1e6, listening_mj
 
 
 def spell_tries(forward: np.ndarray, back: np.ndarray) -> np.ndarray:

@@ -192,7 +192,7 @@ def cost_on(mesh: Mesh, parent: np.ndarray, traffic: Traffic, is_harsh: bool = F
     energy_mj[mesh.deployment.gateways] = 0
     # A batch that outgrows a node goes on in parts, which do not wait for each other.
     longest_ms = LARGEST_BATCH_FRAMES * radio.airtime_us(radio.frame_bytes) / 1000
-    hop_ms = np.minimum(link_ms, longest_ms) + radio.hop_latency_ms * speaks.mean(axis=1)
+    hop_ms = np.minimum(link_ms, longest_ms) + radio.hop_wait_ms * speaks.mean(axis=1)
     air_ms = link_ms + children @ link_ms + children.T @ link_ms
     return Cost(energy_mj, air_ms, float(sums_to_root(parent, hop_ms).max()))
 
