@@ -14,7 +14,7 @@ from enum import StrEnum
 from functools import cached_property
 from typing import Any, Literal
 
-from meshjoin.listening import HOP_PERIODS, Listening
+from meshjoin.listening import HOP_PERIODS, STATE_BYTES, Listening
 from meshjoin.registry import Registry, StaticValue, Station
 
 BASE = 0
@@ -152,6 +152,11 @@ class Radio:
     def listening(self) -> Listening:
         """Of a sampled radio."""
         return Listening.of(self.bitrate, self.wake_ms, self.usual_airtime_us)
+
+    @property
+    def mac_bytes(self) -> int:
+        """Of a node's RAM."""
+        return STATE_BYTES * self.is_sampled
 
     @property
     def hop_wait_ms(self) -> int:

@@ -9,8 +9,8 @@ from typing import NamedTuple
 
 WAKE_UP_CHANNEL, BROADCAST_CHANNEL = 0, 1
 CHANNELS = 4  # the other two carry unicasts
-PERIOD_US = 128_000  # about. It is much of a battery's drain, and most of a hop's wait
-HOP_PERIODS = 1.0  # that timers allow for a hop's wait
+PERIOD_US = 192_000  # about. It is much of a battery's drain, and most of a hop's wait
+HOP_PERIODS = 0.45  # that timers allow for a hop's wait: a reply or a retry finds its receiver warm
 LEAST_SLOT_US = 16_000
 LEAST_SLOT_SAMPLES = 8  # a slot is as long as so many samples, or an alert radio would hardly sleep
 GUARD_US = 1_000  # by which a neighbour's clock may differ, either way
@@ -19,7 +19,7 @@ SENSE_BITS, LEAST_SENSE_US = 8, 128  # as in IEEE 802.15.4
 BACKOFF_STEPS = 8  # among which senders contend
 WARM_SLOTS = 2  # after a unicast, in each of which both its ends sample the wake-up channel
 LINGER_STEPS = 3  # in which the next frame of a train begins
-PRICED = 1
+STATE_BYTES = 128  # that the MAC keeps: its timers, and the backoffs of a few links
 _GOLDEN = 0x9E3779B1  # spreads consecutive ids evenly over 32 bits
 
 

@@ -8,6 +8,7 @@ from meshjoin.deployment import Deployment, MacKind, Radio, Settings, Station
 from meshjoin.emulator.agenda import Agenda
 from meshjoin.emulator.sampled_medium import SampledMedium
 from meshjoin.listening import BROADCAST_CHANNEL, WAKE_UP_CHANNEL, channel_of
+from meshjoin.planner.energy import link_cost
 from meshjoin.scenario.model import Air
 from meshjoin.wire.frame import BROADCAST, Frame
 
@@ -91,6 +92,25 @@ def test_a_train_needs_one_tone():
     for _ in range(5):
         air.send(1, 2)
     assert air.run().ears[1].outcomes == [True] * 5 and len(air.tones(1)) == 1
+
+
+def test_a_reply_finds_its_receiver_warm():
+    for src, dst in (1, 2), (2, 1), (3, 4), (4, 3):
+        air = Radios().send(src, dst, wants_ack=False)
+        while not air.ears[dst].heard:
+            air.run(0.001)
+        queued_us, start_us, *_ = air.run(0.005).send(dst, src).run().log[1]
+        assert air.ears[src].heard == [dst] and start_us - queued_us < TIMES.slot_us + 2 * TIMES.contention_us
+
+
+def test_the_planners_price_of_a_lone_frame_is_what_it_costs():
+    air, quiet = Radios(), Radios().run(200)
+    for _ in range(100):
+        air.send(1, 2, wants_ack=False).run(2)
+    price, bits = link_cost(RADIO, 1.0, 1.0), 8 * len(FULL)
+    prices_mj = price.send_frame + bits * price.send_bit, price.hear_frame + bits * price.hear_bit
+    spent_mj = [(air.radios[n].spent_by_now_mj() - quiet.radios[n].spent_by_now_mj()) / 100 for n in (1, 2)]
+    assert prices_mj == pytest.approx(spent_mj, rel=0.05)
 
 
 def test_node_0_needs_none():

@@ -4,7 +4,8 @@ A sender wakes its receiver with a *tone*, a bare preamble on the wake-up channe
 another channel with the frame itself, as in SCP-MAC. Only a tone's energy counts, so tones cannot collide.
 
 - A unicast's tone just covers its receiver's next sample. The receiver then listens on its own channel, and
-  lingers there after each frame, so that a train needs one tone.
+  lingers there after each frame, so that a train needs one tone. Both ends then stay *warm*: for a moment
+  they sample in every slot, so that a reply or a retry need not wait for a period.
 - A broadcast's tone lasts a whole period, so that every neighbour meets it. They become *alert*, and the
   frame goes in one of the next slots, chosen at random, since carrier sense cannot part senders that are
   hidden from each other. A broadcast keeps them alert, so the next needs no tone.

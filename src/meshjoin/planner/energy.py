@@ -53,8 +53,7 @@ def link_cost(radio: Radio, forward: Any, back: Any) -> LinkCost:
 def meeting_mj(radio: Radio) -> tuple[float, float]:
     """What a sampled radio adds to a frame at its sender and its receiver. That a train shares this is left
     out, which stands for the repeats that collisions cause."""
-    from meshjoin.listening import PRICED
-    if not radio.is_sampled or not PRICED:
+    if not radio.is_sampled:
         return 0, 0
     times = radio.listening
     listening_mj = times.meeting_us * radio.rx_mw / 1e6
