@@ -70,9 +70,9 @@ class Pool:
 
 
 class Memory:
-    def __init__(self, ram_bytes: int) -> None:
+    def __init__(self, ram_bytes: int, mac_bytes: int = 0) -> None:
         budget = Budget.of(ram_bytes)
         self.ram_bytes, self.neighbours = ram_bytes, budget.neighbours
         # The neighbour tables are arrays of fixed size, so they are charged in full from the start.
-        self.used_bytes = self.peak_bytes = REGISTER_BYTES + budget.neighbours * NEIGHBOUR_BYTES
+        self.used_bytes = self.peak_bytes = REGISTER_BYTES + mac_bytes + budget.neighbours * NEIGHBOUR_BYTES
         self.reassembly, self.queue, self.tuples, self.contexts = (Pool(self, size) for size in budget[1:])

@@ -56,7 +56,7 @@ class Node:
         """`seed` stands for the chip's generator of random numbers."""
         self._node, self._settings = station.node, settings
         self.outbox = Outbox()
-        self.memory = Memory(settings.hardware.ram_bytes)
+        self.memory = Memory(settings.hardware.ram_bytes, settings.radio.mac_bytes)
         self._transport = transport = Transport(
             station.node, settings, key, self.outbox, self.memory, Random(seed), now_ms
         )
