@@ -14,7 +14,7 @@ from enum import StrEnum
 from functools import cached_property
 from typing import Any, Literal
 
-from meshjoin.listening import Listening
+from meshjoin.listening import HOP_PERIODS, STATE_BYTES, Listening
 from meshjoin.registry import Registry, StaticValue, Station
 
 BASE = 0
@@ -159,9 +159,14 @@ class Radio:
         return Listening.of(self.bitrate, self.wake_ms, self.usual_airtime_us)
 
     @property
+    def mac_bytes(self) -> int:
+        """Of a node's RAM."""
+        return STATE_BYTES * self.is_sampled
+
+    @property
     def hop_wait_ms(self) -> int:
         """For which a frame waits for its turn, in clear air."""
-        return self.listening.period_us // 1000 if self.is_sampled else self.hop_latency_ms
+        return int(HOP_PERIODS * self.listening.period_us) // 1000 if self.is_sampled else self.hop_latency_ms
 
     @property
     def frame_bytes(self) -> int:
