@@ -24,7 +24,8 @@ from meshjoin.emulator.huge_pages import gather_heap
 from meshjoin.emulator.mote import Device, Mote, Reading
 from meshjoin.emulator.run_folder import RunFolder, Summary
 from meshjoin.emulator.world import World
-from meshjoin.gateway.program import GatewayProgram, Kept
+from meshjoin.gateway.kept import Kept
+from meshjoin.gateway.program import GatewayProgram
 from meshjoin.scenario.model import Fault, Scenario
 from meshjoin.wire.frame import Frame
 
@@ -143,7 +144,7 @@ class Simulation:
             return self.world.finish(**facts)
 
     def _node_devices(self, motes: list[Mote], firmware: Firmware) -> dict[int, Device]:
-        return node_devices(motes, self.world.agenda, firmware, self.nodes)
+        return node_devices(motes, self.world.agenda, firmware, self.nodes, new_chips(firmware, len(motes)))
 
     def _gather_heap(self) -> None:
         gather_heap()
@@ -156,11 +157,14 @@ class Simulation:
             device.collect()
 
 
+def new_chips(firmware: Firmware, count: int) -> list[Chip]:
+    """All at once, since each chip that lay between two parts of the heap would keep them on small pages."""
+    return [Chip.in_memory(firmware.settings.hardware.flash_bytes, firmware.history_ms) for _ in range(count)]
+
+
 def node_devices(
-    motes: list[Mote], agenda: Agenda, firmware: Firmware, programs: dict[int, Any]
+    motes: list[Mote], agenda: Agenda, firmware: Firmware, programs: dict[int, Any], chips: list[Chip]
 ) -> dict[int, Device]:
-    # All at once, since each chip that lay between two parts of the heap would keep them on small pages.
-    chips = [Chip.in_memory(firmware.settings.hardware.flash_bytes, firmware.history_ms) for _ in motes]
     return {
         mote.node: _VirtualNode(mote, agenda, programs, Board(mote.station, firmware, chip))
         for mote, chip in zip(motes, chips, strict=True)
