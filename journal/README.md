@@ -30,6 +30,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [recalls](decisions/recalls.md) | where the sources of a long wait are; fetching a lost wave from its relay, which was not kept |
 | [slack](decisions/slack.md) | waves that were lost though a node held them, and what was asked for in vain |
 | [lateness](decisions/lateness.md) | why windows were late, and what fails without each mechanism |
+| [congestion](decisions/congestion.md) | why rolling joins collapse under damage, and the brakes that stop it |
 | [bands](decisions/bands.md) | what keeps readings at home, and what proves a window complete |
 | [gaps](decisions/gaps.md) | what a summary leaves out |
 | [admission](decisions/admission.md), [energy-prices](decisions/energy-prices.md), [bursts-in-the-survey](decisions/bursts-in-the-survey.md) | refusing what would not fit, and only that |
