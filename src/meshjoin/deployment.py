@@ -14,7 +14,7 @@ from enum import StrEnum
 from functools import cached_property
 from typing import Any, Literal
 
-from meshjoin.listening import Listening
+from meshjoin.listening import HOP_PERIODS, STATE_BYTES, Listening
 from meshjoin.registry import Registry, StaticValue, Station
 
 BASE = 0
@@ -74,6 +74,10 @@ class Column:
     # shorter, and a product of three is left to the base. It is chosen for data that needs it. See
     # journal/decisions/wide-readings.md.
     bits: int = NARROW_BITS
+    # What a sound sensor keeps to: a range, and the most between two readings. Others clear no alarm.
+    least: int | None = field(default=None, repr=False)
+    most: int | None = field(default=None, repr=False)
+    step: int | None = field(default=None, repr=False)
 
     @classmethod
     def filling(cls, name: str, bits: int, scale: int, nullable: bool = False) -> "Column":
@@ -107,6 +111,7 @@ class Table:
     period_ms: int
     burst: int
     columns: tuple[Column, ...]
+    tips_only: bool = field(default=False, repr=False)  # its sensors are silent while it is dry
 
     @cached_property
     def limits(self) -> Limits:
@@ -154,9 +159,14 @@ class Radio:
         return Listening.of(self.bitrate, self.wake_ms, self.usual_airtime_us)
 
     @property
+    def mac_bytes(self) -> int:
+        """Of a node's RAM."""
+        return STATE_BYTES * self.is_sampled
+
+    @property
     def hop_wait_ms(self) -> int:
         """For which a frame waits for its turn, in clear air."""
-        return self.listening.period_us // 1000 if self.is_sampled else self.hop_latency_ms
+        return int(HOP_PERIODS * self.listening.period_us) // 1000 if self.is_sampled else self.hop_latency_ms
 
     @property
     def frame_bytes(self) -> int:

@@ -9,6 +9,7 @@ import sys
 from contextlib import closing
 from datetime import UTC, datetime
 from enum import StrEnum
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any
 
@@ -133,6 +134,12 @@ def serve(
     start_empty: Annotated[
         bool, Option("--start-empty", help="Make a new store, if both its copies are lost.")
     ] = False,
+    # Gains changes and reports at a restored base that no gateway can reach. Off, since a change keeps the
+    # saved ones from being put back. Turn it on if the gateways are gone for good, or a change cannot wait.
+    # See journal/decisions/journal-at-the-gateways.md.
+    no_wait: Annotated[
+        bool, Option("--no-wait", help="After a restore, go on without the changes that the gateways keep.")
+    ] = False,
 ) -> None:
     """Run a deployment's base, with its console and API, until it is stopped."""
 
@@ -146,7 +153,7 @@ def serve(
 
         broker, deployed = broker_at(mqtt), Folder.open(folder)
         log_to_terminal(deployed.roster.name if deployed.roster else "")
-        service = Service(deployed, broker, commit_log, start_empty)
+        service = Service(deployed, broker, commit_log, start_empty, no_wait)
     with closing(service), stopped_by_signals(service.stop):
         access, gateways = service.access, deployed.config.gateways
         without_token = f"{access.url}, with the operator_token or viewer_token from {folder / ACCESS_NAME}"
@@ -173,10 +180,14 @@ def emulate(
     speed: Annotated[float, Option(min=0.01, max=1e6, help="Times real time, on an emulated clock.")] = 1,
     host: Annotated[str, Option(help="The machine that the base runs on.")] = LOOPBACK,
     serial: Annotated[str | None, Option(metavar="DEVICE", help="Reach the base by a serial port.")] = None,
+    workers: Annotated[
+        int, Option(min=0, max=256, help="Pool the nodes in so many processes.", show_default="one for each")
+    ] = 0,
 ) -> None:
     """Run a scenario's nodes as processes, behind a gateway that dials a deployment's base."""
     from meshjoin.base.garbage import keep_collections_short
     from meshjoin.emulator.gateways.driver import Emulation
+    from meshjoin.emulator.gateways.pooled import PooledEmulation
     from meshjoin.gateway.sessions import over_serial, over_tls
     from meshjoin.scenario.read import read_scenario
     from meshjoin.service.credentials import Credentials
@@ -190,7 +201,8 @@ def emulate(
     wire = over_serial(serial) if serial else over_tls(host, port, certificate)
     others = deployed.roster.others if deployed.roster else []
     standbys = [over_tls(each.host, each.gateway_port, certificate) for each in others if each.has_base]
-    emulation = Emulation(read_scenario(scenario), deployed, out or base / "emulator", wire, speed, *standbys)
+    make = partial(PooledEmulation, workers) if workers else Emulation
+    emulation = make(read_scenario(scenario), deployed, out or base / "emulator", wire, speed, *standbys)
     settings = emulation.field.settings
     first, last = (clock(ms, deployed.config.start) for ms in (settings.switched_on_ms, settings.finish_ms))
     if emulation.is_over:

@@ -18,7 +18,7 @@ from meshjoin.emulator.medium import LoggedFrame, Medium
 from meshjoin.emulator.mote import Device, Mote
 from meshjoin.emulator.sampled_medium import medium_for
 from meshjoin.emulator.sensor import Sensor
-from meshjoin.gateway.program import Kept
+from meshjoin.gateway.kept import Kept
 from meshjoin.scenario.model import FAULT_KINDS, Fault, Scenario
 
 BATTERY_CHECK_MS = 1_000  # a node can outlive its battery by this: less than a fault's edges may be out
@@ -144,7 +144,7 @@ class Field(ABC):
             station = mote.station
             inside = (station.x - x) ** 2 + (station.y - y) ** 2 <= radius_m**2
             if inside and mote.sensor and station.kind in values:
-                mote.sensor.override(until_ms, values[station.kind])
+                mote.storm(until_ms, values[station.kind])
                 struck += 1
         if struck:
             self.storms.append(storm)

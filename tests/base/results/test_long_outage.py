@@ -4,11 +4,11 @@ from unittest.mock import patch
 
 import pytest
 
-from meshjoin.alarms.findings import Finding
 from meshjoin.alarms.model import Rule
+from meshjoin.alarms.verdicts import Window
 from meshjoin.base.alarms import places
 from meshjoin.base.alarms.keeper import Alarms
-from meshjoin.base.results import deadlines, first_reports, windows
+from meshjoin.base.results import deadlines, first_reports, shelving
 from meshjoin.base.results.blanks import Blanks
 from meshjoin.base.results.examiner import Examiner
 from meshjoin.base.results.publisher import Publisher
@@ -83,8 +83,8 @@ def test_an_alarm_does_not_go_through_all_its_places_again_for_each_blank_window
     alarms.set_rule(0, "wet", Rule(place=("node",)))
     base.windows.open_ended(base.now_ms, base.now_ms, standing := base.standing())
     with (
-        counting(places, "_lacking") as worded,
-        patch.object(Finding, "of_json", wraps=Finding.of_json) as read_back,
+        counting(places, "lacking") as worded,
+        patch.object(Window, "unpacked", wraps=Window.unpacked) as read_back,
     ):
         base.windows.settle(base.now_ms, standing)
     assert base.store.last_report >= 2_000 and (worded.call_count, read_back.call_count) == (3, 0)
@@ -127,7 +127,7 @@ def test_the_windows_that_waited_for_nobody_are_all_completed(monkeypatch, littl
 
 def test_a_blank_window_that_is_shelved_waits_for_its_sources(tmp_path, monkeypatch, little_time):
     monkeypatch.setattr(deadlines, "MOST_DUE_TOGETHER", 1)
-    monkeypatch.setattr(windows.Windows, "_horizon_ms", lambda *_: 300_000)
+    monkeypatch.setattr(shelving, "HORIZON_MS", 300_000)
     base = back_after(tmp_path, HOUR_MS, COUNT)
     report_all(base)
     base.windows.open_ended(base.now_ms, END_MS, base.standing(cut_off=base.sources))
