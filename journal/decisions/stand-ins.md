@@ -1,5 +1,7 @@
 # After a wipe, a reader's cursor alone says what it is owed
 
+**Replaced by [epochs](epochs.md).** Stand-ins worked only because the emulator read the store just before it wiped it.
+
 **Problem.** Eight known issues had one cause. As the store was wiped, the base had to guess, once and for all readers, which windows to report again.
 It guessed from names, open streams, what it had sent and who had left. Too few lost windows in silence. Too many gave other readers a second first report, perhaps a poorer one, and held up new windows.
 

@@ -55,7 +55,7 @@ class Api:
         return next(now_ms for _ in self.attempts("its turn") if (now_ms := self.now_ms()) >= time_ms)
 
     def stream(self, headers: dict[str, str], **params: Any) -> Iterator[Event | None]:
-        """One connection's reports, for as long as it lasts. None stands for any other line."""
+        """One connection's reports and epochs, for as long as it lasts. None stands for any other line."""
         options: Any = {"headers": headers | self._bearer("viewer"), "params": params}
         with suppress(httpx.TransportError), self._http.stream("GET", "/api/v1/stream", **options) as answer:
             for line in answer.raise_for_status().iter_lines():

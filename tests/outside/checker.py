@@ -19,7 +19,7 @@ from tests.outside.outages import SLACK_MS, Outage, Outages
 from tests.outside.record import MISTAKEN, Event, Record, Row
 from tests.outside.terms import Term, Terms
 from tests.outside.truth import Answers, Fate, Match, Matches
-from tests.outside.wipes import rows_differ, told_twice
+from tests.outside.wipes import missed_in_silence, rows_differ, told_twice, unannounced
 
 NEAR_MS = 60_000  # beyond a gap in a log and a period, that a summary may leave out
 CATCH_UP_MS = 600_000
@@ -60,6 +60,7 @@ class Check:
             self._check_history(history, is_final=False)
         self._outages = Outages(record)
         self._check_history(record.reports, is_final=True)
+        self._check_epochs()
         self._check_repeats()
         self._check_the_archive()
         self._check_streams()
@@ -233,6 +234,25 @@ class Check:
                 self.counts["holes that a revision dropped"] += 1
             holed |= _named_as(report, "hole")
             self.counts.update(f"names as {missing['cause']}" for missing in report["missing"])
+
+    def _check_epochs(self) -> None:
+        """Each stream has every owed window, or was told that it is lost. All are told the same."""
+        said: dict[int, Event] = {}
+        for (client, only), got in self._streams().items():
+            told = [event["epoch"] for event in self._record.events["epoch"] if event["client"] == client]
+            for each in unannounced(got, told):
+                self._demand(False, Promise.STREAM, f"{client} was not told once of a loss: {each}")
+            for each in told:
+                first = said.setdefault(each["after"], each)
+                is_same = all(each[key] == first[key] for key in ("epoch", "follows", "resumes_ms"))
+                self._demand(is_same, Promise.STREAM, f"{client} was told {each}, and another {first}")
+            for term in (term for term in self._terms.all if only in ("", term.question.name)):
+                name, own = term.question.name, [r for r in got if self._terms.of(r) is term]
+                owed_ms = [start_ms + term.question.size_ms for start_ms in term.owed_starts_ms]
+                missed = missed_in_silence(owed_ms, name, own, told) if self._outages.store_losses else []
+                self._demand(not missed, Promise.STREAM, f"{client} missed windows of {name}: {missed}")
+        self._demand(self._outages.store_losses or not said, Promise.STREAM, f"nothing was lost: {said}")
+        self.counts["epochs"] = len(said)
 
     def _check_repeats(self) -> None:
         """A wipe excuses no second first report, and a window that was complete keeps its rows."""

@@ -89,7 +89,10 @@ class Watcher:
         cursor = {"after": self._last} if self._restless else {}
         headers = {} if self._restless else {"Last-Event-ID": str(self._last)}
         for report in islice(self._api.stream(headers, query=self._query, follow=follow, **cursor), lines):
-            if report:
+            if report and "resumes_ms" in report:
+                self._pen.note("epoch", client=self._name, only=self._query, epoch=report)
+                self._last = report["after"]
+            elif report:
                 self._last = report["report"]
                 self._pen.note("report", client=self._name, only=self._query, report=report)
             if over.is_set():

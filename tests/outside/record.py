@@ -9,6 +9,7 @@ emulator's `run/saved.parquet`: a client cannot tell which readings a sum should
     order    a change to a query: when it was sent and answered, the answer, and the query afterwards
     table    a load of the lookup table: when it was sent and answered, the answer, and its readers afterwards
     report   an event of the stream, and which `client` got it
+    epoch    one that tells of a loss of reports, and which `client` got it
     listed   a page of the archive, as the client that downloads rows got it
     rows     a digest of a report's rows, each time that they were downloaded
     gone     a report that had been listed, and was not there when its rows were asked for

@@ -1,7 +1,7 @@
 """Each finding about a wipe can be made. No record in real time is needed, so none depends on luck."""
 
 from tests.outside.examples import WIPE
-from tests.outside.wipes import rows_differ, told_twice
+from tests.outside.wipes import missed_in_silence, rows_differ, told_twice, unannounced
 
 
 def report(start_s, at_s, **more):
@@ -21,3 +21,37 @@ def test_its_rows_are_compared_or_else_their_number():
     assert rows_differ(earlier, later, {365: [(1,)], 460: [(2,)]})
     assert not rows_differ(earlier, later, {460: [(2,)]})
     assert rows_differ(earlier, later[:1], {})
+
+
+def test_a_window_that_a_client_lacks_or_that_awaits_a_source_has_to_be_named():
+    def ending(end_s, *causes):
+        return {"window_end_ms": 1000 * end_s, "missing": [{"cause": cause} for cause in causes]}
+
+    def missed_s(until_s, follows=0):
+        told = [{"follows": follows, "resumes_ms_by_query": {"q": 1000 * until_s}}]
+        got = [ending(270), ending(300, "unreachable"), ending(330, "hole"), ending(390)]
+        return [ms // 1000 for ms in missed_in_silence(list(range(270_000, 420_000, 30_000)), "q", got, told)]
+
+    assert (missed_s(270), missed_s(330), missed_s(360), missed_s(360, follows=7)) == (
+        [300, 360],
+        [360],
+        [],
+        [300, 360],
+    )
+
+
+def test_a_loss_has_to_be_announced_once():
+    def chained(number, follows, epoch):
+        return {
+            "report": number,
+            "query": "q",
+            "follows": follows,
+            "follows_in_query": follows,
+            "epoch": epoch,
+        }
+
+    got, told = [chained(5, 4, 0), chained(101, 3, 100)], {"epoch": 100, "after": 100, "follows": 3}
+    assert not list(unannounced(got, [told]))
+    assert list(unannounced(got, [])) == got[1:] == list(unannounced(got, [told | {"follows": 5}]))
+    assert list(unannounced(got, [told, told])) == [told]
+    assert list(unannounced([got[0], chained(101, 5, 100)], []))

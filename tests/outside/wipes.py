@@ -1,4 +1,4 @@
-"""What a wipe of the base may neither take from the clients, nor give them twice."""
+"""What a loss of the base's store may neither take from the clients in silence, nor give them twice."""
 
 from collections import defaultdict
 from collections.abc import Iterator
@@ -7,6 +7,35 @@ from itertools import pairwise
 from meshjoin.verify.values import beyond
 from tests.outside.outages import Outage
 from tests.outside.record import Event, Row
+
+
+def awaits(report: Event) -> bool:
+    return any(each["cause"] != "hole" for each in report["missing"])
+
+
+def missed_in_silence(owed_ms: list[int], query: str, got: list[Event], told: list[Event]) -> list[int]:
+    """Of the ends of a text's owed windows: those that a client lacks, or holds awaiting a revision that it
+    never got. Only an epoch that began with an empty store can name any as lost."""
+    named_ms = max(
+        (each["resumes_ms_by_query"].get(query, 0) for each in told if not each["follows"]), default=0
+    )
+    last = {report["window_end_ms"]: report for report in got}
+    return [ms for ms in owed_ms if ms > named_ms and (ms not in last or awaits(last[ms]))]
+
+
+def unannounced(got: list[Event], told: list[Event]) -> Iterator[Event]:
+    """The reports that a client got after one which the base had lost, or with another epoch than the one
+    before, with no event in between. And the events that it got twice."""
+    yield from (later for earlier, later in pairwise(told) if later["after"] <= earlier["after"])
+    for earlier, later in pairwise(got):
+        between = [each for each in told if earlier["report"] < each["after"] < later["report"]]
+        is_lost = later["follows"] < earlier["report"] or later["follows_in_query"] < earlier["report"] * (
+            later["query"] == earlier["query"]
+        )
+        if (is_lost and not any(each["follows"] < earlier["report"] for each in between)) or later[
+            "epoch"
+        ] != [earlier, *between][-1]["epoch"]:
+            yield later
 
 
 def told_twice(

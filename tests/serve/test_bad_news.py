@@ -176,12 +176,14 @@ def test_a_client_of_one_query_can_tell_which_of_its_reports_were_lost(mesh, cli
     before = {name: list(client.reports(name)) for name in ("flood", "second")}
     mesh.strike_base("rollback", for_s=20)
     mesh.advance(400)
+    [epoch] = client.epochs()
     for name, seen in before.items():
         kept = [report for report in client.reports(name) if report in seen]
         new = next(client.watch(name, after=seen[-1].report))
         assert kept != seen and [report for report in seen if report.report <= new.follows_in_query] == kept
         watched = command(mesh, "query", "watch", name, f"--after={seen[-1].report}", "--count=1")
-        assert f"lost its reports after #{kept[-1].report}" in watched.stderr
+        assert f"lost its reports after #{epoch.follows}" in watched.stderr
+        assert [report for report in seen if report.report <= epoch.follows] == kept
     of_another = before["second"][0].report
     assert "lost" not in command(mesh, "query", "watch", "flood", f"--after={of_another}", "--count=1").stderr
 

@@ -2,15 +2,12 @@
 
 import os
 from datetime import UTC, datetime
-from types import SimpleNamespace
 
 import httpx
 import pytest
 
 from meshjoin.cli.export import _save
-from meshjoin.cli.query import _watched
 from meshjoin.serve.client import Client
-from meshjoin.serve.errors import Gone, NotFound
 from meshjoin.serve.moments import moment_ms
 from tests.support.exporting import MINUTE, TOTALS, cells, exported, rewrite, series, valley
 from tests.support.mesh import summary
@@ -62,17 +59,6 @@ def test_among_several_bases_an_export_may_take_a_minute_to_begin(monkeypatch, c
     with Client("http://127.0.0.1:1,http://127.0.0.1:2", "token") as mesh:
         mesh._http.auth = None
         assert b"".join(call(mesh, name)) == b"rows"
-
-
-@pytest.mark.parametrize("error", [Gone, NotFound])
-def test_a_watch_does_not_call_a_report_lost_that_was_removed_as_old(capsys, error):
-    def report(number):
-        raise error("it is not there")
-
-    later = SimpleNamespace(report=9, follows_in_query=3)
-    mesh = SimpleNamespace(watch=lambda *_: [later], report=report)
-    assert list(_watched(mesh, "q", 5, rows=False)) == [(later, [])]
-    assert ("has lost" in capsys.readouterr().err) == (error is NotFound)
 
 
 def test_a_dropped_window_is_unreported_though_shorter_ones_have_begun_before_its_end():

@@ -30,7 +30,7 @@ from tests.support.commands import meshjoin
 from tests.support.known_issues import known_issue, promised
 from tests.support.mosquitto import Consumer, Mosquitto
 from tests.support.processes import pid_of
-from tests.support.served import WARMUP_S, VirtualMesh, eventually, flood, live_mesh, scrape
+from tests.support.served import WARMUP_S, VirtualMesh, eventually, flood, live_mesh, scrape, wipe
 
 
 def test_no_report_is_lost_when_the_broker_is_away_and_the_base_is_killed_meanwhile(tmp_path):
@@ -263,52 +263,65 @@ def test_a_frozen_broker_ceases_to_count_as_connected_within_the_deadline(tmp_pa
         eventually(lambda: scrape(mesh)[("mqtt_connected",)])
 
 
-@pytest.mark.parametrize(
-    "may_write", ["#", pytest.param("basin/#", marks=known_issue("restore-repeats-mqtt"))]
-)
-def test_a_backlog_that_was_sent_after_a_backup_is_not_sent_again(tmp_path, monkeypatch, may_write):
-    monkeypatch.setattr("meshjoin.serve.mqtt.BATCH_REPORTS", 2)  # and so the most that may be repeated
+def test_a_backlog_that_a_restore_sends_again_is_the_very_same_and_needs_no_retained_message(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setattr("meshjoin.serve.mqtt.BATCH_REPORTS", 2)
+    with (
+        closing(Mosquitto(tmp_path, "retain_available false\n")) as broker,
+        closing(Consumer(broker.port)) as consumer,
+        closing(VirtualMesh(tmp_path / "run")) as mesh,
+        mesh.client() as client,
+    ):
+        mesh.advance(WARMUP_S + 240)
+        results, published = Backend(mesh, mesh.access, None).results, list(client.reports())
+        for _ in "sent", "sent again":
+            (mesh.folder / BROKER_NAME).write_text("0")  # as in a backup from when the broker was away
+            url = f"mqtt://{LOOPBACK}:{broker.port}/basin"
+            Publisher(Broker.parse(url), results, mesh.folder).finish(threading.Event())
+        eventually(lambda: len(consumer.messages) == 2 * len(published))
+        assert [json.loads(each.payload) for each in consumer.messages] == 2 * [
+            report.model_dump(mode="json") for report in published
+        ]
+        assert (mesh.folder / LOG_NAME).read_text().count("mqtt connected") == 2
+
+
+@pytest.mark.parametrize("may_write", ["#", "basin/reports/#"])
+def test_a_subscriber_is_told_of_the_windows_that_a_wipe_took_while_they_waited(tmp_path, may_write):
+    """If the broker refuses the announcement, the reports still come, and bear the epoch."""
     with (
         closing(Mosquitto(tmp_path, has_access_list=True)) as broker,
         closing(Consumer(broker.port, "basin/#")) as consumer,
         closing(VirtualMesh(tmp_path / "run")) as mesh,
         mesh.client() as client,
     ):
-
-        def send():
-            publisher = Publisher(
-                Broker.parse(f"mqtt://{LOOPBACK}:{broker.port}/basin"), results, mesh.folder
-            )
-            publisher.finish(threading.Event())
-            eventually(
-                lambda: [r["report"] for r in consumer.reports()] == [r.report for r in client.reports()]
-            )
-            return len(consumer.reports())
-
         broker.let_write(may_write)
-        mesh.advance(WARMUP_S + 240)
-        results = Backend(mesh, mesh.access, None).results
-        assert send() > 4
-        (mesh.folder / BROKER_NAME).write_text("0")  # as in a backup from when the broker was away
-        mesh.advance(120)
-        repeated = -send() + len(consumer.messages)
-        promised(repeated <= 2, repeated)
+        mesh.advance(WARMUP_S + 170)
+        waiting = client.latest()[0]
+        wipe(mesh)
+        [epoch], reports = client.epochs(), list(client.reports())
+        results, url = Backend(mesh, mesh.access, None).results, f"mqtt://{LOOPBACK}:{broker.port}/basin"
+        Publisher(Broker.parse(url), results, mesh.folder).finish(threading.Event())
+        expected = [("basin/epochs", epoch)] * (may_write == "#") + [
+            ("basin/reports/flood", r) for r in reports
+        ]
+        eventually(lambda: len(consumer.messages) >= len(expected))
+        assert [(each.topic, json.loads(each.payload)) for each in consumer.messages] == [
+            (topic, each.model_dump(mode="json")) for topic, each in expected
+        ]
+        assert epoch.resumes_ms == waiting.window_end_ms == reports[0].window_start_ms
+        assert {report.epoch for report in reports} == {epoch.epoch} != {waiting.epoch}
 
 
-def test_the_cursor_that_a_copy_of_the_base_has_left_makes_it_skip_nothing(tmp_path, monkeypatch):
-    monkeypatch.setattr("meshjoin.serve.mqtt.BATCH_REPORTS", 2)
+@pytest.mark.parametrize(
+    ("limit", "reason"), [("max_qos 0\n", "only QoS 0"), ("max_packet_size 200\n", "takes 200")]
+)
+def test_nothing_is_sent_beyond_the_limits_that_the_broker_has_stated(tmp_path, limit, reason):
     with (
-        closing(Mosquitto(tmp_path)) as broker,
-        closing(Consumer(broker.port)) as consumer,
-        closing(VirtualMesh(tmp_path / "run")) as mesh,
-        mesh.client() as client,
+        closing(Mosquitto(tmp_path, limit)) as broker,
+        closing(VirtualMesh(tmp_path / "run", Broker.parse(f"mqtt://{LOOPBACK}:{broker.port}"))) as mesh,
     ):
-        mesh.advance(WARMUP_S + 150)
-        own = {report.report for report in client.reports()}
-        mesh.strike_base("crash", 10)
-        mesh.advance(150)
-        for cursor in max(own), 0:  # the copy sends only the later ones, as if it had never had the others
-            (mesh.folder / BROKER_NAME).write_text(str(cursor))
-            url, results = f"mqtt://{LOOPBACK}:{broker.port}/basin", Backend(mesh, mesh.access, None).results
-            Publisher(Broker.parse(url), results, mesh.folder).finish(threading.Event())
-        eventually(lambda: own < {report["report"] for report in consumer.reports()})
+        mesh.advance(WARMUP_S + 80)
+        eventually(lambda: (mesh.folder / LOG_NAME).read_text().count(reason) >= 2)
+        assert "mqtt disconnected" not in (mesh.folder / LOG_NAME).read_text()
+        assert not acknowledged_in(mesh.folder)

@@ -4,16 +4,17 @@ import shutil
 import sqlite3
 from contextlib import closing
 from dataclasses import replace
+from itertools import count
 
 import pytest
 
-from meshjoin.alarms import records
-from meshjoin.alarms.model import Rule
+from meshjoin.lab.readers import Reader
 from meshjoin.scenario.model import Fault
 from meshjoin.store.errors import UnreadableStore
 from meshjoin.verify.violation import Promise
 from tests.support.admission import PROBES, RAIN, behind_six_gauges
 from tests.support.copies import LOSSES, lose_every_copy
+from tests.support.epochs import catch_up
 from tests.support.known_issues import promised
 from tests.support.mesh import FLASH_FLOOD, STORM, Mesh, line_of
 
@@ -39,10 +40,6 @@ def restore(mesh, backup):
     lose_every_copy(mesh.run_to(mesh.simulation.now_ms / 1000 + 5).folder)
     if backup:
         backup.rename(mesh.folder / "base.sqlite")
-
-
-def unnumbered(reports):
-    return [report._replace(report=0, follows=0, follows_in_query=0) for report in reports]
 
 
 def assert_has_every_window(mesh):
@@ -90,38 +87,22 @@ def test_a_backup_makes_good_a_later_loss(kind, restored_s):
     mesh.run_to(600).simulation.inject(Fault(600_000, 612_000, kind, (0,), 300_000))
     restore(mesh.run_to(restored_s), backup)
     assert_has_every_window(mesh)
-    reports, never_lost = mesh.reports(), [r for r in kept if kind == "rollback" and r.reported_at < 299_000]
-    assert unnumbered(reports[: len(kept)]) == unnumbered(kept) and reports[: len(never_lost)] == never_lost
-    assert never_lost or kind == "wipe"
-    assert reports[len(kept) - 1].report > kept[-1].report
+    assert (reports := mesh.reports())[: len(kept)] == kept
     assert [(r.follows, r.follows_in_query) for r in reports] == [
         (n, n) for n in (0, *(r.report for r in reports[:-1]))
     ]
 
 
-class Reader:
-    """Applies the rule of docs/api.md, to all the reports or to those of one query."""
-
-    def __init__(self, mesh, query):
-        self.mesh, self.query, self.kept = mesh, query, []
-
-    def read(self):
-        after = self.kept[-1].report if self.kept else 0
-        for report in self.mesh.archive.reports(after, self.query):
-            follows = report.follows_in_query if self.query else report.follows
-            self.kept = [*(each for each in self.kept if each.report <= follows), report]
-        return self.kept
-
-
 @pytest.mark.parametrize("loss", ["wipe", "rollback", "restore"])
-def test_reports_that_a_client_was_told_to_discard_come_again_if_a_backup_brings_them_back(loss):
+def test_a_reader_is_told_of_each_change_of_copy_and_ends_with_every_window(loss):
     mesh = in_a_storm()
     older, newer = backup_of(mesh.run_to(400)), backup_of(mesh.run_to(600))
-    readers = Reader(mesh, None), Reader(mesh, mesh.reports()[0].query)
+    reader, losses = Reader(), count()
 
     def all_agree_at(at_s):
-        mesh.run_to(at_s)
-        return all(reader.read() == mesh.reports() for reader in readers)
+        ends_ms = sorted(end_ms for _, end_ms in catch_up(reader, mesh.run_to(at_s)).held)
+        is_unbroken = ends_ms == list(range(270_000, mesh.reports()[-1].window_end + 1, 30_000))
+        return is_unbroken and len(reader.told) == next(losses)
 
     assert all_agree_at(620)
     if loss == "restore":
@@ -139,37 +120,6 @@ def test_reports_that_a_client_was_told_to_discard_come_again_if_a_backup_brings
     mesh.base.scrub()
     assert not any("rebuilt" in notice.text for notice in mesh.base.store.notices())
     assert mesh.verdict(operated=True).violations == ()
-
-
-def test_so_they_do_if_the_run_was_killed_just_after_they_had_been_given_new_numbers():
-    mesh = in_a_storm()
-    backup, reader = backup_of(mesh.run_to(600)), Reader(mesh, None)
-    mesh.run_to(620).simulation.inject(Fault(620_000, 630_000, "rollback", (0,), 220_000))
-    replaced = backup_of(mesh.run_to(760))
-    reader.read()
-    restore(mesh, backup)
-    mesh.simulation.world.base._publish_again()  # all that the killed run did
-    assert mesh.run_to(860) and reader.read() == mesh.reports()
-    restore(mesh, replaced)
-    mesh.run_to(1_100)
-    assert reader.read() == mesh.reports()
-
-
-def test_the_events_of_alarms_name_those_reports_by_their_new_numbers():
-    def causes():
-        events = mesh.archive.read(records.events)
-        return [(event.report, mesh.archive.report(event.report)) for event in events if event.report]
-
-    mesh = in_a_storm().run_to(500)
-    mesh.base.alarms.set_rule(mesh.simulation.now_ms, "flash_flood", Rule(place=["gauge"], value="mm"))
-    backup = backup_of(mesh.run_to(600))
-    [(old, cause)] = causes()
-    mesh.run_to(620).simulation.inject(Fault(620_000, 630_000, "rollback", (0,), 220_000))
-    restore(mesh.run_to(760), backup)
-    mesh.run_to(860).base.scrub()
-    [(new, report)] = causes()
-    assert new > old and unnumbered([report]) == unnumbered([cause])
-    assert not any("rebuilt" in notice.text for notice in mesh.base.store.notices())
 
 
 def test_but_not_an_earlier_wipe():

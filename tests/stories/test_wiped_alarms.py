@@ -2,6 +2,7 @@
 
 from meshjoin.alarms import records
 from meshjoin.alarms.model import Rule
+from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import STORM, columns_of, query, summary
 
 WET = "SELECT node, mm FROM rain WHERE mm > 8"
@@ -43,3 +44,11 @@ def test_a_flood_that_had_cleared_is_not_told_again_because_another_node_is_dead
     assert len(raisings(mesh.run_to(600))) == 1
     mesh.fault("wipe", 0, for_s=10)
     assert not raisings(mesh.run_to(1_200))
+
+
+@known_issue("wipe-tells-a-flood-again")
+def test_nor_because_a_rollback_has_its_windows_reported_again():
+    rain(mesh := watched(), 450, 540)
+    assert len(raisings(mesh.run_to(900))) == 1
+    mesh.fault("rollback", 0, for_s=10)
+    promised(not (again := raisings(mesh.run_to(1_200))), again)

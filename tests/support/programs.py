@@ -9,7 +9,7 @@ import sqlite3
 import struct
 import time
 from collections import deque
-from contextlib import closing
+from contextlib import closing, nullcontext
 from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import Mock
@@ -151,6 +151,9 @@ class Sink:
         copy = CatalogCopy(*fields)
         self._note("restore", now_ms, copy.version, copy.queries, copy.wiped_ms)
 
+    def begin_epoch(self, now_ms):
+        pass
+
     def scrub(self):
         pass
 
@@ -285,6 +288,9 @@ class Archive:
                     records |= {row[0]: QueryRecord(*row) for row in rows}
             version += kind in ("submit", "drop")
         return CatalogCopy(version, 0, [tuple(record) for record in records.values()], (), wiped_ms)
+
+    def visit(self):
+        return nullcontext(False)
 
     def last_windows(self):
         return []

@@ -156,11 +156,6 @@ def wipe(mesh):
     mesh.advance(240)
 
 
-def assert_each_window_comes_once(client, had):
-    starts_ms = [r.window_start_ms for r in (*had, *client.reports(after=had[-1].report)) if not r.revision]
-    assert starts_ms == list(range(1000 * WARMUP_S, starts_ms[-1] + 1, 30_000))
-
-
 def scrape(mesh):
     families = text_string_to_metric_families(mesh.http("GET", "/metrics", mesh.access.viewer_token).text)
     return {

@@ -225,6 +225,10 @@ class Base:
 
         self.orders.restore(now_ms, CatalogCopy(*copy), load)
 
+    def begin_epoch(self, now_ms: int) -> None:
+        """The store has lost reports. This waits for room like a restore, and so does the API."""
+        self.orders.restore(now_ms, CatalogCopy(), lambda: self.store.begin_epoch(now_ms))
+
     def doubt_fleet(self, is_doubted: bool) -> None:
         """A window keeps the fleet of its first report, so none is opened while that may be an old one."""
         self.desk.may_lack_fleet = self._cycle.round.is_held = is_doubted

@@ -9,10 +9,10 @@ Of the reports that a wipe takes, the operator knows only the window of each que
 import sqlite3
 from collections.abc import Callable
 from contextlib import AbstractContextManager, closing, suppress
-from functools import partial
 from itertools import dropwhile
 from typing import Any
 
+from meshjoin.base.results.epochs import Epochs
 from meshjoin.deployment import Station
 from meshjoin.emulator.agenda import Agenda
 from meshjoin.emulator.backups import BACK_UP_EVERY_MS, Backups
@@ -87,12 +87,13 @@ class BaseMote(Mote):
     def note_restore(self, at_ms: int) -> None:
         """While the base is down. If neither copy is as it was left, that is recorded as a rollback.
 
-        What it took is logged first, and all else in one later entry. Until then any step may recur."""
+        That it has begun is logged first, and all else in one later entry. Until then any step may recur."""
         archive, losses = self._folder.insist(self._own_archive), self.losses
         self.judged = found = self._folder.insist(archive.progress)
         if not losses.is_restore(found):
             return
-        self._publish_again()
+        losses.is_restoring = True
+        self._folder.write_ahead()
         self._folder.insist(self._backups.begin_anew)
         self.confirmed.undo_wipes_after(self._folder.insist(archive.catalog, self.confirmed.tables_version))
         restore = Fault(at_ms, at_ms + 1, "rollback", (self.node,), max(at_ms - found[0], 1))
@@ -109,7 +110,9 @@ class BaseMote(Mote):
     def facts_of_wipes(self) -> dict[str, Any]:
         """For run.json."""
         wipe = self.confirmed.wipe
-        facts = {"reported_at_wipe": list(wipe.reported_ms.items())} if wipe.ended_ms else {}
+        facts: dict[str, Any] = {"reported_at_wipe": list(wipe.reported_ms.items())} if wipe.ended_ms else {}
+        if self.losses.spoilt:
+            facts["epochs"] = self._folder.insist(self._announced)
         return facts | ({"outlived_wipe": sorted(wipe.outliving)} if wipe.outliving else {})
 
     def release(self, kind: str) -> None:
@@ -138,7 +141,6 @@ class BaseMote(Mote):
             back_ms = self._folder.insist(self._backups.roll_back, fault.start_ms, fault.back_ms)
             if back_ms < fault.back_ms:
                 self.losses.shortened_ms.append((fault.start_ms, back_ms))
-        self.losses.disowned.append(self._folder.insist(self._numbers_lost))
         self.losses.seen = self._folder.insist(self._folder.archive().progress)
         self._folder.write_ahead()
 
@@ -146,20 +148,6 @@ class BaseMote(Mote):
     def _given_out(self) -> int:
         """No report has had a higher number, and every later one will."""
         return max(self._agenda.now_ms * NUMBERS_PER_MS, self.number_now())
-
-    def _numbers_lost(self) -> tuple[int, int]:
-        """Just after a loss."""
-        return self._folder.archive().last_report(given_out := self._given_out), given_out
-
-    def _publish_again(self) -> None:
-        """Whatever a restored store holds that an earlier loss had taken, and all that follows it."""
-        folder, losses = self._folder, self.losses
-        losses.disowned.append(folder.insist(self._numbers_lost))  # the new numbers will hide this
-        losses.is_restoring = True
-        folder.write_ahead()
-        last_report = partial(folder.insist, folder.archive().last_report)
-        if kept := [after for after, up_to in losses.disowned if last_report(up_to) > after]:
-            folder.insist(self._write_store, lambda store: store.publish_again(min(kept)))
 
     def _write_store(self, write: Callable[[Store], None]) -> None:
         """While the base is down."""
@@ -171,6 +159,18 @@ class BaseMote(Mote):
     def _unless_unreadable(self) -> AbstractContextManager[None]:
         """On a full disk it may not open even for reading. And a running base may be about to rebuild it."""
         return suppress(sqlite3.OperationalError, *[UnreadableStore] * self.powered)
+
+    def _epoch_began_ms(self) -> int:
+        with (archive := self._folder.archive()).visit() as has_store:
+            return max((epoch.began_ms for epoch in archive.epochs()), default=0) if has_store else 0
+
+    def _announced(self) -> list[dict[str, Any]]:
+        with (archive := self._folder.archive()).visit() as has_store:
+            times_of = Epochs(archive).resumes_ms_by_query
+            return [
+                {"number": each.number, "began_ms": each.began_ms, "resumes_ms_by_query": times_of(each)}
+                for each in (archive.epochs() if has_store else ())
+            ]
 
     def _own_archive(self) -> Any:
         """Nothing may be taken from the store of another run, or of a copy. Raises UnreadableStore."""
@@ -194,6 +194,8 @@ class BaseMote(Mote):
         super()._boot()
         if lacking:
             self.device.call("restore", self._agenda.now_ms, *lacking)
+        if self.losses.spoilt and self._folder.insist(self._epoch_began_ms) < self.losses.last_ms:
+            self.device.call("begin_epoch", self._agenda.now_ms)
 
     def _catch_up(self) -> None:
         self._give_orders()

@@ -7,6 +7,7 @@ with Client.for_run("runs/tonight") as mesh:
 """
 
 import json
+import logging
 import re
 import ssl
 import time
@@ -27,6 +28,7 @@ from meshjoin.serve.errors import ApiError, Failed, Gone, NotFound, Refused, Sup
 from meshjoin.serve.export_client import ExportCalls
 from meshjoin.serve.failover import Failover, is_turned_away
 from meshjoin.serve.fleet_schemas import FleetChange, FleetVersion
+from meshjoin.serve.losses import Holdings, Loss
 from meshjoin.serve.map_layers import MapCalls
 from meshjoin.serve.questions import Answer, Asking, Question, QuestionPreview
 from meshjoin.serve.signing import Proving
@@ -48,6 +50,10 @@ ERRORS: dict[int, type[ApiError]] = {
     503: Failed,
     507: Refused,
 }
+
+
+def warn_of(loss: Loss) -> None:
+    logging.getLogger("meshjoin.client").warning("%s", loss)
 
 
 class Client(AlarmCalls, ExportCalls, MapCalls, UnsavedNotes):
@@ -185,11 +191,31 @@ class Client(AlarmCalls, ExportCalls, MapCalls, UnsavedNotes):
     def fleet_changes(self) -> list[FleetVersion]:
         return self._get(list[FleetVersion], "/fleet/changes")
 
-    def reports(self, query: str = "", after: int = 0) -> Iterator[schemas.Report]:
-        """Those that have been published so far."""
-        while page := self._get(list[schemas.Report], "/reports", query=query, after=after, limit=1_000):
-            yield from page
+    def reports(
+        self, query: str = "", after: int = 0, on_loss: Callable[[Loss], None] = warn_of
+    ) -> Iterator[schemas.Report]:
+        """Those that have been published so far. `on_loss` is as for `watch`."""
+        held = Holdings(query)
+        while True:
+            with self._reaching():
+                place: dict[str, Any] = {"query": query, "after": after, "limit": 1_000}
+                answer = self._checked(self._http.get("/reports", params=place))
+            page = self._parsed(list[schemas.Report], answer.content)
+            epochs = self.epochs(after) if schemas.EPOCH in answer.headers else []
+            for report in page:
+                while epochs and epochs[0].after < report.report:
+                    on_loss(held.loss_in(epochs.pop(0)))
+                held.note(report)
+                yield report
+            if not page:
+                for epoch in epochs:
+                    on_loss(held.loss_in(epoch))
+                return
             after = page[-1].report
+
+    def epochs(self, after: int = 0) -> list[schemas.Epoch]:
+        """The losses of reports that a reader with this cursor has yet to be told of."""
+        return self._get(list[schemas.Epoch], "/epochs", after=after)
 
     def report(self, number: int) -> schemas.Report:
         return self._get(schemas.Report, f"/reports/{number}")
@@ -205,21 +231,34 @@ class Client(AlarmCalls, ExportCalls, MapCalls, UnsavedNotes):
         return self._get(list[schemas.Report], "/latest", query=query, limit=limit)
 
     def watch(
-        self, query: str = "", after: int = 0, patience_s: float = PATIENCE_S
+        self,
+        query: str = "",
+        after: int = 0,
+        patience_s: float = PATIENCE_S,
+        on_loss: Callable[[Loss], None] = warn_of,
     ) -> Iterator[schemas.Report]:
         """Each report once, in order, as it comes. Rides out a base that is away for up to `patience_s`.
+
+        If the base loses reports, `on_loss` is called once, before the reports that follow. It is given the
+        windows that this watch lacks, and will not get. By default that is logged as a warning.
 
         Time for which this process was suspended says nothing of the base. So a try counts for no longer than
         it can take, and only one that began with all patience spent is the last.
         """
-        away_s = 0.0
+        away_s, held = 0.0, Holdings(query)
         while True:
-            heard_s = time.monotonic()
+            heard_s, name = time.monotonic(), ""
             try:
                 with closing(self._stream(query, after)) as lines:
                     for line in lines:
-                        if line.startswith("data: "):
-                            report = schemas.Report.model_validate_json(line.removeprefix("data: "))
+                        field, _, value = line.partition(":")
+                        if field == "event":
+                            name = value.strip()
+                        elif (field, name) == ("data", "epoch"):
+                            on_loss(held.loss_in(epoch := schemas.Epoch.model_validate_json(value)))
+                            after = epoch.after
+                        elif (field, name) == ("data", "report"):
+                            held.note(report := schemas.Report.model_validate_json(value))
                             yield report
                             after = report.report
                         heard_s, away_s = time.monotonic(), 0.0

@@ -2,7 +2,8 @@
 
 The queue is the base's store itself. All that is kept here is the number of the last report that the
 broker acknowledged, and it is written only after the acknowledgement. So an outage of the broker or
-a crash of the base can repeat a few reports, which their ids give away, but cannot lose one.
+a crash of the base can repeat a few reports, which their ids give away, but cannot lose one. A restore
+repeats those that waited when its backup was taken. The broker is told of a new epoch like any other reader.
 
 Only MQTT 5 tells a refusal from an acknowledgement, so no older version is spoken. Reports go one at a time,
 since any that were already on their way would overtake one that is refused.
@@ -14,7 +15,6 @@ import sys
 import threading
 import time
 from contextlib import suppress
-from itertools import takewhile
 from pathlib import Path
 from queue import Empty, SimpleQueue
 from types import SimpleNamespace
@@ -23,10 +23,12 @@ from typing import Any
 import paho.mqtt.client
 from paho.mqtt.client import Client, ReasonCode
 from paho.mqtt.enums import CallbackAPIVersion, MQTTProtocolVersion
+from paho.mqtt.packettypes import PacketTypes
+from paho.mqtt.properties import Properties
 
 from meshjoin import disk
-from meshjoin.serve.bases import BROKER_CURSOR, BROKER_NAME, BROKER_SPANS, SharedCursor, acknowledged_in
-from meshjoin.serve.bookmark import Bookmark
+from meshjoin.base.results.epochs import Announcement, number_of
+from meshjoin.serve.bases import BROKER_CURSOR, BROKER_NAME, SharedCursor, acknowledged_in
 from meshjoin.serve.broker import Broker
 from meshjoin.serve.logs import log
 from meshjoin.serve.results import Results
@@ -36,10 +38,10 @@ AT_LEAST_ONCE = 1
 BATCH_REPORTS = 100  # and so the most that can be repeated
 POLL_S = 0.05
 LONGEST_RECONNECT_S = 5
+HEADER_BYTES = 10  # of a packet, at most, beside its topic and payload
 KEEP_ALIVE_S = 10  # a broker that says nothing is given up after twice this
 AFTER_REFUSAL_S = 2
 REFUSING_HANG_UPS = 2  # on one report. The first may be an outage
-GATEWAY_WAIT_S = 20  # before a backlog is sent. One that is running has dialled by then
 LAST_WAIT_S = 30  # after a run's end: several tries to reconnect
 
 
@@ -77,12 +79,8 @@ class Publisher:
         self.acknowledged = acknowledged_in(run_folder)
         self._answers = SimpleQueue[tuple[int, ReasonCode]]()  # each with the id of its message
         self._hang_ups, self._was_accepted = SimpleQueue[ReasonCode](), False
-        self._client = client = client_for(broker, f"meshjoin-{results.run_id}")
-        client.reconnect_delay_set(1, LONGEST_RECONNECT_S)
-        client.on_connect, client.on_disconnect = self._on_connect, self._on_disconnect
-        client.on_connect_fail, self._why_unreachable = self._on_connect_fail, ""
-        client.on_publish = lambda _client, _data, id_, reason, _more: self._answers.put((id_, reason))
-        self._bookmark = Bookmark(client, broker.prefix, results.run_id)
+        self._why_unreachable, self._limits = "", Properties(PacketTypes.CONNACK)
+        self._client = self._new_client()
 
     @property
     def connected(self) -> bool:
@@ -111,73 +109,77 @@ class Publisher:
         stored = self._results.archive.state(BROKER_CURSOR) or 0  # if it is, or ever was, one of several
         self.acknowledged = max(self.acknowledged, stored)
         self._save()
-        self._client.connect_async(self._broker.host, self._broker.port, KEEP_ALIVE_S)
-        self._client.loop_start()
-        if self._results.archive.count_after(self.acknowledged) > BATCH_REPORTS:
-            self._read_the_bookmark(stop)
-            self._skip_taken()
+        self._connect()
         while not stop.is_set():
-            batch = self._results.archive.kept_reports(self.acknowledged, BATCH_REPORTS)
-            if not (batch and self.connected):
+            if not (batch := self.connected and self._results.epochs.page(self.acknowledged, BATCH_REPORTS)):
                 stop.wait(POLL_S)
             else:
-                is_taken = all(self._deliver(report, stop) for report in batch)
+                is_taken = all(self._hand_over(entry, stop) for entry in batch)
                 self._save()
-                if len(batch) == BATCH_REPORTS:
-                    self._leave_the_bookmark()
-                    self._skip_taken()  # a gateway may have come since
                 stop.wait(0 if is_taken else AFTER_REFUSAL_S)
-        self._client.disconnect()
-        self._client.loop_stop()
+        self._disconnect()
 
-    def _read_the_bookmark(self, stop: threading.Event) -> None:
-        until_s, shared = time.monotonic() + GATEWAY_WAIT_S, self._shared
-        while not self.connected or (shared and time.monotonic() < until_s and shared.awaits_a_gateway()):
-            if stop.wait(POLL_S):
-                return
-        self._bookmark.read()
-
-    def _leave_the_bookmark(self) -> None:
-        self._bookmark.leave()
-        if self._shared:
-            self._shared.leave(self._bookmark.spans)
-
-    def _skip_taken(self) -> None:
-        archive = self._results.archive
-        spans = [*self._bookmark.spans, *(archive.state(BROKER_SPANS) or ())]
-
-        def is_taken(report: Report) -> bool:
-            return any(first <= report.report <= last for first, last in spans)
-
-        while taken := list(takewhile(is_taken, archive.kept_reports(self.acknowledged))):
-            self.acknowledged = taken[-1].report
-        self._save()
-
-    def _deliver(self, report: Report, stop: threading.Event) -> bool:
-        """The client sends it again after each reconnection, until the broker has answered."""
+    def _hand_over(self, entry: Announcement | Report, stop: threading.Event) -> bool:
+        """An announcement that is refused holds up no report, since each of those bears its epoch."""
         if self._shared and not self._shared.is_active():
             return False
-        topic = f"{self._broker.prefix}/reports/{report.query}"
-        payload, hang_ups = self._results.as_json(report).encode(), 0
-        self._hang_ups = SimpleQueue()
+        if isinstance(entry, Report):
+            topic, payload = f"reports/{entry.query}", self._results.as_json(entry)
+        else:
+            topic, payload = "epochs", self._results.describe_epoch(entry).model_dump_json()
+        topic = f"{self._broker.prefix}/{topic}"
+        if refusal := self._beyond_its_limits(topic, payload.encode()) or self._send(
+            topic, payload.encode(), stop
+        ):
+            if not stop.is_set():
+                log("mqtt refused", logging.ERROR, topic=topic, report=number_of(entry), reason=refusal)
+            if stop.is_set() or isinstance(entry, Report):
+                return False
+        self.acknowledged = number_of(entry)
+        return True
+
+    def _beyond_its_limits(self, topic: str, payload: bytes) -> str | None:
+        """Those that it stated when it connected. It would have to hang up."""
+        size = HEADER_BYTES + len(topic.encode()) + len(payload)
+        if size > (most := getattr(self._limits, "MaximumPacketSize", size)):
+            return f"its {size:,} bytes are too large for the broker, which takes {most:,}"
+        if getattr(self._limits, "MaximumQoS", AT_LEAST_ONCE) < AT_LEAST_ONCE:
+            return "the broker takes only QoS 0, which would not say whether it has a report"
+        return None
+
+    def _send(self, topic: str, payload: bytes, stop: threading.Event) -> str | None:
+        """Returns why it was not taken. The client sends it again after a reconnection."""
+        self._hang_ups, hang_ups = SimpleQueue(), 0
         sent = self._client.publish(topic, payload, AT_LEAST_ONCE)
         while not stop.is_set():
             with suppress(Empty):
                 said, hang_ups = self._hang_ups.get_nowait(), hang_ups + 1
                 if hang_ups >= REFUSING_HANG_UPS:  # not every broker says why, or says it legibly
-                    why = f"the broker hangs up on it ({said}): its {len(payload):,} bytes may be too large"
-                    log("mqtt refused", logging.ERROR, topic=topic, report=report.report, reason=why)
+                    self._disconnect()
+                    self._client, self._answers = self._new_client(), SimpleQueue()  # which has forgotten it
+                    self._connect()
+                    return f"the broker hangs up on it ({said}): its {len(payload):,} bytes may be too large"
             with suppress(Empty):
                 answered, reason = self._answers.get(timeout=POLL_S)
-                if answered != sent.mid:
-                    continue
-                if reason.is_failure:
-                    log("mqtt refused", logging.ERROR, topic=topic, report=report.report, reason=str(reason))
-                    return False
-                self.acknowledged = report.report
-                self._bookmark.note_taken(report.report)
-                return True
-        return False
+                if answered == sent.mid:
+                    return str(reason) if reason.is_failure else None
+        return "the base is stopping"
+
+    def _new_client(self) -> Client:
+        client = client_for(self._broker, f"meshjoin-{self._results.run_id}")
+        client.reconnect_delay_set(1, LONGEST_RECONNECT_S)
+        client.on_connect, client.on_disconnect = self._on_connect, self._on_disconnect
+        client.on_connect_fail = self._on_connect_fail
+        client.on_publish = lambda _client, _data, id_, reason, _more: self._answers.put((id_, reason))
+        return client
+
+    def _connect(self) -> None:
+        self._client.connect_async(self._broker.host, self._broker.port, KEEP_ALIVE_S)
+        self._client.loop_start()
+
+    def _disconnect(self) -> None:
+        self._client.disconnect()
+        self._client.loop_stop()
 
     def _save(self) -> None:
         with suppress(OSError):  # on a full disk the cursor lags, and a restart repeats more
@@ -185,8 +187,8 @@ class Publisher:
         if self._shared:
             self._shared.save(self.acknowledged)
 
-    def _on_connect(self, _client: Client, _data: Any, _flags: Any, reason: ReasonCode, _more: Any) -> None:
-        self._was_accepted, self._why_unreachable = not reason.is_failure, ""
+    def _on_connect(self, _client: Client, _data: Any, _flags: Any, reason: ReasonCode, limits: Any) -> None:
+        self._was_accepted, self._why_unreachable, self._limits = not reason.is_failure, "", limits
         if reason.is_failure:
             log("mqtt refused", logging.ERROR, broker=self._broker.host, reason=str(reason))
         else:

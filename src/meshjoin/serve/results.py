@@ -11,6 +11,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from meshjoin.base.results.archive import Archive
+from meshjoin.base.results.epochs import Announcement, Epochs, epoch_at
 from meshjoin.deployment import Deployment
 from meshjoin.query.model import TS_LIMIT_MS
 from meshjoin.query.statements import version_of
@@ -27,6 +28,7 @@ CACHED_REPORTS = 2_000
 class Results:
     def __init__(self, archive: Archive, deployment: Deployment, origin: Origin | None, run_id: str) -> None:
         self.archive, self.origin, self.run_id = archive, origin, run_id
+        self.epochs = Epochs(archive)
         self.time_of = origin.time_of if origin else deployment.settings.time_of
         self.present: Callable[[], Deployment] = lambda: deployment
         self._encoded: dict[int, str] = {}
@@ -50,6 +52,7 @@ class Results:
             | {
                 "id": f"{self.run_id}-{report.report}",
                 "version": self._version(report.query_id),
+                "epoch": self.epoch_of(report.report),
                 "status": report.status,
                 "stand_in": self.archive.is_stand_in(report),
                 "kind": "summary" if report.is_summary else "listing",
@@ -60,6 +63,15 @@ class Results:
                 "gaps": self.describe_gaps(report.gaps),
             }
         )
+
+    def epoch_of(self, number: int) -> int:
+        return epoch_at(self.archive.epochs(), number).number
+
+    def epoch_by(self, time_ms: int) -> int:
+        return max((epoch.number for epoch in self.archive.epochs() if epoch.began_ms <= time_ms), default=0)
+
+    def describe_epoch(self, news: Announcement) -> schemas.Epoch:
+        return schemas.Epoch(**news._asdict(), resumes=self.time_of(news.resumes_ms))
 
     def describe_gaps(self, gaps: Iterable[Gap]) -> list[schemas.Gap]:
         time_of = self.time_of

@@ -44,6 +44,7 @@ class Health(BaseModel):
     now_ms: int
 
 
+EPOCH = "Meshjoin-Epoch"  # a header of a page of reports: the base has lost some since its cursor
 USER_NAME = "[A-Za-z0-9][A-Za-z0-9_.@-]*"
 
 
@@ -178,6 +179,21 @@ class Gap(BaseModel):
     end: datetime | None
 
 
+class Epoch(BaseModel):
+    """The base has lost reports. Earlier windows that you lack can be fetched with a question."""
+
+    epoch: int = Field(description="The number that the following reports bear.")
+    after: int = Field(description="The cursor to go on from. It is this event's id.")
+    follows: int = Field(description="The base no longer has any report above this that you have had.")
+    resumes_ms: int = Field(
+        description="Every window that ends later is reported from here on, perhaps again."
+    )
+    resumes: datetime | None
+    resumes_ms_by_query: dict[str, int] = Field(
+        description="The exact time for each, which may be sooner. No window that ends by then comes again."
+    )
+
+
 class Report(BaseModel):
     id: str = Field(
         description="Unique across runs. Of a window's reports, the one with the highest number counts."
@@ -188,6 +204,7 @@ class Report(BaseModel):
         description="The same among the reports of this name, for a filtered stream."
     )
     stand_in: bool = Field(False, description="An earlier release made it again after a wipe.")
+    epoch: int = Field(0, description="Changes after the base has lost reports: see `/epochs`. At first 0.")
     query: str
     query_id: int = Field(
         description="Changes when it is replaced, resumed or given a new table. Never used again."

@@ -9,6 +9,7 @@ either stored with it or made again from those chunks: see `results.answers`.
 Both copies may have been emptied, or replaced by an old backup, and nothing in them can show that. So each
 start of the base takes its numbers for reports, queries and chunks from the clock, above any that an
 earlier start can have given out, and leaves a notice of the span that the store knows nothing about.
+Whoever finds out that there was a loss begins an epoch: see `epochs`.
 
 Reports and readings are kept for years (see `retention`), so a restart may read only their index whole.
 """
@@ -29,9 +30,9 @@ from meshjoin.deployment import DAY_MS
 from meshjoin.query.windowing import LONGEST_MS
 from meshjoin.store.copies import Copies
 from meshjoin.store.entries import Position
+from meshjoin.store.epochs import EPOCHS, Epoch, epochs_of
 from meshjoin.store.errors import StoreError
 from meshjoin.store.file import require_whole
-from meshjoin.store.renumbering import events_by_cause, renumber
 from meshjoin.store.tables import (
     ALARM_RULES,
     CATALOG_VERSION,
@@ -101,6 +102,8 @@ class Store:
         """While it is set, every write fails for that reason."""
         self.first_number = max(now_ms * NUMBERS_PER_MS, given_out) + 1
         """Every number below this may have been given out before this start, and then lost."""
+        self._kept, self._epoch_number = self.last_report, self.epoch.number
+        self._found_epoch = self._epoch_number
         self._path, self._now_ms = path, now_ms
         self._unsaved_notices: list[Notice] = []
         self._unsaved_leg = leg
@@ -161,7 +164,23 @@ class Store:
 
     @property
     def next_report(self) -> int:
-        return max(self.last_report + 1, self.first_number)
+        return max(self.last_report + 1, self._epoch_number + 1, self.first_number)
+
+    @property
+    def epoch(self) -> Epoch:
+        return (self.read(epochs_of) or [Epoch()])[-1]
+
+    def begin_epoch(self, now_ms: int, floor_ms: int = 0) -> None:
+        """This start is on a store that has lost reports. Windows resume where it ended, or after `floor_ms`
+        if it is empty. A second call tells the readers again only if there is news. Raises StoreError."""
+        epochs, last = self.read(epochs_of), self.epoch
+        epoch = Epoch(self.next_report, now_ms, self.last_report, self._kept, max(floor_ms, last.floor_ms))
+        if last.number == self._found_epoch or (last.follows, last.floor_ms) != (
+            epoch.follows,
+            epoch.floor_ms,
+        ):
+            self.put_state(EPOCHS, [*epochs, epoch])
+            self._epoch_number = epoch.number
 
     def skip_to(self, number: int) -> None:
         """Every number up to that one may have been given out. Raises StoreError."""
@@ -171,7 +190,7 @@ class Store:
     def given_out_by(self, now_ms: int) -> int:
         """At most, by any copy that went on from this one, even if a wrong clock put its numbers ahead."""
         columns = ("report", "reports"), ("chunk", "readings"), ("event", "alarm_events"), ("line", "audit")
-        highest = max(self.catalog_version, *(self._highest(*each) for each in columns))
+        highest = max(self.catalog_version, self._epoch_number, *(self._highest(*each) for each in columns))
         return highest + max(now_ms - self.written_ms, 0) * NUMBERS_PER_MS
 
     @property
@@ -245,16 +264,6 @@ class Store:
                 "SET report = excluded.report, window_start = max(window_start, excluded.window_start)",
                 [report.query_id, report.query, report.report, report.window_start],
             )
-
-    def publish_again(self, after: int) -> None:
-        caused = self.read(lambda db: events_by_cause(db, after))
-        with self.transaction():
-            renumber(self._reports_between, self._write, caused, after, self.next_report)
-
-    @_reads
-    def _reports_between(self, after: int, before: int, limit: int) -> list[Report]:
-        sql = "SELECT * FROM reports WHERE report > ? AND report < ? ORDER BY report LIMIT ?"
-        return [Report.of_row(row) for row in self._db.execute(sql, [after, before, limit])]
 
     @_reads
     def answer(self, report: int) -> bytes | None:

@@ -66,6 +66,14 @@ class Report(NamedTuple):
         return f"{self.query}, window to {seconds(self.window_end)}, revision {self.revision}"
 
 
+class Epoch(NamedTuple):
+    """What every reader was told after a loss of the base's store."""
+
+    number: int
+    began_ms: int
+    resumes_ms_by_query: Mapping[str, int]
+
+
 class Admission(NamedTuple):
     query: str
     admitted: bool
@@ -125,8 +133,7 @@ class Record:
     peaks_bytes: Mapping[int, tuple[int, int]]  # RAM, then flash
     owed_again_ms: Mapping[int | None, list[int]]  # by query id: those that early releases repeated
     outlived_wipe: frozenset[int | None]  # the ids of the queries that owe their windows, even if dropped
-    reported_at_wipe_ms: Mapping[int | None, int] | None = None
-    """By query id: the start of its last window before the wipe. None in an earlier release's run."""
+    epochs: Sequence[Epoch] | None = None  # None if the run does not say
     first_fleet: list[int] | None = None  # the nodes that the base knew at first, if not all
     base_alone_ms: Sequence[int] = ()  # the starts of the outages of node 0 in which its gateway went on
     unwired_ms: list[tuple[int, int]] | None = None  # of a deployment: when no gateway had a session
@@ -190,8 +197,8 @@ def read_record(folder: Path) -> Record:
             for entry in read_json(folder / "admission.json")
         ]
         history = _read_history(folder / "queries.json")
-        reported_at_wipe_ms = dict(run["reported_at_wipe"]) if "reported_at_wipe" in run else None
-        owed_again_ms = dict(run.get("owed_again", ())) if reported_at_wipe_ms is None else {}
+        owed_again_ms = {} if "reported_at_wipe" in run else dict(run.get("owed_again", ()))
+        epochs = [Epoch(**each) for each in run["epochs"]] if "epochs" in run else None
         outlived_wipe = frozenset(run.get("outlived_wipe", ()))
     except (KeyError, TypeError) as error:
         raise ScenarioError.at(folder, None, f"one of its JSON files is malformed: {error}") from None
@@ -219,7 +226,7 @@ def read_record(folder: Path) -> Record:
         },
         owed_again_ms=owed_again_ms,
         outlived_wipe=outlived_wipe,
-        reported_at_wipe_ms=reported_at_wipe_ms,
+        epochs=epochs,
         given_queries=run.get("given_queries"),
         dates_from_1970=run.get("dates_from_1970", False),
         first_fleet=run.get("first_fleet"),

@@ -13,7 +13,7 @@ import pyarrow.compute as pc
 
 from meshjoin.deployment import DAY_MS, FOR_EVER_MS
 from meshjoin.scenario.model import Scenario
-from meshjoin.verify import failures, naming, shape, summaries, tables, windows
+from meshjoin.verify import epochs, failures, naming, shape, summaries, tables, windows
 from meshjoin.verify.fleet import Retirements, changed_tables, stations_at
 from meshjoin.verify.outages import Outages
 from meshjoin.verify.question import NotAQuestion, from_first
@@ -48,6 +48,7 @@ class ResultCheck:
         changed = changed_tables(self._deployment, record)
         yield from history.violations
         yield from windows.check_publication(record, judged, settings.finish_ms, self._outages)
+        yield from epochs.check_epochs(record, history.versions, self._outages)
         for name in record.queries_with_rows():
             own = {report.report for report in judged if report.query == name}
             if stray := record.reports_with_rows(name) - own:

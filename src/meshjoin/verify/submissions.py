@@ -38,6 +38,9 @@ class Version:
     again_starts_ms: frozenset[int] = frozenset()  # also owed, by a release that repeated what a wipe took
     submission: Submission | None = None  # if an operator could have loaded tables
     submitted_ms: int = 0
+    wiped_starts_ms: Sequence[
+        int
+    ] = ()  # of the windows that it would owe but for a wipe, and has no report on
 
 
 class History:
@@ -170,12 +173,13 @@ class History:
             owed, allowed = (_taken_by(submission, question, each) for each in (owed, allowed))
         for renewal in parts[part + 1 : part + 2]:
             owed, allowed = (e[: len(e) - len(_taken_by(renewal, question, e))] for e in (owed, allowed))
-        again_ms = frozenset[int]()
+        again_ms, wiped_ms = frozenset[int](), list[int]()
         if self._outages.base_remembers_from_ms:
             last = [whole, *later][-1]
             again_ms = frozenset(ms for ms in self._owed_again_ms.get(submission.id, ()) if ms in allowed)
             new = [report for report in reports if report.window_start not in again_ms]
-            owed, allowed = self._after_the_wipe(question, owed, allowed, last, new)
+            but_for_ms, (owed, allowed) = owed, self._after_the_wipe(question, owed, allowed, last, new)
+            wiped_ms = sorted({*but_for_ms} - {*owed, *(report.window_start for report in reports)})
         until_ms = self._scenario.deployment.settings.finish_ms
         tables_version = submission.tables_version if self._operated else 0
         is_scheduled = any(same_text(query.sql, submission.sql) for query in self._scenario.queries)
@@ -191,6 +195,7 @@ class History:
             again_ms,
             submission if self._operated else None,
             submission.submitted_ms,
+            wiped_ms,
         )
 
     def _went_with_the_wipe(self, last: Submission) -> bool:

@@ -14,6 +14,7 @@ from meshjoin.base.program import Base
 from meshjoin.base.results.archive import Archive
 from meshjoin.emulator.board import Software
 from meshjoin.emulator.processes.driver import LiveRun, Options
+from meshjoin.lab.readers import Reader
 from meshjoin.scenario.model import Fault
 from meshjoin.scenario.read import as_it_happened
 from meshjoin.verify.verdict import verify
@@ -29,7 +30,6 @@ from tests.support.scenarios import fault
 ROLLED_BACK = with_a_late_query(replace(fault("rollback", 230, 235, 0), back_ms=60_000))
 STEPS = {
     "logging": "meshjoin.emulator.run_folder:RunFolder.write_ahead",
-    "renumbering": "meshjoin.store.store:Store.publish_again",
     "dropping the history": "meshjoin.emulator.backups:Backups._remove_generations",
     "the whole restore": "meshjoin.emulator.base_mote:BaseMote.note_restore",
 }
@@ -49,14 +49,13 @@ def resume_until_killed_after(step, run):
     LiveRun(ROLLED_BACK, run, Options(200, resume=True)).run()
 
 
-def go_on_until(at_s, run, kept):
-    """Then a client reads on, by the rule on `follows`. It must be left with just what the store has."""
-    live = LiveRun(ROLLED_BACK, run, Options(200, resume=True))
+def go_on_until(at_s, run, reader):
+    """Then a client reads on. It must be told of the loss, once, and have every window that the store has."""
+    live, told = LiveRun(ROLLED_BACK, run, Options(200, resume=True)), len(reader.told)
     script(live, (at_s, live.stop))
-    archive = Archive(run / "base.sqlite", ROLLED_BACK.deployment)
-    for report in archive.reports(kept[-1].report):
-        kept[:] = [*(each for each in kept if each.report <= report.follows), report]
-    assert kept == archive.reports()
+    reader.read(archive := Archive(run / "base.sqlite", ROLLED_BACK.deployment))
+    assert not reader.problems and len(reader.told) == told + 1
+    assert {(each.query_id, each.window_end) for each in archive.reports()} <= reader.held.keys()
 
 
 @pytest.mark.parametrize("step", STEPS)
@@ -64,16 +63,16 @@ def test_a_client_lacks_no_report_though_the_run_is_killed_in_the_midst_of_a_res
     run, backup, replaced = tmp_path / "run", tmp_path / "backup.sqlite", tmp_path / "run.sqlite"
     live = LiveRun(ROLLED_BACK, run, Options(200))
     script(live, (225, lambda: (back_up(run), shutil.move(replaced, backup))), (290, live.stop))
-    kept = Archive(run / "base.sqlite", ROLLED_BACK.deployment).reports()
+    (reader := Reader()).read(Archive(run / "base.sqlite", ROLLED_BACK.deployment))
     back_up(run)
     restore(run, backup)
     medium = multiprocessing.get_context("spawn").Process(target=resume_until_killed_after, args=[step, run])
     medium.start()
     medium.join()
     assert medium.exitcode == -signal.SIGKILL
-    go_on_until(330, run, kept)
+    go_on_until(330, run, reader)
     restore(run, replaced)
-    go_on_until(380, run, kept)
+    go_on_until(380, run, reader)
     assert len(json.loads((run / "run.json").read_text())["restored_ms"]) == 2
 
 

@@ -29,7 +29,6 @@ from meshjoin.serve.backend import Backend
 from meshjoin.store.errors import UnreadableStore
 from meshjoin.store.paths import remove, remove_log
 from meshjoin.verify.verdict import verify
-from tests.stories.test_restores import unnumbered
 from tests.support.copies import lose_every_copy
 from tests.support.processes import eventually, pid_of, script, status_of
 from tests.support.run_folders import copy_of_run
@@ -240,8 +239,7 @@ def test_a_backup_that_is_restored_while_a_wipe_lasts_is_not_wiped(tmp_path):
     restore(run, run.with_suffix(".sqlite"))
     assert_ends_with_every_window(scenario, run)
     again = Archive(run / "base.sqlite", scenario.deployment).reports()[: len(kept)]
-    assert kept and unnumbered(again) == unnumbered(kept)
-    assert again[0].follows == 0 and again[0].report > kept[-1].report
+    assert kept and again == kept
 
 
 @pytest.mark.parametrize("kind", ["wipe", "rollback"])

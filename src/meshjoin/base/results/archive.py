@@ -31,11 +31,11 @@ from meshjoin.query.answers.pair_listing import PairListing
 from meshjoin.query.boxes import Readings
 from meshjoin.query.pushdown.driver import plan_query
 from meshjoin.store.borrowed import Borrowed
+from meshjoin.store.epochs import Epoch, epochs_of
 from meshjoin.store.errors import Removed, UnreadableStore
 from meshjoin.store.file import damage_explained, require_whole
 from meshjoin.store.reader import Reader
 from meshjoin.store.recovery import recover_stopped
-from meshjoin.store.renumbering import RENUMBERED
 from meshjoin.store.tables import (
     CATALOG_VERSION,
     FIRST_WIDTH,
@@ -88,9 +88,6 @@ def _unless_removed(
     def checked(archive: "Archive", report: Report, /, *args: P.args, **options: P.kwargs) -> T:
         try:
             return method(archive, report, *args, **options)
-        except UnreadableStore:
-            archive.require_unmoved(report.report)
-            raise
         finally:
             archive.require_kept(report.report)
 
@@ -197,6 +194,16 @@ class Archive:
             require_whole(db, "newest")
             return db.execute("SELECT query_id, window_start FROM newest").fetchall()
 
+    def last_end_ms(self, query: str, up_to: int) -> int:
+        """Of the last window under that name to have a first report with a number up to that one, or 0."""
+        last = self._reports(
+            "query = ? AND report <= ? AND NOT revision ORDER BY report DESC LIMIT 1", [query, up_to]
+        )
+        return max((report.window_end for report in last), default=0)
+
+    def epochs(self) -> list[Epoch]:
+        return self._read(epochs_of)
+
     def wipe(self) -> Wipe:
         return next(iter(self._read(lambda db: [wipe_of(db)])), CatalogCopy().wipe)
 
@@ -207,11 +214,6 @@ class Archive:
         """Raises Removed."""
         if 0 < report <= (last := self.floor().report):
             raise Removed(f"the reports up to {last} have been removed, as older than the base keeps")
-
-    def require_unmoved(self, report: int) -> None:
-        """Raises Removed."""
-        if (old := self.state(RENUMBERED)) and old[0] <= report <= old[1]:
-            raise Removed("these reports have just been published again, under new numbers: ask anew")
 
     def require_question_kept(self, question_id: int) -> None:
         if question_id <= (last := self.floor().question):

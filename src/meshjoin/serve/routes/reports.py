@@ -2,7 +2,7 @@
 
 A stream is only a cursor into the base's store. The server keeps no queue for a client, so a slow one
 costs nothing, and one that comes back with its last id gets exactly what followed, whatever has
-restarted in between. If that id was lost with the store, it gets all that has been published since.
+restarted in between. If the store has lost reports, it is told so among them: see `base.results.epochs`.
 """
 
 import asyncio
@@ -16,14 +16,15 @@ from fastapi.concurrency import run_in_threadpool
 from fastapi.responses import StreamingResponse
 
 from meshjoin.base.results.archive import PAGE_REPORTS
+from meshjoin.base.results.epochs import between
 from meshjoin.query.statements import NAME
 from meshjoin.serve.access import Role
 from meshjoin.serve.backend import FOLLOW_EVERY_S, Backend
 from meshjoin.serve.downloads import WRITERS, file_name, status_of
 from meshjoin.serve.routes.needs import ANY_TOKEN, Served, problems
-from meshjoin.serve.schemas import Format, Matches, Report, Rows, Scope
+from meshjoin.serve.schemas import EPOCH, Epoch, Format, Matches, Report, Rows, Scope
 from meshjoin.serve.turns import Download, Page
-from meshjoin.store import store
+from meshjoin.store import epochs, store
 from meshjoin.store.errors import Removed
 
 router = APIRouter(tags=["reports"])
@@ -62,8 +63,20 @@ def list_reports(
     query: OfQuery = "",
     limit: Limit = 100,
 ) -> Response:
-    """In order of their numbers. For the next page, pass the last `report` as `after`."""
-    return _listed(backend, backend.reports(after, query, limit))
+    """In order of their numbers. For the next page, pass the last `report` as `after`.
+
+    With the header `Meshjoin-Epoch`, the base has lost reports: read `/epochs` with the same `after`."""
+    page = backend.reports(after, query, limit)
+    response, last = _listed(backend, page), page[-1].report if len(page) == limit else LARGEST_NUMBER
+    if passed := _epochs(backend, after, last):
+        response.headers[EPOCH] = str(backend.results.epoch_of(passed[-1].number))
+    return response
+
+
+@router.get("/epochs")
+def list_epochs(backend: Served, after: After = 0) -> list[Epoch]:
+    """The losses of reports that a reader with this cursor has yet to be told of, oldest first."""
+    return [_described(backend, epoch) for epoch in _epochs(backend, after, LARGEST_NUMBER)]
 
 
 @router.get("/leave", status_code=204, deprecated=True)
@@ -105,15 +118,16 @@ def stream_reports(
     follow: Annotated[bool, Query(description="False: end once caught up.")] = True,
     last_event_id: Annotated[int, Header(ge=0, le=LARGEST_NUMBER, description="Overrides `after`.")] = 0,
 ) -> StreamingResponse:
-    """Server-sent events named `report`. An event's id is the report's number, and its data a Report."""
+    """Server-sent events named `report` or `epoch`, with a Report or an Epoch. An id is a cursor."""
     after = last_event_id or after
     if not follow:
         backend.tally.catch_up()
     if after and not backend.archive.report(after):
         backend.archive.reports(after, query or None, 1)  # which says if it has missed some that have gone
-        if after > backend.archive.floor().report and not backend.may_have_lost(after):
-            raise HTTPException(409, f"report {after} has not been published: is it from another run?")
-    events = _events(backend, after, query.lower() or None, follow)
+    if (lost := backend.results.epochs.shown_by(after)) and not backend.may_have_lost(after):
+        raise HTTPException(409, f"report {after} has not been published: is it from another run?")
+    first = _epoch_event(backend, lost) if lost else ""
+    events = _events(backend, first, lost.number if lost else after, query.lower() or None, follow)
     unbuffered = {"X-Accel-Buffering": "no"}  # or nginx holds the events until it has 4 KB of them
     return StreamingResponse(events, headers=unbuffered, media_type="text/event-stream")
 
@@ -186,30 +200,52 @@ def _listed(backend: Backend, reports: list[store.Report]) -> Response:
     return Response(f"[{','.join(map(backend.results.as_json, reports))}]", media_type="application/json")
 
 
-async def _events(backend: Backend, after: int, query: str | None, follow: bool) -> AsyncIterator[str]:
-    yield "retry: 1000\n\n"
-    spoke_s = time.monotonic()
-    while (head := backend.tally.last_report) > after or follow:
-        if fresh := backend.tally.following(after, STREAMED_AT_ONCE):
-            events = "".join(_event(backend, r) for r in fresh if query in (None, r.query.lower()))
-            after = fresh[-1].report
+def _epochs(backend: Backend, after: int, last_report: int) -> list[epochs.Epoch]:
+    backend.tally.catch_up()
+    lost = backend.results.epochs.shown_by(after)
+    recorded = between(backend.tally.epochs, after, last_report)
+    return [lost, *recorded] if lost and backend.may_have_lost(after) else recorded
+
+
+def _described(backend: Backend, epoch: epochs.Epoch) -> Epoch:
+    return backend.results.describe_epoch(backend.results.epochs.announce(epoch))
+
+
+async def _events(
+    backend: Backend, first: str, after: int, query: str | None, follow: bool
+) -> AsyncIterator[str]:
+    yield f"retry: 1000\n\n{first}"
+    spoke_s, tally = time.monotonic(), backend.tally
+    while (head := tally.last_report) > after or follow or between(tally.epochs, after, after):
+        page, last = list[store.Report](), after
+        if fresh := tally.following(after, STREAMED_AT_ONCE):
+            page, last = [r for r in fresh if query in (None, r.query.lower())], fresh[-1].report
         elif head > after:
             try:
-                events, last = await run_in_threadpool(_next_events, backend, after, query)
+                page = await run_in_threadpool(_next_page, backend, after, query)
             except Removed:  # which its client is told when it comes back
                 return
-            after = last or head  # with none, everything up to the head was of other queries
-        else:
+            last = page[-1].report if page else head  # with none, all up to the head were of other queries
+        elif follow:
             await asyncio.sleep(FOLLOW_EVERY_S)
-            events = ""
+        events = {report.report: _event(backend, report) for report in page}
+        for epoch in between(tally.epochs, after, last):
+            events[epoch.number] = await run_in_threadpool(_epoch_event, backend, epoch)
+        after = max([last, *events])
         if events or time.monotonic() - spoke_s > KEEP_ALIVE_S:
-            yield events or ": still here\n\n"
+            yield "".join(events[number] for number in sorted(events)) or ": still here\n\n"
             spoke_s = time.monotonic()
 
 
-def _next_events(backend: Backend, after: int, query: str | None) -> tuple[str, int | None]:
-    reports = backend.archive.reports(after, query, STREAMED_AT_ONCE)
-    return "".join(_event(backend, report) for report in reports), reports[-1].report if reports else None
+def _next_page(backend: Backend, after: int, query: str | None) -> list[store.Report]:
+    page = backend.archive.reports(after, query, STREAMED_AT_ONCE)
+    backend.tally.catch_up()  # so that it has their epochs
+    return page
+
+
+def _epoch_event(backend: Backend, epoch: epochs.Epoch) -> str:
+    """No space follows `data:`, so a client that takes each line with one for a report passes over it."""
+    return f"id: {epoch.number}\nevent: epoch\ndata:{_described(backend, epoch).model_dump_json()}\n\n"
 
 
 def _event(backend: Backend, report: store.Report) -> str:
