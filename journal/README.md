@@ -67,7 +67,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [member-recovery](decisions/member-recovery.md) | a member of etcd votes only once it has heard both other machines |
 | [named-fragments](decisions/named-fragments.md) | how a request gets the subtotals or digests of any fragment |
 | [inheritance](decisions/inheritance.md) | which evidence passes to a query's next text, table or fleet |
-| [stand-ins](decisions/stand-ins.md) | after a wipe, a reader's cursor alone says what it is owed |
+| [epochs](decisions/epochs.md) | a loss of reports is announced, and not hidden. It replaces [stand-ins](decisions/stand-ins.md) |
 | [lost-store](decisions/lost-store.md) | what a base can find out when its store is lost whole |
 | [journal-at-the-gateways](decisions/journal-at-the-gateways.md) | how what operators change outlives the base's disk |
 | [windows-across-releases](decisions/windows-across-releases.md) | a window keeps the meaning that it has published |

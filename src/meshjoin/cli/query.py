@@ -19,10 +19,11 @@ from meshjoin.cli.remote import Json, Run, connect
 from meshjoin.cli.text import clock, gap_text, listed, print_json, print_rows, print_table
 from meshjoin.query.statements import Statement, split_statements, version_of
 from meshjoin.scenario.rows import read_text
-from meshjoin.serve.errors import ApiError, Failed, Gone, NotFound, Refused, Unreachable
+from meshjoin.serve.errors import ApiError, Failed, NotFound, Refused, Unreachable
 
 if TYPE_CHECKING:
     from meshjoin.serve.client import Client
+    from meshjoin.serve.losses import Loss
     from meshjoin.serve.schemas import Decision, Query, Report, Value
 
 app = typer.Typer(no_args_is_help=True, help="Manage the queries of a running mesh, and watch their results.")
@@ -242,11 +243,7 @@ def _watched(
     mesh: Client, query: str, after: int, rows: bool
 ) -> Iterator[tuple[Report, list[dict[str, Value]]]]:
     """Each report, with the rows that it adds if they are wanted. Says so if the base has lost any."""
-    for report in mesh.watch(query, after):
-        follows = report.follows_in_query if query else report.follows
-        if follows < after and not _was_stored(mesh, after):
-            print(f"The base has lost its reports after #{follows}: see its status.", file=sys.stderr)
-        after = report.report
+    for report in mesh.watch(query, after, on_loss=_tell_of):
         try:
             yield report, list(mesh.rows(report.report, "report")) if rows and report.rows else []
         except NotFound:
@@ -254,24 +251,23 @@ def _watched(
             print(f"The base lost #{report.report} before its rows were read: {lost}", file=sys.stderr)
 
 
+def _tell_of(loss: Loss) -> None:
+    lines = [
+        f"The base has lost its reports after #{loss.epoch.follows}. "
+        f"It reports every window that ends after {clock(loss.epoch.resumes_ms)}, perhaps again."
+    ]
+    for query, after_ms, until_ms in loss.lacked:
+        since = "any that you lack" if after_ms is None else f"those that end after {clock(after_ms)} and"
+        lines.append(f"Lost windows of {query}: {since} up to {clock(until_ms)}.")
+    lines.append("Fetch any earlier one that you lack with `meshjoin query once`.")
+    print("\n".join(lines), file=sys.stderr)
+
+
 def _is_outdated(mesh: Client, report: Report) -> bool:
     """Whether its query has another text by now."""
     with suppress(ApiError):  # the report itself must not be held up
         return mesh.query(report.query).version != report.version
     return False
-
-
-def _was_stored(mesh: Client, number: int) -> bool:
-    """The number that a watch starts after may be of another query."""
-    from meshjoin.serve.client import patiently
-
-    try:
-        patiently(lambda: mesh.report(number))
-    except Gone:  # removed as old, which is no loss
-        return True
-    except NotFound:
-        return False
-    return True
 
 
 def _caveat(decision: Decision) -> str:

@@ -49,8 +49,6 @@ class Losses:
     """The start of each rollback that lacked the backups to go all the way, and how far back it went."""
     stuck_ms: int = 0  # when the base was last unable to commit, or fell silent
     reported_ms: int = 0  # the store's time when it was last seen to have a new report, in a live run
-    disowned: list[tuple[int, int]] = field(default_factory=list)
-    """For each loss: clients are told to discard the reports after the first number, up to the second."""
     is_restoring: bool = False  # from before a restore first changes anything, until it has been seen through
     legs: list[tuple[int, ...]] = field(default_factory=list)  # the fields of each `Leg`
     unwritable_ms: list[tuple[int, int]] = field(default_factory=list)
@@ -72,8 +70,12 @@ class Losses:
 
     def is_restore(self, found: Progress) -> bool:
         """It has gone back, or has regained what a loss had taken, or a kill has cut a restore short."""
-        last_loss_ms = self.spoilt[-1][0] if self.spoilt else 0
-        return self.is_restoring or found < self.seen or self.seen[0] < found[0] <= last_loss_ms
+        return self.is_restoring or found < self.seen or self.seen[0] < found[0] <= self.last_ms
+
+    @property
+    def last_ms(self) -> int:
+        """When the latest loss struck, or 0."""
+        return self.spoilt[-1][0] if self.spoilt else 0
 
     @property
     def is_restored_since_wipe(self) -> bool:

@@ -20,6 +20,7 @@ from meshjoin.lab.alarms import AlarmTrial
 from meshjoin.lab.archive import Notes, pack, unpack
 from meshjoin.lab.draw import Trial, draw_odd_trial, draw_trial, on_sampled_radio, with_gateways
 from meshjoin.lab.oddities import with_oddities
+from meshjoin.lab.readers import ReaderTrial
 from meshjoin.lab.rehearsal import Rehearsal
 from meshjoin.lab.spread import Mapper
 from meshjoin.lab.waits import Stopwatch, Wait
@@ -174,12 +175,17 @@ def _judge(seed: int, notes: Notes, prepare: Callable[[], Path], run: Path) -> O
 
 
 def _simulate(scenario: Scenario, run: Path, strategy: str, seed: int) -> tuple[tuple[Wait, ...], list[str]]:
-    """Also returns what is wrong with the alarms."""
+    """Also returns what is wrong with the alarms, or for the readers."""
     simulation = Simulation(scenario, run, strategy, seed)
     stopwatch = Stopwatch(scenario, simulation)
-    alarms = AlarmTrial(scenario, simulation)
-    simulation.run_to_end(alarms.set_rules)
-    return stopwatch.waits(run), alarms.problems()
+    alarms, readers = AlarmTrial(scenario, simulation), ReaderTrial(scenario, simulation)
+
+    def look(now_ms: int) -> None:
+        alarms.set_rules(now_ms)
+        readers.read(now_ms)
+
+    simulation.run_to_end(look)
+    return stopwatch.waits(run), alarms.problems() + readers.problems()
 
 
 def _aiming_dice(seed: int) -> Random:

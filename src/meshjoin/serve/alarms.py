@@ -29,6 +29,7 @@ class Alarm(model.Alarm):
 
 class Event(model.Event):
     id: str
+    epoch: int = Field(default=0, description="As a report's. In a new one, a flood may be told again.")
     at: datetime | None
     alarm: Alarm
 

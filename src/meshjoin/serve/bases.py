@@ -2,19 +2,16 @@
 
 import ssl
 import threading
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 from typing import Protocol
 
 from meshjoin.base.results.archive import Archive
-from meshjoin.serve.bookmark import Span, merged
 from meshjoin.serve.host import Host
 from meshjoin.store.errors import NotActive, StoreError
-from meshjoin.store.store import Store
 
 BROKER_CURSOR = "mqtt cursor"  # a key of the store's state
-BROKER_SPANS = "mqtt spans"  # another: what it has taken of a backlog. Gateways keep it too: see `bookmark`
 BROKER_NAME = "mqtt.cursor"  # a file of the base's folder
 LOOK_EVERY_S = 0.1
 
@@ -51,13 +48,6 @@ def acknowledged_in(folder: Path) -> int:
     return 0
 
 
-def note_spans(store: Store, spans: Sequence[Sequence[int]]) -> None:
-    """Raises StoreError."""
-    known = merged(store.state(BROKER_SPANS) or ())
-    if (both := merged([*known, *spans])) != known:
-        store.put_state(BROKER_SPANS, both)
-
-
 class SharedCursor:
     """The MQTT broker's, so that a base which takes over, or is restored, goes on from there."""
 
@@ -68,15 +58,6 @@ class SharedCursor:
         with suppress(NotActive):
             return not self._bases or self._bases.catch_up() is None
         return False
-
-    def awaits_a_gateway(self) -> bool:
-        with suppress(NotActive):
-            return self._host.call(lambda base, _: base.desk.may_lack_fleet)
-        return False
-
-    def leave(self, spans: Sequence[Span]) -> None:
-        with suppress(StoreError):
-            self._host.call(lambda base, _: note_spans(base.store, spans))
 
     def load(self) -> int:
         return self._archive.state(BROKER_CURSOR) or 0

@@ -46,7 +46,8 @@ class Board:
 
     def event(self, event: model.Event) -> Event:
         more = {"id": f"{self.run_id}-{event.event}", "at": self._results.time_of(event.at_ms)}
-        return Event.model_validate(vars(event) | more | {"alarm": self.alarm(event.alarm)})
+        epoch = self._results.epoch_by(event.at_ms)
+        return Event.model_validate(vars(event) | more | {"epoch": epoch, "alarm": self.alarm(event.alarm)})
 
     def receiver(self, receiver: StoredReceiver) -> Receiver:
         waiting = sum(self.read(lambda db: [records.count_after(db, receiver.done, receiver.added)]))

@@ -9,6 +9,7 @@ from collections import Counter, deque
 
 from meshjoin.base.results.archive import Archive
 from meshjoin.serve.schemas import Delay
+from meshjoin.store.epochs import Epoch
 from meshjoin.store.store import Report
 
 RECENT_REPORTS = 1_000  # so that streams that are keeping up need not each read the store
@@ -23,8 +24,11 @@ class Tally:
         self._recent: dict[int, Report] = {}  # by the number of the report before it
         self._delays_ms = deque[int](maxlen=RECENT_WINDOWS)
         self._floor = 0  # the last report that has been removed
+        self.epochs: list[Epoch] = []
+        """They are never older than the reports."""
         recent = archive.latest_reports(limit=RECENT_WINDOWS)
         self.last_report = recent[0].follows if recent else 0
+        self._note_epochs()
         for record in archive.queries():
             if report := archive.newest(record.id):
                 self._note_newest(report)
@@ -32,8 +36,10 @@ class Tally:
     def catch_up(self) -> None:
         with self._lock:
             while page := self._archive.kept_reports(self.last_report):
+                self._note_epochs()
                 for report in page:
                     self._note(report)
+            self._note_epochs()
             if (floor := self._archive.floor().report) != self._floor:
                 self._floor = floor
                 self._recent = {follows: r for follows, r in self._recent.items() if r.report > floor}
@@ -76,12 +82,13 @@ class Tally:
         p50_ms, p99_ms = (delays_ms[len(delays_ms) * percent // 100] for percent in (50, 99))
         return Delay(p50_ms=p50_ms, p99_ms=p99_ms, max_ms=delays_ms[-1])
 
+    def _note_epochs(self) -> None:
+        self.epochs = [epoch for epoch in self._archive.epochs() if epoch.number > self._floor]
+
     def _note(self, report: Report) -> None:
         if report.revision == 0:
             self._delays_ms.append(report.reported_at - report.window_end)
         self._note_newest(report)
-        if report.follows < self.last_report:  # those between have been given new numbers
-            self._recent = {}
         self._recent[report.follows] = report
         if len(self._recent) > RECENT_REPORTS:
             del self._recent[next(iter(self._recent))]

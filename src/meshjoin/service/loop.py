@@ -31,6 +31,7 @@ from meshjoin.service.folder import Folder
 from meshjoin.service.restored import (
     MAY_LACK_FLEET,
     note_given_queries,
+    note_loss,
     take_up_backup,
     unstored_queries,
 )
@@ -147,6 +148,7 @@ class Loop(BaseLoop):
                 has_standby=bool(folder.roster),
             )
         )
+        note_loss(self._base.store, folder, now_ms)
         self._keeper = Keeper(folder, self._base, now_ms)
         self._hand_over()
         with suppress(StoreError):
@@ -281,7 +283,7 @@ class Loop(BaseLoop):
                 store.skip_to(min(ahead_ms, TS_LIMIT_MS) * NUMBERS_PER_MS)
             store.put_state(EPOCH, epoch)
             self._stored_epoch = epoch
-        self._keeper.take_in(self.now_ms, mirror, self._rebuild)
+        self._keeper.take_in(self.now_ms, mirror, self._after_replay)
         if (node := self._strangers.pop(session, None)) is not None:
             self._heard_out.add(node)
             del self._keeper.mirrors[session]
@@ -299,10 +301,17 @@ class Loop(BaseLoop):
             with store.transaction(self.now_ms):
                 store.add_notice(f"The store has gone back: it lacks commits that a gateway saw at {when}")
                 store.put_state(WENT_BACK, receipt.term)
+                store.begin_epoch(self.now_ms)
 
     def _has_gone_back(self, receipt: Receipt) -> bool:
         """Further than it has been found to."""
         return receipt.term > (self._base.store.state(WENT_BACK) or 0) and self._keeper.lacks(receipt)
+
+    def _after_replay(self) -> None:
+        """The texts that have been put back may owe windows that others have reported meanwhile."""
+        with suppress(StoreError):
+            self._base.store.begin_epoch(self.now_ms)
+        self._rebuild()
 
     def _rebuild(self) -> None:
         super()._rebuild()

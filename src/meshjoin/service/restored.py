@@ -74,6 +74,20 @@ def _last_list_of_earlier_release(db: sqlite3.Connection) -> Any:
     return (found := db.execute(sql, [USERS]).fetchall()) and state_of(db, found[0][0])
 
 
+def note_loss(store: Store, folder: Folder, now_ms: int) -> None:
+    """Begins an epoch at the first start on a backup or an empty store. With no room, a later one does."""
+    ended_ms = store.state(BACKUPS_ENDED)
+    if ended_ms and max(store.epoch.began_ms, store.last_reported_ms()) <= max(ended_ms[-1], 0):
+        with suppress(StoreError):
+            store.begin_epoch(now_ms, 0 if store.last_report else max(_logs_reach_ms(folder, now_ms), 0))
+
+
+def _logs_reach_ms(folder: Folder, now_ms: int) -> int:
+    settings = folder.deployment.settings
+    logs_ms = (horizon_ms(table, settings.hardware.flash_bytes) for table in settings.tables.values())
+    return now_ms - max(logs_ms, default=0)
+
+
 def note_given_queries(store: Store, folder: Folder) -> None:
     """No request in the audit log accounts for those. With no room, a later start notes them."""
     noted = set(store.state(GIVEN_QUERIES) or ())
@@ -86,9 +100,8 @@ def unstored_queries(store: Store, folder: Folder, now_ms: int) -> dict[Schedule
     """The folder's texts that the store has not heard of, each with the time from which it runs.
 
     One that was in the backup's folder may have run ever since, so it goes back as far as the nodes' logs."""
-    settings, since_ms = folder.deployment.settings, store.state(_OWED_SINCE) or {}
-    logs_ms = (horizon_ms(table, settings.hardware.flash_bytes) for table in settings.tables.values())
-    earliest_ms, known = now_ms - max(logs_ms, default=0), {record.name.lower() for record in store.queries()}
+    since_ms, earliest_ms = store.state(_OWED_SINCE) or {}, _logs_reach_ms(folder, now_ms)
+    known = {record.name.lower() for record in store.queries()}
     return {
         query: min(max(since_ms.get(query.name, now_ms), earliest_ms), now_ms)
         for query in folder.queries

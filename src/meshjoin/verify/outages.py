@@ -253,6 +253,11 @@ class Outages:
         """When the base last came back with an empty store."""
         return max((spell.end_ms for spell in self._base_absences if spell.kind == "wipe"), default=0)
 
+    @property
+    def base_lost_store_ms(self) -> int:
+        """When a wipe or a rollback last struck it, or 0."""
+        return max((spell.start_ms for spell in self._base_stops if spell.kind in LOSES_LOG), default=0)
+
     def deadline_from_ms(self, end_ms: int) -> int:
         """For a window that ends then. A wiped base first has the time that any submission has."""
         wiped_ms = self.base_remembers_from_ms

@@ -212,7 +212,7 @@ class Catalog:
         self._tables = self._store.table_versions()
         self._last_heir: int = self._store.state(LAST_HEIR) or 0
         self._last_old_text: int = self._store.state(LAST_OLD_TEXT) or 0
-        self.wipe = self._store.wipe
+        self.wipe, self._floor_ms = self._store.wipe, self._store.epoch.floor_ms
         for query_id, entry in self._entries.items():
             entry.record = self._records[query_id]
         admitted = (record for record in self.records if record.admitted and not self._is_over(record))
@@ -344,6 +344,8 @@ class Catalog:
         """A text that goes on with a new table takes over the windows that are under way."""
         submitted_ms = (self._records[record.renews] if record.renews else record).submitted_ms
         owed_ms = first_start_ms(self._deployment.settings, windows, submitted_ms, record.at_once)
+        if self._floor_ms:
+            owed_ms = max(owed_ms, windows.first_ending_from(self._floor_ms + 1))
         return max(owed_ms, windows.first_ending_from(record.submitted_ms + INSTALL_MS))
 
     def named(self, name: str) -> list[QueryRecord]:

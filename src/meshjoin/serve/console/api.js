@@ -130,6 +130,7 @@ export async function download(path) {
   URL.revokeObjectURL(link.href);
 }
 
+// Reports, and among them the announcement of each new epoch.
 // EventSource cannot send a token, so the stream is read by hand. It throws if the base falls silent.
 // It ends once it has caught up, since a browser has only six connections to the base for all its tabs.
 export async function* reportsAfter(number) {
@@ -146,7 +147,7 @@ export async function* reportsAfter(number) {
     if (done) return;
     const lines = (unread + value).split("\n");
     unread = lines.pop();
-    const events = lines.filter((line) => line.startsWith("data: "));
-    yield* events.map((line) => JSON.parse(line.slice(6)));
+    const events = lines.filter((line) => line.startsWith("data:"));
+    yield* events.map((line) => JSON.parse(line.slice(5)));
   }
 }

@@ -8,7 +8,7 @@ import { followStation } from "./panels/station.js";
 import { followSummary } from "./panels/summary-chart.js";
 import { followPlan, followWindow, noteRevision } from "./selection.js";
 import { state, update } from "./state.js";
-import { KEPT_WINDOWS, forgetBetween, remember } from "./windows.js";
+import { KEPT_WINDOWS, forgetAfter, remember } from "./windows.js";
 
 const POLL_MS = 1_000;
 const PATIENCE_MS = 15_000; // a frozen base accepts a connection and then says nothing
@@ -106,10 +106,14 @@ async function keepStreaming(after) {
     const rested = rest();
     try {
       for await (const report of reportsAfter(after)) {
-        if (report.follows < after) forgetBetween(report.follows, report.report);
-        remember(report);
-        noteRevision(report);
-        after = report.report;
+        if ("resumes_ms" in report) {
+          forgetAfter(report.follows);
+          update({ epoch: report });
+        } else {
+          remember(report);
+          noteRevision(report);
+        }
+        after = report.report ?? report.after;
         update();
       }
     } catch {

@@ -39,6 +39,7 @@ export const state = {
   pointedMs: null, // in a chart
   hovered: null, // a node's id
   picked: null,
+  epoch: null, // the announcement of the latest loss of reports since this page was loaded
   dismissed: new Set(), // the texts of notices
   problem: null, // why the last action failed
 };

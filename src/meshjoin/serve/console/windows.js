@@ -28,11 +28,11 @@ export function remember(report, isNewest = false) {
   if (windows.size > KEPT_WINDOWS) windows.delete(keyOf(windowsOf(report.query)[0]));
 }
 
-// The base has lost these reports with its store, and may report their windows afresh. It still has the earlier ones.
-export function forgetBetween(after, before) {
+// The base has lost these reports with its store, and may report their windows again. It still has the earlier ones.
+export function forgetAfter(after) {
   for (const windows of byQuery.values()) {
     for (let [key, report] of windows) {
-      while (report && after < report.report && report.report < before) report = replaced.get(report);
+      while (report && after < report.report) report = replaced.get(report);
       if (report) windows.set(key, report);
       else if (windows.delete(key)) forgotten.add(key);
     }

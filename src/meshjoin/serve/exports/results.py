@@ -9,7 +9,7 @@ import heapq
 import sqlite3
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from functools import partial
-from itertools import groupby
+from itertools import groupby, pairwise
 from operator import attrgetter
 from typing import NamedTuple
 
@@ -61,6 +61,7 @@ class ResultsExport:
         by_text = {sql: read_windows(sql, settings.start_unix_ms) for sql in {each.sql for each in records}}
         self._windows = {record.id: by_text[record.sql] for record in records}
         self._terms = terms_of(records, self._windows, settings, end_ms)
+        self._lost_ms = results.epochs.lost_ms(records[0])
         self._stand_ins = results.archive.stand_ins()
         self._ids = [id_ for id_ in self._windows if any(self._reports(id_, 1))] or [records[-1].id]
         self._schemas = {id_: self._own_schema(id_) for id_ in self._ids}
@@ -159,7 +160,9 @@ class ResultsExport:
         """For those that end in this span."""
         if _starts_ms(windows, after_ms, until_ms):
             kept_ms = min(max(self._results.archive.floor().windows_ms, after_ms), until_ms)
-            for status, span in ("removed", (after_ms, kept_ms)), ("unreported", (kept_ms, until_ms)):
+            lost_ms = (min(max(ms, kept_ms), until_ms) for ms in self._lost_ms)
+            spans = pairwise([after_ms, kept_ms, *lost_ms, until_ms])
+            for status, span in zip(("removed", "unreported", "lost", "unreported"), spans, strict=True):
                 if starts_ms := _starts_ms(windows, *span):
                     yield _Window(starts_ms[0], windows.end_of(starts_ms[1]), status)
 
@@ -188,7 +191,6 @@ class ResultsExport:
         while page := self._results.archive.read(partial(read, first_ms)):
             yield from page
             first_ms = page[-1].window_start + 1
-        self._results.archive.require_unmoved(self._last_report)
 
     def _as_tables(self, waiting: list[tuple[_Window, pa.Table | None]]) -> Iterator[pa.Table]:
         for query_id, group in groupby(waiting, lambda each: each[0].query_id):

@@ -65,7 +65,8 @@ export function banner() {
 // All of them stay in the health panel.
 function unreadNotices() {
   const dismiss = (text) => () => update({ dismissed: new Set([...state.dismissed, text]) });
-  return state.status.notices
+  const lost = state.epoch && `The base has lost reports. Windows that end after ${clock(state.epoch.resumes_ms)} are reported anew. Earlier ones that are not shown can be fetched with a question.`;
+  return [...state.status.notices, ...(lost ? [{ text: lost }] : [])]
     .filter(({ text }) => !state.dismissed.has(text))
     .slice(-2)
     .map(({ text }) => h(".warning", text, h("button", { onclick: dismiss(text) }, "Dismiss")));
