@@ -89,6 +89,10 @@ class Controller:
         """From the end of a round to the earliest deadline of a window that it closes."""
         return rounds.time_left_ms(self._settings, self._one_of_each_window(), self.round_ms)
 
+    @property
+    def hops_in_mid_round(self) -> bool:
+        return rounds.hops_in_mid_round(self._one_of_each_window(), self.round_ms)
+
     def _one_of_each_window(self) -> list[Query]:
         return _by_window(self._catalog, tuple(self._catalog.owing))
 
