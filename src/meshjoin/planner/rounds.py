@@ -21,6 +21,11 @@ def time_left_ms(settings: Settings, queries: Sequence[Query], round_ms: int) ->
     return settings.deadline_ms - _longest_wait_ms(_windows(queries), round_ms)
 
 
+def hops_in_mid_round(queries: Sequence[Query], round_ms: int) -> bool:
+    """Whether some hopping window ends between the ends of two rounds."""
+    return _longest_wait_ms(tuple(each for each in _windows(queries) if each[0] > each[1]), round_ms) > 0
+
+
 def round_ms(settings: Settings, queries: Sequence[Query]) -> int:
     return _round_ms(settings.deadline_ms, _windows(queries))
 

@@ -7,7 +7,9 @@ from tests.base.crowd import GAUGES, needs
 from tests.support.mesh import query
 from tests.support.scheduling import END_S, Station
 
-IN_MID_ROUND = query(size_s=45)
+IN_MID_ROUND = query(size_s=45).replace(
+    "TUMBLING (SIZE 45 SECONDS", "HOPPING (SIZE 45 SECONDS, ADVANCE BY 15 SECONDS"
+)
 
 
 def hearing(base, frame_gap_ms):

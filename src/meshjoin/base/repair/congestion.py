@@ -15,12 +15,11 @@ A jam ends by itself, as the base adds nothing to it but paced requests. See jou
 from collections import deque
 
 from meshjoin.base.control.controller import Controller
-from meshjoin.deployment import Settings
 from meshjoin.net.timing import Timing
 
 BRAKES_FOR_EVERY_PLAN = False
-"""Otherwise they act only where a window ends in mid-round, which is where meshes have collapsed. Elsewhere
-they have shown no gain, and change the frames of most saved trials, of which one is then late. Turn it on
+"""Otherwise they act only where a hopping window ends in mid-round, which is where meshes have collapsed.
+Elsewhere they have shown no gain, and two saved trials that have no slack are late with them. Turn it on
 once those trials have slack, and delete `Round.note_held_up`. See journal/decisions/congestion.md."""
 
 SPAN_TRIES = 60  # over which the load is measured: long enough to bridge the gaps between a wave's packets
@@ -28,9 +27,9 @@ FRAME_TRIES = 2.5  # for which one frame shows the channel to be in use, with it
 FULL_SHARE = 0.55  # of the span. A few polls or stragglers stay far below
 
 
-def has_brakes(settings: Settings, controller: Controller) -> bool:
+def has_brakes(controller: Controller) -> bool:
     """Whether the running queries are served with the two brakes on."""
-    return BRAKES_FOR_EVERY_PLAN or controller.time_left_ms < settings.deadline_ms
+    return BRAKES_FOR_EVERY_PLAN or controller.hops_in_mid_round
 
 
 class Occupancy:

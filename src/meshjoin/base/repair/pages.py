@@ -112,7 +112,7 @@ class Pages:
         pressed = {s: need for s, need in needs.items() if s in earliest}
         live = {s: need for s, need in pressed.items() if earliest[s].end_ms > live_from_ms}
         weight = np.where(self.monitor.detector.state == ALIVE, 1, SUSPECT_SHARE)
-        most = CROWD if has_brakes(self.workload.deployment.settings, self.controller) else MOST_READ
+        most = CROWD if has_brakes(self.controller) else MOST_READ
         fitting = (each for each in (needs, pressed, live) if weight[list(each)].sum() <= most)
         if not (needs := next(fitting, {})):
             return []

@@ -81,13 +81,12 @@ class Scheduler:
         self, now_ms: int, lacking: Lacking, backlog: Callable[[], Needs], roll_call_ms: int | None
     ) -> None:
         """`backlog` is called only when it is its turn. `roll_call_ms` is when one began that is not over."""
-        settings = self.workload.deployment.settings
-        urgency = lacking.urgency(now_ms, settings.deadline_ms)
+        urgency = lacking.urgency(now_ms, self.workload.deployment.settings.deadline_ms)
         self._occupancy.observe(now_ms, self.radio.last_frame_ms)
         self._is_jammed = (
             self._occupancy.is_full
             and self._within_reach(lacking.urgent) > MANY_SOURCES
-            and has_brakes(settings, self.controller)
+            and has_brakes(self.controller)
         )
         if self._is_jammed and self._within_reach(lacking.earliest) > MANY_SOURCES:
             urgency = min(urgency, Urgency.LATE)
