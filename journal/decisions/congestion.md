@@ -37,3 +37,56 @@ In 9710206 a partition ends at 1405 s. For the next 480 s, with hardly a fault, 
 The jitter column is a lower bound: it leaves each source's phase in, which a full batch pays for too. The heaviest plans do not join in the mesh at all. A hopping total with one reading in a pane goes to the base as raw readings, with times to the millisecond that no query reads.
 
 **4. Lost work is needed for longer.** Where the base joins a hopping window, a round that is lost holds up every window that overlaps it. So evidence "past its deadline" is often still live, and to drop it at relays would be wrong. That was not tried.
+
+## What was tried
+
+Late window ends, one run each. An empty cell was not run.
+
+| | 9710206 | 9710112 | 9710196 | 9710004 | 9710018 | 9710016 | 9710134 |
+|---|---|---|---|---|---|---|---|
+| `cdc81c10` | 36 | 46 | 40 | 8 | 5 | 4 | 6 |
+| **T** alone: over 50 lacking get no last chance | 5 | 43 | | | | | |
+| **C** alone: while the channel is full, a crowd whose wave is due is not asked | 0 | 36 | | | | | |
+| **B** alone: a call asks 30 for their own answers, not 120 | 4 | 15 | | | | | |
+| C, B | 2 | 42, and 42 with other luck | 15 | 6 | 2 | 1 | 2 |
+| T, C, B | 2 | 16 | 17 | 6 | 2 | 1 | 6 |
+| T, C, B, **H**: in a jam the backlog and lots of parents wait | 2 | 15, and 24 with other luck | 11 | | 1 | | |
+| C, B, **L**: no lapses with digests, **J**: a source that is just back keeps its digests | 1 | | 11 | 2 | | 1 | |
+| T, C, B, and three changes to the nodes' queues | 0 | 13 | | 3 | 3 | | |
+
+- **Any one brake ends the collapse of 9710206.** The loop needs all its parts.
+- **9710112 has a second loop,** which is the past against the present. The backlog and the parents each have an allowance, so that they cannot starve. Together those took 40% of the channel, and kept a frame's wait at 1.3 s.
+  A branch's batch of 35 frames then needed 60 to 90 s for its last hops, its windows were late, and that made more backlog. H is for that. Its first 15 late ends are real: the base's good neighbours sleep, the rest deliver 110 bytes a second, and the wave needs 160.
+- **L and J were run together,** but their trials tell them apart. 9710206 has the lapses: its radios spent 499 J against 676, and the hottest 2.5 mW against 4.2. 9710004 and 9710016 have hardly any, and districts that reboot: they spent 899 J against 972, and 424 against 527.
+  L became possible when [alarms began to fetch their own evidence](../../docs/alarms.md).
+- **The nodes' queues:** batches before any answer, at most two packets of answers in a queue of detours, and two frames in flight for what has the lowest rank. That gave 19 late ends against 26, which is within the scatter, and changes every frame of every trial. Not kept.
+
+Those prototypes are in commit `adb9c089`, each behind a switch, but for H. T, C, B, H, L and J were kept, with T only in a jam.
+
+**Wrong guesses.** That the last round of a long window was the load. That C would be enough, after one trial. And that 16 late ends on 9710112 were the work of T, C and B: the same without T gave 42 twice, which is how the second loop was found.
+
+An earlier [verdict of a jam](../bugs/lateness/trial-6071.md) was deleted because any frame, or a late batch, kept it alive in idle air. This one needs a rate of frames, and lapses 2 s after they stop.
+
+## Where they are switched on
+
+Only where a hopping window ends in mid-round, and J only where rounds are short. So **nothing could be deleted from repair yet,** and it has more rules than before.
+
+With C and B on for every plan, and `Round.note_held_up` deleted (commit `b5e37e7c`), 21 of the large saved trials were run. Twenty held, with no gain to be seen, and `120-full` had a late end. With C alone, ten were run, that one among them, and all held.
+`940116-full` has tumbling windows in mid-round. It held with C and B, after a wait of 49 s, and had a late end with all the brakes. Neither was traced. The brakes were then confined to what had been measured to collapse.
+
+## On unseen seeds
+
+RESULTS
+
+## What is left
+
+| | |
+|---|---|
+| **Waves that no damaged mesh can carry** | 3 to 4 KB in 20 s needs every good link into the base. Half or more of the heaviest is times that no query reads. `Peak` with no sign already sends a tuple by panes, but only where the mesh joins it. For a block that the base joins, those readings would have to stand in for the ledger's, as `_untimed` does for totals. This is the largest saving left |
+| **Bags where a peak would do** | A total always counts its matches, so `max(a.mm)` under `a.mm > 15.5 OR b.saturation > 98` needs every distinct value of five minutes. In 9710196 that makes every third round 7 KB on detours, against 1.3 KB for the others. A total of only minima and maxima needs no count |
+| **Stray batches that hardly merge** | In a round with sums, a copy travels apart. After wide damage one round came as 100 to 150 batches, in two to ten times the bytes of its wave. That is what storm mode is for |
+| **Tries at dead neighbours** | `Solicit` from parked batches took 10 to 15% of a full channel while the base's neighbours slept |
+| **Catching up** | Where the wave alone nearly fills the channel, revisions still take over 600 s |
+| **Not tried** | storm mode, planning for the bad round, and a backlog that comes home merged |
+
+The planner prices a time at 3 bits, where jitter of 300 ms takes about 10. That did not decide these trials, whose heavy blocks had no other placement.
