@@ -14,6 +14,7 @@ from dataclasses import dataclass, field
 from types import UnionType
 from typing import Any
 
+from meshjoin.x import X
 from meshjoin.net.neighbours import GOOD_ETX, Neighbours
 from meshjoin.net.pools import Memory
 from meshjoin.net.ports import NEVER, Mac
@@ -328,7 +329,8 @@ class Link:
             train = [older[flow.failures % len(older)]]
         if len(train) == 1 and flow.fails_slowly(now_ms):
             train *= SLOW_TRIES
-        for frame in train[:FRAMES_IN_FLIGHT]:
+        is_minor = "S" in X and flow.packets[0].rank >= NEVER - 1 and all(p.rank >= NEVER - 1 for p in flow.packets)
+        for frame in train[: 2 if is_minor else FRAMES_IN_FLIGHT]:
             self._transmit(frame)
         return []
 

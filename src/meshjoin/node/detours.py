@@ -10,6 +10,7 @@ from collections import deque
 from itertools import chain, islice
 from typing import NamedTuple
 
+from meshjoin.x import X
 from meshjoin.net.discovery import Discovery
 from meshjoin.net.link import PACKETS_IN_FLIGHT
 from meshjoin.net.neighbours import DEAD_END_MS
@@ -29,6 +30,7 @@ from meshjoin.wire.messages import (
     Battery,
     Bounded,
     Detour,
+    Digested,
     Evidence,
     Fact,
     Hello,
@@ -92,6 +94,8 @@ class Detours:
             elif isinstance(fact, Packed) and setbacks <= MOST_SETBACKS:
                 fact = self._with_a_waiting_batch(fact, setbacks)
             elif any(_says(each.fact, fact) and each.setbacks <= setbacks for each in self._evidence):
+                continue
+            elif "Q" in X and isinstance(fact, Logged | Bounded | Digested) and self._waiting_bytes > 2 * self._packet_bytes:
                 continue
             if setbacks > MOST_SETBACKS and isinstance(fact, Packed) and now_ms < self._renewed_until_ms:
                 self.post(now_ms, [fact])

@@ -10,6 +10,7 @@ from itertools import pairwise
 from math import isqrt
 from typing import NamedTuple
 
+from meshjoin.x import X
 from meshjoin.digest import Digest, Row
 from meshjoin.net.pools import Pool
 from meshjoin.node.fragments import Fragments
@@ -83,7 +84,7 @@ class Digests:
                 sections |= {(number, start_ms, at): {source: part} for at, part in parts if part}
                 if not (own.has_readings or any(own.parts)):
                     idle.add(start_ms)
-                else:
+                elif "L" not in X:
                     lapses += own.lapses
         return sections, idle, lapses
 

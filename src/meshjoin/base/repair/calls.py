@@ -24,6 +24,7 @@ from enum import IntEnum
 
 import numpy as np
 
+from meshjoin.x import X
 from meshjoin.base.control.controller import Controller
 from meshjoin.base.health.detector import ALIVE, DOWN, Event
 from meshjoin.base.health.monitor import Monitor, Reach
@@ -91,7 +92,7 @@ class Calls:
         self._serial = self.replayed_ms = self._replay_settled_ms = 0
         self._overdue: list[int] = []  # that the latest call has named
         self._vain_calls = 0  # in a row, before that one
-        self.is_flowing = False
+        self.is_flowing = self.is_busy = False
         self.roll_call_ms: int | None = None
         """When one began that is not over."""
         self._coming: set[int] = set()  # the ends of the rounds whose sources keep coming with no route

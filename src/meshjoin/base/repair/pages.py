@@ -21,6 +21,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from meshjoin.x import X
 from meshjoin.base.control.controller import Controller
 from meshjoin.base.health.detector import ALIVE
 from meshjoin.base.health.monitor import Monitor
@@ -111,10 +112,10 @@ class Pages:
         pressed = {s: need for s, need in needs.items() if s in earliest}
         live = {s: need for s, need in pressed.items() if earliest[s].end_ms > live_from_ms}
         weight = np.where(self.monitor.detector.state == ALIVE, 1, SUSPECT_SHARE)
-        fitting = (each for each in (needs, pressed, live) if weight[list(each)].sum() <= MOST_READ)
+        fitting = (each for each in (needs, pressed, live) if weight[list(each)].sum() <= (CROWD if "B" in X else MOST_READ))
         if not (needs := next(fitting, {})):
             return []
-        others = others if len(needs) + len(others) <= MOST_READ else {}
+        others = others if len(needs) + len(others) <= (CROWD if "B" in X else MOST_READ) else {}
         return self._paged(self._for_readings(flood, needs, others), others, called_ms)
 
     def _paged(self, question: _Question, others: Needs, called_ms: np.ndarray) -> list[FloodedRequest]:

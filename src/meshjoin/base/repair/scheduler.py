@@ -15,6 +15,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from meshjoin.x import X
 from meshjoin.base.control.controller import Controller
 from meshjoin.base.health.batteries import Batteries
 from meshjoin.base.health.detector import ALIVE
@@ -72,6 +73,7 @@ class Scheduler:
         self._roll_call_ms: int | None = None
         self._called_ms = 0  # when the latest roll call began, though it may have ended with no verdict
         self._scouted_ms = 0
+        self._heard: list[tuple[int, bool]] = []
         self._lot_ms = 0  # when parents that can wait last went, or none was owed
 
     def step(
@@ -79,6 +81,10 @@ class Scheduler:
     ) -> None:
         """`backlog` is called only when it is its turn. `roll_call_ms` is when one began that is not over."""
         urgency = lacking.urgency(now_ms, self.workload.deployment.settings.deadline_ms)
+        self._heard = [e for e in self._heard if e[0] > now_ms - 5000] + [(now_ms, self.radio.last_frame_ms > now_ms - 200)]
+        self.calls.is_busy = sum(e[1] for e in self._heard) >= 15
+        if "T" in X and urgency == Urgency.LAST_CHANCE and self._within_reach(lacking.earliest) > MANY_SOURCES:
+            urgency = Urgency.LATE
         self._roll_call_ms, self._called_ms = roll_call_ms, roll_call_ms or self._called_ms
         self.calls.roll_call_ms = roll_call_ms
         self.calls.observe(now_ms, lacking, urgency == Urgency.LAST_CHANCE)
@@ -266,6 +272,8 @@ class Scheduler:
             slow |= {s for s, end_ms in ends_ms.items() if end_ms == round_.end_ms and is_gathered[s]}
         if urgency == Urgency.LAST_CHANCE:
             slow -= lacking.earliest.keys()
+        if "C" in X and self.calls.is_busy and len(ends_ms) > MANY_SOURCES:
+            slow |= ends_ms.keys()
         return {station: need for station, need in needs.items() if station not in slow}
 
     def _in_late_branches(self, now_ms: int) -> np.ndarray:

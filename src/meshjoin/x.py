@@ -1,0 +1,4 @@
+"""Switches for the trials of journal/decisions/congestion.md."""
+import os
+
+X = set(os.environ.get("X", "").split("+"))
