@@ -9,6 +9,7 @@ the others, and later sends them all back to sleep.
 
 from collections.abc import Iterator
 
+from meshjoin.x import X
 from meshjoin.deployment import Values
 from meshjoin.net.link import longest_packet_bytes
 from meshjoin.net.ports import NEVER
@@ -188,7 +189,8 @@ class Source:
             else plan.tuple_start_ms(number, end_ms)
         )
         request = Request(from_ms, end_ms, band.NOTHING)
-        if digested := self._digests.answer(plan, number, (start_ms, end_ms), now_ms, self._answer_bytes):
+        back = "J" in X and any(isinstance(f, Hole) and f.end_ms > start_ms for f in self._evidence(now_ms, request))
+        if not back and (digested := self._digests.answer(plan, number, (start_ms, end_ms), now_ms, self._answer_bytes)):
             notes.append(digested)
         notes += subtotals(plan, number, self.log, end_ms, now_ms)
         holes = [fact for fact in self._evidence(now_ms, request) if isinstance(fact, Hole)]
