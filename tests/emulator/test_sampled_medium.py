@@ -7,7 +7,7 @@ import pytest
 from meshjoin.deployment import Deployment, MacKind, Radio, Settings, Station
 from meshjoin.emulator.agenda import Agenda
 from meshjoin.emulator.sampled_medium import SampledMedium
-from meshjoin.listening import BROADCAST_CHANNEL, WAKE_UP_CHANNEL, channel_of
+from meshjoin.listening import BROADCAST_CHANNEL, WAKE_UP_CHANNEL, channel_of, next_sample_us
 from meshjoin.planner.energy import link_cost
 from meshjoin.scenario.model import Air
 from meshjoin.wire.frame import BROADCAST, Frame
@@ -167,6 +167,14 @@ def test_a_partition_stops_tones_frames_and_interference():
     air = Radios(hidden=[{1, 3}])
     air.radios[3].partitions = 1
     assert air.send(1, 2).send(3, 2).run().ears[2].heard == [1]
+
+
+def test_samples_are_logged_before_a_span_that_begins_as_the_books_are_closed():
+    air = Radios().send(1, 2)
+    sample_us = next_sample_us(air.agenda.now_us + 2_000, TIMES.phase_us(2), TIMES.period_us)
+    air.agenda.at(sample_us, air.medium.close_books)
+    samples, woken, *_ = sorted(span for span in air.run().medium.spans if span[0] == 2)
+    assert samples[6] > 0 and woken[1:3] == (sample_us - TIMES.wake_us, sample_us)
 
 
 def test_the_log_of_spans_is_the_whole_bill():

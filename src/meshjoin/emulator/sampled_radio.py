@@ -173,7 +173,8 @@ class SampledRadio(Transceiver):
         now_us = self._agenda.now_us
         self._bill_samples(now_us)
         if self._state == ASLEEP and self._sampled_us:
-            self._ether.log_span((self.node, now_us, now_us, now_us, self.channel, False, self._sampled_us))
+            at_us = now_us - self._wake_us - self._sense_us  # a sample that is under way may yet begin a span
+            self._ether.log_span((self.node, at_us, at_us, at_us, self.channel, False, self._sampled_us))
             self._sampled_us = 0
         elif self._state != ASLEEP:
             self._end_span(now_us)

@@ -37,7 +37,7 @@ from meshjoin.net.ports import NEVER
 from meshjoin.wire.frame import BROADCAST, Frame
 
 SPREAD_SLOTS = 6  # among which a broadcast chooses
-ALERT_US = 2_000_000  # after a broadcast
+ALERT_US = 6_000_000  # after a broadcast, so that the repeats of a flood need no tone
 BACKOFF_PERIODS = 0.0, 0.0, 1.0, 2.0, 3.0, 5.0  # at most, after so many setbacks in a row on one link
 BACKOFF_SLOTS = 0.5, 2.0, 4.0, 8.0, 16.0, 32.0  # the same, on the way to node 0
 REMEMBERED_LINKS = 4  # whose backoff outlives their frames, as in TSCH: the link layer's retry is a new frame
