@@ -113,6 +113,11 @@ def test_only_the_smallest_of_the_tied_is_true(select, true, other_tied):
     assert is_true(*true) and not is_true(*other_tied)
 
 
+def test_nor_is_a_row_that_is_not_among_the_tied_or_none():
+    is_true = judge_of(WETTEST)
+    assert [node for node in (1, 3, 4, 5, None) if is_true(3, node)] == [3]
+
+
 def test_a_row_that_was_not_provisional_may_not_be_traded_for_another_of_the_tied():
     select = """SELECT r.node, arg_max(s.node, s.saturation) AS wettest
         FROM rain r JOIN soil s ON r.x + 180 = s.x GROUP BY 1"""

@@ -84,7 +84,7 @@ class _Rule:
             self._join(part)
         elif select and part.get("class") == "WINDOW":
             self._window(part, select)
-        elif select and part.get("class") == "FUNCTION" and _takes_an_order(part):
+        elif select and part.get("class") == "FUNCTION" and _takes_an_order(part) and self._arguments(part):
             table = select.get("from_table", {}).get("table_name", "").lower()
             is_by_reading = table in self.sensor_tables - hidden and not part["distinct"]
             keys = [self.value("#1"), self.value("#2")] if is_by_reading else self._arguments(part)
@@ -117,7 +117,9 @@ class _Rule:
     def _window(self, call: Tree, select: Tree) -> None:
         name, by_rows = call["function_name"].lower(), "ROWS" in call["start"] + call["end"]
         is_counting, is_chooser = _COUNTING.fullmatch(name), _takes_an_order(call) or name.endswith("_value")
-        if _RANKING.fullmatch(name) or not (by_rows or is_counting or is_chooser):
+        if (_RANKING.fullmatch(name) and not call["arg_orders"]) or not (
+            by_rows or is_counting or is_chooser
+        ):
             return
         if by_rows and not is_counting and call["exclude_clause"] in ("GROUP", "TIES"):
             return  # which is refused
@@ -198,6 +200,8 @@ class _Rule:
         )
         row = places[len(left) - 1 :]
         for test in [each for each in _all(join["condition"]) if "THAN" in each.get("type", "")]:
+            if self.holds(test, type="COMPARE_EQUAL"):
+                continue  # the join can do without it
             for (probing, probed), plain in product(
                 permutations(("left", "right")), ("normalized_interval", "")
             ):

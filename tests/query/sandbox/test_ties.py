@@ -15,13 +15,15 @@ from tests.support.ties import (
     by_the_verifier,
     check_one_answer,
     from_the_mesh,
+    over_shuffled_tables,
     rows_of,
     tied_window,
 )
 
 AWKWARD = [
     line.replace("@join", JOIN)
-    for line in Path(__file__).with_name("tied.sql").read_text().splitlines()
+    for name in ("tied.sql", "orders.sql")
+    for line in Path(__file__).with_name(name).read_text().splitlines()
     if line and not line.startswith("--")
 ]
 SOURCES = [  # each with a column that ties, and one that tells the tied apart
@@ -61,7 +63,8 @@ def test_so_has_each_way_of_picking_from_each_kind_of_table(pick, rows, key, val
     check_one_answer(pick.format(rows=rows, k=key, v=value))
 
 
-ALL_TIED = readings(*((n, ts, 100 if n % 2 else 990) for n in range(1, 6) for ts in (1_000, 2_000)))
+WET = [(n, ts, 100 if n % 2 else 990) for n in range(1, 6) for ts in (1_000, 2_000)]
+ALL_TIED = readings(*WET)
 SPAN = "CASE r.node WHEN 1 THEN INTERVAL 1 DAY ELSE to_hours(10 * r.node) END"
 LATE = "FROM (SELECT 2000 AS ts, 1 AS one) r ASOF JOIN (SELECT -node AS n, ts, 1 AS one FROM soil) s"
 
@@ -118,7 +121,11 @@ LATE = "FROM (SELECT 2000 AS ts, 1 AS one) r ASOF JOIN (SELECT -node AS n, ts, 1
     ],
 )
 def test_the_smallest_row_is_taken(select, rows):
-    assert rows_of(answerer_of(select).answer(ALL_TIED)) == rows
+    answerer = answerer_of(select)
+    assert rows_of(answerer.answer(ALL_TIED)) == rows
+    assert are_same(over_shuffled_tables(answerer, ALL_TIED, Random(select)), rows)
+    for dry in (1, 2) if JOIN in select else ():
+        assert rows_of(answerer.answer(readings(*WET, *((dry, ts, 0) for ts in range(3_000, 5_000))))) == rows
     assert are_same(by_the_verifier(select, ALL_TIED), rows)
 
 
@@ -192,6 +199,8 @@ def test_what_no_tie_break_can_fix_is_the_same_under_every_strategy(select):
         ("FROM (SELECT node, mm FROM rain ORDER BY mm DESC) LIMIT 3", "does not carry over"),
         ("WITH w AS (FROM rain ORDER BY mm DESC LIMIT 3) SELECT list(node) FROM w", "does not carry over"),
         ("SELECT row_number() OVER () FROM (FROM rain ORDER BY mm)", "does not carry over"),
+        ("SELECT sum(mm) OVER (ROWS 1 PRECEDING) FROM (FROM rain ORDER BY ts)", "does not carry over"),
+        ("SELECT s.ts FROM rain ASOF JOIN (soil s JOIN thresholds t ON true) USING (ts)", "needs ON"),
         ("SELECT sum(mm) OVER (ORDER BY ts ROWS 1 PRECEDING EXCLUDE TIES) FROM rain", "no ties to exclude"),
         ("SELECT r.mm FROM rain r ASOF FULL JOIN soil s USING (ts)", "needs ON"),
         ("SELECT *, row_number() OVER () FROM (SELECT mm FROM rain) GROUP BY 1", "must name the columns"),

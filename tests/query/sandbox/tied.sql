@@ -61,8 +61,12 @@ SELECT r.node, lag(COLUMNS('^(mm|saturation)$')) OVER (ORDER BY r.ts) @join
 SELECT r.node, s.node, first_value(s.node ORDER BY r.mm) OVER (), row_number(ORDER BY r.mm) OVER (ORDER BY r.ts) @join
 SELECT r.node, s.node, fill(nullif(10 * r.node + s.node, 32)) OVER (ORDER BY r.ts) @join
 SELECT r.node, s.node @join ORDER BY row_number() OVER (ORDER BY r.mm) LIMIT 3
+SELECT catchment, mode() WITHIN GROUP (ORDER BY mm), first(-node) FROM rain WHERE mm > 8 GROUP BY 1 LIMIT 1
+SELECT r.node, s.node, rank(ORDER BY saturation) OVER (ORDER BY r.ts ROWS 2 PRECEDING) @join
 
 -- ASOF and NEAREST
+SELECT r.node, s.node FROM rain r ASOF JOIN (SELECT -node AS node, ts FROM soil) s ON r.mm > 8 AND s.node < 0 AND r.ts >= s.ts
+SELECT r.node, s.node FROM rain r ASOF JOIN (SELECT -node AS node, ts FROM soil) s ON (r.x > s.node OR r.y = 1) AND r.ts >= s.ts WHERE mm > 8
 SELECT r.node, s.* FROM rain r ASOF JOIN (SELECT ts::SMALLINT AS at_ms, -node::TINYINT FROM soil) s ON r.ts >= at_ms WHERE mm > 8
 SELECT r.node, s.node FROM (FROM rain WHERE mm > 8) r ASOF JOIN (FROM soil WHERE saturation > 95) s ON r.ts >= s.ts
 SELECT r.node, s.node FROM rain r ASOF LEFT JOIN soil s ON abs(r.x - s.x) <> 900 AND s.ts < r.ts WHERE mm > 8

@@ -135,7 +135,8 @@ class TieBreaker:
             own_order = (
                 call.get("orders") or call.get("arg_orders") or call.get("order_bys", {}).get("orders")
             )
-            if function_name(call) in _SEQUENCES | _BY_PLACE | _BY_FRAME and not own_order:
+            is_by_rows = call["class"] == "WINDOW" and _counts_rows(call)
+            if (function_name(call) in _SEQUENCES | _BY_PLACE | _BY_FRAME or is_by_rows) and not own_order:
                 self._check_inner_order(select, scope, call)
             if call["class"] == "WINDOW":
                 self._window(call, select, scope)
@@ -143,8 +144,10 @@ class TieBreaker:
                 self._aggregate(call, self._row(source, scope) if table and table.has_readings else [])
 
     def _aggregate(self, call: Node, reading: list[Node]) -> None:
-        """It goes by the reading, if its rows are those of one sensor table, and else by its arguments."""
-        if function_name(call) in ORDERED_CALLS:
+        """It goes by the reading, if its rows are those of one sensor table, and else by its arguments.
+
+        `mode() WITHIN GROUP` has none, and its one order is its value."""
+        if function_name(call) in ORDERED_CALLS and _arguments(call):
             keys = _ascending(reading if reading and not call["distinct"] else _arguments(call))
             orders = [*call["order_bys"].get("orders", ()), *keys]
             call["order_bys"]["orders"] = [] if self._extreme(call, orders) else orders
@@ -164,7 +167,8 @@ class TieBreaker:
     def _window(self, call: Node, select: Node, scope: Scope) -> None:
         """A frame by RANGE or GROUPS keeps its order, which says what it holds. The call gets its own."""
         name, orders = function_name(call), call.get("orders", [])
-        if name in RANKS or not (name in ORDERED_CALLS or _counts_rows(call)):
+        has_no_frame = name in RANKS and not call.get("arg_orders")
+        if has_no_frame or not (name in ORDERED_CALLS or _counts_rows(call)):
             return
         total = [*deepcopy(orders), *(row := _ascending(self._windowed_row(select, scope)))]
         is_tested = any(part is call for part in walk(select.get("qualify", {})))
@@ -209,8 +213,8 @@ class TieBreaker:
         """The inequality comes to compare the right table's row too. Only the binder knows which comparison
         that is, and which way round, so each is tried."""
         if names := join.get("using_columns"):
-            if join["join_type"] in ("RIGHT", "FULL"):
-                return self._object(join, "to break its ties, a RIGHT or FULL ASOF join needs ON, not USING")
+            if join["join_type"] in ("RIGHT", "FULL") or join["right"]["type"] == "JOIN":
+                return self._object(join, "to break its ties, this ASOF join needs ON, not USING")
             keys = [{"class": "COLUMN_REF", "type": "COLUMN_REF", "column_names": [name]} for name in names]
             on = ", ".join(f"${n + 1}" for n in range(len(keys)))
             right = join["right"]
@@ -231,11 +235,13 @@ class TieBreaker:
                 own: _as_bytes(test, own, form, beyond),
                 other: _as_bytes(test, other, form, rest),
             }
-            with replaced(join, join | {"condition": total}):
-                is_found = not self.draft.mistake()
-            if is_found:
+            if self._may_join_on(join, test) and self._may_join_on(join, total):
                 return become(test, total)
         return self._object(join, "to break its ties, an ASOF join needs a plain inequality")
+
+    def _may_join_on(self, join: Node, condition: Node) -> bool:
+        with replaced(join, join | {"condition": condition}):
+            return not self.draft.mistake()
 
     def _row(self, source: Node, scope: Scope, before: int = 0) -> list[Node]:
         """The columns, by their places, that decide which row of these tables is the smallest."""
