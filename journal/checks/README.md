@@ -27,3 +27,4 @@
 | [2027-01-09-last-seeds](2027-01-09-last-seeds.md) | None of 59 small trials was late, and one of 6 hard ones was | None. |
 | [2027-01-09-fifth-checks](2027-01-09-fifth-checks.md) | 41 more bugs, 11 of them caused by fixes. Most were in alarms, imports and restores | Each has its own entry, or is in that of the fix. |
 | [2027-01-10-sixth-checks](2027-01-10-sixth-checks.md) | 25 more bugs, 12 of them caused by fixes. One was a false total | Each has its own entry, or is in that of the fix. |
+| [2027-01-10-imports-and-ties](2027-01-10-imports-and-ties.md) | 241 imports and 424 queries. Titles gave files to the wrong station, late lines stopped an import, one rank varied, and two forms that the release answered were refused | The importer has 60 lines more. |

@@ -1,5 +1,7 @@
 # An import obeys a description
 
+[An independent check](../checks/2027-01-10-imports-and-ties.md) has since changed the rule for a time that steps back, and closed the cases of a line of units, a summed counter and most columns of 0 and 1.
+
 **The problem.** Independent checks found thirteen kinds of ordinary file that were misread in silence, and five that were refused: PM read as AM, rain given to
 another station, tips added to their own daily totals. Each part of the importer decided for itself what a column was, by its name, and each line was dated alone.
 The user never saw those decisions together, and could not state them. Twice the import's own advice did the damage: `--skip-column` threw away half of the time.

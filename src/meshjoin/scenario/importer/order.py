@@ -15,6 +15,7 @@ from meshjoin.scenario.importer.sheets import Mask, Rows
 from meshjoin.scenario.importer.zones import DAY_MS, HOUR_MS, YEAR_MS, Times, offsets_ms
 
 LATE_ARRIVAL_MS = HOUR_MS // 2  # no misreading steps back so little, but telemetry overtakes itself
+JITTER = 1.1  # of a regular logger's longest step to its shortest
 _WITH_SUMMER_TIME = (
     "Europe/London",
     "Europe/Berlin",
@@ -93,10 +94,11 @@ def _came_late(utc: Times, continues: Mask, at: Rows) -> Mask:
     spacing = np.ptp(utc) + 2 * YEAR_MS  # between series
     keys = utc + spacing * np.r_[0, np.cumsum(~continues)]
     latest, end = np.maximum.accumulate(keys), keys.max() + spacing
-    every, leading = np.append(np.unique(keys), end), np.append(latest, end)
+    every, leading = np.append(np.sort(keys, kind="stable"), end), np.append(latest, end)
     gap = leading[np.searchsorted(latest, latest[at], "right")] - latest[at]
     to_next = every[np.searchsorted(every, keys[at], "right")] - keys[at]
-    is_in_step = np.maximum(gap, to_next) < 2 * min(np.diff(every).min(), YEAR_MS)
+    steps = np.diff(every)
+    is_in_step = np.maximum(gap, to_next) < JITTER * steps[steps > 0].min(initial=YEAR_MS)
     return np.asarray(is_in_step | (latest[at] - keys[at] <= LATE_ARRIVAL_MS))
 
 
