@@ -4,13 +4,13 @@ import json
 
 from meshjoin.wire.messages import Hole
 from tests.support.commands import meshjoin
-from tests.support.known_issues import known_issue, limit, promised
+from tests.support.known_issues import known_issue, promised
 from tests.support.offline import END_MS, START_MS
 from tests.support.releases import unpack
 from tests.support.replanning import SUM, as_it_is, upgraded
 
 
-@limit("upgraded-summary-stays-incomplete")
+@known_issue("upgraded-summary-stays-incomplete")
 def test_a_total_of_fc189c9_gains_a_source_that_returns_after_the_others_logs_have_wrapped(
     tmp_path, monkeypatch
 ):

@@ -18,3 +18,5 @@ A fourth way was to add the returning gauge to the unproved totals, and only cal
 
 A fifth way has [served for `a52fd728`](upgrade-voids-a-totals-panes.md): to go on planning an old text as its release did. There the digests in the evidence prove that the old rules have been kept faithfully. Here nothing would.
 Of 300 drawn texts, `fc189c9` planned 23 otherwise than those rules do, and its evidence for the 23 looks just like that for the rest. It would take that release's whole planner, with the errors that have since been mended.
+
+**It is no limit of every design.** It was once listed as one, since the store does not say which plan was used. But it has the text, from which that release's planner would tell. So the two stores differ, and the 277 texts that were planned rightly could be completed.

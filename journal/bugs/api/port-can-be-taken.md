@@ -27,3 +27,5 @@ sends a bearer token by itself cannot be protected by the base, and a stranger w
 
 **Why the rest stays open.** No code of the base runs when the token is sent. To refuse lasting tokens over plain HTTP would break every documented `curl` line and scrape, and a program that still sent one would still give it away.
 A socket unit of systemd could hold the port, but only for a deployment, and no running systemd was at hand to try it. `test_a_plain_client_of_a_stopped_base_gives_away_no_token_that_works_again` is expected to fail.
+
+**It is no limit of every design.** It was once listed as one, since a base cannot tell a token's owner from one who overheard it. That does not show that the token must be overheard: a socket unit, a Unix socket or HTTPS by default each prevents it, at a cost.
