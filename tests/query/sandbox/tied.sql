@@ -61,7 +61,7 @@ SELECT r.node, lag(COLUMNS('^(mm|saturation)$')) OVER (ORDER BY r.ts) @join
 SELECT r.node, s.node, first_value(s.node ORDER BY r.mm) OVER (), row_number(ORDER BY r.mm) OVER (ORDER BY r.ts) @join
 SELECT r.node, s.node, fill(nullif(10 * r.node + s.node, 32)) OVER (ORDER BY r.ts) @join
 SELECT r.node, s.node @join ORDER BY row_number() OVER (ORDER BY r.mm) LIMIT 3
-SELECT -node, mode() WITHIN GROUP (ORDER BY mm) FROM rain WHERE mm > 8 GROUP BY 1 LIMIT 1
+SELECT -ts, -node, mode() WITHIN GROUP (ORDER BY mm) FROM rain WHERE mm > 8 GROUP BY 1, 2 LIMIT 3
 SELECT r.node, s.node, rank(ORDER BY saturation) OVER (ORDER BY r.ts ROWS 2 PRECEDING) @join
 
 -- ASOF and NEAREST
