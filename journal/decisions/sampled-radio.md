@@ -50,7 +50,24 @@ Together they give 379 days against 307 at 128 ms. Unicasts that met a collision
 **The planner's prices** add 0.20 mJ to a frame at its receiver and 0.36 at its sender, which is within 5% of a lone frame's bill. By themselves they gained nothing: 420 days with them and 431 without.
 They stay because admission and the forecast rest on them. On tarrow-field admission grants a season of 330 days and refuses 380, on both radios.
 
-@@CHAOS@@
+## The deadline chose the period
+
+Tarrow alone would choose 256 ms, and so would chaos on seed 11. Two more seeds did not. *Alert* is how long a broadcast keeps the neighbours sampling the broadcast channel.
+
+| period, ms | alert, s | seed | windows that name a reachable source | broadcasts | unicasts | days |
+|---|---|---|---|---|---|---|
+| 256 | 2 | 11 | 25 | 118,000 | 345,000 | 97 |
+| 256 | 10 | 11 | 2 | 107,000 | 319,000 | 99 |
+| 256 | 10 | 12 | 201, and 274 times a node that had come back was still named | 141,000 | 428,000 | 74 |
+| 256 | 10 | 13 | 56 | 134,000 | 348,000 | 86 |
+| 192 | 2 | 11 | 13 | 107,000 | 319,000 | 105 |
+| **192** | **6** | 12 | 3 | 95,000 | 298,000 | 116 |
+
+So the period is 192 ms, which gives up about 35 days. A flood's repeats come about 2 s apart, so with 2 s nearly every broadcast paid for a long tone, during which its sender is deaf.
+A longer alert costs in samples what it saves in tones (creek: 196 days against 192), and sends a tenth fewer frames. Six seconds is a compromise that was not measured by itself.
+In the three runs that were traced, all the late windows ended in the minute after 270 nodes came back from a partition, with the air around the base 60 to 100% full.
+Of 40 small swarm trials at 256 ms (seeds 300 to 339), one was late, at 30% loss, and one showed the third bug below. None had a wrong row.
+
 
 ## The roofline
 
@@ -61,7 +78,7 @@ Days are 250 / (0.09 + frames + listening), in mW.
 | the scheduled radio's frames, and listening for free | 0.09 + 0.244 | 749 |
 | the same frames, with the tones, contention and collisions that were measured | 0.09 + 0.30 | 640 |
 | and the fewest samples that the wave allows, if a MAC is not told when it is due | 0.09 + 0.30 + 0.11 | 500 |
-@@ROOF@@
+| **today** | 0.09 + 0.30 + 0.18 | 438 |
 
 The third row is the limit under the unchanged `Mac` port: the wave needs about 80 chances to move (14 levels of 5.5 tries), within half a round, and repair needs some in the other half. That is 100 samples in 30 s.
 To pass it, a node must tell its MAC when its children are due, as in Dozer, and sample rarely otherwise. That changes the port, and makes every repair slow, so it was left.
@@ -72,7 +89,7 @@ busiest. A receiver could sample at several offsets after a tone, to part hidden
 ## What `verify` needs
 
 The frame log cannot show a preamble, or who was listening. So the medium logs every span of listening or sending, and `radio_time.csv` is summed from that log, which leaves one source for the bill.
-It is 33 MB for tarrow-field and 78 MB for chaos-field. Samples that sense nothing, 40 million in a run, are counted and not played. A run takes about 1.4 times the processor time of a scheduled one.
+It is 33 MB for tarrow-field and 78 MB for chaos-field. Samples that sense nothing, 40 million in a run, are counted and not played.
 
 The referee's rules for this radio had met only doctored runs. They held on every real one here, and needed no change.
 
@@ -81,6 +98,7 @@ The referee's rules for this radio had met only doctored runs. They held on ever
 - **An alarm that had been replaced still rang,** if its successor was for the very same microsecond. When that was a frame's end, the MAC finished the frame before the medium had settled it, and the run died with a `KeyError`.
   It took 550,000 frames of chaos-field to show. Alarms are numbered now.
 - **345 wakings were not paid for** in tarrow-field, where the minute's closing of the books fell inside one. The referee cannot see that. `verify` found it.
+- **Its fix made `verify` miss samples that had been paid for,** since they were then logged after the span that they preceded. Swarm seed 332 showed it.
 
 ## Left open
 
