@@ -11,7 +11,7 @@ copy of anything: whatever a full pool turns away, the base can still fetch from
     tuples       the batch that is being joined                      it goes on, to be held further along
     contexts     the previous batch and model of a link              batches are sent in full
 
-The query plan lies in flash, and is read from there.
+The query plan is charged to the flash alone, though this program keeps it decoded in RAM.
 """
 
 from typing import NamedTuple
