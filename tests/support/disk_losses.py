@@ -5,7 +5,8 @@
 The base and the mesh are real processes, on the wall clock and with default settings. Each loss kills the
 base and deletes its folder. An older backup is then restored, or an older snapshot is put back. The drill
 knows only what clients are told. It checks that each thing ends as its last change that was confirmed as
-saved left it, or as a later one did, and that no token whose removal was saved changes anything.
+saved left it, or as a later one did, that no token whose removal was saved changes anything, and that a
+reader is told of every window that it misses or gets again.
 """
 
 import argparse
@@ -24,19 +25,20 @@ from random import Random
 from threading import Event
 
 from meshjoin.deployment import Station
+from meshjoin.scenario.model import ScheduledQuery
 from meshjoin.scenario.write import write_scenario
 from meshjoin.serve.access import Access, Role
 from meshjoin.serve.client import Client
-from meshjoin.serve.errors import ApiError, NotFound, Refused
+from meshjoin.serve.errors import ApiError, NotFound, Refused, Unreachable
 from meshjoin.service.drills import ask_emulator_of
 from tests.support.commands import meshjoin
 from tests.support.deployments import commands, once, ports, showers
-from tests.support.mesh import summary
+from tests.support.mesh import query, summary
 
 SECRET = "not-for-thieves"  # in each receiver's address
 CATALOG = "query a", "query b", "table limits", "rule flash_flood", "node 5"
 OTHERS = "user ada", "user bea", "receiver day", "layer rivers"
-ROUND_S = 35
+WINDOW_MS, ROUND_S = 10_000, 35
 CUT_S = 14  # longer than a base waits for its gateways
 
 
@@ -50,13 +52,48 @@ def layer_of(points):
     return json.dumps({"type": "FeatureCollection", "units": "metres", "features": [point] * points}).encode()
 
 
+class Reader:
+    """It keeps its cursor through every loss. No window may be skipped, or come again, unless it is told."""
+
+    def __init__(self, client):
+        self.client, self.after, self.violations = client, 0, []
+        self.ends_ms, self.resumes_ms = set(), None  # of flash_flood: those that have come in this epoch
+        self.tally = Counter()
+
+    def read(self):
+        with suppress(Unreachable):
+            for report in self.client.reports("flash_flood", self.after, on_loss=self.note_loss):
+                self.after = report.report
+                if not report.revision:
+                    self.note_first(report.window_end_ms)
+
+    def note_loss(self, loss):
+        self.tally["epochs told"] += 1
+        self.after, resumes_ms = loss.epoch.after, loss.epoch.resumes_ms_by_query.get("flash_flood", 0)
+        self.tally["windows told as lost"] += (
+            max(resumes_ms - max(self.ends_ms, default=resumes_ms), 0) // WINDOW_MS
+        )
+        self.ends_ms = {each for each in self.ends_ms if each <= resumes_ms}
+        self.resumes_ms = loss.epoch.resumes_ms
+
+    def note_first(self, end_ms):
+        self.tally["first reports"] += 1
+        if end_ms in self.ends_ms:
+            self.violations.append(f"the window to {end_ms} came again untold")
+        elif self.ends_ms and end_ms > max(*self.ends_ms, self.resumes_ms or 0) + WINDOW_MS:
+            self.violations.append(f"the windows before that to {end_ms} were skipped untold")
+        self.ends_ms.add(end_ms)
+
+
 class Drill:
     def __init__(self, folder, gateways, seed, start):
         self.folder, self.site, self.start, self.dice = folder, folder / "site", start, Random(seed)
         scenario = showers(folder / "first", hours=3)
         added = [Station(6 + at, "gateway", 540, 10 * at) for at in range(gateways - 1)]
         deployment = replace(scenario.deployment, stations=(*scenario.deployment.stations, *added))
-        write_scenario(replace(scenario, folder=folder / "scenario", deployment=deployment))
+        deployment = replace(deployment, settings=replace(deployment.settings, warmup_ms=40_000))
+        queries = (ScheduledQuery("flash_flood", query(size_s=WINDOW_MS // 1000)),)
+        write_scenario(replace(scenario, folder=folder / "scenario", deployment=deployment, queries=queries))
         assert not meshjoin("init", self.site, "--scenario", folder / "scenario", *ports()).returncode
         self.field = shutil.copytree(self.site, folder / "field")  # the mesh is on another disk
         self.gateways, self.access = [0, *(each.node for each in added)], Access.load(self.site)
@@ -65,7 +102,7 @@ class Drill:
         self.tokens, self.removed = {}, []
         self.copies, self.values = [], count(1)
         self.tally, self.violations, self.waits_s = Counter(), [], []
-        self.owner = self.client()
+        self.owner, self.reader = self.client(), Reader(self.client())
         self.base = start("serve", self.site)
         self.mesh = start("emulate", folder / "scenario", "--base", self.field)
         self.settle()
@@ -150,6 +187,10 @@ class Drill:
                         f"a removed user has changed something in loss {self.tally['losses']}"
                     )
 
+    def read(self, stop):
+        while not stop.wait(0.5):
+            self.reader.read()
+
     def under_load(self, groups, meanwhile):
         acts = (
             lambda c: c.load_map_layer("intruder", layer_of(1)),
@@ -159,6 +200,7 @@ class Drill:
             stop = Event()
             busy = [pool.submit(self.operate, things, stop, self.dice.random()) for things in groups]
             busy += [pool.submit(self.intrude, stop, act) for act in acts]
+            busy.append(pool.submit(self.read, stop))
             try:
                 meanwhile(stop)
             finally:
@@ -292,8 +334,12 @@ def drill(folder, gateways, losses, seed, say=lambda _: None):
         drilled = Drill(folder, gateways, seed, start)
         for _ in range(losses):
             drilled.lose_the_disk()
-            say(f"{dict(drilled.tally)} {drilled.violations}")
+            say(
+                f"{dict(drilled.tally)} {drilled.violations} {dict(drilled.reader.tally)} {drilled.reader.violations}"
+            )
         drilled.check_the_gateways_disks()
+    drilled.violations += drilled.reader.violations
+    drilled.tally += drilled.reader.tally
     drilled.violations += ["a program has failed"] * ("Traceback" in log.read_text())
     return drilled
 
