@@ -230,3 +230,12 @@ def test_its_owner_can_choose_to_go_on_and_is_told_what_that_has_cost(site, monk
         assert Client(access.url, access.operator_token).submit(TOTAL).admitted
         life.call(lambda *_: life.meet(gateway))
         assert life.base.catalog.latest("total") and "meanwhile: query flash_flood, the fleet" in life.notices
+
+
+def test_a_gateway_that_dials_and_then_hangs_holds_nothing_up(site):
+    with life_of(site, 20) as life:
+        change(life, lambda fleet: fleet.add(60, "gateway", (50, 50)))
+    with life_of(site, 400, Gateway()) as life:
+        life._take((hung := Gateway(60), hung.greetings(life.now_ms)[0]))
+        life.at(406)._speak()
+        assert not life.base.desk.may_lack_fleet

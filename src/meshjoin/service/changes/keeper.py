@@ -70,7 +70,8 @@ class Keeper:
         for session in [each for each, mirror in self.mirrors.items() if mirror.has_failed(now_ms)]:
             del self.mirrors[session]
             session.end("it has not stored or shown its journal")
-        is_showing = any(each.state in (State.WAITING, State.READING) for each in self.mirrors.values())
+        awaited = (State.READING,) if self.trust.has_met_one else (State.WAITING, State.READING)
+        is_showing = any(each.state in awaited for each in self.mirrors.values())
         self.trust.follow(now_ms, gateways, is_showing)
         with suppress(StoreError):
             present = self.history.now()

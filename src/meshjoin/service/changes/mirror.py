@@ -55,13 +55,12 @@ class Mirror:
                 self.head = head = self._seal.open_head(deposit)
                 if head and head.extent.model_copy(update={"holds": ""}) == self._extent:
                     self._extent = head.extent
-                has_news = bool(head and own().stamps.lacks_any_of(head.stamps))
-                self._read_on(is_wanted=has_news and bool(self._extent.holds))
+                self._read_on(own, can_go_on=bool(self._extent.holds))
             case State.WAITING, g.State():  # a gateway need keep nothing
                 self.state = State.SHOWN
             case State.READING, g.Piece(data):
                 self._read += data
-                self._read_on(is_wanted=bool(data))
+                self._read_on(own, can_go_on=bool(data))
             case State.WRITING, g.Drafted() if self._unwritten:
                 self._write_on()
             case State.WRITING, g.Stored(_, length, crc) if self._expected:
@@ -85,8 +84,10 @@ class Mirror:
         if self.state is State.IDLE and head is not self._told:
             self.unsent.append(g.Keep(self._sealed(head, self._extent)))
 
-    def _read_on(self, is_wanted: bool) -> None:
-        if is_wanted and len(self._read) < self._extent.length:
+    def _read_on(self, own: Callable[[], Stamped], can_go_on: bool) -> None:
+        """Only while it has news: a quicker gateway may bring the same."""
+        has_news = self.head and own().stamps.lacks_any_of(self.head.stamps)
+        if has_news and can_go_on and len(self._read) < self._extent.length:
             self.state = State.READING
             self.unsent.append(g.Read(len(self._read)))
             return

@@ -44,7 +44,7 @@ class Trust:
         self._witnesses |= {node} if is_a_witness else set()
 
     def follow(self, now_ms: int, gateways: set[int], is_showing: bool) -> None:
-        """`is_showing` if a gateway has connected, and the store has yet to take in what it keeps."""
+        """`is_showing` while a journal is being read, or the first gateway has yet to show its head."""
         with suppress(StoreError):
             if self._is_held:
                 self._follow_hold(now_ms, gateways, is_showing)
