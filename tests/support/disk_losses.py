@@ -335,7 +335,7 @@ def drill(folder, gateways, losses, seed, say=lambda _: None):
         for _ in range(losses):
             drilled.lose_the_disk()
             say(
-                f"{dict(drilled.tally)} {drilled.violations} {dict(drilled.reader.tally)} {drilled.reader.violations}"
+                f"{dict(drilled.tally + drilled.reader.tally)} {drilled.violations + drilled.reader.violations}"
             )
         drilled.check_the_gateways_disks()
     drilled.violations += drilled.reader.violations

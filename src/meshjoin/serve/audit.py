@@ -28,6 +28,7 @@ PREVIEW_PATH = "/api/v1/preview"  # a POST that changes nothing
 ACKNOWLEDGE_PATH = "/api/v1/alarms/acknowledge"
 CATALOG_PATHS = ("/api/v1/queries", "/api/v1/tables", "/api/v1/questions")  # changed only through the store
 DATED_PATHS = (*CATALOG_PATHS, "/api/v1/fleet", "/api/v1/alarm-rules")  # the time decides which windows
+USERS_PATH = "/api/v1/users/"
 SECRET_PATH = "/receiver"  # its bodies hold passwords, even if the rest of the path is mistyped
 NOT_AUDITED = "the audit log cannot be written"
 
@@ -84,11 +85,15 @@ class Auditor:
             reason = f"{NOT_AUDITED}. This request was not carried out: try again when there is room"
             return await problem(507, reason)(scope, receive, send)
 
+        is_of_users = scope["path"].startswith(USERS_PATH) and not is_by_a_user
+
         async def answer(message: Message) -> None:
             if message["type"] != "http.response.start":
                 return await send(message)
             outcome = {"status": message["status"], **getattr(request.state, "audited", {})}
-            if self._await_copy and message["status"] < 300:
+            # A user who is not found may be in a journal that has yet to come.
+            is_removal = (request.method, message["status"]) == ("DELETE", 404) and is_of_users
+            if self._await_copy and (message["status"] < 300 or is_removal):
                 unsaved = await run_in_threadpool(self._await_copy, request.method, scope["path"])
                 if unsaved:
                     MutableHeaders(scope=message)[UNSAVED_HEADER], outcome["unsaved"] = unsaved, True

@@ -22,7 +22,7 @@ from meshjoin.service.alone import alone_since, stop_for_good
 from meshjoin.service.base_loop import BaseLoop
 from meshjoin.service.changes.keeper import Keeper
 from meshjoin.service.changes.mirror import Mirror
-from meshjoin.service.changes.saved import ON_ONE_DISK, changed_at
+from meshjoin.service.changes.saved import ON_ONE_DISK, UNVOUCHED, changed_by
 from meshjoin.service.changes.sealed import Receipt
 from meshjoin.service.changes.stamps import Stamps
 from meshjoin.service.clock import ANCHOR, EMULATED_TICK_MS, EmulatedClock, WallClock
@@ -178,16 +178,17 @@ class Loop(BaseLoop):
 
     def await_copy(self, method: str, path: str) -> str | None:
         """An `AwaitCopy`. Several bases have saved a change by the time that it is committed."""
-
-        def begin_copying(*_: object) -> Stamps:
-            self._keep_changes()
-            return self._keeper.history.now().stamps
-
-        if self._folder.roster or not (is_meant := changed_at(path)):
+        if self._folder.roster or not (thing := changed_by(method, path)):
             return None
+
+        def begin_copying(*_: object) -> Stamps | None:
+            stamps = self._keeper.confirm(thing, set(self._gateways))
+            self._keep_changes()
+            return stamps
+
         with suppress(StoreError):
             stamps = self.call(begin_copying)
-            return self._keeper.saved.await_copy(stamps, is_meant, is_removal=method == "DELETE")
+            return self._keeper.saved.await_copy(stamps, thing) if stamps else UNVOUCHED
         return ON_ONE_DISK
 
     def _await_a_journal(self, dialled_s: float) -> None:

@@ -14,6 +14,8 @@ from meshjoin.base.fleet_change import Proposal
 from meshjoin.deployment import DAY_MS
 from meshjoin.gateway import messages as g
 from meshjoin.service.changes.history import STAMPS, History
+from meshjoin.service.changes.saved import ON_ONE_DISK, UNVOUCHED
+from meshjoin.service.changes.sealed import Seal
 from meshjoin.service.folder import Folder
 from meshjoin.service.restored import start_empty_store
 from meshjoin.store import map_layers, paths
@@ -24,6 +26,7 @@ from tests.support.mesh import TOTAL, query, summary
 from tests.support.site_changes import (
     LIMITED,
     all_that_is_set,
+    answer_to,
     change,
     hear,
     load,
@@ -257,7 +260,7 @@ def test_a_gateway_of_an_earlier_release_names_what_is_lost_and_shuts_out_remove
     lose()
     with life_of(site, 400, old) as life:
         assert not life.admits(ada) and not life.admits(bea) and not life.base.catalog.latest("total")
-        assert "no room for them: queries, tables, alarm rules or the fleet, user bea" in life.notices
+        assert "before you repeat any: queries, tables, alarm rules or the fleet, user bea" in life.notices
 
 
 def test_but_does_not_keep_anothers_journal_from_counting(site, gateway):
@@ -284,7 +287,7 @@ def test_a_layer_with_no_room_is_named_and_takes_nothing_else_with_it(site):
     lose()
     with life_of(site, 400, small) as life:
         assert list(all_that_is_set(life)["layers"]) == ["rivers"] and node_4(life).x == 300
-        assert "no room for them: map layer contours" in life.notices
+        assert "before you repeat any: map layer contours" in life.notices
 
 
 def test_a_backup_of_an_earlier_release_is_behind_the_store_that_was_upgraded(site, gateway):
@@ -408,3 +411,65 @@ def test_a_change_that_comes_late_keeps_its_time_and_the_windows_since_are_no_lo
         reported = [(each.query_id, each.window_start // 1000) for each in life.base.store.open_reports(0)]
         assert [start for id_, start in reported if id_ == new.id][:3] == [300, 330, 360]
         assert life.base.windows.incomplete_windows == len({start for _, start in reported})
+
+
+@pytest.mark.parametrize("has_met_one", [True, False])
+def test_users_wait_after_a_snapshot_from_before_any_node_was_heard(tmp_path, gateway, has_met_one):
+    with life_of(site := new_site(tmp_path), 10, gateway if has_met_one else None) as life:
+        ada = life.add_user("ada")
+    lose = by_a_snapshot(site)
+    with life_of(site, 100, gateway) as life:
+        life.access.remove(life.base.store, "ada")
+    lose()
+    with life_of(site, 400) as life:
+        assert life.base.desk.may_lack_fleet == has_met_one
+        life.at(500)._speak()
+        assert life.base.desk.may_lack_users
+        life.meet(gateway)
+        assert not life.admits(ada) and not life.base.desk.may_lack_users
+
+
+def test_a_request_that_changes_no_row_is_not_undone_by_a_lost_change_or_says_that_it_may_be(site, gateway):
+    with life_of(site, 20, gateway) as life:
+        load_layer(life, "Roads", b"dry")
+        life.add_user("eve")
+        life.access.remove(life.base.store, "eve")
+    lose = by_a_snapshot(site)
+    with life_of(site, 100, gateway) as life:
+        tokens = life.add_user("eve"), life.add_user("fay")
+        load_layer(life, "Roads", b"wet")
+        submit(life, TOTAL)
+    lose()
+    with life_of(site, 400) as life:
+        life.at(410)._speak()
+        load_layer(life, "Roads", b"dry")
+        for request in ("DELETE", "users/Eve"), ("DELETE", "users/fay"), ("PUT", "map-layers/Roads"):
+            assert answer_to(life, *request) == ON_ONE_DISK
+        assert answer_to(life, "POST", "queries/flash_flood/resume") == UNVOUCHED
+        life.meet(gateway)
+        assert not any(map(life.admits, tokens)) and all_that_is_set(life)["layers"] == {"Roads": [b"dry"]}
+        assert life.base.catalog.latest("total")
+
+
+def test_a_journal_that_lacks_one_of_its_records_does_not_pass(site, gateway):
+    with life_of(site, 20, gateway) as life:
+        life.add_user("ada")
+        life._speak()
+        before = gateway.safe.kept.journal
+        life.access.remove(life.base.store, "ada")
+        life._speak()
+        removed_bytes = len(gateway.safe.kept.journal)
+        submit(life, TOTAL)
+    seal, journal = Seal(Folder.open(site).tls_path.read_bytes()), gateway.safe.kept.journal
+    assert seal.open_journal(journal) and not seal.open_journal(before + journal[removed_bytes:])
+
+
+def test_after_an_upgrade_users_do_not_wait_for_a_gateway_that_is_down(tmp_path):
+    with life_of(site := new_site(tmp_path), 10) as life:
+        hear(life)
+        life.add_user("ada")
+        change(life, lambda fleet: fleet.add(60, "gateway", (50, 50)))
+    for at_s, gateway in zip((100, 200), [Gateway()] * 2, strict=True):
+        with life_of(site, at_s, gateway) as life:
+            life.at(at_s + 6)._speak()
+            assert not life.base.desk.may_lack_users

@@ -60,6 +60,15 @@ class History:
             self._position = self._store.position
         return self._stamped
 
+    def restate(self, thing: str) -> None:
+        """An operator's word on it overrules lost ones, even if it has changed no row. Raises StoreError."""
+        if not self.has_changed(stamps := self.now().stamps, thing):
+            put_stamps(self._store, stamps.restating(thing, stamps.next_dot(self._life)))
+
+    def has_changed(self, stamps: Stamps, thing: str) -> bool:
+        """Whether an operator has, since this start."""
+        return bool((stamp := stamps.things.get(thing)) and stamp.asked and stamp.asked.life == self._life)
+
     def read_again(self) -> None:
         """After lines have been put into the middle of the audit log."""
         self._stamped, self._rows, self._position = Stamped(Stamps(), {}), None, None
@@ -71,7 +80,7 @@ class History:
         self._position, (last, before) = None, self._stamped
         contents, stamps = store.read(self._reader.read), stamps_in(store)
         digests = {
-            thing: self._digests[thing] if before.get(thing) == parts else _digest(parts)
+            thing: self._digests[thing] if before.get(thing) == parts else digest_of(parts)
             for thing, parts in contents.items()
         }
         if (new := stamps.noting(digests, stamps.next_dot(self._life), self._is_asked)) is not stamps:
@@ -95,7 +104,7 @@ def stamp_earlier_release(store: Store) -> None:
 
     Call it before any commit that has a time. Raises StoreError."""
     if store.state(STAMPS) is None:
-        digests = {thing: _digest(parts) for thing, parts in store.read(ContentsReader().read).items()}
+        digests = {thing: digest_of(parts) for thing, parts in store.read(ContentsReader().read).items()}
         dot = Dot(EARLIER_RELEASES, store.written_ms)
         put_stamps(store, Stamps().noting(digests, dot, is_asked=False))
 
@@ -105,7 +114,7 @@ def _watched_rows(db: sqlite3.Connection) -> object:
     return checksums_of_tables(db), db.execute(sql, _WATCHED).fetchall()
 
 
-def _digest(parts: Parts) -> str:
+def digest_of(parts: Parts) -> str:
     digest = blake2s(digest_size=8)
     for name, data in sorted(parts.items()):
         digest.update(f"{name} {len(data)}\n".encode())

@@ -13,12 +13,13 @@ from datetime import UTC, datetime
 from meshjoin import disk
 from meshjoin.base.program import Base
 from meshjoin.gateway import messages as g
-from meshjoin.service.changes.contents import CATALOG
+from meshjoin.service.changes.contents import CATALOG, USER
 from meshjoin.service.changes.history import History, Stamped
 from meshjoin.service.changes.mirror import Mirror, State
 from meshjoin.service.changes.replay import judge, named, replay, set_aside
 from meshjoin.service.changes.saved import Saved
 from meshjoin.service.changes.sealed import Head, Receipt, Seal
+from meshjoin.service.changes.stamps import Stamps
 from meshjoin.service.changes.trust import Trust
 from meshjoin.service.folder import Folder
 from meshjoin.store.errors import StoreError
@@ -33,7 +34,7 @@ class Keeper:
         self._folder, self._base = folder, base
         self._seal = Seal(folder.tls_path.read_bytes())
         self.history, self.saved = History(base.store, folder.store_path), Saved(folder, base.store)
-        self.trust = Trust(base, now_ms, folder.roster.cluster if folder.roster else None)
+        self.trust = Trust(base, now_ms, folder.roster.cluster if folder.roster else "")
         self.mirrors: dict[g.Peer, Mirror] = {}
         self._held: dict[int, Stamped | None] = {}  # by gateway, connected or not
         self._head: Head | None = None  # but for its extent
@@ -66,6 +67,18 @@ class Keeper:
         if mirror.node in self._base.deployment.index_of:
             self.trust.note_shown(now_ms, mirror.node, bool(head and head.is_witness))
 
+    def confirm(self, thing: str, gateways: set[int]) -> Stamps | None:
+        """After a request about it: the stamps to wait for. Raises StoreError.
+
+        One that has changed nothing must not be undone by a lost change. But to restate the catalog would
+        overrule all of those, so None says that it may be."""
+        if thing == CATALOG:
+            stamps = self.history.now().stamps
+            return stamps if self.trust.knows_users or self.history.has_changed(stamps, thing) else None
+        if thing != USER and not self.trust.have_all_shown(gateways):
+            self.history.restate(thing)
+        return self.history.now().stamps
+
     def speak(self, now_ms: int, term: int, sessions: Mapping[g.Peer, int], gateways: set[int]) -> None:
         for session in [each for each, mirror in self.mirrors.items() if mirror.has_failed(now_ms)]:
             del self.mirrors[session]
@@ -88,6 +101,7 @@ class Keeper:
 
     def _replay(self, now_ms: int, theirs: Stamped, receipt: Receipt, rebuild: Callable[[], None]) -> None:
         base = self._base
+        self.trust.note_lack()
         base.orders.carry_out(now_ms)  # which a rebuild would forget
         own = self.history.now()
         verdict = judge(base, own, theirs)
@@ -102,7 +116,9 @@ class Keeper:
             except OSError as error:
                 raise StoreError(f"{path} cannot be written: {error}") from error
             told += [f"Repeat those that you want, from {path.name}"]
-        told += [f"Lost, since it had no room for them: {unkept}. Set them again"] * bool(unkept)
+        told += [
+            f"Lost, unless another gateway has them, so connect all before you repeat any: {unkept}"
+        ] * bool(unkept)
         notice = ". ".join([f"The store lacked changes that a gateway had at {when}", *told]) * bool(told)
         replay(base, now_ms, own, theirs, verdict, notice)
         self.history.read_again()

@@ -34,6 +34,8 @@ from meshjoin.service.changes.history import Stamped, put_stamps, stamps_in
 from meshjoin.store import map_layers
 from meshjoin.store.tables import ALARM_RULES, CatalogCopy, QueryRecord, Row
 
+NAMED_AT_MOST = 40  # in a notice
+
 
 class Verdict(NamedTuple):
     taken: list[str]
@@ -41,7 +43,7 @@ class Verdict(NamedTuple):
     overruled: list[str]
     """Those that have been changed here too."""
     unkept: list[str]
-    """Those that the gateway knows to be newer, but had no room for."""
+    """Those that the gateway knows to be newer, but has no sound copy of."""
 
 
 def judge(base: Base, own: Stamped, theirs: Stamped) -> Verdict:
@@ -97,7 +99,8 @@ def named(things: Collection[str], own: Contents, theirs: Contents) -> str:
         names += ["the fleet" if row[1] == FLEET else f"table {row[1]}" for row in _rows(news, TABLE)]
         names += [f"alarm rule {n}" for n in before | after if its and before.get(n) != after.get(n)]
         names += [CATALOG_IN_WORDS] * (not its)
-    return ", ".join(sorted(set(names)))
+    more = len(names := sorted(set(names))) - NAMED_AT_MOST
+    return ", ".join(names[:NAMED_AT_MOST]) + f" and {more} more" * (more > 0)
 
 
 def set_aside(own: Contents, theirs: Contents) -> bytes:

@@ -2,12 +2,11 @@
 
 import sqlite3
 import threading
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 from contextlib import suppress
 
 from meshjoin.deployment import Deployment
 from meshjoin.node.log import horizon_ms
-from meshjoin.serve.tickets import thing_at
 from meshjoin.service.changes.contents import CATALOG, CATALOG_IN_WORDS, LAYER, RECEIVER, USER
 from meshjoin.service.changes.history import Stamped
 from meshjoin.service.changes.stamps import Stamp, Stamps
@@ -21,6 +20,7 @@ from meshjoin.store.store import Store
 COPYING_S = 2.0  # for which an answer waits
 COPIED = "changes copied"  # a key of the state: the stamps' `seen`, when gateways last had all of them
 ON_ONE_DISK = "this change has taken effect, but is on the base's disk only, until a gateway has copied it"
+UNVOUCHED = "nothing had to change, but the gateways may yet bring back a lost change that undoes this"
 ON_TOO_FEW = (
     "this removal has taken effect, but too few gateways have copied it yet: "
     "if the base's disk is lost now, the user may come back"
@@ -29,15 +29,15 @@ _KINDS = {"users": USER, "receivers": RECEIVER, "map-layers": LAYER}  # by the s
 _OF_THE_CATALOG = "queries", "tables", "alarm-rules", "fleet"
 
 
-def changed_at(path: str) -> Callable[[str], bool] | None:
-    """Tells the things that a request may have changed, if there are any."""
-    match thing_at(path):
-        case (kind, *_) if kind in _OF_THE_CATALOG:
-            return lambda thing: thing == CATALOG
-        case (kind, name) if kind in _KINDS:
-            return lambda thing: thing.lower() == _KINDS[kind] + name
-        case (kind,) if kind in _KINDS:
-            return lambda thing: thing.startswith(_KINDS[kind])
+def changed_by(method: str, path: str) -> str | None:
+    """The thing that a request is about, if any. For a new user, whose name is in the body, it is `USER`."""
+    match method, path.split("/")[3:]:
+        case _, [kind, *_] if kind in _OF_THE_CATALOG:
+            return CATALOG
+        case "POST", ["users"]:
+            return USER
+        case "PUT" | "DELETE", [kind, name] if kind in _KINDS:
+            return _KINDS[kind] + (name.lower() if kind == "users" else name)
     return None
 
 
@@ -76,16 +76,16 @@ class Saved:
                 self._store.put_state(COPIED, present.seen)
                 self._copied = present
 
-    def await_copy(self, stamps: Stamps, is_meant: Callable[[str], bool], is_removal: bool) -> str | None:
-        """On a request's thread. Returns what its answer must say, unless those things are saved in time."""
-        meant = [(name, stamp) for name, stamp in stamps.things.items() if is_meant(name)]
+    def await_copy(self, stamps: Stamps, thing: str) -> str | None:
+        """On a request's thread. Returns what its answer must say, unless that thing is saved in time."""
+        present = [name for name in stamps.things if name.startswith(USER) and stamps.digest_of(name)]
+        meant = [each for each in stamps.things.items() if each[0] in (present if thing == USER else [thing])]
 
         def have(copies: int) -> bool:
             return all(self._copies(*each) >= copies for each in meant)
 
         with self._news:
-            is_of_a_user = any(name.startswith(USER) for name, _ in meant)
-            needed = majority_of(self._gateways) if is_removal and is_of_a_user else 1
+            needed = majority_of(self._gateways) if thing.startswith(USER) and thing != USER else 1
             self._news.wait_for(lambda: have(needed) or not self._is_copying, COPYING_S)
             return None if have(needed) else ON_TOO_FEW if have(1) else ON_ONE_DISK
 

@@ -16,8 +16,9 @@ from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 from pydantic import BaseModel
 
+from meshjoin.service.changes.audit import AUDIT
 from meshjoin.service.changes.contents import RECORD, Contents
-from meshjoin.service.changes.history import STAMPS, Stamped
+from meshjoin.service.changes.history import STAMPS, Stamped, digest_of
 from meshjoin.service.changes.stamps import Stamps
 from meshjoin.store.entries import pack, unpack
 
@@ -84,7 +85,7 @@ class Seal:
         return len(sealed).to_bytes(LENGTH_BYTES) + sealed
 
     def open_journal(self, journal: bytes) -> Stamped | None:
-        """None, unless every record is one of this deployment's."""
+        """None, unless every record is one of this deployment's, and together they come to what they say."""
         contents, at = defaultdict[str, dict[str, bytes]](dict), 0
         with suppress(InvalidTag, ValueError, KeyError):
             while at < len(journal):
@@ -96,7 +97,9 @@ class Seal:
                     else:
                         contents[thing].pop(str(name), None)
             stamps = Stamps.model_validate_json(contents.pop(STAMPS)[RECORD])
-            return Stamped(stamps, {thing: parts for thing, parts in contents.items() if parts})
+            held = {thing: parts for thing, parts in contents.items() if parts}
+            if all(digest_of(held[thing]) == stamps.digest_of(thing) for thing in held.keys() - {AUDIT}):
+                return Stamped(stamps, held)
         return None
 
     def _sealed(self, plain: bytes, kind: bytes) -> bytes:

@@ -55,6 +55,10 @@ class Stamps(BaseModel, frozen=True):
         }
         return self._with([dot], changed) if changed else self
 
+    def restating(self, thing: str, dot: Dot) -> Self:
+        """After an operator has asked for a thing to be as it is."""
+        return self._with([dot], {thing: Stamp(self.digest_of(thing), dot, dot)})
+
     def newer_in(self, other: Self) -> set[str]:
         """The things that are otherwise there, by a change that this copy has not seen."""
 

@@ -9,12 +9,12 @@ from contextlib import suppress
 from meshjoin.base.program import Base
 from meshjoin.gateway.remote import DIALLING_MS
 from meshjoin.query.model import TS_LIMIT_MS
-from meshjoin.serve.users import settle_doubt
+from meshjoin.serve.users import settle_doubt, stored_users
 from meshjoin.service.restored import MAY_LACK_FLEET, has_heard_its_mesh
 from meshjoin.store.errors import StoreError
 
 OTHERS_DIAL_MS = 6_000  # after the first gateway. One that is running tries at least this often
-VOUCHED_CLUSTER = "log that lacks nothing"  # a key of the state: the id of the bases' cluster
+VOUCHED = "vouched for"  # a key of the state, once gateways have: the id of the bases' cluster then, or ""
 
 
 def majority_of(gateways: int) -> int:
@@ -22,18 +22,23 @@ def majority_of(gateways: int) -> int:
 
 
 class Trust:
-    def __init__(self, base: Base, now_ms: int, cluster: str | None) -> None:
+    def __init__(self, base: Base, now_ms: int, cluster: str) -> None:
         """Several bases have their quorum's word, but not for the store that they began with."""
         self._base, self._cluster, store = base, cluster, base.store
-        self._is_restored = bool(store.state(MAY_LACK_FLEET))
-        has_word = cluster is not None and store.state(VOUCHED_CLUSTER) == cluster
-        self._is_held = self._is_restored or (cluster is None and has_heard_its_mesh(store))
-        self.knows_users = not self._is_restored and (has_word or not has_heard_its_mesh(store))
+        self._is_restored, vouched = bool(store.state(MAY_LACK_FLEET)), store.state(VOUCHED)
+        has_run = vouched is not None or has_heard_its_mesh(store)  # or it may have no gateway yet
+        is_new = not (has_run or store.read(stored_users))
+        self._is_held = self._is_restored or (has_run and not cluster)
+        self.knows_users = not self._is_restored and (is_new or bool(cluster and vouched == cluster))
         self._is_settled = False
+        self._expects_journals = self._is_restored or vouched is not None
         self._held_until_ms = TS_LIMIT_MS if self._is_restored else now_ms + DIALLING_MS
         self._shown_ms: dict[int, int] = {}  # by gateway
         self._witnesses: set[int] = set()  # see `Head.is_witness`
         self.tell_base(self._is_held)
+        if cluster and self.knows_users:
+            with suppress(StoreError):
+                self._note_vouched()
 
     @property
     def has_met_one(self) -> bool:
@@ -42,6 +47,14 @@ class Trust:
     def note_shown(self, now_ms: int, node: int, is_a_witness: bool) -> None:
         self._shown_ms.setdefault(node, now_ms)
         self._witnesses |= {node} if is_a_witness else set()
+
+    def note_lack(self) -> None:
+        """A gateway has changes that the store lacks, so others may have more."""
+        self._expects_journals, self.knows_users = True, self._is_settled
+        self.tell_base(self._base.desk.may_lack_fleet)
+
+    def have_all_shown(self, gateways: set[int]) -> bool:
+        return gateways <= self._shown_ms.keys()
 
     def follow(self, now_ms: int, gateways: set[int], is_showing: bool) -> None:
         """`is_showing` while a journal is being read, or the first gateway has yet to show its head."""
@@ -60,7 +73,7 @@ class Trust:
         base, first_ms = self._base, min(self._shown_ms.values(), default=None)
         is_showing &= base.desk.may_lack_fleet
         # A store that is known to be old may lack gateways, too.
-        have_all_shown = not self._is_restored and gateways <= self._shown_ms.keys()
+        have_all_shown = not self._is_restored and self.have_all_shown(gateways)
         if first_ms is None:
             self.tell_base(now_ms < self._held_until_ms or is_showing)
         elif have_all_shown or (now_ms >= first_ms + OTHERS_DIAL_MS and not is_showing):
@@ -72,10 +85,14 @@ class Trust:
 
     def _follow_users(self, gateways: set[int]) -> None:
         store, enough = self._base.store, len(gateways) - majority_of(len(gateways)) + 1
-        if len(self._witnesses & gateways) >= enough or gateways <= self._shown_ms.keys():
+        are_first = self.has_met_one and not self._expects_journals  # as after an upgrade
+        if len(self._witnesses & gateways) >= enough or self.have_all_shown(gateways) or are_first:
             with store.transaction():
                 settle_doubt(store, are_vouched_for=bool(self._witnesses))
-                if self._cluster is not None and store.state(VOUCHED_CLUSTER) != self._cluster:
-                    store.put_state(VOUCHED_CLUSTER, self._cluster)
+                self._note_vouched()
             self._is_settled = self.knows_users = True
             self.tell_base(False)
+
+    def _note_vouched(self) -> None:
+        if self._base.store.state(VOUCHED) != self._cluster:
+            self._base.store.put_state(VOUCHED, self._cluster)
