@@ -505,14 +505,13 @@ def _start_notice(now_ms: int, written_ms: int | None, time_of: TimeOf) -> str:
         return f"{time:%Y-%m-%d %H:%M:%S} UTC" if time else f"{time_ms // 1000:,} s"
 
     started = f"the base started at {when(now_ms)}"
-    what = "queries, lookup tables and questions about the past (`meshjoin run` does so by itself)"
-    what += ", nodes, and alarms and their receivers"
+    what = "changes to queries, tables and rules come back by themselves, so do not repeat them"
     if written_ms is None:
         return (
             f"{started} with no queries or reports in its store. "
-            f"If it has run before, its reports are lost: put back its {what}"
+            f"If it has run before, its reports are lost, and {what}"
         )
     return (
         f"{started}, and no report or change of query is stored after {when(written_ms)}. "
-        f"If you restored a backup, repeat any later changes to {what}. Later windows are reported again"
+        f"If you restored a backup, {what}. Later windows are reported again"
     )
