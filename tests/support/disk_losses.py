@@ -20,6 +20,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import replace
 from itertools import count
+from math import inf
 from pathlib import Path
 from random import Random
 from threading import Event
@@ -57,7 +58,8 @@ class Reader:
 
     def __init__(self, client):
         self.client, self.after, self.violations = client, 0, []
-        self.ends_ms, self.resumes_ms = set(), None  # of flash_flood: those that have come in this epoch
+        self.held, self.may_repeat = {}, set()  # of flash_flood's windows, by their ends: the first report
+        self.resumes_ms = 0
         self.tally = Counter()
 
     def read(self):
@@ -68,21 +70,23 @@ class Reader:
                     self.note_first(report.window_end_ms)
 
     def note_loss(self, loss):
-        self.tally["epochs told"] += 1
-        self.after, resumes_ms = loss.epoch.after, loss.epoch.resumes_ms_by_query.get("flash_flood", 0)
-        self.tally["windows told as lost"] += (
-            max(resumes_ms - max(self.ends_ms, default=resumes_ms), 0) // WINDOW_MS
-        )
-        self.ends_ms = {each for each in self.ends_ms if each <= resumes_ms}
-        self.resumes_ms = loss.epoch.resumes_ms
+        epoch, last_ms = loss.epoch, max(self.held, default=inf)
+        resumes_ms = epoch.resumes_ms_by_query.get("flash_flood", 0)
+        self.tally.update({"epochs told": 1, "epochs that left windows out": resumes_ms > last_ms})
+        self.held = {
+            ms: number for ms, number in self.held.items() if ms <= resumes_ms or number <= epoch.follows
+        }
+        self.may_repeat = {ms for ms in self.held if ms > resumes_ms}
+        self.after, self.resumes_ms = epoch.after, epoch.resumes_ms
 
     def note_first(self, end_ms):
         self.tally["first reports"] += 1
-        if end_ms in self.ends_ms:
+        if end_ms in self.held.keys() - self.may_repeat:
             self.violations.append(f"the window to {end_ms} came again untold")
-        elif self.ends_ms and end_ms > max(*self.ends_ms, self.resumes_ms or 0) + WINDOW_MS:
+        elif self.held and end_ms > max(*self.held, self.resumes_ms) + WINDOW_MS:
             self.violations.append(f"the windows before that to {end_ms} were skipped untold")
-        self.ends_ms.add(end_ms)
+        self.held[end_ms] = self.after
+        self.may_repeat.discard(end_ms)
 
 
 class Drill:
@@ -100,7 +104,7 @@ class Drill:
         self.may_be = {thing: [None] for thing in (*CATALOG, *OTHERS)}  # the last saved, and all since
         self.may_be["node 5"] = [20]
         self.tokens, self.removed = {}, []
-        self.copies, self.values = [], count(1)
+        self.copies, self.abandoned, self.values = [], set(), count(1)
         self.tally, self.violations, self.waits_s = Counter(), [], []
         self.owner, self.reader = self.client(), Reader(self.client())
         self.base = start("serve", self.site)
@@ -261,6 +265,8 @@ class Drill:
             shutil.copytree(copy, self.site)
         else:
             assert not meshjoin("restore", copy, self.site).returncode
+        for path in self.site.glob("lost-changes-*"):
+            path.unlink()
         self.base, began_s = self.start("serve", self.site), time.monotonic()
         kinds = {"snapshots": copy.is_dir(), "in mid-change": is_mid_change, "cut before": is_cut_before}
         self.tally.update(
@@ -272,7 +278,9 @@ class Drill:
             ask_emulator_of(self.field, "heal")
         self.under_load([], lambda _: self.settle())
         self.waits_s += [time.monotonic() - began_s] * (not is_cut_after)
-        self.check(may_set_aside=meddles)
+        self.check("in a cut" if meddles else "from an abandoned copy" if copy in self.abandoned else None)
+        if any(self.site.glob("lost-changes-*")):
+            self.abandoned |= set(self.copies) - {copy}
 
     # What must hold
 
@@ -306,11 +314,12 @@ class Drill:
             return bool(client.queries())
         return value is not None and value not in self.tokens
 
-    def check(self, may_set_aside):
+    def check(self, why_set_aside):
+        """A catalog that was changed on both sides is not merged, and its lost changes must be listed."""
         found, is_listed = self.observe(), any(self.site.glob("lost-changes-*"))
         wrong = [thing for thing, value in found.items() if value not in self.may_be.get(thing, ())]
-        if may_set_aside and is_listed and set(wrong) & set(CATALOG):
-            self.tally["losses that set saved changes aside"] += 1
+        if why_set_aside and is_listed and set(wrong) & set(CATALOG):
+            self.tally[f"set aside {why_set_aside}"] += 1
             wrong = [thing for thing in wrong if thing not in CATALOG]
         for thing in wrong:
             said = f"{thing} is {found[thing]}, and not one of {self.may_be.get(thing)}"
@@ -334,9 +343,8 @@ def drill(folder, gateways, losses, seed, say=lambda _: None):
         drilled = Drill(folder, gateways, seed, start)
         for _ in range(losses):
             drilled.lose_the_disk()
-            say(
-                f"{dict(drilled.tally + drilled.reader.tally)} {drilled.violations + drilled.reader.violations}"
-            )
+            reader = drilled.reader
+            say(f"{dict(drilled.tally + reader.tally)} {drilled.violations + reader.violations}")
         drilled.check_the_gateways_disks()
     drilled.violations += drilled.reader.violations
     drilled.tally += drilled.reader.tally

@@ -240,7 +240,8 @@ class Loop(BaseLoop):
 
     def _warnings(self) -> list[str]:
         held = ["this base's store may be an old copy, so it reports no window until a gateway has connected"]
-        shut_out = ["named users can change nothing until half of the gateways have connected"]
+        awaited = ", ".join(map(str, self._keeper.trust.awaited(set(self._gateways))))
+        shut_out = [f"named users can change nothing until more of the gateways have connected: {awaited}"]
         desk = self._base.desk
         has_users = desk.may_lack_users and bool(self._base.store.read(stored_users))
         return [

@@ -11,6 +11,7 @@ from meshjoin.alarms import records
 from meshjoin.alarms.register import Cause
 from meshjoin.backup.folder import back_up, restore
 from meshjoin.base.fleet_change import Proposal
+from meshjoin.base.results.archive import Archive
 from meshjoin.deployment import DAY_MS
 from meshjoin.gateway import messages as g
 from meshjoin.service.changes.history import STAMPS, History
@@ -22,6 +23,7 @@ from meshjoin.store import map_layers, paths
 from meshjoin.store.errors import StoreError
 from meshjoin.store.store import NUMBERS_PER_MS, Store
 from tests.support.copies import lose_every_copy
+from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import TOTAL, query, summary
 from tests.support.site_changes import (
     LIMITED,
@@ -473,3 +475,75 @@ def test_after_an_upgrade_users_do_not_wait_for_a_gateway_that_is_down(tmp_path)
         with life_of(site, at_s, gateway) as life:
             life.at(at_s + 6)._speak()
             assert not life.base.desk.may_lack_users
+
+
+def test_a_removed_user_stays_out_through_restores_from_before_and_after_she_was_added(site, gateway):
+    early = by_a_restore(site)
+    with life_of(site, 20, gateway) as life:
+        ada = life.add_user("ada")
+    late = by_a_restore(site)
+    with life_of(site, 30, gateway) as life:
+        life.access.remove(life.base.store, "ada")
+    for at_s, lose in (100, early), (200, late), (300, late):
+        lose()
+        with life_of(site, at_s, gateway) as life:
+            life.at(at_s + 6)._speak()
+            assert not life.admits(ada)
+
+
+def test_the_bases_own_texts_give_way_even_when_they_have_reported(site, gateway):
+    with life_of(site, 100, gateway) as life:
+        assert life.base.desk.replace(life.now_ms, later := query(where="r.mm > 2")).admitted
+    by_an_empty_start(site)()
+    with life_of(site, 400, Gateway()) as life:
+        life.at(406)._speak()
+        run(life, 406, 600)
+        [given], reported = life.base.catalog.records, life.base.store.last_report
+        life.meet(gateway)
+        run(life, 600, 700)
+        assert reported and [each.record.sql for each in life.base.catalog.running] == [later]
+        assert life.base.catalog.latest("flash_flood").sql == later
+        reports = (archive := Archive(life.store_path, life.deployment)).reports()
+        assert all(archive.answerer(each.query_id) for each in reports)
+        assert all(each.report <= reported for each in reports if each.query_id == given.id)
+        ends_ms = {each.window_end for each in reports if each.query_id != given.id}
+        assert life.base.windows.incomplete_windows == len(ends_ms)
+
+
+@pytest.mark.parametrize(
+    "abandoned",
+    [
+        lambda life: submit(life, TOTAL),
+        pytest.param(lambda life: load(life, 8), marks=known_issue("abandoned-copy-sets-changes-aside")),
+    ],
+    ids=["a query", "a table"],
+)
+def test_a_copy_whose_last_changes_were_lost_once_does_not_overrule_later_ones(site, gateway, abandoned):
+    first = by_a_restore(site)
+    with life_of(site, 100) as life:
+        abandoned(life)
+    second = by_a_restore(site)
+    first()
+    with life_of(site, 200, gateway) as life:
+        submit(life, PROBES)
+    second()
+    with life_of(site, 300, gateway) as life:
+        assert "query probes" in life.notices
+        promised(life.base.catalog.latest("probes"), life.notices)
+
+
+@known_issue("old-fleet-vouches-for-a-user")
+def test_a_gateway_that_has_been_retired_since_the_backup_vouches_for_nobody(site, gateway):
+    with life_of(site, 20, gateway) as life:
+        change(life, lambda fleet: fleet.add(60, "gateway", (50, 50)))
+        ada = life.add_user("ada")
+        life.meet(retired := Gateway(60))
+    lose = by_a_restore(site)
+    with life_of(site, 100, gateway) as life:
+        change(life, lambda fleet: fleet.retire(60))
+        life.access.remove(life.base.store, "ada")
+        assert answer_to(life, "DELETE", "users/ada") is None
+    lose()
+    with life_of(site, 400, retired) as life:
+        life.at(406)._speak()
+        promised(not life.admits(ada), "she was let in")

@@ -106,7 +106,7 @@ def test_a_removal_is_saved_by_most_gateways_and_half_of_them_vouch_for_the_user
         with life_of(site, at_s, c) as life:
             life.at(at_s + 60)._speak()
             life.meet(c)
-            assert life.base.desk.may_lack_users and "half of the gateways" in life.warnings
+            assert life.base.desk.may_lack_users and "gateways have connected: 0, 60" in life.warnings
     with life_of(site, 600, c) as life:
         life.meet(b)
         life.at(606)._speak()

@@ -1,6 +1,6 @@
 """Copies that change, go back and catch up in any order."""
 
-from hypothesis import given
+from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from meshjoin.service.changes.stamps import MOST_LIVES, MOST_REMOVED, Stamps
@@ -12,7 +12,7 @@ def changed(stamps, life, thing, digest):
 
 
 def caught_up(own, theirs):
-    return own.taking(theirs, own.newer_in(theirs) - own.asked_since(theirs))
+    return own.taking(theirs, own.asked_since(theirs)) if own.lacks_any_of(theirs) else own
 
 
 def contents(stamps):
@@ -41,3 +41,15 @@ def test_a_gateway_from_long_ago_revives_nobody_and_an_old_backup_loses_whom_it_
     assert "ada" not in now.things and len(now.seen) == MOST_LIVES and len(now.things) == MOST_REMOVED
     assert not now.lacks_any_of(ancient) and not contents(caught_up(now, ancient))
     assert not contents(caught_up(ancient, now))
+
+
+@settings(max_examples=500)
+@given(st.lists(st.tuples(CHANGES, st.integers(0, 99)), max_size=6))
+def test_no_chain_of_restores_loses_a_change_while_the_journal_is_whole(lives):
+    copies, true = [journal := Stamps()], {}
+    for life, (changes, restored) in enumerate(lives, 1):
+        copies.append(journal := caught_up(copies[restored % len(copies)], journal))
+        assert contents(journal) == {thing: digest for thing, digest in true.items() if digest}
+        for thing, digest in changes:
+            copies.append(journal := changed(journal, life, thing, digest))
+            true[thing] = digest

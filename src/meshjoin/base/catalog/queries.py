@@ -368,7 +368,9 @@ class Catalog:
     def has_given_up(self, report: Report) -> bool:
         """Its window, as a text does if a lost change comes back only after that was reported."""
         record = self._records.get(report.query_id)
-        return bool(record and record.dropped_ms is not None and record.dropped_ms < report.window_end)
+        if not record or record.dropped_ms is None:
+            return bool(record and not record.admitted)
+        return record.dropped_ms < report.window_end
 
     def retire(self, now_ms: int) -> None:
         """Forgets queries that have been dropped and owe nothing more."""

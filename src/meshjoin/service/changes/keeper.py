@@ -75,7 +75,7 @@ class Keeper:
         if thing == CATALOG:
             stamps = self.history.now().stamps
             return stamps if self.trust.knows_users or self.history.has_changed(stamps, thing) else None
-        if thing != USER and not self.trust.have_all_shown(gateways):
+        if thing != USER and self.trust.awaited(gateways):
             self.history.restate(thing)
         return self.history.now().stamps
 
@@ -104,7 +104,7 @@ class Keeper:
         self.trust.note_lack()
         base.orders.carry_out(now_ms)  # which a rebuild would forget
         own = self.history.now()
-        verdict = judge(base, own, theirs)
+        verdict = judge(own, theirs)
         taken, overruled, unkept = (named(each, own.contents, theirs.contents) for each in verdict)
         when = f"{datetime.fromtimestamp(receipt.unix_s, UTC):%F %T} UTC"
         told = [f"Put back as they were: {taken}"] * bool(taken)

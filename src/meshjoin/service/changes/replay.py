@@ -34,6 +34,7 @@ from meshjoin.service.changes.history import Stamped, put_stamps, stamps_in
 from meshjoin.store import map_layers
 from meshjoin.store.tables import ALARM_RULES, CatalogCopy, QueryRecord, Row
 
+GAVE_WAY = "it has given way to the queries that a gateway has brought back"
 NAMED_AT_MOST = 40  # in a notice
 
 
@@ -46,11 +47,13 @@ class Verdict(NamedTuple):
     """Those that the gateway knows to be newer, but has no sound copy of."""
 
 
-def judge(base: Base, own: Stamped, theirs: Stamped) -> Verdict:
+def judge(own: Stamped, theirs: Stamped) -> Verdict:
     newer = own.stamps.newer_in(theirs.stamps)
+    newer = {each for each in newer if own.stamps.digest_of(each) != theirs.stamps.digest_of(each)}
     overruled = newer & own.stamps.asked_since(theirs.stamps)
     unkept = {each for each in newer - overruled if theirs.stamps.digest_of(each)} - theirs.contents.keys()
-    if CATALOG in newer - unkept and _rests_on_own(base, own.contents, theirs.contents):
+    extra = own.contents.get(CATALOG, {}).keys() - theirs.contents.get(CATALOG, {}).keys()
+    if CATALOG in newer - unkept and _of_kind(TABLE, extra):  # stored reports and readings may rest on it
         overruled.add(CATALOG)
     in_order = dict.fromkeys([*theirs.contents, *sorted(newer)])  # which is that of the map's layers
     taken = [each for each in in_order if each in newer - overruled - unkept]
@@ -83,7 +86,8 @@ def replay(base: Base, now_ms: int, own: Stamped, theirs: Stamped, verdict: Verd
             put_users(store, [*users, *map(StoredUser.model_validate_json, records)])
         put_lines(store, theirs.contents.get(AUDIT, {}))
         if theirs.contents or not verdict.unkept:  # or another gateway may yet have them
-            put_stamps(store, stamps_in(store).taking(theirs.stamps, verdict.taken))
+            kept = {*verdict.overruled, *verdict.unkept, *own.stamps.asked_since(theirs.stamps)}
+            put_stamps(store, stamps_in(store).taking(theirs.stamps, kept))
         if notice:
             store.add_notice(notice)
 
@@ -116,19 +120,14 @@ def set_aside(own: Contents, theirs: Contents) -> bytes:
     return json.dumps(lost, indent=2).encode()
 
 
-def _rests_on_own(base: Base, own: Contents, theirs: Contents) -> bool:
-    """Whether the store has tables, or texts with reports, that the journal lacks.
-
-    A text that the base has submitted by itself gives way until it has reported."""
-    extra = own.get(CATALOG, {}).keys() - theirs.get(CATALOG, {}).keys()
-    starts_ms = (base.store.last_window_start(int(each)) for each in _of_kind(QUERY, extra))
-    return bool(_of_kind(TABLE, extra)) or any(each is not None for each in starts_ms)
-
-
 def _put_catalog(base: Base, now_ms: int, ours: Parts, its: Parts) -> None:
     store, news = base.store, {name: data for name, data in its.items() if ours.get(name) != data}
     for query_id in _of_kind(QUERY, ours.keys() - its.keys()):
-        store.write("DELETE FROM queries WHERE id = ?", [int(query_id)])
+        if store.last_window_start(int(query_id)) is None:
+            store.write("DELETE FROM queries WHERE id = ?", [int(query_id)])
+        else:  # its reports must stay readable
+            record = base.catalog.entry(int(query_id)).record
+            store.put_query(record._replace(admitted=False, reason=GAVE_WAY, dropped_ms=None, paused=False))
     version = max(store.catalog_version + 1, store.first_number)
     queries, tables, rules = _rows(news, QUERY), _rows(news, TABLE), [*_rules(its).values()]
     store.restore(now_ms, CatalogCopy(version, queries=queries, tables=tables, alarm_rules=rules))

@@ -2,10 +2,10 @@
 
 Each life of a base counts its own changes, so two lives that go on from one old store never give two changes
 the same name. Of any two copies, the stamps then say which things one has newer, and which both have changed.
-No clock comes into that.
+Only where both have does the clock decide: a life is named by when it began.
 """
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from typing import NamedTuple, Self
 
 from pydantic import BaseModel
@@ -60,7 +60,7 @@ class Stamps(BaseModel, frozen=True):
         return self._with([dot], {thing: Stamp(self.digest_of(thing), dot, dot)})
 
     def newer_in(self, other: Self) -> set[str]:
-        """The things that are otherwise there, by a change that this copy has not seen."""
+        """The things that the other copy has changed, or removed, unknown to this one."""
 
         def is_newer(thing: str) -> bool:
             if stamp := other.things.get(thing):
@@ -68,23 +68,28 @@ class Stamps(BaseModel, frozen=True):
             own = self.things[thing]
             return other.has_seen(own.asked or own.changed)
 
-        things = {*self.things, *other.things}
-        return {each for each in things if self.digest_of(each) != other.digest_of(each) and is_newer(each)}
+        return set(filter(is_newer, {*self.things, *other.things}))
 
     def asked_since(self, other: Self) -> set[str]:
-        """The things that an operator has changed here, unknown to the other copy."""
-        return {name for name, each in self.things.items() if each.asked and not other.has_seen(each.asked)}
-
-    def taking(self, other: Self, things: Iterable[str]) -> Self:
-        """Once it has those things as the other has them, and has decided against the rest of its news."""
-        taken = {
-            thing: other.things.get(thing) or self.things[thing]._replace(digest=None) for thing in things
+        """The things that an operator has changed here, unknown to the other copy and later than there."""
+        theirs = {name: each.asked for name, each in other.things.items() if each.asked}
+        return {
+            name
+            for name, (_, _, asked) in self.things.items()
+            if asked and not other.has_seen(asked) and asked >= theirs.get(name, asked)
         }
-        return self._with(map(Dot._make, other.seen.items()), taken)
 
-    def _with(self, dots: Iterable[Dot], stamps: Mapping[str, Stamp]) -> Self:
+    def taking(self, other: Self, kept: Collection[str]) -> Self:
+        """Once it has all that is newer there, but for the things that it has `kept` as they were."""
+        newer = self.newer_in(other) - {*kept}
+        return self._with(
+            map(Dot._make, other.seen.items()), {each: other.things.get(each) for each in newer}
+        )
+
+    def _with(self, dots: Iterable[Dot], stamps: Mapping[str, Stamp | None]) -> Self:
         seen = dict(sorted([*self.seen.items(), *dots]))  # so the highest of each life is kept
-        things = {name: each for name, each in self.things.items() if name not in stamps} | dict(stamps)
+        things = {name: each for name, each in self.things.items() if name not in stamps}
+        things |= {name: each for name, each in sorted(stamps.items()) if each}
         for name in [name for name, each in things.items() if not each.digest][:-MOST_REMOVED]:
             del things[name]
         return type(self)(seen=dict(list(seen.items())[-MOST_LIVES:]), things=things)

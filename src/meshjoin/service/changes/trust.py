@@ -53,8 +53,8 @@ class Trust:
         self._expects_journals, self.knows_users = True, self._is_settled
         self.tell_base(self._base.desk.may_lack_fleet)
 
-    def have_all_shown(self, gateways: set[int]) -> bool:
-        return gateways <= self._shown_ms.keys()
+    def awaited(self, gateways: set[int]) -> list[int]:
+        return sorted(gateways - self._shown_ms.keys())
 
     def follow(self, now_ms: int, gateways: set[int], is_showing: bool) -> None:
         """`is_showing` while a journal is being read, or the first gateway has yet to show its head."""
@@ -73,7 +73,7 @@ class Trust:
         base, first_ms = self._base, min(self._shown_ms.values(), default=None)
         is_showing &= base.desk.may_lack_fleet
         # A store that is known to be old may lack gateways, too.
-        have_all_shown = not self._is_restored and self.have_all_shown(gateways)
+        have_all_shown = not self._is_restored and not self.awaited(gateways)
         if first_ms is None:
             self.tell_base(now_ms < self._held_until_ms or is_showing)
         elif have_all_shown or (now_ms >= first_ms + OTHERS_DIAL_MS and not is_showing):
@@ -86,7 +86,7 @@ class Trust:
     def _follow_users(self, gateways: set[int]) -> None:
         store, enough = self._base.store, len(gateways) - majority_of(len(gateways)) + 1
         are_first = self.has_met_one and not self._expects_journals  # as after an upgrade
-        if len(self._witnesses & gateways) >= enough or self.have_all_shown(gateways) or are_first:
+        if len(self._witnesses & gateways) >= enough or not self.awaited(gateways) or are_first:
             with store.transaction():
                 settle_doubt(store, are_vouched_for=bool(self._witnesses))
                 self._note_vouched()
