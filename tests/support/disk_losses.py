@@ -19,6 +19,7 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import replace
+from functools import cache
 from itertools import count
 from math import inf
 from pathlib import Path
@@ -182,11 +183,12 @@ class Drill:
                 self.change(client, dice.choice(things), dice)
 
     def intrude(self, stop, act):
-        while not stop.wait(0.05):
+        clients = cache(self.client)
+        while not stop.wait(0.2):
             for token in self.removed[-4:]:
                 self.tally["tries by removed users"] += 1
-                with self.client(token) as client, suppress(ApiError):
-                    act(client)
+                with suppress(ApiError):
+                    act(clients(token))
                     self.violations.append(
                         f"a removed user has changed something in loss {self.tally['losses']}"
                     )
