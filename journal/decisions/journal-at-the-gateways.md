@@ -40,10 +40,60 @@ A restored base now refuses every change to the catalog until a gateway has show
 
 **Several bases** never doubted their store, so a backup that was restored with its users and then given standbys let a removed user load a table. They now doubt it once.
 
+## What an independent check found
+
+It wrote its own stories and records, and found these within twenty minutes. The drill below had found none of the first five.
+
+| bug | cause | fix |
+|---|---|---|
+| a removed user came back for good at the third restore | a removal that the journal no longer listed was given the dot of her addition, and a newer stamp with an equal digest was not taken | stamps are taken whole, or dropped. The property test replayed once, and now chains restores |
+| a removed user loaded a table after an early snapshot | a store that had heard no node waited for nothing | users wait in any store that has some |
+| a removal that changed no row was called saved, and then undone | no row, no stamp | such a request stamps its user, receiver or layer. For the catalog that would overrule everything, so its answer warns |
+| a journal with a record left out passed | records were sealed one by one | each thing must come to the digest in its stamp |
+| users were locked out after an upgrade with a gateway down | no gateway was a witness yet | a store that has never been vouched for takes the first gateways' word, as the last release did |
+| `--start-empty` lost the catalog if a blank gateway came minutes before the good one | the base's own texts had reports by then | they give way all the same, and stay only so that those reports can be read |
+| each start advised the owner to repeat lost changes, which now forfeits the rest | an old notice | reworded |
+
+Two more were found by reading. A change that came back late let the old text go on revising windows that it had handed over, by the old fleet. And a second gateway that dialled and then hung held back every report.
+
+## What it costs
+
+A five-node mesh on the wall clock, with an emulated gateway on the same machine, through `Client`. Medians in ms, of each of three runs. `cdc81c10` ran beside it each time, on a machine with a load of 30.
+
+| change | `cdc81c10` | with the journal |
+|---|---|---|
+| add a user | 30, 31, 33 | 49, 44, 44 |
+| load a table of one row | 40, 37, 39 | 54, 46, 51 |
+| load one of 120 KB | 148, 120, 111 | 160, 153, 171 |
+| submit a query | 167, 174, 183 | 158, 156, 181 |
+| load a map layer of 760 KB | 328, 360, 297 | 349, 378, 373 |
+| a table, in the 5 s before a silent wire is given up | 64, 96, 70 | 2,037, 2,045, 2,046, and not saved |
+| a table, with no gateway | 67, 73, 74 | 42, 45, 43, and not saved |
+| from a restart until a query is admitted | 7,674, 8,715, 8,174 | 8,251, 7,914, 8,051 |
+
+So a change costs about 15 ms and one round trip to the gateway, and one more for each 16 KB. A serial line should take 1.5 s for those, so a large table is answered as not saved there; that was not timed.
+**Availability.** No change is refused for want of a copy. New queries and rules now wait at a start as tables did: up to 10 s with no gateway, 6 s with one missing, and until one connects after a restore. Users wait for half of the gateways, where one did.
+
+With 5,000 submissions, 200 users, 60 versions of a 120 KB table and 40 gateways, in one process and in the loop's processor time: the journal is 3.5 MB and the head 4 KB. A commit that changes none of it costs no more than before, within the noise of 0.1 ms.
+A change to a query costs 0.2 s, since all 5,000 rows are read again. To fill all 40 takes 1.7 s, and a replay 5.5 s.
+
+**The code did not shrink.** That for lost stores was 1,565 lines. `service/changes/` alone is 1,100, and with the epochs and all that stays it is about 1,700. The 478 lines that merged and listed are gone, but a protocol, a quorum and an alarm came.
+A run still keeps its catalog in the emulator, and shares only `Store.restore` with this.
+
+## The drill
+
+`tests/support/disk_losses.py`, on the wall clock. A loss takes about 35 s, and all was back 6 to 16 s after the start.
+
+The first 102 losses, a third each with one, two and three gateways, let no removed user in, in 57,000 tries. But nine set saved changes aside. One was meant to: the owner changed the catalog during a cut.
+The other eight followed such a conflict, by all signs: the drill restored a copy from the history that had lost, whose tables then overruled the later journal. That is `abandoned-copy-sets-changes-aside`, which the drill now counts by itself.
+Its reader also complained four times of skipped windows. It had thrown away reports that stand after a late epoch, against the manual, and was corrected.
+
 ## What is left
 
 - After a snapshot's return with the wires cut, or with only a stale gateway, the owner may change the catalog. The saved changes to it are then listed in a file, and not put back.
-- A fleet that has gained gateways since the copy counts its quorum by the old number, until one of the new ones has dialled.
+- `abandoned-copy-sets-changes-aside`. A store with a table or a fleet that the journal lacks keeps its catalog, since its reports and the indexes in its readings may rest on them. To delete those that nothing rests on would pass the drill, whose copies are seconds old, and help no nightly backup. A cure must cut the store's reports back.
+- `old-fleet-vouches-for-a-user`. The quorum is counted by the copy's fleet, and those of two fleets need not meet. A change of gateways would need a joint quorum, as in Raft.
+- After a late replay, the store holds two texts' reports on some windows. Readers get a new epoch, but an export has both.
 - Every version of a lookup table is kept, so one that is loaded hourly fills a gateway in the end. Changes then say that they are not saved. Old versions could go with the texts that read them, which was not built.
 - A store's migration must now also convert a journal's rows, or a base of the next release cannot replay this one's. No migration has needed that yet.
 - Questions and acts on single alarms are not kept.

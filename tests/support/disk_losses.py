@@ -282,6 +282,7 @@ class Drill:
         self.waits_s += [time.monotonic() - began_s] * (not is_cut_after)
         self.check("in a cut" if meddles else "from an abandoned copy" if copy in self.abandoned else None)
         if any(self.site.glob("lost-changes-*")):
+            self.tally["catalogs changed on both sides"] += 1
             self.abandoned |= set(self.copies) - {copy}
 
     # What must hold

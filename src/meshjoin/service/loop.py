@@ -248,7 +248,7 @@ class Loop(BaseLoop):
             *super()._warnings(),
             *held * desk.may_lack_fleet,
             *shut_out * has_users,
-            *self._keeper.saved.warnings(self.now_ms),
+            *self._keeper.warnings(self.now_ms),
         ]
 
     def _carry_out(self, function: Callable[[Base, int], T]) -> T:

@@ -99,6 +99,11 @@ class Keeper:
             is_copying = any(each.room_bytes or each.state is State.WAITING for each in mirrors.values())
             self.saved.follow(now_ms, present.stamps, held, len(gateways), is_copying)
 
+    def warnings(self, now_ms: int) -> list[str]:
+        reading = (each.node for each in self.mirrors.values() if each.state is State.READING)
+        lacks = [f"this store lacks changes until the journal of gateway {n} has been read" for n in reading]
+        return [*lacks, *self.saved.warnings(now_ms)]
+
     def _replay(self, now_ms: int, theirs: Stamped, receipt: Receipt, rebuild: Callable[[], None]) -> None:
         base = self._base
         self.trust.note_lack()
