@@ -1,0 +1,73 @@
+"""Operators are told of every kind of change that is not saved, and the broker of a snapshot's return."""
+
+import pytest
+
+from meshjoin.base.results.archive import Archive
+from meshjoin.base.results.epochs import Epochs
+from meshjoin.lab.readers import Reader
+from meshjoin.service.changes.saved import ON_ONE_DISK
+from tests.support.mesh import query
+from tests.support.site_changes import answer_to, hear, load, load_layer, order, run, set_rule
+from tests.support.site_snapshots import go_back, snapshot_of
+from tests.support.sites import Gateway, life_of, new_site
+
+CHANGES = {
+    "PUT tables/limits": lambda life: load(life, 8),
+    "PUT alarm-rules/flash_flood": lambda life: set_rule(life, "flash_flood"),
+    "POST queries/flash_flood/pause": lambda life: life.base.desk.pause(life.now_ms, "flash_flood"),
+    "POST fleet/changes": lambda life: order(life, {"do": "move", "node": 4, "x": 10, "y": 10}),
+    "PUT map-layers/river": lambda life: load_layer(life, "river", b"{}"),
+    "POST users": lambda life: life.add_user("ada"),
+}
+
+
+@pytest.fixture
+def site(tmp_path):
+    with life_of(site := new_site(tmp_path), 10) as life:
+        hear(life)
+    return site
+
+
+def test_no_kind_of_change_is_called_saved_before_a_gateway_has_it(site):
+    with life_of(site, 20, gateway := Gateway()) as life:
+        for request, change in CHANGES.items():
+            life.cut(gateway)
+            change(life)
+            assert answer_to(life, *request.split()) == ON_ONE_DISK, request
+            life.meet(gateway)
+            assert answer_to(life, *request.split()) is None, request
+
+
+def test_a_gateways_receipt_begins_an_epoch_though_no_query_has_to_be_put_back(site):
+    """The broker's cursor goes back with the store, so it proves no loss."""
+    with life_of(site, 20, gateway := Gateway()):
+        pass
+    snapshot = snapshot_of(site)
+    with life_of(site, 30, gateway) as life:
+        life.add_user("ada")
+    go_back(site, snapshot)
+    with life_of(site, 40, gateway) as life:
+        archive = Archive(life.store_path, life.deployment)
+        with archive.visit():
+            [told] = Epochs(archive).page(0, 10)
+        assert told.epoch
+
+
+def test_so_does_a_late_journal_whose_text_answers_windows_a_second_time(site):
+    with life_of(site, 20, stale := Gateway()):
+        pass
+    snapshot = snapshot_of(site)
+    with life_of(site, 30, stale) as life:
+        life.add_user("ada")
+        life._speak()
+        life.cut(stale)
+        life.meet(late := Gateway())
+        assert life.base.desk.replace(life.now_ms, query(where="r.mm > 2")).admitted
+    go_back(site, snapshot)
+    with life_of(site, 40, stale) as life:
+        run(life, 46, 400)
+        (reader := Reader()).read(archive := Archive(life.store_path, life.deployment))
+        assert reader.held and len(reader.told) == 1
+        life.meet(late)
+        reader.read(archive)
+        assert len(reader.told) == 2
