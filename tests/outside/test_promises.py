@@ -38,6 +38,47 @@ def test_so_too_with_summaries_and_a_base_that_is_rolled_back(tmp_path):
         assert_each_is_noticed(slow, {spoil_reports_that_were_later_lost: Promise.EXACT})
 
 
+def test_so_too_with_a_base_that_is_wiped(tmp_path):
+    record(replace(SMALL, wipe_base=True), tmp_path)
+    check = Check(honest := Record.load(tmp_path))
+    assert check.breaches == {} and check.counts["epochs"] == 1
+    assert_each_is_noticed(honest, EPOCH_DOCTORS)
+
+
+def tell_nobody_of_the_loss(record):
+    record.events["epoch"].clear()
+
+
+def tell_a_client_twice(record):
+    record.events["epoch"].append(record.events["epoch"][-1])
+
+
+def tell_one_client_another_time(record):
+    record.events["epoch"][-1]["epoch"]["resumes_ms"] += 30_000
+
+
+def pass_over_the_first_window_of_the_epoch(record):
+    """As if the base had gone on one window later than it said."""
+    first = next(report for report in record.reports if report["query"] == "flash_flood")
+
+    def is_kept(report):
+        return (report["query_id"], report["window_end_ms"]) != (first["query_id"], first["window_end_ms"])
+
+    record.reports[:] = filter(is_kept, record.reports)
+    record.events["report"] = [event for event in record.events["report"] if is_kept(event["report"])]
+
+
+EPOCH_DOCTORS = dict.fromkeys(
+    (
+        tell_nobody_of_the_loss,
+        tell_a_client_twice,
+        tell_one_client_another_time,
+        pass_over_the_first_window_of_the_epoch,
+    ),
+    Promise.STREAM,
+)
+
+
 def test_so_too_while_a_table_keeps_changing(tmp_path):
     record(replace(SMALL, operators=0, tables=True), tmp_path)
     honest = Record.load(tmp_path)
