@@ -35,6 +35,14 @@
 | telling the broker | a field in each report only | a consumer would need the API to learn the time |
 | | **a message on `PREFIX/epochs`, and the field** | chosen. An access list may refuse the new topic, so a refusal of it holds up no report |
 
+## Measured
+
+| check | result |
+|---|---|
+| `creek-empty-disk` and `creek-old-disk`, under an independent checker | every promise holds. 495 and 523 days, and 15.2 and 14.1 J, as with the release |
+| clients recorded from outside through a wipe, and twice through a rollback and a wipe | no breach. Each of three streams was told once of each loss |
+| a broker with no retained messages, and a backlog of 230 | one connection |
+
 ## Wrong guesses
 
 - That a superseded copy has to be recognised. The first interface had three calls for that. But a reader of the other history has a cursor that this store lacks, which is all the proof needed, and readers of this history lack nothing.
@@ -48,5 +56,6 @@ The `epoch` event is written `data:{…}`, with no space. That is valid, and the
 - `lost-store-takes-back-complete-windows`: a window that comes again may lack a source that has gone since. The reader has been told that it comes again.
 - `wipe-tells-a-flood-again`: after a rollback or an empty start, the floods in the windows that come again are raised again. The events bear the new epoch. A run's wipe no longer causes it.
 - After a run's wipe, a flood at a gauge that was cut off before the wipe is not raised by a revision, and a count towards `raise_after` begins anew. Those windows are named as lost.
+- A snapshot that takes under ten minutes of reports, and no change, begins no epoch: the gateways' receipt is renewed no oftener, to spare their flash. An independent check found that. Streams and pollers are told by their cursors. An MQTT consumer has only `follows`, and a receiver of alarms has nothing. A gateway could keep the last report's number in RAM and show it with its head, which needs two new messages.
 - A reader is told twice if its cursor proves a loss before a gateway shows it to the base. The second announcement voids nothing.
 - `meshjoin verify` no longer judges the folders `stand-ins/` and `afresh/` of an earlier release's run.
