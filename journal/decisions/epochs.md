@@ -41,6 +41,9 @@
 |---|---|
 | `creek-empty-disk` and `creek-old-disk`, under an independent checker | every promise holds. 495 and 523 days, and 15.2 and 14.1 J, as with the release |
 | clients recorded from outside through a wipe, and twice through a rollback and a wipe | no breach. Each of three streams was told once of each loss |
+| the six saved trials that wipe or roll back the base | all hold |
+| 18 fresh seeds that do so, with the swarm's four readers | no reader missed a window or got one twice untold. 17 hold; in 7700022 (`--gateways`) a query is refused for the base's memory |
+| a poll of `/reports` after a wipe, median of 150, twice on a loaded machine | 2.4 and 3.4 ms, against the release's 2.2 and 2.8 |
 | a broker with no retained messages, and a backlog of 230 | one connection |
 
 ## Wrong guesses
