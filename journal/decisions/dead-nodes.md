@@ -49,6 +49,8 @@ The work steps up once, by half, when the partners begin to be asked: each windo
 
 The gauge then woke, with 28,500 windows naming it. The last was revised 24 s later, by the mesh's clock, for 92 s of the processor. It stayed named in 1,226, all in the hour that its log had overwritten.
 
+That was one slice. With the budget cut to twenty minutes, under a front, five hours took twelve slices of 2 to 10 s each, and `meshjoin verify` found every promise kept.
+
 **Projected for 10,000 nodes** with 500 dead, from the study's 10.9 MB a round: 1.6 GB of evidence for the hour and its margins, and as much again while a slice is open. A restart reads that hour in about 45 s, behind the new windows.
 
 **Frames** are the same until a window has waited for an hour. After that a source that is away is asked for a millisecond instead of a window, unless a newer window waits for it too.
