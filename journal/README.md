@@ -69,7 +69,9 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [inheritance](decisions/inheritance.md) | which evidence passes to a query's next text, table or fleet |
 | [stand-ins](decisions/stand-ins.md) | after a wipe, a reader's cursor alone says what it is owed |
 | [lost-store](decisions/lost-store.md) | what a base can find out when its store is lost whole |
+| [journal-at-the-gateways](decisions/journal-at-the-gateways.md) | how what operators change outlives the base's disk |
 | [windows-across-releases](decisions/windows-across-releases.md) | a window keeps the meaning that it has published |
+| [measured-all-clear](decisions/measured-all-clear.md) | floods are a pure function of verdicts, and an all-clear is examined from the readings |
 | [alarm-spells](decisions/alarm-spells.md) | every match that counts belongs to an alarm that is as severe |
 | [lapses](decisions/lapses.md) | how the base knows that a sensor stopped within a window |
 | [serving](decisions/serving.md), [console](decisions/console.md) | the API and the console |
@@ -85,6 +87,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [process-memory](decisions/process-memory.md), [cluster](decisions/cluster.md) | 1,000 processes, on one machine and on several |
 | [resume](decisions/resume.md) | a run that is killed |
 | [pooled-emulator](decisions/pooled-emulator.md) | many nodes to a process on the wall clock, and a mesh that is formed once |
+| [where-the-time-goes](decisions/where-the-time-goes.md) | a round of 900 nodes on the wall clock, beside its limit |
 | [growth](decisions/growth.md), [sliced-simulation](decisions/sliced-simulation.md), [ten-thousand-processes](decisions/ten-thousand-processes.md), [bounded-turns](decisions/bounded-turns.md) | the base, the simulator and the emulator at 10,000 nodes |
 | [long-outage](decisions/long-outage.md) | how a base comes to the present after hours away |
 | [simulation-speed](decisions/simulation-speed.md), [first-minutes](decisions/first-minutes.md), [test-suite](decisions/test-suite.md) | where the time goes in a simulation, in `make run` and in the tests |
