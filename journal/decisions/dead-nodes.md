@@ -17,7 +17,7 @@ wrap unasked. Windows came back an hour at a time, each hour after a round trip,
 | it is read and judged a piece at a time, in the turn's share | a turn of 35 s at 10,000 nodes, by the study's rate |
 | it brings back only the queries that read the source | a return would cost all 400 queries, and not some 14 |
 | another source joins an open slice, if the budget has room | one that falls silent holds the others up for 300 s, which used to matter only after days |
-| a source is back once it has spoken, and not when it seems within reach | each restart reads a slice, as a new base takes the dead for living |
+| a source is back if it has spoken in the last five minutes, and not when it seems within reach | each restart reads a slice, as a new base takes the dead for living. And see the wrong guess below |
 | a slice stays for a minute when its source drops out | a poor link has it read again and again |
 | failed windows rest for 15 minutes between slices | a query that always fails would keep a slice open for ever |
 
@@ -54,6 +54,9 @@ That was one slice. With the budget cut to twenty minutes, under a front, five h
 **Projected for 10,000 nodes** with 500 dead, from the study's 10.9 MB a round: 1.6 GB of evidence for the hour and its margins, and as much again while a slice is open. A restart reads that hour in about 45 s, behind the new windows.
 
 **Frames** are the same until a window has waited for an hour. After that a source that is away is asked for a millisecond instead of a window, unless a newer window waits for it too.
+
+**Wrong guess.** That a dead node is soon found to be out of reach. The first version held in every simulation, and failed the check that had shown the bug, on real processes: the base still grew by 4.9 MB an hour.
+Among 40 gauges on a radio with no loss, the dead one was never suspected. It had spoken, and was never out of reach, so it counted as back, and its windows were reopened as fast as they left. Silence now decides, and no belief.
 
 **Found on the way,** by reading: a store that failed while a slice was read lost that slice for good.
 

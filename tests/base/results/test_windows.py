@@ -237,13 +237,20 @@ def test_a_slice_that_cannot_be_read_is_taken_down_again(shelved, monkeypatch):
     assert [r.status for r in first_windows(base)] == ["complete"] * 2
 
 
-def test_a_source_that_seems_within_reach_and_never_answers_pins_no_evidence(tmp_path):
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_source_that_seems_within_reach_and_never_answers_pins_no_evidence(tmp_path, restarts):
     base = Offline(tmp_path, PAIR, FLASH_FLOOD)
     base.catalog.owing[0].record = base.catalog.owing[0].record._replace(dropped_ms=END_MS)
+    base.store.put_query(base.catalog.owing[0].record)
     base.take_batch([GAUGE, PROBE])
-    for _ in range(4):
-        base.step(after_ms=HORIZON_MS)
-    assert base.dossier.ledger.floor_ms > 3 * HORIZON_MS
+    base.take_log(OTHER, 200_000, 210_000)  # its last words
+    base.step()
+    base.step(after_ms=60_000)
+    if restarts:
+        base.restart()
+    for _ in range(8):
+        base.step(after_ms=HORIZON_MS // 6)
+    assert base.dossier.ledger.floor_ms > HORIZON_MS
     fetch(base, only=[OTHER])
     assert [r.status for r in first_windows(base)] == ["complete"] * 2
 
@@ -322,6 +329,7 @@ def test_the_partner_of_a_long_dead_source_is_asked_only_until_what_it_holds_bac
     base.take_log(PROBE, START_MS, 250_000)
     base.step(cut_off=[GAUGE])
     base.step(cut_off=[GAUGE], after_ms=log_ms(base) // 2)
+    base.take_log(PROBE, *base.step(cut_off=[GAUGE])[PROBE][:2])  # which shows that it is there
     need = base.step(cut_off=[GAUGE])[PROBE]
     assert need[:2] == (250_000, END_MS), "before its log wraps"
     base.intake.take_fact(PROBE, Bounded(PROBE, *need[:2], base.workload.failing_bands(need.joins)[PROBE]))

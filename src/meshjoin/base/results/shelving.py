@@ -18,7 +18,7 @@ from meshjoin.base.evidence.dossier import Dossier
 from meshjoin.base.repair.needs import Need, Needs
 from meshjoin.base.results.examiner import Standing, Window
 from meshjoin.base.results.incomplete import Incomplete
-from meshjoin.base.results.shelf import PARTNERS, REST_MS, Shelf, Slice
+from meshjoin.base.results.shelf import PARTNERS, REST_MS, TURN_MS, Shelf, Slice
 from meshjoin.base.turn import Turn
 from meshjoin.deployment import BASE, Deployment
 from meshjoin.net.ports import NEVER
@@ -79,7 +79,8 @@ class Shelving:
         self._opening: Iterator[None] | None = None
         self._standing: Standing | None = None
         self._open_from_ms: int | None = store.state(OPEN_FROM)
-        self._reached_ms = np.full(len(deployment.stations), -NEVER)
+        self._reached_ms, self._spoke_ms = np.full((2, len(deployment.stations)), -NEVER)
+        self._is_back = np.zeros(len(deployment.stations), bool)
 
     @property
     def is_opening(self) -> bool:
@@ -117,13 +118,13 @@ class Shelving:
         if not self._taken:
             with suppress(StoreError):
                 self.shelf.release()
-                is_back, aged_ms = self._dossier.has_spoken, self._aged_ms(now_ms)
+                is_back, aged_ms = self._is_back, self._aged_ms(now_ms)
                 self._take(now_ms, self.shelf.next_slice(now_ms, is_back, aged_ms, self._longest_slice_ms()))
 
     def follow(self, now_ms: int, standing: Standing) -> None:
         """Between rounds: goes on to the next slice, or lets a source that has returned join this one."""
         self._note_standing(now_ms, standing)
-        is_back = self._dossier.has_spoken
+        is_back = self._is_back
         if self._opening or not (self._taken or is_back[list(self.shelf.sources)].any()):
             return
         if all(self.is_stuck(w, now_ms, standing) for w in self.reopened if w in self._incomplete.open):
@@ -150,13 +151,14 @@ class Shelving:
         return {
             station: Need(first_ms, first_ms + 1, frozenset())
             for station, (first_ms, _) in self.shelf.sources.items()
-            if not self._dossier.has_spoken[station]
+            if not self._is_back[station]
         }
 
     def is_stuck(self, window: Window, now_ms: int, standing: Standing) -> bool:
         """Whether nothing that it waits for can be had now."""
         if window not in self.reopened or not self._taken:
-            return not any(standing.reachable[station] for station in window.needs)
+            may_answer = self._is_back if _has_waited(window, now_ms, HORIZON_MS) else standing.reachable
+            return not any(may_answer[station] for station in window.needs)
         if window.is_owed_a_try and not window.retry_ms:
             return False
         lately = (s for s in self._taken.stations if s > BASE and now_ms - self._reached_ms[s] < GRACE_MS)
@@ -166,9 +168,11 @@ class Shelving:
         return all(station in self.shelf.out_of_turn for station in within_reach)
 
     def _note_standing(self, now_ms: int, standing: Standing) -> None:
-        """A source is back only if it has spoken since it was last out of reach. A base that has just
-        started takes every dead node to be within reach."""
-        self._dossier.has_spoken &= standing.reachable
+        """A source is back only if it has spoken lately, and since it was last out of reach. A dead node may
+        seem within reach, as every one does to a base that has just started."""
+        self._spoke_ms[self._dossier.has_spoken] = now_ms
+        self._spoke_ms[~standing.reachable], self._dossier.has_spoken[:] = -NEVER, False
+        self._is_back = self._spoke_ms > now_ms - TURN_MS
         self._reached_ms[standing.reachable] = now_ms
         self._standing = standing
 
@@ -210,8 +214,8 @@ class Shelving:
             incomplete.index(window, is_waiting=False)
 
     def _is_stalled(self, window: Window, now_ms: int) -> bool:
-        """Its source seems within reach and says nothing, which must not pin the evidence either."""
-        is_old = window.latest is not None and window.latest.reported_at <= now_ms - 2 * HORIZON_MS
+        """Its source speaks, but not of its time, which must not pin the evidence either."""
+        is_old = _has_waited(window, now_ms, 2 * HORIZON_MS)
         return is_old and window not in self.reopened and window not in self._incomplete.unrevised
 
     def _take(self, now_ms: int, slice_: Slice | None) -> None:
@@ -283,6 +287,11 @@ class Shelving:
                 window.is_ageing = True
                 if _spares_partners(window):
                     window.involved, self._incomplete.unrevised[window] = None, None
+
+
+def _has_waited(window: Window, now_ms: int, for_ms: int) -> bool:
+    """Since its latest report."""
+    return window.latest is not None and window.latest.reported_at <= now_ms - for_ms
 
 
 def _spares_partners(window: Window) -> bool:
