@@ -5,7 +5,8 @@
 The base and the mesh are real processes, on the wall clock and with default settings. Each loss kills the
 base and deletes its folder. An older backup is then restored, or an older snapshot is put back. The drill
 knows only what clients are told. It checks that each thing ends as its last change that was confirmed as
-saved left it, or as a later one did, and that no token whose removal was saved changes anything.
+saved left it, or as a later one did, that no token whose removal was saved changes anything, and that a
+reader is told of every window that it misses or gets again.
 """
 
 import argparse
@@ -18,25 +19,28 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import replace
+from functools import cache
 from itertools import count
+from math import inf
 from pathlib import Path
 from random import Random
 from threading import Event
 
 from meshjoin.deployment import Station
+from meshjoin.scenario.model import ScheduledQuery
 from meshjoin.scenario.write import write_scenario
 from meshjoin.serve.access import Access, Role
 from meshjoin.serve.client import Client
-from meshjoin.serve.errors import ApiError, NotFound, Refused
+from meshjoin.serve.errors import ApiError, NotFound, Refused, Unreachable
 from meshjoin.service.drills import ask_emulator_of
 from tests.support.commands import meshjoin
 from tests.support.deployments import commands, once, ports, showers
-from tests.support.mesh import summary
+from tests.support.mesh import query, summary
 
 SECRET = "not-for-thieves"  # in each receiver's address
 CATALOG = "query a", "query b", "table limits", "rule flash_flood", "node 5"
 OTHERS = "user ada", "user bea", "receiver day", "layer rivers"
-ROUND_S = 35
+WINDOW_MS, ROUND_S = 10_000, 35
 CUT_S = 14  # longer than a base waits for its gateways
 
 
@@ -50,22 +54,60 @@ def layer_of(points):
     return json.dumps({"type": "FeatureCollection", "units": "metres", "features": [point] * points}).encode()
 
 
+class Reader:
+    """It keeps its cursor through every loss. No window may be skipped, or come again, unless it is told."""
+
+    def __init__(self, client):
+        self.client, self.after, self.violations = client, 0, []
+        self.held, self.may_repeat = {}, set()  # of flash_flood's windows, by their ends: the first report
+        self.resumes_ms = 0
+        self.tally = Counter()
+
+    def read(self):
+        with suppress(Unreachable):
+            for report in self.client.reports("flash_flood", self.after, on_loss=self.note_loss):
+                self.after = report.report
+                if not report.revision:
+                    self.note_first(report.window_end_ms)
+
+    def note_loss(self, loss):
+        epoch, last_ms = loss.epoch, max(self.held, default=inf)
+        resumes_ms = epoch.resumes_ms_by_query.get("flash_flood", 0)
+        self.tally.update({"epochs told": 1, "epochs that left windows out": resumes_ms > last_ms})
+        self.held = {
+            ms: number for ms, number in self.held.items() if ms <= resumes_ms or number <= epoch.follows
+        }
+        self.may_repeat = {ms for ms in self.held if ms > resumes_ms}
+        self.after, self.resumes_ms = epoch.after, epoch.resumes_ms
+
+    def note_first(self, end_ms):
+        self.tally["first reports"] += 1
+        if end_ms in self.held.keys() - self.may_repeat:
+            self.violations.append(f"the window to {end_ms} came again untold")
+        elif self.held and end_ms > max(*self.held, self.resumes_ms) + WINDOW_MS:
+            self.violations.append(f"the windows before that to {end_ms} were skipped untold")
+        self.held[end_ms] = self.after
+        self.may_repeat.discard(end_ms)
+
+
 class Drill:
     def __init__(self, folder, gateways, seed, start):
         self.folder, self.site, self.start, self.dice = folder, folder / "site", start, Random(seed)
         scenario = showers(folder / "first", hours=3)
         added = [Station(6 + at, "gateway", 540, 10 * at) for at in range(gateways - 1)]
         deployment = replace(scenario.deployment, stations=(*scenario.deployment.stations, *added))
-        write_scenario(replace(scenario, folder=folder / "scenario", deployment=deployment))
+        deployment = replace(deployment, settings=replace(deployment.settings, warmup_ms=40_000))
+        queries = (ScheduledQuery("flash_flood", query(size_s=WINDOW_MS // 1000)),)
+        write_scenario(replace(scenario, folder=folder / "scenario", deployment=deployment, queries=queries))
         assert not meshjoin("init", self.site, "--scenario", folder / "scenario", *ports()).returncode
         self.field = shutil.copytree(self.site, folder / "field")  # the mesh is on another disk
         self.gateways, self.access = [0, *(each.node for each in added)], Access.load(self.site)
         self.may_be = {thing: [None] for thing in (*CATALOG, *OTHERS)}  # the last saved, and all since
         self.may_be["node 5"] = [20]
         self.tokens, self.removed = {}, []
-        self.copies, self.values = [], count(1)
+        self.copies, self.abandoned, self.values = [], set(), count(1)
         self.tally, self.violations, self.waits_s = Counter(), [], []
-        self.owner = self.client()
+        self.owner, self.reader = self.client(), Reader(self.client())
         self.base = start("serve", self.site)
         self.mesh = start("emulate", folder / "scenario", "--base", self.field)
         self.settle()
@@ -141,14 +183,19 @@ class Drill:
                 self.change(client, dice.choice(things), dice)
 
     def intrude(self, stop, act):
-        while not stop.wait(0.05):
+        clients = cache(self.client)
+        while not stop.wait(0.2):
             for token in self.removed[-4:]:
                 self.tally["tries by removed users"] += 1
-                with self.client(token) as client, suppress(ApiError):
-                    act(client)
+                with suppress(ApiError):
+                    act(clients(token))
                     self.violations.append(
                         f"a removed user has changed something in loss {self.tally['losses']}"
                     )
+
+    def read(self, stop):
+        while not stop.wait(0.5):
+            self.reader.read()
 
     def under_load(self, groups, meanwhile):
         acts = (
@@ -159,6 +206,7 @@ class Drill:
             stop = Event()
             busy = [pool.submit(self.operate, things, stop, self.dice.random()) for things in groups]
             busy += [pool.submit(self.intrude, stop, act) for act in acts]
+            busy.append(pool.submit(self.read, stop))
             try:
                 meanwhile(stop)
             finally:
@@ -219,6 +267,8 @@ class Drill:
             shutil.copytree(copy, self.site)
         else:
             assert not meshjoin("restore", copy, self.site).returncode
+        for path in self.site.glob("lost-changes-*"):
+            path.unlink()
         self.base, began_s = self.start("serve", self.site), time.monotonic()
         kinds = {"snapshots": copy.is_dir(), "in mid-change": is_mid_change, "cut before": is_cut_before}
         self.tally.update(
@@ -230,7 +280,10 @@ class Drill:
             ask_emulator_of(self.field, "heal")
         self.under_load([], lambda _: self.settle())
         self.waits_s += [time.monotonic() - began_s] * (not is_cut_after)
-        self.check(may_set_aside=meddles)
+        self.check("in a cut" if meddles else "from an abandoned copy" if copy in self.abandoned else None)
+        if any(self.site.glob("lost-changes-*")):
+            self.tally["catalogs changed on both sides"] += 1
+            self.abandoned |= set(self.copies) - {copy}
 
     # What must hold
 
@@ -264,11 +317,12 @@ class Drill:
             return bool(client.queries())
         return value is not None and value not in self.tokens
 
-    def check(self, may_set_aside):
+    def check(self, why_set_aside):
+        """A catalog that was changed on both sides is not merged, and its lost changes must be listed."""
         found, is_listed = self.observe(), any(self.site.glob("lost-changes-*"))
         wrong = [thing for thing, value in found.items() if value not in self.may_be.get(thing, ())]
-        if may_set_aside and is_listed and set(wrong) & set(CATALOG):
-            self.tally["losses that set saved changes aside"] += 1
+        if why_set_aside and is_listed and set(wrong) & set(CATALOG):
+            self.tally[f"set aside {why_set_aside}"] += 1
             wrong = [thing for thing in wrong if thing not in CATALOG]
         for thing in wrong:
             said = f"{thing} is {found[thing]}, and not one of {self.may_be.get(thing)}"
@@ -292,8 +346,11 @@ def drill(folder, gateways, losses, seed, say=lambda _: None):
         drilled = Drill(folder, gateways, seed, start)
         for _ in range(losses):
             drilled.lose_the_disk()
-            say(f"{dict(drilled.tally)} {drilled.violations}")
+            reader = drilled.reader
+            say(f"{dict(drilled.tally + reader.tally)} {drilled.violations + reader.violations}")
         drilled.check_the_gateways_disks()
+    drilled.violations += drilled.reader.violations
+    drilled.tally += drilled.reader.tally
     drilled.violations += ["a program has failed"] * ("Traceback" in log.read_text())
     return drilled
 
