@@ -104,3 +104,4 @@
 | [restart-without-gateway](restart-without-gateway.md) | A base that boots with neither a gateway nor NTP reports late, which cannot be mended |  |
 | [fleet-change-just-before-a-deadline](fleet-change-just-before-a-deadline.md) | A change of the fleet just before a deadline made that report late | None. |
 | [changes-in-a-row-stall-the-base](changes-in-a-row-stall-the-base.md) | Changes of the fleet in a row held the base's loop for longer and longer | None. |
+| [unlisted-node-is-never-given-up](unlisted-node-is-never-given-up.md) | A dead node that no hello lists is never given up (open) | |
