@@ -76,7 +76,7 @@ With C and B on for every plan, and `Round.note_held_up` deleted (commit `b5e37e
 
 ## On unseen seeds
 
-RESULTS
+To be filled.
 
 ## What is left
 
