@@ -76,7 +76,7 @@ With C and B on for every plan, and `Round.note_held_up` deleted (commit `b5e37e
 
 ## On unseen seeds
 
-To be filled.
+The run is under way.
 
 ## What is left
 

@@ -5,7 +5,7 @@ Its meaning, which every merge keeps true:
 1. Every pair of sources that are both `covered` has been joined, exactly once.
 2. A covered source is `held`, with its readings, for as long as it could match one that is not covered.
 3. A covered source whose readings the base needs is `wanted`, and its readings are in the batch.
-4. If a covered source's sensor has lapsed in a window that is due, and not of a rolling join, the batch shows that.
+4. If a covered source's sensor has lapsed in a due window, but for a rolling join's, the batch shows that.
 
 A join is *due* in the round in which its window ends, and the batch speaks for the whole of that window. So
 a source's tuple has its readings of the round, and before those, back to the start of the earliest due join.
