@@ -15,8 +15,28 @@ but each boot reads its whole chip, which is 5 GB of page cache. So a killed emu
 **A formed mesh is a stopped one.** Compiled programs cannot be pickled, so RAM cannot be saved. But flash has the plan and the survey, and the store has the queries and the tree. The drill copies both, and moves the copy's
 calendar so that the stop has just happened. Every node then boots, which the played scenario has as a crash in the warm-up.
 
-**Lag** is written once a second, with where the real time went. The drill counts the late reports for which the emulator was over 2 s behind.
+**Lag** is written once a second, with where the real time went. The drill counts the late reports for which the base was down, and those for which the emulator was over 2 s behind.
 
 ## Measured
 
 A mesh of 60 nodes and three gateways that was formed for 100 s, and played from the copy, kept every promise by `meshjoin verify` and by the referee.
+
+Province-damage, 10,000 nodes, with three compiled workers, one run. [The base's side](../checks/province-on-the-wall-clock.md) has the method. The four processes took 2.3 GB, and 0.9 cores on average.
+
+| | load on 32 cores | lag, s: median, most | of 30 s: in the medium | waiting for the workers | idle |
+|---|---|---|---|---|---|
+| the first plan spreads | about 32 | up to 48 | 30 | 20 | 0 |
+| calm | 27 | 0.0, 1.4 | 3.2 | 3.1 | 24 |
+| a valley cut off | 35 | 0.0, 4.3 | 4.8 | 6.2 | 19 |
+| half the gateways out | 44 | 0.1, 7.3 | 9.0 | 11 | 10 |
+| and 500 nodes destroyed | 56 | 11, 29 | 14 | 14 | 2.5 |
+
+**It does not yet keep up with wide damage,** so that part of the run cannot convict the base by the wall clock alone. The prototype fell 44 s behind there, at a load of 40.
+
+**Wrong guess.** That the workers would take the nodes' half off the critical path. The medium and the workers mostly take turns, so a slice costs the medium's time and then the slowest worker's. And each of its 600 slices a round
+needs every process to get a core: in one minute at a load of 68, each waited for a core for 10 or 11 s, and ran for 11 to 16. An idle machine, and more workers, were not tried.
+
+## What is left
+
+- Slices of half a hop would let the medium run the next while the workers run the last. The workers would have to order their own timers, which only `simulate` needs the first process to do.
+- While the first plan spreads, the medium alone needs all of a core. Only a medium for each region would help there. A formed mesh skips that time, but has been tried only at 60 nodes: 10,000 that boot at once may flood too.

@@ -228,6 +228,17 @@ def test_a_source_that_returns_has_only_its_partners_evidence_read(tmp_path):
     promised(not base.dossier.ledger.readings_of(base.sources[-1], START_MS, END_MS), "it is no partner")
 
 
+@known_issue("province-overloads-the-base")
+def test_a_start_does_not_judge_again_the_windows_that_wait_only_for_the_dead(tmp_path):
+    base = Offline(tmp_path, PAIR, FLASH_FLOOD)
+    base.take_batch([GAUGE, PROBE])
+    base.step(cut_off=[OTHER])
+    base.restart()
+    base.windows.examiner.find_needs = judged = Mock(wraps=base.windows.examiner.find_needs)
+    assert OTHER in base.step(cut_off=[OTHER]) | base.step(cut_off=[OTHER])
+    promised(not judged.call_count, "the largest mesh has thousands of such windows")
+
+
 def test_a_slice_that_cannot_be_read_is_taken_down_again(shelved, monkeypatch):
     base = shelved(FLASH_FLOOD, OTHER)
     with monkeypatch.context() as failing:

@@ -31,18 +31,24 @@ def gather(scenario, out):
 
 
 def lateness(out):
-    """Counts the late first reports, apart from those for whose window the emulator was behind too."""
-    deadline_ms = read_scenario(out / "played").deployment.settings.deadline_ms
+    """Counts the late first reports, by what else went wrong between the window's end and its report."""
+    played = read_scenario(out / "played")
     reports = pq.read_table(out / "run" / "reports.parquet").filter(pc.field("revision") == 0)
-    ends_ms, came_ms = reports["window_end"].to_numpy(), reports["reported_at"].to_numpy()
-    times_ms, lags_ms = np.array(list(lags_in(out / "mesh" / LAG_NAME).items())).T
-    late_ms = ends_ms[came_ms > ends_ms + deadline_ms]
-    behind_ms = times_ms[lags_ms > CLOCK_SKEW_MS]
-    shared = sum(
-        bool(((end_ms <= behind_ms) & (behind_ms <= end_ms + deadline_ms)).any()) for end_ms in late_ms
-    )
-    most_s = lags_ms[times_ms >= ends_ms.min()].max() / 1000
+    spans_ms = np.column_stack([reports["window_end"], reports["reported_at"]])
+    late_ms = spans_ms[spans_ms[:, 1] > spans_ms[:, 0] + played.deployment.settings.deadline_ms]
+    lags_ms = lags_in(out / "mesh" / LAG_NAME)
+
+    def during(troubles_ms):
+        from_ms, until_ms = np.reshape(troubles_ms, (-1, 2)).T
+        return ((late_ms[:, :1] <= until_ms) & (from_ms <= late_ms[:, 1:])).any(axis=1)
+
+    kills = (fault for fault in played.faults if fault.kind == "crash" and 0 in fault.nodes)
+    was_down = during([(fault.start_ms, fault.end_ms) for fault in kills])
+    was_behind = during([(ms, ms + lag_ms) for ms, lag_ms in lags_ms.items() if lag_ms > CLOCK_SKEW_MS])
+    first_ms = spans_ms.min()
+    most_s = max(lag_ms for ms, lag_ms in lags_ms.items() if ms >= first_ms) / 1000
     return (
-        f"{len(late_ms):,} of {len(ends_ms):,} first reports came after their deadline, {shared:,} of them "
-        f"while the emulator was behind. From the first window on, it was at most {most_s:.1f} s behind."
+        f"{len(late_ms):,} of {len(spans_ms):,} first reports missed the deadline from their window's end. "
+        f"For {was_down.sum():,} the base was down meanwhile, and for {(was_behind & ~was_down).sum():,} "
+        f"others the emulator was behind. From the first window on, it was at most {most_s:.1f} s behind."
     )
