@@ -38,6 +38,7 @@
 | [outage-inflates-the-usual-delay](outage-inflates-the-usual-delay.md) | After an outage, sources were left unasked as slow until 18 s before the deadline | None that was seen. |
 | [overruns-pile-up](overruns-pile-up.md) | A query that overran in every window would have exhausted the base | A few windows at the end of a long run of overruns get their answer only in a revision. |
 | [poll-and-enrol-for-ever](poll-and-enrol-for-ever.md) | A parent and its child polled and answered each other for as long as a round lasts | None. |
+| [province-overloads-the-base](province-overloads-the-base.md) | Under wide damage, 10,000 nodes are more than the base's loop can serve | Not mended. |
 | [question-never-gets-old-readings](question-never-gets-old-readings.md) | A question about the past kept getting the same newest readings, and called the source late | In such a span, readings that could not have matched are fetched too. |
 | [reachable-called-unreachable](reachable-called-unreachable.md) | Sources whose answers stood in a queue were called unreachable | One ping for each node on the edge of a silent area. |
 | [reachable-sources-named-late](reachable-sources-named-late.md) | Over many hops, losses in spells made one window in ten late | Where links have spells, the reports of the first minute after a real failure come at their deadline, and hold up later ones until then. |
