@@ -34,8 +34,9 @@ compiled workers, one client on the stream and four fetching rows. The code was 
 | the base's process, GB | 1.4 | 1.6 | 1.8 | 2.1 | 2.1 | 2.3 |
 | frames in a round | 13,000 | 23,000 | 67,000 | 99,000 | 46,000 | 62,000 |
 | **why the last were last** | | | | | | |
-| of the slowest tenth: over the whole mesh | 98% | 78% | 68% | 83% | 99% | 89% |
-| and naming some node | 14% | 66% | 52% | 97% | 96% | 100% |
+| reports over 2 s behind their round's 90% | 22 | 157 | 117 | 49 | 6 | 125 |
+| of those: of the twelve queries over the whole mesh | 77% | 52% | 38% | 20% | 0% | 49% |
+| of those: naming some node | 59% | 77% | 60% | 100% | 100% | 100% |
 
 **How it was counted.** A phase's figures are the median, over the rounds, of each round's 50%, 90% and last. The loop's parts were timed by wrapping them, with the thread's processor time and the kernel's count of its
 wait for a core. What remains is put down to the other threads, which hold the interpreter's lock. Those shares are of the whole round, and not only up to its 90%. Sending and committing are wall time.
@@ -44,10 +45,10 @@ for one core that decodes, stores, judges each window once and answers it. It wa
 
 **Why the last were last.**
 
-- **In calm the base mostly waits,** and the typical report takes under twice the limit. The last are the twelve queries over the whole mesh. One node that has failed anywhere holds them until it is given up.
+- **In calm the base mostly waits,** and the typical report takes under twice the limit. The last are mostly the queries over the whole mesh, and mostly name a node: a fault anywhere holds them.
 - **Under damage the loop is full,** at 19 s of computing against 7.5, and reports go out because their deadline has come. Repair is the largest part. The mesh also sent nearly eight times its calm frames. Some of that the
   emulator's lag may have caused, since a base that hears nothing asks again.
-- **The restart is the base's fault.** It was started at second 2,025, and had its gateways at 2,059. Its first turns took 13 to 18 s each, one of them 12 s in taking up a plan, and it reported nothing until 2,145. The emulator was at most 5 s behind until 2,100.
+- **The restart is the base's fault.** It was started at second 2,025, and had its gateways at 2,059. Its first turns took 13 to 18 s each, one of them 12 s in taking up a plan, and it reported nothing until 2,145. From that start until 2,100, the emulator was at most 5 s behind.
 
 **What the checks found.** Both read the folder, in five minutes each. Every row was exact, every report in order, every reading saved, and the air and the budgets held. The clients got just what the store has.
 

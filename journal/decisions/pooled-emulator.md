@@ -25,7 +25,7 @@ Province-damage, 10,000 nodes, with three compiled workers, one run. [The base's
 
 | | load on 32 cores | lag, s: median, most | of 30 s: in the medium | waiting for the workers | idle |
 |---|---|---|---|---|---|
-| the first plan spreads | about 32 | up to 48 | 30 | 20 | 0 |
+| the first plan spreads | about 35 | up to 48 | 30 | 20 | 0 |
 | calm | 27 | 0.0, 1.4 | 3.2 | 3.1 | 24 |
 | a valley cut off | 35 | 0.0, 4.3 | 4.8 | 6.2 | 19 |
 | half the gateways out | 44 | 0.1, 7.3 | 9.0 | 11 | 10 |
