@@ -35,7 +35,6 @@ COMPILED = (
     *(f"emulator/{name}" for name in ("agenda", "base_mote", "board", "energy", "flash", "links", "medium")),
     *(f"emulator/{name}" for name in ("backhaul", "mote", "sensor", "timetable", "virtual")),
     *(f"emulator/{name}" for name in ("sampled_medium", "sampled_radio")),
-    "listening",
 )
 PLAIN = ("*/__init__", "net/ports", "wire/frame", "wire/messages")  # they only declare
 KEPT_BUILDS = 8
