@@ -21,6 +21,9 @@ calendar so that the stop has just happened. Every node then boots, which the pl
 
 A mesh of 60 nodes and three gateways that was formed for 100 s, and played from the copy, kept every promise by `meshjoin verify` and by the referee.
 
+Shire, 3,000 nodes, was formed for 300 s, and played from the copy with two workers, at a load of 50. Its warm-up was cut to 540 s, and its windows to two dry minutes. The boot put the emulator 12 s behind for a minute.
+All 237 windows were then complete and on time. But the referee projected a life of 90 days from those two minutes, which breaks the budget. Whether the boot had left a worse tree was not looked into, so take no figure of energy from a formed mesh.
+
 Province-damage, 10,000 nodes, with three compiled workers, one run. [The base's side](../checks/province-on-the-wall-clock.md) has the method. The four processes took 2.3 GB, and 0.9 cores on average.
 
 | | load on 32 cores | lag, s: median, most | of 30 s: in the medium | waiting for the workers | idle |
@@ -39,4 +42,4 @@ needs every process to get a core: in one minute at a load of 68, each waited fo
 ## What is left
 
 - Slices of half a hop would let the medium run the next while the workers run the last. The workers would have to order their own timers, which only `simulate` needs the first process to do.
-- While the first plan spreads, the medium alone needs all of a core. Only a medium for each region would help there. A formed mesh skips that time, but has been tried only at 60 nodes: 10,000 that boot at once may flood too.
+- While the first plan spreads, the medium alone needs all of a core. Only a medium for each region would help there. A formed mesh skips that time, but has been tried only up to 3,000 nodes, whose boot was a small flood itself.
