@@ -25,7 +25,8 @@ from meshjoin.service.folder import Folder
 from meshjoin.store.errors import StoreError
 from meshjoin.store.lineage import life_of_commit
 
-RENEW_EVERY_MS = 600_000  # while only reports are added. A gateway writes each head to its flash
+RENEW_EVERY_MS = 600_000  # while no report is added. A gateway writes each head to its flash
+REPORTS_EVERY_MS = 5_000  # while some are, so that their loss begins an epoch
 SET_ASIDE_NAME = "lost-changes-{}.json"
 
 
@@ -38,7 +39,7 @@ class Keeper:
         self.mirrors: dict[g.Peer, Mirror] = {}
         self._held: dict[int, Stamped | None] = {}  # by gateway, connected or not
         self._head: Head | None = None  # but for its extent
-        self._renew_ms = 0
+        self._renew_ms = self._look_ms = self._last_report = 0
 
     def meet(self, session: g.Peer, node: int) -> None:
         self.mirrors[session] = Mirror(node, self._seal)
@@ -133,6 +134,10 @@ class Keeper:
     def _head_now(self, now_ms: int, term: int, present: Stamped) -> Head:
         """The same one, until there is cause for another."""
         store, roster, last = self._base.store, self._folder.roster, self._head
+        if now_ms >= self._look_ms:
+            self._look_ms = now_ms + REPORTS_EVERY_MS
+            if (report := store.last_report) != self._last_report:
+                self._last_report, self._renew_ms = report, now_ms
         news = present.stamps, self.trust.knows_users, term
         if not last or news != (last.stamps, last.is_witness, last.receipt.term) or now_ms >= self._renew_ms:
             receipt = Receipt(
