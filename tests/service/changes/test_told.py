@@ -4,6 +4,7 @@ import pytest
 
 from meshjoin.base.results.archive import Archive
 from meshjoin.base.results.epochs import Epochs
+from meshjoin.gateway.messages import Keep
 from meshjoin.lab.readers import Reader
 from meshjoin.service.changes.saved import ON_ONE_DISK
 from tests.support.mesh import query
@@ -51,6 +52,21 @@ def test_a_gateways_receipt_begins_an_epoch_though_no_query_has_to_be_put_back(s
         with archive.visit():
             [told] = Epochs(archive).page(0, 10)
         assert told.epoch
+
+
+def test_so_it_does_if_only_a_minute_of_reports_is_lost(site):
+    with life_of(site, 20, gateway := Gateway()) as life:
+        run(life, 20, 400)
+        life._speak()
+        snapshot, kept, gateway.received = snapshot_of(site), life.base.store.last_report, []
+        for at_s in range(400, 460):
+            run(life, at_s, at_s + 1)
+            life._speak()
+        assert life.base.store.last_report > kept
+        assert sum(isinstance(each, Keep) for each in gateway.received) <= 3, "it wears the flash"
+    go_back(site, snapshot)
+    with life_of(site, 470, gateway) as life:
+        assert life.base.store.epoch.follows == kept > 0
 
 
 def test_so_does_a_late_journal_whose_text_answers_windows_a_second_time(site):
