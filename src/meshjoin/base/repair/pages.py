@@ -24,6 +24,7 @@ import numpy as np
 from meshjoin.base.control.controller import Controller
 from meshjoin.base.health.detector import ALIVE
 from meshjoin.base.health.monitor import Monitor
+from meshjoin.base.repair.congestion import has_brakes
 from meshjoin.base.repair.needs import CROWD, Needs
 from meshjoin.base.round import Round
 from meshjoin.net.link import longest_packet_bytes
@@ -111,10 +112,11 @@ class Pages:
         pressed = {s: need for s, need in needs.items() if s in earliest}
         live = {s: need for s, need in pressed.items() if earliest[s].end_ms > live_from_ms}
         weight = np.where(self.monitor.detector.state == ALIVE, 1, SUSPECT_SHARE)
-        fitting = (each for each in (needs, pressed, live) if weight[list(each)].sum() <= MOST_READ)
+        most = CROWD if has_brakes(self.controller) else MOST_READ
+        fitting = (each for each in (needs, pressed, live) if weight[list(each)].sum() <= most)
         if not (needs := next(fitting, {})):
             return []
-        others = others if len(needs) + len(others) <= MOST_READ else {}
+        others = others if len(needs) + len(others) <= most else {}
         return self._paged(self._for_readings(flood, needs, others), others, called_ms)
 
     def _paged(self, question: _Question, others: Needs, called_ms: np.ndarray) -> list[FloodedRequest]:

@@ -8,6 +8,7 @@
     the backlog, other orders     with what is left, and at least once a round   what can drain in the round
 
 Nothing is asked for that is only slow. A broken tree can wait, because the nodes work round it themselves.
+In a jam, all that can wait does: see `congestion`.
 """
 
 from collections.abc import Callable
@@ -21,6 +22,7 @@ from meshjoin.base.health.detector import ALIVE
 from meshjoin.base.health.monitor import Monitor
 from meshjoin.base.repair.backlog import Backlog
 from meshjoin.base.repair.calls import Calls, State
+from meshjoin.base.repair.congestion import Occupancy, has_brakes
 from meshjoin.base.repair.downlink import PARENT_WAIT_MS, Downlink, Outgoing
 from meshjoin.base.repair.needs import (
     CROWD,
@@ -69,6 +71,7 @@ class Scheduler:
     def __post_init__(self) -> None:
         self._backlog = Backlog(self.workload, self.controller, self.monitor, self.rechecks)
         self.rest = Rest(self.controller, self.monitor)
+        self._occupancy, self._is_jammed = Occupancy(self.radio.timing), False
         self._roll_call_ms: int | None = None
         self._called_ms = 0  # when the latest roll call began, though it may have ended with no verdict
         self._scouted_ms = 0
@@ -79,6 +82,14 @@ class Scheduler:
     ) -> None:
         """`backlog` is called only when it is its turn. `roll_call_ms` is when one began that is not over."""
         urgency = lacking.urgency(now_ms, self.workload.deployment.settings.deadline_ms)
+        self._occupancy.observe(now_ms, self.radio.last_frame_ms)
+        self._is_jammed = (
+            self._occupancy.is_full
+            and self._within_reach(lacking.urgent) > MANY_SOURCES
+            and has_brakes(self.controller)
+        )
+        if self._is_jammed and self._within_reach(lacking.earliest) > MANY_SOURCES:
+            urgency = min(urgency, Urgency.LATE)
         self._roll_call_ms, self._called_ms = roll_call_ms, roll_call_ms or self._called_ms
         self.calls.roll_call_ms = roll_call_ms
         self.calls.observe(now_ms, lacking, urgency == Urgency.LAST_CHANCE)
@@ -92,8 +103,9 @@ class Scheduler:
             if roll_call_ms is None and not self.monitor.is_returning(now_ms):
                 self._scout(now_ms)
             self._mend(now_ms, lacking, urgency)
-        is_pressed = self._within_reach(needs) > 0 and urgency >= Urgency.LATE
-        self._serve_backlog(now_ms, lacking, backlog, is_pressed, is_resting)
+        if not self._is_jammed:
+            is_pressed = self._within_reach(needs) > 0 and urgency >= Urgency.LATE
+            self._serve_backlog(now_ms, lacking, backlog, is_pressed, is_resting)
 
     @property
     def would_send_to_a_suspect(self) -> bool:
@@ -131,7 +143,7 @@ class Scheduler:
         is_lot_due = is_quiet or now_ms - self._lot_ms > LOT_PATIENCE_MS
         if pressing:
             owed = {hop: owed[hop] for station in pressing for hop in routes[station] if hop in owed}
-        elif controller.is_planning or not (is_between_waves and is_lot_due):
+        elif controller.is_planning or self._is_jammed or not (is_between_waves and is_lot_due):
             return
         orders = reconciler.added_to({station: owed[station] for station in owed if station in routes})
         parent = controller.parent or []
@@ -162,9 +174,7 @@ class Scheduler:
         if now_ms - self._scouted_ms < SCOUT_REST_MS:
             return
         heard = np.flatnonzero(~reach.reachable & (detector.heard_ms > self._scouted_ms) & self.monitor.has)
-        failed_ms = np.zeros(reach.mesh.size, int)
-        np.maximum.at(failed_ms, reach.beyond, detector.suspected_ms)
-        heard = heard[detector.heard_ms[heard] > failed_ms[reach.beyond[heard]]]
+        heard = heard[self.monitor.has_unknown_way[heard]]
         if len(heard):
             self._scouted_ms, scouts = now_ms, heard[:: -(-len(heard) // SCOUTS)].tolist()
             self._send(now_ms, dict.fromkeys(scouts, Order(ping=True)))
@@ -210,6 +220,8 @@ class Scheduler:
         orders = self._backlog.take_turn(now_ms, old := backlog(), excused, self._roll_call_ms is not None)
         if is_resting and not old:
             return
+        if lacks_few and self.calls.is_ready(now_ms) and (unrouted := self._backlog.take_unrouted(now_ms)):
+            self.calls.call_for_readings(now_ms, unrouted)
         awaited, left_ms = self.downlink.awaited(), round_.next_end_ms - now_ms
         orders = {station: order for station, order in orders.items() if station not in awaited}
         first = {
@@ -254,6 +266,8 @@ class Scheduler:
                 ends_ms[s] = needs[s].end_ms
             elif round_.due[s] or has_spoken[s]:
                 ends_ms[s] = next_multiple(max(needs[s].start_ms, int(spoke_ms[s])), round_ms)
+        if self._is_jammed and len(ends_ms) > MANY_SOURCES:
+            return {station: need for station, need in needs.items() if station not in ends_ms}
         is_undamaged, rounds_ms = not self.monitor.new_failures, set(ends_ms.values())
         failed_ms = detector.suspected_ms[(detector.state != ALIVE) & self.monitor.has].max(initial=0)
         flowing = {end_ms for end_ms in rounds_ms if round_.is_wave_flowing(now_ms, end_ms, failed_ms)}
