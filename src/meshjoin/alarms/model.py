@@ -6,9 +6,9 @@ another alarm. Whether anything is known of the place now is no state, as it can
 
 from enum import StrEnum
 from itertools import pairwise
-from typing import Annotated, Literal, Self
+from typing import Annotated, Literal
 
-from pydantic import AfterValidator, BaseModel, BeforeValidator, ConfigDict, Field, model_validator
+from pydantic import AfterValidator, BaseModel, BeforeValidator, ConfigDict, Field
 
 MOST_WINDOWS = 60  # that a rule may count
 LAST_NUMBER = 2**53
@@ -99,20 +99,18 @@ class Rule(BaseModel):
         default=(), max_length=8, description="Lookup tables that must have a row for every reading."
     )
 
-    @model_validator(mode="after")
-    def _check_thresholds(self) -> Self:
+    def contradiction(self) -> str | None:
+        """What is wrong with its fields together, which a schema cannot state."""
         if self.thresholds and (not self.value or self.severity_column):
-            raise ValueError("thresholds need a `value`, and take the place of a `severity_column`")
+            return "thresholds need a `value`, and take the place of a `severity_column`"
         if self.clear_at is not None and not self.thresholds:
-            raise ValueError("`clear_at` needs thresholds")
+            return "`clear_at` needs thresholds"
         levels = [("clear_at", self.clear_at), *((each, self.thresholds.get(each)) for each in Severity)]
         for (one, mild), (other, bad) in pairwise((name, at) for name, at in levels if at is not None):
             if self.sign * mild >= self.sign * bad:
                 side = "above" if self.worst == "highest" else "below"
-                raise ValueError(
-                    f"the threshold of {other}, {bad:g}, must lie {side} that of {one}, {mild:g}"
-                )
-        return self
+                return f"the threshold of {other}, {bad:g}, must lie {side} that of {one}, {mild:g}"
+        return None
 
     @property
     def sign(self) -> int:

@@ -27,14 +27,15 @@ def read_alarm_rules(folder: Path, queries: Collection[str]) -> dict[str, str]:
         if name.lower() not in spellings:
             raise ScenarioError.at(path, None, f"there is no query {name!r} in queries.sql")
         try:
-            rules[spellings[name.lower()]] = Rule.model_validate(fields).model_dump_json(
-                exclude_defaults=True
-            )
+            rule = Rule.model_validate(fields)
         except ValidationError as error:
             first = error.errors()[0]
             raise ScenarioError.at(
                 path, None, f"{'.'.join(map(str, (name, *first['loc'])))}: {first['msg']}"
             ) from None
+        if problem := rule.contradiction():
+            raise ScenarioError.at(path, None, f"{name}: {problem}")
+        rules[spellings[name.lower()]] = rule.model_dump_json(exclude_defaults=True)
     return rules
 
 

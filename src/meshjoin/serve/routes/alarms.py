@@ -127,6 +127,8 @@ def list_columns(backend: Served, name: Name) -> AnswerColumns:
 def set_alarm_rule(request: Request, backend: Served, name: Name, body: NewRule) -> NamedRule:
     """Makes a query an alarm, or changes its rule. Its newest window is judged in the same commit."""
     rule = Rule(**body.model_dump(include=set(Rule.model_fields)))
+    if problem := rule.contradiction():
+        raise HTTPException(409, problem)
     known = next((each for each in backend.queries() if each.name.lower() == name.lower()), None)
     if body.sql is None and not known:
         raise HTTPException(404, f"there is no query named {name}")
