@@ -101,5 +101,5 @@ Its reader also complained four times of skipped windows. It had thrown away rep
 
 ## The other losses
 
-Nine known issues have become [limits](../../docs/promises.md#what-no-design-could-do), with their proofs. Their tests are unchanged. For `port-can-be-taken`, a socket unit of systemd was weighed again.
+Seven known issues have become [limits](../../docs/promises.md#what-no-design-could-do), with their proofs. Their tests are unchanged. An independent check [returned two more](../checks/2027-01-10-losses-of-the-disk.md#the-nine-limits). For `port-can-be-taken`, a socket unit of systemd was weighed again.
 It would hold the port, but any scrape would then start a base that had been stopped for an upgrade or a restore.
