@@ -10,6 +10,7 @@ from random import Random
 
 from meshjoin.emulator.virtual import Simulation
 from meshjoin.lab.aim import MINUTE_MS, STALLING_MINUTES, Staller, Target, fault_at, handovers, watch
+from meshjoin.lab.alarms import AlarmTrial
 from meshjoin.scenario.generate.faults import with_random_back
 from meshjoin.scenario.model import Fault, Scenario
 from meshjoin.verify.record import read_frames
@@ -44,7 +45,7 @@ class Rehearsal:
             self.faults = staller.faults
         is_watched = self.stalls or self.target != Target.HANDOVER  # those are found in the log of frames
         watched = watch(simulation, settings, staller) if is_watched else {}
-        simulation.run_until(until_ms)
+        (simulation if self.is_saved else AlarmTrial(scenario, simulation)).run_until(until_ms)
         simulation.finish()
         if not dice:
             return

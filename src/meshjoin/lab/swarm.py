@@ -14,6 +14,7 @@ from pathlib import Path
 from random import Random
 
 from meshjoin.deployment import Hardware
+from meshjoin.emulator.board import MESHJOIN
 from meshjoin.emulator.virtual import Simulation
 from meshjoin.lab.aim import TALLY, TARGETS, with_aimed_faults, with_faults
 from meshjoin.lab.alarms import UNASKING, AlarmTrial
@@ -123,7 +124,7 @@ def run_seed(
     trial = draw_odd_trial(seed) if is_odd else draw_trial(seed, full_size)
     trial = with_gateways(trial) if has_gateways else trial
     trial = on_sampled_radio(trial) if is_sampled else trial
-    notes = Notes(trial.strategy, _summary(trial), full_size)
+    notes = Notes(trial.strategy, _summary(trial), full_size, alarms_ask=True)
     with tempfile.TemporaryDirectory(prefix="meshjoin-swarm-") as scratch:
         folder = keep or Path(scratch)
         prepare = partial(_write_trial, trial, folder / "scenario", Path(scratch, "rehearsal"))
@@ -157,7 +158,7 @@ def _judge(seed: int, notes: Notes, prepare: Callable[[], Path], run: Path) -> O
     began_s, outcome = time.monotonic(), Outcome(seed, notes.full_size, notes.summary, (), 0, 0, 0)
     try:
         scenario = read_scenario(prepare())
-        waits, wrong_alarms = _simulate(scenario, run, notes.strategy, seed)
+        waits, wrong_alarms = _simulate(scenario, run, notes, seed)
         verdict = verify(scenario, run)
     except Exception:
         outcome = replace(outcome, problems=(traceback.format_exc(),))
@@ -174,9 +175,10 @@ def _judge(seed: int, notes: Notes, prepare: Callable[[], Path], run: Path) -> O
     return replace(outcome, took_s=time.monotonic() - began_s)
 
 
-def _simulate(scenario: Scenario, run: Path, strategy: str, seed: int) -> tuple[tuple[Wait, ...], list[str]]:
+def _simulate(scenario: Scenario, run: Path, notes: Notes, seed: int) -> tuple[tuple[Wait, ...], list[str]]:
     """Also returns what is wrong with the alarms, or for the readers."""
-    simulation = Simulation(scenario, run, strategy, seed, UNASKING)
+    software = UNASKING if notes.full_size and not notes.alarms_ask else MESHJOIN
+    simulation = Simulation(scenario, run, notes.strategy, seed, software)
     stopwatch = Stopwatch(scenario, simulation)
     alarms, readers = AlarmTrial(scenario, simulation), ReaderTrial(scenario, simulation)
 
