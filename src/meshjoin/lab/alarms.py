@@ -18,11 +18,12 @@ import numpy as np
 
 from meshjoin.alarms import records
 from meshjoin.alarms.model import Event, Rule
+from meshjoin.base.alarms.clearing import WAITING
 from meshjoin.base.results.archive import Archive
 from meshjoin.base.with_radio import BaseWithRadio
 from meshjoin.deployment import BASE
 from meshjoin.emulator.board import MESHJOIN
-from meshjoin.emulator.virtual import Simulation
+from meshjoin.emulator.virtual import PROGRESS_STEP_MS, Simulation
 from meshjoin.query.answers.answerer import Answerer
 from meshjoin.query.boxes import Readings
 from meshjoin.query.sandbox.process import QueryFailed
@@ -38,8 +39,11 @@ Place = tuple[object, ...]
 
 
 class Unasking(BaseWithRadio):
-    """Its alarms ask the mesh for nothing, and so clear only on readings that come anyway. A rehearsal has no
-    rules, and the faults that it aims would miss if rules changed a frame."""
+    """Its alarms ask the mesh for nothing, and so clear only on readings that come anyway.
+
+    That gains the very frames with which a large trial was saved, before alarms asked. It is for those alone,
+    since they hold partly by luck, and have not all been tried with other frames. Drop it once they have.
+    See journal/decisions/measured-all-clear.md."""
 
     def _build(self, *arguments: Any) -> None:
         super()._build(*arguments)
@@ -94,6 +98,13 @@ class AlarmTrial:
                 with suppress(StoreError):
                     base.alarms.set_rule(now_ms, name, self._truth.rules.get(name, rule))
                     self._set_after[name] = base.store.last_report
+
+    def run_until(self, time_ms: int) -> None:
+        """With the rules that a whole run would have had by then."""
+        for now_ms in range(PROGRESS_STEP_MS, time_ms + 1, PROGRESS_STEP_MS):
+            self._simulation.run_until(now_ms)
+            self.set_rules(now_ms)
+        self._simulation.run_until(time_ms)
 
     def problems(self) -> list[str]:
         """Once the run has ended."""
@@ -166,7 +177,9 @@ class AlarmTrial:
                     ms and ms < first.window_end for ms in paged_ms
                 )
                 is_open = (
-                    events and events[-1].alarm.ended_ms is None and not self._is_settled(first.window_end)
+                    events
+                    and events[-1].alarm.ended_ms is None
+                    and not (self._may_ask and self._is_settled(first.window_end))
                 )
                 if is_owed and ends_ms.isdisjoint(paged_ms) and not is_open:
                     yield f"matched, and nobody was told: in the window to {first.window_end}"
@@ -184,7 +197,8 @@ class AlarmTrial:
     def _uncleared(
         self, archive: Archive, rule: Rule, windows: Sequence[_Window], place: Place, events: Sequence[Event]
     ) -> Iterator[str]:
-        """Once its own sources have been whole and quiet for long enough."""
+        """Once its own sources have been whole and quiet for long enough. A base that may not ask for their
+        readings must say that it waits for those."""
         own = _own_node(archive.query(windows[0].report.query_id).sql, rule, place) if windows else None
         for is_quiet, run in groupby(windows, lambda each: self._is_surely_quiet(each, place, own)):
             calm = [each.report for each in run]
@@ -192,6 +206,9 @@ class AlarmTrial:
                 due_ms, until_ms = last.reported_at + CLEARING_MS, calm[-1].window_end
                 state = [each.alarm for each in events if each.at_ms <= due_ms][-1:]
                 is_open = state and state[0].ended_ms is None and state[0].raised_ms <= last.reported_at
+                is_open = is_open and (
+                    self._may_ask or not (state[0].unknown_because or "").startswith(WAITING)
+                )
                 if (
                     is_open
                     and due_ms <= until_ms
@@ -208,7 +225,7 @@ class AlarmTrial:
             for f in self._scenario.faults
             if f.start_ms <= time_ms <= (f.end_ms or EVERYTHING) + RECOVERY_MS
         )
-        return self._may_ask and not any(near)
+        return not any(near)
 
     def _is_surely_quiet(self, window: _Window, place: Place, own: int | None) -> bool:
         report = window.report

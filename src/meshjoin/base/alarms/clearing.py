@@ -4,8 +4,9 @@ Only the results are stored. What is wanted follows from the stored windows, so 
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from concurrent.futures import Future
+from dataclasses import dataclass, field
 from functools import partial
 from itertools import takewhile
 from typing import NamedTuple, Protocol
@@ -21,9 +22,10 @@ from meshjoin.alarms.verdicts import AWAITED, Key, Verdict, Window
 from meshjoin.base.alarms.evidence import Evidence, Gathering
 from meshjoin.base.alarms.examination import Case, examine
 from meshjoin.base.alarms.places import Watch, lacking, named
-from meshjoin.base.alarms.samples import Life
+from meshjoin.base.alarms.samples import Lacking, Life
+from meshjoin.base.catalog.fleet import RETIRED
 from meshjoin.base.evidence.ledger import Ledger
-from meshjoin.base.repair.needs import Need, Needs
+from meshjoin.base.repair.needs import Need, Needs, gathered
 from meshjoin.base.results.workers import Workers
 from meshjoin.deployment import Deployment
 from meshjoin.store.store import Store
@@ -31,6 +33,9 @@ from meshjoin.store.store import Store
 STEP_MS = 1_000
 LEAD_MS = 20_000  # for which a source is not asked, since its partners may prove dry
 PATIENCE_MS = 120_000  # after which an alarm says that it waits for readings
+RETRY_MS = 60_000  # between two looks at a place of whose sources nothing has been heard
+SOURCES_AT_ONCE = 500  # that are looked at in one step, which holds up the loop
+WAITING = "it waits for the log of"
 UNWATCHED = "the query no longer reads {} for this place"
 
 
@@ -44,6 +49,16 @@ class Rules(Protocol):
     def is_current(self, name: str, end_ms: int) -> bool: ...
 
 
+@dataclass
+class _Wait:
+    """Of one place, for the readings of one window."""
+
+    since_ms: int
+    due_ms: int = 0  # of the next look, unless one of `lacking` is heard from sooner
+    version: int = 0  # of the evidence at the last
+    lacking: Mapping[int, Lacking | None] = field(default_factory=dict)  # see `Gathering.of`
+
+
 class Clearing:
     def __init__(
         self, deployment: Deployment, store: Store, register: Register, exercises: Exercises,
@@ -53,8 +68,8 @@ class Clearing:
         self._exercises, self._workers, self._live = exercises, workers, live
         self.evidence = Evidence(deployment)
         self.needs: Needs = {}
-        self._wanted = defaultdict[tuple[str, Key], dict[Place, int]](dict)  # each with since when
-        self._awaited: dict[tuple[str, Place], str] = {}  # for too long, and why
+        self._wanted = defaultdict[tuple[str, Key], dict[Place, _Wait]](dict)
+        self._awaited: Mapping[tuple[str, Place], Collection[int]] = {}  # the stations that are overdue
         self._jobs: dict[tuple[str, Key], tuple[Rule, Future[dict[Place, str]]]] = {}
         self._resumed: dict[str, Rule | None] = {}
         self._stepped_ms = self._forgot_ms = 0
@@ -76,9 +91,10 @@ class Clearing:
                 continue
             word = newest[last_word(newest, place)]
             why = word.why_unknown(place)
-            if word is not newest[0] and not why:  # only an examination can make it known
-                is_wet = word.verdict(place) is not Verdict.QUIET
-                why = self._awaited.get((name, place)) or (alarm.unknown_because if is_wet else None)
+            if word is not newest[0] and (overdue := self._awaited.get((name, place))):
+                why = f"{WAITING} {named(self._deployment.registry.nodes_at(overdue))}"
+            elif word is not newest[0] and word.verdict(place) is not Verdict.QUIET:
+                why = why or alarm.unknown_because  # only an examination can make it known
             self._register.note_doubt(cause, alarm, why, max(word.follows_ms, alarm.last_match_ms))
             for each in dict.fromkeys([timeline, newest]):
                 self._want(cause.at_ms, each, place, 0, bool(why))
@@ -95,12 +111,10 @@ class Clearing:
         for name in [each for each in names if self._resumed.get(each) is not self._rules.rule(each)]:
             self._resume(now_ms, name)
         if now_ms - self._stepped_ms >= STEP_MS:
-            self._stepped_ms, self.needs, said = now_ms, {}, self._awaited
-            self._awaited = {}
+            self._stepped_ms, left = now_ms, SOURCES_AT_ONCE
             for name, key in [each for each in self._wanted if each not in self._jobs]:
-                self._gather(now_ms, name, key)
-            for name in sorted({name for (name, _), _ in self._awaited.items() - said.items()}):
-                self._conclude(now_ms, name, None, {})
+                left -= self._gather(now_ms, name, key, left)
+            self._ask(now_ms)
         for (name, key), (rule, job) in [*self._jobs.items()]:
             if job.done():
                 if not job.exception() and rule == self._rules.rule(name):
@@ -124,7 +138,7 @@ class Clearing:
     def _want(self, now_ms: int, timeline: Timeline, place: Place, at: int, is_unknown: bool) -> None:
         wanted, stale = to_examine(timeline, place, at, is_unknown)
         for each in wanted:
-            self._wanted[timeline.name, timeline[each].key].setdefault(place, now_ms)
+            self._wanted[timeline.name, timeline[each].key].setdefault(place, _Wait(now_ms))
         for each in stale:
             self._wanted.get((timeline.name, timeline[each].key), {}).pop(place, None)
 
@@ -140,47 +154,63 @@ class Clearing:
                 start_ms = max(window.start_ms, window.follows_ms)
                 self.evidence.copy(live, self._deployment.index_of[node], start_ms, window.end_ms)
 
-    def _gather(self, now_ms: int, name: str, key: Key) -> None:
-        """Sets about the places whose readings are in, and asks for those of the others."""
+    def _gather(self, now_ms: int, name: str, key: Key, most: int) -> int:
+        """Sets about the places whose readings are in. Returns how many sources it has looked at."""
         rule, alarms, wanted = self._rules.rule(name), self._register.of(name), self._wanted[name, key]
         window = (timeline := Timeline(self._store, name, rule, key)).get(0) if rule else None
-        for place in [
-            p for p in wanted if not (window and p in alarms and window.verdict(p) is Verdict.UNEXAMINED)
-        ]:
-            del wanted[place]
+        for place in [*wanted]:
+            if not (window and place in alarms and window.verdict(place) is Verdict.UNEXAMINED):
+                del wanted[place]
         if not (rule and window and wanted):
             del self._wanted[name, key]
-            return
+            return 0
         watch, stations = self._rules.watch(name, window.query_id, window.start_ms), self._deployment.stations
         gathering = Gathering(self.evidence, self._live(), watch.entry, window)
         results, cases = dict[Place, str](), dict[Place, Case]()
-        for place, since_ms in wanted.items():
-            flood = _Flood.of(timeline, alarms[place])
+        for place, wait in wanted.items():
+            has_news = now_ms >= wait.due_ms or self.evidence.has_news(wait.lacking, wait.version)
+            if not has_news or gathering.count >= most:
+                continue
+            flood, is_early = _Flood.of(timeline, alarms[place]), now_ms < wait.since_ms + LEAD_MS
             if why := self._why_unwatched(name, window, place, alarms[place], flood):
                 results[place] = why
                 continue
             own = sorted(self._deployment.index_of[node] for node in watch.sources.at(place))
-            samples, awaited = gathering.of(own, flood.life, not watch.stretched, now_ms - since_ms < LEAD_MS)
+            samples, awaited = gathering.of(own, flood.life, not watch.stretched, is_early)
             faults = {stations[s].node: each.fault for s, each in samples.items() if each.fault}
             faults |= {
-                stations[s].node: "retired" for s, span in awaited.items() if span and stations[s].is_absent
+                stations[s].node: RETIRED for s, span in awaited.items() if span and stations[s].is_absent
             }
             if faults:
                 results[place] = lacking(faults, faults)
             elif not awaited:
                 cases[place] = Case(samples, alarms[place].value)
-            elif now_ms - since_ms >= PATIENCE_MS:
-                self._awaited[name, place] = (
-                    f"it waits for the log of {named([stations[s].node for s in awaited])}"
-                )
-            for station, span in awaited.items() if not faults else ():
-                if span:
-                    self.needs[station] = Need(span.start_ms, span.end_ms, frozenset()).along_with(
-                        self.needs.get(station)
-                    )
+            wait.lacking, wait.version = {} if faults else awaited, self.evidence.ledger.version
+            wait.due_ms = (wait.since_ms + LEAD_MS if is_early else now_ms + RETRY_MS) * bool(wait.lacking)
         if results or cases:
             work = partial(_examined, results, watch, window, cases)
             self._jobs[name, key] = rule, self._workers.start(("examination", name), work)
+        return gathering.count
+
+    def _ask(self, now_ms: int) -> None:
+        """An alarm that has waited for long says so."""
+        waits = [
+            (name, place, wait) for (name, _), each in self._wanted.items() for place, wait in each.items()
+        ]
+        spans = {
+            (s, span.start_ms, span.end_ms) for *_, wait in waits for s, span in wait.lacking.items() if span
+        }
+        self.needs = gathered(
+            (s, Need(start_ms, end_ms, frozenset())) for s, start_ms, end_ms in sorted(spans)
+        )
+        late = {
+            (name, place): w.lacking
+            for name, place, w in waits
+            if w.lacking and now_ms - w.since_ms >= PATIENCE_MS
+        }
+        news, self._awaited = late.keys() - self._awaited.keys(), late
+        for name in sorted({name for name, _ in news}):
+            self._conclude(now_ms, name, None, {})
 
     def _why_unwatched(
         self, name: str, window: Window, place: Place, alarm: Alarm, flood: "_Flood"

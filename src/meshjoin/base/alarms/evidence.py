@@ -4,7 +4,7 @@ They are kept apart from the windows' evidence, which lets go of a window once i
 saved: after a restart the logs are asked again.
 """
 
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterable, Sequence
 
 import numpy as np
 
@@ -24,6 +24,10 @@ from meshjoin.wire.model import Reading
 class Evidence:
     def __init__(self, deployment: Deployment) -> None:
         self.ledger, self._asked = Ledger(deployment, 0), set[int]()
+        self._versions: dict[int, int] = {}  # by station: the ledger's, when its log last answered
+
+    def has_news(self, stations: Iterable[int], version: int) -> bool:
+        return any(self._versions.get(station, 0) > version for station in stations)
 
     def take(self, station: int, fact: Logged | Bounded | Hole, readings: Sequence[Reading]) -> None:
         if station in self._asked and isinstance(fact, Logged):
@@ -33,6 +37,7 @@ class Evidence:
             self.ledger.narrow(
                 station, Span(fact.start_ms, fact.end_ms, self.ledger.anything[station], lost=True)
             )
+        self._versions[station] = self.ledger.version
 
     def copy(self, live: Ledger, station: int, start_ms: int, end_ms: int) -> bool:
         """Whatever the windows' evidence has all the readings of. Returns whether any was new."""
@@ -69,6 +74,11 @@ class Gathering:
         self._evidence, self._live, self._entry, self._window = evidence, live, entry, window
         self._found: dict[tuple[int, int, Life], Samples | Lacking] = {}
         self._is_dry: dict[tuple[int, int, int, Life], bool] = {}
+
+    @property
+    def count(self) -> int:
+        """Of the sources that it has looked at."""
+        return len(self._found)
 
     def of(
         self, stations: Collection[int], life: Life, may_spare: bool, may_wait: bool

@@ -75,7 +75,7 @@ class Alarms:
         self._coverage = Coverage(*parts)
         self.receivers = Receivers(store, key)
         self.may_ask = True
-        """The mesh for readings. Only a trial whose frames must not depend on its rules turns it off."""
+        """The mesh for readings. Only `lab.alarms.Unasking` turns it off, and says why."""
         self.is_copied: Callable[[], Mapping[str, bool | None]] = dict
         """Whether changes and reports have a copy off the base's disk. Only a deployment says."""
         self._unset = dict(deployment.alarm_rules)
