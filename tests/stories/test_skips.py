@@ -84,6 +84,17 @@ def test_nor_one_that_passed_for_jitter_as_its_pane_ended():
     assert story(mesh.run_to(2_300)) == ["raised", "unknown", "known"]
 
 
+@pytest.mark.parametrize("to_ms, step", [(1_559_900, 1), (1_500_100, -1)], ids=["last", "first"])
+def test_nor_one_that_jitter_would_have_put_just_inside_the_window(to_ms, step):
+    mesh = columns_of("base", "relay", "rain soil", seconds=3_000, burst=2)
+    times = np.arange(to_ms % 10_000 - 2_000 * step, 3_000_000, 10_000)
+    mesh._times[GAUGE] = np.where(abs(times - to_ms + 10_000 * step) < 5_000, times + 3_000 * step, times)
+    mesh.not_sampling(GAUGE, to_ms / 1000 - 3, to_ms / 1000 + 3)
+    mesh.running(summary("wet", TOTAL.format(mm=54), MINUTE)).measure(**STORM)
+    mesh.base.alarms.set_rule(mesh.simulation.now_ms, "wet", Rule(place=["node"], clear_after=1))
+    assert story(mesh.run_to(1_700)) == ["raised", "unknown", "known"]
+
+
 def test_nor_does_a_sensor_that_begins_to_skip_in_the_flood_until_the_rain_stops():
     mesh = flood(TOTAL, MINUTE, range(1_340, 3_000, 60), 6)
     mesh.run_to(1_700).fault("crash", 0, for_s=10)

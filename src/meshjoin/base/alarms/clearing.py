@@ -200,6 +200,7 @@ class Clearing:
         spans = {
             (s, span.start_ms, span.end_ms) for *_, wait in waits for s, span in wait.lacking.items() if span
         }
+        spans = {each for each in spans if each[2] <= now_ms}  # a source can answer only for the past
         self.needs = gathered(
             (s, Need(start_ms, end_ms, frozenset())) for s, start_ms, end_ms in sorted(spans)
         )

@@ -14,7 +14,7 @@ from meshjoin.base.catalog import Entry
 from meshjoin.base.evidence.ledger import Ledger
 from meshjoin.deployment import Column, Table
 from meshjoin.query.model import fold_case
-from meshjoin.wire.lapses import shortest_lapse_ms
+from meshjoin.wire.lapses import jitter_ms, shortest_lapse_ms
 
 LONGEST_SKIP = 4  # times the shortest lapse, which makes 12 periods and two minutes
 RECENT_MS = 3_600_000  # that is examined of a window which outlasts the logs, if its sources tell of no gap
@@ -71,11 +71,10 @@ class Source:
         table, end_ms = self._table, min(window.end_ms, self._left_ms or window.end_ms)
         ts, values = self._readings(start_ms, end_ms)
         around_ts, around, is_null = ts, values, self._nulls(values)
-        due = ts[:0] if table.tips_only else _missing_ms(table, ts, start_ms, end_ms)
-        if len(due) or is_null.any():
-            before_ms = start_ms - max(window.end_ms - window.follows_ms, shortest_lapse_ms(table.period_ms))
+        before_ms = start_ms - max(window.end_ms - window.follows_ms, shortest_lapse_ms(table.period_ms))
+        due = ts[:0] if table.tips_only else self._skipped_ms(ts, before_ms, start_ms, end_ms)
+        if len(due) or is_null.any() or not (len(ts) or table.tips_only):
             around_ts, around = self._readings(before_ms, end_ms)
-            due = _missing_ms(table, around_ts, start_ms, end_ms) if len(due) else due
             if not table.tips_only and self._has_stopped(around_ts, due, start_ms, end_ms):
                 return Samples.faulty("its sensor has stopped for a time")
         if table.tips_only and self._has_hole(start_ms, end_ms):
@@ -102,6 +101,18 @@ class Source:
         if spans := [each for each in spans if not each.lost]:
             raise Lacking(spans[0].start_ms, spans[-1].end_ms)
         return self._ledger.readings(start_ms, end_ms, [self._station])[1:]
+
+    def _skipped_ms(self, ts: np.ndarray, before_ms: int, start_ms: int, end_ms: int) -> np.ndarray:
+        """When the samples were due that these lack. Where sampling jitters, only the readings beyond an edge
+        show whether one was skipped there, and it may then have lain on either side."""
+        period_ms, slack_ms = self._table.period_ms, jitter_ms(self._table)
+        head_ms = slack_ms * (not len(ts) or ts[0] - start_ms >= period_ms - slack_ms)
+        tail_ms = slack_ms * (not len(ts) or end_ms - ts[-1] > period_ms - slack_ms) * (self._left_ms is None)
+        span = start_ms - 2 * head_ms if len(ts) else before_ms, end_ms + 2 * tail_ms
+        due = _missing_ms(
+            self._table, self._readings(*map(int, span))[0], start_ms - head_ms, end_ms + tail_ms
+        )
+        return np.unique(due.clip(start_ms, end_ms - 1))
 
     def _has_stopped(self, known_ms: np.ndarray, missing_ms: np.ndarray, start_ms: int, end_ms: int) -> bool:
         """Whether samples are missing that have none around them. That is more than a skip."""
@@ -162,7 +173,7 @@ def _missing_ms(table: Table, ts: np.ndarray, start_ms: int, end_ms: int) -> np.
         np.arange(ts[-1] + period_ms, end_ms, period_ms),
     )
     due = np.concatenate([*ends, *inner])
-    return due[due >= start_ms]
+    return due[(start_ms <= due) & (due < end_ms)]
 
 
 def _standing_jump(series: np.ndarray, step: int, first: int) -> tuple[int, int] | None:
