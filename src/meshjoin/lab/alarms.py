@@ -10,7 +10,7 @@ from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
-from itertools import groupby
+from itertools import groupby, pairwise
 from random import Random
 from typing import Any
 
@@ -206,6 +206,9 @@ class AlarmTrial:
                 due_ms, until_ms = last.reported_at + CLEARING_MS, calm[-1].window_end
                 state = [each.alarm for each in events if each.at_ms <= due_ms][-1:]
                 is_open = state and state[0].ended_ms is None and state[0].raised_ms <= last.reported_at
+                if is_open and self._may_ask and self._is_ignored(windows, place, events, last):
+                    yield f"was not cleared by {due_ms}, and gave no reason"
+                    break
                 is_open = is_open and (
                     self._may_ask or not (state[0].unknown_because or "").startswith(WAITING)
                 )
@@ -217,6 +220,20 @@ class AlarmTrial:
                 ):
                     yield f"was not cleared by {due_ms}: {state[0].unknown_because}"
                     break
+
+    def _is_ignored(
+        self, windows: Sequence[_Window], place: Place, events: Sequence[Event], last: Report
+    ) -> bool:
+        """Whatever the mesh's faults, a running base follows a calm with an all-clear or a reason."""
+        from_ms, due_ms = last.reported_at, last.reported_at + CLEARING_MS
+        faults = (each for each in self._scenario.faults if BASE in each.nodes)
+        return not (
+            due_ms > self._scenario.deployment.settings.duration_ms
+            or any(each.start_ms <= due_ms and from_ms <= (each.end_ms or EVERYTHING) for each in faults)
+            or any(place in w.ever and last.window_end < w.report.window_end <= due_ms for w in windows)
+            or any(from_ms <= each.at_ms <= due_ms for each in events)
+            or [each for each in events if each.at_ms <= due_ms][-1].alarm.unknown_because
+        )
 
     def _is_settled(self, time_ms: int) -> bool:
         """Whether the readings of a calm could have been fetched by then."""
@@ -283,6 +300,9 @@ def _needless(rule: Rule, windows: Sequence[_Window], place: Place, events: Sequ
             yield f"was raised by too few matches, as alarm {alarm.alarm}"
     if len({each.severity_ms for each in raised}) < len(raised):
         yield "was raised twice for one window"
+    ends = [each.change == "raised" for each in events if each.change in ("raised", "cleared", "withdrawn")]
+    if any(one and other for one, other in pairwise(ends)):
+        yield "was raised while it had an open alarm"
 
 
 def _own_node(sql: str, rule: Rule, place: Place) -> Any:

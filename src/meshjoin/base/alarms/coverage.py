@@ -30,7 +30,7 @@ PATIENCE_MS = 60_000  # after which it goes on without the logs that have not co
 
 class _Check(NamedTuple):
     nodes: set[int]  # that have a reading in it
-    uncovered: Future[set[int]]
+    uncovered: Future[set[tuple[int, int]]]
 
 
 class Coverage:
@@ -88,7 +88,9 @@ class Coverage:
     def _note(self, now_ms: int, watch: Watch, check: _Check) -> None:
         """If the check has failed, nothing shows that any is covered."""
         name, cause, alarms = watch.entry.record.name, Cause(now_ms), self._register.of(UNCOVERED)
-        lacked = check.nodes if check.uncovered.exception() else check.uncovered.result()
+        lacked = (
+            check.nodes if check.uncovered.exception() else {node for node, _ in check.uncovered.result()}
+        )
         changed = [
             node for node in sorted(check.nodes) if (node in lacked) != (place_of([name, node]) in alarms)
         ]

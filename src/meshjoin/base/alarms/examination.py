@@ -1,7 +1,8 @@
 """Whether places that have no row in a window are quiet there, given their sources' readings.
 
 The query is answered again as if the missing samples had been the worst, and as if its tables of ranges had
-no end. A place that then has a row is unknown. This runs beside the loop.
+no end, and as if no reading were worse than in the flood. A place that then has a row is unknown.
+This runs beside the loop.
 """
 
 from collections import Counter
@@ -17,11 +18,13 @@ from meshjoin.base.alarms.places import Watch, lacking, named
 from meshjoin.base.alarms.samples import Samples
 from meshjoin.base.results.answers import reason_for
 from meshjoin.query.answers.answerer import ANSWER_LIMIT_S
+from meshjoin.query.answers.sources import uncovered
 from meshjoin.query.boxes import Readings
 from meshjoin.query.model import fold_case
 
 MOST_OPEN_COLUMNS = 4  # whose missing values are tried in every mix of least and greatest
 TRIED_TIMES = 5  # of a window, at which a table that goes by time must have a row
+MILDER_LEVELS = 64  # at which a table is tried for a row, on the safe side of a reading that has none
 READINGS_AT_ONCE = 500_000
 
 
@@ -37,7 +40,11 @@ def examine(watch: Watch, window: Window, cases: Mapping[Place, Case]) -> dict[P
     try:
         found = dict(_beyond_their_times(watch, window, cases))
         for some in _batches({place: case for place, case in cases.items() if place not in found}):
-            found |= {place: why for place, why in reversed([*_doubts(watch, some)]) if place in some}
+            found |= {
+                place: why
+                for place, why in reversed([*_doubts(watch, some), *_past_a_table(watch, some)])
+                if place in some
+            }
     except OSError:
         raise
     except Exception as error:
@@ -56,9 +63,9 @@ def uncovered_at(watch: Watch, start_ms: int, end_ms: int) -> set[int]:
 def _beyond_their_times(
     watch: Watch, window: Window, cases: Mapping[Place, Case]
 ) -> Iterator[tuple[Place, str]]:
-    uncovered = uncovered_at(watch, window.start_ms, window.end_ms)
-    for place in cases if uncovered else ():
-        if nodes := uncovered & watch.sources.at(place):
+    lacked = uncovered_at(watch, window.start_ms, window.end_ms)
+    for place in cases if lacked else ():
+        if nodes := lacked & watch.sources.at(place):
             yield place, f"a table that it joins has no row for this time at {named(nodes)}"
 
 
@@ -112,6 +119,51 @@ def _doubts(watch: Watch, cases: Mapping[Place, Case]) -> Iterator[tuple[Place, 
                     )
 
 
+def _past_a_table(watch: Watch, cases: Mapping[Place, Case]) -> Iterator[tuple[Place, str]]:
+    """However its join is spelt: the place matches with milder readings, though not with the mildest. Or a
+    reading has no row in a table of ranges, and a milder one would have."""
+    answerer, sign, stations = watch.entry.answerer, watch.rule.sign, watch.entry.deployment.stations
+    samples = {station: each for case in cases.values() for station, each in case.samples.items()}
+    if all(each.flood is None for each in samples.values()) and not watch.stretched:
+        return
+    why = f"a reading is {'above' if sign > 0 else 'below'} the range of {_lookups(watch)}"
+    now = _filled(watch, samples, {})
+
+    def matching(values: np.ndarray) -> set[Place]:
+        is_new = not np.array_equal(values, now.values)
+        return set[Place]().union(
+            *watch.matches(answerer.answer(now._replace(values=values))) if is_new else ()
+        )
+
+    caps = np.repeat(now.values[None], 3, axis=0)
+    for station, each in samples.items():
+        if each.flood is not None:
+            caps[:, now.station == station] = each.flood[:, None]
+    capped = sign * np.minimum(sign * caps, sign * now.values)
+    if found := set[Place]().union(*map(matching, capped)):
+        mildest = np.where((capped != now.values).any(axis=0), _mildest(now.values, sign), now.values)
+        yield from ((place, why) for place in found - matching(mildest))
+    tables = answerer.tables.intersection(map(fold_case, watch.entry.deployment.lookups))
+    if watch.stretched and (off := uncovered(answerer, tables, now)):
+        keys = zip(now.station.tolist(), now.ts.tolist(), strict=True)
+        rows = [at for at, (station, ts) in enumerate(keys) if (stations[station].node, ts) in off]
+        worst = {now.station[at]: at for at in sorted(rows, key=lambda at: sign * now.values[at].sum())}
+        row = np.repeat(sorted(worst.values()), MILDER_LEVELS)
+        step = np.tile(np.arange(MILDER_LEVELS), len(worst))
+        values = (
+            now.values[row] + (_mildest(now.values, sign) - now.values)[row] * step[:, None] // MILDER_LEVELS
+        )
+        tried = Readings(now.station[row], now.ts[row] + step, values)
+        counts = Counter(node for node, _ in uncovered(answerer, tables, tried))
+        beyond = {s for s in tried.station.tolist() if 0 < counts[stations[s].node] < MILDER_LEVELS}
+        yield from ((place, why) for place, case in cases.items() if not beyond.isdisjoint(case.samples))
+
+
+def _mildest(values: np.ndarray, sign: int) -> np.ndarray:
+    """Zero, or where the worst is the lowest, some times as much."""
+    return np.minimum(values, 0) if sign > 0 else 4 * abs(values) + 1
+
+
 def _filled(
     watch: Watch, samples: Mapping[int, Samples], is_high: Mapping[tuple[str, int], bool]
 ) -> Readings:
@@ -123,6 +175,5 @@ def _filled(
 
 
 def _lookups(watch: Watch) -> str:
-    return " or ".join(
-        name for name in watch.entry.deployment.lookups if fold_case(name) in watch.entry.answerer.tables
-    )
+    read = (name for name in watch.entry.deployment.lookups if fold_case(name) in watch.entry.answerer.tables)
+    return " or ".join(read) or "its table"

@@ -132,6 +132,10 @@ class Watch:
         if nodes := self.read - self.watchers.all:
             name, which = self.entry.record.name, named(nodes, name_of)
             return f"{name} cannot watch {which}, for want of a row in a table or of a threshold"
+        if self.rule.covered_by and not self.stretched:
+            return (
+                "`covered_by` checks only stations and times here, as the query has no plain range of values"
+            )
         return None
 
     def site(self, place: Place) -> Site:

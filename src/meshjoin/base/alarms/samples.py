@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
+from sqlglot import exp
 
 from meshjoin.alarms.verdicts import Window
 from meshjoin.base.catalog import Entry
@@ -44,6 +45,7 @@ class Samples:
     least: np.ndarray  # by column, of those around them
     most: np.ndarray
     fault: str | None = None  # why none can be believed
+    flood: np.ndarray | None = None  # the least, the median and the greatest values of the last match
 
     @classmethod
     def faulty(cls, why: str) -> "Samples":
@@ -65,6 +67,9 @@ class Source:
         ]
         self._added_ms = deployment.fleet.added_ms[deployment.stations[station].node]
         self._left_ms = entry.left_ms.get(station)
+        self._is_paired = any(len(join.block.tables) > 1 for join in entry.joins)
+        lookups = entry.answerer.tables.intersection(map(fold_case, deployment.lookups))
+        self._has_tables = bool(lookups or entry.answerer.tree.find(exp.Values))
 
     def samples(self, window: Window, start_ms: int, life: Life) -> Samples:
         """From then to the window's end. Raises Lacking."""
@@ -77,6 +82,8 @@ class Source:
             around_ts, around = self._readings(before_ms, end_ms)
             if not table.tips_only and self._has_stopped(around_ts, due, start_ms, end_ms):
                 return Samples.faulty("its sensor has stopped for a time")
+            if self._is_paired and not (len(ts) or len(due) or table.tips_only):
+                due = np.array([start_ms])  # or two slow sensors would seem dry whenever they miss each other
         if table.tips_only and self._has_hole(start_ms, end_ms):
             return Samples.faulty("hole")
         least, most = np.zeros((2, values.shape[1]), np.int64)
@@ -87,14 +94,19 @@ class Source:
             has_turned = len(nulls_ms) and self._has_stopped(around_ts[is_known], nulls_ms, start_ms, end_ms)
             if has_turned and not self._has_always_lacked(at, end_ms, life):
                 return Samples.faulty(f"{column.name} has turned NULL")
-            if why := self._why_implausible(
-                at, column, values[~is_null[:, at], at], (start_ms, end_ms), life
-            ):
+            known = values[~is_null[:, at], at] if len(ts) else around[is_known, at][-1:]
+            if why := self._why_implausible(at, column, known, (start_ms, end_ms), life):
                 return Samples.faulty(why)
             least[at] = around[is_known, at].min(initial=most[at])
         is_missing = np.concatenate([is_null, np.ones((len(due), len(least)), bool)])
         values = np.concatenate([values, np.zeros((len(due), len(least)), np.int64)])
-        return Samples(np.concatenate([ts, due]), values, is_missing, least, most)
+        flood = self._flood(life) if self._has_tables and (least.any() or most.any()) else None
+        return Samples(np.concatenate([ts, due]), values, is_missing, least, most, None, flood)
+
+    def _flood(self, life: Life) -> np.ndarray | None:
+        _, values = self._readings(max(life.last_from_ms, life.last_until_ms - RECENT_MS), life.last_until_ms)
+        values = np.sort(values[~self._nulls(values).any(axis=1)], axis=0)
+        return values[[0, len(values) // 2, -1]] if len(values) else None
 
     def _readings(self, start_ms: int, end_ms: int) -> tuple[np.ndarray, np.ndarray]:
         spans = self._ledger.unseen(self._station, max(start_ms, self._added_ms, 0), end_ms)
@@ -146,11 +158,14 @@ class Source:
                 return f"{column.name} is {shown(wrong[-1])}, {side} its limit of {shown(limit)}"
         if column.step is None:
             return None
-        ts, values = self._readings(min(life.last_from_ms, span[0]), span[1])
+        ts, values = self._readings(min(life.from_ms, span[0]), span[1])
         ts, series = (each[~self._nulls(values)[:, at]] for each in (ts, values[:, at]))
         if self._added_ms < life.last_until_ms and not (ts < life.last_until_ms).any():
             return f"its log has lost the {column.name} of the flood, so no step can be ruled out"
-        if jump := _standing_jump(series, column.step, int(ts.searchsorted(span[0]))):
+        periods = np.where(series[1:] == 0, 1, (np.diff(ts) // self._table.period_ms).clip(1))
+        if jump := _standing_jump(
+            series, column.step, periods, min(int(ts.searchsorted(span[0])), len(ts) - 1)
+        ):
             return f"{column.name} has jumped from {shown(jump[0])} to {shown(jump[1])}"
         return None
 
@@ -176,11 +191,12 @@ def _missing_ms(table: Table, ts: np.ndarray, start_ms: int, end_ms: int) -> np.
     return due[(start_ms <= due) & (due < end_ms)]
 
 
-def _standing_jump(series: np.ndarray, step: int, first: int) -> tuple[int, int] | None:
+def _standing_jump(series: np.ndarray, step: int, periods: np.ndarray, first: int) -> tuple[int, int] | None:
     """The step that discredits any reading from the `first` on. One does so until the readings are back
-    within a step of the last good one, or have jumped that way again."""
+    within a step of the last good one, or have jumped that way again. Across a gap, each of its `periods`
+    allows a step, unless that leads to zero."""
     steps, at = np.diff(series), 0
-    for jump in np.flatnonzero(abs(steps) > step).tolist():
+    for jump in np.flatnonzero(abs(steps) > step * periods).tolist():
         if jump >= at:
             good, later = series[jump], series[jump + 1 :]
             is_back = (abs(later - good) <= step) | (steps[jump:] * np.sign(steps[jump]) < -step)

@@ -66,17 +66,17 @@ def stretched_texts(answerer: Answerer) -> dict[bool, str]:
     return {side: text for side in (True, False) if (text := stretched(answerer.tree, ranges, side))}
 
 
-def uncovered(answerer: Answerer, tables: Collection[str], readings: Readings) -> set[int]:
-    """The nodes of those readings for which one of these lookup tables has no row. Raises Untraceable,
+def uncovered(answerer: Answerer, tables: Collection[str], readings: Readings) -> set[tuple[int, int]]:
+    """The node and time of each reading for which one of these lookup tables has no row. Raises Untraceable,
     QueryError or QueryFailed."""
     ranges = {id(bound.test) for each in ranges_of(answerer) for bound in each.edges.values()}
     covers = Cover(), Cover({*map(fold_case, tables)}, ranges)
     read, covered = (
         _tracer(answerer, Role.IS_COVERED, None, each).query(answerer.tree).sql for each in covers
     )
-    select = f"SELECT DISTINCT n >> {TS_BITS} FROM (SELECT n FROM ({read}) EXCEPT SELECT n FROM ({covered}))"
+    select = f"SELECT n FROM ({read}) EXCEPT SELECT n FROM ({covered})"
     rows = answerer.sandbox.run(answerer.sandbox.prepare(select, is_admitted=True), readings)
-    return {*rows[0].drop_null().to_pylist()}
+    return {divmod(each, 1 << TS_BITS) for each in rows[0].drop_null().to_pylist()}
 
 
 def _tracer(answerer: Answerer, role: Role, at_ms: int | None = None, cover: Cover | None = None) -> Tracer:
