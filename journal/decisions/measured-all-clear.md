@@ -34,7 +34,9 @@ What a first prototype of 22 lines had left out, and each of which a test then d
 - **A wrong guess:** that filling is always enough. A gauge stopped in a storm and woke dry 18 minutes later. One dry minute filled a window of ten, and it cleared. A gap of 12 periods, or one with no reading before it, is now no skip.
 - **A slow gauge.** A verdict "no sample was due" fails where a place has several gauges out of phase: every window lacks one. So quiet must last for `clear_after` periods instead.
 - **A rating.** The query is run again with each band stretched to the next, and the last to infinity. Stretching both ways was the first idea, but then a dry gauge under bands of thresholds matches the lowest for good. So the rule's `worst` gives the side, and the other side counts only if its value is worse than the alarm's, as a freeboard's is.
-- **A step.** Judged only within the window, a sensor that failed to zero passed one window later. So the readings are read from the last match on.
+- **A rating, again.** An independent check cleared a river above its rating in 12 of 23 spellings: real ratings are lists of points, and stretching knows only bands. So there is also a test that needs no form. The query is answered with each reading capped at what its source read in the last match. If that matches, and the mildest readings do not, the place has left its table. That mended 11 of the 12.
+- **Two slow tables** miss each other in most windows, which passed for quiet. In a join, a source with no sample due now counts as missing one.
+- **A step.** Judged only within the window, a sensor that failed to zero passed one window later. Judged from the last match, it passed while a neighbour still matched. So the readings are read from the alarm's first window on.
 
 ## Whose readings
 
@@ -43,23 +45,37 @@ It replaced the made-up floods. After a change, a place is unknown if it has los
 
 ## What evidence costs
 
-In ten small trials an all-clear came 0.2 to 5.6 s after the report on its last window.
+A front crosses 200 nodes (seed 71, 2% of samples skipped) in 45 minutes, and raises an alarm at all 67 gauges. One query runs. Each run was made once, with the alarms asking and not asking. Before, an all-clear came with its report.
+
+| the rule | all-clears | all radios, J | the busiest, mW | delay: median, longest |
+|---|---|---|---|---|
+| rain against soil, 30 s windows | 61 | 19.4 to 21.8 | 0.064 to 0.070 | 3 s, 4 s |
+| a gauge's total of 15 minutes, each 5 | 37 | 2.4 to 4.4 | 0.020 to 0.037 | 5 s, 8 s |
+
+That is about 0.04 and 0.05 J for each all-clear, summed over the mesh, where one battery holds 21,600. It grows with the window: a day's total fetches a day's readings. That, and 900 nodes, were not measured.
+A rule with no open alarm changes no frame. In the trials of floods, with their faults, 640 all-clears came a median of 1.6 s after their report, and 99% within 14 s.
+
+The run that did not ask showed a fault: each waiting place was looked at again in every second, and the base took 308 s of processor against 29. It is now looked at when one of its sources answers, or after a minute.
 
 ## The swarm
 
 `meshjoin swarm --floods` draws showers over sensors that skip, stop and fail, and judges each all-clear against what they would have read.
-In the other trials the alarms ask for nothing, since a rehearsal has no rules, and the faults that it aims would miss if rules changed a frame.
+SEEDS
+Seed 9800011 was a true false all-clear. Sampling jittered, and a skipped sample lay 77 ms inside its window, where none seemed due yet. The readings are now fetched a period beyond such an edge.
+
+Fresh trials of every kind ask for evidence, and their rehearsals have the same rules. Trials that were saved earlier do not, so that they keep their frames: many hold partly by luck, and they have not been tried with others. There an alarm must clear, or say that it waits for a log.
 
 ## Size
 
-The aim was a third less than 2,412 lines. It is missed: there are about 3,200.
+The aim was a third less than 2,412 lines. It is missed: there are about 3,350. Judging floods took 753 lines, and takes about 850 with thresholds.
+The 660 lines of exceptions and made-up floods are gone. In their place stand 800 that fetch and examine, 680 that trace, and 110 for `covered_by`. The lapses on the air, 200 lines, stay for now.
 
 ## What is left
 
 - A calm that cannot be fetched stays unknown. A second flood behind it, within 60 windows, asks again only if it is worse.
 - The fill tries the two extremes. A query that matches only for a mix of them, or compares sources that are both in a band, can be missed.
-- A range is known by its form: two bounds or an equality on one expression, or an upper bound with `ASOF`, `LIMIT` or `QUALIFY`, among the plain conjuncts. One under `OR`, or in a text that cannot be traced, is taken for a threshold.
+- `covered_by` knows a range only by its form: two bounds or an equality on one expression. Setting the rule warns if it finds none.
+- A forecast that runs out is missed where the query still has a value: under `coalesce`, in one branch of a union, or in a sum of the hours ahead.
 - A forecast is tried at five moments of a window, so a short hole in a long window can be missed.
 - `covered_by` sees a range on a reading, or on its least or greatest, and not on a sum.
-- A sample that is skipped at a window's very end, where sampling jitters, looks like one that is not yet due.
 - The provisional rows of a summary are traced by older code, `influence.py`, which the new tracer could replace.
