@@ -59,6 +59,10 @@ SHORT_SPAN_MS = 60_000
 PIECE_VALUES = 256  # in one series
 TIMED_ROUNDS = 20
 WAKING_ETX = 4.0  # a follower behind a poorer link is left to the base
+DIGESTS_WAIT_IN_EVERY_PLAN = False
+"""The digests of a source that is just back wait to be asked for, which spares up to a quarter of the channel
+when a district returns. So far only where rounds are short: elsewhere it changes a third of the large saved
+trials, and has not been measured. Turn it on once they hold with it. See journal/decisions/congestion.md."""
 
 
 class Source:
@@ -188,11 +192,13 @@ class Source:
             else plan.tuple_start_ms(number, end_ms)
         )
         request = Request(from_ms, end_ms, band.NOTHING)
-        if digested := self._digests.answer(plan, number, (start_ms, end_ms), now_ms, self._answer_bytes):
-            notes.append(digested)
-        notes += subtotals(plan, number, self.log, end_ms, now_ms)
         holes = [fact for fact in self._evidence(now_ms, request) if isinstance(fact, Hole)]
         is_just_back = any(hole.end_ms > start_ms for hole in holes)
+        is_round_short = plan.round_ms < self._transport.timing.longest_round_ms
+        if not (is_just_back and (is_round_short or DIGESTS_WAIT_IN_EVERY_PLAN)):
+            digested = self._digests.answer(plan, number, (start_ms, end_ms), now_ms, self._answer_bytes)
+            notes += [digested] if digested else []
+        notes += subtotals(plan, number, self.log, end_ms, now_ms)
         return None, [*notes, *(holes if is_just_back else self.answer(now_ms, request))]
 
     def _idle_windows(self, now_ms: int, plan: Fragments, end_ms: int) -> Iterator[Bounded]:
@@ -229,10 +235,10 @@ class Source:
         if end_ms <= self._timed_until_ms:
             batch.wanted |= batch.held
         if plan.rolling_windows(end_ms):
-            own, idle, lapses = self._digests.due(plan, number, end_ms, now_ms)
+            own, idle = self._digests.due(plan, number, end_ms, now_ms)
             if sections_bytes(own) > own_digests_bytes(self._transport.memory.tuples.capacity_bytes):
                 return readings, None
-            add_digests(plan, batch, own, idle, lapses)
+            add_digests(plan, batch, own, idle)
         most = max(map(len, batch.tuples.values()), default=0)
         return readings, batch if most * plan.shape_of(number).columns <= self._tuple_values else None
 
