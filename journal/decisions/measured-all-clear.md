@@ -34,7 +34,7 @@ What a first prototype of 22 lines had left out, and each of which a test then d
 - **A wrong guess:** that filling is always enough. A gauge stopped in a storm and woke dry 18 minutes later. One dry minute filled a window of ten, and it cleared. A gap of 12 periods, or one with no reading before it, is now no skip.
 - **A slow gauge.** A verdict "no sample was due" fails where a place has several gauges out of phase: every window lacks one. So quiet must last for `clear_after` periods instead.
 - **A rating.** The query is run again with each band stretched to the next, and the last to infinity. Stretching both ways was the first idea, but then a dry gauge under bands of thresholds matches the lowest for good. So the rule's `worst` gives the side, and the other side counts only if its value is worse than the alarm's, as a freeboard's is.
-- **A rating, again.** An independent check cleared a river above its rating in 12 of 23 spellings: real ratings are lists of points, and stretching knows only bands. So there is also a test that needs no form. The query is answered with each reading capped at what its source read in the last match. If that matches, and the mildest readings do not, the place has left its table. That mended 11 of the 12.
+- **A rating, again.** An independent check cleared a river above its rating in 12 of 23 spellings: real ratings are lists of points, and stretching knows only bands. So there is also a test that needs no form. The query is answered with each reading capped at what its source read in the last match. If that matches, and the mildest readings do not, the place has left its table. That mended 11 of the 12. At first it also held a culvert's head, and a low level, for good. So it is tried only where a table has several rows for a source.
 - **Two slow tables** miss each other in most windows, which passed for quiet. In a join, a source with no sample due now counts as missing one.
 - **A step.** Judged only within the window, a sensor that failed to zero passed one window later. Judged from the last match, it passed while a neighbour still matched. So the readings are read from the alarm's first window on.
 
@@ -75,6 +75,7 @@ The 660 lines of exceptions and made-up floods are gone. In their place stand 80
 - A calm that cannot be fetched stays unknown. A second flood behind it, within 60 windows, asks again only if it is worse.
 - The fill tries the two extremes. A query that matches only for a mix of them, or compares sources that are both in a band, can be missed.
 - `covered_by` knows a range only by its form: two bounds or an equality on one expression. Setting the rule warns if it finds none.
+- Above a rating of points, a rule whose `worst` is the `lowest`, such as a freeboard, still clears.
 - A forecast that runs out is missed where the query still has a value: under `coalesce`, in one branch of a union, or in a sum of the hours ahead.
 - A forecast is tried at five moments of a window, so a short hole in a long window can be missed.
 - `covered_by` sees a range on a reading, or on its least or greatest, and not on a sum.

@@ -191,3 +191,18 @@ def test_a_rule_with_no_open_alarm_changes_no_frame():
         return [frame for frame, _ in said]
 
     assert frames(watching(gauge(), raise_after=9)) == frames(gauge().running(summary("wet", PEAK))) != []
+
+
+def test_a_flash_that_passes_a_rating_of_points_within_one_window_clears_nothing():
+    points = Lookup(("stage", "q"), tuple((stage, 20 * stage) for stage in range(13)))
+    select = """SELECT node, max(q) AS v FROM (SELECT node, round(mm)::INT AS stage FROM rain)
+        JOIN rating USING (stage) GROUP BY node HAVING v > 100"""
+    mesh = watching(gauge({"rating": points}), select, "TUMBLING (SIZE 1 MINUTES)")
+    assert story(rain(rain(rain(mesh, 1, 20), 9, 10), 25, 300)) == ["raised"]
+    assert story(rain(mesh, 1, 240)) == ["raised", "cleared"]
+
+
+def test_a_low_level_that_recovers_has_not_left_its_table_of_thresholds():
+    select = "SELECT DISTINCT node FROM rain JOIN lows ON gauge = node WHERE mm > 0 AND mm < lim"
+    mesh = watching(gauge({"lows": Lookup(("gauge", "lim"), ((1, 3), (2, 4)))}), select, value=None)
+    assert story(rain(rain(mesh, 1, 90), 9, 200)) == ["raised", "cleared"]

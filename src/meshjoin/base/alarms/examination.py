@@ -15,7 +15,7 @@ import numpy as np
 from meshjoin.alarms.findings import Place
 from meshjoin.alarms.verdicts import QUIET, Window
 from meshjoin.base.alarms.places import Watch, lacking, named
-from meshjoin.base.alarms.samples import Samples
+from meshjoin.base.alarms.samples import FLOOD_LEVELS, Samples
 from meshjoin.base.results.answers import reason_for
 from meshjoin.query.answers.answerer import ANSWER_LIMIT_S
 from meshjoin.query.answers.sources import uncovered
@@ -135,12 +135,12 @@ def _past_a_table(watch: Watch, cases: Mapping[Place, Case]) -> Iterator[tuple[P
             *watch.matches(answerer.answer(now._replace(values=values))) if is_new else ()
         )
 
-    caps = np.repeat(now.values[None], 3, axis=0)
+    caps = np.repeat(now.values[None], FLOOD_LEVELS, axis=0)
     for station, each in samples.items():
         if each.flood is not None:
             caps[:, now.station == station] = each.flood[:, None]
     capped = sign * np.minimum(sign * caps, sign * now.values)
-    if found := set[Place]().union(*map(matching, capped)):
+    if found := set[Place]().union(*map(matching, np.unique(capped, axis=0))):
         mildest = np.where((capped != now.values).any(axis=0), _mildest(now.values, sign), now.values)
         yield from ((place, why) for place in found - matching(mildest))
     tables = answerer.tables.intersection(map(fold_case, watch.entry.deployment.lookups))

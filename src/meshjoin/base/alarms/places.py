@@ -15,7 +15,7 @@ from meshjoin.base.catalog.fleet import RETIRED
 from meshjoin.base.results.answers import PROVISIONAL, reason_for
 from meshjoin.deployment import Deployment, Table
 from meshjoin.query.answers.answerer import Answerer
-from meshjoin.query.answers.sources import goes_by_time, sources_of, stretched_texts
+from meshjoin.query.answers.sources import goes_by_time, has_series, sources_of, stretched_texts
 from meshjoin.query.answers.tracing import Role
 from meshjoin.query.model import fold_case
 from meshjoin.store.store import Report
@@ -75,6 +75,10 @@ class Watch:
     @cached_property
     def goes_by_time(self) -> bool:
         return goes_by_time(self.entry.answerer)
+
+    @cached_property
+    def has_series(self) -> bool:
+        return has_series(self.entry.answerer)
 
     @cached_property
     def stretched(self) -> dict[bool, str]:

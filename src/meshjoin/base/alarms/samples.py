@@ -8,7 +8,6 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
-from sqlglot import exp
 
 from meshjoin.alarms.verdicts import Window
 from meshjoin.base.catalog import Entry
@@ -18,6 +17,7 @@ from meshjoin.query.model import fold_case
 from meshjoin.wire.lapses import jitter_ms, shortest_lapse_ms
 
 LONGEST_SKIP = 4  # times the shortest lapse, which makes 12 periods and two minutes
+FLOOD_LEVELS = 8  # of a source's values in the last match, at which a later window is tried
 RECENT_MS = 3_600_000  # that is examined of a window which outlasts the logs, if its sources tell of no gap
 
 
@@ -45,7 +45,7 @@ class Samples:
     least: np.ndarray  # by column, of those around them
     most: np.ndarray
     fault: str | None = None  # why none can be believed
-    flood: np.ndarray | None = None  # the least, the median and the greatest values of the last match
+    flood: np.ndarray | None = None  # some values of the last match, if the query joins a series
 
     @classmethod
     def faulty(cls, why: str) -> "Samples":
@@ -58,7 +58,7 @@ class Samples:
 
 
 class Source:
-    def __init__(self, ledger: Ledger, entry: Entry, station: int) -> None:
+    def __init__(self, ledger: Ledger, entry: Entry, station: int, has_series: bool) -> None:
         deployment, names = entry.deployment, entry.answerer.deciding_names
         self._ledger, self._station = ledger, station
         self._table = table = deployment.settings.tables[deployment.stations[station].kind]
@@ -68,8 +68,7 @@ class Source:
         self._added_ms = deployment.fleet.added_ms[deployment.stations[station].node]
         self._left_ms = entry.left_ms.get(station)
         self._is_paired = any(len(join.block.tables) > 1 for join in entry.joins)
-        lookups = entry.answerer.tables.intersection(map(fold_case, deployment.lookups))
-        self._has_tables = bool(lookups or entry.answerer.tree.find(exp.Values))
+        self._has_series = has_series
 
     def samples(self, window: Window, start_ms: int, life: Life) -> Samples:
         """From then to the window's end. Raises Lacking."""
@@ -100,13 +99,15 @@ class Source:
             least[at] = around[is_known, at].min(initial=most[at])
         is_missing = np.concatenate([is_null, np.ones((len(due), len(least)), bool)])
         values = np.concatenate([values, np.zeros((len(due), len(least)), np.int64)])
-        flood = self._flood(life) if self._has_tables and (least.any() or most.any()) else None
+        flood = self._flood(life) if self._has_series and (least.any() or most.any()) else None
         return Samples(np.concatenate([ts, due]), values, is_missing, least, most, None, flood)
 
     def _flood(self, life: Life) -> np.ndarray | None:
         _, values = self._readings(max(life.last_from_ms, life.last_until_ms - RECENT_MS), life.last_until_ms)
-        values = np.sort(values[~self._nulls(values).any(axis=1)], axis=0)
-        return values[[0, len(values) // 2, -1]] if len(values) else None
+        values = np.unique(values[~self._nulls(values).any(axis=1)], axis=0)
+        return (
+            values[np.linspace(0, len(values) - 1, FLOOD_LEVELS).round().astype(int)] if len(values) else None
+        )
 
     def _readings(self, start_ms: int, end_ms: int) -> tuple[np.ndarray, np.ndarray]:
         spans = self._ledger.unseen(self._station, max(start_ms, self._added_ms, 0), end_ms)

@@ -152,6 +152,13 @@ class Names:
             found = found.mixed(cell)
         return found
 
+    def keys_of(self, table: Table, conjuncts: Iterable[exp.Expr]) -> set[str]:
+        """Those of its columns that must equal something of a station's."""
+        cells = ((each, self.cell_of(each)) for each in conjuncts if isinstance(each, exp.EQ))
+        columns = (c for test, cell in cells if cell and cell.is_own for c in test.find_all(exp.Column))
+        named = {fold_case(each.name) for each in columns if self.table_of(each) is table}
+        return named | {name for name in table.merged if (cell := self._merged.get(name)) and cell.is_own}
+
     def table_of(self, value: exp.Expr) -> Table | None:
         """If it is a column of just one of this SELECT's."""
         if not isinstance(value, exp.Column):

@@ -32,12 +32,16 @@ class Range(NamedTuple):
     keys: list[str]  # what else chooses among the table's rows
 
 
+def conjuncts_in(select: exp.Select, names: Names) -> list[exp.Expr]:
+    clauses = [select.args.get("where"), select.args.get("having")]
+    tests = [each.this for each in clauses if each] + [each.join.args.get("on") for each in names.tables]
+    return [conjunct for test in tests if test for conjunct in conjuncts_of(test)]
+
+
 def ranges_in(scopes: Sequence[tuple[exp.Select, Names]]) -> Iterator[Range]:
     """Those are a `Tracer`'s. An upper bound alone is a threshold, unless only the nearest row is taken."""
     for select, names in {id(select): (select, names) for select, names in scopes}.values():
-        clauses = [select.args.get("where"), select.args.get("having")]
-        tests = [each.this for each in clauses if each] + [e.join.args.get("on") for e in names.tables]
-        conjuncts = [conjunct for test in tests if test for conjunct in conjuncts_of(test)]
+        conjuncts = conjuncts_in(select, names)
         for table in (each for each in names.tables if not each.has_sources):
             by_reading = defaultdict[str, dict[bool, _Bound]](dict)
             for bound in (each for test in conjuncts for each in _bounds(test, table, names)):

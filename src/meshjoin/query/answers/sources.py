@@ -5,9 +5,11 @@ from collections.abc import Collection, Sequence
 from contextlib import suppress
 from typing import NamedTuple
 
+from sqlglot import exp
+
 from meshjoin.query.answers.answerer import Answerer
 from meshjoin.query.answers.naming import Untraceable
-from meshjoin.query.answers.ranges import Range, ranges_in, stretched
+from meshjoin.query.answers.ranges import Range, conjuncts_in, ranges_in, stretched
 from meshjoin.query.answers.tracing import TS_BITS, Cover, Role, Tracer
 from meshjoin.query.boxes import Readings
 from meshjoin.query.model import QueryError, fold_case
@@ -58,6 +60,23 @@ def ranges_of(answerer: Answerer) -> list[Range]:
         (tracer := _tracer(answerer, Role.WATCHES, 0)).query(answerer.tree)
         return [*ranges_in(tracer.scopes)]
     return []
+
+
+def has_series(answerer: Answerer) -> bool:
+    """Whether a table may have several rows for one source, as a rating has and one of thresholds has not."""
+    lookups = {fold_case(name): each for name, each in answerer.deployment.lookups.items()}
+    try:
+        (tracer := _tracer(answerer, Role.WATCHES)).query(answerer.tree)
+    except (Untraceable, RecursionError):
+        return not answerer.tables.isdisjoint(lookups)
+    for select, names in tracer.scopes:
+        for table in names.tables:
+            if lookup := lookups.get(fold_case(table.join.this.name)):
+                keys = names.keys_of(table, conjuncts_in(select, names))
+                kept = [at for at, name in enumerate(lookup.columns) if fold_case(name) in keys]
+                if len({tuple(row[at] for at in kept) for row in lookup.rows}) < len(lookup.rows):
+                    return True
+    return bool(answerer.tree.find(exp.Values))
 
 
 def stretched_texts(answerer: Answerer) -> dict[bool, str]:
