@@ -60,15 +60,15 @@ The run that did not ask showed a fault: each waiting place was looked at again 
 ## The swarm
 
 `meshjoin swarm --floods` draws showers over sensors that skip, stop and fail, and judges each all-clear against what they would have read.
-SEEDS
+The aim was 500 fresh seeds. 112 were run, from 9800001 on, while the code was still being mended, and one failed.
 Seed 9800011 was a true false all-clear. Sampling jittered, and a skipped sample lay 77 ms inside its window, where none seemed due yet. The readings are now fetched a period beyond such an edge.
 
 Fresh trials of every kind ask for evidence, and their rehearsals have the same rules. Trials that were saved earlier do not, so that they keep their frames: many hold partly by luck, and they have not been tried with others. There an alarm must clear, or say that it waits for a log.
 
 ## Size
 
-The aim was a third less than 2,412 lines. It is missed: there are about 3,350. Judging floods took 753 lines, and takes about 850 with thresholds.
-The 660 lines of exceptions and made-up floods are gone. In their place stand 800 that fetch and examine, 680 that trace, and 110 for `covered_by`. The lapses on the air, 200 lines, stay for now.
+The aim was a third less than 2,412 lines. It is missed: there are about 3,400. Judging floods took 753 lines, and takes about 850 with thresholds.
+The 660 lines of exceptions and made-up floods are gone. In their place stand 850 that fetch and examine, 730 that trace, and 110 for `covered_by`. The lapses on the air, 200 lines, stay for now.
 
 ## What is left
 
