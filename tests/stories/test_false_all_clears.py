@@ -1,0 +1,134 @@
+"""In each of these the flood goes on, or the desk is told something untrue."""
+
+from dataclasses import replace
+
+import pytest
+
+from meshjoin.alarms.model import Rule
+from meshjoin.deployment import Lookup
+from tests.stories.test_all_clear import alarms, gauge, rain, story, watching
+from tests.support.known_issues import known_issue, promised
+from tests.support.mesh import STORM, Mesh, deployment_of, query
+
+
+def bands(*rows):
+    return Lookup(("lo", "hi", "q"), rows)
+
+
+def flow(join, value="max(q)"):
+    return f"SELECT node, {value} AS v FROM {join} GROUP BY node HAVING v > 100"
+
+
+BANDS = bands((0, 5, 10), (5, 8, 50), (8, 12, 200))
+POINTS = Lookup(("stage", "q"), tuple((stage, 20 * stage) for stage in range(13)))
+VERSIONS = Lookup(("version", "lo", "hi", "q"), ((1, 0, 12, 200), (1, 12, 40, 300), (2, 0, 12, 200)))
+BANDED = flow("rain JOIN rating ON mm >= lo AND mm < hi")
+LED = "(SELECT stage AS lo, lead(stage) OVER (ORDER BY stage) AS hi, q FROM rating)"
+BETWEEN_POINTS = "rain JOIN rating a ON a.stage <= mm JOIN rating b ON b.stage = a.stage + 1 AND mm < b.stage"
+SPELLINGS = {
+    "interpolated": (POINTS, flow(BETWEEN_POINTS, "max(a.q + (b.q - a.q) * (mm - a.stage))")),
+    "lead": (POINTS, flow(f"rain JOIN {LED} ON mm >= lo AND mm < hi")),
+    "using": (POINTS, flow("(SELECT node, round(mm)::INT AS stage FROM rain) JOIN rating USING (stage)")),
+    "in": (POINTS, flow("rain WHERE round(mm) IN (SELECT stage FROM rating)", "max(20 * mm)")),
+    "nearest": (POINTS, flow("rain JOIN rating ON abs(mm - stage) <= 0.5")),
+    "next point": (POINTS, flow("rain", "max((SELECT min(q) FROM rating WHERE stage >= mm))")),
+    "or": (BANDS, flow("rain JOIN rating ON mm >= lo AND (hi IS NULL OR mm < hi)")),
+    "datum": (BANDS, flow("rain JOIN rating ON mm - lo >= 0 AND mm < hi")),
+    "filter": (BANDS, flow("rain, rating", "max(q) FILTER (mm >= lo AND mm < hi)")),
+    "values": (
+        BANDS,
+        flow("rain JOIN (VALUES (0, 5, 10), (5, 12, 200)) t(lo, hi, q) ON mm >= lo AND mm < hi"),
+    ),
+    "no flow": (bands((0, 5, 10), (5, 12, 200), (12, 40, None)), BANDED),
+    "versions": (VERSIONS, flow("rain JOIN rating ON version > 1 AND mm >= lo AND mm < hi")),
+}
+
+
+def stays_open(mesh):
+    assert story(mesh)[0] == "raised"
+    promised("cleared" not in story(mesh), story(mesh))
+
+
+@known_issue("reading-off-a-table-clears")
+@pytest.mark.parametrize("spelling", SPELLINGS)
+def test_a_river_above_its_rating_clears_nothing_however_the_join_is_spelt(spelling):
+    rating, select = SPELLINGS[spelling]
+    stays_open(rain(rain(watching(gauge({"rating": rating}), select), 9, 60), 25, 130))
+
+
+@known_issue("reading-off-a-table-clears")
+@pytest.mark.parametrize("spelling", ["interpolated", "lead", "using"])
+def test_and_a_rating_that_must_cover_it_says_that_it_does_not(spelling):
+    rating, select = SPELLINGS[spelling]
+    mesh = rain(watching(gauge({"rating": rating}), select, covered_by=["rating"]), 25, 270)
+    promised(alarms(mesh, "mesh.uncovered_reading"), "nobody is told")
+
+
+@known_issue("reading-off-a-table-clears")
+def test_nor_does_one_in_a_hole_above_a_safe_band():
+    mesh = watching(gauge({"rating": bands((0, 8, 50), (10, 12, 200))}), BANDED)
+    stays_open(rain(rain(mesh, 11, 60), 9, 130))
+
+
+@known_issue("reading-off-a-table-clears")
+def test_nor_a_new_rating_that_ends_below_the_river():
+    mesh = rain(watching(gauge({"rating": BANDS}), BANDED), 9, 90)
+    assert not mesh.base.desk.load_table(330_000, "rating", bands((0, 5, 10), (5, 8, 50))).reason
+    stays_open(mesh.run_to(600))
+
+
+FORECAST = Lookup(("due_ms", "more"), tuple((60_000 * minute, 2) for minute in range(12)))
+FORECASTS = {
+    "union": """SELECT node, max(mm + 5 * more) AS v FROM rain JOIN forecast ON ts // 60000 = due_ms // 60000
+        GROUP BY node HAVING v > 12 UNION ALL SELECT node, max(mm) FROM rain WHERE mm > 50 GROUP BY node""",
+    "coalesce": """SELECT node, max(mm + coalesce(5 * more, 0)) AS v
+        FROM rain LEFT JOIN forecast ON ts // 60000 = due_ms // 60000 GROUP BY node HAVING v > 12""",
+    "ahead": """SELECT node, mm + sum(more) AS v
+        FROM (SELECT node, max(mm) mm, max(ts) ts FROM rain GROUP BY 1)
+        JOIN forecast ON due_ms > ts AND due_ms <= ts + 300000 GROUP BY node, mm HAVING v > 12""",
+}
+
+
+@known_issue("spent-forecast-clears")
+@pytest.mark.parametrize("spelling", FORECASTS)
+def test_nor_a_forecast_that_runs_out_while_the_query_still_has_a_value(spelling):
+    stays_open(rain(watching(gauge({"forecast": FORECAST}), FORECASTS[spelling]), 3, 600))
+
+
+@known_issue("two-slow-tables-clear")
+def test_nor_a_storm_over_two_slow_tables_whose_samples_seldom_meet():
+    mesh = Mesh(deployment_of("base", "rain soil", seconds=900))
+    mesh.sampling_every(60_000, "rain").sampling_every(70_000, "soil")
+    mesh.running(query("wet", select="DISTINCT r.node")).measure(**STORM)
+    mesh.base.alarms.set_rule(240_000, "wet", Rule(place=["node"]))
+    stays_open(mesh.run_to(900))
+
+
+@known_issue("step-is-misjudged")
+def test_nor_a_gauge_that_failed_to_zero_while_its_neighbour_still_matched():
+    deployment = deployment_of("base", "rain rain", seconds=900)
+    mesh = Mesh(replace(deployment, settings=gauge(step=20, seconds=900).deployment.settings))
+    watching(mesh, "SELECT x, max(mm) AS v FROM rain WHERE mm > 5 GROUP BY x", place=["x"])
+    for mm in 2, 4, 6, 8, 8:
+        rain(mesh, mm, 30)
+    mesh.measure(at=[1], rain=0)
+    for at_s, mm in (520, 6), (550, 4):
+        mesh.run_to(at_s).measure(at=[2], rain=mm)
+    stays_open(mesh.run_to(800))
+
+
+@known_issue("step-is-misjudged")
+def test_a_river_that_fell_slowly_while_its_gauge_was_down_clears():
+    mesh = watching(gauge(step=20))
+    for mm in 2, 4, 6, 8:
+        rain(mesh, mm, 30)
+    mesh.fault("crash", 1, for_s=600)
+    assert story(rain(mesh, 2, 1_200))[0] == "raised"
+    promised(not alarms(mesh), alarms(mesh))
+
+
+@known_issue("slow-gauge-passes-for-known")
+def test_a_slow_gauge_that_has_failed_stays_unknown_between_its_samples():
+    mesh = rain(rain(watching(gauge(least=1).sampling_every(100_000, "rain")), 9, 300), 0, 400)
+    reasons = [rain(mesh, 0, 30) and alarms(mesh)[0].unknown_because for _ in range(12)]
+    promised(all(reasons), reasons)
