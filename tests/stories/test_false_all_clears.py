@@ -1,4 +1,4 @@
-"""In each of these the flood goes on, or the desk is told something untrue."""
+"""No all-clear while a flood goes on, however its rule is spelt, and no doubt once it is over."""
 
 from dataclasses import replace
 
@@ -6,7 +6,7 @@ import pytest
 
 from meshjoin.alarms.model import Rule
 from meshjoin.deployment import Lookup
-from tests.stories.test_all_clear import alarms, gauge, rain, story, watching
+from tests.stories.test_all_clear import PEAK, alarms, gauge, rain, story, watching
 from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import STORM, Mesh, deployment_of, query
 
@@ -42,6 +42,7 @@ SPELLINGS = {
     "no flow": (bands((0, 5, 10), (5, 12, 200), (12, 40, None)), BANDED),
     "versions": (VERSIONS, flow("rain JOIN rating ON version > 1 AND mm >= lo AND mm < hi")),
 }
+OFF_A_TABLE = known_issue("reading-off-a-table-clears")
 
 
 def stays_open(mesh):
@@ -49,14 +50,15 @@ def stays_open(mesh):
     promised("cleared" not in story(mesh), story(mesh))
 
 
-@known_issue("reading-off-a-table-clears")
-@pytest.mark.parametrize("spelling", SPELLINGS)
+@pytest.mark.parametrize(
+    "spelling", [pytest.param(each, marks=[OFF_A_TABLE] * (each == "versions")) for each in SPELLINGS]
+)
 def test_a_river_above_its_rating_clears_nothing_however_the_join_is_spelt(spelling):
     rating, select = SPELLINGS[spelling]
     stays_open(rain(rain(watching(gauge({"rating": rating}), select), 9, 60), 25, 130))
 
 
-@known_issue("reading-off-a-table-clears")
+@known_issue("points-are-not-covered")
 @pytest.mark.parametrize("spelling", ["interpolated", "lead", "using"])
 def test_and_a_rating_that_must_cover_it_says_that_it_does_not(spelling):
     rating, select = SPELLINGS[spelling]
@@ -64,13 +66,31 @@ def test_and_a_rating_that_must_cover_it_says_that_it_does_not(spelling):
     promised(alarms(mesh, "mesh.uncovered_reading"), "nobody is told")
 
 
-@known_issue("reading-off-a-table-clears")
+@OFF_A_TABLE
+def test_nor_does_a_flash_flood_that_leaves_its_rating_within_one_window():
+    mesh = watching(gauge({"rating": POINTS}), SPELLINGS["interpolated"][1], "TUMBLING (SIZE 1 MINUTES)")
+    stays_open(rain(rain(rain(mesh, 1, 80), 9, 10), 25, 250))
+
+
+@OFF_A_TABLE
+def test_nor_one_whose_freeboard_comes_from_a_list_of_points():
+    select = """SELECT node, min(300 - q) AS v FROM (SELECT node, round(mm)::INT AS stage FROM rain)
+        JOIN rating USING (stage) GROUP BY node HAVING v < 150"""
+    stays_open(rain(rain(watching(gauge({"rating": POINTS}), select, worst="lowest"), 9, 90), 25, 200))
+
+
+def test_nor_one_whose_gauge_is_wiped_as_the_base_restarts():
+    mesh = rain(rain(watching(gauge({"rating": POINTS}), SPELLINGS["interpolated"][1]), 9, 60), 25, 100)
+    mesh.fault("wipe", 1, for_s=3)
+    mesh.fault("crash", 0, for_s=10)
+    stays_open(mesh.run_to(750))
+
+
 def test_nor_does_one_in_a_hole_above_a_safe_band():
     mesh = watching(gauge({"rating": bands((0, 8, 50), (10, 12, 200))}), BANDED)
     stays_open(rain(rain(mesh, 11, 60), 9, 130))
 
 
-@known_issue("reading-off-a-table-clears")
 def test_nor_a_new_rating_that_ends_below_the_river():
     mesh = rain(watching(gauge({"rating": BANDS}), BANDED), 9, 90)
     assert not mesh.base.desk.load_table(330_000, "rating", bands((0, 5, 10), (5, 8, 50))).reason
@@ -95,7 +115,6 @@ def test_nor_a_forecast_that_runs_out_while_the_query_still_has_a_value(spelling
     stays_open(rain(watching(gauge({"forecast": FORECAST}), FORECASTS[spelling]), 3, 600))
 
 
-@known_issue("two-slow-tables-clear")
 def test_nor_a_storm_over_two_slow_tables_whose_samples_seldom_meet():
     mesh = Mesh(deployment_of("base", "rain soil", seconds=900))
     mesh.sampling_every(60_000, "rain").sampling_every(70_000, "soil")
@@ -104,7 +123,6 @@ def test_nor_a_storm_over_two_slow_tables_whose_samples_seldom_meet():
     stays_open(mesh.run_to(900))
 
 
-@known_issue("step-is-misjudged")
 def test_nor_a_gauge_that_failed_to_zero_while_its_neighbour_still_matched():
     deployment = deployment_of("base", "rain rain", seconds=900)
     mesh = Mesh(replace(deployment, settings=gauge(step=20, seconds=900).deployment.settings))
@@ -117,7 +135,6 @@ def test_nor_a_gauge_that_failed_to_zero_while_its_neighbour_still_matched():
     stays_open(mesh.run_to(800))
 
 
-@known_issue("step-is-misjudged")
 def test_a_river_that_fell_slowly_while_its_gauge_was_down_clears():
     mesh = watching(gauge(step=20))
     for mm in 2, 4, 6, 8:
@@ -127,8 +144,34 @@ def test_a_river_that_fell_slowly_while_its_gauge_was_down_clears():
     promised(not alarms(mesh), alarms(mesh))
 
 
-@known_issue("slow-gauge-passes-for-known")
-def test_a_slow_gauge_that_has_failed_stays_unknown_between_its_samples():
-    mesh = rain(rain(watching(gauge(least=1).sampling_every(100_000, "rain")), 9, 300), 0, 400)
-    reasons = [rain(mesh, 0, 30) and alarms(mesh)[0].unknown_because for _ in range(12)]
+@pytest.mark.parametrize(
+    "select, mm",
+    [(PEAK, 0), pytest.param(BANDED, 25, marks=known_issue("slow-gauge-passes-for-known"))],
+    ids=["failed", "above its rating"],
+)
+def test_a_slow_gauge_stays_unknown_between_its_samples(select, mm):
+    mesh = watching(gauge({"rating": BANDS}, least=1).sampling_every(100_000, "rain"), select)
+    rain(rain(mesh, 9, 300), mm, 400)
+    reasons = [alarms(rain(mesh, mm, 30))[0].unknown_because for _ in range(12)]
     promised(all(reasons), reasons)
+
+
+@known_issue("thresholds-pass-for-a-rating")
+def test_a_low_level_that_has_recovered_clears():
+    select = "SELECT DISTINCT node FROM rain JOIN levels ON gauge = node WHERE mm > 0 AND mm < lim"
+    mesh = watching(gauge({"levels": Lookup(("gauge", "lim"), ((1, 3),))}), select, value=None)
+    assert story(rain(rain(mesh, 1, 90), 9, 200))[0] == "raised"
+    promised(not alarms(mesh), alarms(mesh))
+
+
+@known_issue("thresholds-pass-for-a-rating")
+def test_so_does_the_head_across_a_screen_that_falls_as_both_levels_rise():
+    select = """SELECT a.node, max(a.mm - b.mm) AS v FROM rain a JOIN screens ON up = a.node
+        JOIN rain b ON b.node = down WHERE a.mm - b.mm > lim GROUP BY a.node"""
+    lookups = {"screens": Lookup(("up", "down", "lim"), ((1, 2, 3),))}
+    mesh = watching(Mesh(replace(deployment_of("base", "rain rain"), lookups=lookups)), select)
+    for at_s, up, down in (240, 9, 2), (330, 10, 9):
+        mesh.run_to(at_s).measure(at=[1], rain=up)
+        mesh.measure(at=[2], rain=down)
+    assert story(mesh.run_to(600))[0] == "raised"
+    promised(not alarms(mesh), alarms(mesh))
