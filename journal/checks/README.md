@@ -28,4 +28,5 @@
 | [2027-01-09-fifth-checks](2027-01-09-fifth-checks.md) | 41 more bugs, 11 of them caused by fixes. Most were in alarms, imports and restores | Each has its own entry, or is in that of the fix. |
 | [2027-01-10-sixth-checks](2027-01-10-sixth-checks.md) | 25 more bugs, 12 of them caused by fixes. One was a false total | Each has its own entry, or is in that of the fix. |
 | [2027-01-10-imports-and-ties](2027-01-10-imports-and-ties.md) | 241 imports and 424 queries. Titles gave files to the wrong station, late lines stopped an import, one rank varied, and two forms that the release answered were refused | The importer has 60 lines more. |
+| [2027-01-10-all-clears](2027-01-10-all-clears.md) | 20 of 116 stories ended in a false all-clear, most of them off a table. The swarm seldom notices an alarm that never clears | Most were mended. Five known issues are left. |
 | [province-on-the-wall-clock](province-on-the-wall-clock.md) | Where the time goes at 10,000 nodes. Rows were exact, but under damage the base's loop is full | Listed as `province-overloads-the-base`. |

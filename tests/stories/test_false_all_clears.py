@@ -40,8 +40,10 @@ SPELLINGS = {
         flow("rain JOIN (VALUES (0, 5, 10), (5, 12, 200)) t(lo, hi, q) ON mm >= lo AND mm < hi"),
     ),
     "no flow": (bands((0, 5, 10), (5, 12, 200), (12, 40, None)), BANDED),
+    "one formula": (bands((0, 12, 20)), flow("rain JOIN rating ON mm <= hi", "max(q * mm)")),
     "versions": (VERSIONS, flow("rain JOIN rating ON version > 1 AND mm >= lo AND mm < hi")),
 }
+STILL_OPEN = "one formula", "versions"
 OFF_A_TABLE = known_issue("reading-off-a-table-clears")
 
 
@@ -51,7 +53,7 @@ def stays_open(mesh):
 
 
 @pytest.mark.parametrize(
-    "spelling", [pytest.param(each, marks=[OFF_A_TABLE] * (each == "versions")) for each in SPELLINGS]
+    "spelling", [pytest.param(each, marks=[OFF_A_TABLE] * (each in STILL_OPEN)) for each in SPELLINGS]
 )
 def test_a_river_above_its_rating_clears_nothing_however_the_join_is_spelt(spelling):
     rating, select = SPELLINGS[spelling]
@@ -66,7 +68,6 @@ def test_and_a_rating_that_must_cover_it_says_that_it_does_not(spelling):
     promised(alarms(mesh, "mesh.uncovered_reading"), "nobody is told")
 
 
-@OFF_A_TABLE
 def test_nor_does_a_flash_flood_that_leaves_its_rating_within_one_window():
     mesh = watching(gauge({"rating": POINTS}), SPELLINGS["interpolated"][1], "TUMBLING (SIZE 1 MINUTES)")
     stays_open(rain(rain(rain(mesh, 1, 80), 9, 10), 25, 250))
@@ -156,15 +157,19 @@ def test_a_slow_gauge_stays_unknown_between_its_samples(select, mm):
     promised(all(reasons), reasons)
 
 
-@known_issue("thresholds-pass-for-a-rating")
-def test_a_low_level_that_has_recovered_clears():
+@pytest.mark.parametrize(
+    "levels",
+    [(3,), pytest.param((3, 2), marks=known_issue("thresholds-pass-for-a-rating"))],
+    ids=["one", "two"],
+)
+def test_a_low_level_that_has_recovered_clears(levels):
     select = "SELECT DISTINCT node FROM rain JOIN levels ON gauge = node WHERE mm > 0 AND mm < lim"
-    mesh = watching(gauge({"levels": Lookup(("gauge", "lim"), ((1, 3),))}), select, value=None)
+    table = Lookup(("gauge", "lim"), tuple((1, each) for each in levels))
+    mesh = watching(gauge({"levels": table}), select, value=None)
     assert story(rain(rain(mesh, 1, 90), 9, 200))[0] == "raised"
     promised(not alarms(mesh), alarms(mesh))
 
 
-@known_issue("thresholds-pass-for-a-rating")
 def test_so_does_the_head_across_a_screen_that_falls_as_both_levels_rise():
     select = """SELECT a.node, max(a.mm - b.mm) AS v FROM rain a JOIN screens ON up = a.node
         JOIN rain b ON b.node = down WHERE a.mm - b.mm > lim GROUP BY a.node"""
