@@ -15,7 +15,7 @@ from meshjoin.base.catalog.fleet import RETIRED
 from meshjoin.base.results.answers import PROVISIONAL, reason_for
 from meshjoin.deployment import Deployment, Table
 from meshjoin.query.answers.answerer import Answerer
-from meshjoin.query.answers.sources import goes_by_time, sources_of, stretched_texts
+from meshjoin.query.answers.sources import goes_by_time, has_series, sources_of, stretched_texts
 from meshjoin.query.answers.tracing import Role
 from meshjoin.query.model import fold_case
 from meshjoin.store.store import Report
@@ -77,6 +77,10 @@ class Watch:
         return goes_by_time(self.entry.answerer)
 
     @cached_property
+    def has_series(self) -> bool:
+        return has_series(self.entry.answerer)
+
+    @cached_property
     def stretched(self) -> dict[bool, str]:
         return stretched_texts(self.entry.answerer)
 
@@ -132,6 +136,10 @@ class Watch:
         if nodes := self.read - self.watchers.all:
             name, which = self.entry.record.name, named(nodes, name_of)
             return f"{name} cannot watch {which}, for want of a row in a table or of a threshold"
+        if self.rule.covered_by and not self.stretched:
+            return (
+                "`covered_by` checks only stations and times here, as the query has no plain range of values"
+            )
         return None
 
     def site(self, place: Place) -> Site:
