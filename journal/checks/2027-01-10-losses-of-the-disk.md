@@ -19,8 +19,9 @@ The checker imports nothing of meshjoin. It noticed each of seven ways of doctor
 | `689af219`, one of them upgraded from `cdc81c10` under load | 2 | 14 | 1,167 | 164 | 4,115 | 2,202 | bug 9 |
 | `37c63e89`: three bases, five faults of one machine, then the loss of all three | 1 | 9 | 741 | 102 | 3,624 | 3,286 | bug 9 |
 | `d4e55b4b`, after the last fixes | 2 | 16 | 1,253 | 193 | 6,016 | 4,466 | bugs 9 and 10 |
+| `1b488543`, which differs only in a refusal of thresholds | 2 | 8 | 989 | 82 | 4,707 | 1,494 | none |
 
-Saved changes were *listed and not put back*, as the manual allows, whenever the writers changed the catalog on a returned snapshot before the newest journal came. With such busy writers that is most snapshots that return with the wires cut.
+Saved changes were *listed and not put back*, as the manual allows, whenever the writers changed the catalog on a returned snapshot before the newest journal came. With such busy writers that is common when wires are cut: in the last two records, 4 of the 8 losses, and 42 values. One of those was an empty start at which a stale gateway came first.
 
 ## What it found
 
