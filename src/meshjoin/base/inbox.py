@@ -69,6 +69,7 @@ class Inbox:
         if arrival.batch:
             self.round.delivered_ms[sender] = now_ms
         facts = [(index_of[fact.node], fact) for fact in arrival.facts if fact.node in index_of]
+        self.monitor.topology.has_strangers |= len(facts) < len(arrival.facts)
         for station, fact in facts:
             if isinstance(fact, m.Confirm):  # first, because the batch may already rest on that band
                 self.subscriptions.confirm(station, fact.issued_ms, fact.end_ms)
