@@ -9,7 +9,7 @@ It was then cut off for 70 s. Two of the three windows that named it were revise
 So only the windows that the first call after the return happened to span were revised.
 
 **Fix.** The backlog calls a source that has been heard from behind its area's last failure, and has had no source route for two minutes. It calls every 10 s while it is answered, and otherwise every 200 s.
-Two minutes is far longer than a scout needs to clear suspects, so meshes whose fleet is whole hardly ever meet it.
+It does so only once a node outside the fleet has spoken, which such a relay does every two minutes, as it asks for a parent. So a mesh whose fleet is whole never meets it.
 
 **A wrong first try.** The call asked for the need as it stood. For a source out of reach that is one window, so 20 minutes of absence took 20 minutes to fetch. It now reaches six minutes back from there.
 

@@ -30,6 +30,8 @@ class Topology:
             for station, (node, surveyed, heard) in state or ()
         }
         self.is_saved = True
+        self.has_strangers = False
+        """A node has spoken that is not in the fleet, so there are links of which this knows nothing."""
         self.roots = deployment.present_gateways
         """The gateways that work."""
         self.is_known = np.isin(np.arange(len(deployment.stations)), list(self.hellos))

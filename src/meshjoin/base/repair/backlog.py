@@ -52,7 +52,7 @@ class Backlog:
 
     def take_unrouted(self, now_ms: int) -> Needs:
         """The needs of the sources that must be called, as they are heard by a way that no source route has
-        found for long. It may lead through a relay that was never added to the fleet."""
+        found for long. It leads through a relay that was never added to the fleet."""
         heard_ms, rested_ms = self.monitor.detector.heard_ms, now_ms - self._called_ms
         needs = {
             station: need
@@ -73,7 +73,8 @@ class Backlog:
         self._fed_ms = now_ms
         needs = old | excused | {s: old[s] for s in self.overdue(now_ms) if s in old} | both
         self._owing_ms = {s: self._owing_ms.get(s, now_ms) for s in needs if reach.reachable[s]}
-        before, is_unrouted = self._unrouted, self.monitor.has_unknown_way
+        before = self._unrouted
+        is_unrouted = self.monitor.has_unknown_way & self.monitor.topology.has_strangers
         self._unrouted = {s: (before.get(s, (now_ms,))[0], old[s]) for s in old if is_unrouted[s]}
         is_owing = np.isin(reach.beyond, reach.beyond[list(needs)])  # and so is whatever lies in the way
         is_due = self.rechecks.due(now_ms, detector, is_owing)
