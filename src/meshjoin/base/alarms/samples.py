@@ -14,9 +14,10 @@ from meshjoin.base.catalog import Entry
 from meshjoin.base.evidence.ledger import Ledger
 from meshjoin.deployment import Column, Table
 from meshjoin.query.model import fold_case
-from meshjoin.wire.lapses import shortest_lapse_ms
+from meshjoin.wire.lapses import jitter_ms, shortest_lapse_ms
 
 LONGEST_SKIP = 4  # times the shortest lapse, which makes 12 periods and two minutes
+FLOOD_LEVELS = 8  # of a source's values in the last match, at which a later window is tried
 RECENT_MS = 3_600_000  # that is examined of a window which outlasts the logs, if its sources tell of no gap
 
 
@@ -44,6 +45,7 @@ class Samples:
     least: np.ndarray  # by column, of those around them
     most: np.ndarray
     fault: str | None = None  # why none can be believed
+    flood: np.ndarray | None = None  # some values of the last match, if the query joins a series
 
     @classmethod
     def faulty(cls, why: str) -> "Samples":
@@ -56,7 +58,7 @@ class Samples:
 
 
 class Source:
-    def __init__(self, ledger: Ledger, entry: Entry, station: int) -> None:
+    def __init__(self, ledger: Ledger, entry: Entry, station: int, has_series: bool) -> None:
         deployment, names = entry.deployment, entry.answerer.deciding_names
         self._ledger, self._station = ledger, station
         self._table = table = deployment.settings.tables[deployment.stations[station].kind]
@@ -65,19 +67,22 @@ class Source:
         ]
         self._added_ms = deployment.fleet.added_ms[deployment.stations[station].node]
         self._left_ms = entry.left_ms.get(station)
+        self._is_paired = any(len(join.block.tables) > 1 for join in entry.joins)
+        self._has_series = has_series
 
     def samples(self, window: Window, start_ms: int, life: Life) -> Samples:
         """From then to the window's end. Raises Lacking."""
         table, end_ms = self._table, min(window.end_ms, self._left_ms or window.end_ms)
         ts, values = self._readings(start_ms, end_ms)
         around_ts, around, is_null = ts, values, self._nulls(values)
-        due = ts[:0] if table.tips_only else _missing_ms(table, ts, start_ms, end_ms)
-        if len(due) or is_null.any():
-            before_ms = start_ms - max(window.end_ms - window.follows_ms, shortest_lapse_ms(table.period_ms))
+        before_ms = start_ms - max(window.end_ms - window.follows_ms, shortest_lapse_ms(table.period_ms))
+        due = ts[:0] if table.tips_only else self._skipped_ms(ts, before_ms, start_ms, end_ms)
+        if len(due) or is_null.any() or not (len(ts) or table.tips_only):
             around_ts, around = self._readings(before_ms, end_ms)
-            due = _missing_ms(table, around_ts, start_ms, end_ms) if len(due) else due
             if not table.tips_only and self._has_stopped(around_ts, due, start_ms, end_ms):
                 return Samples.faulty("its sensor has stopped for a time")
+            if self._is_paired and not (len(ts) or len(due) or table.tips_only):
+                due = np.array([start_ms])  # or two slow sensors would seem dry whenever they miss each other
         if table.tips_only and self._has_hole(start_ms, end_ms):
             return Samples.faulty("hole")
         least, most = np.zeros((2, values.shape[1]), np.int64)
@@ -88,20 +93,39 @@ class Source:
             has_turned = len(nulls_ms) and self._has_stopped(around_ts[is_known], nulls_ms, start_ms, end_ms)
             if has_turned and not self._has_always_lacked(at, end_ms, life):
                 return Samples.faulty(f"{column.name} has turned NULL")
-            if why := self._why_implausible(
-                at, column, values[~is_null[:, at], at], (start_ms, end_ms), life
-            ):
+            known = values[~is_null[:, at], at] if len(ts) else around[is_known, at][-1:]
+            if why := self._why_implausible(at, column, known, (start_ms, end_ms), life):
                 return Samples.faulty(why)
             least[at] = around[is_known, at].min(initial=most[at])
         is_missing = np.concatenate([is_null, np.ones((len(due), len(least)), bool)])
         values = np.concatenate([values, np.zeros((len(due), len(least)), np.int64)])
-        return Samples(np.concatenate([ts, due]), values, is_missing, least, most)
+        flood = self._flood(life) if self._has_series and (least.any() or most.any()) else None
+        return Samples(np.concatenate([ts, due]), values, is_missing, least, most, None, flood)
+
+    def _flood(self, life: Life) -> np.ndarray | None:
+        _, values = self._readings(max(life.last_from_ms, life.last_until_ms - RECENT_MS), life.last_until_ms)
+        values = np.unique(values[~self._nulls(values).any(axis=1)], axis=0)
+        return (
+            values[np.linspace(0, len(values) - 1, FLOOD_LEVELS).round().astype(int)] if len(values) else None
+        )
 
     def _readings(self, start_ms: int, end_ms: int) -> tuple[np.ndarray, np.ndarray]:
         spans = self._ledger.unseen(self._station, max(start_ms, self._added_ms, 0), end_ms)
         if spans := [each for each in spans if not each.lost]:
             raise Lacking(spans[0].start_ms, spans[-1].end_ms)
         return self._ledger.readings(start_ms, end_ms, [self._station])[1:]
+
+    def _skipped_ms(self, ts: np.ndarray, before_ms: int, start_ms: int, end_ms: int) -> np.ndarray:
+        """When the samples were due that these lack. Where sampling jitters, only the readings beyond an edge
+        show whether one was skipped there, and it may then have lain on either side."""
+        period_ms, slack_ms = self._table.period_ms, jitter_ms(self._table)
+        head_ms = slack_ms * (not len(ts) or ts[0] - start_ms >= period_ms - slack_ms)
+        tail_ms = slack_ms * (not len(ts) or end_ms - ts[-1] > period_ms - slack_ms) * (self._left_ms is None)
+        span = start_ms - 2 * head_ms if len(ts) else before_ms, end_ms + 2 * tail_ms
+        due = _missing_ms(
+            self._table, self._readings(*map(int, span))[0], start_ms - head_ms, end_ms + tail_ms
+        )
+        return np.unique(due.clip(start_ms, end_ms - 1))
 
     def _has_stopped(self, known_ms: np.ndarray, missing_ms: np.ndarray, start_ms: int, end_ms: int) -> bool:
         """Whether samples are missing that have none around them. That is more than a skip."""
@@ -135,11 +159,14 @@ class Source:
                 return f"{column.name} is {shown(wrong[-1])}, {side} its limit of {shown(limit)}"
         if column.step is None:
             return None
-        ts, values = self._readings(min(life.last_from_ms, span[0]), span[1])
+        ts, values = self._readings(min(life.from_ms, span[0]), span[1])
         ts, series = (each[~self._nulls(values)[:, at]] for each in (ts, values[:, at]))
         if self._added_ms < life.last_until_ms and not (ts < life.last_until_ms).any():
             return f"its log has lost the {column.name} of the flood, so no step can be ruled out"
-        if jump := _standing_jump(series, column.step, int(ts.searchsorted(span[0]))):
+        periods = np.where(series[1:] == 0, 1, (np.diff(ts) // self._table.period_ms).clip(1))
+        if jump := _standing_jump(
+            series, column.step, periods, min(int(ts.searchsorted(span[0])), len(ts) - 1)
+        ):
             return f"{column.name} has jumped from {shown(jump[0])} to {shown(jump[1])}"
         return None
 
@@ -162,14 +189,15 @@ def _missing_ms(table: Table, ts: np.ndarray, start_ms: int, end_ms: int) -> np.
         np.arange(ts[-1] + period_ms, end_ms, period_ms),
     )
     due = np.concatenate([*ends, *inner])
-    return due[due >= start_ms]
+    return due[(start_ms <= due) & (due < end_ms)]
 
 
-def _standing_jump(series: np.ndarray, step: int, first: int) -> tuple[int, int] | None:
+def _standing_jump(series: np.ndarray, step: int, periods: np.ndarray, first: int) -> tuple[int, int] | None:
     """The step that discredits any reading from the `first` on. One does so until the readings are back
-    within a step of the last good one, or have jumped that way again."""
+    within a step of the last good one, or have jumped that way again. Across a gap, each of its `periods`
+    allows a step, unless that leads to zero."""
     steps, at = np.diff(series), 0
-    for jump in np.flatnonzero(abs(steps) > step).tolist():
+    for jump in np.flatnonzero(abs(steps) > step * periods).tolist():
         if jump >= at:
             good, later = series[jump], series[jump + 1 :]
             is_back = (abs(later - good) <= step) | (steps[jump:] * np.sign(steps[jump]) < -step)

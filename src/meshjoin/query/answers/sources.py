@@ -5,9 +5,11 @@ from collections.abc import Collection, Sequence
 from contextlib import suppress
 from typing import NamedTuple
 
+from sqlglot import exp
+
 from meshjoin.query.answers.answerer import Answerer
 from meshjoin.query.answers.naming import Untraceable
-from meshjoin.query.answers.ranges import Range, ranges_in, stretched
+from meshjoin.query.answers.ranges import Range, conjuncts_in, ranges_in, stretched
 from meshjoin.query.answers.tracing import TS_BITS, Cover, Role, Tracer
 from meshjoin.query.boxes import Readings
 from meshjoin.query.model import QueryError, fold_case
@@ -60,23 +62,40 @@ def ranges_of(answerer: Answerer) -> list[Range]:
     return []
 
 
+def has_series(answerer: Answerer) -> bool:
+    """Whether a table may have several rows for one source, as a rating has and one of thresholds has not."""
+    lookups = {fold_case(name): each for name, each in answerer.deployment.lookups.items()}
+    try:
+        (tracer := _tracer(answerer, Role.WATCHES)).query(answerer.tree)
+    except (Untraceable, RecursionError):
+        return not answerer.tables.isdisjoint(lookups)
+    for select, names in tracer.scopes:
+        for table in names.tables:
+            if lookup := lookups.get(fold_case(table.join.this.name)):
+                keys = names.keys_of(table, conjuncts_in(select, names))
+                kept = [at for at, name in enumerate(lookup.columns) if fold_case(name) in keys]
+                if len({tuple(row[at] for at in kept) for row in lookup.rows}) < len(lookup.rows):
+                    return True
+    return bool(answerer.tree.find(exp.Values))
+
+
 def stretched_texts(answerer: Answerer) -> dict[bool, str]:
     """By whether it is upward: see `ranges`."""
     ranges = ranges_of(answerer)
     return {side: text for side in (True, False) if (text := stretched(answerer.tree, ranges, side))}
 
 
-def uncovered(answerer: Answerer, tables: Collection[str], readings: Readings) -> set[int]:
-    """The nodes of those readings for which one of these lookup tables has no row. Raises Untraceable,
+def uncovered(answerer: Answerer, tables: Collection[str], readings: Readings) -> set[tuple[int, int]]:
+    """The node and time of each reading for which one of these lookup tables has no row. Raises Untraceable,
     QueryError or QueryFailed."""
     ranges = {id(bound.test) for each in ranges_of(answerer) for bound in each.edges.values()}
     covers = Cover(), Cover({*map(fold_case, tables)}, ranges)
     read, covered = (
         _tracer(answerer, Role.IS_COVERED, None, each).query(answerer.tree).sql for each in covers
     )
-    select = f"SELECT DISTINCT n >> {TS_BITS} FROM (SELECT n FROM ({read}) EXCEPT SELECT n FROM ({covered}))"
+    select = f"SELECT n FROM ({read}) EXCEPT SELECT n FROM ({covered})"
     rows = answerer.sandbox.run(answerer.sandbox.prepare(select, is_admitted=True), readings)
-    return {*rows[0].drop_null().to_pylist()}
+    return {divmod(each, 1 << TS_BITS) for each in rows[0].drop_null().to_pylist()}
 
 
 def _tracer(answerer: Answerer, role: Role, at_ms: int | None = None, cover: Cover | None = None) -> Tracer:
