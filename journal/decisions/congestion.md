@@ -79,20 +79,20 @@ With C and B on for every plan, and `Round.note_held_up` deleted (commit `b5e37e
 These are the hard seeds from 9730001 with a window in mid-round: all of the first 24, and then only the even ones, which are rolling. None was looked at before the design was fixed. Each ran once, without its rehearsed fault, under the verifier.
 The new version had J in every plan, and the brakes for any window in mid-round. Its alarms were still those of `cdc81c10`.
 
-| 21 seeds, 1,575 window ends | `cdc81c10` | with the brakes, L and J |
+| 22 seeds, 1,594 window ends | `cdc81c10` | with the brakes, L and J |
 |---|---|---|
 | late window ends | 412, or 26% | **212, or 13%** |
-| the same, without the three that are overloaded | 214 of 1,316 | **22** |
+| the same, without the three that are overloaded | 214 of 1,335 | **22** |
 | late trials | 13 | **13** |
 | waits over 30 s | 38% | 26% |
 | trials with a revision after 600 s | 7 | 6 |
-| all radios | 18,631 J | 16,061 J |
-| the hottest radio, mean | 6.1 mW | 5.2 mW |
+| all radios | 19,034 J | 16,432 J |
+| the hottest radio, mean | 6.3 mW | 5.4 mW |
 
 The collapses are gone: 54 late ends became 1, 52 became 2, and 33 became 5. **But as many trials are late as before,** most now in one or two ends. The aim was 1% of ends and 10% of trials, over all hard seeds. The 12 seeds with no window in mid-round had no late end at `cdc81c10`, and were not run again.
 
 **Worse runs.** 9730014 went from no late end to one. 9730432 went from 38 to 41, and now has revisions after 600 s, as the backlog waits in its jams. In 9730280 and 9730374 more revisions are that late than before.
-Two more seeds are left out. The old version of 9730156 was stopped after 23 core-minutes, and the new one of 9730020 had not ended. Its old one was on time.
+One more seed, 9730156, is left out: its old version was stopped after 23 core-minutes. In 9730020 both versions refuse a query.
 
 Three trials are overloaded for most of their time, and no brake can help them. The second column is what all sources' batches of a round of 20 s took as they arrived, at the median.
 
