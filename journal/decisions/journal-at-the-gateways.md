@@ -88,6 +88,17 @@ The first 102 losses, a third each with one, two and three gateways, let no remo
 The other eight followed such a conflict, by all signs: the drill restored a copy from the history that had lost, whose tables then overruled the later journal. That is `abandoned-copy-sets-changes-aside`, which the drill now counts by itself.
 Its reader also complained four times of skipped windows. It had thrown away reports that stand after a late epoch, against the manual, and was corrected.
 
+After the fixes above, 100 more were drawn, from fresh seeds:
+
+| gateways | losses | snapshots | in mid-change | wires cut before, after | changes saved | journals wiped | saved changes set aside |
+|---|---|---|---|---|---|---|---|
+| 1 | 40 | 14 | 30 | 12, 11 | 1,159 | 8 | in 1 loss |
+| 2 | 20 | 16 | 16 | 4, 3 | 896 | 1 | none |
+| 3 | 40 | 18 | 29 | 12, 12 | 2,026 | 10 | none |
+
+No removed user changed anything, in 66,000 tries, and the reader was told of all that it missed or got again, over 692 first reports. In nine losses the owner tried to change the catalog during the cut, and in one that set saved changes aside.
+The drill can miss such a conflict, where the owner has changed the same things again. No abandoned copy did harm this time, which is luck: that bug stands.
+
 ## What is left
 
 - After a snapshot's return with the wires cut, or with only a stale gateway, the owner may change the catalog. The saved changes to it are then listed in a file, and not put back.
