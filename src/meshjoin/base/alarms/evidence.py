@@ -4,7 +4,7 @@ They are kept apart from the windows' evidence, which lets go of a window once i
 saved: after a restart the logs are asked again.
 """
 
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterable, Sequence
 
 import numpy as np
 
@@ -24,6 +24,10 @@ from meshjoin.wire.model import Reading
 class Evidence:
     def __init__(self, deployment: Deployment) -> None:
         self.ledger, self._asked = Ledger(deployment, 0), set[int]()
+        self._versions: dict[int, int] = {}  # by station: the ledger's, when its log last answered
+
+    def has_news(self, stations: Iterable[int], version: int) -> bool:
+        return any(self._versions.get(station, 0) > version for station in stations)
 
     def take(self, station: int, fact: Logged | Bounded | Hole, readings: Sequence[Reading]) -> None:
         if station in self._asked and isinstance(fact, Logged):
@@ -33,6 +37,7 @@ class Evidence:
             self.ledger.narrow(
                 station, Span(fact.start_ms, fact.end_ms, self.ledger.anything[station], lost=True)
             )
+        self._versions[station] = self.ledger.version
 
     def copy(self, live: Ledger, station: int, start_ms: int, end_ms: int) -> bool:
         """Whatever the windows' evidence has all the readings of. Returns whether any was new."""
@@ -65,10 +70,18 @@ def told_of_gaps(live: Ledger, entry: Entry, start_ms: int, end_ms: int) -> list
 class Gathering:
     """For the places of one window, in one step."""
 
-    def __init__(self, evidence: Evidence, live: Ledger, entry: Entry, window: Window) -> None:
+    def __init__(
+        self, evidence: Evidence, live: Ledger, entry: Entry, window: Window, has_series: bool
+    ) -> None:
+        self._has_series = has_series
         self._evidence, self._live, self._entry, self._window = evidence, live, entry, window
         self._found: dict[tuple[int, int, Life], Samples | Lacking] = {}
         self._is_dry: dict[tuple[int, int, int, Life], bool] = {}
+
+    @property
+    def count(self) -> int:
+        """Of the sources that it has looked at."""
+        return len(self._found)
 
     def of(
         self, stations: Collection[int], life: Life, may_spare: bool, may_wait: bool
@@ -107,9 +120,9 @@ class Gathering:
         key = station, start_ms, life
         while key not in self._found:
             try:
-                self._found[key] = Source(self._evidence.ledger, self._entry, station).samples(
-                    self._window, start_ms, life
-                )
+                self._found[key] = Source(
+                    self._evidence.ledger, self._entry, station, self._has_series
+                ).samples(self._window, start_ms, life)
             except Lacking as span:
                 if not self._evidence.copy(self._live, station, span.start_ms, span.end_ms):
                     self._found[key] = span
