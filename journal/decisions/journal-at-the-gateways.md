@@ -54,6 +54,8 @@ It wrote its own stories and records, and found these within twenty minutes. The
 | `--start-empty` lost the catalog if a blank gateway came minutes before the good one | the base's own texts had reports by then | they give way all the same, and stay only so that those reports can be read |
 | each start advised the owner to repeat lost changes, which now forfeits the rest | an old notice | reworded |
 
+A second loss also took the list of what the first had set aside. Such a list is now a thing in the journal, like a user.
+
 Two more were found by reading. A change that came back late let the old text go on revising windows that it had handed over, by the old fleet. And a second gateway that dialled and then hung held back every report.
 
 ## What it costs

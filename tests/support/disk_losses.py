@@ -267,7 +267,7 @@ class Drill:
             shutil.copytree(copy, self.site)
         else:
             assert not meshjoin("restore", copy, self.site).returncode
-        for path in self.site.glob("lost-changes-*"):
+        for path in self.site.glob("lost-changes-[0-9]*"):
             path.unlink()
         self.base, began_s = self.start("serve", self.site), time.monotonic()
         kinds = {"snapshots": copy.is_dir(), "in mid-change": is_mid_change, "cut before": is_cut_before}
@@ -281,7 +281,7 @@ class Drill:
         self.under_load([], lambda _: self.settle())
         self.waits_s += [time.monotonic() - began_s] * (not is_cut_after)
         self.check("in a cut" if meddles else "from an abandoned copy" if copy in self.abandoned else None)
-        if any(self.site.glob("lost-changes-*")):
+        if any(self.site.glob("lost-changes-[0-9]*")):
             self.tally["catalogs changed on both sides"] += 1
             self.abandoned |= set(self.copies) - {copy}
 
@@ -319,7 +319,7 @@ class Drill:
 
     def check(self, why_set_aside):
         """A catalog that was changed on both sides is not merged, and its lost changes must be listed."""
-        found, is_listed = self.observe(), any(self.site.glob("lost-changes-*"))
+        found, is_listed = self.observe(), any(self.site.glob("lost-changes-[0-9]*"))
         wrong = [thing for thing, value in found.items() if value not in self.may_be.get(thing, ())]
         if why_set_aside and is_listed and set(wrong) & set(CATALOG):
             self.tally[f"set aside {why_set_aside}"] += 1

@@ -7,7 +7,6 @@ from meshjoin.base.results.epochs import Epochs
 from meshjoin.gateway.messages import Keep
 from meshjoin.lab.readers import Reader
 from meshjoin.service.changes.saved import ON_ONE_DISK
-from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import query
 from tests.support.site_changes import answer_to, hear, load, load_layer, order, run, set_rule
 from tests.support.site_snapshots import go_back, snapshot_of
@@ -90,7 +89,6 @@ def test_so_does_a_late_journal_whose_text_answers_windows_a_second_time(site):
         assert len(reader.told) == 2
 
 
-@known_issue("second-loss-forgets-what-was-set-aside")
 def test_a_saved_change_that_was_set_aside_is_still_named_after_a_second_loss(site):
     with life_of(site, 20, gateway := Gateway()):
         pass
@@ -107,4 +105,6 @@ def test_a_saved_change_that_was_set_aside_is_still_named_after_a_second_loss(si
     listed.unlink()
     go_back(site, snapshot)
     with life_of(site, 50, gateway) as life:
-        promised("table limits" in life.notices, life.notices)
+        assert "table limits" in life.notices
+    [listed] = site.glob("lost-changes-*.json")
+    assert '"limits"' in listed.read_text()

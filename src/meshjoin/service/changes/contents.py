@@ -21,6 +21,8 @@ from meshjoin.store.tables import ALARM_RULES, FIRST_WIDTH, query_records, state
 
 CATALOG, USER, RECEIVER, LAYER = "catalog", "user ", "receiver ", "map layer "  # how a thing's name begins
 CATALOG_IN_WORDS = "queries, tables, alarm rules or the fleet"
+ASIDE = "changes set aside at "  # and how that of a list of them does, which outlives the disk too
+SET_ASIDE = "changes set aside"  # a key of the state: those lists. It only ever changes along with the stamps
 QUERY, TABLE = "query ", "table "  # how the name of a row of the catalog begins
 RECORD, SHAPES = "record", "shapes"  # the parts of the other things
 CATALOG_KEYS = ALARM_RULES, EVER_ALARMS, FORMER_RULES, PLACE_ORIGINS, FIRST_WIDTH, MADE_ONCE, LAST_OLD_TEXT
@@ -54,6 +56,8 @@ class ContentsReader:
             contents[RECEIVER + each.name] = {RECORD: each.model_dump_json(include=_AS_SET).encode()}
         for layer in entries(db):
             contents[LAYER + layer["name"]] = {RECORD: _json(layer), SHAPES: shapes[layer["name"]]}
+        for name, listed in (state_of(db, SET_ASIDE) or {}).items():
+            contents[ASIDE + name] = {RECORD: _json(listed)}
         return contents
 
 

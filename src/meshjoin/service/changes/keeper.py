@@ -16,7 +16,7 @@ from meshjoin.gateway import messages as g
 from meshjoin.service.changes.contents import CATALOG, USER
 from meshjoin.service.changes.history import History, Stamped
 from meshjoin.service.changes.mirror import Mirror, State
-from meshjoin.service.changes.replay import judge, named, replay, set_aside
+from meshjoin.service.changes.replay import judge, named, replay, set_aside, set_aside_earlier
 from meshjoin.service.changes.saved import Saved
 from meshjoin.service.changes.sealed import Head, Receipt, Seal
 from meshjoin.service.changes.stamps import Stamps
@@ -115,21 +115,29 @@ class Keeper:
         when = f"{datetime.fromtimestamp(receipt.unix_s, UTC):%F %T} UTC"
         told = [f"Put back as they were: {taken}"] * bool(taken)
         told += [f"Not put back, since changes have been made here meanwhile: {overruled}"] * bool(overruled)
+        aside = set_aside_earlier(theirs.contents, verdict)
+        for seen, (names, text) in aside.items():
+            told += [f"An earlier loss had set aside {names}: see {self._file(f'earlier-{seen}', text)}"]
         if CATALOG in verdict.overruled and theirs.contents:
-            path = self._folder.path / SET_ASIDE_NAME.format(receipt.unix_s)
-            try:
-                disk.put(path, set_aside(own.contents, theirs.contents), mode=0o600)
-            except OSError as error:
-                raise StoreError(f"{path} cannot be written: {error}") from error
-            told += [f"Repeat those that you want, from {path.name}"]
+            aside[str(receipt.unix_s)] = overruled, (text := set_aside(own.contents, theirs.contents))
+            told += [f"Repeat those that you want, from {self._file(str(receipt.unix_s), text)}"]
         told += [
             f"Lost, unless another gateway has them, so connect all before you repeat any: {unkept}"
         ] * bool(unkept)
         notice = ". ".join([f"The store lacked changes that a gateway had at {when}", *told]) * bool(told)
-        replay(base, now_ms, own, theirs, verdict, notice)
+        replay(base, now_ms, own, theirs, verdict, notice, aside)
         self.history.read_again()
         if CATALOG in verdict.taken:
             rebuild()
+
+    def _file(self, label: str, text: str) -> str:
+        """Writes changes that are set aside to a file, and returns its name. Raises StoreError."""
+        path = self._folder.path / SET_ASIDE_NAME.format(label)
+        try:
+            disk.put(path, text.encode(), mode=0o600)
+        except OSError as error:
+            raise StoreError(f"{path} cannot be written: {error}") from error
+        return path.name
 
     def _head_now(self, now_ms: int, term: int, present: Stamped) -> Head:
         """The same one, until there is cause for another."""

@@ -17,6 +17,7 @@ from meshjoin.base.program import Base
 from meshjoin.serve.users import StoredUser, put_users, stored_users
 from meshjoin.service.changes.audit import AUDIT, put_lines
 from meshjoin.service.changes.contents import (
+    ASIDE,
     CATALOG,
     CATALOG_IN_WORDS,
     CATALOG_KEYS,
@@ -24,6 +25,7 @@ from meshjoin.service.changes.contents import (
     QUERY,
     RECEIVER,
     RECORD,
+    SET_ASIDE,
     SHAPES,
     TABLE,
     USER,
@@ -34,8 +36,11 @@ from meshjoin.service.changes.history import Stamped, put_stamps, stamps_in
 from meshjoin.store import map_layers
 from meshjoin.store.tables import ALARM_RULES, CatalogCopy, QueryRecord, Row
 
+MOST_ASIDE = 3  # lists of changes that were not put back. The latest are kept
 GAVE_WAY = "it has given way to the queries that a gateway has brought back"
 NAMED_AT_MOST = 40  # in a notice
+
+Listed = tuple[str, str]  # changes that were not put back: their names, and what `set_aside` gives
 
 
 class Verdict(NamedTuple):
@@ -60,7 +65,15 @@ def judge(own: Stamped, theirs: Stamped) -> Verdict:
     return Verdict(taken, sorted(overruled), sorted(unkept))
 
 
-def replay(base: Base, now_ms: int, own: Stamped, theirs: Stamped, verdict: Verdict, notice: str) -> None:
+def replay(
+    base: Base,
+    now_ms: int,
+    own: Stamped,
+    theirs: Stamped,
+    verdict: Verdict,
+    notice: str,
+    aside: dict[str, Listed],
+) -> None:
     """Raises StoreError, and may then be called again. After the catalog, the base must be rebuilt.
 
     Receivers and open alarms are also held in memory, so they go first, in commits of their own."""
@@ -84,6 +97,9 @@ def replay(base: Base, now_ms: int, own: Stamped, theirs: Stamped, verdict: Verd
             users = [user for user in store.read(stored_users) if user.name.lower() not in names]
             records = (parts[RECORD] for name in names if (parts := theirs.contents.get(USER + name)))
             put_users(store, [*users, *map(StoredUser.model_validate_json, records)])
+        if aside:
+            lists = sorted(((store.state(SET_ASIDE) or {}) | aside).items())
+            store.put_state(SET_ASIDE, dict(lists[-MOST_ASIDE:]))
         put_lines(store, theirs.contents.get(AUDIT, {}))
         if theirs.contents or not verdict.unkept:  # or another gateway may yet have them
             kept = {*verdict.overruled, *verdict.unkept, *own.stamps.asked_since(theirs.stamps)}
@@ -94,7 +110,7 @@ def replay(base: Base, now_ms: int, own: Stamped, theirs: Stamped, verdict: Verd
 
 def named(things: Collection[str], own: Contents, theirs: Contents) -> str:
     """As an operator would: the catalog by what the journal has otherwise."""
-    names = [each for each in things if each != CATALOG]
+    names = [each for each in things if each != CATALOG and not each.startswith(ASIDE)]
     if CATALOG in things:
         ours, its = own.get(CATALOG, {}), theirs.get(CATALOG, {})
         news = {name: data for name, data in its.items() if ours.get(name) != data}
@@ -107,7 +123,13 @@ def named(things: Collection[str], own: Contents, theirs: Contents) -> str:
     return ", ".join(names[:NAMED_AT_MOST]) + f" and {more} more" * (more > 0)
 
 
-def set_aside(own: Contents, theirs: Contents) -> bytes:
+def set_aside_earlier(theirs: Contents, verdict: Verdict) -> dict[str, Listed]:
+    """The lists that come back, by when their changes were last seen."""
+    names = (name for name in _of_kind(ASIDE, verdict.taken) if ASIDE + name in theirs)
+    return {name: tuple(json.loads(theirs[ASIDE + name][RECORD])) for name in names}
+
+
+def set_aside(own: Contents, theirs: Contents) -> str:
     """What the journal's catalog has otherwise, as JSON for a person to read."""
     ours = own.get(CATALOG, {})
     news = {name: data for name, data in theirs.get(CATALOG, {}).items() if ours.get(name) != data}
@@ -117,7 +139,7 @@ def set_aside(own: Contents, theirs: Contents) -> bytes:
         "tables": [{"name": name, "table": json.loads(data)} for _, name, _, data in _rows(news, TABLE)],
         "alarm rules": {name: json.loads(rule[1]) for name, rule in _rules(news).items()},
     }
-    return json.dumps(lost, indent=2).encode()
+    return json.dumps(lost, indent=2)
 
 
 def _put_catalog(base: Base, now_ms: int, ours: Parts, its: Parts) -> None:
