@@ -35,7 +35,7 @@ Saved changes were *listed and not put back*, as the manual allows, whenever the
 | 7 | A journal with a record left out opened as genuine | reading | mended: its contents must match its stamps |
 | 8 | A retired gateway vouches for a removed user | a story | `old-fleet-vouches-for-a-user` |
 | 9 | A copy from an abandoned history sets all later changes of the catalog aside | records | `abandoned-copy-sets-changes-aside` |
-| 10 | A second loss takes the list of those | a record | `second-loss-forgets-what-was-set-aside` |
+| 10 | A second loss takes the list of those | a record | mended since: the journal keeps that list |
 
 Two notices also advised the owner to repeat changes, which would have set the saved ones aside. They are reworded.
 
