@@ -69,6 +69,18 @@ In the three runs that were traced, all the late windows ended in the minute aft
 Of 40 small swarm trials at 256 ms (seeds 300 to 339), one was late, at 30% loss, and one showed the third bug below. None had a wrong row.
 
 
+## Results, on seeds that were not tuned to
+
+By the referee, at `65ce0d66`, which is before repair was given its brakes. The worst hour is by `verify`, of seed 1, and is the base's each time.
+
+| scenario | seeds | promises | days | worst hour on the air |
+|---|---|---|---|---|
+| creek-field | 1, 2, 3 | all hold | 217, 201, 204 (scheduled: 380) | 0.90% |
+| the same, as real processes at 20 times real time | 1 | all hold | 190 | |
+| tarrow-field | 1, 2, 3 | all hold, and every window is complete at once | 438, 442, 428 (scheduled: 435) | 0.64% |
+| chaos-field | 1, 2 | 4 and 0 of 4,911 windows name a reachable source; all else holds | 100, 109 | 4.54%; 89 radios over 1%, none over 10% |
+| preset `storm`; `dry` | 1 | all hold | 554; 551 (scheduled: 594; 641) | |
+
 ## The roofline
 
 Days are 250 / (0.09 + frames + listening), in mW.
@@ -99,9 +111,14 @@ The referee's rules for this radio had met only doctored runs. They held on ever
   It took 550,000 frames of chaos-field to show. Alarms are numbered now.
 - **345 wakings were not paid for** in tarrow-field, where the minute's closing of the books fell inside one. The referee cannot see that. `verify` found it.
 - **Its fix made `verify` miss samples that had been paid for,** since they were then logged after the span that they preceded. Swarm seed 332 showed it.
+- **The compiled MAC died on its first frame,** as mypyc took an attribute that had been set to `None` to be so still after a `yield`. No run showed it for an hour, because putting `listening` in the build had silently
+  switched the whole build off. The test of the build now plays a sampled trial.
 
 ## Left open
 
+- **In dry weather a few nodes spend three times what the scheduled radio's hottest does** (0.18 mW against 0.06, at node 731 of the presets), so `dry` lasts no longer than `storm`. It was not traced.
+  The guess is that phases are fixed, so hidden siblings that collide once do so in every round, and the planner cannot see that. At 1.4 times the scheduled figure it would last 700 days.
+- No hard trial of 900 nodes has been played on this radio, though `swarm --hard --sampled` can.
 - Clocks are true. The MAC reads only its radio's clock and allows 1 ms either way, but nothing learns or pays for that agreement yet. Whether the guard suffices has not been tried.
 - Energy is sensed over every link, even one that loses nine frames in ten, and there are no false wakings by noise.
 - Only node 0 is known to listen always. Another gateway is woken like any node, so it takes in one train in a period, unless it is warm.

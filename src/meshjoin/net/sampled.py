@@ -271,7 +271,7 @@ class SampledMac:
 
     def _catch(self, until_us: int) -> Task:
         """Listens until then for a transmission to begin, and to its end. Takes it if it is for this node."""
-        self._is_catching, self._has_caught, self._is_acked, self._heard = True, False, False, None
+        self._begin_catching()
         if until_us:
             yield until_us
         if not self._has_caught and self._phy.is_busy():
@@ -279,6 +279,10 @@ class SampledMac:
         self._is_catching = False
         if self._heard:
             yield from self._take(self._heard)
+
+    def _begin_catching(self) -> None:
+        """Apart from its task, in which compiled code would take these values to stand across a `yield`."""
+        self._is_catching, self._has_caught, self._is_acked, self._heard = True, False, False, None
 
     def _take(self, frame: Frame) -> Task:
         is_answered = frame.wants_ack and frame.dst != BROADCAST
