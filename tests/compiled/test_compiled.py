@@ -43,9 +43,9 @@ def test_a_build_gives_the_same_runs_until_the_source_is_edited(python, tmp_path
     command, archives = ("-m", "meshjoin.cli.main"), sorted(SAVED.iterdir())[:3]
 
     def tables(name):
-        for archive in archives:
+        for archive, *options in [*zip(archives), (SAVED / "2.tar.xz", "--sampled")]:
             keep = tmp_path / name / archive.name
-            python(*command, "swarm", "--replay", archive, "--keep", keep)
+            python(*command, "swarm", "--replay", archive, "--keep", keep, *options)
             for table in ("frames", "reports", "saved"):
                 yield pq.read_table(keep / "run" / f"{table}.parquet")
 
