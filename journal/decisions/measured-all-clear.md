@@ -60,7 +60,7 @@ The run that did not ask showed a fault: each waiting place was looked at again 
 ## The swarm
 
 `meshjoin swarm --floods` draws showers over sensors that skip, stop and fail, and judges each all-clear against what they would have read.
-The aim was 500 fresh seeds. 112 were run, from 9800001 on, while the code was still being mended, and one failed.
+The aim was 500 fresh seeds. 159 were run, from 9800001 on, while the code was still being mended: 48 of them on its last state. One failed. The model is weak on alarms that never clear: with clearing switched off, an independent check saw it complain in 2 seeds of 7.
 Seed 9800011 was a true false all-clear. Sampling jittered, and a skipped sample lay 77 ms inside its window, where none seemed due yet. The readings are now fetched a period beyond such an edge.
 
 Fresh trials of every kind ask for evidence, and their rehearsals have the same rules. Trials that were saved earlier do not, so that they keep their frames: many hold partly by luck, and they have not been tried with others. There an alarm must clear, or say that it waits for a log.
