@@ -87,3 +87,24 @@ def test_so_does_a_late_journal_whose_text_answers_windows_a_second_time(site):
         life.meet(late)
         reader.read(archive)
         assert len(reader.told) == 2
+
+
+def test_a_saved_change_that_was_set_aside_is_still_named_after_a_second_loss(site):
+    with life_of(site, 20, gateway := Gateway()):
+        pass
+    snapshot = snapshot_of(site)
+    with life_of(site, 30, gateway) as life:
+        load(life, 8)
+        assert answer_to(life, "PUT", "tables/limits") is None
+    go_back(site, snapshot)
+    with life_of(site, 40) as life:
+        life.base.desk.pause(life.now_ms, "flash_flood")
+        life.meet(gateway)
+        assert "table limits" in life.notices.partition("Not put back")[2]
+    [listed] = site.glob("lost-changes-*.json")
+    listed.unlink()
+    go_back(site, snapshot)
+    with life_of(site, 50, gateway) as life:
+        assert "table limits" in life.notices
+    [listed] = site.glob("lost-changes-*.json")
+    assert '"limits"' in listed.read_text()
