@@ -1,6 +1,6 @@
 # Losses of the base's disk
 
-An independent check of [the gateways' journal](../decisions/journal-at-the-gateways.md) and [epochs](../decisions/epochs.md). It found ten bugs. Seven are mended, and three are known issues.
+An independent check of [the gateways' journal](../decisions/journal-at-the-gateways.md) and [epochs](../decisions/epochs.md). It found ten bugs. Eight are mended, and two are known issues. The fix of bug 10, `e117b0fe`, came after the last record, and has only its test.
 
 ## The method
 
@@ -18,7 +18,7 @@ The checker imports nothing of meshjoin. It noticed each of seven ways of doctor
 | `a8ccd438` | 3 | 25 | 2,291 | 362 | 10,462 | 7,525 | bugs 1 to 3 |
 | `689af219`, one of them upgraded from `cdc81c10` under load | 2 | 14 | 1,167 | 164 | 4,115 | 2,202 | bug 9 |
 | `37c63e89`: three bases, five faults of one machine, then the loss of all three | 1 | 9 | 741 | 102 | 3,624 | 3,286 | bug 9 |
-| `d4e55b4b`, after the last fixes | 2 | 16 | 1,253 | 193 | 6,016 | 4,466 | bugs 9 and 10 |
+| `d4e55b4b` | 2 | 16 | 1,253 | 193 | 6,016 | 4,466 | bugs 9 and 10 |
 | `1b488543`, which differs only in a refusal of thresholds | 2 | 8 | 989 | 82 | 4,707 | 1,494 | none |
 
 Saved changes were *listed and not put back*, as the manual allows, whenever the writers changed the catalog on a returned snapshot before the newest journal came. With such busy writers that is common when wires are cut: in the last two records, 4 of the 8 losses, and 42 values. One of those was an empty start at which a stale gateway came first.
@@ -44,7 +44,7 @@ The sealing uses its library rightly: HKDF, AES-GCM with random 96-bit nonces, a
 
 ## What is open
 
-- **Bug 10.** What is set aside is written only to the base's disk, and the journals are then written over. In one record, a second loss came within ten seconds. Fourteen values went back with no notice, and later windows used the older table. The cure is to keep what is set aside in the journal, as a thing of its own.
+- **Bug 10** has been mended, but not recorded again. What was set aside was written only to the base's disk, and the journals were then written over. In one record, a second loss came within ten seconds. Fourteen values went back with no notice, and later windows used the older table.
 - With bug 9, the abandoned copy's own changes return, and no notice names them.
 - A model of three gateways and chains of restores, on the real stamps, held in 20,000 draws. With `MOST_REMOVED` at 1, 22 failed. So a gateway that stays away in an abandoned history through 200 removals may revive one. That has no test.
 - A program that takes every event of the stream for a report fails on an epoch, as the changelog says. The released `Client.watch` goes on, and sees `follows` go back.
@@ -69,11 +69,11 @@ They missed an unsaved rule or fleet called saved, and a receipt or a late journ
 
 ## The verdicts
 
-After the last fixes, with standbys and the upgrade as of the commits above:
+At `d4e55b4b` and `1b488543`, with standbys and the upgrade as of the commits above:
 
 | result | promises |
 |---|---|
-| broken, by a known issue | P98 and P149 (bugs 9 and 10, and P23 through those), P150 (bug 8) |
+| broken, by a known issue | P98 and P149 (bug 9, and P23 through bug 10 until that was mended), P150 (bug 8) |
 | held | P6 to P9, P13, P27 to P29, P31, P55, P115, P151 |
 | only a part was checked, and held | P3, P20, P40, P56, P57, P61, P62, P70, P72, P77, P96, P148, P152, P153 |
 
