@@ -7,7 +7,7 @@ import time
 from contextlib import closing, suppress
 from dataclasses import replace
 from datetime import datetime, timedelta
-from unittest.mock import Mock
+from unittest.mock import Mock, patch
 
 import pytest
 
@@ -225,7 +225,8 @@ def test_a_digest_begins_with_the_worst_news_though_that_is_over_and_no_name_is_
     assert ENCODED_WORD in mailbox.mails[0]["Subject"]
     mesh.report(1, ".wa")
     mesh.report(2, ".wa")
-    mesh.report(0, "xw")
+    with patch(f"{CALLOUTS}.courier.Courier._may_wait", return_value=True):  # the all-clear is a later commit
+        mesh.report(0, "xw")
     mesh.deliver()
     assert "Raised, and now cleared: extreme wet" in mailbox.mails[1]["Subject"]
 
