@@ -1,5 +1,7 @@
 """The swarm's model passes the alarms as they are, and catches each way of spoiling them."""
 
+from types import SimpleNamespace
+
 import pytest
 
 from meshjoin.alarms.judge import Judge
@@ -7,7 +9,7 @@ from meshjoin.alarms.model import Rule
 from meshjoin.alarms.verdicts import QUIET, Window
 from meshjoin.base.alarms import clearing
 from meshjoin.base.alarms.evidence import Gathering
-from meshjoin.lab.alarms import AlarmTrial, Truth
+from meshjoin.lab.alarms import AlarmTrial, Truth, _not_in_alarm
 from meshjoin.lab.floods import run_flood_seed
 from tests.support.mesh import DRY, STORM, columns_of, summary
 
@@ -66,3 +68,12 @@ def test_storms_in_which_a_gauge_skips_and_of_which_one_comes_and_goes_unheard(
 def test_every_promise_holds_in_a_trial_of_floods(seed):
     outcome = run_flood_seed(seed)
     assert outcome.ok and outcome.windows, outcome.problems
+
+
+def test_a_raising_that_comes_after_its_report_is_caught():
+    def raised(at_ms):
+        return [SimpleNamespace(at_ms=at_ms, alarm=SimpleNamespace(alarm=1, ended_ms=None))]
+
+    reports = [SimpleNamespace(report=7, reported_at=5_000)]
+    assert not [*_not_in_alarm(reports, raised(5_000))]
+    assert [*_not_in_alarm(reports, raised(5_001))] == ["matches, and is not in alarm: at report 7"]

@@ -119,12 +119,15 @@ class AlarmTrial:
             )
             for name, rule, from_ms in rules:
                 by_end: dict[int, _Window] = {}
+                matching = defaultdict[Place, list[Report]](list)  # after each of these, it must be in alarm
                 for report in archive.reports(self._set_after[name], name, EVERYTHING):
                     if report.window_end >= from_ms:
                         places, known = _places(archive, report, rule), by_end.get(report.window_end)
                         by_end[report.window_end] = _Window(
                             report, places, places | (known.ever if known else set())
                         )
+                        for place in _matching_now(rule, by_end, lost_ms):
+                            matching[place].append(report)
                 windows, by_place = (
                     [by_end[ms] for ms in sorted(by_end)],
                     defaultdict[Place, list[Event]](list),
@@ -133,13 +136,16 @@ class AlarmTrial:
                     window.hidden = self._true_places(archive, window.report, rule)
                 for event in (each for each in events if each.alarm.rule == name):
                     by_place[tuple(event.alarm.place.values())].append(event)
-                for place in sorted({*by_place}.union(*(each.places for each in windows)), key=repr):
+                for place in sorted(
+                    {*by_place, *matching}.union(*(each.places for each in windows)), key=repr
+                ):
                     own, kept = (
                         by_place[place],
                         [each for each in windows if each.report.window_start > lost_ms],
                     )
                     found = [*self._false_all_clears(archive, rule, windows, place, own)]
                     found += [
+                        *_not_in_alarm(matching[place], own),
                         *self._untold(rule, kept, place, own),
                         *self._uncleared(archive, rule, kept, place, own),
                     ]
@@ -290,6 +296,23 @@ class AlarmTrial:
             parts.append(Readings(np.full(len(ts), deployment.index_of[node]), ts, padded))
         rows = answerer.answer(Readings(*map(np.concatenate, zip(*parts, strict=True))))
         return _places_in(rows, rule)
+
+
+def _matching_now(rule: Rule, by_end: Mapping[int, _Window], lost_ms: int) -> set[Place]:
+    """The places that match in as many of the newest windows as raise an alarm."""
+    newest = [by_end[ms] for ms in sorted(by_end)[-rule.raise_after :]]
+    if len(newest) < rule.raise_after or newest[0].report.window_start <= lost_ms:
+        return set()
+    return set.intersection(*(each.places for each in newest))
+
+
+def _not_in_alarm(reports: Sequence[Report], events: Sequence[Event]) -> Iterator[str]:
+    """So a raising comes with its report, and no later."""
+    for report in reports:
+        told = [each.alarm for each in events if each.at_ms <= report.reported_at]
+        if all(each.ended_ms is not None for each in {each.alarm: each for each in told}.values()):
+            yield f"matches, and is not in alarm: at report {report.report}"
+            return
 
 
 def _needless(rule: Rule, windows: Sequence[_Window], place: Place, events: Sequence[Event]) -> Iterator[str]:
