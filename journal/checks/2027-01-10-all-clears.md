@@ -42,6 +42,8 @@ The upgrade test may ignore `mildest_severity` in the fixture of `66b8218`: no p
 - It no longer checks that a raising comes with its report, nor that a place which matches now is in alarm.
 - The trials that were saved earlier run a base that asks for no evidence (`Unasking`). So they do not show that the default product keeps their deadlines while an alarm clears.
 
+The second has since been put back, and the third now holds only of the large trials.
+
 ## What is left
 
 | known issue | cause |

@@ -31,3 +31,4 @@
 | [2027-01-10-all-clears](2027-01-10-all-clears.md) | 20 of 116 stories ended in a false all-clear, most of them off a table. The swarm seldom notices an alarm that never clears | Most were mended. Five known issues are left. |
 | [province-on-the-wall-clock](province-on-the-wall-clock.md) | Where the time goes at 10,000 nodes. Rows were exact, but under damage the base's loop is full | Listed as `province-overloads-the-base`. |
 | [2027-01-10-losses-of-the-disk](2027-01-10-losses-of-the-disk.md) | Ten bugs in the gateways' journal and in epochs. One brought removed users back for good. Two limits had no proof | A gateway writes its flash after each round's reports. Two are known issues. |
+| [2027-01-10-redesigns-together](2027-01-10-redesigns-together.md) | The whole suite on the merged redesigns, and the doubts that have no test | Three failures, mended. |

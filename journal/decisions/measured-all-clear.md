@@ -63,7 +63,10 @@ The run that did not ask showed a fault: each waiting place was looked at again 
 The aim was 500 fresh seeds. 159 were run, from 9800001 on, while the code was still being mended: 48 of them on its last state. One failed. The model is weak on alarms that never clear: with clearing switched off, an independent check saw it complain in 2 seeds of 7.
 Seed 9800011 was a true false all-clear. Sampling jittered, and a skipped sample lay 77 ms inside its window, where none seemed due yet. The readings are now fetched a period beyond such an edge.
 
-Fresh trials of every kind ask for evidence, and their rehearsals have the same rules. Trials that were saved earlier do not, so that they keep their frames: many hold partly by luck, and they have not been tried with others. There an alarm must clear, or say that it waits for a log.
+Fresh trials of every kind ask for evidence, and their rehearsals have the same rules. So do the small saved trials, which all still hold. The large ones that were saved earlier do not, so that they keep their frames: many hold partly by luck, and they have not been tried with others. There an alarm must clear, or say that it waits for a log.
+
+The first model had also lost two checks of the release's: that a place which matches in the newest windows is in alarm, and that the raising came with its report. They are back, as one.
+It is still weaker on clearing: an alarm that gives a reason is excused for ten minutes after any fault anywhere. That should be only a fault that touches its own sources or their routes.
 
 ## Size
 

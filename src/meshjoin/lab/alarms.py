@@ -41,8 +41,8 @@ Place = tuple[object, ...]
 class Unasking(BaseWithRadio):
     """Its alarms ask the mesh for nothing, and so clear only on readings that come anyway.
 
-    That gains the very frames with which a trial was saved, before alarms asked. It is for those alone,
-    since they hold partly by luck, and have not all been tried with other frames. Drop it once they have.
+    That gains the very frames with which a trial was saved, before alarms asked. It is for the large ones
+    alone, which hold partly by luck, and have not been tried with other frames. Drop it once they have.
     See journal/decisions/measured-all-clear.md."""
 
     def _build(self, *arguments: Any) -> None:

@@ -177,7 +177,7 @@ def _judge(seed: int, notes: Notes, prepare: Callable[[], Path], run: Path) -> O
 
 def _simulate(scenario: Scenario, run: Path, notes: Notes, seed: int) -> tuple[tuple[Wait, ...], list[str]]:
     """Also returns what is wrong with the alarms, or for the readers."""
-    software = MESHJOIN if notes.alarms_ask else UNASKING
+    software = UNASKING if notes.full_size and not notes.alarms_ask else MESHJOIN
     simulation = Simulation(scenario, run, notes.strategy, seed, software)
     stopwatch = Stopwatch(scenario, simulation)
     alarms, readers = AlarmTrial(scenario, simulation), ReaderTrial(scenario, simulation)
