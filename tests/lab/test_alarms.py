@@ -71,9 +71,10 @@ def test_every_promise_holds_in_a_trial_of_floods(seed):
 
 
 def test_a_raising_that_comes_after_its_report_is_caught():
-    def raised(at_ms):
-        return [SimpleNamespace(at_ms=at_ms, alarm=SimpleNamespace(alarm=1, ended_ms=None))]
+    def raised(at_ms, report=7):
+        return [SimpleNamespace(at_ms=at_ms, report=report, alarm=SimpleNamespace(alarm=1, ended_ms=None))]
 
     reports = [SimpleNamespace(report=7, reported_at=5_000)]
     assert not [*_not_in_alarm(reports, raised(5_000))]
-    assert [*_not_in_alarm(reports, raised(5_001))] == ["matches, and is not in alarm: at report 7"]
+    for events in raised(5_001), raised(5_000, report=8):
+        assert [*_not_in_alarm(reports, events)] == ["matches, and is not in alarm: at report 7"]

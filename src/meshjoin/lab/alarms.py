@@ -111,7 +111,8 @@ class AlarmTrial:
         self._readings = {**self._scenario.readings, **self._truth.readings}
         archive, problems = Archive(self._simulation.store_path, self._scenario.deployment), list[str]()
         losses = (f for f in self._scenario.faults if BASE in f.nodes and f.kind in ("wipe", "rollback"))
-        lost_ms = max((each.end_ms or EVERYTHING for each in losses), default=-1)
+        losses_ms = [each.end_ms or EVERYTHING for each in losses]
+        lost_ms = max(losses_ms, default=-1)
         with archive.visit():
             events, rules = (
                 archive.read(lambda db: records.events(db, 0, EVERYTHING)),
@@ -126,7 +127,7 @@ class AlarmTrial:
                         by_end[report.window_end] = _Window(
                             report, places, places | (known.ever if known else set())
                         )
-                        for place in _matching_now(rule, by_end, lost_ms):
+                        for place in _matching_now(rule, by_end, losses_ms):
                             matching[place].append(report)
                 windows, by_place = (
                     [by_end[ms] for ms in sorted(by_end)],
@@ -298,10 +299,11 @@ class AlarmTrial:
         return _places_in(rows, rule)
 
 
-def _matching_now(rule: Rule, by_end: Mapping[int, _Window], lost_ms: int) -> set[Place]:
-    """The places that match in as many of the newest windows as raise an alarm."""
+def _matching_now(rule: Rule, by_end: Mapping[int, _Window], losses_ms: Sequence[int]) -> set[Place]:
+    """The places that match in as many of the newest windows as raise an alarm, with no loss among those."""
     newest = [by_end[ms] for ms in sorted(by_end)[-rule.raise_after :]]
-    if len(newest) < rule.raise_after or newest[0].report.window_start <= lost_ms:
+    first_ms, last_ms = newest[0].report.window_end, newest[-1].report.reported_at
+    if len(newest) < rule.raise_after or (newest[1:] and any(first_ms <= ms <= last_ms for ms in losses_ms)):
         return set()
     return set.intersection(*(each.places for each in newest))
 
@@ -309,7 +311,7 @@ def _matching_now(rule: Rule, by_end: Mapping[int, _Window], lost_ms: int) -> se
 def _not_in_alarm(reports: Sequence[Report], events: Sequence[Event]) -> Iterator[str]:
     """So a raising comes with its report, and no later."""
     for report in reports:
-        told = [each.alarm for each in events if each.at_ms <= report.reported_at]
+        told = [e.alarm for e in events if e.at_ms <= report.reported_at and (e.report or 0) <= report.report]
         if all(each.ended_ms is not None for each in {each.alarm: each for each in told}.values()):
             yield f"matches, and is not in alarm: at report {report.report}"
             return
