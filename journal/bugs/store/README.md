@@ -153,3 +153,4 @@
 | [events-name-old-numbers](events-name-old-numbers.md) | After reports got new numbers, the events of alarms named reports that gave 404 | That commit reads every event. |
 | [retention-drops-a-long-totals-panes](retention-drops-a-long-totals-panes.md) | Under retention, a total that began at once lost its first days at each restart | What was fetched stays as long as its reports. |
 | [upgrade-leaves-the-audit-in-its-file](upgrade-leaves-the-audit-in-its-file.md) | After an upgrade, a restore with the log lost the audit lines of the old release | One commit at the first start. |
+| [two-members-give-way-to-each-other](two-members-give-way-to-each-other.md) | Two restarted members gave way to each other for 50 s | None. |

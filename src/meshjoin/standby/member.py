@@ -99,7 +99,8 @@ class Member:
 
     def _recover(self) -> bool:
         """Returns whether etcd may start. It first says that it will, and then hears the others once more, so
-        two that start at once cannot overlook each other."""
+        two that start at once cannot overlook each other. Of those, only the later name takes its word back,
+        or both could do so again and again."""
         own, is_sole_voter = wal.last_position(self._data), wal.is_sole_voter(self._data)
         others_have_all = threading.Event()
 
@@ -121,7 +122,8 @@ class Member:
                         name = heard[0].name
                         wait = Wait(f"it has heard only from {name}, and {name} may have gone back")
                 if wait:
-                    self._may_vote &= not all(reports.values())
+                    goes_first = wait.rival > self._roster.name and not self._has_paused
+                    self._may_vote &= goes_first or not all(reports.values())
                     self._has_paused &= self._may_vote
                     listener.wait = wait
                     self._say(f"waits: {wait.reason}. See docs/standby.md, After a restart")
