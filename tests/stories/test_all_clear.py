@@ -1,7 +1,5 @@
 """An all-clear is a measurement: the absence of a row is not enough, and doubt neither spreads nor lasts."""
 
-from dataclasses import replace
-
 import pytest
 
 from meshjoin.alarms import records
@@ -9,41 +7,12 @@ from meshjoin.alarms.model import AlarmRefused, Change, Rule
 from meshjoin.alarms.register import Cause
 from meshjoin.deployment import Lookup
 from tests.support.mesh import STORM, Mesh, deployment_of, query, summary
+from tests.support.watched import PEAK, alarms, gauge, rain, story, watching
 
-HALF_MINUTE = "TUMBLING (SIZE 30 SECONDS)"
-PEAK = "SELECT node, max(mm) AS v FROM rain WHERE mm > 5 GROUP BY node"
 RATING = Lookup(("gauge", "lo", "hi", "c"), ((1, 1, 5, 1), (1, 5, 12, 2), (1, 14, 20, 2)))
 RATED = (
     "SELECT node, max(c * mm) AS v FROM rain JOIN rating ON gauge = node WHERE {} GROUP BY node HAVING v > 16"
 )
-
-
-def gauge(lookups=None, tips_only=False, seconds=1_500, **limits):
-    deployment = deployment_of("base", "rain", seconds=seconds)
-    rain = deployment.settings.tables["rain"]
-    rain = replace(rain, columns=(replace(rain.columns[0], **limits),), tips_only=tips_only)
-    settings = replace(deployment.settings, tables={**deployment.settings.tables, "rain": rain})
-    return Mesh(replace(deployment, settings=settings, lookups=lookups or {}))
-
-
-def watching(mesh, select=PEAK, window=HALF_MINUTE, **rule):
-    mesh.running(summary("wet", select, window))
-    mesh.base.alarms.set_rule(mesh.simulation.now_ms, "wet", Rule(**{"place": ["node"], "value": "v"} | rule))
-    return mesh
-
-
-def rain(mesh, mm, for_s):
-    mesh.measure(rain=mm)
-    return mesh.run_to(mesh.now_s + for_s)
-
-
-def alarms(mesh, rule="wet"):
-    return [each for each in mesh.base.store.read(records.open_alarms) if each.rule == rule]
-
-
-def story(mesh, rule="wet"):
-    events = mesh.base.store.read(records.events)
-    return [e.change for e in events if e.alarm.rule == rule and "known" not in e.change]
 
 
 @pytest.mark.parametrize("mm", [13, 25], ids=["between two bands", "above the last"])

@@ -6,9 +6,9 @@ import pytest
 
 from meshjoin.alarms.model import Rule
 from meshjoin.deployment import Lookup
-from tests.stories.test_all_clear import PEAK, alarms, gauge, rain, story, watching
 from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import STORM, Mesh, deployment_of, query
+from tests.support.watched import PEAK, alarms, gauge, rain, story, watching
 
 
 def bands(*rows):

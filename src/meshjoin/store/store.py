@@ -505,7 +505,8 @@ def _start_notice(now_ms: int, written_ms: int | None, time_of: TimeOf) -> str:
         return f"{time:%Y-%m-%d %H:%M:%S} UTC" if time else f"{time_ms // 1000:,} s"
 
     started = f"the base started at {when(now_ms)}"
-    what = "changes to queries, tables and rules come back by themselves, so do not repeat them"
+    what = "changes to queries, lookup tables and rules come back by themselves, so do not repeat them"
+    what += ". Later questions about the past must be asked again"
     if written_ms is None:
         return (
             f"{started} with no queries or reports in its store. "
