@@ -19,7 +19,7 @@ RATED = (
 @pytest.mark.parametrize("test", ["mm BETWEEN lo AND hi", "lo <= mm AND mm < hi"])
 def test_a_reading_off_its_rating_clears_nothing_but_on_the_safe_side(test, mm):
     mesh = rain(rain(watching(gauge({"rating": RATING}), RATED.format(test)), 9, 90), mm, 300)
-    assert [each.unknown_because for each in alarms(mesh)] == ["a reading is above the range of rating"]
+    assert [each.unknown_because for each in alarms(mesh)] == ["rating has nothing for a reading at node 1"]
     assert story(rain(mesh, 0, 150)) == ["raised", "cleared"]
 
 

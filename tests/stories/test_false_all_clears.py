@@ -4,9 +4,9 @@ from dataclasses import replace
 
 import pytest
 
-from meshjoin.alarms.model import Rule
+from meshjoin.alarms.model import AlarmRefused, Rule
 from meshjoin.deployment import Lookup
-from tests.support.known_issues import known_issue, promised
+from tests.support.known_issues import promised
 from tests.support.mesh import STORM, Mesh, deployment_of, query
 from tests.support.watched import PEAK, alarms, gauge, rain, story, watching
 
@@ -43,8 +43,6 @@ SPELLINGS = {
     "one formula": (bands((0, 12, 20)), flow("rain JOIN rating ON mm <= hi", "max(q * mm)")),
     "versions": (VERSIONS, flow("rain JOIN rating ON version > 1 AND mm >= lo AND mm < hi")),
 }
-STILL_OPEN = "one formula", "versions"
-OFF_A_TABLE = known_issue("reading-off-a-table-clears")
 
 
 def stays_open(mesh):
@@ -52,15 +50,12 @@ def stays_open(mesh):
     promised("cleared" not in story(mesh), story(mesh))
 
 
-@pytest.mark.parametrize(
-    "spelling", [pytest.param(each, marks=[OFF_A_TABLE] * (each in STILL_OPEN)) for each in SPELLINGS]
-)
+@pytest.mark.parametrize("spelling", SPELLINGS)
 def test_a_river_above_its_rating_clears_nothing_however_the_join_is_spelt(spelling):
     rating, select = SPELLINGS[spelling]
     stays_open(rain(rain(watching(gauge({"rating": rating}), select), 9, 60), 25, 130))
 
 
-@known_issue("points-are-not-covered")
 @pytest.mark.parametrize("spelling", ["interpolated", "lead", "using"])
 def test_and_a_rating_that_must_cover_it_says_that_it_does_not(spelling):
     rating, select = SPELLINGS[spelling]
@@ -68,12 +63,49 @@ def test_and_a_rating_that_must_cover_it_says_that_it_does_not(spelling):
     promised(alarms(mesh, "mesh.uncovered_reading"), "nobody is told")
 
 
+TOP = "mm < (SELECT max(stage) FROM rating)"
+
+
+def test_a_join_that_is_not_plain_clears_once_its_rule_says_what_it_covers():
+    mesh = watching(gauge({"rating": POINTS}), SPELLINGS["interpolated"][1])
+    assert "can never clear" in mesh.base.alarms.unwatched()["wet"]()
+    [alarm] = alarms(rain(rain(mesh, 9, 60), 2, 130))
+    assert alarm.unknown_because.startswith(
+        "nothing says which readings rating covers. Give the rule `covers`"
+    )
+    mesh.base.alarms.set_rule(mesh.simulation.now_ms, "wet", Rule(place=["node"], value="v", covers=TOP))
+    assert not mesh.base.alarms.unwatched()["wet"]()
+    assert alarms(rain(mesh, 25, 130))[0].unknown_because == "rating has nothing for a reading at node 1"
+    assert story(rain(mesh, 2, 130)) == ["raised", "cleared"]
+
+
+def test_and_then_only_a_reading_beyond_that_is_uncovered():
+    mesh = watching(
+        gauge({"rating": POINTS}), SPELLINGS["interpolated"][1], covered_by=["rating"], covers=TOP
+    )
+    assert not alarms(rain(mesh, 2, 270), "mesh.uncovered_reading")
+    assert alarms(rain(mesh, 25, 270), "mesh.uncovered_reading")
+
+
+@pytest.mark.parametrize("covers", ["level < 3", "mm <", "mm < (SELECT max(hi) FROM other)", "true); DROP ("])
+def test_a_rule_is_refused_if_what_it_covers_is_no_condition_on_a_reading(covers):
+    with pytest.raises(AlarmRefused, match="`covers` must be a condition on one reading"):
+        watching(gauge({"rating": BANDS, "other": BANDS}), BANDED, covers=covers)
+
+
+def test_setting_a_rule_over_bands_says_which_readings_clear_it():
+    assert watching(gauge({"rating": BANDS}), BANDED).base.alarms.unwatched()["wet"]() == (
+        "wet clears only on readings where (EXISTS (FROM rating AS rating WHERE rain.mm >= rating.lo AND "
+        "rain.mm < rating.hi) OR rain.mm < (SELECT min(rating.lo) FROM rating AS rating)), "
+        "unless its rule says what it `covers`"
+    )
+
+
 def test_nor_does_a_flash_flood_that_leaves_its_rating_within_one_window():
     mesh = watching(gauge({"rating": POINTS}), SPELLINGS["interpolated"][1], "TUMBLING (SIZE 1 MINUTES)")
     stays_open(rain(rain(rain(mesh, 1, 80), 9, 10), 25, 250))
 
 
-@OFF_A_TABLE
 def test_nor_one_whose_freeboard_comes_from_a_list_of_points():
     select = """SELECT node, min(300 - q) AS v FROM (SELECT node, round(mm)::INT AS stage FROM rain)
         JOIN rating USING (stage) GROUP BY node HAVING v < 150"""
@@ -110,10 +142,18 @@ FORECASTS = {
 }
 
 
-@known_issue("spent-forecast-clears")
 @pytest.mark.parametrize("spelling", FORECASTS)
 def test_nor_a_forecast_that_runs_out_while_the_query_still_has_a_value(spelling):
     stays_open(rain(watching(gauge({"forecast": FORECAST}), FORECASTS[spelling]), 3, 600))
+
+
+def test_a_forecast_that_is_summed_ahead_clears_as_far_as_its_rule_says():
+    covers = "ts + 300000 <= (SELECT max(due_ms) FROM forecast)"
+    mesh = rain(watching(gauge({"forecast": FORECAST}), FORECASTS["ahead"], covers=covers), 3, 300)
+    assert story(mesh) == ["raised"]
+    drier = Lookup(("due_ms", "more"), tuple((60_000 * minute, 0) for minute in range(30)))
+    assert not mesh.base.desk.load_table(540_000, "forecast", drier).reason
+    assert story(mesh.run_to(800)) == ["raised", "cleared"]
 
 
 def test_nor_a_storm_over_two_slow_tables_whose_samples_seldom_meet():
@@ -147,7 +187,7 @@ def test_a_river_that_fell_slowly_while_its_gauge_was_down_clears():
 
 @pytest.mark.parametrize(
     "select, mm",
-    [(PEAK, 0), pytest.param(BANDED, 25, marks=known_issue("slow-gauge-passes-for-known"))],
+    [(PEAK, 0), (BANDED, 25)],
     ids=["failed", "above its rating"],
 )
 def test_a_slow_gauge_stays_unknown_between_its_samples(select, mm):
@@ -159,7 +199,7 @@ def test_a_slow_gauge_stays_unknown_between_its_samples(select, mm):
 
 @pytest.mark.parametrize(
     "levels",
-    [(3,), pytest.param((3, 2), marks=known_issue("thresholds-pass-for-a-rating"))],
+    [(3,), (3, 2)],
     ids=["one", "two"],
 )
 def test_a_low_level_that_has_recovered_clears(levels):

@@ -98,6 +98,11 @@ class Rule(BaseModel):
     covered_by: tuple[ColumnName, ...] = Field(
         default=(), max_length=8, description="Lookup tables that must have a row for every reading."
     )
+    covers: Annotated[str, Field(min_length=1, max_length=2_000)] | None = Field(
+        default=None,
+        description="A condition in SQL on one reading: that the query's tables reach it, or that it is on "
+        "their safe side. No other reading clears an alarm. By default it follows from a plain join.",
+    )
 
     def contradiction(self) -> str | None:
         """What is wrong with its fields together, which a schema cannot state."""

@@ -61,6 +61,9 @@ def set_(
     covered_by: Annotated[
         list[str] | None, Option(metavar="TABLE", help="Must have a row for every reading. Repeatable.")
     ] = None,
+    covers: Annotated[
+        str | None, Option(metavar="CONDITION", help="In SQL: the readings that its tables reach.")
+    ] = None,
     raise_after: Annotated[int, Option(help="Matching windows.")] = 1,
     clear_after: Annotated[int, Option(help="Windows that are proved quiet.")] = 2,
     wait: Annotated[bool, Option("--wait", help="Read no window under way from the nodes' logs.")] = False,
@@ -79,7 +82,7 @@ def set_(
         rule = mesh.set_alarm(
             query, sql=sql, place=place or (), value=value, worst=worst, severity=severity,
             severity_column=severity_column, raise_after=raise_after, clear_after=clear_after,
-            thresholds=thresholds, clear_at=clear_at, covered_by=covered_by or (),
+            thresholds=thresholds, clear_at=clear_at, covered_by=covered_by or (), covers=covers,
             at_once=not wait, override_energy=override,
         )  # fmt: skip
     caveat = f" Warning: {rule.warning}" if rule.warning else ""

@@ -45,7 +45,8 @@ class Message(BaseModel):
 class NamedRule(Rule):
     query: str
     warning: str | None = Field(
-        default=None, description="From setting it: of its admission, and the sources that it cannot watch."
+        default=None,
+        description="From setting it: of its admission, what it cannot watch, and what clears it.",
     )
 
 

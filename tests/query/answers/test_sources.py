@@ -10,14 +10,14 @@ import pytest
 
 from meshjoin.deployment import Lookup
 from meshjoin.query.answers.answerer import Answerer
-from meshjoin.query.answers.sources import goes_by_time, sources_of, stretched_texts
+from meshjoin.query.answers.sources import sources_of
 from meshjoin.query.answers.tracing import Role
 from meshjoin.query.model import QueryError
 from meshjoin.query.pushdown.driver import plan_query
 from meshjoin.query.sandbox.process import QueryFailed
 from tests.query.pushdown import basin as awkward
 from tests.query.pushdown.random_sql import RandomSql
-from tests.support.catchments import BASIN, readings
+from tests.support.catchments import BASIN
 
 NEAR = "ST_DWithin(r.pos, s.pos, 200)"
 TOTALS = """WITH r AS (SELECT node, catchment, sum(mm) AS total FROM rain GROUP BY ALL),
@@ -38,9 +38,9 @@ def answerer(select):
     return Answerer(plan_query(f"CREATE QUERY q AS {select} WINDOW TUMBLING (SIZE 1 MINUTE)", VALLEY), VALLEY)
 
 
-def sources(select, role=Role.MATTERS, at_ms=None):
+def sources(select, role=Role.MATTERS):
     """By the first column."""
-    found = sources_of(text := answerer(select), text.schema.names[:1], role, at_ms)
+    found = sources_of(text := answerer(select), text.schema.names[:1], role)
     return {key[0] if key else "any": sorted(nodes) for key, nodes in found.nodes.items()}
 
 
@@ -92,55 +92,6 @@ OWN = "FROM limits l WHERE l.node = r.node"
 def test_a_gauge_with_no_threshold_is_read_but_watches_nothing(select):
     assert sources(select, Role.WATCHES) == {1: [1]}
     assert sources(select, Role.IS_READ) == {1: [1], 3: [3], 5: [5]}
-
-
-@pytest.mark.parametrize(
-    "select",
-    [
-        """SELECT node FROM rain JOIN forecast USING (catchment) WHERE ts // 3600000 = hour AND more >
-            9 AND mm > 5""",
-        """SELECT node FROM rain r LEFT JOIN forecast f ON r.catchment = f.catchment
-            AND ts BETWEEN hour * 3600000 AND hour * 3600000 + 3599999 GROUP BY 1 HAVING sum(mm) +
-            max(more) > 9""",
-        """SELECT node FROM (SELECT node, catchment, max(ts) // 3600000 AS hour, sum(mm) AS t FROM rain
-            GROUP BY ALL)
-            JOIN forecast USING (catchment, hour) WHERE t + more > 9""",
-    ],
-)  # fmt: skip
-def test_a_forecast_covers_a_gauge_until_it_runs_out_however_dry_it_is(select):
-    assert goes_by_time(answerer(select))
-    watched = [[*sources(select, Role.WATCHES, hours * 3_600_000)] for hours in range(3)]
-    assert [*map(sorted, watched)] == [[1, 3, 5], [1], []]
-
-
-@pytest.mark.parametrize(
-    "select",
-    [
-        "SELECT q FROM river JOIN rating USING (name) WHERE level BETWEEN lo AND hi",
-        "SELECT q FROM river r JOIN rating t ON r.name = t.name AND level >= t.lo AND t.hi > level",
-        """SELECT q FROM (SELECT name, max(level) AS m FROM river GROUP BY 1) JOIN rating USING (name)
-            WHERE m BETWEEN lo AND hi""",
-        "SELECT q FROM river JOIN rating USING (name) GROUP BY q, lo, hi HAVING max(level) BETWEEN lo AND hi",
-        "SELECT q FROM river JOIN rating USING (name) WHERE floor(level) = lo",
-        """SELECT (SELECT q FROM rating t WHERE t.name = r.name AND level BETWEEN lo AND hi) AS f FROM
-            river r WHERE f > 0""",
-        """WITH t AS (FROM rating) SELECT q FROM river LEFT JOIN t ON t.name = river.name AND level
-            BETWEEN lo AND hi WHERE q > 0""",
-    ],
-)  # fmt: skip
-def test_a_reading_that_has_fallen_off_a_rating_finds_the_nearest_band_on_that_side(select):
-    text = answerer(select)
-
-    def found(is_upward, level):
-        prepared = text.sandbox.prepare(stretched_texts(text)[is_upward], is_admitted=True)
-        return text.sandbox.run(prepared, readings((6, 0, level)))[0].to_pylist()
-
-    assert [found(True, level) for level in (50, 150, 350, 650)] == [[], [10], [20], [30]]
-    assert [found(False, level) for level in (-50, 350, 650)] == [[10], [30], []]
-
-
-def test_a_threshold_is_no_range():
-    assert not stretched_texts(answerer("SELECT node FROM rain JOIN limits USING (node) WHERE mm > lim"))
 
 
 @pytest.mark.parametrize("seed", range(3))

@@ -21,7 +21,7 @@ from meshjoin.alarms.timeline import Timeline
 from meshjoin.alarms.verdicts import AWAITED, Key, Verdict, Window
 from meshjoin.base.alarms.evidence import Evidence, Gathering
 from meshjoin.base.alarms.examination import Case, examine
-from meshjoin.base.alarms.places import Watch, lacking, named
+from meshjoin.base.alarms.places import UNSTATED, Watch, lacking, named
 from meshjoin.base.alarms.samples import Lacking, Life
 from meshjoin.base.catalog.fleet import RETIRED
 from meshjoin.base.evidence.ledger import Ledger
@@ -165,7 +165,7 @@ class Clearing:
             del self._wanted[name, key]
             return 0
         watch, stations = self._rules.watch(name, window.query_id, window.start_ms), self._deployment.stations
-        gathering = Gathering(self.evidence, self._live(), watch.entry, window, watch.has_series)
+        gathering = Gathering(self.evidence, self._live(), watch.entry, window)
         results, cases = dict[Place, str](), dict[Place, Case]()
         for place, wait in wanted.items():
             has_news = now_ms >= wait.due_ms or self.evidence.has_news(wait.lacking, wait.version)
@@ -176,7 +176,7 @@ class Clearing:
                 results[place] = why
                 continue
             own = sorted(self._deployment.index_of[node] for node in watch.sources.at(place))
-            samples, awaited = gathering.of(own, flood.life, not watch.stretched, is_early)
+            samples, awaited = gathering.of(own, flood.life, not watch.covers, is_early)
             faults = {stations[s].node: each.fault for s, each in samples.items() if each.fault}
             faults |= {
                 stations[s].node: RETIRED for s, span in awaited.items() if span and stations[s].is_absent
@@ -184,7 +184,7 @@ class Clearing:
             if faults:
                 results[place] = lacking(faults, faults)
             elif not awaited:
-                cases[place] = Case(samples, alarms[place].value)
+                cases[place] = samples
             wait.lacking, wait.version = {} if faults else awaited, self.evidence.ledger.version
             wait.due_ms = (wait.since_ms + LEAD_MS if is_early else now_ms + RETRY_MS) * bool(wait.lacking)
         if results or cases:
@@ -220,6 +220,8 @@ class Clearing:
         if alarm.exercise is False and self._exercises.touch(window.start_ms, window.end_ms):
             return "its readings are those of an exercise"
         now = self._rules.watch(name, window.query_id)
+        if now.covers is None:
+            return UNSTATED.format(now.lookups)
         if now.site(place).is_other_than(alarm) or not now.sources.at(place):
             return UNWATCHED.format("any source")
         for earlier, is_last in (flood.first, False), (flood.last, True):

@@ -1,9 +1,10 @@
 """Raises one of the mesh's alarms for each source that has a reading which a rule's `covered_by` lacks.
 
-Whether a table has a row for a station, or for this time, needs no reading. Only a table of ranges does. Its
+Whether a table has a row for a station, or for this time, needs no reading. Only a range of values does. Its
 sources' logs are then read in every `EVERY_MS`, flood or none.
 """
 
+import re
 from concurrent.futures import Future
 from functools import partial
 from typing import NamedTuple
@@ -19,7 +20,7 @@ from meshjoin.base.alarms.places import Watch, site_of
 from meshjoin.base.evidence.ledger import Ledger
 from meshjoin.base.repair.needs import Need, Needs
 from meshjoin.base.results.workers import Workers
-from meshjoin.query.answers.sources import uncovered
+from meshjoin.query.answers.covers import Cover
 from meshjoin.query.boxes import Readings
 from meshjoin.store.store import Store
 
@@ -30,7 +31,7 @@ PATIENCE_MS = 60_000  # after which it goes on without the logs that have not co
 
 class _Check(NamedTuple):
     nodes: set[int]  # that have a reading in it
-    uncovered: Future[set[tuple[int, int]]]
+    uncovered: Future[set[int]]
 
 
 class Coverage:
@@ -47,7 +48,7 @@ class Coverage:
             if name not in self._checks and self._checked_ms.get(name, 0) < end_ms:
                 readings = self._readings(watch, (end_ms - EVERY_MS, end_ms), evidence, live, now_ms)
                 if readings:
-                    work = partial(uncovered, watch.entry.answerer, watch.rule.covered_by, readings)
+                    work = partial(_uncovered, watch, readings)
                     nodes = {*watch.entry.deployment.registry.nodes_at(readings.station.tolist())}
                     self._checks[name] = _Check(nodes, self._workers.start((UNCOVERED, name), work))
                     self._checked_ms[name] = end_ms
@@ -69,7 +70,8 @@ class Coverage:
     ) -> Readings | None:
         deployment = watch.entry.deployment
         stations = sorted(deployment.index_of[node] for node in watch.read)
-        if not watch.stretched:
+        measured = "|".join(re.escape(column.name) for table in watch.tables for column in table.columns)
+        if not any(re.search(rf"(?<!\w)({measured})(?!\w)", c.condition, re.I) for c in _covers(watch)):
             ts = np.full(len(stations), now_ms)
             return Readings(np.array(stations, int), ts, np.zeros((len(stations), deployment.width), int))
         needs = {}
@@ -88,9 +90,7 @@ class Coverage:
     def _note(self, now_ms: int, watch: Watch, check: _Check) -> None:
         """If the check has failed, nothing shows that any is covered."""
         name, cause, alarms = watch.entry.record.name, Cause(now_ms), self._register.of(UNCOVERED)
-        lacked = (
-            check.nodes if check.uncovered.exception() else {node for node, _ in check.uncovered.result()}
-        )
+        lacked = check.nodes if check.uncovered.exception() else check.uncovered.result()
         changed = [
             node for node in sorted(check.nodes) if (node in lacked) != (place_of([name, node]) in alarms)
         ]
@@ -108,3 +108,15 @@ class Coverage:
                     self._register.begin(
                         cause, UNCOVERED, RULE, place, site, dated, dated, since_ms=now_ms, late=False
                     )
+
+
+def _covers(watch: Watch) -> list[Cover]:
+    names = {*map(str.lower, watch.rule.covered_by)}
+    return [each for each in watch.covers or () if each.lookups & names or not each.lookups]
+
+
+def _uncovered(watch: Watch, readings: Readings) -> set[int]:
+    """If the rule must say what its tables cover, and does not, nothing shows that any source is covered."""
+    if watch.covers is None:
+        return watch.read
+    return watch.unlisted.union(*(each.uncovered(watch.entry.answerer, readings) for each in _covers(watch)))

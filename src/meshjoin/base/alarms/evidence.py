@@ -70,10 +70,7 @@ def told_of_gaps(live: Ledger, entry: Entry, start_ms: int, end_ms: int) -> list
 class Gathering:
     """For the places of one window, in one step."""
 
-    def __init__(
-        self, evidence: Evidence, live: Ledger, entry: Entry, window: Window, has_series: bool
-    ) -> None:
-        self._has_series = has_series
+    def __init__(self, evidence: Evidence, live: Ledger, entry: Entry, window: Window) -> None:
         self._evidence, self._live, self._entry, self._window = evidence, live, entry, window
         self._found: dict[tuple[int, int, Life], Samples | Lacking] = {}
         self._is_dry: dict[tuple[int, int, int, Life], bool] = {}
@@ -120,9 +117,9 @@ class Gathering:
         key = station, start_ms, life
         while key not in self._found:
             try:
-                self._found[key] = Source(
-                    self._evidence.ledger, self._entry, station, self._has_series
-                ).samples(self._window, start_ms, life)
+                self._found[key] = Source(self._evidence.ledger, self._entry, station).samples(
+                    self._window, start_ms, life
+                )
             except Lacking as span:
                 if not self._evidence.copy(self._live, station, span.start_ms, span.end_ms):
                     self._found[key] = span

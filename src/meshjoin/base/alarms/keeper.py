@@ -36,6 +36,7 @@ from meshjoin.base.results.answers import Rows
 from meshjoin.base.results.workers import AtOnce, Workers
 from meshjoin.deployment import Deployment
 from meshjoin.query.answers.answerer import Answerer
+from meshjoin.query.answers.covers import stated
 from meshjoin.query.model import QueryError
 from meshjoin.query.sql.statement import read_windows
 from meshjoin.store.store import QueryRecord, Report, Store, StoreError
@@ -105,7 +106,7 @@ class Alarms:
         """By running query that is an alarm, or that also reads that table. Any thread may make the call."""
         texts = (each for each in self._catalog.running if each.record.name in self._rules)
         return {
-            each.record.name: self.watch(each.record.name, each.record.id).unwatched
+            each.record.name: self.watch(each.record.name, each.record.id).caveats
             for each in texts
             if table is None or table.lower() in each.answerer.tables
         }
@@ -403,4 +404,8 @@ def _fitted(rule: Rule, answerer: Answerer) -> Rule:
         raise AlarmRefused(
             f"the alarm must be covered by {others[0]}, and the query reads no such lookup table"
         )
+    try:
+        _ = rule.covers and stated(answerer, rule.covers, is_admitted=False)
+    except QueryError as error:
+        raise AlarmRefused(f"`covers` must be a condition on one reading: {error.problem}") from None
     return rule

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Callable, Collection, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import cached_property
 
@@ -15,13 +16,18 @@ from meshjoin.base.catalog.fleet import RETIRED
 from meshjoin.base.results.answers import PROVISIONAL, reason_for
 from meshjoin.deployment import Deployment, Table
 from meshjoin.query.answers.answerer import Answerer
-from meshjoin.query.answers.sources import goes_by_time, has_series, sources_of, stretched_texts
+from meshjoin.query.answers.covers import Cover, Purpose, proposed, stated
+from meshjoin.query.answers.sources import sources_of
 from meshjoin.query.answers.tracing import Role
-from meshjoin.query.model import fold_case
+from meshjoin.query.model import QueryError, fold_case
 from meshjoin.store.store import Report
 from meshjoin.wire.lapses import shortest_lapse_ms
 
 MOST_NAMED = 5
+UNSTATED = (
+    "nothing says which readings {} covers. Give the rule `covers`, such as "
+    "`stage <= (SELECT max(h) FROM rating)`, or `true` if no reading or time is beyond it"
+)
 Origins = Mapping[str, Sequence[str]]
 """By a column of a rule: the sensor table, and the static column of that, which it shows."""
 
@@ -30,9 +36,9 @@ class Traced:
     """The nodes that have one role at each place."""
 
     def __init__(
-        self, answerer: Answerer, place: Sequence[str | None], role: Role, at_ms: int | None = None
+        self, answerer: Answerer, place: Sequence[str | None], role: Role, lookups: Collection[str] = ()
     ) -> None:
-        self.positions, found = sources_of(answerer, place, role, at_ms)
+        self.positions, found = sources_of(answerer, place, role, lookups)
         self.by_key = {place_of(key): nodes for key, nodes in found.items()}
         self.all = set[int]().union(*found.values())
 
@@ -63,26 +69,32 @@ class Watch:
 
     @cached_property
     def watchers(self) -> Traced:
-        return self.watchers_at(None)
-
-    def watchers_at(self, at_ms: int | None) -> Traced:
-        return Traced(self.entry.answerer, self.columns.place, Role.WATCHES, at_ms)
+        return Traced(self.entry.answerer, self.columns.place, Role.WATCHES)
 
     @cached_property
     def read(self) -> set[int]:
         return Traced(self.entry.answerer, (), Role.IS_READ).all
 
     @cached_property
-    def goes_by_time(self) -> bool:
-        return goes_by_time(self.entry.answerer)
+    def unlisted(self) -> set[int]:
+        """The sources for which a table in the rule's `covered_by` has no row at all."""
+        return self.read - Traced(self.entry.answerer, (), Role.IS_COVERED, self.rule.covered_by).all
 
     @cached_property
-    def has_series(self) -> bool:
-        return has_series(self.entry.answerer)
+    def covers(self) -> list[Cover] | None:
+        """None if the rule must state them, and has not."""
+        rule, answerer = self.rule, self.entry.answerer
+        if rule.covers:
+            with suppress(QueryError):  # an earlier version of the query may lack what it names
+                return stated(answerer, rule.covers)
+            return None
+        return proposed(answerer, Purpose(self.columns.value, rule.sign, bool(rule.thresholds)))
 
     @cached_property
-    def stretched(self) -> dict[bool, str]:
-        return stretched_texts(self.entry.answerer)
+    def lookups(self) -> str:
+        """Their names, in words."""
+        read = self.entry.answerer.tables
+        return " or ".join(n for n in self.entry.deployment.lookups if fold_case(n) in read) or "its table"
 
     @cached_property
     def tables(self) -> list[Table]:
@@ -124,8 +136,8 @@ class Watch:
         station = self.entry.deployment.stations[self.entry.deployment.index_of[node]]
         return station.kind, station.x, station.y
 
-    def unwatched(self) -> str | None:
-        """In words: the sources that it reads, and at which it can never match."""
+    def caveats(self) -> str | None:
+        """In words: the sources at which it can never match, and the readings that can clear it."""
         deployment = self.entry.deployment
 
         def name_of(node: int) -> str:
@@ -133,14 +145,17 @@ class Watch:
             words = filter(None, [site.name.removeprefix(f"node {node}"), site.catchment])
             return f"{node} ({', '.join(words)})".removesuffix(" ()")
 
+        name, said = self.entry.record.name, []
         if nodes := self.read - self.watchers.all:
-            name, which = self.entry.record.name, named(nodes, name_of)
-            return f"{name} cannot watch {which}, for want of a row in a table or of a threshold"
-        if self.rule.covered_by and not self.stretched:
-            return (
-                "`covered_by` checks only stations and times here, as the query has no plain range of values"
+            said.append(
+                f"cannot watch {named(nodes, name_of)}, for want of a row in a table or of a threshold"
             )
-        return None
+        if self.covers is None:
+            said.append(f"can never clear: {UNSTATED.format(self.lookups)}")
+        elif self.covers and not self.rule.covers:
+            conditions = " AND ".join(f"({each.condition})" for each in self.covers)
+            said.append(f"clears only on readings where {conditions}, unless its rule says what it `covers`")
+        return f"{name} {'. It '.join(said)}" if said else None
 
     def site(self, place: Place) -> Site:
         return site_of(
@@ -164,7 +179,10 @@ class Sighting:
         matches, lingering = dict[Place, Match](), dict[Place, float | None]()
         try:
             matches, lingering = watch.matches(read())
-            _ = watch.sources, matches and watch.watchers  # so that the loop need not work them out
+            _ = (
+                watch.sources,
+                matches and (watch.watchers, watch.covers),
+            )  # so that the loop need not work them out
             return cls(watch, matches, lingering)
         except Exception as error:
             return cls(watch, matches, lingering, reason_for(error))

@@ -17,7 +17,6 @@ from meshjoin.query.model import fold_case
 from meshjoin.wire.lapses import jitter_ms, shortest_lapse_ms
 
 LONGEST_SKIP = 4  # times the shortest lapse, which makes 12 periods and two minutes
-FLOOD_LEVELS = 8  # of a source's values in the last match, at which a later window is tried
 RECENT_MS = 3_600_000  # that is examined of a window which outlasts the logs, if its sources tell of no gap
 
 
@@ -44,13 +43,13 @@ class Samples:
     is_missing: np.ndarray  # by sample and column
     least: np.ndarray  # by column, of those around them
     most: np.ndarray
+    last: np.ndarray  # the newest values, which stand for a window in which no sample was due
     fault: str | None = None  # why none can be believed
-    flood: np.ndarray | None = None  # some values of the last match, if the query joins a series
 
     @classmethod
     def faulty(cls, why: str) -> "Samples":
         nothing = np.empty(0, np.int64)
-        return cls(nothing, nothing, nothing, nothing, nothing, why)
+        return cls(nothing, nothing, nothing, nothing, nothing, nothing, why)
 
     def filled(self, is_high: np.ndarray) -> np.ndarray:
         """`is_high` is by column."""
@@ -58,7 +57,7 @@ class Samples:
 
 
 class Source:
-    def __init__(self, ledger: Ledger, entry: Entry, station: int, has_series: bool) -> None:
+    def __init__(self, ledger: Ledger, entry: Entry, station: int) -> None:
         deployment, names = entry.deployment, entry.answerer.deciding_names
         self._ledger, self._station = ledger, station
         self._table = table = deployment.settings.tables[deployment.stations[station].kind]
@@ -68,7 +67,6 @@ class Source:
         self._added_ms = deployment.fleet.added_ms[deployment.stations[station].node]
         self._left_ms = entry.left_ms.get(station)
         self._is_paired = any(len(join.block.tables) > 1 for join in entry.joins)
-        self._has_series = has_series
 
     def samples(self, window: Window, start_ms: int, life: Life) -> Samples:
         """From then to the window's end. Raises Lacking."""
@@ -99,15 +97,8 @@ class Source:
             least[at] = around[is_known, at].min(initial=most[at])
         is_missing = np.concatenate([is_null, np.ones((len(due), len(least)), bool)])
         values = np.concatenate([values, np.zeros((len(due), len(least)), np.int64)])
-        flood = self._flood(life) if self._has_series and (least.any() or most.any()) else None
-        return Samples(np.concatenate([ts, due]), values, is_missing, least, most, None, flood)
-
-    def _flood(self, life: Life) -> np.ndarray | None:
-        _, values = self._readings(max(life.last_from_ms, life.last_until_ms - RECENT_MS), life.last_until_ms)
-        values = np.unique(values[~self._nulls(values).any(axis=1)], axis=0)
-        return (
-            values[np.linspace(0, len(values) - 1, FLOOD_LEVELS).round().astype(int)] if len(values) else None
-        )
+        last = around[-1] if len(around) else most
+        return Samples(np.concatenate([ts, due]), values, is_missing, least, most, last)
 
     def _readings(self, start_ms: int, end_ms: int) -> tuple[np.ndarray, np.ndarray]:
         spans = self._ledger.unseen(self._station, max(start_ms, self._added_ms, 0), end_ms)

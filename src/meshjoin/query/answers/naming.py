@@ -25,10 +25,8 @@ class Cell(NamedTuple):
     """A value that no reading decides, and what it is made of."""
 
     sql: str
-    is_timed: bool = False  # the time of a reading
     is_listed: bool = False  # a lookup table's columns
     is_own: bool = False  # a station's
-    is_measured: bool = False  # its values, where the readings themselves are traced
     sources: frozenset[str] = frozenset()  # the aliases of their tables
 
     def mixed(self, other: "Cell") -> "Cell":
@@ -151,13 +149,6 @@ class Names:
         for cell in cells:
             found = found.mixed(cell)
         return found
-
-    def keys_of(self, table: Table, conjuncts: Iterable[exp.Expr]) -> set[str]:
-        """Those of its columns that must equal something of a station's."""
-        cells = ((each, self.cell_of(each)) for each in conjuncts if isinstance(each, exp.EQ))
-        columns = (c for test, cell in cells if cell and cell.is_own for c in test.find_all(exp.Column))
-        named = {fold_case(each.name) for each in columns if self.table_of(each) is table}
-        return named | {name for name in table.merged if (cell := self._merged.get(name)) and cell.is_own}
 
     def table_of(self, value: exp.Expr) -> Table | None:
         """If it is a column of just one of this SELECT's."""

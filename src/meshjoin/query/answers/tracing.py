@@ -20,7 +20,6 @@ from meshjoin.query.sql.scalars import is_scalar
 from meshjoin.query.sql.scope import NODES, has_only
 
 MOST_PARTS = 300  # SELECTs, with each use of a CTE counted
-TS_BITS = 42  # in the number of a reading, below its node
 _COMPARISONS = exp.EQ, exp.NEQ, exp.GT, exp.GTE, exp.LT, exp.LTE, exp.Between
 _ARITHMETIC = exp.Add, exp.Sub, exp.Mul, exp.Div, exp.IntDiv, exp.Pow, exp.Neg, exp.Abs, exp.Paren, exp.Cast
 _SUBTOTALS = exp.Rollup, exp.Cube, exp.GroupingSets
@@ -32,12 +31,7 @@ class Role(Enum):
     MATTERS = auto()  # could change the row
     WATCHES = auto()  # could bring it about. A rival for a rank only matters
     IS_READ = auto()  # would watch it, if no table lacked a row and no threshold were NULL
-    IS_COVERED = auto()  # of single readings, and not sources: they find a row in the tables of a `Cover`
-
-
-class Cover(NamedTuple):
-    tables: Collection[str] = ()
-    ranges: Collection[int] = ()  # the ids of the conditions that look for a row by a measured value
+    IS_COVERED = auto()  # would watch it, if only some given tables could lack a row
 
 
 class Traced(NamedTuple):
@@ -59,15 +53,11 @@ class Tracer:
         tables: Mapping[str, Sequence[str]],
         measured: Mapping[str, tuple[str, set[str]]],
         role: Role,
-        at_ms: int | None = None,
-        cover: Cover | None = None,
+        covering: Collection[str] = (),
     ) -> None:
-        """`tables` has the columns of each, and `measured` each sensor table's own name and columns.
-        With `at_ms`, readings are taken then, as far as a lookup table goes by their time."""
-        self._tables, self._measured, self._role, self._at_ms = tables, measured, role, at_ms
-        self._numbers, self._cover = count(), cover or Cover()
-        self.scopes: list[tuple[exp.Select, Names]] = []
-        self.goes_by_time = False
+        """`tables` has the columns of each, and `measured` each sensor table's own name and columns."""
+        self._tables, self._measured, self._role = tables, measured, role
+        self._numbers, self._covering = count(), covering
 
     def query(self, query: exp.Expr, outer: Names | None = None, commons: Commons = _NO_COMMONS) -> Traced:
         """Raises Untraceable."""
@@ -94,7 +84,6 @@ class Tracer:
 
     def _select(self, select: exp.Select, outer: Names | None, commons: Commons) -> Traced:
         names = Names(select, outer, sees_through_aggregates=self._role is not Role.MATTERS)
-        self.scopes.append((select, names))
 
         def inner(query: exp.Expr) -> Traced:
             return self.query(query, names, commons)
@@ -147,9 +136,9 @@ class Tracer:
                 raise Untraceable
             equal = names.add(join, alias, traced.columns, traced.is_listed, traced.has_sources)
             on = [self._relaxed(each, names, inner) for each in filter(None, [join.args.get("on")])]
-            on += [f"{one.sql} = {other.sql}" for one, other in equal if self._keeps(one.mixed(other))]
+            on += [f"{one.sql} = {other.sql}" for one, other in equal]
             side = "LEFT" if kind.upper() == "ANTI" else side.upper()
-            if side == "LEFT" and kind.upper() != "ANTI" and fold_case(join.this.name) in self._cover.tables:
+            if side == "LEFT" and kind.upper() != "ANTI" and fold_case(join.this.name) in self._covering:
                 side = ""
             is_lateral = isinstance(join.this, exp.Lateral | exp.Subquery) and not side
             sql += f" {side} JOIN {'LATERAL' * is_lateral} ({traced.sql}) {alias}"
@@ -182,22 +171,16 @@ class Tracer:
     def _stored(self, name: str) -> Traced:
         kind, measured = self._measured.get(name, ("", set()))
         is_lookup, columns, items = not kind and name != NODES, list[tuple[str, Cell | None]](), []
-        has_readings = bool(kind) and self._role is Role.IS_COVERED
         is_ignored = (
-            is_lookup and self._role in (Role.IS_READ, Role.IS_COVERED) and name not in self._cover.tables
+            is_lookup and self._role in (Role.IS_READ, Role.IS_COVERED) and name not in self._covering
         )
         for at, column in enumerate(self._tables[name]):
-            cell = Cell("", bool(kind) and column == "ts", is_lookup, not is_lookup, column in measured)
-            value = printed(exp.column(column, quoted=True))
-            if cell.is_timed and not has_readings:
-                value = "" if self._at_ms is None else f"{self._at_ms}::BIGINT"
-            is_known = bool(value) and not is_ignored and (has_readings or not cell.is_measured)
+            is_known = not (is_ignored or column in measured or (kind and column == "ts"))
+            cell, value = Cell("", is_lookup, not is_lookup), printed(exp.column(column, quoted=True))
             columns.append((column, cell if is_known else None))
             items += [f"{value} AS c{at}"] * is_known
         rows, node = printed(exp.to_identifier(name, quoted=True)), "NULL"
-        if has_readings:
-            node = f"(node << {TS_BITS}) + ts"
-        elif kind:
+        if kind:
             rows, node = f"{NODES} WHERE kind = {printed(exp.Literal.string(kind))}", "node"
         sql = f"SELECT {', '.join([*items, f'{node} AS n'])}" + f" FROM {rows}" * bool(items)
         return Traced(sql, columns, bool(kind))
@@ -207,10 +190,8 @@ class Tracer:
         if isinstance(test := test.unnest(), exp.And | exp.Or):
             sides = (self._relaxed(each, names, inner) for each in (test.this, test.expression))
             return f"({f' {test.key} '.join(sides)})"
-        if (cell := names.cell_of(test)) and (
-            self._keeps(cell) or (id(test) in self._cover.ranges and cell.is_listed)
-        ):
-            is_data = cell.is_listed and not (cell.is_own or cell.is_timed) and len(cell.sources) == 1
+        if cell := names.cell_of(test):
+            is_data = cell.is_listed and not cell.is_own and len(cell.sources) == 1
             if not (is_data and test.find(exp.GT, exp.GTE, exp.LT, exp.LTE, exp.Between)):
                 return f"({cell.sql})"  # and not a dry forecast, say, which is no reason to stop watching
         query = test.this if isinstance(test, exp.Exists) else _compared_query(test)
@@ -222,10 +203,6 @@ class Tracer:
                 f"({' AND '.join(self._has_value(each, names, inner) for each in test.iter_expressions())})"
             )
         return "true"
-
-    def _keeps(self, cell: Cell) -> bool:
-        self.goes_by_time |= cell.is_listed and cell.is_timed
-        return (cell.is_listed or not cell.is_timed) and not cell.is_measured
 
     def _has_value(self, value: exp.Expr, names: Names, inner: Callable[[exp.Expr], Traced]) -> str:
         """A condition on stations that holds wherever this is not NULL."""
@@ -254,7 +231,7 @@ class Tracer:
             return "true"
         values, links = test.this.expressions if isinstance(test.this, exp.Tuple) else [test.this], ["true"]
         for at, (value, (_, key)) in enumerate(zip(values, traced.columns, strict=False)):
-            if key and (cell := names.cell_of(value)) and self._keeps(cell.mixed(key)):
+            if key and (cell := names.cell_of(value)):
                 links.append(f"coalesce(({cell.sql}) = s.c{at}, {may_be_null})")
         return " AND ".join(links)
 

@@ -9,7 +9,7 @@ import { attempt, columnsOf, isOperator, ruleOf, state, update } from "../state.
 import { openEditor } from "./editor.js";
 import { field, menu, notice, numberField, operatorButton } from "./parts.js";
 
-export const USUAL_RULE = { worst: "highest", severity: "warning", severity_column: null, raise_after: 1, clear_after: 2, thresholds: {}, clear_at: null, covered_by: [] };
+export const USUAL_RULE = { worst: "highest", severity: "warning", severity_column: null, raise_after: 1, clear_after: 2, thresholds: {}, clear_at: null, covered_by: [], covers: null };
 const FIELDS = ["place", "value", ...Object.keys(USUAL_RULE)];
 
 const edits = new Map(); // by query: { rule, original }
@@ -75,6 +75,7 @@ export function ruleView(query, lackOfData) {
       gradeFields(rule, Object.keys(SEVERITIES), change, !rule.value || Boolean(rule.severity_column)),
       numberField("Windows to raise it", rule.raise_after, (raise_after) => change({ raise_after }), { min: 1, max: 60 }),
       numberField("Quiet windows to clear it", rule.clear_after, (clear_after) => change({ clear_after }), { min: 1, max: 60 }),
+      h(".wide", coversField(rule, change)),
     ),
     h(
       ".row",
@@ -87,6 +88,11 @@ export function ruleView(query, lackOfData) {
     h("pre.sql", query.sql),
     query.state !== "dropped" && h(".row", operatorButton("", "Change its threshold or text", () => openEditor(query, true))),
   );
+}
+
+function coversField({ covers }, change) {
+  const oninput = ({ target }) => change({ covers: target.value.trim() ? target.value : null });
+  return field(h("input", { "aria-label": "Its tables cover the readings where", placeholder: "as their joins show", value: covers ?? "", oninput }));
 }
 
 export const severityField = ({ severity, severity_column, thresholds = {} }, change) => [

@@ -1,0 +1,215 @@
+"""What is proposed for a rule never covers a reading that is beyond its tables, however they are joined."""
+
+from dataclasses import replace
+
+import pytest
+
+from meshjoin.deployment import Lookup
+from meshjoin.query.answers.answerer import Answerer
+from meshjoin.query.answers.covers import Purpose, proposed, stated
+from meshjoin.query.model import QueryError
+from meshjoin.query.pushdown.driver import plan_query
+from tests.support.catchments import BASIN, readings
+
+HOUR_MS = 3_600_000
+BANDS = (("Weir", 1, 2, 10, 9), ("Weir", 2, 3, 20, 5), ("Weir", 4, 5, 30, 1), ("Ford", 0, 9, 1, 1))
+VALLEY = replace(
+    BASIN,
+    lookups={
+        **BASIN.lookups,
+        "limits": Lookup(("node", "lim", "severe", "low", "grade"), ((1, 8, 20, 1, 2), (6, 4, 5, 1, 3))),
+        "rating": Lookup(("name", "lo", "hi", "q", "room"), BANDS),
+        "points": Lookup(("h", "q"), tuple((h, 10 * h) for h in range(1, 6))),
+        "forecast": Lookup(("catchment", "hour", "more"), ((1, 0, 0), (1, 1, 30), (2, 0, 5))),
+    },
+)
+RATED, LIMITED = "river JOIN rating USING (name)", "rain JOIN limits USING (node)"
+LED = "(SELECT h, lead(h) OVER (ORDER BY h) AS up, q FROM points)"
+
+
+def answerer(select):
+    return Answerer(plan_query(f"CREATE QUERY q AS {select} WINDOW TUMBLING (SIZE 1 MINUTE)", VALLEY), VALLEY)
+
+
+def proposal(select, sign=1):
+    text = answerer(select)
+    return text, proposed(text, Purpose("v" if "v" in text.schema.names else None, sign, False))
+
+
+def is_covered(text, covers, *reading):
+    return covers is not None and not any(each.uncovered(text, readings(reading)) for each in covers)
+
+
+@pytest.mark.parametrize(
+    "select",
+    [
+        "SELECT node FROM rain WHERE mm BETWEEN 3 AND 9",
+        f"SELECT node FROM {LIMITED} WHERE mm > lim",
+        f"SELECT node FROM {LIMITED} WHERE mm > 0 AND mm < lim",
+        f"SELECT node, mm AS v FROM {LIMITED} WHERE mm >= lim AND mm < 500 AND grade >= 2",
+        f"SELECT node FROM {LIMITED} WHERE mm < low OR mm > lim",
+        f"SELECT node FROM {LIMITED} WHERE mm NOT BETWEEN low AND lim",
+        f"SELECT node FROM {LIMITED} WHERE abs(mm - lim) > low",
+        f"SELECT node, sum(mm) AS v FROM {LIMITED} GROUP BY node, lim HAVING v > lim",
+        f"SELECT node, sum(mm) / max(lim) AS v FROM {LIMITED} GROUP BY node HAVING v > 1",
+        f"""SELECT node, max(mm - lim) AS v, min(lim) FROM {LIMITED} WHERE mm > lim
+            GROUP BY 1 HAVING count(*) >= 3""",
+        f"SELECT node FROM {LIMITED} GROUP BY node HAVING count(*) FILTER (mm < lim) >= 3",
+        f"SELECT node FROM {LIMITED} GROUP BY node HAVING count(*) FILTER (mm > lim) >= 3",
+        f"SELECT node FROM {LIMITED} GROUP BY node HAVING sum(CASE WHEN mm > lim THEN 1 ELSE 0 END) > 2",
+        f"SELECT node, CASE WHEN mm > severe THEN 'severe' ELSE 'warning' END FROM {LIMITED} WHERE mm > lim",
+        f"SELECT node, mm AS v FROM {LIMITED} WHERE mm > lim ORDER BY mm / lim DESC, node LIMIT 5",
+        f"SELECT node FROM {LIMITED} GROUP BY ALL HAVING arg_max(mm, ts) - arg_min(mm, ts) > max(lim)",
+        "SELECT node FROM rain LEFT JOIN limits USING (node) WHERE mm > coalesce(lim, 10)",
+        "SELECT node FROM rain r WHERE mm > (SELECT max(lim) FROM limits l WHERE l.node = r.node)",
+        "SELECT node FROM rain r WHERE EXISTS (FROM limits l WHERE l.node = r.node AND r.mm > l.lim)",
+        "SELECT node FROM rain WHERE node IN (SELECT node FROM limits) AND mm BETWEEN 3 AND 9",
+        "SELECT node FROM rain ANTI JOIN limits USING (node) WHERE mm > 8",
+        "SELECT node FROM rain JOIN (VALUES (1, 8)) t(node, lim) USING (node) WHERE mm > lim",
+        f"SELECT * FROM {LIMITED} QUALIFY mm - lag(mm) OVER (PARTITION BY node ORDER BY ts) > lim",
+        """WITH r AS (SELECT node, catchment, sum(mm) AS v FROM rain GROUP BY ALL),
+            s AS (SELECT catchment, avg(saturation) AS wet FROM soil GROUP BY 1)
+            SELECT node, v FROM r JOIN s USING (catchment) JOIN limits USING (node)
+            WHERE v > CASE WHEN wet > 80 THEN lim ELSE severe END""",
+        """SELECT r.node FROM rain r JOIN soil s ON ST_DWithin(r.pos, s.pos, 200)
+            JOIN limits l ON l.node = r.node WHERE r.mm > l.lim AND s.saturation < l.severe""",
+    ],
+)  # fmt: skip
+def test_thresholds_and_watch_lists_cover_every_reading(select):
+    assert proposal(select)[1] == []
+
+
+@pytest.mark.parametrize(
+    "select",
+    [
+        f"SELECT q AS v FROM {RATED} WHERE level BETWEEN lo AND hi",
+        "SELECT q FROM river r JOIN rating t ON r.name = t.name AND level >= t.lo AND t.hi > level",
+        """SELECT q FROM (SELECT name, max(level) AS m FROM river GROUP BY 1) JOIN rating USING (name)
+            WHERE m BETWEEN lo AND hi""",
+        f"SELECT q FROM {RATED} GROUP BY q, lo, hi HAVING max(level) BETWEEN lo AND hi",
+        f"SELECT q FROM {RATED} WHERE floor(level) = lo",
+        f"SELECT node FROM {RATED} WHERE level BETWEEN lo AND hi AND room < 3",
+        """SELECT (SELECT q FROM rating t WHERE t.name = r.name AND level BETWEEN lo AND hi) AS f FROM
+            river r WHERE f > 0""",
+        """WITH t AS (FROM rating) SELECT q FROM river LEFT JOIN t ON t.name = river.name AND level
+            BETWEEN lo AND hi WHERE q > 0""",
+    ],
+)  # fmt: skip
+def test_bands_cover_what_finds_a_row_and_what_is_below_them(select):
+    text, covers = proposal(select)
+    found = [is_covered(text, covers, 6, 0, level) for level in (50, 150, 350, 450, 650)]
+    assert found == [True, True, False, True, False]
+
+
+@pytest.mark.parametrize(
+    "select",
+    [
+        "SELECT node FROM river ASOF JOIN points ON level <= h WHERE q > 25",
+        "SELECT node FROM points ASOF JOIN river ON h >= level WHERE q > 25",
+        "SELECT node FROM river JOIN points ON level <= h GROUP BY node HAVING min(q) > 25",
+        "SELECT node FROM river JOIN points ON level <= h GROUP BY node HAVING count(*) < 4",
+        "SELECT node FROM river JOIN points ON level <= h GROUP BY node HAVING arg_min(q, h) > 25",
+        "SELECT node FROM river, points GROUP BY node HAVING min(q) FILTER (level <= h) > 25",
+        "SELECT node FROM river, points GROUP BY node HAVING min(CASE WHEN level <= h THEN q END) > 25",
+        "SELECT node FROM river, points GROUP BY node HAVING min(if(level <= h, q, NULL)) > 25",
+        "SELECT node FROM river, points WHERE level <= h QUALIFY rank() OVER (ORDER BY h) = 1 AND q > 25",
+        "FROM (SELECT DISTINCT ON (node) q FROM river, points WHERE level <= h ORDER BY h) WHERE q > 25",
+        "FROM (SELECT node, q FROM river, points WHERE level <= h ORDER BY h LIMIT 1) WHERE q > 25",
+        "SELECT node FROM river, LATERAL (FROM points WHERE h >= level ORDER BY h LIMIT 1) p WHERE q > 25",
+        "SELECT node FROM river WHERE (SELECT q FROM points WHERE h >= level ORDER BY h LIMIT 1) > 25",
+        "SELECT node FROM river WHERE (SELECT list(q ORDER BY h) FROM points)[level::INT] > 25",
+        "SELECT node FROM river WHERE level > 2 AND level <= (SELECT max(h) FROM points)",
+        "SELECT node FROM river WHERE level > 2 AND level <= ANY (SELECT h FROM points)",
+        """SELECT node FROM river
+            WHERE level >= ANY (SELECT h + 2 FROM points) AND NOT level > ALL (SELECT h FROM points)""",
+        "SELECT node FROM river WHERE level > 2 AND EXISTS (FROM points WHERE h >= level)",
+        "SELECT node FROM river WHERE EXISTS (FROM points WHERE level - h BETWEEN 0 AND 0.9 AND q > 25)",
+        "SELECT node FROM river SEMI JOIN (FROM points WHERE q > 25) p ON round(level) = h",
+        "SELECT node FROM river ANTI JOIN (SELECT max(h) AS top FROM points) ON level > top WHERE level > 2",
+        "SELECT node FROM river LEFT JOIN points ON level > h + 4 WHERE level > 2 AND h IS NULL",
+        "SELECT node FROM river WHERE level > 2 EXCEPT SELECT node FROM river, points WHERE level > h + 4",
+        """WITH over AS (SELECT node FROM river, points WHERE level > h + 4)
+            SELECT node FROM river WHERE level > 2 AND node NOT IN (FROM over)""",
+        "SELECT round(level) FROM river INTERSECT SELECT h FROM points WHERE q > 25",
+        "SELECT node FROM (SELECT node, round(level) AS h FROM river) NATURAL JOIN points WHERE q > 25",
+        f"SELECT node FROM {RATED} WHERE level BETWEEN lo AND hi AND q > 25 OR level > 50",
+        f"SELECT node FROM {RATED} WHERE NOT (level < lo OR level > hi) AND q > 25",
+        f"SELECT node FROM {RATED} WHERE greatest(lo, least(hi, level)) = level AND q > 25",
+        f"SELECT node FROM {RATED} WHERE (level - lo) * (hi - level) >= 0 AND q > 25",
+        f"SELECT node FROM {RATED} WHERE (level >= lo) = (level <= hi) AND q > 25",
+        f"SELECT node FROM {RATED} WHERE (level - lo) / (hi - lo) BETWEEN 0 AND 1 AND q > 25",
+        f"SELECT node FROM {RATED} WHERE 100 * level BETWEEN 100 * lo AND 100 * hi AND q > 25",
+        f"SELECT node FROM {RATED} WHERE -level BETWEEN -hi AND -lo AND q > 25",
+        f"SELECT node FROM {RATED} WHERE lo <= level AND level <= hi AND level <= q / 2 AND q > 25",
+        f"SELECT node FROM {RATED} GROUP BY node, lo, hi, q HAVING sum(level) BETWEEN lo AND hi AND q > 25",
+        f"SELECT node FROM {RATED} GROUP BY node, lo, hi HAVING min(level) >= lo AND max(level) <= hi",
+        f"SELECT node FROM {RATED} GROUP BY node HAVING sum(q * (level BETWEEN lo AND hi)::INT) > 25",
+        f"SELECT node FROM {RATED} GROUP BY node HAVING max(level) BETWEEN max(lo) AND max(hi)",
+        f"SELECT node, level <= hi AS fits FROM {RATED} WHERE fits AND level >= lo AND q > 25",
+        f"SELECT node FROM {RATED} WHERE CASE WHEN level > hi THEN 0 ELSE q * level END > 100",
+        f"SELECT node FROM river JOIN {LED} ON level >= h AND level < up WHERE q > 25",
+        f"SELECT node FROM river JOIN {LED} ON level >= h AND level < coalesce(up, 6) WHERE q > 25",
+        "SELECT node FROM river JOIN points p(a, b) ON round(level) = a WHERE b > 25",
+        "SELECT node FROM river, range(3, 6) t(h) WHERE round(level) = h",
+        "SELECT node FROM river, unnest([3, 4, 5]) t(h) WHERE round(level) = h",
+        """WITH t AS (SELECT 0 AS lo, 3 AS hi, 1 AS q UNION ALL SELECT 3, 5, 30)
+            SELECT node FROM river, t WHERE level BETWEEN lo AND hi AND q > 25""",
+        """SELECT node FROM river, points JOIN rating t ON points.q BETWEEN 10 * lo AND 10 * hi
+            WHERE round(level / 2) = h AND t.q > 15 AND t.q < 25""",
+        """SELECT h FROM (SELECT round(level) AS h FROM river UNION ALL SELECT h FROM points WHERE q > 25)
+            GROUP BY h HAVING count(*) > 1""",
+    ],
+)  # fmt: skip
+def test_no_spelling_covers_a_river_that_has_risen_out_of_its_table(select):
+    text, covers = proposal(select)
+    assert len(text.answer(readings((6, 0, 400)))) and not len(text.answer(readings((6, 0, 800))))
+    assert not is_covered(text, covers, 6, 0, 800)
+
+
+@pytest.mark.parametrize(
+    "join",
+    [
+        "JOIN forecast USING (catchment) WHERE hour * 3600000 >= ts",
+        "JOIN forecast f ON f.catchment = r.catchment AND ts BETWEEN (hour - 2) * 3600000 AND hour * 3600000",
+        "ASOF JOIN forecast f ON f.catchment = r.catchment AND ts >= hour * 3600000",
+        "JOIN forecast USING (catchment) WHERE hour - ts // 3600000 IN (0, 1, 2)",
+        "JOIN forecast f ON f.catchment = r.catchment AND f.hour = ts // 3600000 + 1",
+        "JOIN forecast USING (catchment) WHERE epoch_ms(ts) < epoch_ms(hour * 3600000)",
+    ],
+)
+def test_nor_a_time_whose_forecast_is_spent_in_part(join):
+    text, covers = proposal(f"SELECT node FROM rain r {join} GROUP BY 1 HAVING max(mm) + sum(more) > 9")
+    assert not is_covered(text, covers, 1, HOUR_MS + 1, 10)
+
+
+def test_nor_what_is_below_a_rating_if_low_is_bad():
+    text, covers = proposal(f"SELECT node FROM {RATED} WHERE level BETWEEN lo AND hi AND q < 15")
+    assert [is_covered(text, covers, 6, 0, level) for level in (50, 250)] == [False, True]
+
+
+@pytest.mark.parametrize(
+    "select",
+    [
+        """SELECT node FROM rain JOIN forecast USING (catchment) WHERE ts // 3600000 = hour AND more >
+            9 AND mm > 5""",
+        """SELECT node FROM rain r LEFT JOIN forecast f ON r.catchment = f.catchment
+            AND ts BETWEEN hour * 3600000 AND hour * 3600000 + 3599999 GROUP BY 1 HAVING sum(mm) +
+            max(more) > 9""",
+        """SELECT node FROM (SELECT node, catchment, max(ts) // 3600000 AS hour, sum(mm) AS t FROM rain
+            GROUP BY ALL)
+            JOIN forecast USING (catchment, hour) WHERE t + more > 9""",
+    ],
+)  # fmt: skip
+def test_a_forecast_covers_a_gauge_until_it_runs_out_however_dry_it_is(select):
+    text, covers = proposal(select)
+    covered = [[n for n in (1, 3, 5) if is_covered(text, covers, n, h * HOUR_MS, 0)] for h in range(3)]
+    assert covered == [[1, 3, 5], [1], []]
+
+
+def test_a_stated_condition_holds_for_the_tables_whose_columns_it_names():
+    text = answerer(f"SELECT r.node FROM {RATED}, rain r WHERE level BETWEEN lo AND hi AND r.mm > 3")
+    [cover] = stated(text, "level <= (SELECT max(hi) FROM rating)")
+    assert [cover.uncovered(text, readings((6, 0, level))) for level in (900, 901)] == [set(), {6}]
+    for wrong in "stage < 3", "level < (SELECT max(h) FROM points)", "level <", "max(level) < 3":
+        with pytest.raises(QueryError):
+            stated(text, wrong, is_admitted=False)
