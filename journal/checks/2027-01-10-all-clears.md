@@ -46,6 +46,8 @@ The second has since been put back, and the third now holds only of the large tr
 
 ## What is left
 
+All five have since been [fixed](../decisions/stated-covers.md).
+
 | known issue | cause |
 |---|---|
 | `reading-off-a-table-clears` | A table with one row for a station is taken for a threshold. A stretched band reaches only to the next row, though an inequality rules that out. And where the `worst` is the `lowest`, readings are capped from below, though the river rose |

@@ -1,5 +1,7 @@
 # An all-clear is a measurement
 
+*What it says of ratings and forecasts has been replaced: see [stated covers](stated-covers.md).*
+
 **The problem.** A complete window with no row passed for quiet, and 2,412 lines of exceptions tried to say when it should not: lapses, skips, doubled skips, NULLs that were excused, made-up floods, lost partners.
 Independent checks still found false all-clears of new kinds: a river above its rating, a forecast that ran out, two skipped samples under `lag`, a sensor that failed to zero.
 The other way round, one dead probe held every catchment, and a gauge slower than its window never cleared. Three more bugs hung on the order of revisions.
@@ -77,9 +79,4 @@ The 660 lines of exceptions and made-up floods are gone. In their place stand 85
 
 - A calm that cannot be fetched stays unknown. A second flood behind it, within 60 windows, asks again only if it is worse.
 - The fill tries the two extremes. A query that matches only for a mix of them, or compares sources that are both in a band, can be missed.
-- `covered_by` knows a range only by its form: two bounds or an equality on one expression. Setting the rule warns if it finds none.
-- Above a rating of points, a rule whose `worst` is the `lowest`, such as a freeboard, still clears.
-- A forecast that runs out is missed where the query still has a value: under `coalesce`, in one branch of a union, or in a sum of the hours ahead.
-- A forecast is tried at five moments of a window, so a short hole in a long window can be missed.
-- `covered_by` sees a range on a reading, or on its least or greatest, and not on a sum.
 - The provisional rows of a summary are traced by older code, `influence.py`, which the new tracer could replace.
