@@ -64,6 +64,8 @@ def is_covered(text, covers, *reading):
         "SELECT node FROM rain r WHERE mm > (SELECT max(lim) FROM limits l WHERE l.node = r.node)",
         "SELECT node FROM rain r WHERE EXISTS (FROM limits l WHERE l.node = r.node AND r.mm > l.lim)",
         "SELECT node FROM rain WHERE node IN (SELECT node FROM limits) AND mm BETWEEN 3 AND 9",
+        "SELECT node FROM rain WHERE mm > (SELECT lim FROM limits ORDER BY lim LIMIT 1)",
+        f"SELECT node FROM {LIMITED} WHERE mm > lim QUALIFY rank() OVER (ORDER BY mm DESC) = 1",
         "SELECT node FROM rain ANTI JOIN limits USING (node) WHERE mm > 8",
         "SELECT node FROM rain JOIN (VALUES (1, 8)) t(node, lim) USING (node) WHERE mm > lim",
         f"SELECT * FROM {LIMITED} QUALIFY mm - lag(mm) OVER (PARTITION BY node ORDER BY ts) > lim",

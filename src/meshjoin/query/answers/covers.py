@@ -215,6 +215,8 @@ def _expanded(trends: Trends, part: exp.Expr) -> Iterator[exp.Expr]:
 def _rowwise(trends: Trends, test: exp.Expr) -> int | None:
     """Of a condition on no reading: 1 if finding more of a table's rows can only make it true, or 0 if it
     is judged on each alone."""
+    if not trends.filters(test.parent_select or trends.tree).is_mixed:
+        return 0
     if isinstance(test, exp.Ordered | exp.Tuple):
         return None if trends.of(test).is_listed and not trends.of(test).readings else 0
     folds = [each for each in _expanded(trends, test) if is_aggregate(each)]

@@ -127,8 +127,8 @@ class _Join:
                 continue
             for reading, edge, is_upper in sides:
                 moves, stays = self._trends.of(reading), self._trends.of(edge)
-                is_edge = self._own(edge) and not (stays.is_mixed or self._own(reading))
-                if is_edge and (moves.readings or moves.is_timed):
+                is_edge = len(self._own(edge)) == len([*edge.find_all(exp.Column)]) and not stays.readings
+                if is_edge and not self._own(reading) and (moves.readings or moves.is_timed):
                     if is_upper in by_reading[reading]:
                         raise Unclear
                     by_reading[reading][is_upper] = edge, test

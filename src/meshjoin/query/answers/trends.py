@@ -178,7 +178,8 @@ class Trends:
                 sides = total(map(self.of, [part.this, *items_of(query)]))
                 return total(parts).blurred if sides.is_timed or sides.readings else self.filters(query)
             case exp.Window():
-                is_ordinary = parts[0].readings and not total(parts[1:]).is_listed
+                over = total(parts[1:])  # which only ranks readings, unless it has a table or a time
+                is_ordinary = not over.is_listed and (parts[0].readings or not over.is_timed)
                 return parts[0] if is_ordinary else total(parts).blurred
         is_rising = isinstance(part, (*_RISING, exp.Or, exp.Literal)) or call_name(part) in _RISING_CALLS
         return total(parts) if is_rising or not parts else total(parts).blurred
