@@ -29,13 +29,16 @@ from meshjoin.query.boxes import Readings
 from meshjoin.query.sandbox.process import QueryFailed
 from meshjoin.scenario.model import Scenario, Trace
 from meshjoin.store.store import Report, StoreError
+from meshjoin.verify.outages import SLACK_MS, Outages
 
 MOST_RULES = 3
 CLEARING_MS = 180_000  # after a calm, by which its alarm must have cleared
-RECOVERY_MS = 600_000  # after a fault, for which that is not demanded
+RECOVERY_MS = 600_000  # after one of its sources was out of reach, for which that is not demanded
 EVERYTHING = 1 << 40
 
 Place = tuple[object, ...]
+Own = set[int] | None
+"""A place's sources, or None if all those of its query count."""
 
 
 class Unasking(BaseWithRadio):
@@ -60,6 +63,7 @@ class Truth:
     readings: Mapping[int, Trace] = field(default_factory=dict)  # had no sensor skipped or failed
     rules: Mapping[str, Rule] = field(default_factory=dict)
     texts: Mapping[str, Answerer] = field(default_factory=dict)  # what a query means, if a table hides that
+    sources: Mapping[tuple[str, Place], set[int]] = field(default_factory=dict)  # by query and place
 
 
 @dataclass
@@ -109,6 +113,7 @@ class AlarmTrial:
     def problems(self) -> list[str]:
         """Once the run has ended."""
         self._readings = {**self._scenario.readings, **self._truth.readings}
+        self._outages = Outages(self._scenario, self._scenario.faults, SLACK_MS)
         archive, problems = Archive(self._simulation.store_path, self._scenario.deployment), list[str]()
         losses = (f for f in self._scenario.faults if BASE in f.nodes and f.kind in ("wipe", "rollback"))
         losses_ms = [each.end_ms or EVERYTHING for each in losses]
@@ -140,15 +145,13 @@ class AlarmTrial:
                 for place in sorted(
                     {*by_place, *matching}.union(*(each.places for each in windows)), key=repr
                 ):
-                    own, kept = (
-                        by_place[place],
-                        [each for each in windows if each.report.window_start > lost_ms],
-                    )
-                    found = [*self._false_all_clears(archive, rule, windows, place, own)]
-                    found += [
+                    own, kept = by_place[place], [w for w in windows if w.report.window_start > lost_ms]
+                    sources = self._truth.sources.get((name, place)) or _own_node(archive, kept, rule, place)
+                    found = [
+                        *self._false_all_clears(archive, rule, windows, place, own),
                         *_not_in_alarm(matching[place], own),
-                        *self._untold(rule, kept, place, own),
-                        *self._uncleared(archive, rule, kept, place, own),
+                        *self._untold(rule, kept, place, own, sources),
+                        *self._uncleared(rule, kept, place, own, sources),
                     ]
                     found += _needless(rule, windows, place, own) if lost_ms < 0 else ()
                     problems += (f"alarms: {name}: the place {place} {each}" for each in found)
@@ -171,12 +174,12 @@ class AlarmTrial:
                     yield f"was cleared without proof: it matches at {window.report.window_end}"
 
     def _untold(
-        self, rule: Rule, windows: Sequence[_Window], place: Place, events: Sequence[Event]
+        self, rule: Rule, windows: Sequence[_Window], place: Place, events: Sequence[Event], own: Own
     ) -> Iterator[str]:
         """Each flood needs an alarm, and a page of its own if a sure calm parts it from the others."""
         pages = [e.alarm for e in events if e.change in ("raised", "escalated")]
         paged_ms = {ms for each in pages for ms in (each.severity_ms, each.again_ms)}
-        for spell in self._spells(rule, windows, place):
+        for spell in self._spells(rule, windows, place, own):
             runs = ([*run] for is_wet, run in groupby(spell, lambda each: place in each.places) if is_wet)
             if first := next((run[0].report for run in runs if len(run) >= rule.raise_after), None):
                 ends_ms = {each.report.window_end for each in spell}
@@ -186,14 +189,16 @@ class AlarmTrial:
                 is_open = (
                     events
                     and events[-1].alarm.ended_ms is None
-                    and not (self._may_ask and self._is_settled(first.window_end))
+                    and not (self._may_ask and self._is_settled(first.window_end, first, own))
                 )
                 if is_owed and ends_ms.isdisjoint(paged_ms) and not is_open:
                     yield f"matched, and nobody was told: in the window to {first.window_end}"
 
-    def _spells(self, rule: Rule, windows: Sequence[_Window], place: Place) -> Iterator[list[_Window]]:
+    def _spells(
+        self, rule: Rule, windows: Sequence[_Window], place: Place, own: Own
+    ) -> Iterator[list[_Window]]:
         spell = list[_Window]()
-        for is_quiet, run in groupby(windows, lambda each: self._is_surely_quiet(each, place, None)):
+        for is_quiet, run in groupby(windows, lambda each: self._is_surely_quiet(each, place, own)):
             if len(some := [*run]) >= rule.clear_after and is_quiet:
                 yield spell
                 spell = []
@@ -202,11 +207,10 @@ class AlarmTrial:
         yield spell
 
     def _uncleared(
-        self, archive: Archive, rule: Rule, windows: Sequence[_Window], place: Place, events: Sequence[Event]
+        self, rule: Rule, windows: Sequence[_Window], place: Place, events: Sequence[Event], own: Own
     ) -> Iterator[str]:
         """Once its own sources have been whole and quiet for long enough. A base that may not ask for their
         readings must say that it waits for those."""
-        own = _own_node(archive.query(windows[0].report.query_id).sql, rule, place) if windows else None
         for is_quiet, run in groupby(windows, lambda each: self._is_surely_quiet(each, place, own)):
             calm = [each.report for each in run]
             for last, later in zip(calm[rule.clear_after - 1 :] if is_quiet else (), calm, strict=False):
@@ -223,7 +227,7 @@ class AlarmTrial:
                     is_open
                     and due_ms <= until_ms
                     and later.query_id == calm[-1].query_id
-                    and self._is_settled(due_ms)
+                    and self._is_settled(due_ms, last, own)
                 ):
                     yield f"was not cleared by {due_ms}: {state[0].unknown_because}"
                     break
@@ -242,16 +246,13 @@ class AlarmTrial:
             or [each for each in events if each.at_ms <= due_ms][-1].alarm.unknown_because
         )
 
-    def _is_settled(self, time_ms: int) -> bool:
-        """Whether the readings of a calm could have been fetched by then."""
-        near = (
-            f
-            for f in self._scenario.faults
-            if f.start_ms <= time_ms <= (f.end_ms or EVERYTHING) + RECOVERY_MS
-        )
-        return not any(near)
+    def _is_settled(self, time_ms: int, report: Report, own: Own) -> bool:
+        """Whether the place's sources have had a route to the base for long enough to give their readings."""
+        nodes, index_of = own or self._sources.get(report.query_id, set()), self._scenario.deployment.index_of
+        is_cut_off = self._outages.maybe_cut_off(time_ms - RECOVERY_MS, time_ms)
+        return not any(is_cut_off[index_of[node]] for node in {BASE, *nodes})
 
-    def _is_surely_quiet(self, window: _Window, place: Place, own: int | None) -> bool:
+    def _is_surely_quiet(self, window: _Window, place: Place, own: Own) -> bool:
         report = window.report
         if window.unsound is None:
             nodes = self._sources.get(report.query_id, ())
@@ -260,7 +261,7 @@ class AlarmTrial:
                 *report.no_reading,
                 *(n for n in nodes if not self._is_whole(n, report)),
             }
-        is_lacking = report.failure or (window.unsound if own is None else own in window.unsound)
+        is_lacking = report.failure or (window.unsound if own is None else own & window.unsound)
         return not (is_lacking or place in window.ever or place in window.hidden)
 
     def _is_whole(self, node: int, report: Report) -> bool:
@@ -330,12 +331,12 @@ def _needless(rule: Rule, windows: Sequence[_Window], place: Place, events: Sequ
         yield "was raised while it had an open alarm"
 
 
-def _own_node(sql: str, rule: Rule, place: Place) -> Any:
+def _own_node(archive: Archive, windows: Sequence[_Window], rule: Rule, place: Any) -> Own:
     """If the text plainly shows that no other matters."""
+    sql = archive.query(windows[0].report.query_id).sql if windows else ""
     is_plain = len(re.findall(r"\b(FROM|JOIN|OVER|LIMIT|ON)\b", sql, re.IGNORECASE)) == 1
-    return (
-        place[0] if is_plain and rule.place == ("node",) and not re.search(r"FROM \w+( \w+)?,", sql) else None
-    )
+    is_plain = is_plain and not re.search(r"FROM \w+( \w+)?,", sql)
+    return {*place} if is_plain and rule.place == ("node",) else None
 
 
 def _places(archive: Archive, report: Report, rule: Rule) -> set[Place]:

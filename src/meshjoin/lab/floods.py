@@ -4,6 +4,7 @@ Each is a seed's ordinary trial, with its map, radio and random faults, but with
 The readings that no sensor took are kept for the model, so such a trial is replayed from its seed alone.
 """
 
+import math
 import tempfile
 import time
 import traceback
@@ -15,9 +16,9 @@ from random import Random
 import numpy as np
 
 from meshjoin.alarms.model import Rule
-from meshjoin.deployment import Deployment, Hardware, Lookup
+from meshjoin.deployment import Deployment, Hardware, Lookup, Station
 from meshjoin.emulator.virtual import Simulation
-from meshjoin.lab.alarms import MOST_RULES, AlarmTrial, Truth
+from meshjoin.lab.alarms import MOST_RULES, AlarmTrial, Place, Truth
 from meshjoin.lab.draw import NODES_PER_KM_OF_ROAD, draw_trial
 from meshjoin.lab.swarm import Outcome
 from meshjoin.query.answers.answerer import Answerer
@@ -107,7 +108,7 @@ def draw_floods(seed: int, folder: Path) -> tuple[Scenario, Truth]:
         for node, trace in scenario.readings.items()
     }
     taken = {node: _damaged(dice, trace, FAILED[kinds[node]]) for node, trace in true.items()}
-    queries, rules, texts = [], {}, {}
+    queries, rules, texts, sources = [], {}, {}, dict[tuple[str, Place], set[int]]()
     for number, select in enumerate(dice.sample(SELECTS, MOST_RULES)):
         name, (window, samples) = f"alarm{number}", dice.choice([*WINDOWS.items()])
         sql, meant = (
@@ -117,11 +118,28 @@ def draw_floods(seed: int, folder: Path) -> tuple[Scenario, Truth]:
         if meant != sql:
             texts[name] = Answerer(plan_query(meant.format(n=samples), deployment), deployment)
         place = "catchment" if select.startswith("SELECT catchment") else "node"
+        sources |= {(name, (cell,)): nodes for cell, nodes in _sources(select, place, deployment).items()}
         rules[name] = Rule(
             place=(place,), raise_after=dice.choice((1, 1, 2, 3)), clear_after=dice.randint(1, 3)
         )
     changed = replace(scenario, deployment=deployment, queries=tuple(queries), readings=taken)
-    return replace(changed, may_refuse=frozenset(rules)), Truth(true, rules, texts)
+    return replace(changed, may_refuse=frozenset(rules)), Truth(true, rules, texts, sources)
+
+
+def _sources(select: str, place: str, deployment: Deployment) -> dict[object, set[int]]:
+    """By place, for one of SELECTS."""
+
+    def meets(one: Station, other: Station) -> bool:
+        if one is other or (one.kind == other.kind and place == "node"):
+            return one is other
+        if NEAR in select:
+            return math.dist((one.x, one.y), (other.x, other.y)) <= 250
+        return "catchment" in select and one.static["catchment"] == other.static["catchment"]
+
+    read = [each for each in deployment.stations if each.kind in LEVELS and f" {each.kind}" in select]
+    return {
+        one.static.get(place, one.node): {other.node for other in read if meets(one, other)} for one in read
+    }
 
 
 def _with_limits(deployment: Deployment) -> Deployment:
