@@ -64,7 +64,7 @@ def test_storms_in_which_a_gauge_skips_and_of_which_one_comes_and_goes_unheard(
     assert complaint in problems and bool(problems) == bool(spoilt), problems
 
 
-@pytest.mark.parametrize("seed", range(1, 9))
+@pytest.mark.parametrize("seed", [*range(1, 9), 9810006])
 def test_every_promise_holds_in_a_trial_of_floods(seed):
     outcome = run_flood_seed(seed)
     assert outcome.ok and outcome.windows, outcome.problems

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
 
 from meshjoin.alarms.verdicts import Window
 from meshjoin.base.catalog import Entry
@@ -17,6 +18,7 @@ from meshjoin.query.model import fold_case
 from meshjoin.wire.lapses import jitter_ms, shortest_lapse_ms
 
 LONGEST_SKIP = 4  # times the shortest lapse, which makes 12 periods and two minutes
+NEAR_GAPS = 6  # on each side of a gap, which show the pace of a burst
 RECENT_MS = 3_600_000  # that is examined of a window which outlasts the logs, if its sources tell of no gap
 
 
@@ -168,19 +170,31 @@ def _missing_ms(table: Table, ts: np.ndarray, start_ms: int, end_ms: int) -> np.
     if not len(ts):
         return np.arange(start_ms, end_ms, period_ms)
     gaps_ms = np.diff(ts)
-    beside_ms = np.maximum(np.append(period_ms, gaps_ms)[:-1], np.append(gaps_ms, period_ms)[1:])
-    paces_ms = np.minimum(beside_ms if table.burst > 1 else np.full_like(gaps_ms, period_ms), period_ms)
+    paces_ms = _paces_ms(table, gaps_ms)
     counts = (2 * gaps_ms - paces_ms) // (2 * paces_ms)
     inner = (
         ts[at] + gaps_ms[at] * np.arange(1, counts[at] + 1) // (counts[at] + 1)
         for at in np.flatnonzero(counts > 0)
     )
+    edges_ms = paces_ms[[0, -1]] if len(gaps_ms) else [period_ms] * 2
+    first_ms, last_ms = (each if 2 * each < period_ms else period_ms for each in edges_ms)
     ends = (
-        np.arange(ts[0] - period_ms, start_ms - 1, -period_ms),
-        np.arange(ts[-1] + period_ms, end_ms, period_ms),
+        np.arange(ts[0] - first_ms, start_ms - 1, -first_ms),
+        np.arange(ts[-1] + last_ms, end_ms, last_ms),
     )
     due = np.concatenate([*ends, *inner])
     return due[(start_ms <= due) & (due < end_ms)]
+
+
+def _paces_ms(table: Table, gaps_ms: np.ndarray) -> np.ndarray:
+    """At which samples were due in each gap. Two short gaps nearby show a burst, however much it skips."""
+    period_ms = table.period_ms
+    if table.burst == 1 or not len(gaps_ms):
+        return np.full_like(gaps_ms, period_ms)
+    near_ms = sliding_window_view(np.pad(gaps_ms, NEAR_GAPS, constant_values=period_ms), 2 * NEAR_GAPS + 1)
+    beside_ms = np.maximum(near_ms[:, NEAR_GAPS - 1], near_ms[:, NEAR_GAPS + 1]).clip(max=period_ms)
+    short_ms = np.partition(near_ms, 1)[:, 1]
+    return np.where(2 * short_ms < period_ms, short_ms, beside_ms)
 
 
 def _standing_jump(series: np.ndarray, step: int, periods: np.ndarray, first: int) -> tuple[int, int] | None:
