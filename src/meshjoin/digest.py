@@ -58,26 +58,3 @@ class Form:
                 )
             groups[key] = rest
         return tuple(key + rest for key, rest in sorted(groups.items()))
-
-    def can_be_made_of(self, other: "Form", needed: tuple[int, ...]) -> bool:
-        """For a source of which only the `needed` uses matter. One end then stands in for the other."""
-        ends = LEAST | GREATEST
-        uses = zip(other.uses, self.uses, needed, strict=True)
-        return self.is_counted == other.is_counted and all(
-            has & EXACT or not use & ~has or (has & ends and not (use & ~ends | need) & ~has)
-            for has, use, need in uses
-        )
-
-    def made_of(self, other: "Form", digest: Digest) -> Digest:
-        rows, first_fold = [], len(other.keys) + other.is_counted
-        for row in digest:
-            exact, count = dict(zip(other.keys, row, strict=False)), row[len(other.keys) : first_fold]
-            folds = dict(zip(other.folded, row[first_fold:], strict=True))
-            for column, value in exact.items():
-                folds[column, SUM], folds[column, LEAST] = value * sum(count), value
-            folded = (
-                folds[column, fold if (column, fold) in folds else LEAST + GREATEST - fold]
-                for column, fold in self.folded
-            )
-            rows.append((*map(exact.__getitem__, self.keys), *count, *folded))
-        return self.added_up(rows)

@@ -85,6 +85,11 @@ class Totals:
     terms: tuple[Term, ...]
 
 
+@dataclass(frozen=True)
+class RowFlags(Totals):
+    """Flags for each of a station's rows in a lookup table. A number says only whether it is above 0."""
+
+
 @dataclass(frozen=True, eq=False)
 class Block:
     """One or two sensor tables. Two readings of a window match if `static`, `own` and `joint` all hold.

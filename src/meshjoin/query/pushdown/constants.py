@@ -39,12 +39,16 @@ from meshjoin.query.sql.scope import NODES, Reference, Scope, Source
 from meshjoin.query.statics import statics_of
 
 MOST_ROWS = 4  # of one station. Each makes every station's code longer
+MOST_ROWS_AT_BASE = 256  # of one station, times those of a partner, in a plan that no node runs
 
 
 class Constants:
     """One statement's constants. `derived` gathers the columns that have been worked out, by name."""
 
-    def __init__(self, deployment: Deployment, sandbox: Sandbox, has_old_rules: bool = False) -> None:
+    def __init__(
+        self, deployment: Deployment, sandbox: Sandbox, has_old_rules: bool = False, is_for_base: bool = False
+    ) -> None:
+        self.is_for_base, self.rows_left = is_for_base, MOST_ROWS_AT_BASE
         self.deployment, self.sandbox, self.has_old_rules = deployment, sandbox, has_old_rules
         self.statics = statics_of(deployment)
         self.derived: dict[str, Derived] = {}
@@ -97,6 +101,7 @@ class TableConstants:
         self._table = source.sensor.name
         self.members: list[int] = constants.statics.members(self._table).nonzero()[0].tolist()
         self._answers: dict[str, dict[int, Any]] = {}
+        self._by_row: dict[str, list[tuple[int, int, Any]]] = {}  # which its `rows` share
         self._row: int | None = None  # its place in the `rows` of which it is one
         self.lookups = lookups
         try:
@@ -227,14 +232,19 @@ class TableConstants:
         return self._answers[expression]
 
     def _ask_by_row(self, expression: str) -> list[tuple[int, int, Any]]:
-        found = self.constants.rows(f"SELECT {self.node}, {self.row_number}, {expression} {self.from_clause}")
-        return [(self.constants.deployment.index_of[node], row, value) for node, row, value in found]
+        if expression not in self._by_row:
+            select = f"SELECT {self.node}, {self.row_number}, {expression} {self.from_clause}"
+            index_of, found = self.constants.deployment.index_of, self.constants.rows(select)
+            self._by_row[expression] = [(index_of[node], row, value) for node, row, value in found]
+        return self._by_row[expression]
 
     @cached_property
     def _repeats(self) -> dict[int, Counter[int]]:
         """By station: how often it has each row. Raises CannotLower."""
-        if max(self._row_counts.values()) > MOST_ROWS:
+        most, constants = max(self._row_counts.values()), self.constants
+        if most > (constants.rows_left if constants.is_for_base else MOST_ROWS):
             raise CannotLower
+        constants.rows_left //= most
         repeats: dict[int, Counter[int]] = {}
         for index, row, _ in self._ask_by_row("1"):
             repeats.setdefault(index, Counter())[row] += 1

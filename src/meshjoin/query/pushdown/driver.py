@@ -60,6 +60,12 @@ def plan_by_old_rules(sql: str, deployment: Deployment) -> Query:
         return _plan(sql, deployment, is_admitted=True, has_old_rules=True)
 
 
+def plan_for_base(sql: str, deployment: Deployment) -> Query:
+    """Summarises an admitted text by rules whose code is too long for a node: see `base.evidence.bridges`."""
+    with as_refusals(sql):
+        return _plan(sql, deployment, is_admitted=True, is_for_base=True)
+
+
 @contextmanager
 def as_refusals(sql: str) -> Iterator[None]:
     """Whatever else a statement's text can raise in a pass over it becomes a QueryError."""
@@ -76,7 +82,13 @@ def as_refusals(sql: str) -> Iterator[None]:
         raise QueryError.at(sql, 0, "the query has syntax that cannot be planned") from None
 
 
-def _plan(sql: str, deployment: Deployment, is_admitted: bool, has_old_rules: bool = False) -> Query:
+def _plan(
+    sql: str,
+    deployment: Deployment,
+    is_admitted: bool,
+    has_old_rules: bool = False,
+    is_for_base: bool = False,
+) -> Query:
     sandbox = sandbox_of(deployment)
     statement = read_statement(sql, sandbox.binds, deployment.settings.start_unix_ms, is_admitted)
     windows, grid = statement.windows, statement.windows.grid
@@ -91,7 +103,7 @@ def _plan(sql: str, deployment: Deployment, is_admitted: bool, has_old_rules: bo
     if not (is_admitted or is_summary) and is_distinct(prepared.tree):
         sandbox.check_spellings(prepared, statement.text)
     scopes = Scopes(statement.tree, deployment, sandbox.binds)
-    constants = Constants(deployment, sandbox, has_old_rules)
+    constants = Constants(deployment, sandbox, has_old_rules, is_for_base)
     fidelity = fidelity_of(statement)
     covers = list(_covers(scopes, constants)) if fidelity >= Fidelity.CONDITIONS else []
     unruled = _unruled_tables(scopes, covers, prepared, deployment)

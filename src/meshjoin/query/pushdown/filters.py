@@ -141,7 +141,7 @@ def _lowered(
     """And whether that is exact."""
     lowering = Lowering(sides, conjunct.resolve)
     for_all = lowering.predicate(conjunct.node)
-    if not (is_static or lowering.is_exact):
+    if not (lowering.is_exact or (is_static and not sides[0].constants.is_for_base)):
         lowerings = {rows: Lowering(each, conjunct.resolve) for rows, each in each_row(sides).items()}
         with suppress(NotANumber):  # which earlier releases admitted here
             predicates = {rows: each.predicate(conjunct.node) for rows, each in lowerings.items()}

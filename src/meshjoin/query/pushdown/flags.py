@@ -20,6 +20,7 @@ from meshjoin.query.pushdown.grouping import (
     over_partials,
     shows_rows,
 )
+from meshjoin.query.pushdown.totals import row_flags
 from meshjoin.query.sql.scope import has_only
 
 
@@ -33,6 +34,8 @@ def flags(grouping: Grouping, may_pair: bool = False) -> Summary:
     for aggregate in grouping.aggregates:
         columns += grouping.columns_in(aggregate.argument, aggregate.condition)
     if grouping.cover.depends_on_rows and any(shows_rows(side, columns) for side in grouping.cover.sides):
+        if grouping.cover.sides[0].constants.is_for_base:
+            return row_flags(grouping, columns)
         raise NotApplicable("the answer shows which row of a lookup table matched")
     try:
         result: Flags | Pairs = Flags(grouping.side_of(columns))

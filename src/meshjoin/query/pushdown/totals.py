@@ -29,7 +29,7 @@ from meshjoin.query import fixed
 from meshjoin.query.algebra import arithmetic, conjunction, conjuncts, depth, disjunction, fields
 from meshjoin.query.code import MAX_DEPTH, Op
 from meshjoin.query.fixed import Number
-from meshjoin.query.logical import NO_VALUE, Fold, Term, Totals
+from meshjoin.query.logical import NO_VALUE, Fold, RowFlags, Term, Totals
 from meshjoin.query.model import TRUE, Constant, Expr, Operation, Static, Time
 from meshjoin.query.pushdown.averages import rounds_the_sum_first
 from meshjoin.query.pushdown.constants import Constants
@@ -92,6 +92,16 @@ def totals(grouping: Grouping, constants: Constants) -> Summary:
     return over_partials(grouping, result, columns, replacements, row_matches)
 
 
+def row_flags(grouping: Grouping, columns: list[Reference]) -> Summary:
+    """For flags that show which row of a lookup table matched. Raises NotApplicable."""
+    terms = _Terms(grouping, side := grouping.side_of(columns), columns)
+    try:
+        row_matches = terms.row_matches()
+    except OverflowError:
+        raise NotApplicable("its terms for several rows of a lookup table are too large") from None
+    return over_partials(grouping, RowFlags(side, ("node",), tuple(terms.found)), columns, {}, row_matches)
+
+
 class _Terms:
     """Gathers the terms that nodes are to fold."""
 
@@ -132,7 +142,7 @@ class _Terms:
                 self._times(shares[share]),
             )
             parts.append(reduce(fixed.multiply, factors))
-        fixed.require_int64(total := reduce(fixed.add, parts))
+        fixed.require_int64(total := self._added(parts))
         if total.expr == Constant(full) and not any(share.number for share in shares):
             return partial_column(self._stations, "matches")
         return self._column(Term(Fold.SUM, total.expr), full)
@@ -148,7 +158,13 @@ class _Terms:
             return reduce(fixed.multiply, each, ALWAYS)
 
         is_a_product = len(among) == prod(len(set(rows)) for rows in zip(*among, strict=True))
-        return of_all(among) if is_a_product else reduce(fixed.add, (of_all([rows]) for rows in among))
+        return of_all(among) if is_a_product else self._added([of_all([rows]) for rows in among])
+
+    def _added(self, parts: list[Number]) -> Number:
+        """For the base by halves, since a long chain would be nested too deeply."""
+        if len(parts) <= 2 or not self._stations.constants.is_for_base:
+            return reduce(fixed.add, parts)
+        return fixed.add(self._added(parts[: len(parts) // 2]), self._added(parts[len(parts) // 2 :]))
 
     def _end(self, fold: Fold, shares: Mapping[_Share, list[Rows]]) -> str:
         columns = []
