@@ -9,7 +9,6 @@ from meshjoin.deployment import Lookup
 from tests.support.calibration import BY_FACTOR, calibrated, factors, left_out
 from tests.support.days import HOUR, slow_mesh
 from tests.support.fleet import change
-from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import STORM, columns_of, summary
 from tests.support.rolling_joins import NEAR
 
@@ -282,12 +281,58 @@ def test_but_not_if_the_others_thresholds_came_from_its_own_place_among_the_node
     assert mesh.run_to(2_300).reports(300)[-1].missing == [3]
 
 
-@known_issue("second-lookup-row-changes-the-plan")
-@pytest.mark.parametrize(("select", "rows"), [(CORRECTED, FIVE), (WEIGHED_ABOVE, TWO)], ids=["five", "bags"])
-def test_a_dead_gauges_word_outlasts_any_rows_of_another(select, rows):
+MANY = [(3, 1 + hundredths / 100) for hundredths in range(70)]
+SHOWING_ITS_ROW = "WHERE mm > 8 * factor GROUP BY r.node, factor"
+WITH_ANY_ROWS = {
+    **{name: (select, FIVE) for name, select in WITH_A_SECOND_ROW.items()},
+    **{f"{name} above": each for name, each in UNSUMMARISED.items() if name != "listing"},
+    "bags": (WEIGHED_ABOVE, TWO),
+    "bags with ends": (f"SELECT r.node, min(mm), max(mm), avg(mm) {NEAR} {ABOVE}", TWO),
+    "seventy": (WITH_A_SECOND_ROW["threshold"], MANY),
+    "seventy in a join": (WEIGHED_ABOVE, MANY),
+    "squares": (f"SELECT r.node, sum(mm * mm * factor) FROM rain r {BY_FACTOR}", FIVE),
+    "which row, grouped": (f"SELECT r.node, factor {OWN_FACTORS} {SHOWING_ITS_ROW}", TWO),
+    "which row of a join": (
+        f"SELECT DISTINCT r.node, factor {NEAR} JOIN factors ON gauge = r.node "
+        "WHERE mm > 8 * factor AND mm + saturation > 100",
+        TWO,
+    ),
+}
+
+
+@pytest.mark.parametrize(("select", "rows"), WITH_ANY_ROWS.values(), ids=WITH_ANY_ROWS)
+@pytest.mark.parametrize("then", ["nothing", "a restart and another load", "a retirement"])
+def test_a_dead_gauges_word_outlasts_any_rows_of_another(select, rows, then):
     mesh = calibrated(select, (1, 1.05), (2, 1.05), (3, 1.1))
     mesh.run_to(1_260).fault("crash", 1)
     table = factors((1, 1.05), (2, 1.05), *rows)
     assert mesh.run_to(1_400).base.desk.load_table(1_400_000, "factors", table).version
-    assert not mesh.verdict(operated=True).violations
-    promised(not (report := mesh.reports(300)[-1]).excluded, report)
+    if then == "a retirement":
+        change(mesh.run_to(1_700), lambda fleet: fleet.retire(2))
+    elif then != "nothing":
+        mesh.run_to(1_700).fault("crash", 0, for_s=10)
+        table = factors((1, 1.05), (2, 1.05), *rows, (3, 1.155))
+        assert mesh.run_to(1_900).base.desk.load_table(1_900_000, "factors", table).version
+    assert left_out(mesh) in ([], [(1, 1_200_000, 2_100_000)])
+    assert mesh.reports(300)[-1].missing == [1]
+    assert any(row[0] == 1 for row in mesh.answers(300)[-1][0]) or not select.startswith(BY_GAUGE)
+
+
+BY_GAUGE = "SELECT r.node", "SELECT DISTINCT r.node"
+
+
+def test_a_dead_probes_word_outlasts_any_rows_of_its_partner():
+    mesh = calibrated(WEIGHED_ABOVE, (1, 1.05), (2, 1.05), (3, 1.1))
+    mesh.run_to(1_260).fault("crash", 4)
+    table = factors((1, 1.05), (2, 1.05), *FIVE)
+    assert mesh.run_to(1_400).base.desk.load_table(1_400_000, "factors", table).version
+    assert left_out(mesh) == [(4, 1_200_000, 2_100_000)]
+
+
+def test_an_end_that_stood_in_for_the_other_is_not_taken_for_true_by_the_next_text():
+    mesh = calibrated(f"SELECT r.node, max(mm * factor) {NEAR} {BY_FACTOR}", (1, 1), (2, 1), (3, 1))
+    mesh.run_to(1_260).fault("crash", 1)
+    for at_s, own in ((1_400, 1), (1_700, -1)):
+        table = factors((1, own), (2, 2), (3, -1))
+        assert mesh.run_to(at_s).base.desk.load_table(1000 * at_s, "factors", table).version
+    assert left_out(mesh) == [1]

@@ -101,7 +101,7 @@
 | [new-season-inflates-every-drain](new-season-inflates-every-drain.md) | A new season overstated every node's drain | None. |
 | [change-during-a-reload-inherits-nothing](change-during-a-reload-inherits-nothing.md) | A change that came while the base was reading its past lost a dead gauge's slices | One small commit after each change of the queries. |
 | [empty-cell-changes-the-plan](empty-cell-changes-the-plan.md) | One station's empty cell cost a retired gauge its rows, and a dead one its panes | Those texts have new blocks. |
-| [second-lookup-row-changes-the-plan](second-lookup-row-changes-the-plan.md) | A station that alone had two rows in a lookup table changed the others' plan (narrowed) | Such texts have new blocks, with terms for each row. |
+| [second-lookup-row-changes-the-plan](second-lookup-row-changes-the-plan.md) | A station that alone had two rows in a lookup table changed the others' plan | Such texts have new blocks, with terms for each row. |
 | [long-total-asks-for-ever](long-total-asks-for-ever.md) | A total of over a day asked a gauge for the same minute for ever | None. |
 | [unowed-window-is-fetched-for-ever](unowed-window-is-fetched-for-ever.md) | A window that would never be reported was fetched ahead without end | None. |
 | [upgrade-voids-a-totals-panes](upgrade-voids-a-totals-panes.md) | An upgrade cost a dead gauge its part of a total over a lookup table | An upgraded query keeps its old plan until it is renewed. |

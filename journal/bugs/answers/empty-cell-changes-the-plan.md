@@ -24,4 +24,4 @@
 
 **Tried and failed.** To let a term's own greatest value stand for NULL in a least. That depends on the fleet too, so the leaver was excluded again.
 
-**What is left** is [a second row in a lookup table](second-lookup-row-changes-the-plan.md), and a static value so large that a term no longer fits 64 bits.
+**What is left,** since [a second row in a lookup table](second-lookup-row-changes-the-plan.md) was mended, is a static value so large that a term no longer fits 64 bits.

@@ -1,4 +1,4 @@
-# A station that alone had two rows in a lookup table changed the others' plan (narrowed)
+# A station that alone had two rows in a lookup table changed the others' plan
 
 **How it showed.** `sum(mm * factor)` over a table that lists one gauge twice. When that gauge was retired it was `excluded` from the windows under way. To load the second row cost a dead gauge its panes.
 
@@ -33,13 +33,17 @@ With it the base joined readings, and without it the mesh added up. Three change
 
 **Tried and failed.** To decide it for each renewal, by the leavers of its first window. The stories passed, but plans are kept by text and version, so each start would have planned those texts again, on the loop.
 
-## What is left
+## Nor does a load cost a dead source its word
 
-A **load** can still change the plan while a source is dead, whose word is then of no use. `test_a_dead_gauges_word_outlasts_any_rows_of_another` is expected to fail for the first and the last of these:
+A load could still change the plan while a source was dead, whose word was then of no use:
 
-- a station gets its fifth row;
-- it gets its second, and a lookup's column chooses its partners, or a listing shows which row's threshold was passed;
-- it gets its second, and a rolling join's total has a threshold from that table. The dead source's slices hold sums, and the new ones must hold each value.
+- a station got its fifth row;
+- it got its second, and a lookup's column chose its partners, or a listing showed which row's threshold was passed;
+- it got its second, and a rolling join's total had a threshold from that table. The dead source's slices held sums, and the new ones had to hold each value.
+
+The first two are mended by a bridge, and the last by reading a slice as its source made it: see [the decision](../../decisions/bridges.md).
+
+**Test.** `test_a_dead_gauges_word_outlasts_any_rows_of_another`, and the two after it. `tests/base/evidence/test_bridges.py`.
 
 **Tried, and not taken** (`492329c8`). To allow 64 rows. The first story then passes. But each row is one more column in every node's plan. With 300 gauges that each have so many rows:
 
@@ -50,5 +54,3 @@ A **load** can still change the plan while a source is dead, whose word is then 
 | 24 | 9,004 | 353 |
 
 The flash has room for 32,754 bytes. So at 900 gauges one such query would take most of it, where today it takes a hundredth. And any limit leaves the same bug one row further on.
-
-**Not built.** To make up values with the dead source's count and sum, in place of its slices. They would serve this text, but the next one could inherit them as true values, and answer wrongly.

@@ -16,6 +16,7 @@ from typing import NamedTuple, Protocol
 import numpy as np
 
 from meshjoin.base.catalog import Entry
+from meshjoin.base.evidence.bridges import bridge_id, bridge_of
 from meshjoin.base.evidence.heirs import Bequest, Heirs
 from meshjoin.base.evidence.ledger import Ledger, Span
 from meshjoin.base.evidence.news import News
@@ -35,7 +36,7 @@ from meshjoin.base.evidence.views import Spans, SpanView, View, Voucher, outside
 from meshjoin.base.results.publisher import Evidence
 from meshjoin.deployment import Deployment
 from meshjoin.net.ports import NEVER
-from meshjoin.planner.placement import BlockKey
+from meshjoin.planner.placement import BlockKey, keyed_blocks
 from meshjoin.query.boxes import Readings
 from meshjoin.query.folding import folded
 from meshjoin.query.join import Join
@@ -162,6 +163,15 @@ class Dossier:
         stations = [*coverage.covered, *(stretch.station for stretch in coverage.stretches)]
         self._touch(stations, coverage.start_ms - longest_ms, coverage.end_ms)
 
+    def text_for(self, entry: Entry, start_ms: int, end_ms: int) -> Entry:
+        """By which that window is proved and answered: its bridge, if that has panes or slices of it."""
+        if bridge_id(entry) in self._rounds.bridges and (bridge := bridge_of(entry, start_ms)):
+            [key] = keyed_blocks(bridge.plan_id, bridge.query)
+            has_slices = any(start_ms <= each.start_ms < end_ms for _, each in self.slices(key))
+            if has_slices or panes_of(key, self._rounds.vouching(key, start_ms, end_ms), start_ms, end_ms):
+                return bridge
+        return entry
+
     def view(self, key: BlockKey, start_ms: int, end_ms: int, loan: Loan | None = None) -> View:
         rounds = [] if key == NO_BLOCK else self._rounds.vouching(key, start_ms, end_ms)
         # Blocks that ran in the same way share a view. A long total's has only its own sources' readings.
@@ -220,9 +230,8 @@ class Dossier:
 
         It goes by how the block ran as the window ended. `is_likely` serves where no batch shows that."""
         evidence = self._rounds.rolled.get((key, *span), [])
-        if all(rolled.results is None for _, rolled in evidence) and (
-            not (evidence or is_likely) or self._rounds.vouching(key, span[1] - 1, span[1])
-        ):
+        is_unjoined = key[0] not in self._rounds.bridges and all(each.results is None for _, each in evidence)
+        if is_unjoined and (not (evidence or is_likely) or self._rounds.vouching(key, span[1] - 1, span[1])):
             return None
         raw = self.view(NO_BLOCK, *span)
         if (kept := self._rolling.get((key, span))) is None or (kept.join, kept.raw) != (join, raw):

@@ -19,6 +19,7 @@ from typing import NamedTuple
 import numpy as np
 
 from meshjoin.base.catalog import Entry
+from meshjoin.base.evidence.bridges import bridge_of
 from meshjoin.base.evidence.meaning import (
     Comparison,
     Conversion,
@@ -29,7 +30,6 @@ from meshjoin.base.evidence.meaning import (
     implied,
     spelt_out,
     terms_of,
-    uses_at,
 )
 from meshjoin.base.evidence.rounds import Coverage, Rolled
 from meshjoin.memo import kept_with_first
@@ -39,7 +39,7 @@ from meshjoin.planner.ways import Hold
 from meshjoin.query.algebra import conjunction, on_left, timeless
 from meshjoin.query.compile import compile_predicate, static_columns_of
 from meshjoin.query.join import Join
-from meshjoin.query.logical import Matches, Totals
+from meshjoin.query.logical import Flags, Matches, RowFlags, Totals
 from meshjoin.query.model import FALSE
 
 SHORTEST_MS = 60_000  # a window no longer than this begins after the new plan has spread
@@ -53,7 +53,6 @@ class Bequest(NamedTuple):
     sources: frozenset[int]  # whose new predicates pass no more than their old ones
     summed: Mapping[int, Conversion]  # those of them whose panes serve too
     sliced: frozenset[int]  # and those whose slices do
-    joins: tuple[Join, Join]
     has_readings: bool  # the readings that were sent for the old block were not thinned too far for the new
     after_ms: int  # the heir has no use for batches that ended by then
     until_ms: int = NEVER  # when the source left, if it is a leaver
@@ -67,9 +66,10 @@ class Heirs:
 
     def follow(self, texts: Sequence[Entry]) -> list[Bequest]:
         """They come oldest first. Returns what is new."""
-        earlier, takers = self._bequests, [each for each in texts if each.query.size_ms > SHORTEST_MS]
         if texts == self._texts:
             return []
+        earlier = self._bequests
+        takers = [*_with_bridges([each for each in texts if each.query.size_ms > SHORTEST_MS])]
         pairs = [*(pair for pair in combinations(takers, 2) if _succeeds(*pair)), *((t, t) for t in takers)]
         self._bequests = {pair: earlier[pair] if pair in earlier else [*_bequests(*pair)] for pair in pairs}
         self._texts = texts
@@ -191,18 +191,13 @@ def _bequests(old: Entry, new: Entry) -> Iterator[Bequest]:
         stations, summed = np.flatnonzero(_unchanged(was, now) & among), {}
         # Panes that are shorter than the window keep each source's totals apart.
         is_apart = pane_ms(new.query) < min(old.query.size_ms, new.query.size_ms)
-        is_of_a_kind = type(was.block.result) is type(now.block.result)
+        is_of_a_kind = _kind(was) is _kind(now) or isinstance(now.block.result, RowFlags)
         sources = frozenset(np.flatnonzero(_unchanged(was, now, implied) & among).tolist())
         if is_apart and is_of_a_kind and len(now.block.tables) == 1:
             each = zip(stations.tolist(), conversions(was, now, (stations, stations)), strict=True)
             summed = {station: conversion for station, conversion in each if conversion is not None}
-        sliced = frozenset(
-            station for station in stations.tolist() if is_of_a_kind and _slices_serve(was, now, station)
-        )
-        joins = was, now
-        return Bequest(
-            old_key, key, sources, summed, sliced, joins, peaks_serve(*joins), new.unbroken_from_ms
-        )
+        sliced = frozenset(stations.tolist() if is_of_a_kind else ())
+        return Bequest(old_key, key, sources, summed, sliced, peaks_serve(was, now), new.unbroken_from_ms)
 
     before, whole = (each.with_leavers(new.next_start_ms) for each in (old, new))
     olds, news = (
@@ -223,16 +218,18 @@ def _bequests(old: Entry, new: Entry) -> Iterator[Bequest]:
             yield bequest(under, of, own, full, is_it)._replace(until_ms=at_ms)
 
 
-def _slices_serve(was: Join, now: Join, station: int) -> bool:
-    return (
-        len(now.uses) == 1
-        or was.uses == now.uses
-        or all(
-            form.can_be_made_of(was.forms[side], uses_at(now, side, station))
-            for side, form in enumerate(now.forms)
-            if now.paired[side][station]
-        )
-    )
+def _kind(join: Join) -> type:
+    return Flags if isinstance(join.block.result, RowFlags) else type(join.block.result)
+
+
+def _with_bridges(texts: Sequence[Entry]) -> Iterator[Entry]:
+    """A text has its bridge if an earlier one may have panes or slices of its next window."""
+    bridged = dict[Entry, Entry]()
+    for old, new in filter(lambda pair: _succeeds(*pair), combinations(texts, 2)):
+        if old.query.over_partials or new.next_start_ms < old.record.submitted_ms:
+            bridged |= {each: its for each in (old, new) if (its := bridge_of(each, new.next_start_ms))}
+    for text in texts:
+        yield from (text, bridged[text]) if text in bridged else (text,)
 
 
 def _own_word(coverage: Coverage, sources: frozenset[int] | Mapping[int, object]) -> Coverage:
@@ -270,15 +267,11 @@ def _panes(coverage: Coverage, bequest: Bequest) -> Iterator[Coverage]:
 
 def _slices(coverage: Coverage, bequest: Bequest) -> Iterator[Coverage]:
     by_key: dict[BlockKey, Rolled] = {each.key: each for each in coverage.rolled if each.is_slice}
-    (was, now), old = bequest.joins, by_key.get(bequest.old_key)
-    if old and old.uses == was.uses and bequest.key not in by_key:  # not another release's
+    if (old := by_key.get(bequest.old_key)) and bequest.key not in by_key:
         heir = _own_word(coverage, bequest.sliced)
-        parts = [{s: part[s] for s in heir.covered if s in part} for part in old.parts]
-        for side in (side for side in (0, 1) if heir.covered and was.uses[side] != now.uses[side]):
-            digests = (each for each in parts[side].items() if now.paired[side][each[0]])
-            parts[side] = {s: now.forms[side].made_of(was.forms[side], digest) for s, digest in digests}
+        parts = tuple({s: part[s] for s in heir.covered if s in part} for part in old.parts)
         if heir.covered:
-            yield heir._replace(rolled=(old._replace(key=bequest.key, uses=now.uses, parts=tuple(parts)),))
+            yield heir._replace(rolled=(old._replace(key=bequest.key, parts=parts),))
 
 
 def _unchanged(was: Join, now: Join, test: Comparison = agree) -> np.ndarray:

@@ -22,11 +22,12 @@ from typing import TypeVar
 
 import numpy as np
 
+from meshjoin.digest import EXACT
 from meshjoin.query.algebra import arithmetic, fields
 from meshjoin.query.code import Op
 from meshjoin.query.join import Join
-from meshjoin.query.logical import NO_VALUE, Fold, Term, Totals
-from meshjoin.query.model import Constant, Expr, Operation, Static
+from meshjoin.query.logical import NO_VALUE, Flags, Fold, RowFlags, Term, Totals
+from meshjoin.query.model import Constant, Expr, Measured, Operation, Static
 from meshjoin.query.uses import uses_of
 
 T = TypeVar("T")
@@ -137,12 +138,15 @@ def uses_at(join: Join, side: int, station: int) -> tuple[int, ...]:
                 return Operation(op, tuple(map(put_in, operands)))
         return expr
 
-    result = join.block.result
+    block, result = replace(join.block, joint=put_in(join.block.joint)), join.block.result
+    terms, columns = tuple(Term(t.fold, put_in(t.expr)) for t in terms_of(join)), len(join.uses[side])
+    if isinstance(result, RowFlags):
+        read = {field for term in terms for field in fields(term.expr)}
+        uses = enumerate(uses_of(replace(block, result=Flags(result.side)), side, columns))
+        return tuple(EXACT if Measured(side, column) in read else use for column, use in uses)
     if isinstance(result, Totals):
-        result = replace(result, terms=tuple(Term(each.fold, put_in(each.expr)) for each in result.terms))
-    return uses_of(
-        replace(join.block, joint=put_in(join.block.joint), result=result), side, len(join.uses[side])
-    )
+        block = replace(block, result=replace(result, terms=terms))
+    return uses_of(block, side, columns)
 
 
 def spelt_out(code: Code, station: int, is_predicate: bool) -> str:

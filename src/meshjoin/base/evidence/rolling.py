@@ -54,12 +54,8 @@ class RollingView:
         self._results: list[Partials] = []
         self._barred: Mapping[int, Spans] = {}
         evidence = [each for each in evidence if each[1].uses == join.uses]  # not another release's
-        (start_ms, end_ms), uses = raw.span, join.uses
-        self._slices = [
-            s
-            for s in slices
-            if (each := s[1]).end_ms <= end_ms and start_ms <= each.start_ms and each.uses == uses
-        ]
+        start_ms, end_ms = raw.span
+        self._slices = [each for each in slices if start_ms <= each[1].start_ms and each[1].end_ms <= end_ms]
         self._count(sorted(evidence, key=lambda each: -len(each[0].covered)))
         self._logged = np.zeros(size, bool)  # the ledger stands for it
         is_summarised = not isinstance(join.block.result, Matches)

@@ -147,6 +147,7 @@ class Rounds:
         self._rounds: list[Round] = []  # by their ends
         self.rolled: dict[tuple[BlockKey, int, int], list[Said]] = {}  # by block and window
         self.slices: dict[BlockKey, list[Said]] = {}
+        self.bridges: set[int] = set()  # the ids of those that have had any evidence
 
     @property
     def batches(self) -> list[Coverage]:
@@ -159,6 +160,7 @@ class Rounds:
         return [*(batch for round_ in rounds for batch in round_.batches), *sliced.values()]
 
     def add(self, coverage: Coverage) -> None:
+        self.bridges.update(key[0] for key in coverage.block_keys if key[0] < 0)
         for rolled in coverage.rolled:
             if rolled.is_slice:
                 self.slices.setdefault(rolled.key, []).append((coverage, rolled))

@@ -11,6 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from meshjoin.base.evidence.rounds import Rolled, Said
+from meshjoin.base.evidence.slices import digest_in, serves
 from meshjoin.base.evidence.views import Spans, View, merged_spans, of_stations, outside
 from meshjoin.digest import Digest, Row
 from meshjoin.query.join import Join
@@ -31,7 +32,7 @@ def salvage(
     offered = defaultdict[int, list[Rolled]](list)
     for coverage, each in slices if doubts else ():
         for station in doubts.keys() & coverage.covered:
-            offered[station].append(each)
+            offered[station] += [each] * serves(each, join, station)
     rows, gaps, unused = [defaultdict[int, list[Row]](list) for _ in join.forms], {}, {}
     for station, rest in doubts.items():
         holes: Spans = []
@@ -41,8 +42,8 @@ def salvage(
             held = _without([span], lost)
             if held and not _without([span], rest) and _without(held, bars) == held:
                 rest, holes = _without(rest, [span]), holes + lost
-                for own, part in zip(rows, each.parts, strict=False):
-                    own[station] += part.get(station, ())
+                for side, own in enumerate(rows):
+                    own[station] += digest_in(each, join, side, station)
         logged = _without(rest, [span[:2] for span in raw.lacking(station)] + bars)
         gaps[station] = merged_spans(holes + _without(rest, logged))
         unused[station] = _without([raw.span], logged)

@@ -64,7 +64,9 @@ class Blanks:
     def _blank_until_ms(self, window: Window) -> int:
         dossier, entry, start_ms = self._dossier, window.entry, window.start_ms
         keys = keyed_blocks(entry.plan_id, entry.query)
-        if entry.is_long or any(dossier.has_batches(key, start_ms, window.end_ms) for key in keys):
+        if entry.is_long or dossier.text_for(entry, start_ms, window.end_ms) is not entry:
+            return start_ms
+        if any(dossier.has_batches(key, start_ms, window.end_ms) for key in keys):
             return start_ms
         version, from_ms, until_ms = self._blank
         if version != dossier.news.version or not from_ms <= start_ms < max(until_ms, from_ms + 1):

@@ -4,7 +4,7 @@ Nothing here decides when. That is left to `Windows`.
 """
 
 from collections.abc import Callable, Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from itertools import chain
 from typing import NamedTuple
 
@@ -65,6 +65,7 @@ class Window:
     start_ms: int
     end_ms: int
     latest: Report | None = None
+    bridge: Entry | None = None  # by which it was judged, in place of its entry
     unsettled: list[Unsettled | None] = field(default_factory=list)  # by block
     needs: Mapping[int, Need] = field(default_factory=dict)  # of the sources that may yet settle them
     holed: list[int] = field(default_factory=list)  # those of them whose logs are known to have a hole in it
@@ -79,6 +80,10 @@ class Window:
     heavy_ms: int = -1  # until when many sources were away, whose past it leaves to the backlog
     names: bytes | None = None  # while it rests: those of `latest`, which then lacks them
     _spared_partners: bool = False
+
+    @property
+    def text(self) -> Entry:
+        return self.bridge or self.entry
 
     @property
     def is_judged(self) -> bool:
@@ -116,6 +121,8 @@ class Examiner:
         window.unsettled, window.judged_at, needs = [], self._dossier.news.version, []
         self._dossier.news.watch(window.start_ms, window.end_ms)
         window.running, window.by_readings = self.running, frozenset()
+        text = self._dossier.text_for(window.entry, window.start_ms, window.end_ms)
+        window.bridge = None if text is window.entry else text
         cases = self._cases(window)
         window.by_readings = frozenset(case.key for case in cases if not case.rolling)
         for case in cases:
@@ -134,7 +141,7 @@ class Examiner:
         involved += [join.stations for join in sums]
         window.involved = stations_in(*involved)
         more, others = self.leavers.needs(
-            window.entry, (window.start_ms, window.end_ms), standing.reachable, cases, window.is_ageing
+            text, (window.start_ms, window.end_ms), standing.reachable, cases, window.is_ageing
         )
         if others:
             window.needs = gathered([*window.needs.items(), *more.items()])
@@ -177,7 +184,7 @@ class Examiner:
 
     def statement(self, window: Window, standing: Standing, is_last_word: bool) -> Statement | None:
         """None if a revision would have to name a source that may be within reach."""
-        query, stations = window.entry.query, self._deployment.stations
+        query, stations = window.text.query, self._deployment.stations
         span, cases = (window.start_ms, window.end_ms), self._cases(window)
         digested = cases[0].digested if cases else None  # such a query has one block
         named, was_down, no_reading = np.zeros((3, len(stations)), bool)
@@ -214,7 +221,7 @@ class Examiner:
         excluded, gaps = omissions.by_node(stations)
         missing = {stations[at].node: cause for at, cause in naming.causes(named, was_down).items()}
         statement = Statement(
-            window.entry,
+            window.text,
             window.start_ms,
             window.latest,
             missing=missing,
@@ -225,7 +232,10 @@ class Examiner:
             partials=partials,
             gaps=gaps,
         )
-        return self.leavers.added_to(statement, cases, naming, named, omissions)
+        whole = self.leavers.added_to(statement, cases, naming, named, omissions)
+        return (
+            replace(whole, entry=window.entry, with_leavers=whole.text) if whole and window.bridge else whole
+        )
 
     def watched_from_ms(self, window: Window) -> int:
         """A first report may name a source that has been cut off at any moment since."""
@@ -271,8 +281,8 @@ class Examiner:
         return is_named
 
     def _cases(self, window: Window) -> list[Case]:
-        cases, dossier, query, span = [], self._dossier, window.entry.query, (window.start_ms, window.end_ms)
-        for key, block in keyed_blocks(window.entry.plan_id, query).items():
+        cases, dossier, query, span = [], self._dossier, window.text.query, (window.start_ms, window.end_ms)
+        for key, block in keyed_blocks(window.text.plan_id, query).items():
             join, rolling, has_digests = self._workload.join(block), None, False
             if len(block.tables) == 2:
                 # A base that has just started must guess. Any answer has the window judged again.
@@ -286,7 +296,7 @@ class Examiner:
                 view = dossier.view_of_matched(rolling)
             else:
                 view = rolling.raw if rolling else dossier.view(key, *span)
-            shortcuts = Shortcuts(self._workload, query, key, self.names_for)
+            shortcuts = None if window.bridge else Shortcuts(self._workload, query, key, self.names_for)
             cases.append(Case(key, join, view, rolling, has_digests, self._pane_ms(key, window), shortcuts))
         return cases
 

@@ -18,6 +18,7 @@ from meshjoin.base.catalog import Entry
 from meshjoin.base.evidence.dossier import Dossier
 from meshjoin.base.evidence.intake import Running
 from meshjoin.base.evidence.ledger import Span
+from meshjoin.base.evidence.slices import serves
 from meshjoin.base.repair.needs import Need, Needs, gathered
 from meshjoin.node.subtotals import LAST_MOMENT_MS
 from meshjoin.planner.placement import BlockKey, keyed_blocks
@@ -76,11 +77,9 @@ class LostSlices:
         key, join, fragment, ends_ms, _ = owed
         is_held, passes = np.zeros((2, len(ends_ms), len(join.sources)), bool)
         for coverage, each in self._dossier.slices(key):
-            if each.end_ms in ends_ms and (each.end_ms - each.start_ms, each.uses) == (
-                ends_ms.step,
-                join.uses,
-            ):
-                is_held[at := ends_ms.index(each.end_ms), list(coverage.covered)] = True
+            if each.end_ms in ends_ms and each.end_ms - each.start_ms == ends_ms.step:
+                held = [station for station in coverage.covered if serves(each, join, station)]
+                is_held[at := ends_ms.index(each.end_ms), held] = True
                 passes[at, [station for part in each.parts[:HOLES] for station in part]] = True
         is_owed = np.logical_or.accumulate(passes[::-1])[::-1]
         if fragment.window_ms > MOST_DRY_SLICES * fragment.slice_ms:

@@ -14,6 +14,7 @@ from contextlib import suppress
 from dataclasses import replace
 
 from meshjoin.base.catalog import Catalog, Entry
+from meshjoin.base.evidence.bridges import bridge_of
 from meshjoin.base.evidence.dossier import Dossier
 from meshjoin.base.evidence.panes import LongTotal
 from meshjoin.base.evidence.records import letting_go, make_room
@@ -209,6 +210,9 @@ class Windows:
         totals = []
         for (entry, _), span in spans.items():
             blocks = dict.fromkeys(keyed_blocks(entry.plan_id, entry.query), entry.joins[0].sources)
+            if bridge := bridge_of(entry, span[0]):
+                blocks |= dict.fromkeys(keyed_blocks(bridge.plan_id, bridge.query), bridge.joins[0].sources)
+                blocks |= self.examiner.leavers.sources_by_key(bridge, span[0])
             blocks |= self.examiner.leavers.sources_by_key(entry, span[0])
             totals += [LongTotal(*each, *span) for each in blocks.items()]
         return totals
