@@ -6,7 +6,7 @@ needs no readings to be proved empty. In a block of one table, each station is p
 each reading that passes matches itself.
 """
 
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import cached_property
 
 import numpy as np
@@ -40,12 +40,17 @@ _NONE = np.empty(0, np.int64)
 class Join:
     """`left[k]` and `right[k]` are the station indices of the k-th pair that passes the static predicate."""
 
-    def __init__(self, block: Block, deployment: Deployment) -> None:
+    def __init__(self, block: Block, deployment: Deployment, needed: Sequence[Block] = ()) -> None:
+        """If any of the `needed` blocks is of the same tables, it has only pairs that one of those has."""
         self.block = block
         self._statics = statics = statics_of(deployment).with_derived(block.derived)
         self._tables = [deployment.settings.tables[name] for name in block.tables]
         self._is_single = len(block.tables) == 1
         self.left, self.right = static_pairs(statics, block.tables, block.static)
+        if others := [Join(each, deployment) for each in needed if each.tables == block.tables]:
+            theirs = np.concatenate([pair_of(each.left, each.right) for each in others])
+            is_needed = np.isin(pair_of(self.left, self.right), theirs)
+            self.left, self.right = self.left[is_needed], self.right[is_needed]
         stations = len(deployment.stations)
         self.paired = [np.bincount(side, minlength=stations) > 0 for side in (self.left, self.right)]
         self.sources: np.ndarray = self.paired[0] | self.paired[1]

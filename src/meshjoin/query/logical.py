@@ -138,6 +138,7 @@ class Query:
     fidelity: Fidelity
     own_windows: Windowing | None = None  # if they are not the grid's
     has_old_rules: bool = False  # see `plan_by_old_rules`
+    needed: tuple[Block, ...] = ()  # if there are any, only the pairs that these have bear on the answer
 
     @property
     def grid(self) -> Windowing:

@@ -273,7 +273,8 @@ class Examiner:
     def _cases(self, window: Window) -> list[Case]:
         cases, dossier, query, span = [], self._dossier, window.entry.query, (window.start_ms, window.end_ms)
         for key, block in keyed_blocks(window.entry.plan_id, query).items():
-            join, rolling, has_digests = self._workload.join(block), None, False
+            join = window.entry.joins[key[1]] if query.needed else self._workload.join(block)
+            rolling, has_digests = None, False
             if len(block.tables) == 2:
                 # A base that has just started must guess. Any answer has the window judged again.
                 if window.running is not None:

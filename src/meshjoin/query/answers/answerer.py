@@ -38,7 +38,7 @@ class Answerer:
     def __init__(self, query: Query, deployment: Deployment) -> None:
         """Raises QueryError."""
         self.query = query
-        self.joins = tuple(Join(block, deployment) for block in query.blocks)
+        self.joins = tuple(Join(block, deployment, query.needed) for block in query.blocks)
         self.sandbox = sandbox_of(deployment)
         self.deployment = deployment
         self.tree = read_select(query.select)

@@ -55,9 +55,11 @@ def plan_by_old_rules(sql: str, deployment: Deployment) -> Query:
     """For a text that a store of up to version 11 admitted, whose evidence serves no other blocks.
 
     Those rules know no column of a lookup table in which a station has several rows, and fold no NULL.
-    They choose no pairs by a lambda, a correlated subquery or a subquery's alias."""
+    They choose no pairs by a lambda, a correlated subquery or a subquery's alias. So they may fetch
+    the readings of more pairs than today's rules need, and the base waits only for the latter."""
     with as_refusals(sql):
-        return _plan(sql, deployment, is_admitted=True, has_old_rules=True)
+        query = _plan(sql, deployment, is_admitted=True, has_old_rules=True)
+        return query if query.over_partials else replace(query, needed=_plan(sql, deployment, True).blocks)
 
 
 @contextmanager
