@@ -31,7 +31,7 @@ Each decision's entry has its own. These are the ones that could mislead a user,
 - After a late replay of the journal, an export can hold two texts' reports on one window.
 - A gateway that stays away, in an abandoned history, through 200 removals of users may bring one back.
 - A snapshot that loses under five seconds of reports, or returns with every wire cut, is not announced on the broker.
-- After a run's wipe, windows that were incomplete are named as lost and never revised. So a flood at a gauge that was cut off then is not raised.
+- After a run's wipe, windows that were incomplete are named as lost and never revised. So a flood at a gauge that was cut off then is not raised. That has since been [reproduced, and is a limit](../bugs/store/lost-store-takes-back-complete-windows.md#a-wipe-ends-revisions).
 - One change to the catalog before the newest journal comes sets all its saved changes aside. That is as designed, but with busy writers it happened in 4 of 8 losses.
 - Seed 7700022, with `--gateways`, had a query refused for the base's memory. It is not traced, and was not run on the release.
 - A formed start of 3,000 pooled nodes broke the energy budget, with 90 days. It is not traced.

@@ -7,7 +7,7 @@ import pytest
 from meshjoin.scenario.model import ScheduledQuery
 from meshjoin.verify.verdict import verify
 from tests.support.copies import lose_every_copy
-from tests.support.known_issues import known_issue, promised
+from tests.support.known_issues import limit, promised
 from tests.support.mesh import FLASH_FLOOD, STORM, WETTER, columns_of, complete, line_of, query, summary
 
 FIELD = "base", "relay relay relay", "rain soil soil rain", "soil rain soil soil", "rain soil rain soil"
@@ -165,7 +165,7 @@ def test_a_complete_window_that_a_rollback_took_is_complete_again_once_its_sourc
     assert rolled_back_while("sleep").story_of(300) == [(0, {3: "unreachable"}), complete(rows=9)]
 
 
-@known_issue("lost-store-takes-back-complete-windows")
+@limit("lost-store-takes-back-complete-windows")
 def test_a_complete_window_stays_complete_though_its_source_and_the_store_both_lose_it():
     story = rolled_back_while("wipe").story_of(300)
     promised(story == [complete(rows=9)], story)

@@ -1,16 +1,19 @@
 """A text that the release admitted keeps its blocks, and so its evidence, until it is renewed."""
 
 from contextlib import closing
+from dataclasses import replace
 
 import pytest
 
 from meshjoin.base.catalog import queries
+from meshjoin.query.answers.answerer import Answerer
+from meshjoin.query.join import Join
 from meshjoin.query.pushdown.driver import plan_by_old_rules
 from meshjoin.store.store import Store
 from tests.query.pushdown.basin import DEPLOYMENT, plan
 from tests.support.calibration import BY_FACTOR, calibrated, factors, left_out
 from tests.support.fleet import change
-from tests.support.known_issues import known_issue, promised
+from tests.support.mesh import STORM, columns_of, complete, summary
 from tests.support.releases import unpack
 from tests.support.rolling_joins import NEAR
 
@@ -53,10 +56,14 @@ def test_an_upgrade_notes_the_releases_last_text(tmp_path):
         assert store.state(queries.LAST_OLD_TEXT) == max(each.id for each in store.queries() if each.admitted)
 
 
+def as_the_release(sql, mesh, **_):
+    return replace(plan_by_old_rules(sql, mesh), needed=())
+
+
 def upgraded(select, monkeypatch):
     """In mid-window, after gauge 1 has been destroyed."""
     with monkeypatch.context() as release:
-        release.setattr(queries, "plan_query", lambda sql, mesh, **_: plan_by_old_rules(sql, mesh))
+        release.setattr(queries, "plan_query", as_the_release)
         mesh = calibrated(select, *ROWS)
         mesh.run_to(500).measure(rain=0)
         mesh.run_to(1_000).measure(rain=9)
@@ -94,13 +101,62 @@ def test_a_listing_by_the_old_rules_is_read_back_rightly(items, monkeypatch):
     assert not mesh.verdict(operated=True).violations and mesh.reports()[-1].total_rows
 
 
-@pytest.mark.parametrize(
-    "is_renewed", [True, pytest.param(False, marks=known_issue("upgraded-join-names-strangers"))]
-)
+@pytest.mark.parametrize("is_renewed", [True, False])
 def test_a_dead_gauge_that_the_subquery_rules_out_is_not_named(is_renewed, monkeypatch):
     mesh = upgraded(TEXTS["subquery"], monkeypatch)
     if is_renewed:
         assert mesh.base.desk.load_table(1_500_000, "factors", factors(*ROWS, (3, 1.5))).version
     mesh.fault("crash", 2)
     assert not mesh.verdict(operated=True).violations
-    promised((missing := mesh.reports(300)[-1].missing) == [1], missing)
+    assert mesh.reports(300)[-1].missing == [1]
+
+
+CHOICES = {
+    "subquery": f"SELECT r.node, sum(mm) {NEAR} WHERE mm > 8 AND {LISTED} GROUP BY 1",
+    "listing": f"SELECT r.node, r.ts, s.node AS probe, s.ts AS at_ms {NEAR} WHERE mm > 8 AND {LISTED}",
+    "lambda": f"SELECT DISTINCT r.node {NEAR} WHERE mm > 8"
+    " AND len(list_filter([r.node], lambda n: n <> 2)) > 0",
+    "alias": f"WITH w AS (SELECT r.node, mm, sqrt(abs(r.node - 2)) AS d {NEAR} WHERE d > 0 AND mm > 8)"
+    " SELECT node, sum(mm) FROM w GROUP BY 1",
+}
+
+
+@pytest.mark.parametrize("select", CHOICES.values(), ids=CHOICES)
+def test_however_it_is_ruled_out_and_a_dead_partner_still_is(select, monkeypatch):
+    mesh = upgraded(select, monkeypatch)
+    assert any(2 in join.stations for join in joins_in_the_mesh(mesh))
+    mesh.fault("crash", 2)
+    assert not mesh.verdict(operated=True).violations
+    assert mesh.reports(300)[-1].missing == [1] and mesh.reports(300)[-1].total_rows
+
+
+@pytest.mark.parametrize("strategy", ["auto", "path", "filter-only"])
+def test_a_short_window_that_the_release_left_waiting_for_it_is_completed(strategy, monkeypatch):
+    mesh = columns_of("base", "rain rain rain soil", seconds=900).noisy(9)
+    with monkeypatch.context() as release:
+        release.setattr(queries, "plan_query", as_the_release)
+        mesh.running(summary("q", CHOICES["lambda"]), strategy=strategy).measure(**STORM)
+        mesh.run_to(320).fault("crash", 2)
+        mesh.run_to(500).base.store.put_state(queries.LAST_OLD_TEXT, mesh.base.catalog.latest("q").id)
+    assert mesh.story_of(360) == [(2, {2: "unreachable"})]
+    mesh.fault("crash", 0, for_s=10)
+    change(mesh.run_to(600), lambda fleet: fleet.retire(3))
+    assert mesh.run_to(900).reports(360)[-1].status == "complete"
+    assert [rows for rows, _ in mesh.answers(360)] == [[(1,), (3,)], []]  # it adds no row
+    assert mesh.story_of(540) == [complete(rows=2)]
+
+
+def joins_in_the_mesh(mesh):
+    text = mesh.base.catalog.running[-1]
+    return [Join(block, text.deployment) for block in text.query.blocks]
+
+
+def test_one_old_block_for_two_branches_keeps_the_pairs_of_both():
+    branch = (
+        f"SELECT r.node FROM {PAIRS} WHERE mm > 1 AND len(list_filter([r.node], lambda n: n % 3 = N)) > 0"
+    )
+    now = plan(" UNION ".join(branch.replace("= N", f"= {n}") for n in (0, 1)))
+    [join] = Answerer(old := plan_by_old_rules(now.sql, DEPLOYMENT), DEPLOYMENT).joins
+    gauges = [DEPLOYMENT.stations[at].node for at in Join(old.blocks[0], DEPLOYMENT).left]
+    assert {node % 3 for node in gauges} == {0, 1, 2}
+    assert [DEPLOYMENT.stations[at].node for at in join.left] == [node for node in gauges if node % 3 < 2]

@@ -66,7 +66,7 @@
 | [upgrade-lists-dated-readings-twice](upgrade-lists-dated-readings-twice.md) | After an upgrade, a listing had each reading under two dates | The SQL of such a revision runs twice, and the rows that it adds are in 1970 like those before them. |
 | [upgrade-repeats-rows-of-an-open-window](upgrade-repeats-rows-of-an-open-window.md) | After an upgrade, a revision repeated the pairs that its window had published | One read of a window's chunks on the base's loop for each try at its first revision after such an upgrade. |
 | [upgraded-summary-stays-incomplete](upgraded-summary-stays-incomplete.md) | A summary that `fc189c9` left incomplete may stay so (open) | Such a window stays `incomplete`, and says so. |
-| [upgraded-join-names-strangers](upgraded-join-names-strangers.md) | An upgraded join by a subquery names a source that is no partner (open) | |
+| [upgraded-join-names-strangers](upgraded-join-names-strangers.md) | An upgraded join by a subquery named a source that is no partner | Such a text is planned twice at a start. |
 | [arg-max-field-name](arg-max-field-name.md) | A row that was cast to text named a field least_arg_max | In such a query a tie need not go to the least value, unless the call is given a name. |
 | [complete-total-lacks-a-reading](complete-total-lacks-a-reading.md) | A total that lacked a reading was reported complete | A source reads its log once for each length of window that is due, not once for all. |
 | [dead-sensor-passes-for-dry-after-a-reboot](dead-sensor-passes-for-dry-after-a-reboot.md) | A dead sensor passed for dry in a window that ended with a longer one | None. |

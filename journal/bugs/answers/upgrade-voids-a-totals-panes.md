@@ -24,6 +24,6 @@ The old rules now leave those to the base, as the release did, and all 214 agree
 
 **Test.** `tests/upgrade/test_old_rules.py`, which has ten of the release's digests.
 
-**Cost.** One more key in the state of store 13. An upgraded query sends what it sent before, until it is renewed. If it is one of those joins, it may until then also [name a missing node that is no partner](upgraded-join-names-strangers.md).
+**Cost.** One more key in the state of store 13. An upgraded query sends what it sent before, until it is renewed. If it is one of those joins, it at first also [named a missing node that is no partner](upgraded-join-names-strangers.md).
 
 **Not built.** To convert the old evidence to the new blocks. That needs the old blocks too, and would have missed ended texts, leavers and sums that the mesh had merged.

@@ -20,3 +20,6 @@ A fifth way has [served for `a52fd728`](upgrade-voids-a-totals-panes.md): to go 
 Of 300 drawn texts, `fc189c9` planned 23 otherwise than those rules do, and its evidence for the 23 looks just like that for the rest. It would take that release's whole planner, with the errors that have since been mended.
 
 **It is no limit of every design.** It was once listed as one, since the store does not say which plan was used. But it has the text, from which that release's planner would tell. So the two stores differ, and the 277 texts that were planned rightly could be completed.
+
+**Weighed again, and left.** To trust old evidence only where the old plan has one fragment that could have produced it would be sound, unless the plan has dropped fragments, which it does not record. It would not help a store with two such texts, as the test's has.
+The window says truly what it lacks, no stored reading is lost, and the others' logs must already have wrapped when the store is upgraded, or do so before they can be asked.

@@ -29,3 +29,14 @@ sends a bearer token by itself cannot be protected by the base, and a stranger w
 A socket unit of systemd could hold the port, but only for a deployment, and no running systemd was at hand to try it. `test_a_plain_client_of_a_stopped_base_gives_away_no_token_that_works_again` is expected to fail.
 
 **It is no limit of every design.** It was once listed as one, since a base cannot tell a token's owner from one who overheard it. That does not show that the token must be overheard: a socket unit, a Unix socket or HTTPS by default each prevents it, at a cost.
+
+**Weighed again, and left.** None of these was built.
+
+| option | what it leaves |
+|---|---|
+| systemd's store of file descriptors keeps the reserved port | the time from boot to the first start, and before systemd 254 every stop. Whoever keeps trying gets the port then |
+| a socket unit that starts the base | any scrape starts a base that was stopped for a restore. Stopping the socket too frees the port |
+| a socket unit in front of `systemd-socket-proxyd`, with the base on a Unix socket in its folder | only runs, and bases that are started by hand. This is the one to build, where a running systemd can test it |
+| a default port below 1024 | `meshjoin serve` by hand would need root |
+| new lasting tokens at each start | every remote program would be locked out by a restart |
+| refuse a token from another local user | Prometheus and proxies are other users |
