@@ -49,3 +49,4 @@
 | [verify-blames-a-used-ranking](verify-blames-a-used-ranking.md) | `meshjoin verify` called a right answer false if it used a ranking with ties, or wrote `value.arg_max(key)` | None. |
 | [verify-trusts-a-wiped-base](verify-trusts-a-wiped-base.md) | `meshjoin verify` passes a wiped base that fails its readers | Stand-ins are judged, and demanded. |
 | [checker-wants-a-guess-of-no-reading](checker-wants-a-guess-of-no-reading.md) | The combinations' checker wanted a gauge in `no_reading` of which the base could know nothing | None. |
+| [verify-blames-a-window-still-to-come](verify-blames-a-window-still-to-come.md) | `meshjoin verify` called a window lost with a wipe, though it was not yet due as a fast run ended | None. |

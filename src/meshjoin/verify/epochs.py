@@ -6,13 +6,17 @@ at or before that, or a reader misses it in silence. And none of those may come 
 
 from collections.abc import Iterator, Sequence
 
+from meshjoin.deployment import Settings
 from meshjoin.verify.outages import Outages
 from meshjoin.verify.record import Record
 from meshjoin.verify.submissions import Version
 from meshjoin.verify.violation import Promise, Violation, seconds
+from meshjoin.verify.windows import falls_due_ms
 
 
-def check_epochs(record: Record, versions: Sequence[Version], outages: Outages) -> Iterator[Violation]:
+def check_epochs(
+    record: Record, versions: Sequence[Version], settings: Settings, outages: Outages
+) -> Iterator[Violation]:
     """A run of an earlier release has no list of them, and nor has a deployment's record."""
     if record.epochs is None:
         return
@@ -40,7 +44,10 @@ def check_epochs(record: Record, versions: Sequence[Version], outages: Outages) 
     for version in versions if record.epochs else ():
         name, end_of = version.question.name, version.question.end_of
         named_ms = record.epochs[0].resumes_ms_by_query.get(name, 0)
+        # One that ends after the wipe and the last report may only be still to come.
+        past_ms = max([outages.base_remembers_from_ms, *(report.window_end for report in version.reports)])
         for end_ms in (end_of(ms) for ms in version.wiped_starts_ms if end_of(ms) > named_ms):
-            yield Violation(
-                Promise.NOT_LOST, f"{name}, window to {seconds(end_ms)}: is lost, and no epoch says so"
-            )
+            if end_ms <= past_ms or falls_due_ms(end_ms, settings, outages) <= settings.finish_ms:
+                yield Violation(
+                    Promise.NOT_LOST, f"{name}, window to {seconds(end_ms)}: is lost, and no epoch says so"
+                )

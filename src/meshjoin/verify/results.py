@@ -48,7 +48,7 @@ class ResultCheck:
         changed = changed_tables(self._deployment, record)
         yield from history.violations
         yield from windows.check_publication(record, judged, settings.finish_ms, self._outages)
-        yield from epochs.check_epochs(record, history.versions, self._outages)
+        yield from epochs.check_epochs(record, history.versions, settings, self._outages)
         for name in record.queries_with_rows():
             own = {report.report for report in judged if report.query == name}
             if stray := record.reports_with_rows(name) - own:

@@ -79,12 +79,16 @@ def check_revisions(reports: Sequence[Report]) -> Iterator[Violation]:
                 yield Violation(Promise.NOT_LOST, f"{later.title}: follows a complete report")
 
 
+def falls_due_ms(end_ms: int, settings: Settings, outages: Outages) -> int:
+    return outages.base_has_had_ms(outages.deadline_from_ms(end_ms), settings.deadline_ms)
+
+
 def check_deadlines(version: Version, settings: Settings, outages: Outages) -> Iterator[Violation]:
     question, windows = version.question, by_window(version.reports)
     last_reported_ms = max(windows, default=-1)
     for start_ms in sorted({*version.again_starts_ms, *question.owed_starts_ms}):
         end_ms = question.end_of(start_ms)
-        due_ms = outages.base_has_had_ms(outages.deadline_from_ms(end_ms), settings.deadline_ms)
+        due_ms = falls_due_ms(end_ms, settings, outages)
         if start_ms in windows:
             if (first := windows[start_ms][0]).reported_at > due_ms:
                 yield Violation(Promise.ON_TIME, f"{first.title}: {seconds(first.reported_at - due_ms)} late")
