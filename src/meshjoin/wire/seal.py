@@ -19,7 +19,7 @@ from meshjoin.deployment import MAX_NODE_ID
 from meshjoin.wire.bits import unwrap
 from meshjoin.wire.frame import BROADCAST, CLOCK_SKEW_MS, TAG_BYTES, Frame
 
-WIRE_VERSION = 4
+WIRE_VERSION = 5
 """The tag covers it, at no cost in bits. So a frame of another version is rejected, and never misread.
 Raise it with any change to what a packet holds or means, released or not."""
 COUNT_BITS = 26
