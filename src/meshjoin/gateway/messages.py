@@ -10,7 +10,7 @@ from typing import Any, NamedTuple, Protocol
 
 from meshjoin.wire.bits import Malformed
 
-VERSION = 5  # it rises whenever the mesh's packets change too, since they cross as they are
+VERSION = 6  # it rises whenever the mesh's packets change too, since they cross as they are
 STANDBY_EPOCH = 0  # a session that is welcomed with it carries only pings, until its base takes over
 DEPOSIT_BYTES = 1 << 15  # at most
 PIECE_BYTES = 1 << 14  # of a journal. A serial line carries it in 1.5 s
