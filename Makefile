@@ -6,12 +6,14 @@ SPEED ?= 8
 # Forming the mesh takes a quarter of a core-second for each node. With so many, results show within two minutes.
 NODES ?= $(shell cores=$$(nproc) && echo $$((cores < 5 ? 200 * cores : 900)))
 BIN := $(VENV)/bin
+RUNNABLE := $(VENV)/.runnable
 INSTALLED := $(VENV)/.installed
+INSTALL := $(BIN)/pip install --quiet --disable-pip-version-check --constraint constraints.txt --editable
 REPORT := build/tests.xml
 
 .PHONY: run compiled test test-all pytest durations lint format constraints
 
-run: $(INSTALLED)
+run: $(RUNNABLE)
 	@mkdir -p runs
 	@demo=$$(mktemp -d runs/demo-$$(date +%Y%m%d-%H%M%S)-XXX) && \
 	$(BIN)/meshjoin scenario new $$demo/scenario --preset demo --nodes $(NODES) && \
@@ -56,7 +58,13 @@ format: $(INSTALLED)
 constraints: $(INSTALLED)
 	$(BIN)/pip freeze --exclude-editable > constraints.txt
 
+# Only the product, without the tools for tests and clusters.
+$(RUNNABLE): pyproject.toml constraints.txt
+	$(PYTHON) -m venv $(VENV)
+	$(INSTALL) .
+	touch $@
+
 $(INSTALLED): pyproject.toml constraints.txt
 	$(PYTHON) -m venv $(VENV)
-	$(BIN)/pip install --quiet --disable-pip-version-check --constraint constraints.txt --editable '.[dev,cluster]'
-	touch $@
+	$(INSTALL) '.[dev,cluster]'
+	touch $(RUNNABLE) $@
