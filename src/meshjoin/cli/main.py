@@ -7,6 +7,7 @@ Exit codes: 0 all is well, 1 a check failed or the base refused, 2 bad input, 3 
 
 import io
 import sys
+from collections.abc import Callable
 from typing import Annotated
 
 import typer
@@ -53,35 +54,53 @@ EXIT_CODES: dict[type[Exception], int] = {
     UnreadableStore: 2,
 }
 
+COMMANDS: dict[str, list[Callable[..., None] | tuple[str, typer.Typer]]] = {
+    "Run a base": [
+        service.init,
+        service.serve,
+        backup.backup,
+        backup.restore,
+        ("standby", standby.app),
+        ("fleet", fleet.app),
+        ("user", user.app),
+    ],
+    "Work at the flood desk": [
+        status.status,
+        explain.explain,
+        ("query", query.app),
+        ("alarm", alarm.app),
+        ("receiver", receiver.app),
+        ("table", table.app),
+        ("map", map_layer.app),
+        ("export", export.app),
+    ],
+    "Try it on an emulated mesh": [
+        run.run,
+        run.simulate,
+        service.emulate,
+        fault.fault,
+        verify.verify,
+        review.report,
+        ("scenario", scenario.app),
+    ],
+    "Develop meshjoin": [
+        swarm.swarm,
+        soak.soak,
+        bench.bench,
+        compile.compile,
+        review.trace,
+        bottleneck.bottleneck,
+    ],
+}
+"""By their heading in the help. A pair is a name and its subcommands."""
+
 app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
-app.add_typer(scenario.app, name="scenario")
-app.command()(service.init)
-app.command()(service.serve)
-app.command()(service.emulate)
-app.add_typer(standby.app, name="standby")
-app.command()(run.run)
-app.command()(run.simulate)
-app.add_typer(query.app, name="query")
-app.add_typer(alarm.app, name="alarm")
-app.add_typer(receiver.app, name="receiver")
-app.add_typer(table.app, name="table")
-app.add_typer(map_layer.app, name="map")
-app.add_typer(export.app, name="export")
-app.add_typer(fleet.app, name="fleet")
-app.add_typer(user.app, name="user")
-app.command()(explain.explain)
-app.command()(status.status)
-app.command()(fault.fault)
-app.command()(backup.backup)
-app.command()(backup.restore)
-app.command()(verify.verify)
-app.command()(review.report)
-app.command()(review.trace)
-app.command()(bottleneck.bottleneck)
-app.command()(swarm.swarm)
-app.command()(soak.soak)
-app.command()(bench.bench)
-app.command()(compile.compile)
+for heading, commands in COMMANDS.items():
+    for each in commands:
+        if isinstance(each, tuple):
+            app.add_typer(each[1], name=each[0], rich_help_panel=heading)
+        else:
+            app.command(rich_help_panel=heading)(each)
 
 
 def _print_version(is_asked: bool) -> None:
