@@ -283,7 +283,8 @@ class Examiner:
     def _cases(self, window: Window) -> list[Case]:
         cases, dossier, query, span = [], self._dossier, window.text.query, (window.start_ms, window.end_ms)
         for key, block in keyed_blocks(window.text.plan_id, query).items():
-            join, rolling, has_digests = self._workload.join(block), None, False
+            join = window.text.joins[key[1]] if query.needed else self._workload.join(block)
+            rolling, has_digests = None, False
             if len(block.tables) == 2:
                 # A base that has just started must guess. Any answer has the window judged again.
                 if window.running is not None:
