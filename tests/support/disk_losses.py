@@ -78,7 +78,7 @@ class Reader:
             ms: number for ms, number in self.held.items() if ms <= resumes_ms or number <= epoch.follows
         }
         self.may_repeat = {ms for ms in self.held if ms > resumes_ms}
-        self.after, self.resumes_ms = epoch.after, epoch.resumes_ms
+        self.after, self.resumes_ms = epoch.after, resumes_ms
 
     def note_first(self, end_ms):
         self.tally["first reports"] += 1
@@ -91,7 +91,8 @@ class Reader:
 
 
 class Drill:
-    def __init__(self, folder, gateways, seed, start):
+    def __init__(self, folder, gateways, seed, start, is_busy=False):
+        self.is_busy = is_busy
         self.folder, self.site, self.start, self.dice = folder, folder / "site", start, Random(seed)
         scenario = showers(folder / "first", hours=3)
         added = [Station(6 + at, "gateway", 540, 10 * at) for at in range(gateways - 1)]
@@ -105,7 +106,7 @@ class Drill:
         self.may_be = {thing: [None] for thing in (*CATALOG, *OTHERS)}  # the last saved, and all since
         self.may_be["node 5"] = [20]
         self.tokens, self.removed = {}, []
-        self.copies, self.abandoned, self.values = [], set(), count(1)
+        self.copies, self.values = [], count(1)
         self.tally, self.violations, self.waits_s = Counter(), [], []
         self.owner, self.reader = self.client(), Reader(self.client())
         self.base = start("serve", self.site)
@@ -237,7 +238,9 @@ class Drill:
     def lose_the_disk(self):
         dice, everything = self.dice, [CATALOG[:4], CATALOG[4:], OTHERS[:2], OTHERS[2:]]
         is_cut_before, is_cut_after, is_mid_change = (dice.random() < odds for odds in (0.3, 0.3, 0.7))
-        meddles = is_cut_after and dice.random() < 0.3
+        meddles, meddled = is_cut_after and dice.random() < 0.3, CATALOG[:4]
+        if self.is_busy and dice.random() < 0.7:
+            is_cut_after, meddles, meddled = True, True, dice.sample(CATALOG, dice.randint(1, 3))
         if dice.random() < 0.15:
             self.tally["gateways that lost their journals"] += 1
             self.fault("wipe", [dice.choice(self.gateways)], 1_000)
@@ -275,15 +278,13 @@ class Drill:
             {"losses": 1, **kinds, "cut after": is_cut_after, "catalog changed in a cut": meddles}
         )
         if is_cut_after:
-            groups = [OTHERS[2:], *[CATALOG[:4]] * meddles]
+            groups = [OTHERS[2:], *[meddled] * meddles]
             self.under_load(groups, lambda _: (once(self.owner.status), time.sleep(CUT_S)))
             ask_emulator_of(self.field, "heal")
         self.under_load([], lambda _: self.settle())
         self.waits_s += [time.monotonic() - began_s] * (not is_cut_after)
-        self.check("in a cut" if meddles else "from an abandoned copy" if copy in self.abandoned else None)
-        if any(self.site.glob("lost-changes-[0-9]*")):
-            self.tally["catalogs changed on both sides"] += 1
-            self.abandoned |= set(self.copies) - {copy}
+        self.check()
+        self.tally["losses with a clash on one name"] += any(self.site.glob("lost-changes-[0-9]*"))
 
     # What must hold
 
@@ -317,14 +318,9 @@ class Drill:
             return bool(client.queries())
         return value is not None and value not in self.tokens
 
-    def check(self, why_set_aside):
-        """A catalog that was changed on both sides is not merged, and its lost changes must be listed."""
-        found, is_listed = self.observe(), any(self.site.glob("lost-changes-[0-9]*"))
-        wrong = [thing for thing, value in found.items() if value not in self.may_be.get(thing, ())]
-        if why_set_aside and is_listed and set(wrong) & set(CATALOG):
-            self.tally[f"set aside {why_set_aside}"] += 1
-            wrong = [thing for thing in wrong if thing not in CATALOG]
-        for thing in wrong:
+    def check(self):
+        found = self.observe()
+        for thing in (thing for thing, value in found.items() if value not in self.may_be.get(thing, ())):
             said = f"{thing} is {found[thing]}, and not one of {self.may_be.get(thing)}"
             self.violations.append(f"after loss {self.tally['losses']}, {said}")
         self.may_be = {thing: [found[thing]] for thing in self.may_be}
@@ -340,10 +336,10 @@ class Drill:
         self.violations += [f"a gateway shows {each}" for each in secrets if each.encode() in flash]
 
 
-def drill(folder, gateways, losses, seed, say=lambda _: None):
+def drill(folder, gateways, losses, seed, say=lambda _: None, busy=False):
     folder.mkdir(parents=True, exist_ok=True)
     with commands(log := folder / "log") as start:
-        drilled = Drill(folder, gateways, seed, start)
+        drilled = Drill(folder, gateways, seed, start, busy)
         for _ in range(losses):
             drilled.lose_the_disk()
             reader = drilled.reader
@@ -360,6 +356,7 @@ if __name__ == "__main__":
     parser.add_argument("folder", type=Path)
     for option, default in ("--gateways", 1), ("--losses", 10), ("--seed", 1):
         parser.add_argument(option, type=int, default=default)
+    parser.add_argument("--busy", action="store_true", help="change some names before most journals come")
     done = drill(**vars(parser.parse_args()), say=lambda line: print(line, flush=True))
     print(
         dict(done.tally),

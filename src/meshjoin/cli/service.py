@@ -134,8 +134,8 @@ def serve(
     start_empty: Annotated[
         bool, Option("--start-empty", help="Make a new store, if both its copies are lost.")
     ] = False,
-    # Gains changes and reports at a restored base that no gateway can reach. Off, since a change keeps the
-    # saved ones from being put back. Turn it on if the gateways are gone for good, or a change cannot wait.
+    # Gains changes and reports at a restored base that no gateway can reach. Off, since its windows then go by
+    # old tables and an old fleet. Turn it on if the gateways are gone for good, or a change cannot wait.
     # See journal/decisions/journal-at-the-gateways.md.
     no_wait: Annotated[
         bool, Option("--no-wait", help="After a restore, go on without the changes that the gateways keep.")

@@ -44,6 +44,8 @@ class Asked(NamedTuple):
 
 UNASKED = Asked()
 asked = ContextVar("asked", default=UNASKED)
+changes_made = ContextVar[list[int] | None]("changes made", default=None)
+"""By this request, to what the gateways keep. The host adds to it."""
 
 
 class Auditor:
@@ -85,6 +87,7 @@ class Auditor:
             reason = f"{NOT_AUDITED}. This request was not carried out: try again when there is room"
             return await problem(507, reason)(scope, receive, send)
 
+        changes_made.set([])
         is_of_users = scope["path"].startswith(USERS_PATH) and not is_by_a_user
 
         async def answer(message: Message) -> None:

@@ -13,9 +13,11 @@ from weakref import WeakKeyDictionary
 from meshjoin.base.catalog.fleet import with_changes
 from meshjoin.base.program import Base
 from meshjoin.gateway import messages as g
+from meshjoin.gateway.interface import Gateway
 from meshjoin.gateway.remote import DIALLING_MS
 from meshjoin.query.logical import Query
 from meshjoin.query.model import TS_LIMIT_MS
+from meshjoin.serve.audit import changes_made
 from meshjoin.serve.host import NoEmulator
 from meshjoin.serve.users import stored_users
 from meshjoin.service.alone import alone_since, stop_for_good
@@ -176,13 +178,26 @@ class Loop(BaseLoop):
             self._await_a_journal(dialled_s)
         return True
 
+    def call(self, function: Callable[[Base, int], T]) -> T:
+        made = changes_made.get()
+
+        def noting(base: Base, now_ms: int) -> T:
+            before, result = self._keeper.history.changes, function(base, now_ms)
+            if made is not None:
+                made.extend(range(before, self._keeper.history.changes))
+            return result
+
+        return super().call(noting)
+
     def await_copy(self, method: str, path: str) -> str | None:
         """An `AwaitCopy`. Several bases have saved a change by the time that it is committed."""
         if self._folder.roster or not (thing := changed_by(method, path)):
             return None
 
+        is_idle = changes_made.get() == []
+
         def begin_copying(*_: object) -> Stamps | None:
-            stamps = self._keeper.confirm(thing, set(self._gateways))
+            stamps = self._keeper.confirm(thing, set(self._gateways), is_idle)
             self._keep_changes()
             return stamps
 
@@ -319,6 +334,12 @@ class Loop(BaseLoop):
         with suppress(StoreError):
             self._base.store.begin_epoch(self.now_ms)
         self._rebuild()
+
+    def _connect(self, plan: Callable[[int], bytes], on_later_life: Callable[[], None]) -> Gateway:
+        for session, node in self._sessions.items():
+            if self.deployment.index_of[node] not in self.deployment.present_gateways:
+                self._keeper.dismiss(session)
+        return super()._connect(plan, on_later_life)
 
     def _rebuild(self) -> None:
         super()._rebuild()

@@ -5,6 +5,7 @@ says by itself which epochs the reader has been told of, and the base keeps noth
 """
 
 import sqlite3
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from meshjoin.store.tables import state_of
@@ -20,8 +21,11 @@ class Epoch(NamedTuple):
     follows: int = 0  # the report before it in the store
     kept: int = 0  # the last that outlived the loss. It is an earlier one if the loss was found out late
     floor_ms: int = 0  # after an empty start: no window is owed that ends by then
+    begun_again: Sequence[
+        int
+    ] = ()  # the ids of texts that stand for lost ones, and owe none of their windows
 
 
 def epochs_of(db: sqlite3.Connection) -> list[Epoch]:
     """Oldest first."""
-    return [Epoch._make(fields) for fields in state_of(db, EPOCHS) or ()]
+    return [Epoch(*fields[:5], *map(tuple, fields[5:])) for fields in state_of(db, EPOCHS) or ()]

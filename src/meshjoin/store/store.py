@@ -170,15 +170,14 @@ class Store:
     def epoch(self) -> Epoch:
         return (self.read(epochs_of) or [Epoch()])[-1]
 
-    def begin_epoch(self, now_ms: int, floor_ms: int = 0) -> None:
+    def begin_epoch(self, now_ms: int, floor_ms: int = 0, begun_again: Sequence[int] = ()) -> None:
         """This start is on a store that has lost reports. Windows resume where it ended, or after `floor_ms`
         if it is empty. A second call tells the readers again only if there is news. Raises StoreError."""
         epochs, last = self.read(epochs_of), self.epoch
         epoch = Epoch(self.next_report, now_ms, self.last_report, self._kept, max(floor_ms, last.floor_ms))
-        if last.number == self._found_epoch or (last.follows, last.floor_ms) != (
-            epoch.follows,
-            epoch.floor_ms,
-        ):
+        epoch = epoch._replace(begun_again=(*last.begun_again, *begun_again))
+        is_news = begun_again or (last.follows, last.floor_ms) != (epoch.follows, epoch.floor_ms)
+        if is_news or last.number == self._found_epoch:
             self.put_state(EPOCHS, [*epochs, epoch])
             self._epoch_number = epoch.number
 

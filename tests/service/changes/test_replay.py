@@ -23,7 +23,6 @@ from meshjoin.store import map_layers, paths
 from meshjoin.store.errors import StoreError
 from meshjoin.store.store import NUMBERS_PER_MS, Store
 from tests.support.copies import lose_every_copy
-from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import TOTAL, query, summary
 from tests.support.site_changes import (
     LIMITED,
@@ -192,7 +191,7 @@ def test_a_gateway_that_is_itself_behind_changes_nothing(site, gateway):
         assert "gone back" not in life.notices and "lacked" not in life.notices
 
 
-def test_a_catalog_that_has_been_changed_meanwhile_stays_and_the_lost_changes_are_listed(site, gateway):
+def test_only_a_name_that_has_been_changed_meanwhile_stays_and_its_lost_change_is_listed(site, gateway):
     with life_of(site, 20, gateway) as life:
         ada = life.add_user("ada")
     lose = by_a_snapshot(site)
@@ -201,6 +200,7 @@ def test_a_catalog_that_has_been_changed_meanwhile_stays_and_the_lost_changes_ar
         bea = life.add_user("bea")
         load(life, 8)
         submit(life, LIMITED)
+        submit(life, lost_probes := summary("probes", "SELECT count(*) + 1 AS n FROM soil"))
         set_receiver(life, "day", "http://127.0.0.1:9/lost")
         set_receiver(life, "night", "http://127.0.0.1:9/night")
     lose()
@@ -212,12 +212,13 @@ def test_a_catalog_that_has_been_changed_meanwhile_stays_and_the_lost_changes_ar
         for _ in range(2):
             life.meet(gateway)
         now = all_that_is_set(life)
-        assert (now["queries"], now["tables"]) == (own["queries"], [])
+        assert now["queries"][:-1] == own["queries"] and now["queries"][-1].sql == LIMITED
+        assert [each.lookup.rows for each in now["tables"]] == [((8,),)]
         assert [url.rpartition("/")[2] for url, _ in now["receivers"].values()] == ["later", "night"]
         assert [life.admits(token) for token in (ada, bea, cal)] == [False, True, True]
-        assert life.notices.count("meanwhile: query limited, receiver day, table limits") == 1
+        assert life.notices.count("here: query probes, receiver day.") == 1
     [lost] = (json.loads(path.read_text()) for path in site.glob("lost-changes-*.json"))
-    assert (lost["queries"][0]["sql"], lost["tables"][0]["name"]) == (LIMITED, "limits")
+    assert [each["sql"] for each in lost["queries"]] == [lost_probes] and not lost["tables"]
     lose()
     with life_of(site, 500, gateway) as life:
         assert all_that_is_set(life) == now
@@ -512,11 +513,8 @@ def test_the_bases_own_texts_give_way_even_when_they_have_reported(site, gateway
 
 @pytest.mark.parametrize(
     "abandoned",
-    [
-        lambda life: submit(life, TOTAL),
-        pytest.param(lambda life: load(life, 8), marks=known_issue("abandoned-copy-sets-changes-aside")),
-    ],
-    ids=["a query", "a table"],
+    [lambda life: submit(life, TOTAL), lambda life: load(life, 8), move],
+    ids=["a query", "a table", "the fleet"],
 )
 def test_a_copy_whose_last_changes_were_lost_once_does_not_overrule_later_ones(site, gateway, abandoned):
     first = by_a_restore(site)
@@ -529,10 +527,9 @@ def test_a_copy_whose_last_changes_were_lost_once_does_not_overrule_later_ones(s
     second()
     with life_of(site, 300, gateway) as life:
         assert "query probes" in life.notices
-        promised(life.base.catalog.latest("probes"), life.notices)
+        assert life.base.catalog.latest("probes"), life.notices
 
 
-@known_issue("old-fleet-vouches-for-a-user")
 def test_a_gateway_that_has_been_retired_since_the_backup_vouches_for_nobody(site, gateway):
     with life_of(site, 20, gateway) as life:
         change(life, lambda fleet: fleet.add(60, "gateway", (50, 50)))
@@ -546,4 +543,4 @@ def test_a_gateway_that_has_been_retired_since_the_backup_vouches_for_nobody(sit
     lose()
     with life_of(site, 400, retired) as life:
         life.at(406)._speak()
-        promised(not life.admits(ada), "she was let in")
+        assert not life.admits(ada)

@@ -38,9 +38,18 @@ def test_a_gateway_from_long_ago_revives_nobody_and_an_old_backup_loses_whom_it_
     now = changed(now, 2, "ada", None)
     for life in range(3, MOST_LIVES + MOST_REMOVED):
         now = changed(changed(now, life, str(life), "1"), life, str(life), None)
-    assert "ada" not in now.things and len(now.seen) == MOST_LIVES and len(now.things) == MOST_REMOVED
-    assert not now.lacks_any_of(ancient) and not contents(caught_up(now, ancient))
-    assert not contents(caught_up(ancient, now))
+    head = now.abridged(())
+    assert "ada" not in head.things and len(head.seen) == MOST_LIVES and len(head.things) == MOST_REMOVED
+    for each in now, head:
+        assert not each.lacks_any_of(ancient) and not contents(caught_up(each, ancient))
+        assert not contents(caught_up(ancient, each))
+
+
+def test_nor_does_one_that_stays_away_in_an_abandoned_history_through_any_number_of_removals():
+    away, now = changed(Stamps(), 1, "ada", "1"), changed(changed(Stamps(), 2, "ada", "2"), 2, "ada", None)
+    for name in map(str, range(2 * MOST_REMOVED)):
+        now = changed(changed(now, 2, name, "1"), 2, name, None)
+    assert not contents(caught_up(now, away)) and not contents(caught_up(away, now))
 
 
 @settings(max_examples=500)

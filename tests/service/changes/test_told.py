@@ -98,7 +98,7 @@ def test_a_saved_change_that_was_set_aside_is_still_named_after_a_second_loss(si
         assert answer_to(life, "PUT", "tables/limits") is None
     go_back(site, snapshot)
     with life_of(site, 40) as life:
-        life.base.desk.pause(life.now_ms, "flash_flood")
+        load(life, 9)
         life.meet(gateway)
         assert "table limits" in life.notices.partition("Not put back")[2]
     [listed] = site.glob("lost-changes-*.json")

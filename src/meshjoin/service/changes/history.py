@@ -4,6 +4,7 @@ So no backup or snapshot can hold a change without its stamp. It looks at the ro
 so no way of changing them can be forgotten.
 """
 
+import json
 import sqlite3
 import time
 from collections.abc import Iterator
@@ -14,7 +15,14 @@ from pathlib import Path
 from typing import NamedTuple
 
 from meshjoin.service.changes.audit import AUDIT, with_later_lines
-from meshjoin.service.changes.contents import STATE_KEYS, Contents, ContentsReader, Parts, checksums_of_tables
+from meshjoin.service.changes.contents import (
+    STATE_KEYS,
+    VERSION,
+    Contents,
+    ContentsReader,
+    Parts,
+    checksums_of_tables,
+)
 from meshjoin.service.changes.stamps import EARLIER_RELEASES, Dot, Stamps
 from meshjoin.store.copies import Copies
 from meshjoin.store.store import Store
@@ -29,13 +37,14 @@ class Stamped(NamedTuple):
 
     @property
     def digest(self) -> str:
-        named = f"{self.stamps.model_dump_json()} {sorted(self.contents)}"
+        things = sorted(thing for thing, parts in self.contents.items() if parts)
+        named = json.dumps([self.stamps.seen, self.stamps.things, things], sort_keys=True)
         return blake2s(named.encode(), digest_size=16).hexdigest()
 
 
 class History:
     def __init__(self, store: Store, path: Path) -> None:
-        self._is_asked = False
+        self._is_asked, self.changes = False, 0
         self._store, self._reader, self._life = store, ContentsReader(), time.time_ns() // 1_000
         self._stamped, self._digests = Stamped(Stamps(), {}), dict[str, str]()
         self._rows: object = None  # as they were when that was last worked out
@@ -82,9 +91,11 @@ class History:
         digests = {
             thing: self._digests[thing] if before.get(thing) == parts else digest_of(parts)
             for thing, parts in contents.items()
+            if not thing.startswith(VERSION)
         }
         if (new := stamps.noting(digests, stamps.next_dot(self._life), self._is_asked)) is not stamps:
             put_stamps(store, new)
+            self.changes += 1
         if new != last or not before:
             contents[AUDIT] = store.read(partial(with_later_lines, before.get(AUDIT, {})))
             self._stamped, self._digests = Stamped(new, contents), digests
@@ -104,7 +115,8 @@ def stamp_earlier_release(store: Store) -> None:
 
     Call it before any commit that has a time. Raises StoreError."""
     if store.state(STAMPS) is None:
-        digests = {thing: digest_of(parts) for thing, parts in store.read(ContentsReader().read).items()}
+        contents = store.read(ContentsReader().read)
+        digests = {each: digest_of(parts) for each, parts in contents.items() if not each.startswith(VERSION)}
         dot = Dot(EARLIER_RELEASES, store.written_ms)
         put_stamps(store, Stamps().noting(digests, dot, is_asked=False))
 

@@ -16,7 +16,7 @@ from meshjoin.gateway import messages as g
 from meshjoin.service.changes.contents import CATALOG, USER
 from meshjoin.service.changes.history import History, Stamped
 from meshjoin.service.changes.mirror import Mirror, State
-from meshjoin.service.changes.replay import judge, named, replay, set_aside, set_aside_earlier
+from meshjoin.service.changes.replay import Listed, Verdict, named, replay
 from meshjoin.service.changes.saved import Saved
 from meshjoin.service.changes.sealed import Head, Receipt, Seal
 from meshjoin.service.changes.stamps import Stamps
@@ -68,17 +68,24 @@ class Keeper:
         if mirror.node in self._base.deployment.index_of:
             self.trust.note_shown(now_ms, mirror.node, bool(head and head.is_witness))
 
-    def confirm(self, thing: str, gateways: set[int]) -> Stamps | None:
+    def confirm(self, thing: str, gateways: set[int], is_idle: bool) -> Stamps | None:
         """After a request about it: the stamps to wait for. Raises StoreError.
 
-        One that has changed nothing must not be undone by a lost change. But to restate the catalog would
-        overrule all of those, so None says that it may be."""
+        One that `is_idle`, having changed nothing, must not be undone by a lost change. But a repeated resume
+        does not say which text is meant, so for the catalog None says that it may be."""
         if thing == CATALOG:
             stamps = self.history.now().stamps
-            return stamps if self.trust.knows_users or self.history.has_changed(stamps, thing) else None
+            is_news = self.history.has_changed(stamps, thing) and not is_idle
+            return stamps if is_news or self.trust.knows_all(gateways) else None
         if thing != USER and self.trust.awaited(gateways):
             self.history.restate(thing)
         return self.history.now().stamps
+
+    def dismiss(self, session: g.Peer) -> None:
+        """A gateway that is retired hears of no more removals, so it must not vouch for any user."""
+        if mirror := self.mirrors.pop(session, None):
+            mirror.dismiss()
+            self._send(session, mirror)
 
     def speak(self, now_ms: int, term: int, sessions: Mapping[g.Peer, int], gateways: set[int]) -> None:
         for session in [each for each, mirror in self.mirrors.items() if mirror.has_failed(now_ms)]:
@@ -98,7 +105,7 @@ class Keeper:
                     self._held[mirror.node] = mirror.held
             held = {node: each for node, each in self._held.items() if node in gateways}
             is_copying = any(each.room_bytes or each.state is State.WAITING for each in mirrors.values())
-            self.saved.follow(now_ms, present.stamps, held, len(gateways), is_copying)
+            self.saved.follow(now_ms, present.stamps, held, self._base.deployment, is_copying)
 
     def warnings(self, now_ms: int) -> list[str]:
         reading = (each.node for each in self.mirrors.values() if each.state is State.READING)
@@ -106,28 +113,29 @@ class Keeper:
         return [*lacks, *self.saved.warnings(now_ms)]
 
     def _replay(self, now_ms: int, theirs: Stamped, receipt: Receipt, rebuild: Callable[[], None]) -> None:
-        base = self._base
+        base, seen = self._base, str(receipt.unix_s)
+
+        def tell(verdict: Verdict, aside: dict[str, Listed]) -> str:
+            taken, overruled, unkept = map(named, verdict)
+            told = [f"Put back: {taken}"] * bool(taken)
+            told += [f"Not put back, since they clash with changes here: {overruled}"] * bool(overruled)
+            for when, (names, text) in aside.items():
+                if when == seen:
+                    told += [f"Repeat those that you want, from {self._file(seen, text)}"]
+                else:
+                    told += [
+                        f"An earlier loss had set aside {names}: see {self._file(f'earlier-{when}', text)}"
+                    ]
+            advice = "Lost, unless another gateway has them, so connect all before you repeat any"
+            told += [f"{advice}: {unkept}"] * bool(unkept)
+            when = f"{datetime.fromtimestamp(receipt.unix_s, UTC):%F %T} UTC"
+            return ". ".join([f"The store lacked changes that a gateway had at {when}", *told]) * bool(told)
+
         self.trust.note_lack()
         base.orders.carry_out(now_ms)  # which a rebuild would forget
-        own = self.history.now()
-        verdict = judge(own, theirs)
-        taken, overruled, unkept = (named(each, own.contents, theirs.contents) for each in verdict)
-        when = f"{datetime.fromtimestamp(receipt.unix_s, UTC):%F %T} UTC"
-        told = [f"Put back as they were: {taken}"] * bool(taken)
-        told += [f"Not put back, since changes have been made here meanwhile: {overruled}"] * bool(overruled)
-        aside = set_aside_earlier(theirs.contents, verdict)
-        for seen, (names, text) in aside.items():
-            told += [f"An earlier loss had set aside {names}: see {self._file(f'earlier-{seen}', text)}"]
-        if CATALOG in verdict.overruled and theirs.contents:
-            aside[str(receipt.unix_s)] = overruled, (text := set_aside(own.contents, theirs.contents))
-            told += [f"Repeat those that you want, from {self._file(str(receipt.unix_s), text)}"]
-        told += [
-            f"Lost, unless another gateway has them, so connect all before you repeat any: {unkept}"
-        ] * bool(unkept)
-        notice = ". ".join([f"The store lacked changes that a gateway had at {when}", *told]) * bool(told)
-        replay(base, now_ms, own, theirs, verdict, notice, aside)
+        verdict = replay(base, now_ms, self.history.now(), theirs, tell, seen)
         self.history.read_again()
-        if CATALOG in verdict.taken:
+        if verdict.changes_the_catalog:
             rebuild()
 
     def _file(self, label: str, text: str) -> str:

@@ -6,12 +6,13 @@ The gateway shows its head. Only if that has news is its journal read. Nothing i
 the store has taken in what they hold. One piece is on the wire at a time, so orders never queue behind many.
 """
 
+import json
 import zlib
 from collections.abc import Callable
 from enum import Enum, auto
 
 from meshjoin.gateway import messages as g
-from meshjoin.service.changes.contents import LAYER, SHAPES
+from meshjoin.service.changes.contents import CATALOG, LAYER, RECORD, TABLE, of_kind, rows_of
 from meshjoin.service.changes.history import Stamped
 from meshjoin.service.changes.sealed import Extent, Head, Seal
 
@@ -84,6 +85,11 @@ class Mirror:
         if self.state is State.IDLE and head is not self._told:
             self.unsent.append(g.Keep(self._sealed(head, self._extent)))
 
+    def dismiss(self) -> None:
+        if head := self._told or self.head:
+            head = head.model_copy(update={"extent": self._extent, "is_witness": False})
+            self.unsent.append(g.Keep(self._seal.head(head)))
+
     def _read_on(self, own: Callable[[], Stamped], can_go_on: bool) -> None:
         """Only while it has news: a quicker gateway may bring the same."""
         has_news = self.head and own().stamps.lacks_any_of(self.head.stamps)
@@ -130,9 +136,17 @@ class Mirror:
 
 
 def _fitted(present: Stamped, room_bytes: int) -> Stamped:
-    """Map layers have half of the room, the smallest first."""
-    contents, left_bytes = dict(present.contents), room_bytes // 2
-    for size, thing in sorted((len(p[SHAPES]), t) for t, p in contents.items() if t.startswith(LAYER)):
-        if (left_bytes := left_bytes - size) < 0:
-            del contents[thing]
+    """Map layers have half of the room, the smallest first. Tables' old versions have what the rest leaves of
+    the other half, the latest first, so they never keep a change from being saved."""
+    contents = dict(present.contents)
+    sizes = {thing: sum(map(len, parts.values())) for thing, parts in contents.items()}
+    newest = {json.loads(contents[TABLE + name][RECORD])[1] for name in of_kind(TABLE, contents)}
+    versions = (row[3] for row in reversed(rows_of(contents.get(CATALOG, {}), TABLE)))
+    old = [*dict.fromkeys(each for each in versions if each not in newest)]
+    layers = sorted((each for each in contents if each.startswith(LAYER)), key=sizes.__getitem__)
+    rest_bytes = sum(sizes.values()) - sum(map(sizes.__getitem__, [*old, *layers]))
+    for things, left_bytes in (layers, room_bytes // 2), (old, room_bytes // 2 - rest_bytes):
+        for thing in things:
+            if (left_bytes := left_bytes - sizes[thing]) < 0:
+                del contents[thing]
     return Stamped(present.stamps, contents)

@@ -7,10 +7,11 @@ from contextlib import suppress
 
 from meshjoin.deployment import Deployment
 from meshjoin.node.log import horizon_ms
-from meshjoin.service.changes.contents import CATALOG, CATALOG_IN_WORDS, LAYER, RECEIVER, USER
+from meshjoin.service.changes.contents import CATALOG, LAYER, RECEIVER, USER
 from meshjoin.service.changes.history import Stamped
+from meshjoin.service.changes.replay import named
 from meshjoin.service.changes.stamps import Stamp, Stamps
-from meshjoin.service.changes.trust import majority_of
+from meshjoin.service.changes.trust import fleets_of, saves_a_removal
 from meshjoin.service.folder import Folder
 from meshjoin.service.last_backup import LastBackup
 from meshjoin.store.errors import StoreError
@@ -47,7 +48,11 @@ class Saved:
         self._has_second_disk = bool(folder.roster) or not share_a_disk(folder.store_path)
         self._news = threading.Condition()
         self._present, self._held = Stamps(), dict[int, Stamped | None]()
-        self._gateways, self._is_copying = 1, False
+        self._deployment, self._fleets, self._is_copying = (
+            folder.deployment,
+            fleets_of(folder.deployment),
+            False,
+        )
         self._copied = Stamps(seen=store.state(COPIED) or {})
         self._uncopied: dict[str, Stamp] = {}
         self._uncopied_ms = 0  # since when there has been any
@@ -57,20 +62,23 @@ class Saved:
         now_ms: int,
         present: Stamps,
         held: Mapping[int, Stamped | None],
-        gateways: int,
+        deployment: Deployment,
         is_copying: bool,
     ) -> None:
         """On the loop. `held` has what each gateway keeps that has shown it, and `is_copying` says whether
         any that can keep a journal is connected."""
-        news = present, held, gateways, is_copying
-        if news == (self._present, self._held, self._gateways, self._is_copying):
+        news = present, held, id(deployment), is_copying
+        if news == (self._present, self._held, id(self._deployment), self._is_copying):
             return
         with self._news:
-            self._present, self._held, self._gateways = present, dict(held), gateways
-            self._is_copying = is_copying
+            self._present, self._held, self._is_copying = present, dict(held), is_copying
+            if deployment is not self._deployment:
+                self._deployment, self._fleets = deployment, fleets_of(deployment)
             self._news.notify_all()
         self._uncopied_ms = self._uncopied_ms if self._uncopied else now_ms
-        self._uncopied = {name: each for name, each in present.things.items() if not self._copies(name, each)}
+        self._uncopied = {
+            name: each for name, each in present.things.items() if not self._is_copied(name, each)
+        }
         if not (self._uncopied or self._has_second_disk) and self._copied.lacks_any_of(present):
             with suppress(StoreError):
                 self._store.put_state(COPIED, present.seen)
@@ -81,13 +89,17 @@ class Saved:
         present = [name for name in stamps.things if name.startswith(USER) and stamps.digest_of(name)]
         meant = [each for each in stamps.things.items() if each[0] in (present if thing == USER else [thing])]
 
-        def have(copies: int) -> bool:
-            return all(self._copies(*each) >= copies for each in meant)
+        def is_copied() -> bool:
+            return all(self._is_copied(*each) for each in meant)
+
+        def is_saved() -> bool:
+            if thing == USER or not thing.startswith(USER):
+                return is_copied()
+            return all(saves_a_removal(self._holders(*each), self._fleets) for each in meant)
 
         with self._news:
-            needed = majority_of(self._gateways) if thing.startswith(USER) and thing != USER else 1
-            self._news.wait_for(lambda: have(needed) or not self._is_copying, COPYING_S)
-            return None if have(needed) else ON_TOO_FEW if have(1) else ON_ONE_DISK
+            self._news.wait_for(lambda: is_saved() or not self._is_copying, COPYING_S)
+            return None if is_saved() else ON_TOO_FEW if is_copied() else ON_ONE_DISK
 
     def verdicts(self, now_ms: int, deployment: Deployment) -> dict[str, bool | None]:
         """For the mesh's alarm: whether changes and reports are safe. None while changes are on their way."""
@@ -101,9 +113,8 @@ class Saved:
     def warnings(self, now_ms: int) -> list[str]:
         if self._are_changes_safe(now_ms) is not False:
             return []
-        names = ", ".join(CATALOG_IN_WORDS if each == CATALOG else each for each in self._uncopied)
         remedy = "connect a gateway that has room for them, or take a backup to another disk"
-        return [f"changes to {names} are on the base's disk only: {remedy}"]
+        return [f"changes to {named(self._uncopied)} are on the base's disk only: {remedy}"]
 
     def _are_changes_safe(self, now_ms: int) -> bool | None:
         dots = [each.asked for each in self._uncopied.values() if each.asked]
@@ -111,13 +122,19 @@ class Saved:
             return True
         return False if now_ms - self._uncopied_ms >= 1000 * COPYING_S or not self._is_copying else None
 
-    def _copies(self, thing: str, stamp: Stamp) -> int:
-        """Of an operator's last change to it. Until every gateway has shown, an earlier count stands."""
+    def _is_copied(self, thing: str, stamp: Stamp) -> bool:
+        """Until every gateway has shown, an earlier start's word stands."""
+        is_unsure = len(self._held) < len(self._fleets[-1])
+        return bool(
+            self._holders(thing, stamp) or (is_unsure and stamp.asked and self._copied.has_seen(stamp.asked))
+        )
+
+    def _holders(self, thing: str, stamp: Stamp) -> set[int]:
+        """Of an operator's last change to it."""
         if self._has_second_disk or not (dot := stamp.asked):
-            return self._gateways
-        holders = (each for each in self._held.values() if each and each.stamps.has_seen(dot))
-        copies = sum(thing in each.contents or not each.stamps.digest_of(thing) for each in holders)
-        return max(copies, len(self._held) < self._gateways and self._copied.has_seen(dot))
+            return self._fleets[-1]
+        held = ((node, each) for node, each in self._held.items() if each and each.stamps.has_seen(dot))
+        return {node for node, each in held if thing in each.contents or not each.stamps.digest_of(thing)}
 
 
 def _first_reported_ms(db: sqlite3.Connection) -> int | None:

@@ -5,6 +5,7 @@ head are compressed, and sealed with AES-GCM. The key comes from the base's TLS 
 every backup holds, and no gateway does.
 """
 
+import json
 import secrets
 import zlib
 from collections import defaultdict
@@ -17,13 +18,14 @@ from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 from pydantic import BaseModel
 
 from meshjoin.service.changes.audit import AUDIT
-from meshjoin.service.changes.contents import RECORD, Contents
+from meshjoin.service.changes.contents import OF_THE_CATALOG, VERSION, Contents
 from meshjoin.service.changes.history import STAMPS, Stamped, digest_of
 from meshjoin.service.changes.stamps import Stamps
 from meshjoin.store.entries import pack, unpack
 
 NONCE_BYTES, LENGTH_BYTES = 12, 4
-_HEAD, _RECORD = b"head 1", b"record 1"  # sealed in with each, so that no other format passes for it
+_WHOLE = "whole"  # beside the things' stamps: what the journal has seen, and its digest
+_HEAD, _RECORD = b"head 1", b"record 2"  # sealed in with each, so that no other format passes for it
 
 
 class Receipt(BaseModel, frozen=True):
@@ -58,6 +60,7 @@ class Seal:
         self._records: dict[tuple[str | None, str], bytes] = {}
 
     def head(self, head: Head) -> bytes:
+        head = head.model_copy(update={"stamps": head.stamps.abridged(OF_THE_CATALOG)})
         return self._sealed(head.model_dump_json().encode(), _HEAD)
 
     def open_head(self, sealed: bytes) -> Head | None:
@@ -70,11 +73,10 @@ class Seal:
         """What makes a journal that comes to `before` come to `after`. Gateways that are alike share it."""
         if (step := (before.digest if before else None, after.digest)) not in self._records:
             self._records = {its: each for its, each in self._records.items() if its[1] == step[1]}
-            self._records[step] = self._record(before.contents if before else {}, after)
+            self._records[step] = self._record(_flat(before) if before else {}, _flat(after))
         return self._records[step]
 
-    def _record(self, before: Contents, after: Stamped) -> bytes:
-        new = after.contents | {STAMPS: {RECORD: after.stamps.model_dump_json().encode()}}
+    def _record(self, before: Contents, new: Contents) -> bytes:
         changes = [
             (thing, (name, data))
             for thing in {**before, **new}
@@ -96,10 +98,13 @@ class Seal:
                         contents[thing][str(name)] = data
                     else:
                         contents[thing].pop(str(name), None)
-            stamps = Stamps.model_validate_json(contents.pop(STAMPS)[RECORD])
+            things = {thing: json.loads(data) for thing, data in contents.pop(STAMPS, {}).items()}
+            seen, digest = things.pop(_WHOLE)
             held = {thing: parts for thing, parts in contents.items() if parts}
-            if all(digest_of(held[thing]) == stamps.digest_of(thing) for thing in held.keys() - {AUDIT}):
-                return Stamped(stamps, held)
+            found = Stamped(stamps := Stamps(seen=seen, things=things), held)
+            stamped = (thing for thing in held if not thing.startswith((AUDIT, VERSION)))
+            if found.digest == digest and all(digest_of(held[t]) == stamps.digest_of(t) for t in stamped):
+                return found
         return None
 
     def _sealed(self, plain: bytes, kind: bytes) -> bytes:
@@ -108,3 +113,9 @@ class Seal:
 
     def _opened(self, sealed: bytes, kind: bytes) -> bytes:
         return zlib.decompress(self._cipher.decrypt(sealed[:NONCE_BYTES], sealed[NONCE_BYTES:], kind))
+
+
+def _flat(stamped: Stamped) -> Contents:
+    """Each stamp is a part, so that a record has only those that have changed."""
+    stamps = {_WHOLE: (stamped.stamps.seen, stamped.digest), **stamped.stamps.things}
+    return stamped.contents | {STAMPS: {thing: json.dumps(each).encode() for thing, each in stamps.items()}}

@@ -11,7 +11,9 @@ from typing import NamedTuple, Self
 from pydantic import BaseModel
 
 MOST_LIVES = 400  # that made a change. All that are older count as seen
-MOST_REMOVED = 200  # things. One that is not listed has been removed, if its last change has been seen
+MOST_REMOVED = (
+    200  # things, in a head. One that is not listed has been removed, if its last change has been seen
+)
 EARLIER_RELEASES = 0  # the life of all that was set before there were stamps
 
 
@@ -86,10 +88,15 @@ class Stamps(BaseModel, frozen=True):
             map(Dot._make, other.seen.items()), {each: other.things.get(each) for each in newer}
         )
 
+    def abridged(self, left_out: tuple[str, ...]) -> Self:
+        """For a head, which has little room: without the things of those kinds, and the older removals."""
+        things = {name: each for name, each in self.things.items() if not name.startswith(left_out)}
+        for name in [name for name, each in things.items() if not each.digest][:-MOST_REMOVED]:
+            del things[name]
+        return type(self)(seen=self.seen, things=things)
+
     def _with(self, dots: Iterable[Dot], stamps: Mapping[str, Stamp | None]) -> Self:
         seen = dict(sorted([*self.seen.items(), *dots]))  # so the highest of each life is kept
         things = {name: each for name, each in self.things.items() if name not in stamps}
         things |= {name: each for name, each in sorted(stamps.items()) if each}
-        for name in [name for name, each in things.items() if not each.digest][:-MOST_REMOVED]:
-            del things[name]
         return type(self)(seen=dict(list(seen.items())[-MOST_LIVES:]), things=things)

@@ -1,12 +1,16 @@
 """What a base may do before its gateways have shown their journals. Any start may be on an old disk.
 
 It opens no window and changes nothing of the catalog until all have shown, or have had time to. Users wait
-for more: a removal is saved once most gateways have it, so half of them are sure to include one that does.
+for more: a quorum of the gateways that the store knows. Any two quorums of one fleet share a gateway, and a
+removal is saved once a quorum of every fleet that there has been has it.
 """
 
+from collections.abc import Sequence, Set
 from contextlib import suppress
+from itertools import groupby
 
 from meshjoin.base.program import Base
+from meshjoin.deployment import BASE, Deployment
 from meshjoin.gateway.remote import DIALLING_MS
 from meshjoin.query.model import TS_LIMIT_MS
 from meshjoin.serve.users import settle_doubt, stored_users
@@ -17,8 +21,25 @@ OTHERS_DIAL_MS = 6_000  # after the first gateway. One that is running tries at 
 VOUCHED = "vouched for"  # a key of the state, once gateways have: the id of the bases' cluster then, or ""
 
 
-def majority_of(gateways: int) -> int:
-    return gateways // 2 + 1
+def is_quorum(nodes: Set[int], gateways: Set[int]) -> bool:
+    """Node 0 breaks a tie, since it is never retired."""
+    return 2 * len(nodes & gateways) + (BASE in nodes) > len(gateways)
+
+
+def saves_a_removal(nodes: Set[int], fleets: Sequence[Set[int]]) -> bool:
+    """Most of today's gateways have it, and a quorum of each earlier fleet, or all that is left of that."""
+    today = fleets[-1]
+    return 2 * len(nodes) > len(today) and all(is_quorum(nodes, f) or f & today <= nodes for f in fleets)
+
+
+def fleets_of(deployment: Deployment) -> list[set[int]]:
+    """The gateways after each change to them, oldest first."""
+    fleets = [{each.node for each in deployment.fleet.first if deployment.is_gateway(each)} | {BASE}]
+    for _, changes in groupby(deployment.fleet.changes, key=lambda change: change[0]):
+        is_gone = {each.node: each.is_absent for _, each in changes if deployment.is_gateway(each)}
+        if (nodes := {node for node in {*fleets[-1], *is_gone} if not is_gone.get(node)}) != fleets[-1]:
+            fleets.append(nodes)
+    return fleets
 
 
 class Trust:
@@ -27,7 +48,7 @@ class Trust:
         self._base, self._cluster, store = base, cluster, base.store
         self._is_restored, vouched = bool(store.state(MAY_LACK_FLEET)), store.state(VOUCHED)
         has_run = vouched is not None or has_heard_its_mesh(store)  # or it may have no gateway yet
-        is_new = not (has_run or store.read(stored_users))
+        self._is_new = is_new = not (has_run or store.read(stored_users))
         self._is_held = self._is_restored or (has_run and not cluster)
         self.knows_users = not self._is_restored and (is_new or bool(cluster and vouched == cluster))
         self._is_settled = False
@@ -50,11 +71,15 @@ class Trust:
 
     def note_lack(self) -> None:
         """A gateway has changes that the store lacks, so others may have more."""
-        self._expects_journals, self.knows_users = True, self._is_settled
+        self._expects_journals, self._is_new, self.knows_users = True, False, self._is_settled
         self.tell_base(self._base.desk.may_lack_fleet)
 
     def awaited(self, gateways: set[int]) -> list[int]:
         return sorted(gateways - self._shown_ms.keys())
+
+    def knows_all(self, gateways: set[int]) -> bool:
+        """Of the catalog, a change to which is saved by any one gateway."""
+        return self.knows_users and (self._is_new or not self.awaited(gateways))
 
     def follow(self, now_ms: int, gateways: set[int], is_showing: bool) -> None:
         """`is_showing` while a journal is being read, or the first gateway has yet to show its head."""
@@ -84,9 +109,9 @@ class Trust:
             self.tell_base(False)
 
     def _follow_users(self, gateways: set[int]) -> None:
-        store, enough = self._base.store, len(gateways) - majority_of(len(gateways)) + 1
+        store = self._base.store
         are_first = self.has_met_one and not self._expects_journals  # as after an upgrade
-        if len(self._witnesses & gateways) >= enough or not self.awaited(gateways) or are_first:
+        if is_quorum(self._witnesses, gateways) or not self.awaited(gateways) or are_first:
             with store.transaction():
                 settle_doubt(store, are_vouched_for=bool(self._witnesses))
                 self._note_vouched()
