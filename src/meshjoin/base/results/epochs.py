@@ -95,8 +95,8 @@ class Epochs:
         ends_ms = {
             name: max(archive.last_end_ms(name, epoch.kept), epoch.floor_ms) for name in names.values()
         }
-        for text in texts if epoch.floor_ms else ():
-            if text.submitted_ms == epoch.floor_ms:  # it was lost too, and has been begun again from then
+        for text in texts:  # one that was lost too, and has been begun again
+            if text.id in epoch.begun_again or text.submitted_ms == epoch.floor_ms > 0:
                 first_end_ms = self._windows(text).end_of(self._first_ms(text))
                 ends_ms[names[text.name]] = max(ends_ms[names[text.name]], first_end_ms - 1)
         for text in texts if wipe.ended_ms else ():
