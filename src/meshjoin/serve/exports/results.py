@@ -60,6 +60,7 @@ class ResultsExport:
         settings = results.present().settings
         by_text = {sql: read_windows(sql, settings.start_unix_ms) for sql in {each.sql for each in records}}
         self._windows = {record.id: by_text[record.sql] for record in records}
+        self._dropped_ms = {record.id: record.dropped_ms for record in records}
         self._terms = terms_of(records, self._windows, settings, end_ms)
         self._lost_ms = results.epochs.lost_ms(records[0])
         self._stand_ins = results.archive.stand_ins()
@@ -174,6 +175,8 @@ class ResultsExport:
         )
         start_of = attrgetter("window_start")
         both = heapq.merge(sorted(remade, key=start_of), self._chained(query_id, at_once), key=start_of)
+        if (dropped_ms := self._dropped_ms[query_id]) is not None:  # see `Catalog.has_given_up`
+            both = (each for each in both if each.window_end <= dropped_ms)
         return ([*reports][-1] for _, reports in groupby(both, start_of))
 
     def _chained(self, query_id: int, at_once: int) -> Iterator[Report]:
