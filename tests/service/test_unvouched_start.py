@@ -221,7 +221,7 @@ def test_several_bases_doubt_the_users_of_the_store_that_they_began_with_but_onl
         assert not life.base.desk.may_lack_users
 
 
-def test_its_owner_can_choose_to_go_on_and_is_told_what_that_has_cost(site, monkeypatch):
+def test_its_owner_can_choose_to_go_on_and_the_saved_changes_come_back_all_the_same(site, monkeypatch):
     monkeypatch.setattr(Life, "no_wait", True)
     gateway = lose(site, move)
     restore_one_of_several_with_its_log(site)
@@ -229,7 +229,8 @@ def test_its_owner_can_choose_to_go_on_and_is_told_what_that_has_cost(site, monk
         life.call(lambda *_: life.at(410)._speak())
         assert Client(access.url, access.operator_token).submit(TOTAL).admitted
         life.call(lambda *_: life.meet(gateway))
-        assert life.base.catalog.latest("total") and "meanwhile: query flash_flood, the fleet" in life.notices
+        assert life.base.catalog.latest("total") and "Put back: node 4" in life.notices
+        assert "Not put back" not in life.notices
 
 
 def test_a_gateway_that_dials_and_then_hangs_holds_nothing_up(site):

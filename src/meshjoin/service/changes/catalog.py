@@ -91,12 +91,11 @@ class Rebase:
         for name in names:  # first, so that they hold up no table
             if QUERY + name not in self._theirs:
                 self._stop(name, is_for_good=True)
-        kinds = SENSOR, NODE, TABLE
-        left = self._set_tables(
-            [each for each in self._things if each.startswith(kinds) and each in self._theirs]
-        )
-        if left:  # a text that is about to go may be what cannot run with them
-            for name in names:
+        tables = (each for each in self._things if each.startswith((SENSOR, NODE, TABLE)))
+        left = self._set_tables([each for each in tables if each in self._theirs])
+        readers = self._api.texts_reading(self._now_ms, {*of_kind(TABLE, left)})
+        if leaving := {each.record.name.lower() for each in readers} & {*names}:
+            for name in leaving:  # a text that is about to go may be what cannot run with the table
                 self._stop(name, is_for_good=False)
             left = self._set_tables(left)
         running = {each.record.name for each in self._catalog.running}
