@@ -1,6 +1,6 @@
 # The gateways keep a journal of what operators change
 
-This replaces the first half of [lost-store](lost-store.md).
+The catalog as one thing, the quorum of half and most of "What is left" are replaced by [changes-by-name](changes-by-name.md). This replaces the first half of [lost-store](lost-store.md).
 
 **Problem.** By default both copies of the store lie on one disk. With that went every query, table, rule, receiver and user since the last backup. The gateways kept 32 KB: the fleet's changes, and a digest of everything else.
 The fleet was merged back fact by fact, with rules for heirs, restated values and texts that no longer fit. That code was behind a dozen entries in `bugs/store/`, and still left `lost-store-loses-changes` and `returned-change-waits-for-a-later`.

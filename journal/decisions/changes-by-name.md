@@ -1,0 +1,54 @@
+# Lost changes come back name by name
+
+This replaces "the catalog stays one thing", and the quorum of half, in [the gateways' journal](journal-at-the-gateways.md).
+
+**Problem.** Queries, tables, rules and the fleet had one stamp. So one change before the newest journal came set every saved change aside: in [4 of 8 losses](../checks/2027-01-10-losses-of-the-disk.md) with busy writers.
+A copy from an abandoned history did the same (`abandoned-copy-sets-changes-aside`). Both are one case: two histories of the catalog, of which neither goes on from the other.
+
+## Options
+
+| option | verdict |
+|---|---|
+| the union of both histories' rows | wrong, by reading. A text sees every table's version below its own number, and a station's index is its order of enrolment. A lost version that is put in below would change what stored reports and readings mean |
+| cut the store back to where the histories part | not built. It deletes published reports, and the owner's later changes would need the same merge |
+| date rows, and let the latest win | not built. A row that is set again needs a new time for its windows and its old one for the next comparison |
+| only the latest states, always | not built. After a plain restore, the windows since the backup would be answered by the old tables |
+| **a stamp for each name, on a state that has no id or time** | chosen. The stamps and their proofs were there for users already |
+
+Which state counts is now one rule for everything. How it gets into the store has two cases, as with a fast-forward and a rebase. A store that is only behind takes the rows as they are.
+Any other sets each state again, now, through the catalog's own operations, on a throwaway catalog inside one transaction. The mesh's budgets are not asked again. Only what cannot be planned, or is too much for the base, is listed as a clash.
+
+- **A query that is begun again lacks the windows between.** To date it back would answer them by the wrong tables. So the epoch records those texts, and its announcement says from when they report.
+- **A request that changes nothing** used to be safe once the catalog had any change of its own, which overruled all. Now it says that it is unvouched until every gateway has shown.
+- **Old versions of tables** are things of their own, named by their digests, and the first to be left out. A backup that has them, or lacks only recent ones, still gets the very rows. An older one gets the latest states.
+- **Removals are never forgotten,** at about 60 bytes for each name ever used. Only a gateway's head, which has 32 KB, is cut to the last 200, and leaves out the catalog's names.
+- **An export** leaves out the windows that a text has given up, so it has each once after a late replay.
+
+A wrong guess: that a record could hold only the stamps that changed. A record that was left out then took its stamps with it, and the journal passed. An old test caught that, and each record now has a digest of the whole.
+
+## Who may vouch for a user
+
+A copy counts gateways by its own fleet, and the quorums of two fleets need not meet (`old-fleet-vouches-for-a-user`).
+
+| option | verdict |
+|---|---|
+| users always wait for node 0, which is never retired | a single point of failure at every restart. That was bug 6 of the independent check |
+| joint consensus, as in Raft | it needs a record of which changes of the fleet are complete, which a restore takes back. With most of the old gateways dead, no removal would ever be saved again |
+| **a removal needs a quorum of every fleet that there has been, or all that is left of it** | chosen. It keeps no state, and a fleet that is all connected always suffices |
+
+Half of the gateways now vouch only with node 0 among them, so any two quorums of one fleet meet. A gateway that is connected as it is retired is told that it is no witness.
+**The cost:** with two gateways and node 0 down, named users wait at a start, where either one did. And in a fleet that began with node 0 alone, a removal is not called saved while that is away.
+
+What remains is the limit `retired-gateways-vouch`. A test goes through every pair of fleets of up to five gateways: a quorum that misses a saved removal has two or more gateways, all retired since.
+
+## The drill
+
+Its reader now excuses only its own query's windows, and no change that is set aside is excused. With `--busy`, most losses have wires cut and one to three names changed meanwhile.
+
+## What is left
+
+- **The code grew,** by about 330 lines, against an aim of under 1,565 in all. Runs still keep their own copy of the catalog. That copy is about 70 lines, and also holds questions and the last window of each text, which no journal has. So to share the path would not reach the aim.
+- When states are set again, windows that this store still owes are answered by its own texts and tables, not by the lost ones. If such a query is stopped here and running in the journal, the announcement passes over those windows too.
+- Each such text is planned on the loop, so a replay of many slow ones delays reports.
+- If two histories each add a sensor table, the tables end in the order of the store that goes on.
+- A gateway that keeps no journal cannot tell a copy from an abandoned history of a removal that is over 200 removals old.
