@@ -71,6 +71,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [epochs](decisions/epochs.md) | a loss of reports is announced, and not hidden. It replaces [stand-ins](decisions/stand-ins.md) |
 | [lost-store](decisions/lost-store.md) | what a base can find out when its store is lost whole |
 | [journal-at-the-gateways](decisions/journal-at-the-gateways.md) | how what operators change outlives the base's disk |
+| [changes-by-name](decisions/changes-by-name.md) | how two histories of the catalog meet, and who may vouch for a user |
 | [windows-across-releases](decisions/windows-across-releases.md) | a window keeps the meaning that it has published |
 | [measured-all-clear](decisions/measured-all-clear.md) | floods are a pure function of verdicts, and an all-clear is examined from the readings |
 | [alarm-spells](decisions/alarm-spells.md) | every match that counts belongs to an alarm that is as severe |
