@@ -14,14 +14,6 @@ from meshjoin.serve.audit import changes_made
 from meshjoin.serve.exports.results import ResultsExport
 from meshjoin.serve.results import Results
 from meshjoin.service.changes.saved import UNVOUCHED
-from tests.service.changes.test_replay import (
-    PROBES,
-    WIDE_TABLE,
-    by_a_restore,
-    by_a_snapshot,
-    change_everything,
-    move,
-)
 from tests.support.mesh import TOTAL, query, summary
 from tests.support.site_changes import (
     LIMITED,
@@ -34,6 +26,14 @@ from tests.support.site_changes import (
     run,
     set_rule,
     submit,
+)
+from tests.support.site_losses import (
+    PROBES,
+    WIDE_TABLE,
+    by_a_restore,
+    by_a_snapshot,
+    change_everything,
+    move,
 )
 from tests.support.sites import Gateway, life_of, new_site
 

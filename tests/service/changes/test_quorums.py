@@ -6,9 +6,9 @@ import pytest
 
 from meshjoin.service.changes.saved import ON_TOO_FEW
 from meshjoin.service.changes.trust import is_quorum, saves_a_removal
-from tests.service.changes.test_replay import by_a_restore
 from tests.support.known_issues import limit, promised
 from tests.support.site_changes import answer_to, change, hear
+from tests.support.site_losses import by_a_restore
 from tests.support.sites import Gateway, life_of, new_site
 
 

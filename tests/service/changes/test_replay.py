@@ -1,7 +1,6 @@
 """A base whose disk is lost, or has gone back, takes what operators have set from its gateways."""
 
 import json
-import shutil
 from random import Random
 from unittest.mock import patch
 
@@ -9,7 +8,6 @@ import pytest
 
 from meshjoin.alarms import records
 from meshjoin.alarms.register import Cause
-from meshjoin.backup.folder import back_up, restore
 from meshjoin.base.fleet_change import Proposal
 from meshjoin.base.results.archive import Archive
 from meshjoin.deployment import DAY_MS
@@ -18,11 +16,9 @@ from meshjoin.service.changes.history import STAMPS, History
 from meshjoin.service.changes.saved import ON_ONE_DISK, UNVOUCHED
 from meshjoin.service.changes.sealed import Seal
 from meshjoin.service.folder import Folder
-from meshjoin.service.restored import start_empty_store
-from meshjoin.store import map_layers, paths
+from meshjoin.store import paths
 from meshjoin.store.errors import StoreError
 from meshjoin.store.store import NUMBERS_PER_MS, Store
-from tests.support.copies import lose_every_copy
 from tests.support.mesh import TOTAL, query, summary
 from tests.support.site_changes import (
     LIMITED,
@@ -40,16 +36,16 @@ from tests.support.site_changes import (
     submit,
     times_s,
 )
-from tests.support.site_snapshots import go_back, snapshot_of
+from tests.support.site_losses import (
+    PROBES,
+    WIDE_TABLE,
+    by_a_restore,
+    by_a_snapshot,
+    by_an_empty_start,
+    change_everything,
+    move,
+)
 from tests.support.sites import Gateway, life_of, new_site
-
-PROBES = summary("probes", "SELECT count(*) AS n FROM soil")
-WIDE_TABLE = {
-    "do": "add table",
-    "name": "wind",
-    "period_s": 60,
-    "columns": {"u": "DECIMAL(4,1)", "v": "DECIMAL(4,1)"},
-}
 
 
 @pytest.fixture
@@ -64,43 +60,7 @@ def site(tmp_path, gateway):
     return site
 
 
-def by_a_restore(site):
-    back_up(site, backup := site.with_name(f"{len(list(site.parent.iterdir()))}.zip"))
-    return lambda: (shutil.rmtree(site), restore(backup, site))
-
-
-def by_a_snapshot(site):
-    snapshot = snapshot_of(site)
-    return lambda: go_back(site, snapshot)
-
-
-def by_an_empty_start(site):
-    return lambda: (lose_every_copy(site), start_empty_store(Folder.open(site)))
-
-
 LOSSES = pytest.mark.parametrize("prepare", [by_a_restore, by_a_snapshot, by_an_empty_start])
-
-
-def move(life):
-    change(life, lambda fleet: fleet.move(4, (300, -40)))
-
-
-def change_everything(life):
-    life.access.remove(life.base.store, "ada")
-    token = life.add_user("cal")
-    load(life, 8)
-    submit(life.at(110), LIMITED)
-    load(life.at(120), 9)
-    assert not life.base.desk.submit(life.now_ms, summary("mistake", "SELECT nothing FROM rain")).admitted
-    life.base.alarms.remove_rule(Cause(life.now_ms), "flash_flood")
-    life.base.desk.pause(life.now_ms, "flash_flood")
-    set_rule(life, "limited", value="n", clear_after=5)
-    order(life.at(130), {"do": "replace", "node": 5, "by": 55}, WIDE_TABLE)
-    life.base.alarms.receivers.remove(life.now_ms, "night")
-    set_receiver(life, "day", "http://127.0.0.1:9/secret-path")
-    map_layers.remove(life.base.store, life.now_ms, "roads")
-    load_layer(life, "rivers", b"wet")
-    return token
 
 
 @LOSSES
