@@ -8,7 +8,7 @@ from meshjoin.query.logical import RowFlags
 from meshjoin.query.pushdown import constants
 from meshjoin.query.pushdown.driver import plan_for_base
 from tests.query.pushdown import basin
-from tests.query.pushdown.test_lookup_rows import BODIES, CONDITIONS, drawn
+from tests.query.pushdown.lookup_rows import BODIES, CONDITIONS, drawn
 
 BY_RADIUS = "rain r JOIN crews c ON c.zone = r.zone JOIN soil s ON ST_DWithin(r.pos, s.pos, 3 * c.size)"
 
