@@ -66,7 +66,7 @@
 | [upgrade-lists-dated-readings-twice](upgrade-lists-dated-readings-twice.md) | After an upgrade, a listing had each reading under two dates | The SQL of such a revision runs twice, and the rows that it adds are in 1970 like those before them. |
 | [upgrade-repeats-rows-of-an-open-window](upgrade-repeats-rows-of-an-open-window.md) | After an upgrade, a revision repeated the pairs that its window had published | One read of a window's chunks on the base's loop for each try at its first revision after such an upgrade. |
 | [upgraded-summary-stays-incomplete](upgraded-summary-stays-incomplete.md) | A summary that `fc189c9` left incomplete may stay so (open) | Such a window stays `incomplete`, and says so. |
-| [upgraded-join-names-strangers](upgraded-join-names-strangers.md) | An upgraded join by a subquery names a source that is no partner (open) | |
+| [upgraded-join-names-strangers](upgraded-join-names-strangers.md) | An upgraded join by a subquery named a source that is no partner | Such a text is planned twice at a start. |
 | [arg-max-field-name](arg-max-field-name.md) | A row that was cast to text named a field least_arg_max | In such a query a tie need not go to the least value, unless the call is given a name. |
 | [complete-total-lacks-a-reading](complete-total-lacks-a-reading.md) | A total that lacked a reading was reported complete | A source reads its log once for each length of window that is due, not once for all. |
 | [dead-sensor-passes-for-dry-after-a-reboot](dead-sensor-passes-for-dry-after-a-reboot.md) | A dead sensor passed for dry in a window that ended with a longer one | None. |
@@ -101,7 +101,7 @@
 | [new-season-inflates-every-drain](new-season-inflates-every-drain.md) | A new season overstated every node's drain | None. |
 | [change-during-a-reload-inherits-nothing](change-during-a-reload-inherits-nothing.md) | A change that came while the base was reading its past lost a dead gauge's slices | One small commit after each change of the queries. |
 | [empty-cell-changes-the-plan](empty-cell-changes-the-plan.md) | One station's empty cell cost a retired gauge its rows, and a dead one its panes | Those texts have new blocks. |
-| [second-lookup-row-changes-the-plan](second-lookup-row-changes-the-plan.md) | A station that alone had two rows in a lookup table changed the others' plan (narrowed) | Such texts have new blocks, with terms for each row. |
+| [second-lookup-row-changes-the-plan](second-lookup-row-changes-the-plan.md) | A station that alone had two rows in a lookup table changed the others' plan | Such texts have new blocks, with terms for each row. |
 | [long-total-asks-for-ever](long-total-asks-for-ever.md) | A total of over a day asked a gauge for the same minute for ever | None. |
 | [unowed-window-is-fetched-for-ever](unowed-window-is-fetched-for-ever.md) | A window that would never be reported was fetched ahead without end | None. |
 | [upgrade-voids-a-totals-panes](upgrade-voids-a-totals-panes.md) | An upgrade cost a dead gauge its part of a total over a lookup table | An upgraded query keeps its old plan until it is renewed. |

@@ -85,6 +85,11 @@ class Totals:
     terms: tuple[Term, ...]
 
 
+@dataclass(frozen=True)
+class RowFlags(Totals):
+    """Flags for each of a station's rows in a lookup table. A number says only whether it is above 0."""
+
+
 @dataclass(frozen=True, eq=False)
 class Block:
     """One or two sensor tables. Two readings of a window match if `static`, `own` and `joint` all hold.
@@ -138,6 +143,7 @@ class Query:
     fidelity: Fidelity
     own_windows: Windowing | None = None  # if they are not the grid's
     has_old_rules: bool = False  # see `plan_by_old_rules`
+    needed: tuple[Block, ...] = ()  # if there are any, only the pairs that these have bear on the answer
 
     @property
     def grid(self) -> Windowing:

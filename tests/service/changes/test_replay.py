@@ -1,7 +1,6 @@
 """A base whose disk is lost, or has gone back, takes what operators have set from its gateways."""
 
 import json
-import shutil
 from random import Random
 from unittest.mock import patch
 
@@ -9,7 +8,6 @@ import pytest
 
 from meshjoin.alarms import records
 from meshjoin.alarms.register import Cause
-from meshjoin.backup.folder import back_up, restore
 from meshjoin.base.fleet_change import Proposal
 from meshjoin.base.results.archive import Archive
 from meshjoin.deployment import DAY_MS
@@ -18,12 +16,9 @@ from meshjoin.service.changes.history import STAMPS, History
 from meshjoin.service.changes.saved import ON_ONE_DISK, UNVOUCHED
 from meshjoin.service.changes.sealed import Seal
 from meshjoin.service.folder import Folder
-from meshjoin.service.restored import start_empty_store
-from meshjoin.store import map_layers, paths
+from meshjoin.store import paths
 from meshjoin.store.errors import StoreError
 from meshjoin.store.store import NUMBERS_PER_MS, Store
-from tests.support.copies import lose_every_copy
-from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import TOTAL, query, summary
 from tests.support.site_changes import (
     LIMITED,
@@ -41,16 +36,16 @@ from tests.support.site_changes import (
     submit,
     times_s,
 )
-from tests.support.site_snapshots import go_back, snapshot_of
+from tests.support.site_losses import (
+    PROBES,
+    WIDE_TABLE,
+    by_a_restore,
+    by_a_snapshot,
+    by_an_empty_start,
+    change_everything,
+    move,
+)
 from tests.support.sites import Gateway, life_of, new_site
-
-PROBES = summary("probes", "SELECT count(*) AS n FROM soil")
-WIDE_TABLE = {
-    "do": "add table",
-    "name": "wind",
-    "period_s": 60,
-    "columns": {"u": "DECIMAL(4,1)", "v": "DECIMAL(4,1)"},
-}
 
 
 @pytest.fixture
@@ -65,43 +60,7 @@ def site(tmp_path, gateway):
     return site
 
 
-def by_a_restore(site):
-    back_up(site, backup := site.with_name(f"{len(list(site.parent.iterdir()))}.zip"))
-    return lambda: (shutil.rmtree(site), restore(backup, site))
-
-
-def by_a_snapshot(site):
-    snapshot = snapshot_of(site)
-    return lambda: go_back(site, snapshot)
-
-
-def by_an_empty_start(site):
-    return lambda: (lose_every_copy(site), start_empty_store(Folder.open(site)))
-
-
 LOSSES = pytest.mark.parametrize("prepare", [by_a_restore, by_a_snapshot, by_an_empty_start])
-
-
-def move(life):
-    change(life, lambda fleet: fleet.move(4, (300, -40)))
-
-
-def change_everything(life):
-    life.access.remove(life.base.store, "ada")
-    token = life.add_user("cal")
-    load(life, 8)
-    submit(life.at(110), LIMITED)
-    load(life.at(120), 9)
-    assert not life.base.desk.submit(life.now_ms, summary("mistake", "SELECT nothing FROM rain")).admitted
-    life.base.alarms.remove_rule(Cause(life.now_ms), "flash_flood")
-    life.base.desk.pause(life.now_ms, "flash_flood")
-    set_rule(life, "limited", value="n", clear_after=5)
-    order(life.at(130), {"do": "replace", "node": 5, "by": 55}, WIDE_TABLE)
-    life.base.alarms.receivers.remove(life.now_ms, "night")
-    set_receiver(life, "day", "http://127.0.0.1:9/secret-path")
-    map_layers.remove(life.base.store, life.now_ms, "roads")
-    load_layer(life, "rivers", b"wet")
-    return token
 
 
 @LOSSES
@@ -192,7 +151,7 @@ def test_a_gateway_that_is_itself_behind_changes_nothing(site, gateway):
         assert "gone back" not in life.notices and "lacked" not in life.notices
 
 
-def test_a_catalog_that_has_been_changed_meanwhile_stays_and_the_lost_changes_are_listed(site, gateway):
+def test_only_a_name_that_has_been_changed_meanwhile_stays_and_its_lost_change_is_listed(site, gateway):
     with life_of(site, 20, gateway) as life:
         ada = life.add_user("ada")
     lose = by_a_snapshot(site)
@@ -201,6 +160,7 @@ def test_a_catalog_that_has_been_changed_meanwhile_stays_and_the_lost_changes_ar
         bea = life.add_user("bea")
         load(life, 8)
         submit(life, LIMITED)
+        submit(life, lost_probes := summary("probes", "SELECT count(*) + 1 AS n FROM soil"))
         set_receiver(life, "day", "http://127.0.0.1:9/lost")
         set_receiver(life, "night", "http://127.0.0.1:9/night")
     lose()
@@ -212,12 +172,13 @@ def test_a_catalog_that_has_been_changed_meanwhile_stays_and_the_lost_changes_ar
         for _ in range(2):
             life.meet(gateway)
         now = all_that_is_set(life)
-        assert (now["queries"], now["tables"]) == (own["queries"], [])
+        assert now["queries"][:-1] == own["queries"] and now["queries"][-1].sql == LIMITED
+        assert [each.lookup.rows for each in now["tables"]] == [((8,),)]
         assert [url.rpartition("/")[2] for url, _ in now["receivers"].values()] == ["later", "night"]
         assert [life.admits(token) for token in (ada, bea, cal)] == [False, True, True]
-        assert life.notices.count("meanwhile: query limited, receiver day, table limits") == 1
+        assert life.notices.count("here: query probes, receiver day.") == 1
     [lost] = (json.loads(path.read_text()) for path in site.glob("lost-changes-*.json"))
-    assert (lost["queries"][0]["sql"], lost["tables"][0]["name"]) == (LIMITED, "limits")
+    assert [each["sql"] for each in lost["queries"]] == [lost_probes] and not lost["tables"]
     lose()
     with life_of(site, 500, gateway) as life:
         assert all_that_is_set(life) == now
@@ -512,11 +473,8 @@ def test_the_bases_own_texts_give_way_even_when_they_have_reported(site, gateway
 
 @pytest.mark.parametrize(
     "abandoned",
-    [
-        lambda life: submit(life, TOTAL),
-        pytest.param(lambda life: load(life, 8), marks=known_issue("abandoned-copy-sets-changes-aside")),
-    ],
-    ids=["a query", "a table"],
+    [lambda life: submit(life, TOTAL), lambda life: load(life, 8), move],
+    ids=["a query", "a table", "the fleet"],
 )
 def test_a_copy_whose_last_changes_were_lost_once_does_not_overrule_later_ones(site, gateway, abandoned):
     first = by_a_restore(site)
@@ -529,10 +487,9 @@ def test_a_copy_whose_last_changes_were_lost_once_does_not_overrule_later_ones(s
     second()
     with life_of(site, 300, gateway) as life:
         assert "query probes" in life.notices
-        promised(life.base.catalog.latest("probes"), life.notices)
+        assert life.base.catalog.latest("probes"), life.notices
 
 
-@known_issue("old-fleet-vouches-for-a-user")
 def test_a_gateway_that_has_been_retired_since_the_backup_vouches_for_nobody(site, gateway):
     with life_of(site, 20, gateway) as life:
         change(life, lambda fleet: fleet.add(60, "gateway", (50, 50)))
@@ -546,4 +503,4 @@ def test_a_gateway_that_has_been_retired_since_the_backup_vouches_for_nobody(sit
     lose()
     with life_of(site, 400, retired) as life:
         life.at(406)._speak()
-        promised(not life.admits(ada), "she was let in")
+        assert not life.admits(ada)
