@@ -179,7 +179,7 @@ class AlarmTrial:
         """Each flood needs an alarm, and a page of its own if a sure calm parts it from the others."""
         pages = [e.alarm for e in events if e.change in ("raised", "escalated")]
         paged_ms = {ms for each in pages for ms in (each.severity_ms, each.again_ms)}
-        for spell in self._spells(rule, windows, place, own):
+        for spell in self._spells(rule, windows, place, own if self._may_ask else None):
             runs = ([*run] for is_wet, run in groupby(spell, lambda each: place in each.places) if is_wet)
             if first := next((run[0].report for run in runs if len(run) >= rule.raise_after), None):
                 ends_ms = {each.report.window_end for each in spell}
@@ -249,6 +249,9 @@ class AlarmTrial:
     def _is_settled(self, time_ms: int, report: Report, own: Own) -> bool:
         """Whether the place's sources have had a route to the base for long enough to give their readings."""
         nodes, index_of = own or self._sources.get(report.query_id, set()), self._scenario.deployment.index_of
+        if not self._may_ask:  # the large trials have not been tried with less excuse: see `Unasking`
+            faults = self._scenario.faults
+            return not any(f.start_ms <= time_ms <= (f.end_ms or EVERYTHING) + RECOVERY_MS for f in faults)
         is_cut_off = self._outages.maybe_cut_off(time_ms - RECOVERY_MS, time_ms)
         return not any(is_cut_off[index_of[node]] for node in {BASE, *nodes})
 
