@@ -164,7 +164,7 @@ def test_a_base_that_freezes_over_the_details_of_a_query_is_missed(mesh, tab, as
         press(page, tab)
         eventually(lambda: page.wait_for_timeout(50) or held)
         page.wait_for_timeout(3_000)  # for the page to ask again by itself
-        page.route("**/status", lambda route: held.append(route))
+        page.route("**/status*", lambda route: held.append(route))
         expect(page.get_by_text("No contact with the base station")).to_be_visible(timeout=60_000)
         expect(tile(page, "Matches")).to_have_text("Unknown")
         for route in held:

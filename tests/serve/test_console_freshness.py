@@ -268,7 +268,7 @@ def test_nothing_is_green_while_the_base_knows_of_an_unreachable_node(mesh, page
     """A report names it only when its window is due."""
 
     def with_one_cut_off(route):
-        status = route.fetch(headers=route.request.headers | {"if-none-match": '"none"'}).json()
+        status = mesh.http("GET", "/api/v1/status").json() | {"mark": ""}
         status["nodes"][0]["state"] = "unreachable"
         route.fulfill(json=status)
 
@@ -276,7 +276,7 @@ def test_nothing_is_green_while_the_base_knows_of_an_unreachable_node(mesh, page
     page.goto(mesh.access.console_url)
     green = page.locator(".tile.clear small")
     expect(green).to_have_text(["Matches", "Picture", "Batteries"])
-    page.route("**/api/v1/status", with_one_cut_off)
+    page.route("**/api/v1/status*", with_one_cut_off)
     expect(green).to_have_text(["Batteries"])
     for name in "Matches", "Picture":
         expect(page.get_by_role("status", name=name)).to_contain_text("1 node cannot be reached now")

@@ -42,7 +42,7 @@ def test_batteries_are_held_against_the_season_that_is_running(tmp_path):
     with closing(VirtualMesh(tmp_path, change=short_seasons)) as mesh, browsing(mesh) as page:
         mesh.advance(1_050)  # just into the fourth
         status = mesh.http("GET", "/api/v1/status").json() | {"days_left": 0.001}
-        page.route("**/status", lambda route: route.fulfill(json=status))
+        page.route("**/status*", lambda route: route.fulfill(json=status))
         page.goto(mesh.access.console_url)
         expect(page.get_by_role("status", name="Batteries")).to_contain_class("incomplete")
 

@@ -6,6 +6,7 @@ A small mesh serves the page, and four of its answers are swollen on their way.
 """
 
 import json
+import re
 import sys
 from contextlib import closing
 from math import cos, isqrt, sin
@@ -66,7 +67,7 @@ def crowd(page, mesh, nodes):
     }
     for path, answer in answers.items():
         text = json.dumps(answer)
-        page.route(f"**/api/v1/{path}", lambda route, _, body=text: route.fulfill(body=body))
+        page.route(re.compile(rf"/api/v1/{path}(\?|$)"), lambda route, _, body=text: route.fulfill(body=body))
 
 
 def rivers(nodes):

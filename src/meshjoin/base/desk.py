@@ -17,6 +17,7 @@ from meshjoin.base.explanation import Application, Explainer, Study, explain, pr
 from meshjoin.base.health.air import Spells
 from meshjoin.base.health.topology import Topology
 from meshjoin.base.misfits import Misfits, Price, find_misfits
+from meshjoin.base.node_changes import NodeChanges
 from meshjoin.base.overview import Overview, describe_mesh
 from meshjoin.planner.admission import Objection, Wear, objections
 from meshjoin.planner.mesh import Mesh
@@ -89,6 +90,7 @@ class Desk(CatalogApi):
         self._finding: Future[Misfits] | None = None
         self._finding_for: Hashable = None
         self._misfits = Misfits()  # as last found
+        self.node_changes = NodeChanges()
         self.prices: Prices | None = None
         """While it is set, nothing is priced against the mesh's budgets on the loop: see `Unpriced`."""
         self.host_warnings: Callable[[], list[str]] = list

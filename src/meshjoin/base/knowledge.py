@@ -51,7 +51,8 @@ class MeshKnowledge:
 
     def overview(self, now_ms: int) -> Overview:
         controller = self.controller
-        known = self.monitor.presence(), controller.statistics.activity(), self.batteries.gauges(now_ms)
+        gauges = self.batteries.gauges(now_ms - now_ms % controller.round_ms)  # they are charged by rounds
+        known = self.monitor.presence(), controller.statistics.activity(), gauges
         return Overview(
             now_ms,
             controller.strategy.value,

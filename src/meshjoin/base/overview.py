@@ -86,6 +86,9 @@ def _describe_nodes(deployment: Deployment, overview: Overview) -> list[dict[str
     stations, states, sensors = deployment.stations, _states(overview), sensor_health(deployment, overview)
     parent, gauges = overview.parent or [NO_PARENT] * len(stations), overview.gauges
     heard_ms, reading_ms = overview.presence.heard_ms.tolist(), overview.activity.reading_ms.tolist()
+    full_j = np.array([deployment.battery_j(station) for station in stations])
+    radio_mw, days_left = gauges.radio_mw.round(4).tolist(), gauges.days_left.round(1).tolist()
+    battery_j = (full_j - gauges.used_j).clip(0).round(1).tolist()
     return [
         {
             "node": station.node,
@@ -94,9 +97,9 @@ def _describe_nodes(deployment: Deployment, overview: Overview) -> list[dict[str
             "heard_ms": heard_ms[i] if heard_ms[i] >= 0 else None,
             "sensor": sensors[i],
             "last_reading_ms": reading_ms[i] if reading_ms[i] >= 0 else None,
-            "radio_mw": round(float(gauges.radio_mw[i]), 4),
-            "battery_j": round(max(0.0, deployment.battery_j(station) - float(gauges.used_j[i])), 1),
-            "days_left": round(float(gauges.days_left[i]), 1),
+            "radio_mw": radio_mw[i],
+            "battery_j": battery_j[i],
+            "days_left": days_left[i],
         }
         for i, station in enumerate(stations[1:], start=1)
         if not deployment.is_gateway(station) and not station.is_absent

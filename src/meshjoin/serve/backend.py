@@ -400,7 +400,10 @@ def _status_of(base: Base, now_ms: int) -> dict[str, Any]:
     stopped = [f"{store.failure}. Nothing is published until it can be"] if store.failure else []
     late = base.windows.deadlines.warnings(now_ms)
     rejected, repeated = base.stored_frames
+    stamp, nodes = base.desk.node_changes.stamp(now_ms, status["nodes"])
     return status | {
+        "nodes": nodes,
+        "mark": f"{store.first_number}-{status['fleet_version']}-{stamp}",
         "incomplete_windows": base.windows.incomplete_windows,
         "rejected_frames": rejected,
         "repeated_frames": repeated,

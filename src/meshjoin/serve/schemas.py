@@ -115,6 +115,7 @@ class Node(BaseModel):
     radio_mw: float
     battery_j: float
     days_left: Days
+    changed: int = Field(0, description="The last part of the first `mark` that had this line as it is.")
 
 
 class Gateway(BaseModel):
@@ -160,6 +161,8 @@ class Status(BaseModel):
     repeated_frames: int = Field(description="Fresh copies of frames that it had: retries, or replays.")
     delay: Delay | None
     nodes: list[Node] = Field(description="Those on batteries.")
+    mark: str = Field("", description="Give it as `since` in the next request.")
+    only_changes: bool = Field(False, description="The nodes that are left out are as they were at `since`.")
     gateways: list[Gateway] = Field(description="Node 0 is the first.")
     fleet_version: int = Field(0, description="When it changes, read the deployment again.")
 

@@ -12,7 +12,7 @@ import { KEPT_WINDOWS, forgetAfter, remember } from "./windows.js";
 
 const POLL_MS = 1_000;
 const PATIENCE_MS = 15_000; // a frozen base accepts a connection and then says nothing
-const POLL_MS_FOR_A_NODE = 0.4; // the status of thousands is megabytes
+const POLL_MS_FOR_A_NODE = 0.4; // thousands take long to draw
 const LAYERS_MS = 10_000;
 
 let statusDueMs = 0;
@@ -38,8 +38,9 @@ export async function connect() {
 
 export async function refresh() {
   const signal = AbortSignal.timeout(PATIENCE_MS);
-  const [status, queries, matches, emulated] = await Promise.all([
-    ...["/status", "/queries", "/matches"].map((path) => get(path, signal)),
+  const [[status, nodes], queries, matches, emulated] = await Promise.all([
+    statusSince(state.status?.mark, state.nodes, signal),
+    ...["/queries", "/matches"].map((path) => get(path, signal)),
     observeEmulator(signal),
     refreshAlarms(signal),
   ]);
@@ -50,8 +51,15 @@ export async function refresh() {
     state.stations = new Map(state.deployment.stations.map((s) => [s.node, s]));
   }
   for (const { latest } of queries) if (latest) remember(latest, true);
-  const nodes = new Map(status.nodes.map((node) => [node.node, node]));
   update({ status, nodes, queries, matches, emulated, connected: true, isSignedOut: false });
+}
+
+// The changes are laid over the very nodes that the mark stands for, though another poll may have ended since.
+async function statusSince(mark, before, signal) {
+  const status = await get(mark ? `/status?since=${mark}` : "/status", signal);
+  const nodes = new Map(status.only_changes ? before : []);
+  for (const node of status.nodes) nodes.set(node.node, node);
+  return [{ ...status, nodes: [...nodes.values()] }, nodes];
 }
 
 // An answer that was on its way during an acknowledgement must not take that off the page again.

@@ -28,8 +28,10 @@ from meshjoin.serve.guard import READING_METHODS, not_active, problem, replaying
 from meshjoin.serve.host import NeedsTheBase
 from meshjoin.serve.logs import log_failure
 from meshjoin.serve.processes.line import HungUp, Line
+from meshjoin.serve.status_changes import changes_since
 from meshjoin.serve.tickets import NEEDS_TICKET, NO_TICKET, TICKET_HEADER, Thing, Tickets, thing_at
 
+STATUS_PATH = "/api/v1/status"
 SHARED_PATHS = {f"/api/v1/{name}" for name in ("status", "emulator", "queries", "matches", "deployment")}
 """Every console asks for these, and all of one role get the same."""
 SHARED_S, SHARED_WHILE_BUSY_S = 0.25, 5.0
@@ -86,6 +88,9 @@ class Relay:
             return await scope["refusal"](scope, receive, send)
         elif passed.role and request.method == "GET" and scope["path"] in SHARED_PATHS:
             answer = await self._share(scope, passed)
+            if scope["path"] == STATUS_PATH and answer.status == 200:
+                body = changes_since(answer.body, request.query_params.get("since", ""))
+                answer = _as_answer(Response(body, media_type="application/json"))
         else:
             try:
                 return await self._app(scope, replaying(passed.body, receive), send)

@@ -44,8 +44,9 @@ def get_deployment(backend: Served) -> Response:
 
 
 @router.get("/status")
-def get_status(backend: Served) -> Status:
-    """At most a second old."""
+def get_status(backend: Served, since: str = "") -> Status:
+    """At most a second old. Whoever polls should give the last `mark`, to get only the nodes that changed."""
+    # The relay shares this answer among all clients, and cuts it down for each.
     return backend.status()
 
 
