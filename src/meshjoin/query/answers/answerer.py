@@ -113,7 +113,7 @@ class Answerer:
 
     @cached_property
     def _influence(self) -> Influence:
-        return Influence(self.tree, self.scopes, self.sandbox, self.prepared)
+        return Influence(self, self.prepared)
 
     @cached_property
     def _over_partials(self) -> Prepared:

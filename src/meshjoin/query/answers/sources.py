@@ -3,15 +3,31 @@
 from collections import defaultdict
 from collections.abc import Collection, Sequence
 from contextlib import suppress
-from typing import NamedTuple
+from typing import NamedTuple, Protocol
 
-from meshjoin.query.answers.answerer import Answerer
+import pyarrow as pa
+from sqlglot import exp
+
+from meshjoin.deployment import Deployment
 from meshjoin.query.answers.naming import Untraceable
 from meshjoin.query.answers.tracing import Role, Tracer
+from meshjoin.query.join import Join
 from meshjoin.query.model import QueryError, fold_case
 from meshjoin.query.sandbox.process import QueryFailed
+from meshjoin.query.sandbox.session import Sandbox
 
 MOST_PAIRS = 1_000_000  # of a place and a source. With more, nearly all lie behind each
+
+
+class Bound(Protocol):
+    """An `Answerer`, which itself needs these."""
+
+    deployment: Deployment
+    sandbox: Sandbox
+    tree: exp.Expr
+    schema: pa.Schema
+    tables: frozenset[str]
+    joins: tuple[Join, ...]
 
 
 class Sources(NamedTuple):
@@ -20,7 +36,7 @@ class Sources(NamedTuple):
 
 
 def sources_of(
-    answerer: Answerer, columns: Sequence[str | None], role: Role, lookups: Collection[str] = ()
+    answerer: Bound, columns: Sequence[str | None], role: Role, lookups: Collection[str] = ()
 ) -> Sources:
     """If the text cannot be traced, all the sources of its blocks lie behind every row."""
     with suppress(Untraceable, QueryError, QueryFailed, RecursionError):
@@ -40,7 +56,7 @@ def sources_of(
     return Sources((), {(): {stations[at].node for join in answerer.joins for at in join.stations.tolist()}})
 
 
-def _tracer(answerer: Answerer, role: Role, lookups: Collection[str]) -> Tracer:
+def _tracer(answerer: Bound, role: Role, lookups: Collection[str]) -> Tracer:
     tables = {
         name: [c for c, _ in each] for name, each in answerer.sandbox.columns_of(answerer.tables).items()
     }
