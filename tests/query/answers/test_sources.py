@@ -94,6 +94,17 @@ def test_a_gauge_with_no_threshold_is_read_but_watches_nothing(select):
     assert sources(select, Role.IS_READ) == {1: [1], 3: [3], 5: [5]}
 
 
+@pytest.mark.parametrize(
+    "select",
+    [
+        "SELECT ({'a': 7, 'b': 8}).unnest(), catchment, sum(mm) FROM rain GROUP BY catchment",
+        "SELECT (CASE node WHEN 5 THEN '1 day' ELSE '24 hours' END)::INTERVAL, sum(mm) FROM rain GROUP BY 1",
+    ],
+)
+def test_a_column_whose_place_or_spelling_is_in_doubt_tells_no_sources_apart(select):
+    assert sources(select) == {"any": [1, 3, 5]}
+
+
 @pytest.mark.parametrize("seed", range(3))
 def test_the_rows_of_a_random_query_at_a_place_follow_from_its_own_sources(seed):
     random, deployment, telling = Random(seed), awkward.DEPLOYMENT, 0

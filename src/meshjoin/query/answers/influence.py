@@ -17,6 +17,7 @@ from dataclasses import dataclass, replace
 import pyarrow as pa
 from sqlglot import exp
 
+from meshjoin.query.answers.naming import PLAIN_TYPES
 from meshjoin.query.answers.station_joins import StationJoin, Use, is_static
 from meshjoin.query.model import QueryError, fold_case
 from meshjoin.query.pushdown.filters import conjuncts_in, qualified
@@ -30,7 +31,6 @@ from meshjoin.query.sql.scope import Scope, Scopes, has_only
 _SUBTOTALS = (exp.Rollup, exp.Cube, exp.GroupingSets)
 # Each of these lets a row appear, vanish or change because of rows with other keys.
 _MIXING = (exp.Limit, exp.Fetch, exp.Offset, *_SUBTOTALS)
-_PLAIN_TYPES = (*exp.DataType.NUMERIC_TYPES, *exp.DataType.TEXT_TYPES, exp.DataType.Type.BOOLEAN)
 
 Met = dict[int, set[tuple[object, ...]]]
 """By node: the keys that it can meet."""
@@ -135,8 +135,7 @@ def _name_of(item: exp.Expr) -> str:
 
 
 def _has_one_spelling(item: exp.Expr) -> bool:
-    """Keys are compared as they are shown, and 24 hours is not shown as a day."""
-    return all(kind.is_type(*_PLAIN_TYPES) for kind in item.find_all(exp.DataType))
+    return all(kind.is_type(*PLAIN_TYPES) for kind in item.find_all(exp.DataType))
 
 
 def _passed_on(scope: Scope, inner: list[_Key]) -> Iterator[_Key]:

@@ -15,6 +15,8 @@ from meshjoin.query.sql.scalars import is_scalar_step
 from meshjoin.query.sql.scope import has_only
 
 _PICKING = "any_value", "first", "last", "arbitrary"
+PLAIN_TYPES = (*exp.DataType.NUMERIC_TYPES, *exp.DataType.TEXT_TYPES, exp.DataType.Type.BOOLEAN)
+"""Keys are compared as they are shown, and 24 hours is not shown as a day."""
 
 
 class Untraceable(Exception):
@@ -94,7 +96,7 @@ class Names:
                 if isinstance(part, exp.Star):
                     if not (item.is_star and has_only(part) and all(each.is_listed for each in self.tables)):
                         return False
-                elif isinstance(part, exp.Columns | exp.Explode) or call_name(part) == "unlist":
+                elif isinstance(part, exp.Columns | exp.Explode) or call_name(part) in ("unlist", "unnest"):
                     return False
         return True
 
@@ -129,6 +131,8 @@ class Names:
             if isinstance(part, exp.Column):
                 cells.extend(filter(None, [cell := self._column(part)]))
                 return cell and exp.var(cell.sql)
+            if isinstance(part, exp.DataType) and not part.is_type(*PLAIN_TYPES):
+                return None
             in_condition = isinstance(
                 part.find_ancestor(exp.Where, exp.Join, exp.Select), exp.Where | exp.Join
             )
