@@ -39,6 +39,7 @@ The spellings were written by a model, after the code and knowing it. All are in
 | 24 ordinary thresholds and watch lists | 22 needed no statement. `USING` had made `node` pass for a table's number | all |
 | 12 plain ratings and forecasts | 9 were proposed in full | all |
 | the older tests of changed tables | 3 of their queries stopped clearing: a threshold under `LIMIT 1`, a rank, and `BETWEEN 8 AND lim` | all clear |
+| 17 more ordinary rules | 8 needed no statement. A numbered `catchment` had passed for a threshold | 15. Not a union of low and high, nor `CASE … IS NOT NULL` |
 | the 55 queries of `hydrology` and `tarrow` | none needs a statement | |
 
 **A wrong guess:** that a test on the table alone can be copied into the proposal. `version > 1` must be, but with `more > 9` a dry forecast would never clear. Such a test is now left out where the bands do not overlap without it, and all the tests point one way.

@@ -28,7 +28,16 @@ _RISING = (
 )
 _RISING_CALLS = {
     *("round", "floor", "ceil", "sqrt", "ln", "exp", "pow", "power", "greatest", "least"),
-    *("coalesce", "ifnull", "median", "count_if", "countif", "bool_or", "any_value", "first", "last"),
+    *(
+        "coalesce",
+        "ifnull",
+        "median",
+        "count_if",
+        "countif",
+        "bool_or",
+        "bool_and",
+    ),
+    *("any_value", "first", "last"),
 }
 
 
@@ -154,6 +163,8 @@ class Trends:
             return self._of_choice(part)
         parts = [self.of(each) for each in part.iter_expressions()]
         match part:
+            case exp.EQ() | exp.NEQ() | exp.Is() | exp.In() if _is_fixed(total(parts)):
+                return Trend()  # which only tells stations apart, or a table's rows
             case exp.Count():
                 return total(parts) if total(parts).is_mixed else Trend(1, frozenset([COUNT]))
             case exp.Filter() if parts[1].is_mixed:
@@ -178,7 +189,8 @@ class Trends:
                 sides = total(map(self.of, [part.this, *items_of(query)]))
                 return total(parts).blurred if sides.is_timed or sides.readings else self.filters(query)
             case exp.Window():
-                over = total(parts[1:])  # which only ranks readings, unless it has a table or a time
+                keys = [each for each in map(self.of, part.args.get("partition_by") or ()) if _is_fixed(each)]
+                over = total(each for each in parts[1:] if not any(each is key for key in keys))
                 is_ordinary = not over.is_listed and (parts[0].readings or not over.is_timed)
                 return parts[0] if is_ordinary else total(parts).blurred
         is_rising = isinstance(part, (*_RISING, exp.Or, exp.Literal)) or call_name(part) in _RISING_CALLS
@@ -191,6 +203,7 @@ class Trends:
         values = [*(value for _, value in pairs), *filter(None, otherwise)]
         subject = [part.this] if isinstance(part, exp.Case) and part.this else []
         tests, branches = total(map(self.of, [*subject, *(t for t, _ in pairs)])), total(map(self.of, values))
+        tests = Trend() if _is_fixed(tests) else tests
         if branches.is_listed and not tests.is_listed and not tests.is_timed:
             return branches
         numbers = [each.to_py() for each in values if each.is_number]
@@ -253,6 +266,10 @@ def items_of(query: exp.Expr) -> list[exp.Expr]:
 def is_aggregate(part: exp.Expr) -> bool:
     """Or a call that is not known to be anything else."""
     return isinstance(part, exp.AggFunc | exp.Window) or (bool(call_name(part)) and not is_scalar_step(part))
+
+
+def _is_fixed(trend: Trend) -> bool:
+    return not (trend.readings or trend.is_timed)
 
 
 def _ancestors(part: exp.Expr | None) -> Iterator[exp.Expr]:
