@@ -68,7 +68,11 @@ Seed 9800011 was a true false all-clear. Sampling jittered, and a skipped sample
 Fresh trials of every kind ask for evidence, and their rehearsals have the same rules. So do the small saved trials, which all still hold. The large ones that were saved earlier do not, so that they keep their frames: many hold partly by luck, and they have not been tried with others. There an alarm must clear, or say that it waits for a log.
 
 The first model had also lost two checks of the release's: that a place which matches in the newest windows is in alarm, and that the raising came with its report. They are back, as one.
-It is still weaker on clearing: an alarm that gives a reason is excused for ten minutes after any fault anywhere. That should be only a fault that touches its own sources or their routes.
+An alarm that gives a reason is now excused only for ten minutes after one of its own sources had no route to the base. Any fault anywhere used to do, and still does in the large saved trials.
+Four of those 51 (209, 322, 412 and 1047) were run with alarms that ask, under the older excuse, and held. The others take four hours of one core.
+
+Seed 9810006 was a true false all-clear. A gauge in a burst skipped 30% of its samples. Two long gaps in a row passed for a slower pace, and a window's edges went by the period, so a catchment's total was filled too low.
+The pace is now the second shortest of the 13 gaps around.
 
 ## Size
 

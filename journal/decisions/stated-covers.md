@@ -49,6 +49,8 @@ The spellings were written by a model, after the code and knowing it. All are in
 - Interpolation, a band with `OR hi IS NULL`, a band on a sum and a forecast that is summed ahead used to clear by themselves, rightly or not. They now need `covers`.
 - So does a table of thresholds beside a fixed limit the other way, as in `mm > lim AND mm < 500`, unless the rule's `value` shows that high is bad.
 - Above a rating is never safe by default, so a drought that ends above its table needs it too.
+- **More code, not less.** 330 lines of searching went, and about 820 came, of which 720 propose. A statement alone would take about 100.
+  Letting the tracer mark provisional rows too would have saved 130 (`6b68a7c6`). It called two rows firm that were not, so it was rejected, and those two faults of the tracer were fixed.
 
 ## What is left
 
