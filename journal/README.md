@@ -78,7 +78,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [stated-covers](decisions/stated-covers.md) | a rule states which readings its ratings and forecasts cover, and only a plain join is spared that |
 | [alarm-spells](decisions/alarm-spells.md) | every match that counts belongs to an alarm that is as severe |
 | [lapses](decisions/lapses.md) | how the base knows that a sensor stopped within a window |
-| [serving](decisions/serving.md), [console](decisions/console.md) | the API and the console |
+| [serving](decisions/serving.md), [console](decisions/console.md), [status-changes](decisions/status-changes.md) | the API and the console |
 | [alarms](decisions/alarms.md), [beginning-at-once](decisions/beginning-at-once.md) | what raises and clears an alarm, and how people are told; no waiting for a long window |
 | [replays](decisions/replays.md) | turning replays away when the nonce does not come from the clock |
 | [store](decisions/store.md), [commit-log](decisions/commit-log.md) | a store that grows all season; its second copy, and how either rebuilds the other |
