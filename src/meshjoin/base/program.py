@@ -44,6 +44,7 @@ from meshjoin.net.timing import Timing, next_multiple
 from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.workload import Workload
 from meshjoin.query.logical import Query
+from meshjoin.store.doubts import DoubtKeeper
 from meshjoin.store.store import CatalogCopy, Store
 from meshjoin.wire.messages import Broken
 
@@ -165,6 +166,7 @@ class Base:
         self._inbox = inbox = Inbox(
             deployment, workload.zones, intake, subscriptions, self.past, controller, monitor,
             repair.roll_call, round_, self.batteries, repair.downlinks, repair.rechecks, self.alarms,
+            DoubtKeeper(store),
         )  # fmt: skip
         replanning = Replanning(
             round_, controller, knowledge, repair, inbox, gateways, now_ms < timing.surveyed_ms

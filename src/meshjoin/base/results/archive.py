@@ -31,6 +31,7 @@ from meshjoin.query.answers.pair_listing import PairListing
 from meshjoin.query.boxes import Readings
 from meshjoin.query.pushdown.driver import plan_query
 from meshjoin.store.borrowed import Borrowed
+from meshjoin.store.doubts import Doubt, DoubtReader
 from meshjoin.store.epochs import Epoch, epochs_of
 from meshjoin.store.errors import Removed, UnreadableStore
 from meshjoin.store.file import damage_explained, require_whole
@@ -103,7 +104,16 @@ class Archive:
         self.answerer = lru_cache(maxsize=512)(self._load_answerer)
         self._retired = lru_cache(maxsize=512)(self._load_retired)
         self._with_leavers = lru_cache(maxsize=64)(answerer_with)
+        self.doubts = DoubtReader(self.read)
         self._forget_readings()
+
+    def doubts_of(self, report: Report) -> list[Doubt]:
+        if not (self.settings.drift_ppm and len(self.doubts.all())):
+            return []
+        answerer = self.answerer(report.query_id)
+        tables = {table for block in answerer.query.blocks for table in block.tables}
+        sources = {station.node for station in answerer.deployment.stations if station.kind in tables}
+        return self.doubts.before(report.report, report.window_start, report.window_end, sources)
 
     def _forget_readings(self) -> None:
         self._chunk = lru_cache(maxsize=64)(self._load_chunk)
@@ -403,7 +413,9 @@ class Archive:
             afresh.extend(each for each in page if each.window_start <= up_to_ms.get(each.query_id, -1))
             return [each for each in page if each.window_start > up_to_ms.get(each.query_id, -1)]
 
-        write_results(run_folder, records, self.table_versions(), map(new_in, self._pages()), self.rows)
+        write_results(
+            run_folder, records, self.table_versions(), map(new_in, self._pages()), self.rows, self.doubts_of
+        )
         if afresh:
             write_reports(run_folder / "afresh", [afresh], self.rows)
         if remade := self.stand_ins():
