@@ -28,6 +28,8 @@ USUAL_FRAME_BYTES = 40  # few are longer, however much the radio allows
 LONGEST_FRAME_MS = 100  # with slower ones, a lost frame cannot be repaired within a deadline
 UNCUT_FRAME_BYTES = 255  # that even the slowest radio may use, if it allows them
 SAMPLED_IDLE_MW = 0.09  # for sensing, logging and sleep alone
+LEARNING_MS, SAMPLED_LEARNING_MS = 30_000, 120_000  # in which a mesh that is switched on gets the time
+MOST_DRIFT_PPM = 500
 MAX_NODE_ID = 65_534
 MOST_GATEWAYS = 100  # besides node 0
 NARROW_BITS, WIDE_BITS = 16, 32
@@ -211,11 +213,19 @@ class Settings:
     """Besides node 0. `Deployment` works that out too. No node is told which they are."""
     zone_nodes: int = 1_000
     """A mesh with more is divided among its gateways, into zones of at most so many where it can be."""
+    drift_ppm: float = 0
+    """The data sheet's bound on a crystal's error. With none, nodes are told the time."""
 
     @property
     def resting_mw(self) -> float:
         """What a node draws if nobody speaks."""
         return self.hardware.idle_mw + self.radio.is_sampled * self.radio.listening.duty * self.radio.rx_mw
+
+    @property
+    def survey_from_ms(self) -> int:
+        """Where nodes have to learn the time, they are first given a moment for that."""
+        learning_ms = SAMPLED_LEARNING_MS if self.radio.is_sampled else LEARNING_MS
+        return self.switched_on_ms + min(learning_ms, self.age_ms(self.warmup_ms) // 8) * (self.drift_ppm > 0)
 
     @property
     def finish_ms(self) -> int:

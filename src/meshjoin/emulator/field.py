@@ -13,9 +13,10 @@ from typing import NamedTuple
 
 from meshjoin.deployment import BASE, Station
 from meshjoin.emulator.agenda import Agenda
+from meshjoin.emulator.board import Firmware
 from meshjoin.emulator.energy import Batteries
 from meshjoin.emulator.medium import LoggedFrame, Medium
-from meshjoin.emulator.mote import Device, Mote
+from meshjoin.emulator.mote import Device, Mote, Saving
 from meshjoin.emulator.sampled_medium import medium_for
 from meshjoin.emulator.sensor import Sensor
 from meshjoin.gateway.kept import Kept
@@ -51,7 +52,7 @@ class Field(ABC):
         scenario: Scenario,
         seed: int,
         frames: list[LoggedFrame],
-        saved: list[tuple[int, int]],
+        saved: list[Saving],
         makers: Makers = PLAIN_PARTS,
     ) -> None:
         """Each frame that is sent, and each reading that is saved, is appended to its list."""
@@ -70,6 +71,7 @@ class Field(ABC):
             )
             for s in scenario.deployment.stations
         }
+        self._runs_battery_nodes = makers.battery_mote is Mote
         self._only: dict[int, Mote] = {}  # by the number of an outage
         self.kept: dict[int, Kept] = {}
         """What each gateway has in its flash, in real time."""
@@ -97,6 +99,13 @@ class Field(ABC):
     @abstractmethod
     def _spill(self) -> None:
         """Empty the lists of records, if they are long."""
+
+    def fit_clocks(self, firmware: Firmware) -> None:
+        """Before it starts. A worker does so for the nodes that it runs."""
+        for mote in self.motes.values():
+            is_gateway = mote.node == BASE or self.scenario.deployment.is_gateway(mote.station)
+            if is_gateway or self._runs_battery_nodes:
+                mote.fit_clock(firmware, is_gateway)
 
     def inject(self, fault: Fault, only: Mote | None = None) -> int:
         """Add an outage, from now if its start has passed. Returns its number, for `end`.

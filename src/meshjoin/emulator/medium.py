@@ -70,6 +70,12 @@ class Transceiver:
     def close_books(self) -> None:
         """Bill all that has been spent so far. A scheduled radio pays for each frame as it ends."""
 
+    def keep_time(self, lead_us: int) -> None:
+        """Its node takes it to be so much later than it is. Only a sampled radio cares."""
+
+    def lose_time(self, lead_us: int) -> None:
+        """The same, of a node that has only its ticks."""
+
     def has_listened_since(self, start_us: int) -> bool:
         return self.on and self.on_since_us <= start_us
 

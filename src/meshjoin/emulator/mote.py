@@ -11,11 +11,13 @@ from typing import Any, Protocol
 
 from meshjoin.deployment import Station, Values
 from meshjoin.emulator.agenda import Agenda
-from meshjoin.emulator.board import Usage
+from meshjoin.emulator.board import Firmware, Usage
 from meshjoin.emulator.energy import Batteries
 from meshjoin.emulator.medium import Medium
+from meshjoin.emulator.radio_clock import RadioClock
 from meshjoin.emulator.sensor import Sensor
 from meshjoin.net.ports import NEVER
+from meshjoin.net.reckoning import Reckoning
 from meshjoin.scenario.model import Fault
 from meshjoin.wire.frame import Frame
 
@@ -25,6 +27,9 @@ POWER_CUTS = ("crash", "wipe", "rollback")
 BROWN_OUT_MS = 1_500
 
 Reading = tuple[int, Values]
+Saving = tuple[int, ...]
+"""A node, and the true time of a reading that it has saved. Where clocks drift, also its stamp and doubt."""
+UNDATED = -1, 0
 
 
 class Device(Protocol):
@@ -59,10 +64,11 @@ class Mote:
         agenda: Agenda,
         medium: Medium,
         batteries: Batteries,
-        saved: list[tuple[int, int]],
+        saved: list[Saving],
     ) -> None:
         self.station, self.node, self.sensor = station, station.node, sensor
         self.powered = self.running = False
+        self.clock: RadioClock | None = None
         self._agenda, self._medium, self._batteries, self._saved = agenda, medium, batteries, saved
         self._radio = medium.transceivers[self.node]
         self._radio.listener = self
@@ -70,6 +76,11 @@ class Mote:
         self._wake_at_ms = self._alarm_ms = NEVER
         self._last_timer_ms = -1
         self._unreported: list[tuple[int, bool]] = []  # on_sent calls that wait for a pause to end
+
+    def fit_clock(self, firmware: Firmware, is_gateway: bool) -> None:
+        """Before it starts, if the run's clocks drift."""
+        if firmware.drift_ppm:
+            self.clock = RadioClock(firmware, is_gateway, self._agenda, self._medium, self._radio, self._tell)
 
     def start(self, device: Device) -> None:
         self.device = device
@@ -84,19 +95,29 @@ class Mote:
 
     def take_effects(self, at_us: int, outbox: Iterable[Frame], wake_at_ms: int) -> None:
         for frame in outbox:
+            if self.clock:
+                self.clock.note_handed_over(frame.dst)
             self._medium.hand_over(self._radio, frame, at_us)
         self._wake_at_ms = wake_at_ms
         if wake_at_ms < self._alarm_ms:
             self._set_alarm()
 
-    def note_saved(self, ts: int) -> None:
-        self._saved.append((self.node, ts))
+    def note_saved(self, ts: int, *dating: int) -> None:
+        """It is noted again when it is dated."""
+        self._saved.append((self.node, ts, *(UNDATED if self.clock and not dating else dating)))
 
     def hear(self, frame: Frame) -> None:
-        if self._radio.on:
+        if self._radio.on and not (self.clock and self.clock.takes(frame)):
             self.device.call("on_frame", self._agenda.now_us // 1000, frame)
 
     def sent(self, dst: int, acked: bool) -> None:
+        if not (self.clock and self.clock.has_sent(dst)):
+            self._report(dst, acked)
+
+    def _tell(self, reckoning: Reckoning) -> None:
+        self.device.call("on_reckoning", self._agenda.now_ms, *reckoning)
+
+    def _report(self, dst: int, acked: bool) -> None:
         if self.running:
             self.device.call("on_sent", self._agenda.now_us // 1000, dst, acked)
         else:
@@ -133,17 +154,23 @@ class Mote:
             self._boot()
         elif self.powered and self.running != was_running:
             self.device.freeze(not self.running)
+        if self.clock:
+            self.clock.freeze(not self.running)
         if self.running and not was_running:
             self._catch_up()
 
     def _boot(self) -> None:
         self.powered = True
+        if self.clock:
+            self.clock.boot()
         self.device.boot(self._agenda.now_ms)
 
     def _cut_power(self, while_writing: Reading | None) -> None:
         self.device.cut_power(while_writing)
         self.powered = False
         self._radio.reset()
+        if self.clock:
+            self.clock.cut_power()
         self._unreported.clear()
         self._wake_at_ms = NEVER
 
@@ -156,7 +183,7 @@ class Mote:
     def _catch_up(self) -> None:
         unreported, self._unreported = self._unreported, []
         for outcome in unreported:
-            self.sent(*outcome)
+            self._report(*outcome)
         self._set_alarm()
 
     def _tick(self) -> None:

@@ -49,7 +49,7 @@ class Ether(Protocol):
 
 
 class SampledRadio(Transceiver):
-    """The methods that `net.sampled.Phy` names are its MAC's. Its clock is true."""
+    """The methods that `net.sampled.Phy` names are its MAC's."""
 
     def __init__(
         self, node: int, links: dict[int, float], radio: Radio, has_mains: bool, agenda: Agenda, ether: Ether
@@ -70,11 +70,18 @@ class SampledRadio(Transceiver):
         self._noise_until_us = [-NEVER] * CHANNELS
         self._clash_until_us = [-NEVER] * CHANNELS  # until when two transmissions overlap
         self._alarm_us, self._alarms = NEVER, 0
+        self._lead_us, self._has_time = 0, True
 
     # What the MAC may do.
 
     def now_us(self) -> int:
         return self._agenda.now_us
+
+    def lead_us(self) -> int:
+        return self._lead_us
+
+    def has_time(self) -> bool:
+        return self._has_time
 
     def set_alarm(self, at_us: int) -> None:
         at_us = max(at_us, self._agenda.now_us)
@@ -85,7 +92,7 @@ class SampledRadio(Transceiver):
 
     def sample(self, channel: int, phase_us: int, period_us: int, until_us: int) -> None:
         self._bill_samples(self._agenda.now_us)
-        sampling = Sampling(channel, phase_us, period_us)
+        sampling = Sampling(channel, phase_us - self._lead_us, period_us)
         sampling.from_us, sampling.until_us = self._agenda.now_us + self._wake_us, until_us
         self._samplings = [
             each for each in self._samplings if each.channel != channel or each.period_us != period_us
@@ -120,6 +127,26 @@ class SampledRadio(Transceiver):
         self._switch_to(SENDING, self.channel)
         ack = Frame(self.node, frame.src, 0, b"", b"")
         return self._ether.radiate(self, self._ready_us, self._ready_us, ack, True)
+
+    # What its node's clock does.
+
+    def keep_time(self, lead_us: int) -> None:
+        self._set_clock(lead_us, True)
+
+    def lose_time(self, lead_us: int) -> None:
+        self._set_clock(lead_us, False)
+
+    def _set_clock(self, lead_us: int, has_time: bool) -> None:
+        now_us, had_time = self._agenda.now_us, self._has_time
+        self._bill_samples(now_us)
+        for sampling in self._samplings:
+            sampling.phase_us += self._lead_us - lead_us
+            sampling.from_us = max(sampling.from_us, now_us + self._wake_us)
+        self._lead_us, self._has_time = lead_us, has_time
+        for sampling in self._samplings:
+            self._play(sampling)
+        if self.mac is not None and has_time != had_time:
+            self.mac.on_clock()
 
     # What the air does.
 

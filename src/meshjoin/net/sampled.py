@@ -11,6 +11,8 @@ another channel with the frame itself, as in SCP-MAC. Only a tone's energy count
   hidden from each other. A broadcast keeps them alert, so the next needs no tone.
 - A gateway has mains power, and listens between its samples too. Only node 0 is known for one, and so only
   it is sent no tone.
+- Phases go by the node's own reckoning of the time. A node that has none is always alert, and a frame by which
+  it may learn the time has a preamble of a whole slot, so that it meets a sample of any phase.
 
 The MAC knows the settings, its node's id, and what its `Phy` tells it, the time included. It does one task at
 a time: a generator that yields the time at which it wants to go on.
@@ -35,6 +37,7 @@ from meshjoin.listening import (
 )
 from meshjoin.net.ports import NEVER
 from meshjoin.wire.frame import BROADCAST, Frame
+from meshjoin.wire.time_frames import is_aloud, is_awaited
 
 SPREAD_SLOTS = 6  # among which a broadcast chooses
 ALERT_US = 6_000_000  # after a broadcast, so that the repeats of a flood need no tone
@@ -50,7 +53,14 @@ Task = Generator[int, None, None]
 class Phy(Protocol):
     """A radio, and the clock that it runs by. It calls the MAC's `on_alarm`, `on_energy` and `on_quiet`."""
 
-    def now_us(self) -> int: ...
+    def now_us(self) -> int:
+        """By a timer that is never corrected. All times are by this, but for phases."""
+
+    def lead_us(self) -> int:
+        """By which the mesh's time is ahead of that timer, as the node reckons it."""
+
+    def has_time(self) -> bool:
+        """`on_clock` is called when this changes."""
 
     def set_alarm(self, at_us: int) -> None:
         """Replaces the last."""
@@ -97,18 +107,26 @@ class SampledMac:
         self._next_dst, self._next_us = 0, NEVER
         self._is_catching = self._has_caught = self._is_acked = False
         self._heard: Frame | None = None
-        # All are alert while the mesh is commissioned, since that is mostly broadcasts.
-        self._woken_until_us = 1000 * settings.warmup_ms  # for which the neighbours are known to be alert
+        self._warmup_us = 1000 * settings.warmup_ms
+        self._woken_until_us = 0  # for which the neighbours are known to be alert
         self._alert_until_us, self._toned_us = 0, -ALERT_US
         phy.sample(WAKE_UP_CHANNEL, times.phase_us(node), times.period_us, NEVER)
-        self._stay_alert(NEVER if has_mains else self._woken_until_us)
+        self.on_clock()
         self._rest()
+
+    def on_clock(self) -> None:
+        """All are alert while the mesh is commissioned, since that is mostly broadcasts."""
+        phy, was_alert = self._phy, self._alert_until_us == NEVER
+        self._alert_until_us, self._woken_until_us = 0, (self._warmup_us - phy.lead_us()) * phy.has_time()
+        until_us = max(self._woken_until_us, (phy.now_us() + ALERT_US) * was_alert)
+        self._stay_alert(NEVER if self._has_mains or not phy.has_time() else until_us)
 
     def transmit(self, frame: Frame) -> None:
         if frame.dst not in self._queues:
-            self._queues[frame.dst] = deque()
+            self._queues[frame.dst] = deque([frame])
             self._back_off(frame.dst)
-        self._queues[frame.dst].append(frame)
+        else:
+            self._queues[frame.dst].append(frame)
         if self._task is None:
             self._plan()
 
@@ -150,17 +168,17 @@ class SampledMac:
     def _plan(self) -> None:
         """Chooses the queue whose chance comes first, and wakes in time for it."""
         times, now_us = self._times, self._phy.now_us()
-        start_us = NEVER
+        start_us, zero_us = NEVER, -self._phy.lead_us()
         for dst, ready_us in self._ready_us.items():
             at_us, lead_us = max(ready_us, now_us), 0
             if dst != BROADCAST and dst != BASE:
                 lead_us = self._waking_us + GUARD_US
-                at_us = next_sample_us(at_us + lead_us, times.phase_us(dst), times.slot_us)
+                at_us = next_sample_us(at_us + lead_us, zero_us + times.phase_us(dst), times.slot_us)
                 if at_us > self._warm_until_us.get(dst, 0):
-                    at_us = next_sample_us(at_us, times.phase_us(dst), times.period_us)
+                    at_us = next_sample_us(at_us, zero_us + times.phase_us(dst), times.period_us)
             elif dst == BROADCAST and not self._needs_tone(at_us):
                 lead_us = self._waking_us + GUARD_US + (BACKOFF_STEPS + 1) * times.step_us
-                at_us = next_sample_us(at_us + lead_us, 0, times.slot_us)
+                at_us = next_sample_us(at_us + lead_us, zero_us, times.slot_us)
             if at_us - lead_us < start_us:
                 start_us, self._next_dst, self._next_us = at_us - lead_us, dst, at_us
         self._phy.set_alarm(start_us)
@@ -170,6 +188,8 @@ class SampledMac:
         return max(self._times.wake_us, TURN_US)
 
     def _needs_tone(self, at_us: int) -> bool:
+        if is_awaited(self._queues[BROADCAST][0]):
+            return False
         return at_us + 2 * self._times.slot_us + self._waking_us > self._woken_until_us
 
     def _serve(self, dst: int, at_us: int) -> Task:
@@ -246,8 +266,9 @@ class SampledMac:
             yield from self._receive_broadcast()
             self._back_off(BROADCAST)
         else:
-            preamble_us = early_us + times.sense_us + GUARD_US
-            yield phy.send(BROADCAST_CHANNEL, preamble_us, self._queues[BROADCAST][0])
+            frame = self._queues[BROADCAST][0]
+            preamble_us = times.sense_us + (times.slot_us if is_aloud(frame) else early_us + GUARD_US)
+            yield phy.send(BROADCAST_CHANNEL, preamble_us, frame)
             self._stay_alert(phy.now_us() + ALERT_US)
             self._woken_until_us = max(self._woken_until_us, self._toned_us + ALERT_US)
             self._finish(BROADCAST, False)

@@ -12,6 +12,9 @@ no room. Only a boot or a pause that comes first makes a record of it.
 
 A write that got lost leaves an intact record of an earlier lap of the ring. So each checksum also
 tells its record's lap, and a record of the wrong lap counts as damaged.
+
+Where clocks drift, each record also has its *doubt*: a bound on its stamp's error, if that is over a second.
+A record that is *undated* has a tick in place of a stamp. It counts as damaged until it has been dated.
 """
 
 import struct
@@ -29,6 +32,8 @@ from meshjoin.wire.model import Reading
 
 _MARK, _BOOT, _BLANK, _READING = range(4)
 _FORMATS = {NARROW_BITS: "h", WIDE_BITS: "i"}
+SURE_MS = 1_000  # a stamp that is within this of the truth is in no doubt
+_TIME_BITS, _UNDATED = 41, 31  # the five bits above the time: by how many doublings its bound exceeds SURE_MS
 _CHECK_BYTES = 4
 _PAGE_RECORDS = 16
 _LAPS = 256  # then their numbers repeat. Any of them may be found at boot, which leaves 24 bits of the check
@@ -65,10 +70,12 @@ class _Record(NamedTuple):
     kind: int
     values: Values
     lap: int
+    doubt: int = 0
 
 
 class _Ring:
-    """Records of one size: 46 bits of time and 2 of kind, the values, and a CRC-32 masked by the lap."""
+    """Records of one size: 5 bits of doubt, 41 of time and 2 of kind, the values, and a CRC-32 masked by
+    the lap."""
 
     def __init__(self, flash: Flash, table: Table, flash_bytes: int) -> None:
         self._flash = flash
@@ -79,7 +86,8 @@ class _Ring:
         self.capacity = (flash_bytes - self._start) // self._size
 
     def write(self, position: int, record: _Record) -> None:
-        body = self._body.pack(*divmod(record.ts << 2 | record.kind, 1 << 32), *record.values)
+        head = (record.doubt << _TIME_BITS | record.ts) << 2 | record.kind
+        body = self._body.pack(*divmod(head, 1 << 32), *record.values)
         check = zlib.crc32(body) ^ _LAP_MASKS[record.lap]
         self._flash.write(self._start + position * self._size, body + check.to_bytes(_CHECK_BYTES))
         self._flash.sync()
@@ -92,7 +100,12 @@ class _Ring:
             yield None, first
             return
         for at in reversed(range(stop - first)):
-            yield self._parse(data[at * size : (at + 1) * size]), first + at
+            record = self._parse(data[at * size : (at + 1) * size])
+            yield (None if record and record.doubt == _UNDATED else record), first + at
+
+    def undated(self, position: int) -> _Record | None:
+        record = self._parse(self._flash.read(self._start + position * self._size, self._size))
+        return record if record and record.doubt == _UNDATED else None
 
     def intact(self) -> Iterator[tuple[_Record, int]]:
         for first in range(0, self.capacity, 1_024):
@@ -105,11 +118,15 @@ class _Ring:
         if data == self._erased or lap is None:
             return None
         fields = self._body.unpack(body)
-        return _Record((fields[0] << 32 | fields[1]) >> 2, fields[1] & 3, fields[2:], lap)
+        doubt, ts = divmod((fields[0] << 32 | fields[1]) >> 2, 1 << _TIME_BITS)
+        return _Record(ts, fields[1] & 3, fields[2:], lap, doubt)
 
 
 class Log:
-    def __init__(self, flash: Flash, table: Table, flash_bytes: int, now_ms: int) -> None:
+    def __init__(self, flash: Flash, table: Table, flash_bytes: int, now_ms: int | None) -> None:
+        """With no time, it takes only undated records until those have been dated."""
+        self.doubt_ms = 0
+        """Of the records that are appended from now on: one that `logged_doubt_ms` gives."""
         self._ring = _Ring(flash, table, flash_bytes)
         self.table, self._period_ms = table, table.period_ms
         lap_ms = horizon_ms(table, flash_bytes) // most_records_per_period(table)
@@ -121,7 +138,32 @@ class Log:
         if newest and newest.kind == _MARK:
             self._written -= 2
             self._append(newest.ts, _BLANK, self._no_values)
-        self._append(now_ms, _BOOT, self._no_values)
+        self.dated_until_ms, self._booted = newest.ts if newest else -1, self._written
+        """The newest stamp that the boot found, and the number of the boot's record."""
+        if now_ms is None:
+            self._append_undated(0, _BOOT, self._no_values)
+        else:
+            self._append(now_ms, _BOOT, self._no_values)
+
+    def append_undated(self, ticks_ms: int, values: Values | None) -> None:
+        self._append_undated(ticks_ms, _READING if values else _BLANK, values or self._no_values)
+
+    def undated(self) -> Iterator[tuple[int, int, bool]]:
+        """This life's, newest first: each one's place after the boot, its tick, and whether it is a reading."""
+        for number in range(self._written - 1, max(self._booted, self._written - self._ring.capacity) - 1, -1):
+            lap, position = divmod(number, self._ring.capacity)
+            if (record := self._ring.undated(position)) and record.lap == lap % _LAPS:
+                yield number - self._booted, record.ts, record.kind == _READING
+
+    def date(self, place: int, stamp_ms: int, doubt_ms: int) -> None:
+        """One of those."""
+        position = (self._booted + place) % self._ring.capacity
+        record = self._ring.undated(position)
+        assert record
+        record = _Record(stamp_ms, record.kind, record.values, record.lap, _doublings(doubt_ms))
+        self._ring.write(position, record)
+        if self._booted + place == self._written - 1:
+            self._newest = record
 
     def append(self, now_ms: int, values: Values | None) -> None:
         self._keep_mark_after_a_pause(now_ms)
@@ -197,9 +239,15 @@ class Log:
         self._write(self._written, now_ms, kind, values)
         self._written += 1
 
+    def _append_undated(self, ticks_ms: int, kind: int, values: Values) -> None:
+        lap, position = divmod(self._written, self._ring.capacity)
+        self._newest = _Record(0, kind, values, lap % _LAPS)
+        self._ring.write(position, _Record(ticks_ms, kind, values, lap % _LAPS, _UNDATED))
+        self._written += 1
+
     def _write(self, number: int, ts: int, kind: int, values: Values) -> None:
         lap, position = divmod(number, self._ring.capacity)
-        self._newest = _Record(ts, kind, values, lap % _LAPS)
+        self._newest = _Record(ts, kind, values, lap % _LAPS, _doublings(self.doubt_ms))
         self._ring.write(position, self._newest)
 
     def _seek(self, time_ms: int) -> int:
@@ -233,6 +281,15 @@ class Log:
                     is_in_place = record and record.kind != _MARK and record.lap == lap % _LAPS
                     yield record if record and is_in_place and record.ts >= oldest_ms else None
                 stop = first
+
+
+def logged_doubt_ms(bound_ms: int) -> int:
+    """As a record can hold it: rounded up, or 0 if there is none."""
+    return SURE_MS << _doublings(bound_ms) if bound_ms > SURE_MS else 0
+
+
+def _doublings(bound_ms: int) -> int:
+    return min(((bound_ms - 1) // SURE_MS).bit_length(), _UNDATED - 1) if bound_ms else 0
 
 
 def record_bytes(table: Table) -> int:

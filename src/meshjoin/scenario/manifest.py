@@ -27,6 +27,7 @@ from pydantic import (
 
 from meshjoin.deployment import (
     GATEWAY,
+    MOST_DRIFT_PPM,
     NARROW_BITS,
     WIDE_BITS,
     Column,
@@ -109,7 +110,7 @@ class _Air(_Section):
     burst_ms: Whole = 0
     burst_from_s: NonNegative = 0
     burst_until_s: NonNegative | None = None
-    drift_ppm: NonNegative = 0
+    drift_ppm: float = Field(default=0, ge=0, le=MOST_DRIFT_PPM)
 
 
 class _Limits(BaseModel):
@@ -214,8 +215,6 @@ def _manifest(file: _File, default_name: str, has_run: bool) -> Manifest:
         raise _BadKey(["duration_s"], f"must not be less than warmup_s, {file.warmup_s:g}")
     if file.origin and file.origin.start.year not in YEARS and not has_run:
         raise _BadKey(["origin", "start"], f"must be in the years {YEARS[0]} to {YEARS[-1]}")
-    if file.air.drift_ppm and not has_run:
-        raise _BadKey(["air", "drift_ppm"], "this release cannot emulate clocks that drift: remove the key")
     if name := repeated_name(["nodes", *file.tables]):
         raise _BadKey(["tables", name], "there is already a table of this name")
     origin = Origin(**file.origin.known()) if file.origin else None
@@ -230,6 +229,7 @@ def _manifest(file: _File, default_name: str, has_run: bool) -> Manifest:
         season_days=file.season_days,
         must_last_season=file.must_last_season,
         zone_nodes=file.zone_nodes,
+        drift_ppm=file.air.drift_ppm,
         hardware=hardware if "idle_mw" in file.node.model_fields_set else hardware.for_radio(radio),
         radio=radio,
         start_unix_ms=origin.start_unix_ms if origin else None,
@@ -243,7 +243,7 @@ def _air(air: _Air) -> Air:
     if air.burst_until_s is not None and air.burst_until_s < air.burst_from_s:
         raise _BadKey(["air", "burst_until_s"], f"must not be less than burst_from_s, {air.burst_from_s:g}")
     until_ms = None if air.burst_until_s is None else round(air.burst_until_s * 1000)
-    return Air(air.loss, air.burst_ms, round(air.burst_from_s * 1000), until_ms)
+    return Air(air.loss, air.burst_ms, round(air.burst_from_s * 1000), until_ms, air.drift_ppm)
 
 
 def sensor_table(name: str, section: Mapping[str, object]) -> Table:
@@ -330,6 +330,7 @@ def manifest_text(scenario: Scenario) -> str:
             burst_ms=air.burst_ms,
             burst_from_s=air.burst_from_ms / 1000,
             burst_until_s=None if air.burst_until_ms is None else air.burst_until_ms / 1000,
+            drift_ppm=air.drift_ppm,
         ).model_dump(exclude_defaults=True)
     for table in settings.tables.values():
         nullable = [column.name for column in table.columns if column.nullable]

@@ -73,12 +73,14 @@ class Air:
 
     `loss` is the true mean loss, or None if the data sheet is right. With a `burst_ms`, each directed link
     loses its share in bad spells of that mean length, from `burst_from_ms` until `burst_until_ms`.
+    With a `drift_ppm`, each battery node's crystal is out by up to so much, and none is told the time.
     """
 
     loss: float | None = None
     burst_ms: int = 0
     burst_from_ms: int = 0
     burst_until_ms: int | None = None
+    drift_ppm: float = 0
 
 
 @dataclass(frozen=True, eq=False)
@@ -151,6 +153,11 @@ class Scenario:
         if self.origin and settings.start_unix_ms != self.origin.start_unix_ms:
             dated = replace(settings, start_unix_ms=self.origin.start_unix_ms)
             object.__setattr__(self, "deployment", replace(self.deployment, settings=dated))
+
+    def with_drift(self, drift_ppm: float) -> Scenario:
+        """Both as the crystals are, and as their data sheet says."""
+        deployment = replace(self.deployment, settings=replace(self.deployment.settings, drift_ppm=drift_ppm))
+        return replace(self, deployment=deployment, air=replace(self.air, drift_ppm=drift_ppm))
 
     @property
     def longest_back_ms(self) -> int:

@@ -1,0 +1,115 @@
+"""A node that is not told the time: it is driven by ticks, and gives its `Node` a clock.
+
+Until its radio has learnt the time there is no `Node`. Readings go to the log *undated*, under their ticks.
+They are then dated where they lie, newest first, and the `Node` starts on a log that has no hole. If power
+fails before that, the ticks mean nothing any more, and the log shows the whole life as a hole.
+"""
+
+from collections.abc import Callable
+
+from meshjoin.deployment import Settings, Station, Values
+from meshjoin.net.ports import NEVER, Flash, Outbox
+from meshjoin.net.reckoning import EXCHANGES_US, Reckoning, worst_ppb
+from meshjoin.net.timekeeper import STATE_BYTES
+from meshjoin.node.log import Log, logged_doubt_ms
+from meshjoin.node.program import Node
+from meshjoin.node.stamps import Stamps
+from meshjoin.wire.frame import Frame
+
+Witness = Callable[[int, int, int], None]
+"""Is told a reading's tick in ms, its stamp, and its doubt or 0, just before those are written."""
+
+
+class TimedNode:
+    def __init__(
+        self, station: Station, settings: Settings, key: bytes, flash: Flash, seed: int, witness: Witness
+    ) -> None:
+        self.node: Node | None = None
+        self.outbox, self.wake_at_us = Outbox(), NEVER
+        self._station, self._settings, self._key, self._flash, self._seed = station, settings, key, flash, seed
+        self._witness, self._worst = witness, worst_ppb(settings.drift_ppm)
+        table = settings.tables.get(station.kind)
+        self._log = Log(flash, table, settings.hardware.flash_bytes, None) if table else None
+        self._stamps: Stamps | None = None
+        self._sampled_us = 0
+
+    def on_reckoning(self, ticks_us: int, reckoning: Reckoning) -> None:
+        if self._stamps:
+            self._stamps.correct(ticks_us, reckoning)
+        else:
+            self._start(ticks_us, reckoning)
+        self._rearm(ticks_us)
+
+    def on_sample(self, ticks_us: int, values: Values | None) -> None:
+        node, stamps = self.node, self._stamps
+        assert self._log
+        if not (node and stamps):
+            self._sampled_us = ticks_us
+            self._log.append_undated(ticks_us // 1000, values)
+            return
+        self._record(stamps.stamp(ticks_us))
+        self._log.doubt_ms = logged_doubt_ms(stamps.bound_ms(ticks_us, stamps.now_ms))
+        if values:
+            self._witness(ticks_us // 1000, stamps.now_ms, self._log.doubt_ms)
+        node.on_sample(stamps.now_ms, values)
+        self._rearm(ticks_us)
+
+    def on_timer(self, ticks_us: int, battery_mj: float) -> None:
+        if self.node:
+            self.node.on_timer(self._now_ms(ticks_us, self.node.wake_at_ms), battery_mj)
+            self._rearm(ticks_us)
+
+    def on_frame(self, ticks_us: int, frame: Frame) -> None:
+        if self.node:
+            self.node.on_frame(self._now_ms(ticks_us, NEVER), frame)
+            self._rearm(ticks_us)
+
+    def on_sent(self, ticks_us: int, dst: int, acked: bool) -> None:
+        if self.node:
+            self.node.on_sent(self._now_ms(ticks_us, NEVER), dst, acked)
+            self._rearm(ticks_us)
+
+    def _start(self, ticks_us: int, reckoning: Reckoning) -> None:
+        log = self._log
+        self._stamps = stamps = Stamps(reckoning, ticks_us, log.table.period_ms if log else NEVER, self._worst)
+        if log:
+            stamps.follow(self._sampled_us, self._date(log, stamps, reckoning))
+        for blank_ms in stamps.advance(ticks_us, NEVER):
+            assert log
+            log.append(blank_ms, None)
+        self.node = Node(self._station, self._settings, self._key, self._flash, stamps.now_ms, self._seed, log)
+        self.node.memory.used_bytes += STATE_BYTES
+        self.node.memory.peak_bytes += STATE_BYTES
+        self.outbox = self.node.outbox
+
+    def _date(self, log: Log, stamps: Stamps, reckoning: Reckoning) -> int:
+        """Returns the newest stamp. The boot is put as late as it can have been, since an earlier life may
+        have vouched for all the time before it, and a wipe leaves no trace of that."""
+        booted_ms = (reckoning.time_at(0) + reckoning.own_bound_us(0, self._worst) + EXCHANGES_US) // 1000
+        floor_ms = max(booted_ms, log.dated_until_ms + 1, 0)
+        newest_ms = next_ms = next_us = NEVER
+        for place, ticks_ms, is_reading in log.undated():
+            ticks_us = 1000 * ticks_ms
+            if next_ms == NEVER:
+                newest_ms = next_ms = max(reckoning.time_at(ticks_us) // 1000, floor_ms + place)
+            else:
+                next_ms = max(stamps.backdate(ticks_us, next_us, next_ms), floor_ms + place)
+            next_us, doubt_ms = ticks_us, logged_doubt_ms(stamps.bound_ms(ticks_us, next_ms))
+            if is_reading:
+                self._witness(ticks_ms, next_ms, doubt_ms)
+            log.date(place, next_ms, doubt_ms)
+        return floor_ms if newest_ms == NEVER else newest_ms
+
+    def _now_ms(self, ticks_us: int, timer_ms: int) -> int:
+        assert self._stamps
+        self._record(self._stamps.advance(ticks_us, timer_ms))
+        return self._stamps.now_ms
+
+    def _record(self, blanks_ms: list[int]) -> None:
+        for blank_ms in blanks_ms:
+            assert self.node
+            self.node.on_sample(blank_ms, None)
+
+    def _rearm(self, ticks_us: int) -> None:
+        assert self.node and self._stamps
+        self.wake_at_us = self._stamps.ticks_at(self.node.wake_at_ms, ticks_us)

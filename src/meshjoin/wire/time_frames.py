@@ -1,0 +1,119 @@
+"""The frames by which nodes learn the time. They need no clock to be read, and hold nothing secret.
+
+A `When` carries a random challenge. The `Now` that answers it says at what time that frame ended, and its tag
+covers the challenge, so a recording of it answers no later question. The kind of each is in the frame's
+counter, which has no other use here. A sealed frame that has such a counter by chance fails this tag.
+"""
+
+import hmac
+import struct
+from typing import NamedTuple
+
+from meshjoin.wire.frame import BROADCAST, TAG_BYTES, Frame
+
+FIRST_COUNTER = (1 << 32) - 8
+# The first two go to a neighbour that is in step. The rest are broadcast so that any neighbour hears them.
+ASK, ANSWER, CALL, OFFER, ASK_ALOUD, ANSWER_ALOUD = range(FIRST_COUNTER, FIRST_COUNTER + 6)
+CHALLENGE_BYTES = 8
+MOST_LEVELS = 255
+_TIME_BYTES = 7
+_STANDING = struct.Struct(">IB")  # a pulse and a level
+_NODE = struct.Struct(">H")
+_ANYONE = 0xFFFF
+
+
+class Standing(NamedTuple):
+    """Of a node's time. The greater is the better."""
+
+    pulse: int
+    """The latest in which it came from a gateway, or -1 if the node has none."""
+    height: int
+    """Minus the hops by which it came."""
+
+
+NO_STANDING = Standing(-1, -MOST_LEVELS)
+
+
+class When(NamedTuple):
+    challenge: bytes
+    asked: int = BROADCAST
+    above: Standing = NO_STANDING
+    """Only a node with a better one is to answer."""
+
+
+class Now(NamedTuple):
+    asker: int
+    time_us: int
+    standing: Standing
+
+
+def is_about_time(frame: Frame) -> bool:
+    return frame.counter >= FIRST_COUNTER and not frame.wants_ack
+
+
+def is_aloud(frame: Frame) -> bool:
+    """It is for neighbours that may be out of step with its sender."""
+    return frame.counter >= CALL and frame.dst == BROADCAST
+
+
+def is_awaited(frame: Frame) -> bool:
+    """It follows a broadcast of the node that it is meant for, which is therefore listening."""
+    return frame.counter >= ASK_ALOUD and frame.dst == BROADCAST
+
+
+def write_when(key: bytes, src: int, when: When, aloud: bool) -> Frame:
+    if when.asked == BROADCAST:
+        return _tagged(key, src, BROADCAST, CALL, when.challenge + _packed(when.above), b"")
+    if aloud:
+        return _tagged(key, src, BROADCAST, ASK_ALOUD, when.challenge + _NODE.pack(when.asked), b"")
+    return _tagged(key, src, when.asked, ASK, when.challenge, b"")
+
+
+def write_now(key: bytes, src: int, now: Now, challenge: bytes, aloud: bool) -> Frame:
+    payload = now.time_us.to_bytes(_TIME_BYTES) + _packed(now.standing)
+    if aloud:
+        return _tagged(key, src, BROADCAST, ANSWER_ALOUD, payload + _NODE.pack(now.asker), challenge)
+    return _tagged(key, src, now.asker, ANSWER, payload, challenge)
+
+
+def write_offer(key: bytes, src: int, standing: Standing) -> Frame:
+    return _tagged(key, src, BROADCAST, OFFER, _packed(standing), b"")
+
+
+def read(frame: Frame) -> When | Now | Standing | None:
+    """Whether or not it is genuine. The last is an offer."""
+    kind, data, size = frame.counter, frame.payload, len(frame.payload)
+    now_bytes = _TIME_BYTES + _STANDING.size
+    if kind == ASK and size == CHALLENGE_BYTES:
+        return When(data, frame.dst)
+    if kind == ASK_ALOUD and size == CHALLENGE_BYTES + _NODE.size:
+        return When(data[:CHALLENGE_BYTES], int.from_bytes(data[CHALLENGE_BYTES:]))
+    if kind == CALL and size == CHALLENGE_BYTES + _STANDING.size:
+        return When(data[:CHALLENGE_BYTES], BROADCAST, _unpacked(data[CHALLENGE_BYTES:]))
+    if (kind == ANSWER and size == now_bytes) or (kind == ANSWER_ALOUD and size == now_bytes + _NODE.size):
+        asker = frame.dst if kind == ANSWER else int.from_bytes(data[now_bytes:])
+        return Now(asker, int.from_bytes(data[:_TIME_BYTES]), _unpacked(data[_TIME_BYTES:now_bytes]))
+    return _unpacked(data) if kind == OFFER and size == _STANDING.size else None
+
+
+def is_genuine(key: bytes, frame: Frame, challenge: bytes) -> bool:
+    """The challenge is empty, but for a `Now`."""
+    if not (0 <= frame.src < _ANYONE and BROADCAST <= frame.dst < _ANYONE):
+        return False
+    expected = _tagged(key, frame.src, frame.dst, frame.counter, frame.payload, challenge)
+    return hmac.compare_digest(expected.tag, frame.tag)
+
+
+def _tagged(key: bytes, src: int, dst: int, kind: int, payload: bytes, challenge: bytes) -> Frame:
+    own_key = hmac.digest(key, b"time", "sha256")
+    tag = hmac.digest(own_key, struct.pack(">HiI", src, dst, kind) + challenge + payload, "sha256")
+    return Frame(src, dst, kind, payload, tag[:TAG_BYTES], False)
+
+
+def _packed(standing: Standing) -> bytes:
+    return _STANDING.pack(standing.pulse + 1, -standing.height)
+
+
+def _unpacked(data: bytes) -> Standing:
+    pulse, level = _STANDING.unpack(data)
+    return Standing(pulse - 1, -level)
