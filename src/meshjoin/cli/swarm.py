@@ -73,6 +73,9 @@ def swarm(
     sampled: Annotated[
         bool, Option("--sampled", help="Play each trial, drawn or saved, on a radio that collides.")
     ] = False,
+    # Gains clocks that drift, and reboots without the time. Off, so that each seed keeps its meaning. Turn it
+    # on after a change to the log, to timers or to the traffic. See journal/decisions/clocks.md.
+    drift: Annotated[bool, Option("--drift", help="Let clocks drift, and add faults that try them.")] = False,
     workers: Annotated[int | None, Option(min=1, help="Processes to use.", show_default="all cores")] = None,
     cluster: Cluster = None,
     as_json: Annotated[bool, Option("--json", help="Print a line of JSON for each seed.")] = False,
@@ -104,10 +107,10 @@ def swarm(
         raise typer.BadParameter(
             "draws small trials, so it goes with neither --full-size nor --replay", param_hint="--odd"
         )
-    if (save or gateways) and replay:
-        option = "--save" if save else "--gateways"
+    if (save or gateways or drift) and replay:
+        option = "--save" if save else "--gateways" if gateways else "--drift"
         raise typer.BadParameter("is for trials that are drawn, not for --replay", param_hint=option)
-    if floods and (full_size or replay or odd or gateways or sampled or save):
+    if floods and (full_size or replay or odd or gateways or sampled or drift or save):
         raise typer.BadParameter(
             "draws trials of its own, which no other option changes", param_hint="--floods"
         )
@@ -122,10 +125,10 @@ def swarm(
     elif replays:
         outcomes, count = mapper(lab.run_saved, replays), len(replays)
     elif seed is not None:
-        outcomes, count = [lab.run_seed(seed, full_size, keep, odd, bool(save), gateways, sampled)], 1
+        outcomes, count = [lab.run_seed(seed, full_size, keep, odd, bool(save), gateways, sampled, drift)], 1
     else:
         seeds = islice(hard_seeds(first), count) if hard else range(first, first + count)
-        outcomes = lab.swarm(seeds, mapper, full_size, odd, bool(save), gateways, sampled)
+        outcomes = lab.swarm(seeds, mapper, full_size, odd, bool(save), gateways, sampled, drift)
     raise typer.Exit(0 if follow(outcomes, count, as_json, save or failures) else 1)
 
 
@@ -167,7 +170,7 @@ def _save(outcome: Outcome, failures: Path) -> Path | None:
     if outcome.archive is None:
         return None
     failures.mkdir(parents=True, exist_ok=True)
-    options = outcome.full_size, outcome.is_odd, outcome.has_gateways, outcome.is_sampled
+    options = outcome.full_size, outcome.is_odd, outcome.has_gateways, outcome.is_sampled, outcome.drifts
     path = failures / archive_name(outcome.seed, *options)
     path.write_bytes(outcome.archive)
     return path

@@ -34,7 +34,10 @@ COMPILED = (
     *(f"gateway/{name}" for name in ("hearing", "program", "radio", "remote")),
     *(f"emulator/{name}" for name in ("agenda", "base_mote", "board", "energy", "flash", "links", "medium")),
     *(f"emulator/{name}" for name in ("backhaul", "mote", "sensor", "timetable", "virtual")),
-    *(f"emulator/{name}" for name in ("sampled_medium", "sampled_radio")),
+    *(
+        f"emulator/{name}"
+        for name in ("sampled_medium", "sampled_radio", "crystal", "radio_clock", "ticking")
+    ),
 )
 PLAIN = ("*/__init__", "net/ports", "wire/frame", "wire/messages")  # they only declare
 KEPT_BUILDS = 8

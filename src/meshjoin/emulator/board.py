@@ -7,14 +7,18 @@ nothing beyond the standard library and the node's own code.
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
+from functools import partial
 from pkgutil import resolve_name
 from random import Random
 from typing import NamedTuple, Protocol
 
 from meshjoin.deployment import Settings, Station, Values
+from meshjoin.emulator.crystal import Crystal
 from meshjoin.emulator.flash import Chip, PowerCut
+from meshjoin.emulator.ticking import Dated, Ticking
 from meshjoin.net.ports import Program
 from meshjoin.node.join import witness
+from meshjoin.node.log import stamp_at
 from meshjoin.scenario.model import Fault
 
 
@@ -54,6 +58,8 @@ class Firmware:
     seed: int
     history_ms: int
     """How far back its flash can be rolled. No program is told."""
+    drift_ppm: float = 0
+    """Within which its crystal's error is drawn. With none, it is told the time."""
 
     def seed_for(self, node: int, now_ms: int) -> int:
         return Random(f"{self.seed}/{node}/{now_ms}").getrandbits(63)
@@ -80,11 +86,15 @@ class Board:
         self.chip = chip
         self._station = station
         self._firmware = firmware
+        self._dated: list[Dated] = []
 
     def boot(self, now_ms: int) -> None:
         firmware, self.chip.now_ms = self._firmware, now_ms
         seed = firmware.seed_for(self._station.node, now_ms)
         make = resolve_name(firmware.software.node)
+        if firmware.drift_ppm:
+            crystal = Crystal(firmware.seed, self._station.node, firmware.drift_ppm)
+            make = partial(Ticking, crystal=crystal, dated=self._dated)
         self.program = make(self._station, firmware.settings, firmware.key, self.chip, now_ms, seed)
         self.chip.drop_cache()
 
@@ -101,7 +111,15 @@ class Board:
         with suppress(PowerCut):
             self.sample(now_ms, values)
         self.chip.cut_power()
-        return now_ms in self.saved_times()
+        saved_ms = self.saved_times()
+        self._dated[:] = [each for each in self._dated if each[1] in saved_ms]
+        return now_ms in saved_ms and not self._firmware.drift_ppm
+
+    def take_dated(self) -> list[Dated]:
+        """The saved readings that have got their stamps since the last call, where clocks drift."""
+        dated = self._dated.copy()
+        self._dated.clear()
+        return dated
 
     def spoil_flash(self, fault: Fault) -> None:
         if fault.kind == "wipe":
@@ -112,6 +130,21 @@ class Board:
     def saved_times(self) -> list[int]:
         settings, read = self._firmware.settings, resolve_name(self._firmware.software.saved_times)
         return read(self.chip, settings.tables[self._station.kind], settings.hardware.flash_bytes)
+
+    def audit(self, times_ms: list[int]) -> list[int | Dated]:
+        """Those of these readings that are in the flash. Where clocks drift, each is the last that was
+        written at its time, unless something later has taken its place."""
+        if not self._firmware.drift_ppm:
+            return [*sorted(set(times_ms).intersection(self.saved_times()))]
+        settings, history = self._firmware.settings, self.chip.history()
+        table, offsets = settings.tables[self._station.kind], dict(history)
+        written_ms = {offset: at_ms for at_ms, offset in history}
+        found = {
+            ts: stamp_at(self.chip, table, settings.hardware.flash_bytes, offsets[ts])
+            for ts in times_ms
+            if ts in offsets and written_ms[offsets[ts]] == ts
+        }
+        return [(ts, *dating) for ts, dating in found.items() if dating]
 
     def usage(self) -> Usage:
         """Since the last boot."""

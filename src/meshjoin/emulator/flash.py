@@ -121,6 +121,10 @@ class Chip:
         recent = [(offset, old) for at_ms, offset, old in changes if at_ms > now_ms - back_ms]
         self._rewrite(now_ms, recent[::-1])
 
+    def history(self) -> list[tuple[int, int]]:
+        """When each recent write was, and where, oldest first."""
+        return [(at_ms, offset) for at_ms, offset, _ in _changes(self._undo.read())]
+
     def drop_cache(self) -> None:
         """A boot reads the whole flash, which would otherwise stay in memory beside its file."""
         if self._descriptor is not None:

@@ -117,7 +117,7 @@ class RadioClock:
                 self._settle()
 
     def _keep_in_step(self, at_us: int) -> None:
-        """A real radio's timers count ticks. This one's count true time, and are moved by what that differs."""
+        """A real radio's timers count ticks. This one's count true time, and are moved to match."""
         if self._told and self._firmware.settings.radio.is_sampled and at_us in (NEVER, self._step_at_us):
             now_us = self._agenda.now_us
             self._radio.keep_time(lead_us := self._lead_us(now_us))

@@ -29,6 +29,7 @@ from meshjoin.emulator.energy import Account
 from meshjoin.emulator.found import Found
 from meshjoin.emulator.migrations import DRAFT_NAME, FOLDER_VERSION, LOG_NAME, READY_NAME, require_known
 from meshjoin.emulator.radio_time import SPANS, SPANS_NAME, SUMS_NAME, frames_schema, write_sums
+from meshjoin.emulator.stamp_files import DOUBTS_NAME, NOTED, write_stamps
 from meshjoin.folder_lock import FolderLock
 from meshjoin.query.boxes import Readings
 from meshjoin.scenario.kept import KEPT_NAME
@@ -47,7 +48,7 @@ OUR_FILES = (
     *("run.json", KEY_NAME, LOG_NAME, "resume.synced", FAILURES_NAME, "found.bin", KEPT_NAME),
     *(DRAFT_NAME, f"{DRAFT_NAME}/*", READY_NAME, f"{READY_NAME}/*"),
     *("frames.parquet", "saved.parquet", "memory.csv", "energy.csv", "outages.csv", SPANS_NAME, SUMS_NAME),
-    *("readings", "rows", NODES_NAME, f"{NODES_NAME}/*.away", f"{NODES_NAME}/*.disk"),
+    *(DOUBTS_NAME, "readings", "rows", NODES_NAME, f"{NODES_NAME}/*.away", f"{NODES_NAME}/*.disk"),
     *(f"{NODES_NAME}/#.{part}" for part in ("flash", "undo", "undo/#", "pid")),
     *(db + part for db in (*_COPIES, "base.backups/draft") for part in ("", "-wal", "-shm", "-journal")),
     *(f"{STORE_NAME}.lock", "writer.id"),
@@ -242,9 +243,9 @@ class RunFolder:
         """Called again and again while the disk is full."""
         self._failures = disk.Spool(path / FAILURES_NAME)
         self._write_facts({"finished": False})
-        radio = deployment.settings.radio
+        radio, self._drifts = deployment.settings.radio, deployment.settings.drift_ppm > 0
         self.frames = ParquetStream(path / "frames.parquet", frames_schema(FRAMES, radio))
-        self.saved = ParquetStream(path / "saved.parquet", SAVED)
+        self.saved = ParquetStream(path / "saved.parquet", NOTED if self._drifts else SAVED)
         self.spans = ParquetStream(path / SPANS_NAME, SPANS) if radio.is_sampled else None
         self._streams = [each for each in (self.frames, self.saved, self.spans) if each is not None]
         self.found = Found(path / "found.bin")
@@ -309,6 +310,9 @@ class RunFolder:
         self._flush()
         if self.spans is not None:
             write_sums(self.path, self._deployment)
+        saved = len(self.saved)
+        if self._drifts:
+            saved = write_stamps(self.path, pq.read_table(self.path / "saved.parquet"))
         memory = ((account.node, *usage[account.node]) for account in accounts)
         self._write_csv("memory.csv", ("node", *Usage._fields), memory)
         self._write_csv("energy.csv", Account._fields, ([round(v, 4) for v in row] for row in accounts))
@@ -319,7 +323,7 @@ class RunFolder:
         summary = Summary(
             ended_ms=now_ms,
             frames=len(self.frames),
-            saved_readings=len(self.saved),
+            saved_readings=saved,
             rejected_frames=sum(used.rejected_frames for used in usage.values()),
             outages=len(outages),
             peak_ram_bytes=max(used.peak_ram_bytes for used in usage.values()),
@@ -336,12 +340,15 @@ class RunFolder:
     def _saved_readings(self, traces: Mapping[int, Trace]) -> Readings:
         """What the sensors measured, of the readings that reached a node's flash."""
         saved, width = pq.read_table(self.path / "saved.parquet").sort_by("node"), self._deployment.width
+        saved = saved.drop_null()  # a reading that has no stamp is in no window
         nodes, times_ms = saved["node"].to_numpy(), saved["ts"].to_numpy()
         parts = [np.zeros((0, 2 + width), np.int64)]
         for node, trace in sorted(traces.items()):
             kept = np.isin(trace.ts, times_ms[slice(*nodes.searchsorted([node, node + 1]))])
             parts.append(part := np.zeros((kept.sum(), 2 + width), np.int64))
             part[:, 0], part[:, 1] = self._deployment.index_of[node], trace.ts[kept]
+            if self._drifts:
+                part[:, 1] = saved["stamp"].to_numpy()[slice(*nodes.searchsorted([node, node + 1]))]
             part[:, 2 : 2 + trace.values.shape[1]] = trace.values[kept]
         rows = np.concatenate(parts)
         return Readings(rows[:, 0], rows[:, 1], rows[:, 2:])

@@ -71,7 +71,10 @@ class Simulation:
         self.world = World(scenario, folder, seed, makers)
         self.nodes: dict[int, Any] = {}
         """The program of each node that has power, the base's included."""
-        firmware = Firmware(software, deployment.settings, self.key, seed, scenario.longest_back_ms)
+        firmware = Firmware(
+            software, deployment.settings, self.key, seed, scenario.longest_back_ms, scenario.air.drift_ppm
+        )
+        self.world.fit_clocks(firmware)
 
         def boot_base(now_ms: int) -> Any:
             make, base_seed = resolve_name(software.base), firmware.seed_for(BASE, now_ms)
@@ -232,16 +235,20 @@ class _VirtualNode(_VirtualDevice):
     def call(self, method: str, now_ms: int, *args: Any) -> None:
         self._chip.now_ms = now_ms
         getattr(self._program, method)(now_ms, *args)
+        if method == "on_reckoning":
+            self._note_dated()
         self.collect()
 
     def sample(self, now_ms: int, values: Values | None) -> None:
         if self._board.sample(now_ms, values):
             self._mote.note_saved(now_ms)
+        self._note_dated()
         self.collect()
 
     def cut_power(self, while_writing: Reading | None) -> None:
         if while_writing and self._board.sample_as_power_fails(*while_writing):
             self._mote.note_saved(while_writing[0])
+        self._note_dated()
         self._chip.cut_power()
         self._end_life()
 
@@ -250,6 +257,10 @@ class _VirtualNode(_VirtualDevice):
 
     def _usage_since_boot(self) -> Usage:
         return self._board.usage()
+
+    def _note_dated(self) -> None:
+        for dated in self._board.take_dated():
+            self._mote.note_saved(*dated)
 
 
 class _VirtualGateway(_VirtualDevice):

@@ -37,7 +37,7 @@ class Notes:
 
 
 def archive_name(seed: int, *options: bool) -> str:
-    names = zip(("-full", "-odd", "-gateways", "-sampled"), options, strict=False)
+    names = zip(("-full", "-odd", "-gateways", "-sampled", "-drift"), options, strict=False)
     return f"{seed}{''.join(name for name, is_set in names if is_set)}{SUFFIX}"
 
 

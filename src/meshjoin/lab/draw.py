@@ -8,6 +8,7 @@ On top of that come surprises, of which no node and no base is told: links and a
 and the data sheet say, failures of many nodes at once, late joiners, and the loss of the base's store.
 """
 
+import math
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
 from itertools import count
@@ -15,7 +16,7 @@ from random import Random
 
 from meshjoin.deployment import Hardware, MacKind, Radio
 from meshjoin.scenario.generate.recipe import Past, Recipe, Shape, Weather, Workload
-from meshjoin.scenario.model import Air
+from meshjoin.scenario.model import Air, Fault, Scenario
 
 FULL_SIZE_NODES = 900
 FULL_SIZE_WARMUP_S = 600
@@ -32,6 +33,8 @@ ODD_NODES, ODD_QUERIES = 20, 2  # at most, since an odd trial is longer, and is 
 LONG_ODD_S = 1_800, 3_600
 FIRST_ROLLING_SEED = 1_000_000  # from here on, each even seed has rolling joins and ragged sensors
 FIRST_ZONED_SEED = 5_000_000  # from here on, a mesh that is given gateways is divided into small zones
+DRIFTS_PPM = 10, 20, 40, 40, 40, 100, 100, 500
+POWER_CUT_SHARE, POWER_CUT_MS = 0.3, (1_000, 90_000)
 HARD_LATE_SHARE, HARD_LOSS = 0.1, 0.2
 
 
@@ -48,6 +51,7 @@ class Trial:
     aimed_faults: int
     has_tally: bool = False
     is_odd: bool = False
+    clock_faults: int = 0
 
 
 def draw_trial(seed: int, full_size: bool = False) -> Trial:
@@ -107,6 +111,37 @@ def on_sampled_radio(trial: Trial) -> Trial:
     radio = replace(trial.recipe.radio, mac=MacKind.SAMPLED)
     recipe = replace(trial.recipe, radio=radio, hardware=trial.recipe.hardware.for_radio(radio))
     return replace(trial, recipe=recipe)
+
+
+def with_drift(trial: Trial) -> Trial:
+    """A trial is short, so some have crystals far worse than real ones, to bring stamps into doubt."""
+    dice = Random(f"drift {trial.recipe.seed}")
+    air = replace(trial.recipe.air, drift_ppm=dice.choice(DRIFTS_PPM))
+    return replace(trial, recipe=replace(trial.recipe, air=air), clock_faults=dice.choice((0, 1, 1, 2)))
+
+
+def clock_faults(scenario: Scenario, count: int) -> list[Fault]:
+    """Each cuts the power of the whole mesh, or cuts a district off for long and reboots some of it."""
+    dice, deployment, faults = Random(f"clock faults {scenario.seed}"), scenario.deployment, []
+    settings, stations = deployment.settings, [deployment.stations[at] for at in deployment.on_battery]
+    for _ in range(count):
+        start_ms = dice.randrange(settings.warmup_ms // 2, settings.duration_ms - POWER_CUT_MS[1])
+        if dice.random() < POWER_CUT_SHARE:
+            nodes = tuple(station.node for station in stations)
+            faults.append(Fault(start_ms, start_ms + dice.randint(*POWER_CUT_MS), "crash", nodes))
+            continue
+        centre, end_ms = dice.choice(stations), dice.randrange(start_ms + 1, settings.duration_ms)
+        nearest = sorted(stations, key=lambda each: math.hypot(each.x - centre.x, each.y - centre.y))
+        district = [station.node for station in nearest[: dice.randint(1, len(nearest) // 3 + 1)]]
+        faults.append(Fault(start_ms, end_ms, "partition", tuple(district)))
+        for _ in range(dice.randint(0, 3)):
+            at_ms, kind = (
+                dice.randrange(start_ms, end_ms),
+                dice.choice(("crash", "crash", "wipe", "rollback")),
+            )
+            some = dice.choice((district, dice.sample(district, dice.randint(1, len(district)))))
+            faults.append(Fault(at_ms, at_ms + dice.randint(*POWER_CUT_MS), kind, tuple(some)))
+    return faults
 
 
 def _sometimes(dice: Random, share: float, *values: float) -> float:

@@ -19,7 +19,15 @@ from meshjoin.emulator.virtual import Simulation
 from meshjoin.lab.aim import TALLY, TARGETS, with_aimed_faults, with_faults
 from meshjoin.lab.alarms import UNASKING, AlarmTrial
 from meshjoin.lab.archive import Notes, pack, unpack
-from meshjoin.lab.draw import Trial, draw_odd_trial, draw_trial, on_sampled_radio, with_gateways
+from meshjoin.lab.draw import (
+    Trial,
+    clock_faults,
+    draw_odd_trial,
+    draw_trial,
+    on_sampled_radio,
+    with_drift,
+    with_gateways,
+)
 from meshjoin.lab.oddities import with_oddities
 from meshjoin.lab.readers import ReaderTrial
 from meshjoin.lab.rehearsal import Rehearsal
@@ -71,6 +79,7 @@ class Outcome:
     radio_j: float = 0
     has_gateways: bool = False
     is_sampled: bool = False
+    drifts: bool = False
 
     @property
     def name(self) -> str:
@@ -93,7 +102,7 @@ class Outcome:
 def _mildness(problem: str) -> tuple[bool, bool]:
     """Hundreds of late reports must not hide one wrong answer."""
     return problem.startswith(Promise.ON_TIME), not problem.startswith(
-        (Promise.EXACT, Promise.NEVER_PARTIAL, "alarms")
+        (Promise.EXACT, Promise.NEVER_PARTIAL, Promise.DATED, "alarms")
     )
 
 
@@ -105,9 +114,10 @@ def swarm(
     save: bool = False,
     has_gateways: bool = False,
     is_sampled: bool = False,
+    drifts: bool = False,
 ) -> Iterable[Outcome]:
     run = partial(run_seed, full_size=full_size, is_odd=is_odd, save=save, has_gateways=has_gateways)
-    return mapper(partial(run, is_sampled=is_sampled), seeds)
+    return mapper(partial(run, is_sampled=is_sampled, drifts=drifts), seeds)
 
 
 def run_seed(
@@ -118,18 +128,22 @@ def run_seed(
     save: bool = False,
     has_gateways: bool = False,
     is_sampled: bool = False,
+    drifts: bool = False,
 ) -> Outcome:
     """With `keep`, the trial leaves `scenario/` and `run/` in that folder. With `save`, it comes with its
     archive even if it passes."""
     trial = draw_odd_trial(seed) if is_odd else draw_trial(seed, full_size)
     trial = with_gateways(trial) if has_gateways else trial
     trial = on_sampled_radio(trial) if is_sampled else trial
+    trial = with_drift(trial) if drifts else trial
     notes = Notes(trial.strategy, _summary(trial), full_size, alarms_ask=True)
     with tempfile.TemporaryDirectory(prefix="meshjoin-swarm-") as scratch:
         folder = keep or Path(scratch)
         prepare = partial(_write_trial, trial, folder / "scenario", Path(scratch, "rehearsal"))
         outcome = _judge(seed, notes, prepare, folder / "run")
-        outcome = replace(outcome, is_odd=is_odd, has_gateways=has_gateways, is_sampled=is_sampled)
+        outcome = replace(
+            outcome, is_odd=is_odd, has_gateways=has_gateways, is_sampled=is_sampled, drifts=drifts
+        )
         if (outcome.ok and not save) or not (folder / "scenario").is_dir():
             return outcome
         return replace(outcome, archive=pack(folder / "scenario", notes))
@@ -197,6 +211,8 @@ def _aiming_dice(seed: int) -> Random:
 def _write_trial(trial: Trial, folder: Path, scratch: Path) -> Path:
     seed, dice = trial.recipe.seed, _aiming_dice(trial.recipe.seed)
     scenario = with_aimed_faults(build_scenario(trial.recipe, folder), trial.aimed_faults, dice)
+    if drift_ppm := trial.recipe.air.drift_ppm:
+        scenario = with_faults(scenario.with_drift(drift_ppm), *clock_faults(scenario, trial.clock_faults))
     if trial.is_odd:
         scenario = with_oddities(scenario, Random(f"oddities {seed}"))
     if trial.has_tally:
@@ -226,6 +242,7 @@ def _summary(trial: Trial) -> str:
         f"{recipe.gateways} more gateways with {recipe.gateway_faults} faults": recipe.gateways,
         f"zones of {recipe.zone_nodes}": recipe.gateways and recipe.zone_nodes < recipe.nodes,
         "a sampled radio": recipe.radio.is_sampled,
+        f"{air.drift_ppm:g} ppm of drift with {trial.clock_faults} faults": air.drift_ppm,
         "a mast": recipe.mast,
         f"{recipe.hardware.ram_bytes} bytes of RAM": recipe.hardware.ram_bytes < Hardware.ram_bytes,
         f"{recipe.queries} {recipe.workload} queries": True,

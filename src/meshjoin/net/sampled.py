@@ -11,8 +11,8 @@ another channel with the frame itself, as in SCP-MAC. Only a tone's energy count
   hidden from each other. A broadcast keeps them alert, so the next needs no tone.
 - A gateway has mains power, and listens between its samples too. Only node 0 is known for one, and so only
   it is sent no tone.
-- Phases go by the node's own reckoning of the time. A node that has none is always alert, and a frame by which
-  it may learn the time has a preamble of a whole slot, so that it meets a sample of any phase.
+- Phases go by the node's own reckoning of the time. A node that has none is always alert, and a frame by
+  which it may learn the time has a preamble of a whole slot, so that it meets a sample of any phase.
 
 The MAC knows the settings, its node's id, and what its `Phy` tells it, the time included. It does one task at
 a time: a generator that yields the time at which it wants to go on.

@@ -108,7 +108,12 @@ class Timekeeper:
     @property
     def wake_at_us(self) -> int:
         return min(
-            [self._ask_at_us, self._give_up_at_us, self._offer_at_us, *[o.due_us for o in self._owed.values()]]
+            [
+                self._ask_at_us,
+                self._give_up_at_us,
+                self._offer_at_us,
+                *[o.due_us for o in self._owed.values()],
+            ]
         )
 
     def on_timer(self, ticks_us: int) -> None:
@@ -203,7 +208,9 @@ class Timekeeper:
             self._await_turn(ticks_us)
         else:
             longest_us = URGENT_CALL_US if self._is_urgent(ticks_us) else CALL_US
-            gap_us = min(self._patience_us << min(self._tries, 16) >> (2 if self.reckoning else 0), longest_us)
+            gap_us = min(
+                self._patience_us << min(self._tries, 16) >> (2 if self.reckoning else 0), longest_us
+            )
             self._ask_at_us = ticks_us + gap_us - self._random.randrange(gap_us // 2)
 
     def _is_urgent(self, ticks_us: int) -> bool:
@@ -235,7 +242,9 @@ class Timekeeper:
         if self._is_gateway:
             return
         self._note_source(src, standing)
-        if standing.pulse > self._standing.pulse and (not self.reckoning or self._pulses_behind(ticks_us) > 0):
+        if standing.pulse > self._standing.pulse and (
+            not self.reckoning or self._pulses_behind(ticks_us) > 0
+        ):
             known = self._sources.get(self._offerer)
             if known is None or known.level > -standing.height:
                 self._offerer = src

@@ -49,7 +49,7 @@ class Timing(NamedTuple):
         try_ms = max(try_ms, turn_ms // CROWD_TRIES)
         crowded_ms = max(crowded_ms, turn_ms // CROWD_FLOOD_TRIES)
         longest_round_ms = round_limits_ms(settings.deadline_ms)[1]
-        return cls(try_ms, crowded_ms, survey_ms, longest_round_ms, bool(turn_ms), settings.switched_on_ms)
+        return cls(try_ms, crowded_ms, survey_ms, longest_round_ms, bool(turn_ms), settings.survey_from_ms)
 
     @property
     def exchange_ms(self) -> int:

@@ -149,8 +149,10 @@ class Log:
         self._append_undated(ticks_ms, _READING if values else _BLANK, values or self._no_values)
 
     def undated(self) -> Iterator[tuple[int, int, bool]]:
-        """This life's, newest first: each one's place after the boot, its tick, and whether it is a reading."""
-        for number in range(self._written - 1, max(self._booted, self._written - self._ring.capacity) - 1, -1):
+        """This life's, newest first: its place after the boot, its tick, and whether it is a reading."""
+        for number in range(
+            self._written - 1, max(self._booted, self._written - self._ring.capacity) - 1, -1
+        ):
             lap, position = divmod(number, self._ring.capacity)
             if (record := self._ring.undated(position)) and record.lap == lap % _LAPS:
                 yield number - self._booted, record.ts, record.kind == _READING
@@ -288,6 +290,10 @@ def logged_doubt_ms(bound_ms: int) -> int:
     return SURE_MS << _doublings(bound_ms) if bound_ms > SURE_MS else 0
 
 
+def _doubt_ms(record: _Record) -> int:
+    return SURE_MS << record.doubt if record.doubt else 0
+
+
 def _doublings(bound_ms: int) -> int:
     return min(((bound_ms - 1) // SURE_MS).bit_length(), _UNDATED - 1) if bound_ms else 0
 
@@ -304,6 +310,18 @@ def horizon_ms(table: Table, flash_bytes: int) -> int:
 def most_records_per_period(table: Table) -> int:
     """A sample that comes a moment late follows a blank tick, so even a table with no burst may take two."""
     return max(table.burst, 2)
+
+
+def stamp_at(flash: Flash, table: Table, flash_bytes: int, offset: int) -> tuple[int, int] | None:
+    """Of the reading whose record lies there, with its doubt. It is -1 if that is undated."""
+    ring = _Ring(flash, table, flash_bytes)
+    position, within = divmod(offset - plan_area_bytes(flash_bytes), record_bytes(table))
+    if position < 0 or within:
+        return None
+    record = ring.undated(position) or next(ring.read_back(position, position + 1))[0]
+    if record is None or record.kind != _READING:
+        return None
+    return (-1, 0) if record.doubt == _UNDATED else (record.ts, _doubt_ms(record))
 
 
 def saved_times(flash: Flash, table: Table, flash_bytes: int) -> list[int]:

@@ -51,9 +51,16 @@ COMMISSIONING_MS = 240_000  # after the survey, before a node asks for one
 
 class Node:
     def __init__(
-        self, station: Station, settings: Settings, key: bytes, flash: Flash, now_ms: int, seed: int
+        self,
+        station: Station,
+        settings: Settings,
+        key: bytes,
+        flash: Flash,
+        now_ms: int,
+        seed: int,
+        log: Log | None = None,
     ) -> None:
-        """`seed` stands for the chip's generator of random numbers."""
+        """`seed` stands for the chip's generator of random numbers. `log` is open already, if it is given."""
         self._node, self._settings = station.node, settings
         self.outbox = Outbox()
         self.memory = Memory(settings.hardware.ram_bytes, settings.radio.mac_bytes)
@@ -73,7 +80,7 @@ class Node:
         table = settings.tables.get(station.kind)
         self._source = None
         if table:
-            log = Log(flash, table, settings.hardware.flash_bytes, now_ms)
+            log = log or Log(flash, table, settings.hardware.flash_bytes, now_ms)
             self._source = Source(log, transport, table.period_ms, list(settings.tables).index(station.kind))
         self.collection = Collection(transport, self._source, self._detours, now_ms)
         transport.on_stale = self.collection.rescue

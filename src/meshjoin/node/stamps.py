@@ -8,8 +8,8 @@ It follows the node's `Reckoning`, and keeps true what the log and the proofs ta
 - **Records are at most a period apart, unless the node was paused.** The clock waits at the end of a period
   for the sampling timer. If it is too far ahead to wait, a blank record fills the gap.
 
-A sensor that keeps time costs nearly no bits for its stamps. So a stamp stays on the sensor's beat for as long
-as that is within BEAT_MS of the reckoning.
+A sensor that keeps time costs nearly no bits for its stamps. So a stamp stays on the sensor's beat for as
+long as that is within BEAT_MS of the reckoning.
 """
 
 from meshjoin.net.ports import NEVER
@@ -50,7 +50,7 @@ class Stamps:
         return blanks
 
     def stamp(self, ticks_us: int) -> list[int]:
-        """To a tick of the sampling timer, whose stamp `now_ms` then is. Returns the blanks to record first."""
+        """To a tick of the sampling timer, whose stamp `now_ms` then is. Returns blanks too."""
         time_ms, beat_ms = self._slewed_us(ticks_us) // 1000, self._recorded_ms + self._period_ms
         if self._is_a_period(ticks_us - self._sampled_us) and abs(time_ms - beat_ms) <= BEAT_MS:
             time_ms = beat_ms
@@ -83,7 +83,10 @@ class Stamps:
         if time_ms > beat_ms and self._has_run(ticks_us):
             time_ms = max(time_ms, beat_ms + BEAT_MS + TIMER_MS + 1)
         ahead_us = 1000 * time_ms - self._from_us
-        soonest_us, latest_us = self._from_ticks_us + ahead_us // SLEW + 1, self._from_ticks_us + ahead_us * SLEW
+        soonest_us, latest_us = (
+            self._from_ticks_us + ahead_us // SLEW + 1,
+            self._from_ticks_us + ahead_us * SLEW,
+        )
         return min(max(self._reckoning.ticks_at(1000 * time_ms), soonest_us), latest_us)
 
     def _slewed_us(self, ticks_us: int) -> int:

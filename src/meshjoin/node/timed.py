@@ -26,7 +26,13 @@ class TimedNode:
     ) -> None:
         self.node: Node | None = None
         self.outbox, self.wake_at_us = Outbox(), NEVER
-        self._station, self._settings, self._key, self._flash, self._seed = station, settings, key, flash, seed
+        self._station, self._settings, self._key, self._flash, self._seed = (
+            station,
+            settings,
+            key,
+            flash,
+            seed,
+        )
         self._witness, self._worst = witness, worst_ppb(settings.drift_ppm)
         table = settings.tables.get(station.kind)
         self._log = Log(flash, table, settings.hardware.flash_bytes, None) if table else None
@@ -71,13 +77,17 @@ class TimedNode:
 
     def _start(self, ticks_us: int, reckoning: Reckoning) -> None:
         log = self._log
-        self._stamps = stamps = Stamps(reckoning, ticks_us, log.table.period_ms if log else NEVER, self._worst)
+        self._stamps = stamps = Stamps(
+            reckoning, ticks_us, log.table.period_ms if log else NEVER, self._worst
+        )
         if log:
             stamps.follow(self._sampled_us, self._date(log, stamps, reckoning))
         for blank_ms in stamps.advance(ticks_us, NEVER):
             assert log
             log.append(blank_ms, None)
-        self.node = Node(self._station, self._settings, self._key, self._flash, stamps.now_ms, self._seed, log)
+        self.node = Node(
+            self._station, self._settings, self._key, self._flash, stamps.now_ms, self._seed, log
+        )
         self.node.memory.used_bytes += STATE_BYTES
         self.node.memory.peak_bytes += STATE_BYTES
         self.outbox = self.node.outbox

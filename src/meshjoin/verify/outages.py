@@ -56,7 +56,8 @@ class Outages:
 
         A fault of node 0 stops both the base and its gateway, unless it is one of those that began at
         `base_alone_ms`. If the base is apart, as in a deployment, it stops only the gateway."""
-        self.slack_ms = slack_ms
+        self.slack_ms, self.skew_ms = slack_ms, 0
+        self._undated: dict[int, list[Spell]] = defaultdict(list)
         deployment = scenario.deployment
         # A log covers a window only from the sample before it to the sample after it.
         self._margin_ms = max(table.period_ms for table in deployment.settings.tables.values()) + slack_ms
@@ -174,6 +175,24 @@ class Outages:
         }
         return later
 
+    def by_stamps(self, skew_ms: int, undated_lives: Iterable[tuple[int, int, int]]) -> Self:
+        """For times that are stamps, and so may be out. A life that dated nothing is a gap in its log."""
+        later = copy(self)
+        later.skew_ms, later._margin_ms, later._undated = (
+            skew_ms,
+            self._margin_ms + skew_ms,
+            defaultdict(list),
+        )
+        for node, boot_ms, until_ms in undated_lives:
+            later._undated[node].append(Spell(boot_ms, until_ms, "crash", boot_ms))
+        return later
+
+    def life_around(self, node: int, at_ms: int) -> tuple[int, int]:
+        """From the node's boot before that moment, until its next loss of power."""
+        cuts = [spell for spell in self._spells.get(node, ()) if spell.kind in NOT_SAMPLING - {"pause"}]
+        boot_ms = max([0, *(spell.end_ms for spell in cuts if spell.end_ms <= at_ms)])
+        return boot_ms, min([FOREVER_MS, *(spell.start_ms for spell in cuts if spell.end_ms > at_ms)])
+
     def has_hole(self, node: int, window_start_ms: int, window_end_ms: int, by_ms: int) -> bool:
         """Whether, as of `by_ms`, the window touches any gap in the node's log."""
         return window_start_ms < self._overwritten_ms.get(node, -FOREVER_MS) or any(
@@ -188,6 +207,7 @@ class Outages:
     def near_doubt(self, node: int, ts: Integers, by_ms: int) -> Mask:
         """Which of these moments lie within a minute and the node's period of such a gap."""
         near, reach_ms = np.zeros(len(ts), dtype=bool), NEAR_MS + self._period_ms[node] + self.slack_ms
+        reach_ms += self.skew_ms
         for from_ms, boot_ms in self._doubts(node, by_ms):
             near |= (from_ms - reach_ms <= ts) & (ts <= boot_ms + reach_ms)
         return near
@@ -210,7 +230,8 @@ class Outages:
 
     def _gaps(self, node: int, by_ms: int) -> list[Spell]:
         """The faults so far that have left a gap in the node's log, in the order of those gaps."""
-        struck = (s for s in self._spells.get(node, ()) if s.kind in NOT_SAMPLING and s.start_ms <= by_ms)
+        spells = *self._spells.get(node, ()), *self._undated.get(node, ())
+        struck = (s for s in spells if s.kind in NOT_SAMPLING and s.start_ms <= by_ms)
         return sorted(struck, key=lambda spell: spell.gap_from_ms)
 
     def _touches(self, from_ms: int, until_ms: int, window_start_ms: int, window_end_ms: int) -> bool:
@@ -224,12 +245,16 @@ class Outages:
                 at_ms = max(at_ms, other.end_ms)
         return at_ms
 
-    def log_losses(self) -> Iterator[tuple[int, int, int]]:
-        """(node, from_ms, at_ms): at `at_ms` the node may lose the readings that it took since `from_ms`."""
+    def log_losses(self) -> Iterator[tuple[int, int, int, int]]:
+        """(node, from_ms, to_ms, lost_ms): from `lost_ms` on, the node may lack the readings of that span."""
+        margin_ms = self.slack_ms + self.skew_ms
+        for node, lives in self._undated.items():
+            yield from ((node, life.start_ms, life.end_ms, life.start_ms) for life in lives)
         for node, mine in self._spells.items():
             for spell in mine:
                 if spell.kind in LOSES_LOG:
-                    yield node, spell.gap_from_ms - self.slack_ms, spell.start_ms
+                    span_ms = spell.gap_from_ms - margin_ms, spell.start_ms + margin_ms
+                    yield node, *span_ms, spell.start_ms - self.slack_ms
 
     def base_has_had_ms(self, from_ms: int, needed_ms: int) -> int:
         """When the base has first been up for `needed_ms` on end, counting from `from_ms`."""

@@ -36,6 +36,15 @@ class Gap(NamedTuple):
     end: int
 
 
+class Doubt(NamedTuple):
+    """This node's stamps from `start` until just before `end` may be out by so much."""
+
+    node: int
+    start: int
+    end: int
+    bound_ms: int
+
+
 class Report(NamedTuple):
     report: int
     query: str

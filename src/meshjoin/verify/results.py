@@ -37,9 +37,10 @@ class ResultCheck:
         moments_ms = {report.reported_at for report in record.reports}
         size, gateways = len(self._deployment.stations), self._deployment.gateways
         self._left_ms: Mapping[int, int] = {}
-        self._word = self._true_word = word_at_base(
-            frames, size, moments_ms, gateways, outages.wires_surely_cut
-        )
+        word = word_at_base(frames, size, moments_ms, gateways, outages.wires_surely_cut)
+        for newest_ms in word.values():  # as a clock that is fast would stamp it
+            newest_ms += outages.skew_ms * (newest_ms >= 0)
+        self._word = self._true_word = word
         self._rows = RowCheck(self._truth, outages, self._word)
 
     def check(self, history: History) -> Iterator[Violation]:

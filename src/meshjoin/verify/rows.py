@@ -92,9 +92,7 @@ class RowCheck:
 
     def __init__(self, truth: Truth, outages: Outages, word: Word) -> None:
         self._truth, self._outages, self._word = truth, outages, word
-        slack_ms = outages.slack_ms
-        losses = ((node, from_ms, at + slack_ms, at - slack_ms) for node, from_ms, at in outages.log_losses())
-        self._load("losses", "lost_by from_ms to_ms lost_ms", losses)
+        self._load("losses", "lost_by from_ms to_ms lost_ms", outages.log_losses())
 
     def check(self, meaning: Meaning, version: Version, rows: pa.Table | None) -> Iterator[Violation]:
         columns = [f"c{number}" for number in range(len(meaning.types))]

@@ -18,6 +18,7 @@ from meshjoin.verify.requests import check_requests
 from meshjoin.verify.restores import as_restored, stops_among
 from meshjoin.verify.results import ResultCheck
 from meshjoin.verify.spans import SpanCheck, read_spans
+from meshjoin.verify.stamps import StampCheck
 from meshjoin.verify.stopped import cut_short, prolonged
 from meshjoin.verify.submissions import History
 from meshjoin.verify.violation import Promise, Violation, seconds
@@ -134,8 +135,12 @@ def verify(
     scenario = _without_the_forgotten(scenario, record, outages.base_remembers_from_ms)
     history = History(scenario, record, operated, outages)
     must_last = not history.budget_overridden and settled_days is None
+    stamps = StampCheck(scenario, record, outages) if scenario.air.drift_ppm else None
+    stamped, results = stamps.as_stamped() if stamps else (scenario, record)
+    by_stamps = outages.by_stamps(stamps.skew_ms, stamps.undated_lives) if stamps else outages
     violations = (
-        *ResultCheck(_as_dated(scenario, record), record, frames, outages, threads).check(history),
+        *ResultCheck(_as_dated(stamped, record), results, frames, by_stamps, threads).check(history),
+        *(stamps.check() if stamps else ()),
         *budgets.check_saved(scenario, record, outages),
         *budgets.check_memory(scenario, record),
         *budgets.check_admission(scenario, record, outages, history.paused_when_due),

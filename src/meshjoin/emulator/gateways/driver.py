@@ -120,7 +120,12 @@ class Emulation(EmulatedMesh[GatewayField]):
         """To the scenario's end, or until `stop`. However that goes, no process is left."""
         field = self.field
         firmware = Firmware(
-            MESHJOIN, field.settings, self._key, secrets.randbits(63), field.scenario.longest_back_ms
+            MESHJOIN,
+            field.settings,
+            self._key,
+            secrets.randbits(63),
+            field.scenario.longest_back_ms,
+            field.scenario.air.drift_ppm,
         )
         with ExitStack() as held:
             held.callback(self._lock.close)

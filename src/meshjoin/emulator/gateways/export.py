@@ -23,6 +23,7 @@ from meshjoin.emulator.gateways.records import RECORDS_NAME, Leg, legs_in, outag
 from meshjoin.emulator.log_entries import entries
 from meshjoin.emulator.radio_time import frames_schema, write_spans
 from meshjoin.emulator.run_folder import FRAMES, ROW_GROUP_ROWS, SAVED, STORE_NAME, ParquetStream
+from meshjoin.emulator.stamp_files import NOTED, write_stamps
 from meshjoin.scenario.fingerprint import require_scenario
 from meshjoin.scenario.model import Fault, Scenario, Trace
 from meshjoin.serve.logs import AUDIT_NAME
@@ -125,7 +126,7 @@ def _with_the_unbuilt(scenario: Scenario, known: Deployment) -> Scenario:
 def _write_long_records(scenario: Scenario, path: Path, run: Path, ended_ms: int) -> dict[int, Trace]:
     """Returns what the sensors measured, which a storm may have changed."""
     frames = ParquetStream(run / "frames.parquet", frames_schema(FRAMES, scenario.deployment.settings.radio))
-    saved = ParquetStream(run / "saved.parquet", SAVED)
+    saved = ParquetStream(run / "saved.parquet", NOTED if scenario.air.drift_ppm else SAVED)
     traces = {node: Trace(each.ts, each.values.copy()) for node, each in scenario.readings.items()}
     for entry in entries(path):
         frames.rows += (frame for frame in entry.get("frames", ()) if frame[1] <= 1000 * ended_ms)
@@ -138,6 +139,9 @@ def _write_long_records(scenario: Scenario, path: Path, run: Path, ended_ms: int
     for stream in frames, saved:
         stream.close()
         stream.spool.flush()
+    if scenario.air.drift_ppm:
+        write_stamps(run, pq.read_table(run / "saved.parquet"))
+        return traces
     once = pq.read_table(run / "saved.parquet").group_by(SAVED.names).aggregate([])  # an audit repeats some
     pq.write_table(once, run / "saved.parquet")
     return traces

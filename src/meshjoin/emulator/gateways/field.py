@@ -12,7 +12,7 @@ from meshjoin.emulator.field import PLAIN_PARTS, Field, Makers
 from meshjoin.emulator.gateways.records import RECORDS_NAME, Recorder
 from meshjoin.emulator.log_entries import Entry
 from meshjoin.emulator.medium import LoggedFrame
-from meshjoin.emulator.mote import Device, Mote
+from meshjoin.emulator.mote import Device, Mote, Saving
 from meshjoin.emulator.run_folder import FAILURES_NAME
 from meshjoin.scenario.model import Fault, Scenario, ScenarioError, Trace
 
@@ -21,7 +21,7 @@ RECORD_EVERY_MS, USAGE_EVERY_MS = 1_000, 30_000
 
 class GatewayField(Field):
     def __init__(self, scenario: Scenario, folder: Path, makers: Makers = PLAIN_PARTS) -> None:
-        self._frames, self._saved = list[LoggedFrame](), list[tuple[int, int]]()
+        self._frames, self._saved = list[LoggedFrame](), list[Saving]()
         self._folder, self._failures = folder, folder / FAILURES_NAME
         super().__init__(scenario, secrets.randbits(63), self._frames, self._saved, makers)
         self._recorder: Recorder | None = None
@@ -47,7 +47,7 @@ class GatewayField(Field):
         if (outages := self.outages) != self._recorded_outages:
             entry["outages"], self._recorded_outages = tuple(map(astuple, outages)), outages
         if self.storms:
-            entry["measured"] = [(node, ts, self._measured(node, ts)) for node, ts in self._saved]
+            entry["measured"] = [(node, ts, self._measured(node, ts)) for node, ts, *_ in self._saved]
         if with_usage or now_ms >= self._usage_due_ms:
             self._usage_due_ms = now_ms + USAGE_EVERY_MS
             entry["usage"] = {node: tuple(mote.device.usage()) for node, mote in self.motes.items()}
@@ -92,6 +92,11 @@ def require_same_mesh(scenario: Scenario, deployment: Deployment) -> None:
         }
 
     own, other = parts(scenario.deployment), parts(deployment)
+    if scenario.air.drift_ppm > deployment.settings.drift_ppm:
+        problem = (
+            f"its clocks drift by more than the deployment allows for, {deployment.settings.drift_ppm:g} ppm"
+        )
+        raise ScenarioError.at(scenario.folder, None, problem)
     if differing := [name for name in own if not own[name] >= other[name]]:
         raise ScenarioError.at(scenario.folder, None, f"its {differing[0]} are not those of the deployment")
 

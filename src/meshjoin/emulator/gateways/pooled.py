@@ -59,7 +59,7 @@ class PooledEmulation(Emulation):
 
     def _audit(self, node: int, times_ms: list[int]) -> None:
         """Only a node that had a process, and so has a history on disk, can have saved a reading unseen."""
-        if (self._node_folder / f"{node}.undo").exists():
+        if (self._node_folder / f"{node}.undo").exists() and not self._firmware.drift_ppm:
             [chip], mote = new_chips(self._firmware, 1), self.field.motes[node]
             load_flash(self._node_folder, node, chip, self.field.settings.hardware.flash_bytes)
             for ts in sorted(

@@ -180,8 +180,8 @@ class Slices:
             all_saved += saved
             all_found += found
         self._is_in_step, self.waited_s = True, self.waited_s + time.monotonic() - began_s
-        for node, ts in sorted(all_saved):
-            self._field.motes[node].note_saved(ts)
+        for node, *saving in sorted(all_saved):
+            self._field.motes[node].note_saved(*saving)
         self._field.note_found(sorted(all_found))
         self._give_turns(sorted(added, key=itemgetter(0)))
 

@@ -13,7 +13,7 @@ from meshjoin.emulator.energy import Batteries
 from meshjoin.emulator.flash_files import load_flash, save_flash
 from meshjoin.emulator.huge_pages import gather_heap
 from meshjoin.emulator.links import Links
-from meshjoin.emulator.mote import Mote
+from meshjoin.emulator.mote import Mote, Saving
 from meshjoin.emulator.parallel.agenda import SlicedAgenda, Stamp
 from meshjoin.emulator.parallel.medium import HEARD, RADIATED, SENT, STARTED, STORMED, STRUCK, SlicedMedium
 from meshjoin.emulator.sensor import Sensor
@@ -38,7 +38,7 @@ class Worker:
         self._medium = medium = SlicedMedium(deployment.settings.radio, links, agenda, Random(), [])
         medium.own = set(sensors)
         self._audible = {node for node, listeners in links.items() if listeners}
-        self._saved: list[tuple[int, int]] = []
+        self._saved: list[Saving] = []
         self.found: list[tuple[int, ...]] = []
         batteries, index_of = Batteries(deployment, medium.transceivers), deployment.index_of
         batteries.restore(spent_mj, batteries.meter)
@@ -54,6 +54,8 @@ class Worker:
             node: Mote(deployment.stations[index_of[node]], sensor, agenda, medium, batteries, self._saved)
             for node, sensor in sensors.items()
         }
+        for mote in self._motes.values():
+            mote.fit_clock(firmware, False)
         self._devices = node_devices(
             list(self._motes.values()), agenda, firmware, {}, list(self._chips.values())
         )

@@ -222,7 +222,14 @@ class LiveRun(EmulatedMesh[World]):
         history_ms = self.world.scenario.longest_back_ms
         # A copy of the folder may have been resumed before, with the same key. Its nonces must not recur.
         seed = secrets.randbits(63) if options.resume else options.seed
-        firmware = Firmware(options.software, self.world.settings, folder.kept_key(), seed, history_ms)
+        firmware = Firmware(
+            options.software,
+            self.world.settings,
+            folder.kept_key(),
+            seed,
+            history_ms,
+            self.world.scenario.air.drift_ppm,
+        )
         self._start_nodes(folder.path, firmware)
         self._machines_used = len(self._hosts)
         return self._add_base(self._share)

@@ -105,7 +105,7 @@ class Forker:
                 self._pipe.send([Spoilt.by(node, fault)])
             case Audit(node, times):
                 with closing((board := self._board(node)).chip):
-                    self._pipe.send([Saved(node, sorted(set(times).intersection(board.saved_times())))])
+                    self._pipe.send([Saved(node, board.audit(times))])
             case Weigh():
                 self._pipe.send([Weight(proportional_bytes([os.getpid(), *self._started]))])
 

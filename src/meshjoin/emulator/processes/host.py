@@ -18,6 +18,7 @@ from meshjoin.emulator.board import Firmware
 from meshjoin.emulator.processes.children import Child
 from meshjoin.emulator.processes.datagrams import Address
 from meshjoin.emulator.processes.worker import Rendezvous
+from meshjoin.emulator.ticking import Dated
 from meshjoin.scenario.model import Fault
 
 LOOPBACK = "127.0.0.1"
@@ -60,7 +61,7 @@ class Weight(NamedTuple):
 
 class Saved(NamedTuple):
     node: int
-    times: list[int]
+    times: list[int | Dated]
 
 
 class Spoilt(NamedTuple):

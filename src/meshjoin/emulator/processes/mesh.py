@@ -80,6 +80,7 @@ class EmulatedMesh(Generic[F]):
             stale.unlink()
         for node in deployment.registry.nodes_at(deployment.gateways):
             self._gateways[node] = GatewayDevice(motes[node], self.world, firmware, tokens.get(node, ""))
+        self.world.fit_clocks(firmware)
         self._start_battery_nodes(node_folder, firmware)
 
     def _start_battery_nodes(self, folder: Path, firmware: Firmware) -> None:
@@ -121,8 +122,8 @@ class EmulatedMesh(Generic[F]):
                 case Died():
                     self._devices[notice.node].died(notice)
                 case Saved(node, times):
-                    for ts in times:
-                        self.world.motes[node].note_saved(ts)
+                    for each in times:
+                        self.world.motes[node].note_saved(*(each if isinstance(each, tuple) else (each,)))
                 case Spoilt():
                     self.world.spoilt_flashes.append(notice[:])
                 case Health():

@@ -113,7 +113,10 @@ class RemoteDevice:
         outbox, wake_at_ms, self._since_boot, found, result = answer
         self._context.world.note_found(found)
         self._mote.take_effects(event.sent_us, [Frame(*fields) for fields in outbox], wake_at_ms)
-        if result and event.method in SAMPLES:
+        if isinstance(result, list) and self._mote.clock:
+            for dated in result:
+                self._mote.note_saved(*dated)
+        elif result and event.method in SAMPLES:
             self._mote.note_saved(event.now_ms)
 
     def silence_changed(self, silent: bool) -> None:

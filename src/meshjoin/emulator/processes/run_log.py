@@ -89,7 +89,7 @@ class RunLog:
             world.medium.spans += (spans := entry.pop("spans", []))
             self._spans += len(spans)
             folder.spill()
-            for node, ts in saved:
+            for node, ts, *_ in saved:
                 past.saved_ms[node].append(ts)
             for news in entry.pop("confirmed", []):
                 world.base.confirmed.add(CatalogCopy(*news))

@@ -94,7 +94,7 @@ def respond_or_hear(board: Board, method: str, now_ms: int, *args: Any) -> Answe
 
 
 def respond_as_node(board: Board, method: str, now_ms: int, *args: Any) -> Answer:
-    """The result of a sample is whether it saved a reading."""
+    """The result of a sample is whether it saved a reading. Where readings got stamps, it is those."""
     saved, found = False, list[tuple[int, ...]]()
     witness.set(found.append)
     if method == "boot":
@@ -106,4 +106,4 @@ def respond_as_node(board: Board, method: str, now_ms: int, *args: Any) -> Answe
     elif method != ASK:
         board.chip.now_ms = now_ms
         deliver(board.program, method, now_ms, args)
-    return answer(board.program, board.usage(), found, saved)
+    return answer(board.program, board.usage(), found, board.take_dated() or saved)

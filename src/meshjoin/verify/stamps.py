@@ -1,0 +1,120 @@
+"""Where clocks drift: is each stamp as near the truth as was said, and was every reading dated that could be?
+
+Queries go by stamps, so the other checks are given the run *as stamped*. A reading that was never dated is in
+no window. But it was taken, so a report may not pass over it in silence: it stays in the truth, at its true
+time, as one that its node's log has lost.
+"""
+
+from collections.abc import Iterator
+from dataclasses import replace
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+
+from meshjoin.scenario.model import Scenario, ScenarioError, Trace
+from meshjoin.scenario.rows import read_rows
+from meshjoin.verify.naming import CATCH_UP_MS
+from meshjoin.verify.outages import Outages
+from meshjoin.verify.record import Doubt, Integers, Mask, Record, integers
+from meshjoin.verify.violation import Promise, Violation, seconds
+
+SURE_MS = 1_000
+LEARNING_MS = 60_000  # in reach, by when a node has the time
+WORST_DRIFTS = 2.5  # two crystals, each at the end of its range and of its wander, in opposite directions
+
+
+class _Stamped(NamedTuple):
+    """One node's saved readings, in the order in which they were taken."""
+
+    ts: Integers
+    stamp: Integers
+    is_dated: Mask
+
+
+class StampCheck:
+    def __init__(self, scenario: Scenario, record: Record, outages: Outages) -> None:
+        if "stamp" not in record.saved.column_names:
+            raise ScenarioError.at(record.folder / "saved.parquet", None, "needs a stamp, as clocks drift")
+        self._scenario, self._record, self._outages = scenario, record, outages
+        saved = record.saved.sort_by([("node", "ascending"), ("ts", "ascending")])
+        nodes, ts, stamp = (integers(saved[name].fill_null(-1)) for name in ("node", "ts", "stamp"))
+        own = {node: slice(*nodes.searchsorted([node, node + 1])) for node in scenario.readings}
+        self._by_node = {node: _Stamped(ts[at], stamp[at], stamp[at] >= 0) for node, at in own.items()}
+        names = "node", "start", "end", "bound_ms"
+        rows = read_rows(record.folder / "doubtful_time.csv", list(names))
+        self.doubts = [Doubt(*(row.integer(name) for name in names)) for row in rows]
+        settings = scenario.deployment.settings
+        length_ms = settings.finish_ms - settings.first_switched_on_ms
+        self._worst_ms = SURE_MS + int(WORST_DRIFTS * settings.drift_ppm * length_ms / 1e6) + 1
+        self.skew_ms = min(SURE_MS + max((each.bound_ms for each in self.doubts), default=0), self._worst_ms)
+        """By which any stamp may be out."""
+        self.undated_lives = sorted(
+            {
+                (node, *outages.life_around(node, ts))
+                for node, own in self._by_node.items()
+                for ts in own.ts[~own.is_dated].tolist()
+            }
+        )
+        """A node, its boot and its next loss of power."""
+
+    def as_stamped(self) -> tuple[Scenario, Record]:
+        traces = {}
+        for node, trace in self._scenario.readings.items():
+            ts, stamp, counts = self._by_node[node]
+            for who, boot_ms, until_ms in self.undated_lives:
+                is_clear = (boot_ms + self.skew_ms < ts) & (ts < until_ms - self.skew_ms)
+                counts = counts | (is_clear & (who == node))
+            counts = counts & np.isin(ts, trace.ts)
+            stamp, values = (
+                np.where(stamp < 0, ts, stamp)[counts],
+                trace.values[trace.ts.searchsorted(ts[counts])],
+            )
+            traces[node] = Trace(np.sort(stamp), values[np.argsort(stamp)])
+        none = np.zeros(0, np.int64)
+        nodes = np.concatenate([none, *(np.full(len(each.ts), node) for node, each in traces.items())])
+        saved = pa.table(
+            {"node": nodes, "ts": np.concatenate([none, *(each.ts for each in traces.values())])}
+        )
+        return replace(self._scenario, readings=traces), replace(self._record, saved=saved)
+
+    def check(self) -> Iterator[Violation]:
+        for node, (ts, stamp, is_dated) in self._by_node.items():
+            ts, stamp = ts[is_dated], stamp[is_dated]
+            allowed_ms = np.full(len(ts), SURE_MS)
+            for doubt in (each for each in self.doubts if each.node == node):
+                inside = (doubt.start <= stamp) & (stamp < doubt.end)
+                allowed_ms[inside] = np.maximum(allowed_ms[inside], doubt.bound_ms)
+            doubted_ms = ts[allowed_ms > SURE_MS]
+            needless = np.array(
+                [not self._was_cut_off(node, ms - CATCH_UP_MS, ms) for ms in doubted_ms], bool
+            )
+            for problem, times_ms in (
+                ("have stamps that are further out than was said", ts[abs(stamp - ts) > allowed_ms]),
+                (
+                    "have stamps that are further out than drift explains",
+                    ts[abs(stamp - ts) > self._worst_ms],
+                ),
+                ("have stamps that do not rise", ts[1:][np.diff(stamp) <= 0]),
+                ("have two stamps", ts[1:][np.diff(ts) == 0]),
+                ("are in doubt, although it had long been in reach", doubted_ms[needless]),
+            ):
+                if len(times_ms):
+                    detail = f"node {node}: {len(times_ms)} readings {problem}, from {seconds(times_ms[0])}"
+                    yield Violation(Promise.DATED, detail)
+        yield from self._check_undated()
+
+    def _check_undated(self) -> Iterator[Violation]:
+        finish_ms = self._scenario.deployment.settings.finish_ms
+        for node, boot_ms, until_ms in self.undated_lives:
+            until_ms = min(until_ms, finish_ms)
+            for at_ms in [*self._outages.changes_ms(boot_ms, until_ms), until_ms - self._outages.slack_ms]:
+                if at_ms - LEARNING_MS >= boot_ms and not self._was_cut_off(node, at_ms - LEARNING_MS, at_ms):
+                    detail = (
+                        f"node {node} left readings undated, although it was in reach at {seconds(at_ms)}"
+                    )
+                    yield Violation(Promise.DATED, detail)
+                    break
+
+    def _was_cut_off(self, node: int, from_ms: int, to_ms: int) -> bool:
+        return bool(self._outages.maybe_cut_off(from_ms, to_ms)[self._scenario.deployment.index_of[node]])
