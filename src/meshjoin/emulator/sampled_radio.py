@@ -14,7 +14,7 @@ from typing import Protocol
 from meshjoin.deployment import Radio
 from meshjoin.emulator.agenda import Agenda
 from meshjoin.emulator.medium import LoggedSpan, Transceiver
-from meshjoin.listening import CHANNELS, TURN_US, next_sample_us
+from meshjoin.listening import CHANNELS, GUARD_US, TURN_US, next_sample_us
 from meshjoin.net.ports import NEVER
 from meshjoin.net.sampled import SampledMac
 from meshjoin.wire.frame import Frame
@@ -140,8 +140,10 @@ class SampledRadio(Transceiver):
         now_us, had_time = self._agenda.now_us, self._has_time
         self._bill_samples(now_us)
         for sampling in self._samplings:
+            due_us = sampling.next_us(0)
             sampling.phase_us += self._lead_us - lead_us
-            sampling.from_us = max(sampling.from_us, now_us + self._wake_us)
+            if self._state == ASLEEP and due_us + GUARD_US < sampling.next_us(0) <= sampling.until_us:
+                self._pay_for_samples(1)  # the one that was due, or a correction would come for free
         self._lead_us, self._has_time = lead_us, has_time
         for sampling in self._samplings:
             self._play(sampling)
@@ -237,10 +239,13 @@ class SampledRadio(Transceiver):
         if self._state == ASLEEP:
             until_us = now_us - self._sense_us - 1
             for sampling in self._samplings:
-                on_us = sampling.count(until_us) * (self._wake_us + self._sense_us)
+                self._pay_for_samples(sampling.count(until_us))
                 sampling.from_us = max(sampling.from_us, until_us + 1)
-                self._sampled_us += on_us
-                self.spent_mj += self._rx_mw * on_us / 1e6
+
+    def _pay_for_samples(self, count: int) -> None:
+        on_us = count * (self._wake_us + self._sense_us)
+        self._sampled_us += on_us
+        self.spent_mj += self._rx_mw * on_us / 1e6
 
     def _play(self, sampling: Sampling) -> None:
         """Puts its next sample on the agenda, if that will sense something."""
