@@ -31,6 +31,7 @@ from meshjoin.base.knowledge import MeshKnowledge
 from meshjoin.base.past.questions import Questions
 from meshjoin.base.repair.repair import Repair
 from meshjoin.base.replanning import Replanning
+from meshjoin.base.results.doubts import DoubtKeeper
 from meshjoin.base.results.publisher import Publisher
 from meshjoin.base.results.windows import Windows
 from meshjoin.base.results.workers import AtOnce, OnThreads, Workers
@@ -165,6 +166,7 @@ class Base:
         self._inbox = inbox = Inbox(
             deployment, workload.zones, intake, subscriptions, self.past, controller, monitor,
             repair.roll_call, round_, self.batteries, repair.downlinks, repair.rechecks, self.alarms,
+            DoubtKeeper(store),
         )  # fmt: skip
         replanning = Replanning(
             round_, controller, knowledge, repair, inbox, gateways, now_ms < timing.surveyed_ms

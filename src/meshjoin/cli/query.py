@@ -299,6 +299,8 @@ def _describe(report: Report) -> str:
     effect = "replaces the answer" if report.kind == "summary" else f"adds {report.rows:,}"
     revision = f"  (revision {report.revision} {effect})" if report.revision else ""
     blind = f", NO READING from {listed(report.no_reading, most=4)}" if report.no_reading else ""
+    if doubted := sorted({doubt.node for doubt in report.doubtful_time}):
+        blind += f", TIME IN DOUBT at {listed(doubted, most=4)}"
     if report.status == "complete":
         return f"{window}  complete, {report.total_rows:,} rows{blind}{revision}"
     missing = listed([f"{missing.node} ({missing.cause})" for missing in report.missing], most=4)

@@ -27,6 +27,7 @@ from typing import NamedTuple
 from meshjoin.deployment import NARROW_BITS, WIDE_BITS, Table, Values
 from meshjoin.net.dissemination import plan_area_bytes
 from meshjoin.net.ports import NEVER, Flash
+from meshjoin.node.doubts import Doubts
 from meshjoin.wire.lapses import Lapses, Nulls, lapses_in, shortest_lapse_ms, telling
 from meshjoin.wire.model import Reading
 
@@ -133,7 +134,8 @@ class Log:
         self._longest_pause_ms = _LAPS // 2 * lap_ms  # half, since boots take up records too
         self._no_values = (0,) * len(table.columns)
         self.nulls = {at: column.null for at, column in enumerate(table.columns) if column.nullable}
-        newest, position = max(self._ring.intact(), default=(None, -1))
+        self.doubts = Doubts(table.period_ms)
+        newest, position = max(self._noting_doubts(self._ring.intact()), default=(None, -1))
         self._written = (newest.lap if newest else 0) * self._ring.capacity + position + 1
         if newest and newest.kind == _MARK:
             self._written -= 2
@@ -164,12 +166,17 @@ class Log:
         assert record
         record = _Record(stamp_ms, record.kind, record.values, record.lap, _doublings(doubt_ms))
         self._ring.write(position, record)
+        if doubt_ms:
+            self.doubts.note(stamp_ms, doubt_ms)
         if self._booted + place == self._written - 1:
             self._newest = record
 
     def append(self, now_ms: int, values: Values | None) -> None:
         self._keep_mark_after_a_pause(now_ms)
         self._append(now_ms, _READING if values else _BLANK, values or self._no_values)
+        if self.doubt_ms:
+            self.doubts.note(now_ms, self.doubt_ms)
+            self.doubts.renew(now_ms, now_ms)
 
     def vouch(self, start_ms: int, end_ms: int, now_ms: int) -> list[Stretch]:
         """As `read`, and the log will cover as much after a crash."""
@@ -240,6 +247,12 @@ class Log:
     def _append(self, now_ms: int, kind: int, values: Values) -> None:
         self._write(self._written, now_ms, kind, values)
         self._written += 1
+
+    def _noting_doubts(self, records: Iterator[tuple[_Record, int]]) -> Iterator[tuple[_Record, int]]:
+        for each in records:
+            if each[0].doubt:
+                self.doubts.note(each[0].ts, _doubt_ms(each[0]))
+            yield each
 
     def _append_undated(self, ticks_ms: int, kind: int, values: Values) -> None:
         lap, position = divmod(self._written, self._ring.capacity)

@@ -180,6 +180,7 @@ class Source:
         assert plan
         start_ms, readings, batch = end_ms - plan.round_ms, *self._batch(now_ms, plan, end_ms, self._band)
         notes = self._news_of_followers(plan, [values for ts, values in readings if ts >= start_ms])
+        notes += self.log.doubts.news(self._node, now_ms)
         self._round_values = 0
         if self._unconfirmed_ms is not None:
             notes.append(Confirm(self._node, self._unconfirmed_ms, end_ms))
@@ -305,10 +306,11 @@ class Source:
 
     def answer(self, now_ms: int, request: Request) -> list[Fact]:
         """Newest first, and only as much as fits: the base asks again for the rest."""
+        doubts = self.log.doubts.bearing_on(self._node, request.start_ms, request.end_ms)
         if request.fragment and (facts := self._of_named_fragment(now_ms, request)):
-            return facts
+            return doubts + facts
         summed, rest = self._summed(now_ms, request)
-        return summed + (self._readings(now_ms, rest) if rest else [])
+        return doubts + summed + (self._readings(now_ms, rest) if rest else [])
 
     def _of_named_fragment(self, now_ms: int, request: Request) -> list[Fact]:
         """Nothing if it lacks that, or if bounds and holes say all."""
@@ -410,9 +412,11 @@ class Source:
         if not self.is_named_by(page) or own_band is None:
             return []
         self._volunteered_ms = page.end_ms
+        doubts = self.log.doubts.bearing_on(self._node, page.start_ms, page.end_ms)
         if not page.bands and (batch := self._round_again(now_ms, page)):
-            return [batch]
+            return [*doubts, batch]
         facts, rest = self._summed(now_ms, Request(page.start_ms, page.end_ms, own_band, page.asks))
+        facts = doubts + facts
         if not rest:
             return facts
         start_ms, end_ms, sent_ms = self._sent

@@ -11,10 +11,13 @@ from meshjoin.deployment import Settings, Station, Values
 from meshjoin.net.ports import NEVER, Flash, Outbox
 from meshjoin.net.reckoning import EXCHANGES_US, Reckoning, worst_ppb
 from meshjoin.net.timekeeper import STATE_BYTES
+from meshjoin.node.doubts import MOST_SPANS, SPAN_BYTES
 from meshjoin.node.log import Log, logged_doubt_ms
 from meshjoin.node.program import Node
 from meshjoin.node.stamps import Stamps
 from meshjoin.wire.frame import Frame
+
+OWN_BYTES = STATE_BYTES + MOST_SPANS * SPAN_BYTES + 64  # of RAM. The last are the clock's
 
 Witness = Callable[[int, int, int], None]
 """Is told a reading's tick in ms, its stamp, and its doubt or 0, just before those are written."""
@@ -88,8 +91,8 @@ class TimedNode:
         self.node = Node(
             self._station, self._settings, self._key, self._flash, stamps.now_ms, self._seed, log
         )
-        self.node.memory.used_bytes += STATE_BYTES
-        self.node.memory.peak_bytes += STATE_BYTES
+        self.node.memory.used_bytes += OWN_BYTES
+        self.node.memory.peak_bytes += OWN_BYTES
         self.outbox = self.node.outbox
 
     def _date(self, log: Log, stamps: Stamps, reckoning: Reckoning) -> int:
@@ -108,6 +111,8 @@ class TimedNode:
             if is_reading:
                 self._witness(ticks_ms, next_ms, doubt_ms)
             log.date(place, next_ms, doubt_ms)
+            if doubt_ms:
+                log.doubts.renew(next_ms, reckoning.time_us // 1000)
         return floor_ms if newest_ms == NEVER else newest_ms
 
     def _now_ms(self, ticks_us: int, timer_ms: int) -> int:

@@ -41,6 +41,7 @@ def status_of(report: Report, scope: Scope) -> str:
 def file_name(report: Report, status: str, extension: Format) -> str:
     window = f"{report.window_start_ms // 1000}s-{report.window_end_ms // 1000}s"
     blind = f"-{len(report.no_reading)}-without-readings" if report.no_reading else ""
+    blind += "-doubtful-time" if report.doubtful_time else ""
     return f"{report.query}-{window}-r{report.revision}{blind}-{status}.{extension}"
 
 
@@ -129,6 +130,9 @@ def _features(results: Results, report: Report, status: str, table: pa.Table) ->
         )
         yield [feature(missing.node, {"missing_node": missing.node, "cause": missing.cause} | left_out)]
     yield [feature(node, {"no_reading_node": node}) for node in report.no_reading]
+    for doubt in report.doubtful_time:
+        span = doubt.model_dump(mode="json", exclude={"node"})
+        yield [feature(doubt.node, {"doubtful_time_node": doubt.node} | span)]
     node_columns = results.node_columns(report.query_id)
     for batch in batches(table):
         nodes = (each_distinct(batch[name].combine_chunks(), point).fill_null("") for name in node_columns)

@@ -61,6 +61,10 @@ class Results:
                     {"node": n, "cause": c} for n, c in zip(report.missing, report.causes, strict=True)
                 ],
                 "gaps": self.describe_gaps(report.gaps),
+                "doubtful_time": [
+                    each._asdict() | {"start": self.time_of(each.start_ms), "end": self.time_of(each.end_ms)}
+                    for each in self.archive.doubts_of(report)
+                ],
             }
         )
 

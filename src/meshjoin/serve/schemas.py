@@ -179,6 +179,12 @@ class Gap(BaseModel):
     end: datetime | None
 
 
+class Doubt(Gap):
+    """A span of one node's stamps that may be over a second out, as it had long been cut off."""
+
+    bound_ms: int = Field(description="By which they are out at most.")
+
+
 class Epoch(BaseModel):
     """The base has lost reports. Earlier windows that you lack can be fetched with a question."""
 
@@ -229,6 +235,9 @@ class Report(BaseModel):
     gaps: list[Gap] = Field(description="What a summary leaves out of the other missing nodes.")
     no_reading: list[int] = Field(
         description="Sources that are known to have taken no reading. They hide no row, but saw nothing."
+    )
+    doubtful_time: list[Doubt] = Field(
+        [], description="Readings there may truly belong to another window. Rows are exact by their stamps."
     )
     rows: int = Field(description="How many rows this revision adds, or all of a summary's.")
     total_rows: int = Field(description="How many the window has so far.")

@@ -57,6 +57,7 @@ CREATE TABLE map_layers (name TEXT PRIMARY KEY, data BLOB);
 CREATE TABLE lives (
     after_number INTEGER PRIMARY KEY, after_ms INT, after_digest TEXT, name TEXT, folder TEXT,
     began_unix_ns INT);
+CREATE TABLE doubts (node INT, start_ms INT, end_ms INT, bound_ms INT, from_report INT);
 CREATE TABLE state (key TEXT PRIMARY KEY, data BLOB);
 CREATE TABLE notices (at_ms INT, text TEXT);
 CREATE TABLE clock (written_ms INT);

@@ -59,6 +59,7 @@ class Report(NamedTuple):
     query_id: int | None = None  # the submission that it answers
     failure: str | None = None  # why the base has no answer
     gaps: Sequence[Gap] = ()
+    doubtful_time: Sequence[Doubt] = ()
 
     @property
     def left_out(self) -> list[Gap]:
@@ -259,6 +260,8 @@ def _read_reports(path: Path) -> list[Report]:
     rows = table.select([name for name in Report._fields if name in table.column_names]).sort_by("report")
     given = [{key: value for key, value in row.items() if value is not None} for row in rows.to_pylist()]
     try:
+        for row in given:
+            row["doubtful_time"] = [Doubt(**each) for each in row.get("doubtful_time", ())]
         return [Report(**row)._replace(gaps=list(map(_gap, row.get("gaps", ())))) for row in given]
     except (KeyError, TypeError):
         raise ScenarioError.at(path, None, "each of its gaps needs a whole node, start and end") from None

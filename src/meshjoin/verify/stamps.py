@@ -5,7 +5,8 @@ no window. But it was taken, so a report may not pass over it in silence: it sta
 time, as one that its node's log has lost.
 """
 
-from collections.abc import Iterator
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
 from dataclasses import replace
 from typing import NamedTuple
 
@@ -30,6 +31,13 @@ class _Stamped(NamedTuple):
     ts: Integers
     stamp: Integers
     is_dated: Mask
+
+
+def _by_node(doubts: Iterable[Doubt]) -> dict[int, list[Doubt]]:
+    found = defaultdict(list)
+    for doubt in doubts:
+        found[doubt.node].append(doubt)
+    return found
 
 
 class StampCheck:
@@ -103,6 +111,40 @@ class StampCheck:
                     detail = f"node {node}: {len(times_ms)} readings {problem}, from {seconds(times_ms[0])}"
                     yield Violation(Promise.DATED, detail)
         yield from self._check_undated()
+        yield from self._check_listed()
+
+    def _check_listed(self) -> Iterator[Violation]:
+        """The frames do not show when a doubt reached the base. But once a report has listed it, it had."""
+        known: dict[tuple[str, int | None], set[Doubt]] = defaultdict(set)
+        for report in self._record.reports:
+            told = known[report.query, report.query_id]
+            for doubt in set(report.doubtful_time) - told:
+                if problem := self._misstates(doubt):
+                    yield Violation(Promise.DATED, f"{report.title}: a doubt of node {doubt.node} {problem}")
+                told.add(doubt)
+            listed = _by_node(report.doubtful_time)
+            for doubt in (
+                each for each in told if each.start < report.window_end and report.window_start < each.end
+            ):
+                span = max(doubt.start, report.window_start), min(doubt.end, report.window_end)
+                if not any(
+                    each.start <= span[0] and span[1] <= each.end and each.bound_ms >= doubt.bound_ms
+                    for each in listed.get(doubt.node, ())
+                ):
+                    detail = f"does not list a doubt of node {doubt.node} that an earlier report did"
+                    yield Violation(Promise.DATED, f"{report.title}: {detail}")
+                    break
+
+    def _misstates(self, doubt: Doubt) -> str | None:
+        ts, stamp, is_dated = self._by_node.get(doubt.node) or _Stamped(
+            *np.zeros((2, 0), int), np.zeros(0, bool)
+        )
+        inside = is_dated & (doubt.start <= stamp) & (stamp < doubt.end)
+        if (abs(stamp - ts)[inside] > doubt.bound_ms).any():
+            return "has a bound that does not hold"
+        from_ms, to_ms = doubt.start - doubt.bound_ms - CATCH_UP_MS, doubt.end + doubt.bound_ms
+        is_possible = doubt.node in self._by_node and self._was_cut_off(doubt.node, from_ms, to_ms)
+        return None if is_possible else "is of a time when it had long been in reach"
 
     def _check_undated(self) -> Iterator[Violation]:
         finish_ms = self._scenario.deployment.settings.finish_ms

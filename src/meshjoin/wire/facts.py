@@ -24,6 +24,7 @@ from meshjoin.wire.messages import (
     Confirm,
     Degraded,
     Digested,
+    Doubt,
     Fact,
     Hello,
     Hole,
@@ -67,12 +68,13 @@ _KINDS = (
     Subtotal,
     Digested,
     Subtotals,
+    Doubt,
 )
 _HAS_LAPSES = 4_096  # in place of a fragment's number, which then follows them
 _ESCAPE = 15  # from this kind on, the rest of the number follows
 _NUMBERS = {kind: number for number, kind in enumerate(_KINDS)}
 _OF_A_PLAN = Subtotal, Digested, Subtotals
-_TIMED = {_NUMBERS[kind] for kind in (Logged, Bounded, Hole, Confirm, Packed, Placed, *_OF_A_PLAN)}
+_TIMED = {_NUMBERS[kind] for kind in (Logged, Bounded, Hole, Confirm, Packed, Placed, Doubt, *_OF_A_PLAN)}
 
 
 def write_facts(out: BitWriter, facts: list[Fact], now_ms: int) -> None:
@@ -252,6 +254,8 @@ def _write_body(out: BitWriter, fact: Fact) -> None:
             out.put(*fact.series)
         case Hole():
             out.flag(fact.rebooted)
+        case Doubt():
+            out.golomb(fact.bound_ms // 1000, 2)
         case Packed():
             out.blob(fact.data)
             out.flag(fact.is_copy)
@@ -311,6 +315,8 @@ def _read_body(source: BitReader, kind: type, node: int, heading: tuple, shape: 
         if body == (False, True):
             raise Malformed("a span ends before it starts")
         heading = min(start_ms, 2 * end_ms - start_ms), end_ms
+    elif kind is Doubt:
+        body = (1000 * source.count(2, MOST_SECONDS),)
     elif kind is Packed:
         body = source.blob(), source.flag()
     elif kind is Digested:

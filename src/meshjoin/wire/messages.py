@@ -55,6 +55,15 @@ class Hole(NamedTuple):
     is_spoilt: bool = False  # it is one of those two, so the loss may have come long after its end
 
 
+class Doubt(NamedTuple):
+    """Its stamps in that span may be out by so much, which is whole seconds."""
+
+    node: int
+    start_ms: int
+    end_ms: int
+    bound_ms: int
+
+
 class Hello(NamedTuple):
     """Whom it hears, and how well. Counts from the `surveyed` start-up say nothing of the other direction."""
 
@@ -202,6 +211,7 @@ Fact = (
     | Subtotal
     | Subtotals
     | Digested
+    | Doubt
 )
 
 

@@ -24,6 +24,7 @@ from meshjoin.base.catalog.tables import with_tables
 from meshjoin.base.results.answers import ADDED, PROVISIONAL, listing, unpacked
 from meshjoin.base.results.batches import PassingReadings, count_pairs, unpack_batches
 from meshjoin.base.results.chunks import OF_A_REPORT, readings_in
+from meshjoin.base.results.doubts import Doubt, DoubtReader
 from meshjoin.base.results.run_files import write_reports, write_results
 from meshjoin.deployment import FOR_EVER_MS, Deployment
 from meshjoin.query.answers.answerer import Answerer
@@ -103,7 +104,16 @@ class Archive:
         self.answerer = lru_cache(maxsize=512)(self._load_answerer)
         self._retired = lru_cache(maxsize=512)(self._load_retired)
         self._with_leavers = lru_cache(maxsize=64)(answerer_with)
+        self.doubts = DoubtReader(self.read)
         self._forget_readings()
+
+    def doubts_of(self, report: Report) -> list[Doubt]:
+        if not (self.settings.drift_ppm and len(self.doubts.all())):
+            return []
+        answerer = self.answerer(report.query_id)
+        tables = {table for block in answerer.query.blocks for table in block.tables}
+        sources = {station.node for station in answerer.deployment.stations if station.kind in tables}
+        return self.doubts.before(report.report, report.window_start, report.window_end, sources)
 
     def _forget_readings(self) -> None:
         self._chunk = lru_cache(maxsize=64)(self._load_chunk)
@@ -403,7 +413,9 @@ class Archive:
             afresh.extend(each for each in page if each.window_start <= up_to_ms.get(each.query_id, -1))
             return [each for each in page if each.window_start > up_to_ms.get(each.query_id, -1)]
 
-        write_results(run_folder, records, self.table_versions(), map(new_in, self._pages()), self.rows)
+        write_results(
+            run_folder, records, self.table_versions(), map(new_in, self._pages()), self.rows, self.doubts_of
+        )
         if afresh:
             write_reports(run_folder / "afresh", [afresh], self.rows)
         if remade := self.stand_ins():

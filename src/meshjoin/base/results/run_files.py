@@ -8,6 +8,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from meshjoin.base.results.doubts import Doubt
 from meshjoin.store.tables import QueryRecord, Report, TableVersion
 
 GROUP_ROWS = 250_000
@@ -29,6 +30,12 @@ REPORT_COLUMNS = pa.schema(
         ("query_id", pa.int64()),
         ("failure", pa.string()),
         ("gaps", pa.list_(pa.struct([("node", pa.int32()), ("start", pa.int64()), ("end", pa.int64())]))),
+        (
+            "doubtful_time",
+            pa.list_(
+                pa.struct({"node": pa.int32()} | dict.fromkeys(("start", "end", "bound_ms"), pa.int64()))
+            ),
+        ),
     ]
 )
 
@@ -39,6 +46,7 @@ def write_results(
     versions: list[TableVersion],
     pages: Iterable[list[Report]],
     rows_of: Callable[[Report], pa.Table],
+    doubts_of: Callable[[Report], list[Doubt]],
 ) -> None:
     """Writes queries.json, tables.json, admission.json, reports.parquet and rows/."""
     history = [record._asdict() for record in queries]
@@ -52,14 +60,22 @@ def write_results(
         for r in sorted(latest.values())
     ]
     (run_folder / "admission.json").write_text(json.dumps(decisions, indent=1) + "\n")
-    write_reports(run_folder, pages, rows_of)
+    write_reports(run_folder, pages, rows_of, doubts_of)
 
 
-def write_reports(folder: Path, pages: Iterable[list[Report]], rows_of: Callable[[Report], pa.Table]) -> None:
+def write_reports(
+    folder: Path,
+    pages: Iterable[list[Report]],
+    rows_of: Callable[[Report], pa.Table],
+    doubts_of: Callable[[Report], list[Doubt]] = lambda _: [],
+) -> None:
     rows = _RowFiles(folder / "rows")
     with pq.ParquetWriter(folder / "reports.parquet", REPORT_COLUMNS) as writer:
         for page in pages:
-            fields = [report._asdict() | {"status": report.status} for report in page]
+            fields = [
+                report._asdict() | {"status": report.status, "doubtful_time": doubts_of(report)}
+                for report in page
+            ]
             writer.write_table(pa.Table.from_pylist(fields, REPORT_COLUMNS))
             for report in (report for report in page if report.rows):
                 rows.add(report, rows_of(report))

@@ -178,6 +178,9 @@ class ReadingsExport:
             "until": real_times(self._results, until_ts),
             **{name: own[name] for name in own.column_names[2:]},
         }
+        if (archive := self._results.archive).settings.drift_ppm:
+            bounds_ms = archive.doubts.bounds_ms(own["node"].to_numpy(), rows[:, START])
+            last[free_name("time_doubt_ms", last)] = pa.array(bounds_ms, mask=~is_measured | (bounds_ms == 0))
         measured = pa.array(np.arange(len(rows)), mask=~is_measured)
         for at, column in enumerate(self._table.columns, VALUES):
             first[free_name(column.name, first | last)] = decimal_column(rows[:, at], column).take(measured)

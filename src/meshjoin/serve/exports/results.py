@@ -29,6 +29,7 @@ from meshjoin.store.tables import QueryRecord, Report
 
 PAGE_WINDOWS = 2_000
 TABLE_ROWS = 20_000
+DOUBTED = "doubtful_time_nodes"  # a column only where clocks drift
 
 
 class _Window(NamedTuple):
@@ -68,6 +69,7 @@ class ResultsExport:
         self._stations: dict[int, pa.Table] = {}  # by the version of the fleet
         fields = {"window_start": TIME, "window_end": TIME}
         fields |= {name: pa.string() if name == "window_status" else pa.int64() for name in _Window._fields}
+        fields |= {DOUBTED: pa.int64()} if settings.drift_ppm else {}
         empty = {id_: schema.empty_table() for id_, schema in self._schemas.items()}
         self._names = _free_names([name for each in self._schemas.values() for name in each.names], fields)
         derived = [name for id_, rows in empty.items() for name in self._derived(id_, rows)]
@@ -110,7 +112,8 @@ class ResultsExport:
     def tables(self) -> Iterator[pa.Table]:
         waiting, count = [], 0
         for window, report in self._in_order():
-            waiting.append((window, self._rows(report) if report and report.total_rows else None))
+            doubted = report and len({doubt.node for doubt in self._results.archive.doubts_of(report)})
+            waiting.append((window, self._rows(report) if report and report.total_rows else None, doubted))
             if (count := count + (window.window_rows or 1)) >= TABLE_ROWS or len(waiting) >= PAGE_WINDOWS:
                 yield from self._as_tables(waiting)
                 waiting, count = [], 0
@@ -192,15 +195,17 @@ class ResultsExport:
             yield from page
             first_ms = page[-1].window_start + 1
 
-    def _as_tables(self, waiting: list[tuple[_Window, pa.Table | None]]) -> Iterator[pa.Table]:
+    def _as_tables(self, waiting: list[tuple[_Window, pa.Table | None, int | None]]) -> Iterator[pa.Table]:
         for query_id, group in groupby(waiting, lambda each: each[0].query_id):
-            windows, answers = zip(*group, strict=True)
+            windows, answers, doubted = zip(*group, strict=True)
             counts = np.array([len(rows) if rows else 0 for rows in answers])
             owners = np.repeat(np.arange(len(windows)), np.maximum(counts, 1))
             columns = {
                 name: pa.array(cells, self.schema.field(name).type).take(owners)
                 for name, cells in zip(_Window._fields, zip(*windows, strict=True), strict=True)
             }
+            if self._results.archive.settings.drift_ppm:
+                columns[DOUBTED] = pa.array(doubted, pa.int64()).take(owners)
             for name in "window_start", "window_end":
                 columns[name] = real_times(self._results, columns[f"{name}_ms"])
             if query_id and counts.any():

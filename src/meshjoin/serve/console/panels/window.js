@@ -29,6 +29,7 @@ export function windowView({ report, page, offset, revisions }) {
     report.missing.length > 0 && section("Missing nodes", missing(report)),
     leavesOut(report) && section("Left out of this answer", leftOut(report)),
     report.no_reading.length > 0 && section("Sources that took no reading", blind(report)),
+    report.doubtful_time.length > 0 && section("Clocks in doubt", doubtful(report)),
     section(
       "Reports",
       table(["revision", "at", "delay", "status", rowsHeading], revisions.map(revisionRow)),
@@ -90,6 +91,14 @@ function blind(report) {
       ".chips",
       report.no_reading.map((node) => nodeChip(node, "incomplete", report)),
     ),
+  ];
+}
+
+function doubtful(report) {
+  const row = (each) => [nodeChip(each.node, "incomplete", report), clock(each.start_ms), clock(each.end_ms), seconds(each.bound_ms)];
+  return [
+    h("p.faint", "These nodes had long been cut off. A reading near the window's edge may belong to its neighbour."),
+    table(["node", "from", "until", "out by at most"], report.doubtful_time.map(row)),
   ];
 }
 
