@@ -10,7 +10,6 @@ import pytest
 from meshjoin.deployment import SAMPLED_IDLE_MW, MacKind, Radio
 from meshjoin.emulator.processes.driver import LiveRun
 from meshjoin.lab.swarm import Replay, run_saved
-from meshjoin.scenario.model import ScenarioError
 from meshjoin.scenario.read import as_it_happened, read_scenario
 from meshjoin.scenario.topology import delivery_ratios
 from meshjoin.serve.client import Client
@@ -81,13 +80,6 @@ def test_workers_are_refused_and_leave_nothing_that_passes_for_a_run(generated, 
     refused = meshjoin("simulate", generated, "--out", tmp_path / "run", "--workers", 2)
     assert refused.returncode == 2 and "--workers 0" in refused.stderr
     assert meshjoin("simulate", generated, "--out", tmp_path / "run").returncode == 0
-
-
-def test_clocks_that_drift_are_refused(generated):
-    with (generated / "scenario.toml").open("a") as file:
-        file.write("\n[air]\ndrift_ppm = 40\n")
-    with pytest.raises(ScenarioError, match=r"scenario.toml:\d+: air.drift_ppm: .* cannot emulate clocks"):
-        read_scenario(generated)
 
 
 def test_a_run_that_is_killed_resumes_with_all_its_spans(tmp_path):

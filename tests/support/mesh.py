@@ -132,6 +132,11 @@ class Mesh:
         self._air = Air(**air)
         return self
 
+    def drifting(self, drift_ppm: float) -> "Mesh":
+        settings = replace(self.deployment.settings, drift_ppm=drift_ppm)
+        self.deployment, self._air = replace(self.deployment, settings=settings), Air(drift_ppm=drift_ppm)
+        return self
+
     def with_links(self, changed: dict[tuple[int, int], float]) -> "Mesh":
         """By sender and receiver: links that deliver another share of frames than the map suggests."""
         stations, radio = self.deployment.stations, self.deployment.settings.radio

@@ -19,11 +19,11 @@ from meshjoin.base.past.questions import Questions
 from meshjoin.base.repair.needs import Rechecks
 from meshjoin.base.repair.zones import Downlinks
 from meshjoin.base.results.batches import JoinedBatch
-from meshjoin.base.results.doubts import DoubtKeeper
 from meshjoin.base.round import Round
 from meshjoin.deployment import Deployment
 from meshjoin.gateway.interface import Arrival
 from meshjoin.planner.zones import Zones
+from meshjoin.store.doubts import Doubt, DoubtKeeper
 from meshjoin.wire import messages as m
 from meshjoin.wire.batch import Batch, read_batch
 from meshjoin.wire.bits import BitReader, Malformed
@@ -71,7 +71,7 @@ class Inbox:
         if arrival.batch:
             self.round.delivered_ms[sender] = now_ms
         facts = [(index_of[fact.node], fact) for fact in arrival.facts if fact.node in index_of]
-        self.doubts.take([fact for _, fact in facts])
+        self.doubts.take(Doubt(*fact) for _, fact in facts if isinstance(fact, m.Doubt))
         self.monitor.topology.has_strangers |= len(facts) < len(arrival.facts)
         for station, fact in facts:
             if isinstance(fact, m.Confirm):  # first, because the batch may already rest on that band

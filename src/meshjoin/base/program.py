@@ -31,7 +31,6 @@ from meshjoin.base.knowledge import MeshKnowledge
 from meshjoin.base.past.questions import Questions
 from meshjoin.base.repair.repair import Repair
 from meshjoin.base.replanning import Replanning
-from meshjoin.base.results.doubts import DoubtKeeper
 from meshjoin.base.results.publisher import Publisher
 from meshjoin.base.results.windows import Windows
 from meshjoin.base.results.workers import AtOnce, OnThreads, Workers
@@ -45,6 +44,7 @@ from meshjoin.net.timing import Timing, next_multiple
 from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.workload import Workload
 from meshjoin.query.logical import Query
+from meshjoin.store.doubts import DoubtKeeper
 from meshjoin.store.store import CatalogCopy, Store
 from meshjoin.wire.messages import Broken
 

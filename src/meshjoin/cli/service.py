@@ -18,7 +18,7 @@ from typer import Argument, Option
 
 from meshjoin.cli.run import INTERRUPTED, CommitLog, Mqtt, ScenarioFolder, broker_at, stopped_by_signals
 from meshjoin.cli.text import clock
-from meshjoin.deployment import NARROW_BITS, WIDE_BITS, Column, Radio, Table
+from meshjoin.deployment import NARROW_BITS, USUAL_DRIFT_PPM, WIDE_BITS, Column, Radio, Table
 from meshjoin.scenario.importer.sources import DecimalMark, Sources
 from meshjoin.serve.access import ACCESS_NAME, LOOPBACK, Access
 
@@ -115,7 +115,7 @@ def init(
         now = start = source.origin.start if source.origin else start
     listening = {"api": Api(port=port or API_PORT), "gateways": Gateways(port=gateway_port or GATEWAY_PORT)}
     config = Config.model_validate({"start": start, "commissioned": now, "clock": kind.value, **listening})
-    made = Folder.create(folder, source, config)
+    made = Folder.create(folder, source.with_drift(source.air.drift_ppm or USUAL_DRIFT_PPM), config)
     print(f"Made {folder}, with {len(source.deployment.stations) - 1} nodes and {len(made.queries)} queries.")
     print("It keeps all its results, unless you set `keep_days` in its service.toml.")
     taken = {query.name for query in made.queries}

@@ -235,7 +235,7 @@ def _as_known(scenario: Scenario, folder: Path) -> Scenario:
         faults=(),
         links=None,
         readings={node: Trace(each.ts[:0], each.values[:0]) for node, each in scenario.readings.items()},
-        air=Air(),
+        air=Air(drift_ppm=scenario.air.drift_ppm),
     )
 
 

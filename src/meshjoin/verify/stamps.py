@@ -136,14 +136,14 @@ class StampCheck:
                     break
 
     def _misstates(self, doubt: Doubt) -> str | None:
-        ts, stamp, is_dated = self._by_node.get(doubt.node) or _Stamped(
-            *np.zeros((2, 0), int), np.zeros(0, bool)
-        )
+        if doubt.node not in self._by_node:
+            return "is of no sensor"
+        ts, stamp, is_dated = self._by_node[doubt.node]
         inside = is_dated & (doubt.start <= stamp) & (stamp < doubt.end)
         if (abs(stamp - ts)[inside] > doubt.bound_ms).any():
             return "has a bound that does not hold"
         from_ms, to_ms = doubt.start - doubt.bound_ms - CATCH_UP_MS, doubt.end + doubt.bound_ms
-        is_possible = doubt.node in self._by_node and self._was_cut_off(doubt.node, from_ms, to_ms)
+        is_possible = self._was_cut_off(doubt.node, from_ms, to_ms)
         return None if is_possible else "is of a time when it had long been in reach"
 
     def _check_undated(self) -> Iterator[Violation]:

@@ -24,7 +24,6 @@ from meshjoin.base.catalog.tables import with_tables
 from meshjoin.base.results.answers import ADDED, PROVISIONAL, listing, unpacked
 from meshjoin.base.results.batches import PassingReadings, count_pairs, unpack_batches
 from meshjoin.base.results.chunks import OF_A_REPORT, readings_in
-from meshjoin.base.results.doubts import Doubt, DoubtReader
 from meshjoin.base.results.run_files import write_reports, write_results
 from meshjoin.deployment import FOR_EVER_MS, Deployment
 from meshjoin.query.answers.answerer import Answerer
@@ -32,6 +31,7 @@ from meshjoin.query.answers.pair_listing import PairListing
 from meshjoin.query.boxes import Readings
 from meshjoin.query.pushdown.driver import plan_query
 from meshjoin.store.borrowed import Borrowed
+from meshjoin.store.doubts import Doubt, DoubtReader
 from meshjoin.store.epochs import Epoch, epochs_of
 from meshjoin.store.errors import Removed, UnreadableStore
 from meshjoin.store.file import damage_explained, require_whole

@@ -8,7 +8,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from meshjoin.base.results.doubts import Doubt
+from meshjoin.store.doubts import Doubt
 from meshjoin.store.tables import QueryRecord, Report, TableVersion
 
 GROUP_ROWS = 250_000

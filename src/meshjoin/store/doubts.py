@@ -5,7 +5,7 @@ number of the next report, and a report lists those that came before it. So none
 """
 
 import sqlite3
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterable
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -13,7 +13,6 @@ import numpy as np
 
 from meshjoin.store.file import require_whole
 from meshjoin.store.store import Store, StoreError
-from meshjoin.wire import messages as m
 
 NODE, START, END, BOUND, FROM_REPORT = range(5)
 
@@ -37,12 +36,12 @@ class DoubtKeeper:
 
     def __init__(self, store: Store) -> None:
         self._store = store
-        self._stored: dict[int, list[m.Doubt]] | None = None  # by node, once one has come
-        self._unsaved: list[m.Doubt] = []
+        self._stored: dict[int, list[Doubt]] | None = None  # by node, once one has come
+        self._unsaved: list[Doubt] = []
 
-    def take(self, facts: Collection[m.Fact]) -> None:
+    def take(self, doubts: Iterable[Doubt]) -> None:
         """Of any that arrive together. Those that the store cannot take wait for the next arrival."""
-        self._unsaved += (f for f in facts if isinstance(f, m.Doubt) and f not in self._unsaved)
+        self._unsaved += (doubt for doubt in doubts if doubt not in self._unsaved)
         if self._unsaved:
             with suppress(StoreError):
                 self._save()
@@ -52,7 +51,7 @@ class DoubtKeeper:
         if self._stored is None:
             self._stored = {}
             for row in store.read(_rows):
-                self._stored.setdefault(row[NODE], []).append(m.Doubt(*row[:FROM_REPORT]))
+                self._stored.setdefault(row[NODE], []).append(Doubt(*row[:FROM_REPORT]))
         stored = self._stored
         if new := [d for d in self._unsaved if not any(_covers(each, d) for each in stored.get(d.node, ()))]:
             with store.transaction():
@@ -108,5 +107,5 @@ class DoubtReader:
         return bounds_ms
 
 
-def _covers(one: Doubt | m.Doubt, other: Doubt | m.Doubt) -> bool:
+def _covers(one: Doubt, other: Doubt) -> bool:
     return one.start_ms <= other.start_ms and other.end_ms <= one.end_ms and other.bound_ms <= one.bound_ms

@@ -1,0 +1,88 @@
+"""A node that boots without the time keeps its readings, and dates them when it has learnt it."""
+
+import pytest
+
+from meshjoin.emulator.flash import Chip
+from meshjoin.net.reckoning import Reckoning
+from meshjoin.node.log import Log, saved_times
+from meshjoin.node.timed import TimedNode
+from meshjoin.wire.messages import Doubt
+from tests.support.mesh import line_of
+
+DEPLOYMENT = line_of("base", "rain").drifting(100).deployment
+SETTINGS, GAUGE = DEPLOYMENT.settings, DEPLOYMENT.stations[1]
+TABLE, FLASH_BYTES = SETTINGS.tables["rain"], SETTINGS.hardware.flash_bytes
+
+
+class Life:
+    """Its crystal is so many parts in a million fast."""
+
+    def __init__(self, chip, boot_ms, ppm=0):
+        self.chip, self.boot_ms, self.ppm, self.now_ms, self.dated = chip, boot_ms, ppm, boot_ms, []
+        self.timed = TimedNode(GAUGE, SETTINGS, bytes(16), chip, 1, lambda *each: self.dated.append(each))
+
+    @property
+    def ticks_us(self):
+        return round(1000 * (self.now_ms - self.boot_ms) * (1 + self.ppm / 1e6))
+
+    def sampling(self, count):
+        for number in range(count):
+            self.now_ms += 10_000
+            self.timed.on_sample(self.ticks_us, (number % 1000,))
+        return self
+
+    def told(self, error_ms=0):
+        self.now_ms += 100
+        time_us = 1000 * (self.now_ms + error_ms)
+        self.timed.on_reckoning(self.ticks_us, Reckoning(self.ticks_us, time_us, 0, time_us))
+        self.now_ms -= 100
+        return self
+
+    @property
+    def log(self):
+        return self.timed.node._source.log
+
+
+@pytest.fixture
+def chip():
+    return Chip.in_memory(FLASH_BYTES)
+
+
+@pytest.mark.parametrize("ppm", (-125, 0, 125))
+def test_hours_of_readings_are_dated_with_no_hole_and_within_their_stated_doubt(chip, ppm):
+    life = Life(chip, 500_000, ppm).sampling(2_000)
+    assert life.dated == [] and saved_times(chip, TABLE, FLASH_BYTES) == []
+    life.told().sampling(5)
+    dated, true_ms = sorted(life.dated), range(510_000, life.now_ms + 1, 10_000)
+    assert [stamp for _, stamp, _ in dated] == saved_times(chip, TABLE, FLASH_BYTES)
+    assert all(
+        abs(stamp - ts) <= (doubt or 1_000) for (_, stamp, doubt), ts in zip(dated, true_ms, strict=True)
+    )
+    assert dated[0][2] > 0 == dated[-100][2]
+    [stretch] = life.log.read(0, dated[-1][1] + 1, dated[-1][1] + 1)
+    assert [values for _, values in stretch.readings[:2_000]] == [(n % 1000,) for n in range(2_000)]
+
+
+def test_a_boot_finds_the_doubts_again(chip):
+    life = Life(chip, 500_000).sampling(1_500).told()
+    found = Log(chip, TABLE, FLASH_BYTES, life.now_ms + 5_000).doubts.bearing_on(1, 0, life.now_ms)
+    assert found == life.log.doubts.bearing_on(1, 0, life.now_ms) and isinstance(found[0], Doubt)
+    for _, stamp, doubt in life.dated:
+        assert not doubt or any(d.start_ms <= stamp < d.end_ms and d.bound_ms >= doubt for d in found)
+
+
+def test_a_life_that_never_learns_the_time_is_a_hole_that_ends_in_a_reboot(chip):
+    first = Life(chip, 0).told().sampling(3)
+    Life(chip, 40_000).sampling(30)
+    last = Life(chip, 400_000).sampling(2).told()
+    assert len(saved_times(chip, TABLE, FLASH_BYTES)) == len(first.dated + last.dated) == 5
+    start_ms, end_ms, has_rebooted, _ = last.log.hole_at(200_000, 420_100)
+    assert abs(start_ms - 30_000) < 100 and abs(end_ms - 400_000) < 100 and has_rebooted
+
+
+def test_stamps_rise_across_a_reboot_even_if_the_last_life_was_ahead(chip):
+    first = Life(chip, 0).told(error_ms=25_000).sampling(3)
+    second = Life(chip, 31_000).sampling(1).told().sampling(6)
+    stamps = [stamp for _, stamp, _ in first.dated + second.dated]
+    assert stamps == sorted(set(stamps)) == saved_times(chip, TABLE, FLASH_BYTES)
+    assert second.dated[0][2] >= stamps[3] - 41_000 > 1_000 and second.dated[-1][1:] == (101_000, 0)
