@@ -22,6 +22,7 @@ from typing import NamedTuple
 
 from meshjoin.deployment import Settings
 from meshjoin.listening import GUARD_US
+from meshjoin.net.learning import Learner
 from meshjoin.net.ports import NEVER
 from meshjoin.net.reckoning import Reckoning, worst_ppb
 from meshjoin.net.timing import Timing
@@ -34,8 +35,8 @@ LONGEST_PULSE_S = 900
 PULSE_BOUND_US = 150_000  # by which the bound may grow in one, so that several can be missed with no doubt
 SAMPLED_PULSE_S, SAMPLED_PULSE_PPM = 120, 40  # in which wander takes a quarter of the MAC's guard
 LOOSE_US = 20_000  # that neighbours may differ by, where no MAC cares
-ASKS = 6
-MISSES_PER_LEVEL, MOST_MISSES = 4, 6  # of a source: that count as one hop more; after which it is forgotten
+ASKS, OLD_ANSWERS = 8, 3  # in one turn: that may go unanswered; that may bring only the last pulse's time
+MISSES_PER_LEVEL = 4  # of a source, that count as one hop more. After ASKS it is forgotten
 ASK_TRIES, LEAST_PATIENCE_US = 7, 700_000  # for which an answer is awaited
 SPREAD_TRIES = 8  # over which the neighbours spread what they say aloud
 LEVEL_ASKS = 4  # for which each level has time, before the next asks it
@@ -91,16 +92,14 @@ class Timekeeper:
         self._pulse_us, self._first_turn_us = pulse_us(settings), 500 * timing.longest_round_ms
         self._patience_us = max(1000 * ASK_TRIES * timing.try_ms, LEAST_PATIENCE_US)
         self._spread_us = 1000 * SPREAD_TRIES * timing.crowded_ms
-        self._tolerance_us = GUARD_US // 4 if self._is_sampled else LOOSE_US
-        self._least_gap_us = self._gap_us = self._tolerance_us * 1_000_000_000 // self._worst
-        self._standing = t.NO_STANDING
-        self._anchor: Reckoning | None = None  # from which the rate is measured
-        self._was_current = False
+        self._tolerance_us = GUARD_US // 2 if self._is_sampled else LOOSE_US
+        self._standing, self._learner = t.NO_STANDING, Learner(self._worst)
         self._sources: dict[int, _Source] = {}
         self._owed: dict[int, _Owed] = {}
         self._challenge, self._asked, self._asked_us, self._guesses = b"", BROADCAST, NEVER, 0
-        self._is_asking = self._has_source = self._has_called = False
-        self._tries, self._offerer = 0, BROADCAST
+        self._is_asking = self._has_called = False
+        self._misses = self._calls = self._old_answers = 0  # in this turn
+        self._offerer = BROADCAST
         self._ask_at_us = NEVER if is_gateway else random.randrange(self._spread_us)
         self._offer_at_us = self._give_up_at_us = NEVER
         self._needed_until_us = self._busy_until_us = 0
@@ -145,7 +144,7 @@ class Timekeeper:
         elif isinstance(message, t.When):
             self._on_when(ticks_us, frame, message)
         else:
-            self._on_offer(ticks_us, frame.src, message)
+            self._on_offer(ticks_us, frame.src, message, True)
         return True
 
     def _is_genuine(self, frame: Frame, challenge: bytes) -> bool:
@@ -162,9 +161,8 @@ class Timekeeper:
         elif when.asked == BROADCAST:
             if when.above == t.NO_STANDING:
                 self._sources.pop(frame.src, None)
-            if self._standing_at(ticks_us) <= when.above:
-                self._needed_until_us = ticks_us + 2 * URGENT_CALL_US
-            elif len(self._owed) < MOST_OWED:
+                self._needed_until_us = 0 if self.reckoning else ticks_us + 2 * URGENT_CALL_US
+            if self._standing_at(ticks_us) > when.above and len(self._owed) < MOST_OWED:
                 wait_us = 0 if self._is_gateway else self._random.randrange(self._spread_us)
                 self._owed[frame.src] = _Owed(ticks_us + wait_us, ticks_us, when.challenge)
 
@@ -172,19 +170,21 @@ class Timekeeper:
         assert self.reckoning
         if self._is_gateway or self._busy_until_us - ticks_us < ANSWERS_AT_ONCE * ANSWER_EVERY_US:
             self._busy_until_us = max(self._busy_until_us, ticks_us) + ANSWER_EVERY_US
-            now = t.Now(asker, max(self.reckoning.time_at(heard_us), 0), self._standing_at(ticks_us))
+            error_us = 0 if self._is_gateway else self._learner.error_us(heard_us)
+            now = t.Now(asker, max(self.reckoning.time_at(heard_us), 0), self._standing_at(ticks_us), error_us)
             self._transmit(t.write_now(self.keys[0], self._node, now, challenge, aloud))
 
     # Asking.
 
     def _ask(self, ticks_us: int) -> None:
         asked, aloud = self._offerer, self._is_sampled
-        if asked == BROADCAST and self.reckoning and self._sources and self._tries < ASKS:
+        most = ASKS // 2 if self._learner.growth_us(ticks_us) > 2 * self._tolerance_us else ASKS
+        if asked == BROADCAST and self.reckoning and self._sources and self._misses < most:
             least = min([source.cost for source in self._sources.values()])
             best = [node for node, source in self._sources.items() if source.cost == least]
             asked, aloud = self._random.choice(best), False
         self._has_called |= asked == BROADCAST
-        above = t.Standing(self._standing.pulse, 0) if self._has_source else self._standing
+        above = t.Standing(self._standing.pulse, 0) if self._old_answers else self._standing
         self._challenge = self._random.randbytes(t.CHALLENGE_BYTES)
         self._asked, self._offerer, self._is_asking, self._guesses = asked, BROADCAST, True, 0
         self._asked_us = self._ask_at_us = self._give_up_at_us = NEVER
@@ -196,38 +196,45 @@ class Timekeeper:
             return
         if source := self._sources.get(self._asked):
             source.misses += 1
-            if source.misses >= MOST_MISSES:
+            if source.misses >= ASKS:
                 del self._sources[self._asked]
-        self._try_again(ticks_us)
-
-    def _try_again(self, ticks_us: int) -> None:
-        self._is_asking, self._tries = False, self._tries + 1
+        self._is_asking, self._misses = False, self._misses + 1
         if self._offerer != BROADCAST:
-            self._ask_at_us = ticks_us + self._random.randrange(self._spread_us)
-        elif self._has_called and self._has_source:
+            self._ask_soon(ticks_us, self._spread_us)
+        elif self._has_called and self._old_answers:
             self._await_turn(ticks_us)
+        elif not self._has_called:
+            self._ask_soon(ticks_us, self._patience_us * min(self._misses, 3))
         else:
+            self._calls += 1
             longest_us = URGENT_CALL_US if self._is_urgent(ticks_us) else CALL_US
-            gap_us = min(
-                self._patience_us << min(self._tries, 16) >> (2 if self.reckoning else 0), longest_us
-            )
-            self._ask_at_us = ticks_us + gap_us - self._random.randrange(gap_us // 2)
+            self._ask_soon(ticks_us, min(self._spread_us << min(self._calls, 16), longest_us))
+
+    def _ask_soon(self, ticks_us: int, within_us: int) -> None:
+        self._ask_at_us = min(self._ask_at_us, ticks_us + within_us - self._random.randrange(within_us // 2))
 
     def _is_urgent(self, ticks_us: int) -> bool:
         """Until it is answered, it may be unable to speak with the mesh."""
-        if not self.reckoning or self.reckoning.bound_us(ticks_us, self._worst) > FAR_OUT_US:
-            return True
-        return self._is_sampled and self._pulses_behind(ticks_us) > 1
+        return self._is_far_out(ticks_us) or (self._is_sampled and self._pulses_behind(ticks_us) > 1)
+
+    def _is_far_out(self, ticks_us: int) -> bool:
+        return not self.reckoning or self.reckoning.bound_us(ticks_us, self._worst) > FAR_OUT_US
 
     def _await_turn(self, ticks_us: int) -> None:
+        """While its rate is poor, it also has a turn at every half of a pulse, or quarter, and so on."""
         assert self.reckoning
-        self._is_asking = self._has_source = self._has_called = False
-        self._tries, self._offerer, every_us = 0, BROADCAST, self._pulse_us
+        self._is_asking = self._has_called = False
+        self._misses = self._calls = self._old_answers = 0
+        self._offerer, every_us = BROADCAST, self._pulse_us
         if self._pulses_behind(ticks_us) > 0:
-            is_far_out = self.reckoning.bound_us(ticks_us, self._worst) > FAR_OUT_US
-            every_us = min(every_us, CALL_US if is_far_out else STALE_TURN_US)
-        wait_us = every_us - (self.reckoning.time_at(ticks_us) - self._turn_us) % every_us
-        self._ask_at_us = ticks_us + min(wait_us, self._gap_us) + self._random.randrange(self._patience_us)
+            every_us = min(every_us, CALL_US if self._is_far_out(ticks_us) else STALE_TURN_US)
+        else:
+            told_us, least_us = self.reckoning.ticks_us, LEVEL_ASKS * self._patience_us
+            while every_us > 2 * least_us and self._learner.growth_us(told_us + every_us) > self._tolerance_us:
+                every_us //= 2
+        rest_us = every_us // 4  # or a node whose level has risen would have its turn again
+        wait_us = rest_us + (self._turn_us - self.reckoning.time_at(ticks_us + rest_us)) % every_us
+        self._ask_at_us = ticks_us + wait_us + self._random.randrange(self._patience_us)
 
     @property
     def _turn_us(self) -> int:
@@ -235,16 +242,18 @@ class Timekeeper:
         return self._first_turn_us - self._standing.height * LEVEL_ASKS * self._patience_us
 
     def _pulses_behind(self, ticks_us: int) -> int:
-        assert self.reckoning
+        """It is 1 from its turn until it is answered."""
+        if not self.reckoning:
+            return NEVER
         return (self.reckoning.time_at(ticks_us) - self._turn_us) // self._pulse_us - self._standing.pulse
 
-    def _on_offer(self, ticks_us: int, src: int, standing: t.Standing) -> None:
+    def _on_offer(self, ticks_us: int, src: int, standing: t.Standing, is_meant: bool) -> None:
+        """An answer to another node is as good as one, to a node that has had to call."""
         if self._is_gateway:
             return
         self._note_source(src, standing)
-        if standing.pulse > self._standing.pulse and (
-            not self.reckoning or self._pulses_behind(ticks_us) > 0
-        ):
+        is_needed = self._pulses_behind(ticks_us) > 0 and (is_meant or self._has_called or not self.reckoning)
+        if is_needed and standing.pulse > self._standing.pulse:
             known = self._sources.get(self._offerer)
             if known is None or known.level > -standing.height:
                 self._offerer = src
@@ -260,7 +269,7 @@ class Timekeeper:
         if now.asker != self._node:
             if now.standing >= self._standing_at(ticks_us):
                 self._owed.pop(now.asker, None)
-            self._on_offer(ticks_us, frame.src, now.standing)
+            self._on_offer(ticks_us, frame.src, now.standing, False)
         elif self._asked_us <= ticks_us <= self._give_up_at_us and self._guesses < MOST_GUESSES:
             if self._is_genuine(frame, self._challenge):
                 self._on_answer(ticks_us, frame.src, now)
@@ -268,42 +277,36 @@ class Timekeeper:
                 self._guesses += 1
 
     def _on_answer(self, ticks_us: int, src: int, now: t.Now) -> None:
+        """A call may have several."""
         self._note_source(src, now.standing)
         offered, own = t.Standing(now.standing.pulse, now.standing.height - 1), self._standing
-        is_current = offered.pulse >= (now.time_us - self._turn_us) // self._pulse_us
-        if offered.height < -t.MOST_LEVELS or (offered <= own and not self._is_asking):
+        is_current = offered.pulse >= max((now.time_us - self._turn_us) // self._pulse_us, own.pulse)
+        is_gain = is_current and now.error_us < self._learner.error_us(self._asked_us)
+        is_welcome = offered > own or is_gain or (self._is_asking and offered == own)
+        if offered.height < -t.MOST_LEVELS or not is_welcome:
             return
-        if offered < own and not (is_current and offered.pulse == own.pulse):
-            return
+        offered = offered if self._is_asking else max(offered, own)
         if source := self._sources.get(src):
             source.misses = 0
-        if is_current or offered.pulse > own.pulse or self._pulses_behind(ticks_us) > 1:
-            self._adopt(ticks_us, now.time_us, offered)
+        behind = self._pulses_behind(ticks_us)
+        if is_current or offered.pulse > own.pulse or behind > 1:
+            self._adopt(ticks_us, now, offered, must=offered.pulse > own.pulse or behind > 1)
         if is_current or own == t.NO_STANDING:
             self._await_turn(ticks_us)
-        elif self._is_asking:  # its source may be only late, unless this is not the first pulse that it lacks
-            self._has_source = True
-            self._tries = ASKS if self._pulses_behind(ticks_us) > 1 else self._tries + 1
-            self._try_again(ticks_us)
+        elif self._is_asking:
+            self._is_asking, self._old_answers = False, self._old_answers + 1
+            if self._has_called or (behind <= 1 and self._old_answers > OLD_ANSWERS):
+                self._await_turn(ticks_us)
+            else:  # its source may be only late, unless this is not the first pulse that it lacks
+                self._misses = ASKS if behind > 1 else 0
+                self._ask_soon(ticks_us, LEVEL_ASKS * self._patience_us << self._old_answers - 1)
 
-    def _adopt(self, ticks_us: int, time_us: int, standing: t.Standing) -> None:
-        before, anchor, asked_us = self.reckoning, self._anchor, self._asked_us
-        is_newer, self._standing = standing.pulse > self._standing.pulse, standing
-        rate_ppb = before.rate_ppb if before else 0
-        self.reckoning = told = Reckoning(asked_us, time_us, rate_ppb, standing.pulse * self._pulse_us)
-        is_current = self._pulses_behind(ticks_us) <= 0
-        if anchor is None or (is_newer and not (is_current and self._was_current)):
-            self._anchor = told  # its sources may have been corrected meanwhile
-        elif 2 * (span_us := asked_us - anchor.ticks_us) >= min(self._gap_us, self._pulse_us):
-            error_us = time_us - anchor.time_at(asked_us)
-            rate_ppb = min(max(rate_ppb + error_us * 1_000_000_000 // span_us, -self._worst), self._worst)
-            self.reckoning = self._anchor = told._replace(rate_ppb=rate_ppb)
-            growth = min(max(2 * self._tolerance_us / max(abs(error_us), 1), 0.5), 3.0)
-            self._gap_us = max(int(span_us * growth), self._least_gap_us)
-        self._was_current = is_current
-        is_news = before is not None and (
-            abs(time_us - before.time_at(asked_us)) > 3 * self._tolerance_us
-            or before.bound_us(ticks_us, self._worst) > FAR_OUT_US
-        )
-        if is_newer and (is_news or ticks_us < self._needed_until_us):
+    def _adopt(self, ticks_us: int, now: t.Now, standing: t.Standing, must: bool) -> None:
+        before, is_news = self.reckoning, ticks_us < self._needed_until_us
+        if before and self._pulses_behind(ticks_us) > 1:
+            is_far = abs(now.time_us - before.time_at(self._asked_us)) > self._tolerance_us
+            is_news |= is_far or self._is_far_out(ticks_us)
+        if is_news and standing.pulse > self._standing.pulse:
             self._offer_at_us = ticks_us + self._random.randrange(self._spread_us)
+        self._learner.learn(self._asked_us, now.time_us, now.error_us, standing.pulse * self._pulse_us, must)
+        self.reckoning, self._standing = self._learner.reckoning, standing

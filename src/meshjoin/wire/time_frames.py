@@ -6,6 +6,7 @@ counter, which has no other use here. A sealed frame that has such a counter by 
 """
 
 import hmac
+import math
 import struct
 from typing import NamedTuple
 
@@ -17,6 +18,7 @@ ASK, ANSWER, CALL, OFFER, ASK_ALOUD, ANSWER_ALOUD = range(FIRST_COUNTER, FIRST_C
 CHALLENGE_BYTES = 8
 MOST_LEVELS = 255
 _TIME_BYTES = 7
+_ERROR_STEPS = 8  # to a doubling
 _STANDING = struct.Struct(">IB")  # a pulse and a level
 _NODE = struct.Struct(">H")
 _ANYONE = 0xFFFF
@@ -45,6 +47,8 @@ class Now(NamedTuple):
     asker: int
     time_us: int
     standing: Standing
+    error_us: int = 0
+    """By which that time is likely to be out. It is sent roughly, and is no bound."""
 
 
 def is_about_time(frame: Frame) -> bool:
@@ -71,6 +75,7 @@ def write_when(key: bytes, src: int, when: When, aloud: bool) -> Frame:
 
 def write_now(key: bytes, src: int, now: Now, challenge: bytes, aloud: bool) -> Frame:
     payload = now.time_us.to_bytes(_TIME_BYTES) + _packed(now.standing)
+    payload += bytes([min(round(_ERROR_STEPS * math.log2(now.error_us + 1)), 255)])
     if aloud:
         return _tagged(key, src, BROADCAST, ANSWER_ALOUD, payload + _NODE.pack(now.asker), challenge)
     return _tagged(key, src, now.asker, ANSWER, payload, challenge)
@@ -83,7 +88,7 @@ def write_offer(key: bytes, src: int, standing: Standing) -> Frame:
 def read(frame: Frame) -> When | Now | Standing | None:
     """Whether or not it is genuine. The last is an offer."""
     kind, data, size = frame.counter, frame.payload, len(frame.payload)
-    now_bytes = _TIME_BYTES + _STANDING.size
+    now_bytes = _TIME_BYTES + _STANDING.size + 1
     if kind == ASK and size == CHALLENGE_BYTES:
         return When(data, frame.dst)
     if kind == ASK_ALOUD and size == CHALLENGE_BYTES + _NODE.size:
@@ -92,7 +97,8 @@ def read(frame: Frame) -> When | Now | Standing | None:
         return When(data[:CHALLENGE_BYTES], BROADCAST, _unpacked(data[CHALLENGE_BYTES:]))
     if (kind == ANSWER and size == now_bytes) or (kind == ANSWER_ALOUD and size == now_bytes + _NODE.size):
         asker = frame.dst if kind == ANSWER else int.from_bytes(data[now_bytes:])
-        return Now(asker, int.from_bytes(data[:_TIME_BYTES]), _unpacked(data[_TIME_BYTES:now_bytes]))
+        standing, error_us = _unpacked(data[_TIME_BYTES : now_bytes - 1]), 2 ** (data[now_bytes - 1] / _ERROR_STEPS)
+        return Now(asker, int.from_bytes(data[:_TIME_BYTES]), standing, round(error_us) - 1)
     return _unpacked(data) if kind == OFFER and size == _STANDING.size else None
 
 
