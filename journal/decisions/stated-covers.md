@@ -40,6 +40,7 @@ The spellings were written by a model, after the code and knowing it. All are in
 | 12 plain ratings and forecasts | 9 were proposed in full | all |
 | the older tests of changed tables | 3 of their queries stopped clearing: a threshold under `LIMIT 1`, a rank, and `BETWEEN 8 AND lim` | all clear |
 | 17 more ordinary rules | 8 needed no statement. A numbered `catchment` had passed for a threshold | 15. Not a union of low and high, nor `CASE … IS NOT NULL` |
+| 39 more ways off a table, 10 of them droughts, aimed at the analysis itself | 30. It took a square of a difference to rise, trusted unknown functions beside an upper bound, and took the class `drought` for a flood's | 38. The last is a drought whose `value` and `worst` say that high is bad |
 | the 55 queries of `hydrology` and `tarrow` | none needs a statement | |
 
 **A wrong guess:** that a test on the table alone can be copied into the proposal. `version > 1` must be, but with `more > 9` a dry forecast would never clear. Such a test is now left out where the bands do not overlap without it, and all the tests point one way.
@@ -56,5 +57,6 @@ The spellings were written by a model, after the code and knowing it. All are in
 
 - A statement is believed. `covers = true` over a rating gives the false all-clear back.
 - A limit that is written into the query with no table, as in `mm BETWEEN 5 AND 12`, is the query's own meaning.
+- So is `worst`: a drought rule must say `lowest`.
 - A forecast that is joined by no time cannot be known to be stale, unless `covers` says so.
-- The analysis can still be wrong where it says yes, as it was once in 55. It takes a function of readings alone to rise with them, unless it sees otherwise.
+- The analysis can still be wrong where it says yes, as it was in 10 of 94 hostile spellings, none of them a usual one but the class. It takes a function of readings alone to rise with them, unless it sees otherwise.

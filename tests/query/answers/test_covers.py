@@ -82,6 +82,7 @@ def is_covered(text, covers, *reading):
         f"SELECT node FROM {LIMITED} GROUP BY node HAVING bool_and(mm > lim)",
         f"SELECT node, round(100 * max(mm) / any_value(lim)) AS v FROM {LIMITED} GROUP BY 1 HAVING v >= 100",
         f"""SELECT catchment FROM {LIMITED} WHERE mm > lim GROUP BY 1 HAVING count(DISTINCT node) >= 2""",
+        f"SELECT node FROM {LIMITED} WHERE mm > low AND grade * pow(mm - low, 1.5) > 100",
         "SELECT node FROM rain ANTI JOIN limits USING (node) WHERE mm > 8",
         "SELECT node FROM rain JOIN (VALUES (1, 8)) t(node, lim) USING (node) WHERE mm > lim",
         f"SELECT * FROM {LIMITED} QUALIFY mm - lag(mm) OVER (PARTITION BY node ORDER BY ts) > lim",
@@ -168,6 +169,10 @@ def test_bands_cover_what_finds_a_row_and_what_is_below_them(select):
         f"SELECT node FROM river JOIN {LED} ON level >= h AND level < up WHERE q > 25",
         f"SELECT node FROM river JOIN {LED} ON level >= h AND level < coalesce(up, 6) WHERE q > 25",
         "SELECT node FROM river JOIN points p(a, b) ON round(level) = a WHERE b > 25",
+        "SELECT node FROM river, points WHERE power(level - h, 2) < 0.25 AND q > 25",
+        "SELECT node FROM river, points WHERE (level - h) ^ 2 < 0.25 AND q > 25",
+        "SELECT node FROM river, points WHERE (level - h) * (level - h - 1) <= 0 AND q > 25",
+        "SELECT node FROM river, points WHERE level <= h AND log10(1 / level) < -0.5",
         "SELECT node FROM river, range(3, 6) t(h) WHERE round(level) = h",
         "SELECT node FROM river, unnest([3, 4, 5]) t(h) WHERE round(level) = h",
         """WITH t AS (SELECT 0 AS lo, 3 AS hi, 1 AS q UNION ALL SELECT 3, 5, 30)
@@ -198,6 +203,12 @@ def test_no_spelling_covers_a_river_that_has_risen_out_of_its_table(select):
 def test_nor_a_time_whose_forecast_is_spent_in_part(join):
     text, covers = proposal(f"SELECT node FROM rain r {join} GROUP BY 1 HAVING max(mm) + sum(more) > 9")
     assert not is_covered(text, covers, 1, HOUR_MS + 1, 10)
+
+
+@pytest.mark.parametrize("flow, is_safe", [(10, False), (30, True)])
+def test_below_a_class_of_bands_is_safe_only_if_that_is_the_highest(flow, is_safe):
+    text, covers = proposal(f"SELECT node FROM {RATED} WHERE level BETWEEN lo AND hi AND q = {flow}")
+    assert is_covered(text, covers, 6, 0, 50) == is_safe
 
 
 def test_nor_what_is_below_a_rating_if_low_is_bad():

@@ -129,7 +129,10 @@ def _has_tables(answerer: Answerer) -> bool:
 def _cover(band: Band, signs: dict[str, set[int | None]], purpose: Purpose) -> Cover:
     way = signs[band.column] or {purpose.sign}
     condition = band.found if way in ({1}, {-1}) else band.kept
-    condition += f" OR {band.below}" * bool(band.below and way == {1})
+    if band.below and way == {1}:
+        condition += f" OR {band.below}" + f" AND {band.is_top}" * bool(
+            band.is_top and not signs[band.column]
+        )
     return Cover(band.sensor, condition, band.lookups, band.column == "ts")
 
 
@@ -155,6 +158,10 @@ def _signs(trends: Trends, purpose: Purpose, bands: Sequence[Band]) -> dict[str,
         if trend.is_mixed or not (is_high_bad or _is_sanity(test)):
             for name in trend.readings if trend.sign != OUTWARD else ():
                 signs[name].add(trend.sign)
+    for test, trend in tests:  # beside a limit from above, any function may hide one from below
+        if not (trend.is_mixed or _is_sanity(test) or test is None):
+            for name in trend.readings.intersection(n for e in mixed if e.sign == -1 for n in e.readings):
+                signs[name].add(None)
     if any(len(signs[name]) > 1 for each in mixed for name in each.readings):
         raise Unclear
     for name in value.readings:

@@ -28,6 +28,7 @@ class Band(NamedTuple):
     found: str  # the reading has a row
     kept: str  # which also passes such tests as `flow > 100`. They may as well be choosing a version
     below: str | None  # it is below all its rows. A time has no safe side
+    is_top: str | None  # if it chooses rows by a class: those are the highest, as a drought's are not
 
 
 class _Edges(NamedTuple):
@@ -95,12 +96,15 @@ class _Join:
         if len(used) != 1 or len(self._sensors) != 1 or any(trends.of(each).is_timed for each in others):
             raise Unclear
         below = f"{self._text(edges.reading)} < {self._end('min', edges, loose)}" if trend.sign == 1 else None
+        keys = [self._text(each) for each in others if self._is_key(each)]
+        is_top = f"{self._end('max', edges, loose)} = {self._end('max', edges, [*keys, *known])}"
         found, kept = (self._has_row(edges, each) for each in (loose, strict))
         trends.settled.update(map(id, [*edges.tests, *choosing]))
         for name, sign in survey.signs.items() if trend.readings else ():
             trends.given[id(self._item), name] = Trend(sign and sign * (trend.sign or 1), trend.readings)
         trends.forget()
-        return Band(used[0].table, used[0].name, lookups, found, found if trend.is_timed else kept, below)
+        sides = below, is_top if len(keys) < len(choosing) else None
+        return Band(used[0].table, used[0].name, lookups, found, found if trend.is_timed else kept, *sides)
 
     def _has_row(self, edges: _Edges, tests: list[str]) -> str:
         if self._is_asof:  # which would go on finding the last row

@@ -162,7 +162,12 @@ class Trends:
         if isinstance(part, exp.Case) or call_name(part) == "if":
             return self._of_choice(part)
         parts = [self.of(each) for each in part.iter_expressions()]
+        is_signed = total(parts).is_mixed and not all(each.is_positive for each in parts if each.readings)
         match part:
+            case exp.Mul() | exp.Div() if is_signed and all(each.readings for each in parts):
+                return total(parts).blurred
+            case _ if is_signed and (isinstance(part, exp.Pow) or call_name(part) in ("pow", "power")):
+                return total(parts)._replace(sign=OUTWARD)  # as a square is
             case exp.EQ() | exp.NEQ() | exp.Is() | exp.In() if _is_fixed(total(parts)):
                 return Trend()  # which only tells stations apart, or a table's rows
             case exp.Count():
