@@ -9,7 +9,7 @@ Ties, imports, all-clears, epochs, the gateways' journal, the shelf, the pooled 
 | a digest's test hung | A flood that is learnt late was raised and cleared in one commit. The all-clear is now a later one, so the raising can be sent alone, and the all-clear then waits for the next digest | The test holds the courier between the two, and asserts the same |
 
 An independent reading found that test as strict as before. It found two holes in the check that was put back into the swarm's model of alarms, and both are closed.
-It also found that the reader in the drill of lost disks excuses windows up to the latest time of any query, and not its own query's. So that drill's "no window missed" is weaker than it reads. That is left: make it exact, and run the hundred losses again.
+It also found that the reader in the drill of lost disks excuses windows up to the latest time of any query, and not its own query's. So that drill's "no window missed" is weaker than it reads. It has since been made exact, and [the hundred losses run again](../decisions/changes-by-name.md#the-drill).
 
 The new fixture of `66b8218` showed that its API gave `mildest_severity`, which `cdc81c10` dropped. No page had named it, so the upgrade test passes over that field.
 

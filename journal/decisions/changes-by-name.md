@@ -44,6 +44,19 @@ What remains is the limit `retired-gateways-vouch`. A test goes through every pa
 ## The drill
 
 Its reader now excuses only its own query's windows, and no change that is set aside is excused. With `--busy`, most losses have wires cut and one to three names changed meanwhile.
+A hundred losses from fresh seeds (711 to 714), on the final code and a machine with a load of about 40:
+
+| gateways | losses | snapshots | in mid-change | wires cut before, after | changes tried in the cut | changes saved | journals wiped | a clash on one name |
+|---|---|---|---|---|---|---|---|---|
+| 1 | 25 | 12 | 20 | 5, 9 | 4 | 915 | 3 | 2 |
+| 3 | 25 | 16 | 17 | 9, 5 | 2 | 1,183 | 3 | 1 |
+| 2, `--busy` | 25 | 8 | 19 | 8, 19 | 16 | 1,181 | 4 | 3 |
+| 3, `--busy` | 25 | 15 | 20 | 7, 22 | 20 | 1,851 | 5 | 2 |
+
+Every name ended as its last saved change left it, or a later one. No removed user changed anything, in 82,000 tries, and the reader was told of all that it missed or got again, over 1,071 first reports. With no cut, all was back in 7 to 13 s.
+A restored backup refuses changes during the cut, so only the snapshots among those losses made two histories. The drill neither adds nor retires a gateway, and its reader follows one query that never stops: those cases have only the tests in one process.
+
+After 150 loads of a 120 KB table, 18 MB in all, the journal is 10 MB and each load is still saved. A load then takes 90 ms of the loop, against 11 ms at first, since every version is read again. Setting that table and eight queries again took 1.7 and 2.0 s.
 
 ## What is left
 
