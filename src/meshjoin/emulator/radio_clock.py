@@ -60,7 +60,7 @@ class RadioClock:
 
     def note_handed_over(self, dst: int) -> None:
         """A frame of the program's."""
-        self._with_radio.setdefault(dst, deque()).append(None)
+        self._queue(dst, None)
 
     def takes(self, frame: Frame) -> bool:
         """One that has just been heard, unless it is the program's."""
@@ -81,8 +81,13 @@ class RadioClock:
         return True
 
     def _send(self, frame: Frame) -> None:
-        self._with_radio.setdefault(frame.dst, deque()).append(frame)
+        self._queue(frame.dst, frame)
         self._medium.hand_over(self._radio, frame, self._agenda.now_us)
+
+    def _queue(self, dst: int, frame: Frame | None) -> None:
+        self._with_radio.setdefault(dst, deque()).append(frame)
+        if self.keeper:
+            self.keeper.load += 1
 
     def _ticks_us(self, true_us: int) -> int:
         return true_us if self._is_gateway else self._crystal.ticks_us(true_us)

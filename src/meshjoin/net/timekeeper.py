@@ -30,13 +30,14 @@ from meshjoin.wire import time_frames as t
 from meshjoin.wire.frame import BROADCAST, Frame
 
 STATE_BYTES = 200  # of RAM: the reckoning, the timers, and the two tables below
-MOST_SOURCES, MOST_OWED = 6, 4
+MOST_SOURCES, MOST_OWED = 8, 4
 LONGEST_PULSE_S = 1_200
 PULSE_BOUND_US = 150_000  # by which the bound may grow in one, so that several can be missed with no doubt
-SAMPLED_PULSE_S, SAMPLED_PULSE_PPM = 120, 40  # in which wander takes a quarter of the MAC's guard
+SAMPLED_PULSE_S, SAMPLED_PULSE_PPM = 150, 40  # in which wander takes a quarter of the MAC's guard
 LOOSE_US = 40_000  # that neighbours may differ by, where no MAC cares
 ASKS, OLD_ANSWERS = 8, 4  # in one turn: that may go unanswered; that may bring only the last pulse's time
 OFFERS = 3  # of one piece of news, unless a neighbour shows that it has taken it
+FRAMES_PER_MISS, FRAMES_PER_LEVEL = 8, 30  # of a source's load, that weigh as much
 EAGER_ASKS = 10  # out of turn, with each of which the least pause between them doubles
 MISSES_PER_LEVEL = 4  # of a source, that count as one hop more. After ASKS it is forgotten
 ASK_TRIES, LEAST_PATIENCE_US = 7, 700_000  # for which an answer is awaited
@@ -59,11 +60,13 @@ def pulse_us(settings: Settings) -> int:
 
 class _Source:
     def __init__(self, level: int) -> None:
-        self.level, self.misses = level, 0
+        self.level, self.misses, self.load = level, 0, 0
 
     @property
     def cost(self) -> int:
-        return MISSES_PER_LEVEL * self.level + self.misses
+        """A busy one is spared, since its battery will be the first to go."""
+        hops = self.level + self.misses // MISSES_PER_LEVEL + min(self.load // FRAMES_PER_LEVEL, 2)
+        return (hops << 10) + self.misses % MISSES_PER_LEVEL * FRAMES_PER_MISS + self.load
 
 
 class _Owed(NamedTuple):
@@ -87,6 +90,8 @@ class Timekeeper:
         transmit: Callable[[Frame], None],
     ) -> None:
         self.keys = [key]
+        self.load = 0
+        """Its driver counts each frame that the radio is given. It is halved in each pulse."""
         self.reckoning: Reckoning | None = Reckoning(0, 0, 0, 0) if is_gateway else None
         self._node, self._is_gateway, self._random, self._transmit = node, is_gateway, random, transmit
         self._is_sampled, self._worst = settings.radio.is_sampled, worst_ppb(settings.drift_ppm)
@@ -184,7 +189,9 @@ class Timekeeper:
                 reckoning.rate_ppb / self._worst,
                 learner.rate_error(ticks_us) * 1e9 / self._worst,
             )
-            now = now._replace(error_us=learner.error_us(heard_us), rate=rate, rate_error=rate_error)
+            now = now._replace(
+                error_us=learner.error_us(heard_us), rate=rate, rate_error=rate_error, load=self.load
+            )
         self._transmit(t.write_now(self.keys[0], self._node, BROADCAST if aloud else asker, now, challenge))
 
     # Asking.
@@ -313,7 +320,7 @@ class Timekeeper:
         ):
             return
         if source := self._sources.get(src):
-            source.misses = 0
+            source.misses, source.load = 0, now.load or source.load
         behind = self._pulses_behind(ticks_us)
         if is_current or offered.pulse > own.pulse or behind > 1:
             self._adopt(ticks_us, src, now, offered)
@@ -335,4 +342,5 @@ class Timekeeper:
         if is_news and standing.pulse > self._standing.pulse:
             self._offer_at_us, self._offers_left = ticks_us + self._random.randrange(self._spread_us), OFFERS
         self._learner.learn(self._asked_us, src, now, standing.pulse * self._pulse_us)
+        self.load >>= standing.pulse > self._standing.pulse
         self.reckoning, self._standing = self._learner.reckoning, standing

@@ -60,6 +60,8 @@ class Now(NamedTuple):
     rate: float = 0
     rate_error: float = 1
     """The rate that it has learnt, and its likely error, as shares of the most that a crystal can be out."""
+    load: int = 0
+    """The frames that it has lately sent. What is said aloud has no room for this."""
 
 
 def is_about_time(frame: Frame) -> bool:
@@ -94,9 +96,8 @@ def write_now(key: bytes, src: int, dst: int, now: Now, challenge: bytes) -> Fra
         min(round(_ERROR_STEPS * math.log2(now.error_us + 1)), 255),
         round((now.rate + 1) * _RATE_STEPS) << 6 | rate_error,
     )
-    if dst == BROADCAST:
-        return _tagged(key, src, dst, ANSWER_ALOUD, payload + bytes([now.asker]), challenge)
-    return _tagged(key, src, dst, ANSWER, payload, challenge)
+    kind, last = (ANSWER_ALOUD, now.asker) if dst == BROADCAST else (ANSWER, min(now.load, 255))
+    return _tagged(key, src, dst, kind, payload + bytes([last]), challenge)
 
 
 def write_offer(key: bytes, src: int, standing: Standing) -> Frame:
@@ -112,7 +113,7 @@ def read(frame: Frame) -> When | Now | Standing | None:
         return When(data[:CHALLENGE_BYTES], int.from_bytes(data[CHALLENGE_BYTES:]))
     if kind == CALL and size == CHALLENGE_BYTES + _STANDING.size:
         return When(data[:CHALLENGE_BYTES], BROADCAST, _unpacked(data[CHALLENGE_BYTES:]))
-    if (kind == ANSWER and size == _NOW.size) or (kind == ANSWER_ALOUD and size == _NOW.size + 1):
+    if kind in (ANSWER, ANSWER_ALOUD) and size == _NOW.size + 1:
         time, ticks, age, level, error, rate = _NOW.unpack_from(data)
         return Now(
             frame.dst % 256 if kind == ANSWER else data[-1],
@@ -123,6 +124,7 @@ def read(frame: Frame) -> When | Now | Standing | None:
             int.from_bytes(ticks) * _STEP_US,
             (rate >> 6) / _RATE_STEPS - 1,
             2 ** (-(rate & 63) / _ERROR_STEPS),
+            data[-1] * (kind == ANSWER),
         )
     return _unpacked(data) if kind == OFFER and size == _STANDING.size else None
 
