@@ -7,9 +7,8 @@ from meshjoin.net.ports import Outbox
 from meshjoin.net.transport import Transport
 from meshjoin.wire import codec
 from meshjoin.wire import messages as m
-from meshjoin.wire.frame import Frame
 from tests.support.known_issues import known_issue, promised
-from tests.support.mesh import FLASH_FLOOD, STORM, line_of
+from tests.support.mesh import FLASH_FLOOD, line_of
 
 
 @known_issue("one-key")
@@ -23,16 +22,3 @@ def test_the_key_of_one_node_cannot_speak_for_another():
     for frame in thief._frames(simulation.now_ms, 0, packet, wants_ack=True):
         simulation.inject_frame(0, frame)
     promised(not heard, "the key that every node holds has spoken for a dead one")
-
-
-@known_issue("forged-acks-name-healthy-nodes")
-def test_wrong_tags_from_an_outsider_get_no_healthy_node_named():
-    mesh, random = line_of("base", "rain", "soil").running(FLASH_FLOOD), Random(1)
-    mesh.measure(**STORM)
-    mesh.run_to(300)
-    for at_ms in range(300_000, 450_000, 50):
-        mesh.run_to(at_ms / 1000)
-        mesh.simulation.inject_frame(
-            0, Frame(1, 0, random.getrandbits(32), random.randbytes(40), random.randbytes(4))
-        )
-    promised(not any(report.missing for report in mesh.reports()), "healthy nodes are named")

@@ -9,8 +9,6 @@ from itertools import accumulate, pairwise
 from random import Random
 from types import FunctionType, MethodType
 
-from cryptography.hazmat.primitives.ciphers.aead import AESCCM
-
 from meshjoin.deployment import Settings
 from meshjoin.emulator.flash import Chip
 from meshjoin.net.pools import NEIGHBOUR_BYTES, REGISTER_BYTES, Memory, Pool
@@ -19,8 +17,10 @@ from meshjoin.net.timing import Timing
 from meshjoin.node.fragments import Fragments
 from meshjoin.node.log import _Ring
 from meshjoin.wire.bits import BitReader, BitWriter, unzigzag, zigzag
+from meshjoin.wire.bulletin import Identity
 from meshjoin.wire.facts import write_facts
 from meshjoin.wire.frame import Frame
+from meshjoin.wire.keyring import Key, Vault
 from meshjoin.wire.messages import Hello
 from meshjoin.wire.model import Shape
 from meshjoin.wire.series import Series
@@ -47,8 +47,11 @@ CHARGED_TO = {
 }
 SAME_BYTES = {"_Packet.about", "_Packet.unacknowledged"}
 """A queued packet, decoded and sealed. Both follow from its bytes and its first counter."""
-NOT_RAM = (Chip, _Ring, Fragments, Settings, Timing, Shape, AESCCM, FunctionType, MethodType, Memory, Pool)
-"""Hardware, what lies in the flash, the program itself, and the accounts."""
+NOT_RAM = (
+    *(Chip, _Ring, Key),  # hardware, with the cipher's slots for keys
+    *(Fragments, Settings, Timing, Shape, Identity, Vault),  # what lies in flash
+    *(FunctionType, MethodType, Memory, Pool),  # the program itself, and the accounts
+)
 RANDOM_BYTES, FLOAT_BYTES, COUNTER_BYTES = 8, 2, 4
 TIME_BITS = 24
 

@@ -9,7 +9,7 @@ from meshjoin.net.pools import Memory
 from meshjoin.net.ports import Outbox
 from meshjoin.net.transport import Transport
 from meshjoin.wire.frame import BROADCAST, CLOCK_SKEW_MS, Frame
-from meshjoin.wire.seal import COUNT_BITS, EPOCH_MS, FRESH_MS, GUESSES_AT_ONCE, WINDOW_FRAMES, Seal, overhear
+from meshjoin.wire.seal import COUNT_BITS, EPOCH_MS, FRESH_MS, WINDOW_FRAMES, Seal, overhear
 from tests.support.basin import SETTINGS
 
 KEY, SECRET, NOW_MS = bytes(range(16)), b"nine millimetres", 500_000
@@ -40,18 +40,13 @@ def test_a_frame_is_unreadable_on_the_air_and_accepted_once(dst):
     assert [accepts(seal, NOW_MS, frame) for _ in range(2)] == [True, False]
 
 
-def test_a_frame_of_the_first_version_is_rejected_and_only_a_trace_reads_it(monkeypatch):
+@pytest.mark.parametrize("version", [1, 2, 4])
+def test_a_frame_of_an_earlier_version_is_rejected_and_only_a_trace_reads_it(monkeypatch, version):
     with monkeypatch.context() as patch:
-        patch.setattr("meshjoin.wire.seal._flags", lambda wants_ack: b"\x01" * wants_ack)
+        patch.setattr("meshjoin.wire.seal._flags", lambda wants_ack: bytes(version - 1) + b"\x01" * wants_ack)
+        patch.setattr("meshjoin.wire.seal.TAG_BYTES", 4)
         frame = sealed()
-    assert receiver().open(NOW_MS, frame) is None and overhear(KEY, NOW_MS, frame, version=1) == SECRET
-
-
-def test_so_is_one_of_the_second_which_builds_with_other_packets_shared(monkeypatch):
-    with monkeypatch.context() as patch:
-        patch.setattr("meshjoin.wire.seal._flags", lambda wants_ack: b"\0" + b"\x01" * wants_ack)
-        frame = sealed()
-    assert receiver().open(NOW_MS, frame) is None and overhear(KEY, NOW_MS, frame, version=2) == SECRET
+    assert receiver().open(NOW_MS, frame) is None and overhear(KEY, NOW_MS, frame, version) == SECRET
 
 
 def test_no_bit_can_be_changed_and_no_byte_cut_off():
@@ -73,15 +68,14 @@ def test_no_bit_can_be_changed_and_no_byte_cut_off():
         assert (seal := receiver()).open(NOW_MS, forgery) is None and accepts(seal, NOW_MS, frame)
 
 
-def test_one_who_guesses_at_tags_as_fast_as_the_radio_allows_has_one_try_a_second():
-    """A guess was looked at if the right tag would have been accepted in its place."""
-    seal, looked_at = receiver(), 0
-    for now_ms in range(NOW_MS, NOW_MS + 600_000, 10):
+def test_one_who_guesses_at_tags_as_fast_as_the_radio_allows_makes_nobody_deaf_and_needs_millennia():
+    seal = receiver()
+    for now_ms in range(NOW_MS, NOW_MS + 60_000, 10):
         frame = sealed(now_ms)
-        looked_at += seal.open(now_ms, frame) is not None
         assert seal.open(now_ms, frame._replace(tag=bytes(byte ^ 1 for byte in frame.tag))) is None
-    assert 600 <= looked_at <= 600 + GUESSES_AT_ONCE
-    assert accepts(seal, now_ms + 1_000, sealed(now_ms + 1_000))
+        assert seal.open(now_ms, frame) == SECRET
+    shortest_s = SETTINGS.radio.airtime_us(1) / 1e6
+    assert 256 ** len(frame.tag) * shortest_s > 70_000 * 365 * 86_400
 
 
 @given(st.integers(), st.integers(-2, 3), st.integers(), st.binary(max_size=40), st.binary(max_size=8))

@@ -1,14 +1,21 @@
 """`meshjoin fleet`: change the nodes and the sensor tables of a running deployment."""
 
-from typing import Annotated, Any
+from datetime import datetime
+from itertools import groupby
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 from typer import Argument, Option
 
+from meshjoin import disk
 from meshjoin.cli.remote import Json, Run, connect
 from meshjoin.cli.service import USUAL_PERIOD_S, tables_of
 from meshjoin.cli.text import clock, listed, print_json, print_rows, print_table
-from meshjoin.deployment import WIDE_BITS
+from meshjoin.deployment import MAX_NODE_ID, WIDE_BITS
+
+if TYPE_CHECKING:
+    from meshjoin.serve.fleet_schemas import KeyState
 
 app = typer.Typer(no_args_is_help=True, help="Change the nodes and sensor tables of a running deployment.")
 
@@ -55,9 +62,43 @@ def move(
 
 
 @app.command()
-def retire(nodes: Nodes, run: Run = None, as_json: Json = False) -> None:
+def retire(
+    nodes: Nodes,
+    stolen: Annotated[bool, Option("--stolen", help="Change the mesh's key, to shut them out.")] = False,
+    run: Run = None,
+    as_json: Json = False,
+) -> None:
     """Take nodes out of the fleet for good. Earlier windows keep their readings."""
-    _change(run, as_json, *({"do": "retire", "node": node} for node in nodes))
+    _change(run, as_json, *({"do": "retire", "node": node, "stolen": stolen} for node in nodes))
+
+
+@app.command()
+def keys(run: Run = None, as_json: Json = False) -> None:
+    """Say who is shut out as stolen, and list whoever has yet to get the new key."""
+    with connect(run) as mesh:
+        state, began, now_ms = mesh.keys(), mesh.deployment().start, mesh.status().now_ms
+    return print_json(state) if as_json else _print_keys(state, began, now_ms)
+
+
+@app.command()
+def provision(
+    folder: Annotated[Path, Argument(metavar="DIR", help="The deployment's folder.")],
+    out: Annotated[Path, Option(help="The folder for the files, each named ID.keys.")],
+    nodes: Annotated[
+        list[int] | None,
+        Argument(min=0, max=MAX_NODE_ID, help="Their ids.", show_default="all those of nodes.csv"),
+    ] = None,
+) -> None:
+    """Write the keys that a node or a gateway is given with its firmware. Give each only its own."""
+    from meshjoin.service.folder import Folder
+    from meshjoin.wire.bulletin import Authority
+
+    deployed = Folder.open(folder)
+    authority, nodes = Authority(deployed.master), sorted(set(nodes or deployed.deployment.registry.nodes))
+    out.mkdir(mode=0o700, parents=True, exist_ok=True)
+    for node in nodes:
+        disk.put(out / f"{node}.keys", authority.identity(node).to_bytes(), mode=0o600)
+    print(f"Wrote the keys of {len(nodes):,} to {out}. Delete each file once it has been loaded.")
 
 
 @app.command()
@@ -148,6 +189,8 @@ def _change(run: Run, as_json: bool, *steps: dict[str, Any]) -> None:
         began, change = mesh.deployment().start, mesh.change_fleet(*steps)
     if as_json:
         print_json(change)
+    elif change.version is None and change.keys:
+        print("The fleet is like that already.")
     elif change.version is None:
         print("The fleet is like that already, or this very change has been made before.")
     else:
@@ -159,3 +202,26 @@ def _change(run: Run, as_json: bool, *steps: dict[str, Any]) -> None:
             print(f"Warning: {name} no longer fits the fleet: {why}.")
         if change.unfit is None:
             print("The queries are still being judged: `meshjoin status` will name any that no longer fit.")
+        if change.keys:
+            _print_keys(change.keys, began, 0)
+
+
+def _print_keys(state: "KeyState", began: datetime | None, now_ms: int) -> None:
+    if not state.serial:
+        print("No node has been retired as stolen, so the mesh has its first key.")
+        return
+    print(f"Shut out as stolen: {_runs(state.stolen)}.")
+    if state.useless_from_ms is None or state.heard_from_ms is None:
+        print("Warning: the stolen keys still work, until a gateway is connected and has the new one.")
+        return
+    useless, shown = (clock(ms + 999, began) for ms in (state.useless_from_ms, state.heard_from_ms))
+    print(f"From {useless} their keys are useless wherever the new key has come.")
+    print(f"Yet to show the new key: {_runs(state.lacking) or 'nobody'}.")
+    if state.lacking and now_ms < state.heard_from_ms:
+        print(f"Nodes show it from {shown} on: see `meshjoin fleet keys`.")
+
+
+def _runs(nodes: list[int]) -> str:
+    """Such as 1-4, 7."""
+    runs = [[node for _, node in run] for _, run in groupby(enumerate(nodes), lambda each: each[1] - each[0])]
+    return ", ".join(f"{run[0]}-{run[-1]}" if len(run) > 1 else str(run[0]) for run in runs)

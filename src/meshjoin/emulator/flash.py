@@ -20,7 +20,9 @@ from typing import Protocol
 from meshjoin import disk
 from meshjoin.emulator.flash_migrations import label
 from meshjoin.scenario.model import DEFAULT_BACK_MS
+from meshjoin.wire.keyring import Vault
 
+VAULT_SUFFIX = ".vault"
 _CHANGE = struct.Struct("<qII")  # when, offset and length; then the bytes that were there before
 
 
@@ -36,6 +38,20 @@ class UndoLog(Protocol):
     def read(self) -> bytes: ...
 
 
+class FileVault(Vault):
+    """A node has the file only once a key has changed."""
+
+    def __init__(self, path: Path) -> None:
+        super().__init__(path.read_bytes() if path.exists() else b"")
+        self._path = path
+
+    def sync(self) -> None:
+        _until_written(self._put)
+
+    def _put(self) -> None:
+        disk.put(self._path, bytes(self.cells), mode=0o600)
+
+
 class Chip:
     """Implements `Flash`. Its driver keeps `now_ms` up to date."""
 
@@ -45,6 +61,8 @@ class Chip:
         self.now_ms = 0
         self.peak_bytes = 0
         self.syncs = 0
+        self.vault = Vault()
+        """It goes where the chip goes, but lies in the processor, so no harm to the chip touches it."""
         self._cells = cells
         self._undo, self._history_ms = undo, history_ms
         self._descriptor = descriptor
@@ -69,7 +87,9 @@ class Chip:
         descriptor = os.open(path, os.O_RDWR)
         cells = mmap.mmap(descriptor, size_bytes)
         cells.madvise(mmap.MADV_RANDOM)  # or read-ahead fills the page cache with a thousand empty files
-        return cls(cells, undo, history_ms, descriptor)
+        chip = cls(cells, undo, history_ms, descriptor)
+        chip.vault = FileVault(path.with_suffix(VAULT_SUFFIX))
+        return chip
 
     def read(self, offset: int, length: int) -> bytes:
         self._check(offset, length)

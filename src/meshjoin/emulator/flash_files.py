@@ -7,14 +7,15 @@ While the chips are in memory the files are out of date, and a mark in their fol
 from pathlib import Path
 
 from meshjoin import disk
-from meshjoin.emulator.flash import Chip
+from meshjoin.emulator.flash import VAULT_SUFFIX, Chip, FileVault
 from meshjoin.emulator.flash_migrations import label
 
 _MARK_NAME = "in-memory"
 
 
 def load_flash(folder: Path, node: int, chip: Chip, size_bytes: int) -> None:
-    """Into a chip that is new."""
+    """Into a chip that is new. The vault stays in its file."""
+    chip.vault = FileVault(folder / f"{node}{VAULT_SUFFIX}")
     if (path := folder / f"{node}.flash").exists():
         chip.write(0, path.read_bytes()[:size_bytes].rstrip(b"\0"))
         chip.sync()

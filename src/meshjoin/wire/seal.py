@@ -6,18 +6,17 @@ part of the nonce, and its low bits are sent. While a frame is fresh, a sliding 
 catches repeats. A receiver that has lost a window, to a reboot or a full table, accepts nothing from the
 epochs before that.
 
-A tag has only 32 bits, so a receiver limits how many wrong ones it will look at. Whoever uses up that
-allowance makes it deaf for a moment, as a jammer would, which costs time and never a right answer.
+A tag has 48 bits, so a receiver can look at every frame that comes: no stream of forgeries makes it deaf, and
+one that fills a channel of 20 kbit/s takes 75,000 years to pass, on average.
 """
 
 from functools import lru_cache
 
-from cryptography.exceptions import InvalidTag
-from cryptography.hazmat.primitives.ciphers.aead import AESCCM
-
 from meshjoin.deployment import MAX_NODE_ID
 from meshjoin.wire.bits import unwrap
+from meshjoin.wire.ciphers import decrypt, encrypt
 from meshjoin.wire.frame import BROADCAST, CLOCK_SKEW_MS, TAG_BYTES, Frame
+from meshjoin.wire.keyring import Keyring
 
 WIRE_VERSION = 5
 """The tag covers it, at no cost in bits. So a frame of another version is rejected, and never misread.
@@ -27,7 +26,7 @@ EPOCH_MS = 1_000
 FRESH_MS, LONGEST_FRESH_MS = 20_000, 60_000  # a frame may wait for the radio, and be retried
 WINDOW_FRAMES = 64
 REBOOT_JUMP = 1 << 16  # a count this far from the sender's latest is from another of its lives
-GUESS_EVERY_MS, GUESSES_AT_ONCE = 1_000, 64  # so a forgery takes 136 years at one receiver, on average
+_EARLIER_TAG_BYTES = 4  # before version 5
 _WHOLE_WINDOW = (1 << WINDOW_FRAMES) - 1
 _COUNTS, _EPOCH_BITS = 1 << COUNT_BITS, 32 - COUNT_BITS
 
@@ -67,7 +66,7 @@ class Seal:
     def __init__(
         self,
         node: int,
-        key: bytes,
+        key: bytes | Keyring,
         first_count: int,
         senders: int,
         booted_ms: int = 0,
@@ -75,39 +74,36 @@ class Seal:
     ) -> None:
         self.fresh_ms = min(max(fresh_ms, FRESH_MS), LONGEST_FRESH_MS)
         self._node = node
-        self._cipher = _cipher(key)
+        self.ring = Keyring.of(key)
         self._count = first_count % _COUNTS
         self._senders = senders
         self._windows: dict[int, _Window] = {}  # by sender
         self._turns = 0
         self._forgotten_before = booted_ms // EPOCH_MS
-        self._deaf_until_ms = 0
 
     def close(self, now_ms: int, dst: int, payload: bytes, wants_ack: bool) -> Frame:
         """Frames that are closed one after another have consecutive counts."""
         epoch, count = now_ms // EPOCH_MS, self._count
         self._count = (count + 1) % _COUNTS
-        sealed = self._cipher.encrypt(_nonce(self._node, dst, epoch, count), payload, _flags(wants_ack))
+        key, nonce = self.ring.sending, _nonce(self._node, dst, epoch, count)
+        sealed = encrypt(key.secret, TAG_BYTES, nonce, payload, _flags(wants_ack))
         counter = epoch % (1 << _EPOCH_BITS) << COUNT_BITS | count
-        return Frame(self._node, dst, counter, sealed[:-TAG_BYTES], sealed[-TAG_BYTES:], wants_ack)
+        return Frame(self._node, dst, counter, sealed[:-TAG_BYTES], sealed[-TAG_BYTES:], wants_ack, key.id)
 
     def closed_since(self, frame: Frame) -> int:
         return (self._count - frame.counter) % _COUNTS
 
     def open(self, now_ms: int, frame: Frame) -> bytes | None:
-        """None unless the frame is genuine, recent, and meant for this node, and it is not deaf."""
-        epoch = _epoch_of(now_ms, frame)
+        """None unless the frame is genuine, recent, meant for this node, and under a key that it accepts."""
+        epoch, key = _epoch_of(now_ms, frame), self.ring.accepted(frame.key)
         if (
             frame.dst not in (self._node, BROADCAST)
             or not (0 <= frame.src <= MAX_NODE_ID and frame.payload)
             or epoch < max(0, (now_ms - self.fresh_ms) // EPOCH_MS)
-            or now_ms < self._deaf_until_ms
+            or key is None
         ):
             return None
-        if (payload := _decrypt(self._cipher, epoch, frame)) is None:
-            earliest_ms = now_ms - (GUESSES_AT_ONCE - 1) * GUESS_EVERY_MS
-            self._deaf_until_ms = max(self._deaf_until_ms, earliest_ms) + GUESS_EVERY_MS
-        return payload
+        return _decrypt(key.secret, epoch, frame)
 
     def is_new(self, now_ms: int, frame: Frame) -> bool:
         """Whether this genuine frame comes for the first time. Notes that it has come."""
@@ -135,22 +131,15 @@ class Seal:
 def overhear(key: bytes, now_ms: int, frame: Frame, version: int = WIRE_VERSION) -> bytes | None:
     """The payload of a frame from a run's log, which does not say whether it wanted an acknowledgement."""
     tries, epoch = (frame._replace(wants_ack=each) for each in (False, True)), _epoch_of(now_ms, frame)
-    return next(filter(None, (_decrypt(_cipher(key), epoch, each, version) for each in tries)), None)
-
-
-@lru_cache(maxsize=4)
-def _cipher(key: bytes) -> AESCCM:
-    return AESCCM(key, TAG_BYTES)
+    return next(filter(None, (_decrypt(key, epoch, each, version) for each in tries)), None)
 
 
 @lru_cache(maxsize=1)
-def _decrypt(cipher: AESCCM, epoch: int, frame: Frame, version: int = WIRE_VERSION) -> bytes | None:
+def _decrypt(key: bytes, epoch: int, frame: Frame, version: int = WIRE_VERSION) -> bytes | None:
     """Remembered, because in a simulation all who hear a broadcast open it, one after another."""
     nonce = _nonce(frame.src, frame.dst, epoch, frame.counter % _COUNTS)
-    try:
-        return cipher.decrypt(nonce, frame.payload + frame.tag, _flags(frame.wants_ack, version))
-    except InvalidTag:
-        return None
+    tag_bytes = TAG_BYTES if version >= 5 else _EARLIER_TAG_BYTES
+    return decrypt(key, tag_bytes, nonce, frame.payload + frame.tag, _flags(frame.wants_ack, version))
 
 
 def sealed_ms(now_ms: int, frame: Frame) -> int:

@@ -1,0 +1,261 @@
+"""Spreads a change of key from neighbour to neighbour, and says when each key is used. See docs/keys.md.
+
+A node that has a new bulletin offers it, ever more rarely, as in Trickle. One that lacks it asks for its
+pages, which are broadcast. A node that was away finds out by a frame that it or a neighbour cannot open:
+whoever hears one offers what it has, and the one that is behind fetches. While no key has changed, nothing
+is sent. Only spans of time matter here, so the clock may be any that does not go back.
+
+    age of the change   a node seals with   and accepts
+    under LEAD_MS       the old key         both
+    under OVER_MS       the new key         both
+    from then on        the new key         the new key
+
+Anybody can send these messages, so all that they make a node send or check comes out of a ration.
+"""
+
+from random import Random
+
+from meshjoin.net.link import Link
+from meshjoin.net.ports import NEVER, Mac
+from meshjoin.net.timing import Timing
+from meshjoin.wire.bulletin import LONGEST_BYTES
+from meshjoin.wire.clear import (
+    ASKED_AT_ONCE,
+    OLDEST_MS,
+    PAGE_HEADER_BYTES,
+    Clear,
+    KeyAsk,
+    KeyOffer,
+    KeyPage,
+    clear_frame,
+    read_clear,
+)
+from meshjoin.wire.frame import BROADCAST, Frame
+from meshjoin.wire.keyring import MOST_KEYS, Edition, Key, Keyring
+from meshjoin.wire.receipts import for_the_radio
+
+LEAD_MS = 120_000  # in which a bulletin crosses the mesh, so that no frame meets a node that cannot open it
+OVER_MS = LEAD_MS + 30_000  # by when what was sealed with the old key has been delivered
+ANSWER_TRIES = 4  # over which neighbours spread their answers, so that they hear each other first
+ENOUGH_OFFERS = 2  # heard from others, after which a node keeps its own back
+LEAST_OFFERS = 4  # turns that a node has to offer a new bulletin, however old the change
+SERVED_AT_ONCE = 3
+MOST_IDLE_ASKS = 6  # with pauses that double, so together they outlast a burst of loss
+RATION_EVERY_MS, SPARE_RATION, RATION_PER_PAGE = 10_000, 32, 4  # in frames
+SIGNATURE_RATION = 4  # for checking one in vain
+
+
+class _Fetch:
+    """Of one bulletin. Its pages lie in the vault."""
+
+    def __init__(self, edition: Edition, pages: int) -> None:
+        self.edition, self.lacking = edition, (1 << pages) - 1
+        self.server = self.began_ms = self.idle_asks = 0
+
+
+class Rekeying:
+    def __init__(
+        self, node: int, ring: Keyring, link: Link, mac: Mac, timing: Timing, random: Random
+    ) -> None:
+        self.wake_at_ms = NEVER
+        self.is_gateway = False
+        """It fetches older bulletins too, in case one shuts out somebody whom the base has forgotten."""
+        self._node, self._ring, self._link, self._mac, self._random = node, ring, link, mac, random
+        self._try_ms, self._page_bytes = timing.crowded_ms, link.payload_bytes - PAGE_HEADER_BYTES
+        self._changes: list[tuple[Key, int]] = []  # that are not over, and when each began
+        self._change_at_ms = self._turn_at_ms = self._answer_at_ms = NEVER
+        self._ask_at_ms = self._serve_at_ms = NEVER
+        self._turns = self._offers_heard = self._answers_heard = self._owed = self._sent = 0
+        self._is_baffled = False
+        self._fetch: _Fetch | None = None
+        self._declined = Edition()  # a genuine one that does not supersede its own
+        self._rival = b""  # at a gateway, the last such
+        self._rationed_until_ms = -NEVER  # when all that it has spent will have been made up
+        if ring.edition.serial:  # it cannot tell how old that change is
+            ring.keep_from(ring.keys[-1])
+            mac.transmit(for_the_radio(node, ring.keys))
+
+    @property
+    def bulletins(self) -> tuple[bytes, ...]:
+        """Its own, if any. At a gateway, then the last that it has fetched and not taken."""
+        return tuple(each for each in (self._ring.bulletin.data, self._rival) if each)
+
+    def take(self, now_ms: int, bulletin: bytes, age_ms: int) -> None:
+        """At a gateway, from the base."""
+        if len(bulletin) <= LONGEST_BYTES and bulletin != self._ring.bulletin.data:
+            self._ring.draft(0, bulletin)
+            self._finish(now_ms, len(bulletin), now_ms - age_ms)
+            self._rearm()
+
+    def on_unopened(self, now_ms: int, frame: Frame) -> None:
+        """A sealed frame has been rejected."""
+        ring = self._ring
+        may_be_the_key = (ring.edition.serial or frame.key) and not ring.is_shut_out
+        if may_be_the_key and not self._is_baffled and frame.src not in ring.bulletin.stolen:
+            self._is_baffled = True
+            self._answer_soon(now_ms)
+            self._rearm()
+
+    def on_clear(self, now_ms: int, frame: Frame) -> bool:
+        """Returns whether the frame made sense."""
+        message, own = read_clear(frame), self._ring.edition
+        if isinstance(message, KeyOffer):
+            self._on_offer(now_ms, frame.src, message)
+        elif isinstance(message, KeyPage):
+            self._on_page(now_ms, message)
+        elif message and message.server == self._node and message.check == own.check:
+            self._owed |= message.pages << message.first & (1 << self._pages_of(own)) - 1
+            self._serve_at_ms = min(self._serve_at_ms, now_ms)
+        self._rearm()
+        return message is not None
+
+    def follow_changes(self, now_ms: int) -> None:
+        if now_ms < self._change_at_ms:
+            return
+        ring, before = self._ring, len(self._ring.keys)
+        for key, began_ms in self._changes:
+            if now_ms - began_ms >= OVER_MS:
+                ring.keep_from(key)
+            elif now_ms - began_ms >= LEAD_MS:
+                ring.send_with(key)
+        self._changes = [(key, began_ms) for key, began_ms in self._changes if key in ring.keys[1:]]
+        steps_ms = (began_ms + age_ms for _, began_ms in self._changes for age_ms in (LEAD_MS, OVER_MS))
+        self._change_at_ms = min((ms for ms in steps_ms if ms > now_ms), default=NEVER)
+        if len(ring.keys) < before:
+            self._mac.transmit(for_the_radio(self._node, ring.keys))
+
+    def on_timer(self, now_ms: int) -> None:
+        self.follow_changes(now_ms)
+        if self._turn_at_ms <= now_ms:
+            if not self._turns or self._offers_heard < ENOUGH_OFFERS:
+                self._offer(now_ms, False)
+            self._turns += 1
+            self._plan_turn(now_ms)
+        if self._answer_at_ms <= now_ms:
+            if self._answers_heard < ENOUGH_OFFERS:
+                self._offer(now_ms, self._is_baffled)
+            self._answer_at_ms, self._is_baffled = NEVER, False
+        if self._ask_at_ms <= now_ms:
+            self._ask(now_ms)
+        if self._serve_at_ms <= now_ms:
+            self._serve(now_ms)
+        self._rearm()
+
+    def _on_offer(self, now_ms: int, src: int, offer: KeyOffer) -> None:
+        ring, theirs = self._ring, offer.edition
+        if theirs == ring.edition:
+            self._offers_heard += 1
+            self._answers_heard += offer.is_baffled or not self._is_baffled
+            if offer.is_baffled:  # it may have booted, or missed the key before this one
+                ring.send_with(ring.keys[-1])
+        elif not ring.is_shut_out:
+            is_newer = theirs.serial > ring.edition.serial
+            if not is_newer or theirs == self._declined:
+                self._answer_soon(now_ms)
+            if (is_newer or self.is_gateway) and theirs != self._declined:
+                self._consider(now_ms, src, offer)
+
+    def _consider(self, now_ms: int, src: int, offer: KeyOffer) -> None:
+        """It stays with a bulletin and a server for as long as pages come."""
+        fetch, edition = self._fetch, offer.edition
+        is_coming = fetch is not None and self._ask_at_ms != NEVER and fetch.idle_asks < 2
+        if is_coming or not 0 < edition.size_bytes <= LONGEST_BYTES:
+            return
+        if not fetch or fetch.edition != edition:
+            self._fetch = fetch = _Fetch(edition, self._pages_of(edition))
+        fetch.server, fetch.began_ms, fetch.idle_asks = src, now_ms - self._try_ms - offer.age_ms, 0
+        self._ask_at_ms = now_ms + self._random.randrange(ANSWER_TRIES * self._try_ms)
+
+    def _on_page(self, now_ms: int, page: KeyPage) -> None:
+        fetch, at = self._fetch, page.number * self._page_bytes
+        if not fetch or page.check != fetch.edition.check & 0xFFFF or not fetch.lacking >> page.number & 1:
+            return
+        self._ring.draft(at, page.data[: min(self._page_bytes, fetch.edition.size_bytes - at)])
+        fetch.lacking, fetch.idle_asks = fetch.lacking ^ 1 << page.number, 0
+        self._ask_at_ms = now_ms + self._pause_ms(0)
+        if not fetch.lacking and self._has_ration(now_ms):
+            self._finish(now_ms, fetch.edition.size_bytes, fetch.began_ms)
+
+    def _finish(self, now_ms: int, size_bytes: int, began_ms: int) -> None:
+        ring, before = self._ring, self._ring.edition
+        self._fetch, self._ask_at_ms = None, NEVER
+        bulletin = ring.finish_draft(size_bytes)
+        if ring.edition == before:
+            self._spend(now_ms, SIGNATURE_RATION)
+            if bulletin:
+                self._declined, self._rival = Edition.of(bulletin), bulletin.data * self.is_gateway
+            return
+        self._declined, self._owed, self._rationed_until_ms = before, 0, -NEVER
+        if not ring.is_shut_out:
+            self._changes = [*self._changes[2 - MOST_KEYS :], (ring.keys[-1], began_ms)]
+            self._mac.transmit(for_the_radio(self._node, ring.keys))
+            self._change_at_ms, self._turns = now_ms, 0
+            self.follow_changes(now_ms)
+            self._plan_turn(now_ms)
+
+    def _plan_turn(self, now_ms: int) -> None:
+        gap_ms, self._offers_heard = ANSWER_TRIES * self._try_ms << self._turns, 0
+        is_wanted = (self._changes and gap_ms < OVER_MS) or self._turns < LEAST_OFFERS
+        self._turn_at_ms = now_ms + gap_ms - self._random.randrange(gap_ms // 2) if is_wanted else NEVER
+
+    def _answer_soon(self, now_ms: int) -> None:
+        if self._answer_at_ms == NEVER:
+            self._answer_at_ms = now_ms + self._try_ms + self._random.randrange(ANSWER_TRIES * self._try_ms)
+            self._answers_heard = 0
+
+    def _offer(self, now_ms: int, is_baffled: bool) -> None:
+        age_ms = now_ms - self._changes[-1][1] if self._changes else OLDEST_MS
+        if self._has_ration(now_ms, SPARE_RATION // 2 + self._pages_of(self._ring.edition)):  # to serve it
+            self._send(now_ms, KeyOffer(self._ring.edition, max(age_ms, 0), is_baffled))
+
+    def _ask(self, now_ms: int) -> None:
+        fetch, self._ask_at_ms = self._fetch, NEVER
+        if fetch and not fetch.lacking:  # it had no ration left for the signature
+            self._ask_at_ms = now_ms + RATION_EVERY_MS
+            if self._has_ration(now_ms):
+                self._finish(now_ms, fetch.edition.size_bytes, fetch.began_ms)
+        elif fetch and fetch.idle_asks < MOST_IDLE_ASKS:
+            first = _lowest(fetch.lacking)
+            pages = fetch.lacking >> first & (1 << ASKED_AT_ONCE) - 1
+            self._send(now_ms, KeyAsk(fetch.server, fetch.edition.check, first, pages))
+            self._ask_at_ms = now_ms + self._pause_ms(fetch.idle_asks)
+            fetch.idle_asks += 1
+        else:  # which asks all the neighbours for their offers
+            self._answer_soon(now_ms)
+
+    def _serve(self, now_ms: int) -> None:
+        ring, size = self._ring, self._page_bytes
+        for _ in range(0 if self._link.is_busy(BROADCAST) else min(SERVED_AT_ONCE, self._owed.bit_count())):
+            number = _lowest(self._owed)
+            self._owed ^= 1 << number
+            self._send(now_ms, KeyPage(number, ring.edition.check & 0xFFFF, ring.read(number * size, size)))
+        self._serve_at_ms = now_ms + self._try_ms if self._owed else NEVER
+
+    def _send(self, now_ms: int, message: Clear) -> None:
+        if self._has_ration(now_ms):
+            self._spend(now_ms, 1)
+            self._sent += 1
+            self._link.repeat(now_ms, [clear_frame(self._node, self._sent, message)])
+
+    def _has_ration(self, now_ms: int, beyond_frames: int = 0) -> bool:
+        frames = SPARE_RATION + RATION_PER_PAGE * self._pages_of(self._ring.edition) - beyond_frames
+        return self._rationed_until_ms - now_ms < frames * RATION_EVERY_MS
+
+    def _spend(self, now_ms: int, frames: int) -> None:
+        self._rationed_until_ms = max(self._rationed_until_ms, now_ms) + frames * RATION_EVERY_MS
+
+    def _pause_ms(self, idle_asks: int) -> int:
+        least_ms = 2 * ANSWER_TRIES * self._try_ms << idle_asks
+        return least_ms + self._random.randrange(ANSWER_TRIES * self._try_ms)
+
+    def _pages_of(self, edition: Edition) -> int:
+        return -(-edition.size_bytes // self._page_bytes)
+
+    def _rearm(self) -> None:
+        self.wake_at_ms = min(
+            self._change_at_ms, self._turn_at_ms, self._answer_at_ms, self._ask_at_ms, self._serve_at_ms
+        )
+
+
+def _lowest(bits: int) -> int:
+    return (bits & -bits).bit_length() - 1

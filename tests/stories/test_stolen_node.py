@@ -1,0 +1,161 @@
+"""A node is stolen, and the base shuts it out. The thief has all that the node held, and a radio."""
+
+from random import Random
+
+import pytest
+
+from meshjoin.base.keys import SHOWN_AFTER_MS
+from meshjoin.deployment import MacKind, Radio
+from meshjoin.net.rekeying import OVER_MS
+from meshjoin.wire.frame import CLEAR
+from tests.support.mesh import FLASH_FLOOD, STORM, WARMUP_S, columns_of
+from tests.support.thief import Thief, revoke
+from tests.support.wired import WIRED
+
+STOLEN, OVER_S, SHOWN_S = 3, OVER_MS / 1000 + 2, SHOWN_AFTER_MS / 1000 + 30
+OTHERS = [0, 1, 2, 4, 5, 6, 7]
+
+
+def valley(seconds=900, **options):
+    return columns_of("base", "relay relay", "relay relay", "rain soil soil", seconds=seconds, **options)
+
+
+def robbed(mesh):
+    mesh.running(FLASH_FLOOD).measure(**STORM)
+    mesh.fault("crash", STOLEN)
+    return mesh.run_to(WARMUP_S + 60), Thief(mesh, STOLEN)
+
+
+def wait(mesh, seconds):
+    mesh.run_to(mesh.now_s + seconds)
+
+
+@pytest.mark.parametrize("radio", [Radio(), Radio(mac=MacKind.SAMPLED)], ids=["scheduled", "sampled"])
+def test_a_revoked_key_is_soon_useless_everywhere_and_no_window_suffers(radio):
+    mesh, thief = robbed(valley(radio=radio))
+    assert thief.is_heard_by(OTHERS, posing_as=STOLEN) == OTHERS
+    revoke(mesh, STOLEN)
+    assert mesh.base.keys.lacking == OTHERS[1:]
+    wait(mesh, OVER_S)
+    thief.take_in(mesh.base.keys.bulletin)
+    assert thief.is_heard_by(OTHERS) == []
+    frames = []
+    mesh.simulation.eavesdrop(frames.append)
+    wait(mesh, SHOWN_S - OVER_S)
+    assert frames and not any(map(thief.can_read, frames))
+    assert mesh.base.keys.lacking == []
+    mesh.keeps_every_promise()
+    assert not any(report.missing for report in mesh.reports())
+
+
+def test_nothing_is_sent_for_keys_before_a_change_or_after_it():
+    (mesh, _), frames = robbed(valley()), []
+    mesh.simulation.eavesdrop(lambda frame: frame.key == CLEAR and frames.append(mesh.now_s))
+    revoke(mesh.run_to(400), STOLEN)
+    mesh.keeps_every_promise()
+    assert min(frames) >= 400 and max(frames) < 400 + 2 * OVER_S and len(frames) < 15 * len(OTHERS)
+
+
+@pytest.mark.parametrize("kind", ["sleep", "crash", "pause", "partition"])
+def test_a_node_that_missed_two_changes_is_listed_and_rejoins_by_itself_with_the_base_down(kind):
+    mesh, thief = robbed(valley(seconds=1_200))
+    mesh.fault(kind, 5, for_s=500)
+    revoke(mesh, STOLEN)
+    wait(mesh, 200)
+    revoke(mesh, 1)
+    mesh.fault("crash", 1)
+    wait(mesh, SHOWN_S)
+    assert mesh.base.keys.lacking == [5]
+    mesh.fault("crash", 0, for_s=150)
+    wait(mesh, 149)
+    assert thief.is_heard_by([5]) == [] and mesh.node(5)._transport._seal.ring.edition.serial == 2
+    wait(mesh, 60)
+    assert mesh.base.keys.lacking == []
+    mesh.keeps_every_promise()
+
+
+@pytest.mark.parametrize("kind", ["crash", "wipe", "rollback"])
+def test_no_loss_of_power_or_flash_takes_the_mesh_back_to_the_stolen_key(kind):
+    mesh, thief = robbed(valley())
+    revoke(mesh, STOLEN)
+    wait(mesh, OVER_S)
+    mesh.fault(kind, *OTHERS[1:], for_s=5)
+    wait(mesh, 5)
+    assert thief.is_heard_by(OTHERS) == []
+    mesh.keeps_every_promise()
+
+
+@pytest.mark.parametrize("after_s", [0.2, 1, 30, 125])
+def test_a_power_cut_of_everything_in_the_midst_of_a_change_only_hastens_it(after_s):
+    mesh, thief = robbed(valley())
+    revoke(mesh, STOLEN)
+    wait(mesh, after_s)
+    mesh.fault("crash", *OTHERS, for_s=5)
+    wait(mesh, OVER_S + 5)
+    assert thief.is_heard_by(OTHERS) == []
+    mesh.keeps_every_promise()
+
+
+@pytest.mark.parametrize("kind", ["wipe", "rollback"])
+def test_a_base_that_loses_its_store_and_its_gateways_keys_learns_of_the_theft_from_the_mesh(kind):
+    mesh, thief = robbed(valley())
+    revoke(mesh, STOLEN)
+    wait(mesh, OVER_S)
+    mesh.fault(kind, 0, for_s=10)
+    wait(mesh, 30)
+    assert mesh.base.keys.change[:2] == (1, (STOLEN,)) and thief.is_heard_by(OTHERS) == []
+    mesh.keeps_every_promise()
+
+
+def test_if_it_first_shuts_out_another_node_the_mesh_refuses_that_key_and_both_end_up_shut_out():
+    mesh, thief = robbed(valley())
+    revoke(mesh, STOLEN)
+    wait(mesh, OVER_S)
+    mesh.fault("wipe", 0, for_s=10)
+    mesh.fault("sleep", 0, for_s=40)
+    mesh.fault("crash", 1)
+    wait(mesh, 20)
+    revoke(mesh, 1)
+    thief.take_in(mesh.base.keys.bulletin)
+    assert thief.is_heard_by([2, 4, 5, 6, 7]) == []
+    wait(mesh, 60 + OVER_S)
+    assert mesh.base.keys.change[:2] == (2, (1, STOLEN))
+    thief.take_in(mesh.base.keys.bulletin)
+    assert thief.is_heard_by([0, 2, 4, 5, 6, 7]) == []
+    mesh.keeps_every_promise()
+
+
+def test_a_gateway_on_a_wire_is_given_the_change_when_its_wire_is_back_and_gives_it_to_a_base_that_lost_it():
+    mesh, thief = robbed(valley().with_software(WIRED))
+    (wired := mesh.base).cut()
+    wired.base.keys.revoke(mesh.simulation.now_ms, [STOLEN])
+    wait(mesh, 30)
+    assert wired.base.keys.change.over_ms is None
+    wired.plug_in(mesh.simulation.now_ms)
+    wait(mesh, SHOWN_S)
+    assert wired.base.keys.lacking == [] == thief.is_heard_by(OTHERS[1:])
+    wired.base.store.put_state("keys", None)
+    wired.kill_base()
+    wired.start_base(mesh.simulation.now_ms)
+    wait(mesh, 3)
+    assert wired.base.keys.change[:2] == (1, (STOLEN,))
+
+
+def test_the_most_that_can_be_stolen_still_leave_the_rest_their_key():
+    mesh, thief = robbed(valley())
+    revoke(mesh, STOLEN, *Random(1).sample(range(8, 65_535), 319))
+    wait(mesh, SHOWN_S)
+    assert mesh.base.keys.lacking == [] == thief.is_heard_by(OTHERS)
+    mesh.keeps_every_promise()
+
+
+def test_a_stolen_node_that_runs_on_is_named_and_costs_its_neighbours_nothing():
+    mesh = valley().running(FLASH_FLOOD)
+    mesh.measure(**STORM)
+    revoke(mesh, 7)
+    wait(mesh, 2 * OVER_S)
+    frames, since_ms = [], mesh.simulation.now_ms
+    mesh.simulation.eavesdrop(frames.append)
+    wait(mesh, 300)
+    assert not [frame for frame in frames if frame.key == CLEAR]
+    assert {tuple(report.missing) for report in mesh.reports() if report.window_start > since_ms} == {(7,)}
