@@ -16,6 +16,8 @@ from meshjoin.emulator.flash import Chip, PowerCut
 from meshjoin.net.ports import Program
 from meshjoin.node.join import witness
 from meshjoin.scenario.model import Fault
+from meshjoin.wire.bulletin import authority_of
+from meshjoin.wire.keyring import Keyring, Vault
 
 
 class NodeProgram(Program, Protocol):
@@ -51,9 +53,17 @@ class Firmware:
     software: Software
     settings: Settings
     key: bytes
+    """The master key. A program is given only its own keys."""
     seed: int
     history_ms: int
     """How far back its flash can be rolled. No program is told."""
+
+    @property
+    def factory_key(self) -> bytes:
+        return authority_of(self.key).factory_key
+
+    def keyring_for(self, node: int, vault: Vault) -> Keyring:
+        return Keyring(authority_of(self.key).identity(node), vault)
 
     def seed_for(self, node: int, now_ms: int) -> int:
         return Random(f"{self.seed}/{node}/{now_ms}").getrandbits(63)
@@ -85,7 +95,8 @@ class Board:
         firmware, self.chip.now_ms = self._firmware, now_ms
         seed = firmware.seed_for(self._station.node, now_ms)
         make = resolve_name(firmware.software.node)
-        self.program = make(self._station, firmware.settings, firmware.key, self.chip, now_ms, seed)
+        ring = firmware.keyring_for(self._station.node, self.chip.vault)
+        self.program = make(self._station, firmware.settings, ring, self.chip, now_ms, seed)
         self.chip.drop_cache()
 
     def sample(self, now_ms: int, values: Values | None) -> bool:

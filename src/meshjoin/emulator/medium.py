@@ -15,14 +15,14 @@ from meshjoin.emulator.agenda import Agenda
 from meshjoin.emulator.links import Links, loss_in
 from meshjoin.emulator.timetable import Timetable
 from meshjoin.scenario.model import Air
-from meshjoin.wire.frame import BROADCAST, Frame
+from meshjoin.wire.frame import BROADCAST, OWN_RADIO, Frame
+from meshjoin.wire.receipts import keys_in, receipt
 
 LoggedFrame = tuple[Any, ...]
 """queued_us, start_us, src, dst, data, ack, heard, counter, tag, and on a sampled radio its channel."""
 LoggedSpan = tuple[int, int, int, int, int, bool, int]
 """node, start_us, ready_us, end_us, channel, sends, sampled_us: see `sampled_radio`."""
 
-_ACK = Frame(0, 0, 0, b"", b"")  # it carries nothing
 _AS_ON_THE_DATA_SHEET = Air()
 
 
@@ -37,6 +37,7 @@ class Transceiver:
 
     __slots__ = (
         "interruptions",
+        "keys",
         "links",
         "listener",
         "node",
@@ -52,6 +53,8 @@ class Transceiver:
     def __init__(self, node: int, links: dict[int, float]) -> None:
         self.node = node
         self.links = links
+        self.keys = {0: bytes(16)}
+        """That it acknowledges with, by id."""
         self.on = True
         self.on_since_us = 0
         self.partitions = 0  # a bit for each partition that lists this node
@@ -63,6 +66,17 @@ class Transceiver:
     def switch(self, on: bool, now_us: int) -> None:
         if on != self.on:
             self.on, self.on_since_us, self.interruptions = on, now_us, self.interruptions + 1
+
+    def load_keys(self, frame: Frame) -> None:
+        self.keys = keys_in(frame)
+
+    def acknowledgement(self, frame: Frame) -> Frame | None:
+        """It carries nothing but its tag. None if the radio lacks the frame's key."""
+        tag = receipt(self.keys, frame)
+        return Frame(self.node, frame.src, 0, b"", tag) if tag else None
+
+    def is_answered(self, frame: Frame, ack: Frame) -> bool:
+        return ack.tag == receipt(self.keys, frame)
 
     def spent_by_now_mj(self) -> float:
         return self.spent_mj
@@ -102,6 +116,10 @@ class Medium:
         self.timetable = Timetable(links, ack_us=self._airtime_us[0])
         self._loss = loss_in(air, rng)
 
+    def equip(self, factory_key: bytes) -> None:
+        for radio in self.transceivers.values():
+            radio.keys = {0: factory_key}
+
     def hand_over(self, sender: Transceiver, frame: Frame, queued_us: int) -> None:
         """Make one attempt at `frame`, then tell the sender's listener how it went."""
         self.book(
@@ -120,6 +138,9 @@ class Medium:
     ) -> None:
         """The last four are as they were when the frame was handed over."""
         size, agenda = len(frame.payload), self._agenda
+        if frame.dst == OWN_RADIO:
+            agenda.at(max(queued_us + self._latency_us, now_us), sender.load_keys, frame)
+            return
         if size >= len(self._airtime_us):
             raise ValueError(f"node {sender.node} handed over {size} bytes, more than a frame holds")
         ready_us = max(queued_us + self._latency_us, now_us)
@@ -171,19 +192,25 @@ class Medium:
         if dst == BROADCAST or not frame.wants_ack:
             self._agenda.at(now_us, self._report, sender, resets, dst, False)
         else:
-            acked = bool(heard and self._radiate(self.transceivers[dst], sender.node, _ACK, now_us, now_us))
+            acked = bool(heard) and self._acknowledge(self.transceivers[dst], sender, frame, now_us)
             self._agenda.at(now_us + self._airtime_us[0], self._report, sender, resets, dst, acked)
         self._tell(sender, frame, heard)
+
+    def _acknowledge(self, addressee: Transceiver, sender: Transceiver, frame: Frame, now_us: int) -> bool:
+        ack = addressee.acknowledgement(frame)
+        if ack is None or not self._radiate(addressee, sender.node, ack, now_us, now_us, True):
+            return False
+        return sender.is_answered(frame, ack)
 
     def _tell(self, sender: Transceiver, frame: Frame, heard: list[int]) -> None:
         for node in heard:
             self.transceivers[node].listener.hear(frame)
 
     def _radiate(
-        self, sender: Transceiver, dst: int, frame: Frame, queued_us: int, start_us: int
+        self, sender: Transceiver, dst: int, frame: Frame, queued_us: int, start_us: int, ack: bool = False
     ) -> list[int]:
         """Charge for one transmission, log it, and return who heard it."""
-        data, ack = frame.payload, frame is _ACK
+        data = frame.payload
         src, links, rx_mj = sender.node, sender.links, self._rx_mj[len(data)]
         sender.spent_mj += self._tx_mj[len(data)]
         heard = []

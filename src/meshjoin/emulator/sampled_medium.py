@@ -17,7 +17,7 @@ from meshjoin.emulator.medium import LoggedFrame, LoggedSpan, Medium, Transceive
 from meshjoin.emulator.sampled_radio import SampledRadio
 from meshjoin.net.sampled import SampledMac
 from meshjoin.scenario.model import Air, Scenario, ScenarioError
-from meshjoin.wire.frame import BROADCAST, Frame
+from meshjoin.wire.frame import BROADCAST, OWN_RADIO, Frame
 
 CLOSE_BOOKS_EVERY_US = 60_000_000  # so that a run that is killed has logged nearly all its samples
 
@@ -54,6 +54,9 @@ class SampledMedium(Medium):
         self._tick()
 
     def hand_over(self, sender: Transceiver, frame: Frame, queued_us: int) -> None:
+        if frame.dst == OWN_RADIO:
+            sender.load_keys(frame)
+            return
         if len(frame.payload) >= len(self._airtime_us):
             raise ValueError(
                 f"node {sender.node} handed over {len(frame.payload)} bytes, more than a frame holds"

@@ -56,6 +56,7 @@ class SampledRadio(Transceiver):
     ) -> None:
         super().__init__(node, links)
         self.on = False
+        self._last_sent: Frame | None = None
         self.mac: SampledMac | None = None
         self.queued_us: dict[int, deque[int]] = {}  # by addressee: when each frame was handed over
         self.has_mains, self.channel = has_mains, 0
@@ -114,11 +115,13 @@ class SampledRadio(Transceiver):
 
     def send(self, channel: int, preamble_us: int, frame: Frame | None) -> int:
         self._switch_to(SENDING, channel)
+        self._last_sent = frame
         return self._ether.radiate(self, self._ready_us, self._ready_us + preamble_us, frame, False)
 
     def acknowledge(self, frame: Frame) -> int:
+        if (ack := self.acknowledgement(frame)) is None:
+            return self._agenda.now_us
         self._switch_to(SENDING, self.channel)
-        ack = Frame(self.node, frame.src, 0, b"", b"")
         return self._ether.radiate(self, self._ready_us, self._ready_us, ack, True)
 
     # What the air does.
@@ -150,6 +153,8 @@ class SampledRadio(Transceiver):
 
     def fall_quiet(self, frame: Frame | None, is_ack: bool) -> None:
         """A transmission has ended on its channel."""
+        if is_ack and not (frame and self._last_sent and self.is_answered(self._last_sent, frame)):
+            frame, is_ack = None, False
         if self.mac is not None and not self.is_busy():
             self.mac.on_quiet(frame, is_ack)
 

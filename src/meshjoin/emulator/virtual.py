@@ -28,6 +28,7 @@ from meshjoin.gateway.kept import Kept
 from meshjoin.gateway.program import GatewayProgram
 from meshjoin.scenario.model import Fault, Scenario
 from meshjoin.wire.frame import Frame
+from meshjoin.wire.keyring import Vault
 
 PROGRESS_STEP_MS = 10_000
 # Events make many short-lived tuples and no cycles. At Python's default of 700 allocations between
@@ -64,18 +65,20 @@ class Simulation:
     ) -> None:
         deployment = scenario.deployment
         folder = RunFolder(out, deployment, software, strategy=str(strategy), seed=seed, speed=None)
-        self.key = blake2s(f"key/{seed}".encode(), digest_size=16).digest()
-        folder.keep_key(self.key)
+        self.master = master = blake2s(f"key/{seed}".encode(), digest_size=16).digest()
+        folder.keep_key(master)
         self.store_path = folder.store_path
         self._out, self._finish_ms = out, deployment.settings.finish_ms
         self.world = World(scenario, folder, seed, makers)
         self.nodes: dict[int, Any] = {}
         """The program of each node that has power, the base's included."""
-        firmware = Firmware(software, deployment.settings, self.key, seed, scenario.longest_back_ms)
+        firmware = Firmware(software, deployment.settings, master, seed, scenario.longest_back_ms)
+        self.key = firmware.factory_key
+        self.world.medium.equip(self.key)
 
         def boot_base(now_ms: int) -> Any:
             make, base_seed = resolve_name(software.base), firmware.seed_for(BASE, now_ms)
-            return make(deployment, self.key, self.store_path, strategy, now_ms, base_seed, durable=False)
+            return make(deployment, master, self.store_path, strategy, now_ms, base_seed, durable=False)
 
         agenda, motes = self.world.agenda, self.world.motes
         nodes = deployment.registry.nodes_at(deployment.on_battery)
@@ -257,15 +260,14 @@ class _VirtualGateway(_VirtualDevice):
         self, mote: Mote, agenda: Agenda, programs: dict[int, Any], firmware: Firmware, wire: Backhaul
     ) -> None:
         super().__init__(mote, agenda, programs)
-        self._firmware, self._wire = firmware, wire
+        self._firmware, self._wire, self._vault = firmware, wire, Vault()
         self._kept: list[tuple[int, Kept]] = []  # all that it has written to its flash, and when
 
     def boot(self, now_ms: int) -> None:
         firmware, node = self._firmware, self._mote.node
         seed, kept = firmware.seed_for(node, now_ms), self._kept_at(now_ms)
-        self._begin_life(
-            GatewayProgram(firmware.settings, firmware.key, now_ms, seed, kept, self._keep, node)
-        )
+        ring = firmware.keyring_for(node, self._vault)
+        self._begin_life(GatewayProgram(firmware.settings, ring, now_ms, seed, kept, self._keep, node))
 
     def call(self, method: str, now_ms: int, *args: Any) -> None:
         with witnessed_by([]):  # it is no battery node

@@ -24,6 +24,7 @@ from meshjoin.lab.oddities import with_oddities
 from meshjoin.lab.readers import ReaderTrial
 from meshjoin.lab.rehearsal import Rehearsal
 from meshjoin.lab.spread import Mapper
+from meshjoin.lab.thefts import TheftTrial, with_thefts
 from meshjoin.lab.waits import Stopwatch, Wait
 from meshjoin.scenario.generate.build import build_scenario
 from meshjoin.scenario.model import Scenario
@@ -181,13 +182,15 @@ def _simulate(scenario: Scenario, run: Path, notes: Notes, seed: int) -> tuple[t
     simulation = Simulation(scenario, run, notes.strategy, seed, software)
     stopwatch = Stopwatch(scenario, simulation)
     alarms, readers = AlarmTrial(scenario, simulation), ReaderTrial(scenario, simulation)
+    thefts = TheftTrial(scenario, simulation)
 
     def look(now_ms: int) -> None:
+        thefts.look(now_ms)
         alarms.set_rules(now_ms)
         readers.read(now_ms)
 
     simulation.run_to_end(look)
-    return stopwatch.waits(run), alarms.problems() + readers.problems()
+    return stopwatch.waits(run), alarms.problems() + readers.problems() + thefts.problems
 
 
 def _aiming_dice(seed: int) -> Random:
@@ -197,6 +200,7 @@ def _aiming_dice(seed: int) -> Random:
 def _write_trial(trial: Trial, folder: Path, scratch: Path) -> Path:
     seed, dice = trial.recipe.seed, _aiming_dice(trial.recipe.seed)
     scenario = with_aimed_faults(build_scenario(trial.recipe, folder), trial.aimed_faults, dice)
+    scenario = with_thefts(scenario)
     if trial.is_odd:
         scenario = with_oddities(scenario, Random(f"oddities {seed}"))
     if trial.has_tally:

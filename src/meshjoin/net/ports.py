@@ -25,7 +25,9 @@ class Mac(Protocol):
     """Medium access: all that the stack knows of the radio. It answers through `on_sent` and `on_frame`."""
 
     def transmit(self, frame: Frame) -> None:
-        """Makes one attempt, whenever the air allows. Retrying is the link layer's business."""
+        """Makes one attempt, whenever the air allows. Retrying is the link layer's business.
+
+        A frame for OWN_RADIO only gives it the keys for acknowledgements, and is not reported."""
 
 
 class Outbox(list[Frame]):
@@ -45,7 +47,7 @@ class Program(Protocol):
         """`battery_mj` is what the fuel gauge shows. An early or needless call does no harm."""
 
     def on_frame(self, now_ms: int, frame: Frame) -> None:
-        """A frame was heard. If it `wants_ack`, the radio has already acknowledged it."""
+        """A frame was heard. If it `wants_ack`, the radio has acknowledged it, if it has its key."""
 
     def on_sent(self, now_ms: int, dst: int, acked: bool) -> None:
         """The radio is done with the frame for `dst`, after one attempt or none (it was off).

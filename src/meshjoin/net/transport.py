@@ -7,11 +7,13 @@ from meshjoin.net.link import TRIES, Link
 from meshjoin.net.neighbours import Neighbours
 from meshjoin.net.pools import Memory
 from meshjoin.net.ports import NEVER, Mac
+from meshjoin.net.rekeying import Rekeying
 from meshjoin.net.timing import Timing, usual_shape
 from meshjoin.net.urgency import rank_of
 from meshjoin.wire import codec
 from meshjoin.wire.bits import Malformed
-from meshjoin.wire.frame import BROADCAST, Frame
+from meshjoin.wire.frame import BROADCAST, CLEAR, Frame
+from meshjoin.wire.keyring import Keyring
 from meshjoin.wire.messages import Beacon, Enrol, Message
 from meshjoin.wire.seal import COUNT_BITS, Seal, sealed_ms
 
@@ -26,7 +28,7 @@ class Transport(Link):
         self,
         node: int,
         settings: Settings,
-        key: bytes,
+        key: bytes | Keyring,
         mac: Mac,
         memory: Memory,
         random: Random,
@@ -44,6 +46,33 @@ class Transport(Link):
             FRESH_TRIES * self.timing.try_ms,
         )
         super().__init__(seal, mac, settings.radio.frame_bytes, memory, self.neighbours)
+        self.rekeying = Rekeying(node, seal.ring, self, mac, self.timing, random)
+
+    def on_frame(self, now_ms: int, frame: Frame) -> bytes | None:
+        rekeying, rejected = self.rekeying, self.rejected_frames
+        if rekeying.wake_at_ms <= now_ms:  # its timer may be late
+            rekeying.follow_changes(now_ms)
+        if frame.key == CLEAR:
+            self.rejected_frames += not rekeying.on_clear(now_ms, frame)
+        elif (data := super().on_frame(now_ms, frame)) is not None:
+            return data
+        elif self.rejected_frames > rejected:
+            rekeying.on_unopened(now_ms, frame)
+        self.wake_at_ms = min(self.wake_at_ms, rekeying.wake_at_ms)
+        return None
+
+    def on_timer(self, now_ms: int) -> None:
+        if self.rekeying.wake_at_ms <= now_ms:
+            self.rekeying.on_timer(now_ms)
+        super().on_timer(now_ms)
+
+    def take_bulletin(self, now_ms: int, bulletin: bytes, age_ms: int) -> None:
+        self.rekeying.take(now_ms, bulletin, age_ms)
+        self._rearm()
+
+    def _rearm(self) -> None:
+        super()._rearm()
+        self.wake_at_ms = min(self.wake_at_ms, self.rekeying.wake_at_ms)
 
     def deliver(
         self, now_ms: int, dst: int, message: Message, tries: int = TRIES, expires_ms: int = NEVER

@@ -32,6 +32,7 @@ from meshjoin.wire import codec
 from meshjoin.wire import messages as m
 from meshjoin.wire.bits import Malformed
 from meshjoin.wire.frame import BROADCAST, Frame
+from meshjoin.wire.keyring import Keyring
 from meshjoin.wire.seal import sealed_ms
 
 HEALTH_MS = 3_300_000
@@ -51,7 +52,7 @@ COMMISSIONING_MS = 240_000  # after the survey, before a node asks for one
 
 class Node:
     def __init__(
-        self, station: Station, settings: Settings, key: bytes, flash: Flash, now_ms: int, seed: int
+        self, station: Station, settings: Settings, key: bytes | Keyring, flash: Flash, now_ms: int, seed: int
     ) -> None:
         """`seed` stands for the chip's generator of random numbers."""
         self._node, self._settings = station.node, settings
@@ -125,6 +126,7 @@ class Node:
     def on_frame(self, now_ms: int, frame: Frame) -> None:
         data = self._transport.on_frame(now_ms, frame)
         if data is None:
+            self.wake_at_ms = min(self.wake_at_ms, self._transport.wake_at_ms)
             return
         if self.wake_at_ms <= now_ms or self._transport.has_seen_spell:
             self._do_what_is_due(now_ms)

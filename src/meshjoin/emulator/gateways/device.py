@@ -14,13 +14,14 @@ from meshjoin.gateway.kept import Kept
 from meshjoin.gateway.program import GatewayProgram
 from meshjoin.gateway.sessions import REDIAL_S, SILENCE_S
 from meshjoin.scenario.model import Fault
+from meshjoin.wire.keyring import Vault
 
 log = logging.getLogger(__name__)
 
 
 class GatewayDevice:
-    def __init__(self, mote: Mote, field: Field, firmware: Firmware, token: str = "") -> None:
-        self.node = mote.node
+    def __init__(self, mote: Mote, field: Field, firmware: Firmware, vault: Vault, token: str = "") -> None:
+        self.node, self._vault = mote.node, vault
         self.inbox: SimpleQueue[Any] = SimpleQueue()
         """For its wires."""
         self.base_ms: int | None = None
@@ -60,7 +61,7 @@ class GatewayDevice:
             self._collect()
 
     def boot(self, now_ms: int) -> None:
-        settings, key = self._firmware.settings, self._firmware.key
+        settings, key = self._firmware.settings, self._firmware.keyring_for(self.node, self._vault)
         make, kept = resolve_name(self._firmware.software.gateway), self._field.kept.get(self.node, Kept())
         self._program = make(
             settings, key, now_ms, self._firmware.seed_for(self.node, now_ms), kept, self._note, self.node

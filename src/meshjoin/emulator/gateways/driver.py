@@ -82,6 +82,7 @@ class Emulation(EmulatedMesh[GatewayField]):
     ) -> None:
         require_same_mesh(scenario, deployed.deployment)
         self._out, self._wires, self._speed, self._key = out, (wire, *standbys), speed, deployed.key
+        self._master = deployed.master
         gateways = scenario.deployment.registry.nodes_at(scenario.deployment.gateways)
         self._tokens = {node: deployed.credentials_of(node).token for node in gateways}
         start_unix_ms = deployed.deployment.settings.start_unix_ms or 0
@@ -120,7 +121,7 @@ class Emulation(EmulatedMesh[GatewayField]):
         """To the scenario's end, or until `stop`. However that goes, no process is left."""
         field = self.field
         firmware = Firmware(
-            MESHJOIN, field.settings, self._key, secrets.randbits(63), field.scenario.longest_back_ms
+            MESHJOIN, field.settings, self._master, secrets.randbits(63), field.scenario.longest_back_ms
         )
         with ExitStack() as held:
             held.callback(self._lock.close)

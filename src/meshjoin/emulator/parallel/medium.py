@@ -53,10 +53,10 @@ class FirstMedium(SlicedMedium):
         return stamp
 
     def _radiate(
-        self, sender: Transceiver, dst: int, frame: Frame, queued_us: int, start_us: int
+        self, sender: Transceiver, dst: int, frame: Frame, queued_us: int, start_us: int, ack: bool = False
     ) -> list[int]:
         self.note(RADIATED, sender.node, (dst, len(frame.payload), start_us))
-        return super()._radiate(sender, dst, frame, queued_us, start_us)
+        return super()._radiate(sender, dst, frame, queued_us, start_us, ack)
 
     def _tell(self, sender: Transceiver, frame: Frame, heard: list[int]) -> None:
         if heard:

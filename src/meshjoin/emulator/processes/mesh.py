@@ -12,6 +12,7 @@ from typing import Generic, TypeVar
 from meshjoin import disk
 from meshjoin.emulator.board import Firmware, Usage
 from meshjoin.emulator.field import Field
+from meshjoin.emulator.flash import VAULT_SUFFIX, FileVault
 from meshjoin.emulator.flash_files import require_saved
 from meshjoin.emulator.gateways.device import GatewayDevice
 from meshjoin.emulator.mote import Device, Mote
@@ -78,8 +79,12 @@ class EmulatedMesh(Generic[F]):
         disk.sync(folder)
         for stale in node_folder.glob("*.pid"):
             stale.unlink()
+        self.world.medium.equip(firmware.factory_key)
         for node in deployment.registry.nodes_at(deployment.gateways):
-            self._gateways[node] = GatewayDevice(motes[node], self.world, firmware, tokens.get(node, ""))
+            vault = FileVault(node_folder / f"{node}{VAULT_SUFFIX}")
+            self._gateways[node] = GatewayDevice(
+                motes[node], self.world, firmware, vault, tokens.get(node, "")
+            )
         self._start_battery_nodes(node_folder, firmware)
 
     def _start_battery_nodes(self, folder: Path, firmware: Firmware) -> None:

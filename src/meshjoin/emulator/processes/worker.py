@@ -79,7 +79,9 @@ def deliver(program: Program, method: str, now_ms: int, args: tuple[Any, ...]) -
 
 
 def answer(program: Program, usage: Usage, found: list[tuple[int, ...]], result: object) -> Answer:
-    outbox = [(int(f.src), int(f.dst), int(f.counter), f.payload, f.tag, f.wants_ack) for f in program.outbox]
+    outbox = [
+        (int(f.src), int(f.dst), int(f.counter), f.payload, f.tag, f.wants_ack, f.key) for f in program.outbox
+    ]
     program.outbox.clear()
     return outbox, int(program.wake_at_ms), tuple(usage), found, result
 

@@ -12,7 +12,7 @@ from contextlib import suppress
 from enum import StrEnum
 from pathlib import Path
 from random import Random
-from typing import NamedTuple
+from typing import NamedTuple, cast
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -21,6 +21,7 @@ from meshjoin.deployment import BASE, Settings
 from meshjoin.emulator.flash import Chip
 from meshjoin.emulator.run_folder import KEY_NAME
 from meshjoin.lab.review import first_wire
+from meshjoin.lab.review.overheard_keys import OverheardKeys
 from meshjoin.net.dissemination import Dissemination
 from meshjoin.net.link import MAX_FRAMES, part_of
 from meshjoin.net.pools import Memory
@@ -85,23 +86,25 @@ class _Line:
 
 class Listener:
     def __init__(self, key: bytes, settings: Settings) -> None:
-        self._key, self._shape = key, usual_shape(settings)
+        self._keys, self._shape = OverheardKeys(key), usual_shape(settings)
         self._lines: dict[tuple[int, int], _Line] = {}
         self._place = -1
 
     def hear(self, now_ms: int, frame: Frame) -> Heard:
         """A message is given once, on the first try of its last frame."""
         self._place += 1
+        if clear := self._keys.hear(frame):
+            return Heard(Role.FIRST, self._place, cast(Message, clear), (self._place,))
         line = self._line(frame.src, frame.dst)
         line.original = line.first_tries.setdefault(frame.counter, self._place)
         _keep_newest(line.first_tries, REMEMBERED_FRAMES)
         if line.original != self._place:
             return Heard(Role.RETRY, line.original)
-        version, decode = WIRE_VERSION, codec.decode
+        version, decode, keys = WIRE_VERSION, codec.decode, self._keys.newest_first
         # Since version 2, as it was released, the format has only been added to.
-        payloads = (overhear(self._key, now_ms, frame, each) for each in range(WIRE_VERSION, 1, -1))
+        payloads = (overhear(key, now_ms, frame, each) for each in range(WIRE_VERSION, 1, -1) for key in keys)
         if (payload := next(filter(None, payloads), None)) is None:
-            version, decode, payload = 1, first_wire.decode, overhear(self._key, now_ms, frame, 1)
+            version, decode, payload = 1, first_wire.decode, overhear(keys[-1], now_ms, frame, 1)
         parts = self._packet(line, frame, payload)
         with suppress(Malformed):
             message = decode(b"".join(data for _, data in parts), now_ms, self._shape)
