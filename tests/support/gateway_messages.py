@@ -22,6 +22,7 @@ _TAILS = {
     g.State: _records("QI"),
     g.Links: _records("HB"),
     g.Surveyed: _records("IH"),
+    g.Knows: st.lists(_BYTES, max_size=3).map(tuple),
     g.Flood: st.lists(_BYTES, max_size=3).map(tuple),
 }
 MESSAGES = st.one_of(

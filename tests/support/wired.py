@@ -12,6 +12,8 @@ from meshjoin.gateway.program import GatewayProgram
 from meshjoin.gateway.remote import RemoteGateway
 from meshjoin.gateway.several import Gateways
 from meshjoin.net.ports import NEVER, Outbox
+from meshjoin.wire.bulletin import authority_of
+from meshjoin.wire.keyring import Keyring, Vault
 
 WIRED = replace(MESHJOIN, base=f"{__name__}:Wired")
 WITH_A_STANDBY = replace(MESHJOIN, base=f"{__name__}:WithAStandby")
@@ -27,14 +29,16 @@ class Wired:
         self._arguments, self._seed = (deployment, key, store_path, strategy), seed
         self.outbox, self.kept, self.wake_at_ms = Outbox(), Kept(), now_ms
         self.base = self._wire = None
+        self.vault = Vault()
         self.boot_gateway(now_ms)
         self.start_base(now_ms)
 
     def boot_gateway(self, now_ms):
         deployment, key, *_ = self._arguments
         self.cut()
+        ring = Keyring(authority_of(key).identity(0), self.vault)
         self.gateway = GatewayProgram(
-            deployment.settings, key, now_ms, self._seed + now_ms, self.kept, self._keep
+            deployment.settings, ring, now_ms, self._seed + now_ms, self.kept, self._keep
         )
         self.plug_in(now_ms)
 

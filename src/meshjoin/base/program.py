@@ -27,6 +27,7 @@ from meshjoin.base.health.monitor import Monitor
 from meshjoin.base.health.roots import Roots
 from meshjoin.base.health.topology import Topology
 from meshjoin.base.inbox import Inbox
+from meshjoin.base.keys import Keys
 from meshjoin.base.knowledge import MeshKnowledge
 from meshjoin.base.past.questions import Questions
 from meshjoin.base.repair.repair import Repair
@@ -45,6 +46,7 @@ from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.workload import Workload
 from meshjoin.query.logical import Query
 from meshjoin.store.store import CatalogCopy, Store
+from meshjoin.wire.bulletin import authority_of
 from meshjoin.wire.messages import Broken
 
 IDLE_STEP_MS = 1_000
@@ -68,11 +70,12 @@ class Base:
         leg: int = 0,
         known: Mapping[tuple[str, int], Query] = {},
         has_standby: bool = False,  # as for `Windows`
+        master: bytes = b"",  # of the mesh's keys, unless that is `key`
     ) -> None:
         """One that is not `durable` runs in virtual time: it does all on its loop, and syncs no disk."""
         self.store = Store(store_path, durable, now_ms, key, given_out, leg, deployment.settings.time_of)
         self.deployment, self._strategy, self._durable = deployment, strategy, durable
-        self._store_path = store_path
+        self._store_path, self._authority = store_path, authority_of(master or key)
         self._connect: Connect = connect
         self._key, self.frozen_ms, self._has_standby = key, FROZEN_MS, has_standby
         self._reopen_by_ms = now_ms + REDIALLING_MS
@@ -141,6 +144,7 @@ class Base:
         gateways = radio if isinstance(radio, Gateways) else Gateways({BASE: radio}, now_ms)
         self.repair = repair = Repair(workload, round_, controller, monitor, self.batteries, gateways, now_ms)
         self.roots = Roots(deployment, gateways, monitor, repair.roll_call, workload.zones.of, repair.turn)
+        self.keys = Keys(self._authority, store, deployment, gateways, monitor.detector, repair.roll_call)
         knowledge = MeshKnowledge(round_, controller, monitor, self.batteries, repair, self.roots)
         explainer = InAnotherProcess(deployment) if durable else InThisProcess(workload)
         has_survey = bool(store.state("hellos") and store.state("parents"))
@@ -267,6 +271,7 @@ class Base:
                 self.windows.deadlines.stalls.note(self.step_at_ms, now_ms)
             self.roots.follow(now_ms)
             if is_free:
+                self.keys.step(now_ms)
                 self.alarms.step(now_ms)
             if self.opened_ms and (not self._cycle.radio.is_soliciting or now_ms >= self._reopen_by_ms):
                 self.windows.open_ended(now_ms, self.opened_ms, self.repair.standing(now_ms))
@@ -281,6 +286,8 @@ class Base:
 
     def on_arrival(self, now_ms: int, neighbour: int, arrival: Arrival) -> None:
         """The gateway has heard that node."""
+        if arrival.gateway in self.keys.change.stolen:  # an old store still lets it dial
+            return
         if (station := self.deployment.index_of.get(neighbour)) is not None:
             self._inbox.take(now_ms, station, arrival)
             if not (arrival.is_old or station in self.deployment.gateways):

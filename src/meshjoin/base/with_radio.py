@@ -14,7 +14,9 @@ from meshjoin.gateway.radio import Radio
 from meshjoin.gateway.remote import RemoteGateway
 from meshjoin.gateway.several import Gateways
 from meshjoin.net.ports import Outbox
+from meshjoin.wire.bulletin import authority_of
 from meshjoin.wire.frame import Frame
+from meshjoin.wire.keyring import Keyring, Vault
 
 
 class BaseWithRadio(Base):
@@ -31,10 +33,13 @@ class BaseWithRadio(Base):
         *args: Any,
         **options: Any,
     ) -> None:
-        """`seed` is the radio's. All else is as for `Base`."""
+        """`seed` is the radio's, which has no vault of its own that lasts. All else is as for `Base`."""
 
         def connect(log: Callable[[int], bytes], on_later_life: Callable[[], None]) -> Gateways:
-            self._radio = Radio(deployment.settings, key, self.outbox, now_ms, seed, log(BASE), on_later_life)
+            ring = Keyring(authority_of(key).identity(BASE), Vault())
+            self._radio = Radio(
+                deployment.settings, ring, self.outbox, now_ms, seed, log(BASE), on_later_life
+            )
             for node in deployment.registry.nodes_at(deployment.gateways[1:]):
                 self.remotes[node] = RemoteGateway(
                     deployment.settings, now_ms, log(node), on_later_life, node

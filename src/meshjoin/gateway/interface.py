@@ -60,6 +60,13 @@ class Gateway(Protocol):
     def send(self, now_ms: int, node: int, dispatch: m.Dispatch, gateway: int = BASE) -> None:
         """To a neighbour of that gateway."""
 
+    def revoke(self, now_ms: int, bulletin: bytes, age_ms: int) -> None:
+        """Spreads this change of key, which some gateway has had for so long."""
+
+    @property
+    def bulletins(self) -> tuple[bytes, ...]:
+        """The change of key that it holds, if any, and then another that it has met."""
+
     def next_flood(self, now_ms: int, is_harsh: bool, is_thorough: bool = True) -> m.Flood:
         """With a stamp that the mesh will take for new."""
 

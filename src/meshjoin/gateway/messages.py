@@ -124,6 +124,19 @@ class Fetched(NamedTuple):
     at_ms: int
 
 
+class Knows(NamedTuple):
+    """The change of key that it holds, and then any other that it has met."""
+
+    bulletins: tuple[bytes, ...]
+
+
+class Revoke(NamedTuple):
+    """A change of key, which some gateway has had for so long."""
+
+    age_ms: int
+    bulletin: bytes
+
+
 class Progress(NamedTuple):
     """The base's clock, and the number up to which the gateway may forget what it has heard."""
 
@@ -174,7 +187,7 @@ class Commit(NamedTuple):
 Message = (
     Ping | Hello | Welcome | Goodbye
     | Heard | Unreached | State | Links | Surveyed | Holds | Keeps | Emulated | Fetched
-    | Stored | Piece | Drafted
+    | Stored | Piece | Drafted | Knows | Revoke
     | Progress | Publish | Flood | Send | Keep | Read | Draft | Commit
 )  # fmt: skip
 
@@ -231,6 +244,7 @@ LAYOUTS: dict[Any, tuple[int, str, _Tail | None]] = {
     Stored: (0x19, "III", None),
     Piece: (0x1A, "", _BYTES),
     Drafted: (0x1B, "", None),
+    Knows: (0x1F, "", _PACKETS),
     Progress: (0x20, "QI", None),
     Publish: (0x21, "", _BYTES),
     Flood: (0x22, "Q", _PACKETS),
@@ -239,6 +253,7 @@ LAYOUTS: dict[Any, tuple[int, str, _Tail | None]] = {
     Read: (0x25, "I", None),
     Draft: (0x26, "", _BYTES),
     Commit: (0x27, "I", _BYTES),
+    Revoke: (0x2F, "Q", _BYTES),
 }
 """Each message's kind, its fixed fields in the notation of `struct`, and its tail."""
 _KINDS = {kind: message for message, (kind, _, _) in LAYOUTS.items()}

@@ -28,6 +28,7 @@ from meshjoin.wire import codec
 from meshjoin.wire import messages as m
 from meshjoin.wire.bits import Malformed
 from meshjoin.wire.frame import Frame
+from meshjoin.wire.keyring import Keyring
 
 BUFFER_BYTES = 1 << 18  # a serial line at 115,200 bit/s carries it in 25 s. The oldest packets go first
 ORDER_LIFE_MS = 5_000  # either side of the gateway's clock. By then the base has other plans for the air
@@ -43,7 +44,7 @@ class GatewayProgram:
     def __init__(
         self,
         settings: Settings,
-        key: bytes,
+        key: bytes | Keyring,
         now_ms: int,
         seed: int,
         kept: Kept,
@@ -113,6 +114,8 @@ class GatewayProgram:
                     self._safe.note(self.kept._replace(plan=plan))
                     if has_missed_it and self._settings.has_gateways:  # the others have spread it meanwhile
                         self._radio = self._as_root(now_ms, self._seeds.getrandbits(63))
+            case g.Revoke(age_ms, bulletin):
+                self._radio.revoke(now_ms, bulletin, age_ms)
             case g.Flood() | g.Send() if abs(message.at_ms - now_ms) > ORDER_LIFE_MS:
                 self.stale_orders += 1
             case g.Flood() | g.Send():
@@ -127,6 +130,8 @@ class GatewayProgram:
         """For the base. `State` comes last, so that no round seems to be in before its batches are."""
         if self._unsent is None:
             return []
+        if bulletins := self._radio.bulletins:
+            self._tell_if_new(g.Knows(bulletins))
         state, told = self._state(now_ms), self._told.get(g.State)
         if told and told[1:] == state[1:] and not self._unsent and now_ms < self._state_at_ms:
             return []

@@ -21,6 +21,7 @@ from meshjoin.wire import messages as m
 from meshjoin.wire.batch import Batch
 from meshjoin.wire.bits import Malformed
 from meshjoin.wire.frame import BROADCAST, Frame
+from meshjoin.wire.keyring import Keyring
 from meshjoin.wire.plan import zone_of
 from meshjoin.wire.seal import sealed_ms
 
@@ -51,7 +52,7 @@ class Radio:
     def __init__(
         self,
         settings: Settings,
-        key: bytes,
+        key: bytes | Keyring,
         mac: Mac,
         now_ms: int,
         seed: int,
@@ -65,7 +66,7 @@ class Radio:
         self._transport = transport = Transport(
             node, settings, key, mac, Memory(RAM_BYTES), Random(seed), now_ms
         )
-        flash_bytes = settings.hardware.flash_bytes
+        flash_bytes, transport.rekeying.is_gateway = settings.hardware.flash_bytes, True
         transport.neighbours.is_root, self._is_one_of_several = True, settings.has_gateways
         self._plans = Dissemination(transport, shelf or Shelf(plan_area_bytes(flash_bytes)), flash_bytes)
         if log and not self._plans.held.size_bytes:
@@ -130,6 +131,13 @@ class Radio:
     @property
     def plan(self) -> Fragments | None:
         return self._plan
+
+    @property
+    def bulletins(self) -> tuple[bytes, ...]:
+        return self._transport.rekeying.bulletins
+
+    def revoke(self, now_ms: int, bulletin: bytes, age_ms: int) -> None:
+        self._transport.take_bulletin(now_ms, bulletin, age_ms)
 
     def is_catching_up(self, now_ms: int) -> bool:
         idle_ms = now_ms - max(self._started_ms, self.fetched_ms)

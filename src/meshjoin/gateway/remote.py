@@ -46,6 +46,7 @@ class RemoteGateway:
         self._fetched_ms = now_ms  # when this boot was met, or last got a chunk of the plan
         self.batch_frame_ms = self.rejected_frames = self.repeated_frames = 0
         self.heard_flood = m.Flood(0)
+        self.bulletins: tuple[bytes, ...] = ()
         self.survey_frames: list[tuple[int, int]] = []
         self.state: g.State | None = None
         """The latest of this session."""
@@ -76,7 +77,7 @@ class RemoteGateway:
             self.emulated_ms = None
             self._counted = None if self._boot is None else (0, 0)
             self._boot, self._taken, self._committed, self._fetched_ms = hello.boot, 0, 0, now_ms
-        self._hello_ms, self._silent_ms = hello.at_ms, 0
+        self._hello_ms, self._silent_ms, self.bulletins = hello.at_ms, 0, ()
         self.state, self._unsent = None, [g.Publish(self.log)] if self._has_published else []
         self.tell_progress(now_ms)
 
@@ -104,6 +105,8 @@ class RemoteGateway:
                 self._take_state(now_ms, message)
             case g.Fetched(at_ms):
                 self._fetched_ms = max(self._fetched_ms, min(at_ms, now_ms))
+            case g.Knows(bulletins):
+                self.bulletins = bulletins
             case g.Links():
                 self._links = message
             case g.Surveyed(frames):
@@ -160,6 +163,9 @@ class RemoteGateway:
     def publish(self, now_ms: int, plan: Fragments, log: bytes) -> None:
         self.log, self._has_published = log, True
         self._tell(g.Publish(log))
+
+    def revoke(self, now_ms: int, bulletin: bytes, age_ms: int) -> None:
+        self._tell(g.Revoke(max(age_ms, 0), bulletin))
 
     def next_flood(self, now_ms: int, is_harsh: bool, is_thorough: bool = True) -> m.Flood:
         return flood_after(self._flood_s, now_ms, is_harsh, is_thorough)

@@ -72,6 +72,14 @@ class Gateways:
     def send(self, now_ms: int, node: int, dispatch: m.Dispatch, gateway: int = BASE) -> None:
         self.members[gateway].send(now_ms, node, dispatch)
 
+    def revoke(self, now_ms: int, bulletin: bytes, age_ms: int) -> None:
+        for member in self.members.values():
+            member.revoke(now_ms, bulletin, age_ms)
+
+    @property
+    def bulletins(self) -> tuple[bytes, ...]:
+        return self.members[BASE].bulletins
+
     def next_flood(self, now_ms: int, is_harsh: bool, is_thorough: bool = True) -> m.Flood:
         return max(member.next_flood(now_ms, is_harsh, is_thorough) for member in self.members.values())
 

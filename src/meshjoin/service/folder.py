@@ -84,6 +84,11 @@ class Folder:
             raise OSError(f"{path} is damaged: it should hold the mesh's key, in {2 * KEY_BYTES} hex digits")
         return key
 
+    @property
+    def master(self) -> bytes:
+        """Of the mesh's keys. It does not follow from `key`, which the nodes of earlier releases held."""
+        return hmac.digest(self.tls_path.read_bytes(), b"master key", "sha256")[:KEY_BYTES]
+
     def credentials_of(self, gateway: int) -> Credentials:
         """Its file. Until it has one, they follow from the base's TLS key, so that every base agrees."""
         if (path := self.credentials_path.with_stem(str(gateway))).exists() or gateway == BASE:

@@ -153,6 +153,7 @@ class Loop(BaseLoop):
                 given_out=given_out,
                 known=self._known,
                 has_standby=bool(folder.roster),
+                master=folder.master,
             )
         )
         note_loss(self._base.store, folder, now_ms)
