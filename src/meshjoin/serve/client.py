@@ -27,7 +27,7 @@ from meshjoin.serve.alarm_client import AlarmCalls
 from meshjoin.serve.errors import ApiError, Failed, Gone, NotFound, Refused, Superseded, Unreachable
 from meshjoin.serve.export_client import ExportCalls
 from meshjoin.serve.failover import Failover, is_turned_away
-from meshjoin.serve.fleet_schemas import FleetChange, FleetVersion
+from meshjoin.serve.fleet_schemas import FleetChange, FleetVersion, KeyState
 from meshjoin.serve.losses import Holdings, Loss
 from meshjoin.serve.map_layers import MapCalls
 from meshjoin.serve.questions import Answer, Asking, Question, QuestionPreview
@@ -187,6 +187,10 @@ class Client(AlarmCalls, ExportCalls, MapCalls, UnsavedNotes):
     def change_fleet(self, *steps: Mapping[str, Any]) -> FleetChange:
         """All of them or none, such as `{"do": "retire", "node": 7}`. To repeat one changes nothing."""
         return self._send(FleetChange, "POST", "/fleet/changes", steps=list(map(dict, steps)))
+
+    def keys(self) -> KeyState:
+        """Who is shut out by `{"do": "retire", "node": 7, "stolen": True}`, and who lacks the new key."""
+        return self._get(KeyState, "/fleet/keys")
 
     def fleet_changes(self) -> list[FleetVersion]:
         return self._get(list[FleetVersion], "/fleet/changes")

@@ -38,6 +38,7 @@ class Move(Placed):
 class Retire(_Request):
     do: Literal["retire"]
     node: NodeId
+    stolen: bool = Field(False, description="Change the mesh's key too, so that this node is shut out.")
 
 
 class Replace(_Request):
@@ -73,6 +74,16 @@ class FleetOrder(_Request):
     steps: list[Step] = Field(min_length=1, max_length=MOST_STEPS, description="All are done, or none.")
 
 
+class KeyState(BaseModel):
+    serial: int = Field(description="How many times the mesh's key has changed.")
+    stolen: list[int] = Field(description="All the nodes that are shut out.")
+    useless_from_ms: int | None = Field(
+        description="From when a node that has the latest key accepts no other. Null until a gateway has it."
+    )
+    lacking: list[int] = Field(description="The nodes and gateways in use that have yet to show that key.")
+    heard_from_ms: int | None = Field(description="A node shows it by being heard then or later.")
+
+
 class FleetChange(BaseModel):
     version: int | None = Field(description="Null if the fleet was like that already, or for a repeat.")
     applies_from_ms: int = Field(description="To the windows that end then or later.")
@@ -84,6 +95,7 @@ class FleetChange(BaseModel):
         description="The queries that no longer fit the nodes, each with the reason. They run on. "
         "Null if that is not known yet: `/status` will warn of them.",
     )
+    keys: KeyState | None = Field(default=None, description="If a step names a stolen node.")
 
 
 class FleetVersion(BaseModel):

@@ -13,12 +13,14 @@ from fastapi import APIRouter, HTTPException, Response
 from meshjoin.base.catalog.fleet import FLEET, MADE_ONCE, as_lookup, contents_of
 from meshjoin.base.catalog.queries import INSTALL_MS
 from meshjoin.base.fleet_change import Proposal, carry_out, propose
+from meshjoin.base.keys import KEYS
 from meshjoin.base.program import Base
 from meshjoin.deployment import FOR_EVER_MS, Deployment, Lookup
 from meshjoin.scenario.manifest import sensor_table
 from meshjoin.scenario.model import Origin, ScenarioError
 from meshjoin.serve import fleet_schemas as f
 from meshjoin.serve.fleet_edits import Edits
+from meshjoin.serve.keys import key_state, newly_stolen, once_a_gateway_has_it, reported_stolen
 from meshjoin.serve.misfits import misfits_on
 from meshjoin.serve.routes.mesh import described
 from meshjoin.serve.routes.needs import OPERATOR, Served, exact, problems
@@ -48,6 +50,12 @@ def list_fleet_changes(backend: Served) -> Response:
     return exact(changes)
 
 
+@router.get("/keys")
+def get_keys(backend: Served) -> f.KeyState:
+    """Who is shut out as stolen, and who has yet to get the key that does that."""
+    return backend.host.call(key_state)
+
+
 @router.post(
     "/changes", dependencies=[OPERATOR], responses=problems(http_409="Refused, and nothing has changed.")
 )
@@ -60,7 +68,9 @@ def change_fleet(backend: Served, order: f.FleetOrder) -> f.FleetChange:
 
     def commit(proposal: Proposal, base: Base, now_ms: int) -> f.FleetChange | None:
         lookup, state = _change(base, now_ms, order.steps, origin)
+        stolen = newly_stolen(base, order.steps)
         if not lookup.rows:
+            base.keys.revoke(now_ms, stolen)
             changed_ms = [
                 each.loaded_ms + INSTALL_MS for each in base.store.table_versions() if each.name == FLEET
             ]
@@ -69,6 +79,7 @@ def change_fleet(backend: Served, order: f.FleetOrder) -> f.FleetChange:
             )
         if not proposal.covers(propose(base, now_ms, lookup)):
             return None
+        state |= {KEYS: base.keys.change.followed_by(stolen)} if stolen else {}
         version, first_windows_ms, _ = carry_out(base, now_ms, lookup, proposal.queries, state)
         return f.FleetChange(
             version=version, applies_from_ms=now_ms + INSTALL_MS, first_windows_ms=first_windows_ms
@@ -87,7 +98,8 @@ def change_fleet(backend: Served, order: f.FleetOrder) -> f.FleetChange:
         while not (change := backend.change(partial(commit, proposal))):
             proposal = planned()  # a table or a text has come in between
     backend.note_change()
-    return change.model_copy(update={"unfit": misfits_on(host)})
+    keys = once_a_gateway_has_it(host) if reported_stolen(order.steps) else None
+    return change.model_copy(update={"unfit": misfits_on(host), "keys": keys})
 
 
 def _change(
@@ -96,7 +108,7 @@ def _change(
     """It is empty for a repeat. With it comes the state to commit, by which its own repeat will be known."""
     deployment, made = base.catalog.deployment_with(None), base.store.state(MADE_ONCE) or {}
     present = {each.node for each in deployment.stations if not each.is_absent}
-    text = json.dumps([step.model_dump(mode="json") for step in steps], sort_keys=True)
+    text = json.dumps([step.model_dump(mode="json", exclude={"stolen"}) for step in steps], sort_keys=True)
     digest, known_ms = blake2s(text.encode(), digest_size=8).hexdigest(), {ms for ms, _ in made.values()}
     if (digest in made and present >= set(made[digest][1])) or any(
         _would_give(each, deployment, steps, origin)

@@ -10,6 +10,7 @@ import { amount, catchmentOf, cell, count, days, duration, moment, percent, stat
 import { SERIES } from "../map/palette.js";
 import { closePage, isNarrow } from "../pages.js";
 import { attempt, gatewayAt, state, update } from "../state.js";
+import { theftControl } from "./keys.js";
 import { fetchView, followFetch } from "./log-fetch.js";
 import { choices, facts, figure, nodeChip, notice, page, section } from "./parts.js";
 import { placeEntry, signatureField } from "./places.js";
@@ -75,7 +76,7 @@ export function stationPage(station) {
     ),
     h(".stack.tight", { hidden: !alarms.length }, h("ol", alarms.slice(0, 5).map(placeEntry)), isNarrow() && signatureField()),
     columnsOf(station) && readings(station),
-    section("The node", facts({ ...factsOf(station), "Sends to": parent !== null && nodeChip(parent) })),
+    section("The node", facts({ ...factsOf(station), "Sends to": parent !== null && nodeChip(parent) }), theftControl(station)),
     section("As registered", facts(Object.fromEntries(Object.entries(station.static).map(([name, value]) => [name, cell(value)])))),
   );
 }
