@@ -6,6 +6,7 @@ from meshjoin.deployment import Radio
 from meshjoin.emulator.agenda import Agenda
 from meshjoin.emulator.medium import Medium
 from meshjoin.wire.frame import BROADCAST, Frame
+from meshjoin.wire.receipts import receipt
 
 FULL = bytes(40)  # 24 ms on the air, and an acknowledgement 8 ms; each end is awake 1 ms longer
 NEVER_HEARD = 1e-12
@@ -51,7 +52,7 @@ def test_a_unicast_waits_out_the_hop_latency_is_acknowledged_at_once_and_is_not_
     air = Air().hand_over(1, 0).run()
     assert air.log == [
         (0, 50_000, 1, 0, FULL, False, [0], 0, b""),
-        (74_000, 74_000, 0, 1, b"", True, [1], 0, b""),
+        (74_000, 74_000, 0, 1, b"", True, [1], 0, receipt(air.radios[0].keys, Frame(1, 0, 0, FULL, b""))),
     ]
     assert air.told == [(74, 0, "heard", 1), (82, 1, "sent", True)]
     assert air.spent_mj == [0.025 * 24 + 0.009 * 67, 0.025 * 67 + 0.009 * 24, 0]

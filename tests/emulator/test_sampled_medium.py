@@ -11,6 +11,7 @@ from meshjoin.listening import BROADCAST_CHANNEL, WAKE_UP_CHANNEL, channel_of, n
 from meshjoin.planner.energy import link_cost
 from meshjoin.scenario.model import Air
 from meshjoin.wire.frame import BROADCAST, Frame
+from meshjoin.wire.receipts import receipt
 
 RADIO = Radio(mac=MacKind.SAMPLED)
 TIMES = RADIO.listening
@@ -81,7 +82,7 @@ def test_a_unicast_waits_for_its_receivers_sample_and_is_acknowledged_on_that_on
     air = Radios().send(1, 2).run()
     (queued_us, start_us, *frame), (_, ack_us, *ack) = air.log
     assert frame == [1, 2, FULL, False, [2], 0, b"", channel_of(2)]
-    assert ack == [2, 1, b"", True, [1], 0, b"", channel_of(2)]
+    assert ack == [2, 1, b"", True, [1], 0, receipt({0: bytes(16)}, Frame(1, 2, 0, FULL, b"")), channel_of(2)]
     assert start_us - queued_us < TIMES.period_us + TIMES.slot_us
     assert (start_us - TIMES.phase_us(2)) % TIMES.period_us < TIMES.contention_us + 1000
     assert ack_us - start_us == 24_200
