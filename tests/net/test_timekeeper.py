@@ -5,16 +5,17 @@ from random import Random
 from meshjoin.net.timekeeper import ANSWERS_AT_ONCE, Timekeeper, pulse_us
 from meshjoin.wire import time_frames as t
 from meshjoin.wire.frame import BROADCAST
+from meshjoin.wire.keyring import Key
 from tests.support.mesh import line_of
 
 SETTINGS = line_of("base", "rain").drifting(40).deployment.settings
-KEY, TRUE_US = bytes(range(16)), 7_000_000_000
+KEY, OTHER_KEY, TRUE_US = Key(0, bytes(range(16))), Key(0, bytes(16)), 7_000_000_000
 
 
 class Keeper:
     def __init__(self, node, key=KEY, seed=0):
         self.sent = []
-        self.keeper = Timekeeper(node, SETTINGS, node == 0, key, Random(seed), self.sent.append)
+        self.keeper = Timekeeper(node, SETTINGS, node == 0, [key], Random(seed), self.sent.append)
 
     def asks(self):
         """Returns its next question, and the tick at which that ends."""
@@ -48,7 +49,7 @@ def test_an_answer_that_is_recorded_altered_late_or_under_another_key_is_not_bel
     recorded = gateway.answers(Keeper(1, seed=9).asks()[0], TRUE_US)
     question, asked_us = asker.asks()
     answer = gateway.answers(question, TRUE_US)
-    stranger = t.write_now(bytes(16), 0, BROADCAST, t.read(answer), t.read(question).challenge)
+    stranger = t.write_now(OTHER_KEY, 0, BROADCAST, t.read(answer), t.read(question).challenge)
     for frame in (
         recorded,
         answer._replace(payload=b"\1" + answer.payload[1:]),
@@ -64,7 +65,7 @@ def test_an_answer_that_is_recorded_altered_late_or_under_another_key_is_not_bel
 
 def test_a_question_under_another_key_is_left_to_the_layers_above():
     gateway = Keeper(0)
-    assert not gateway.keeper.on_frame(TRUE_US, Keeper(1, key=bytes(16)).asks()[0])
+    assert not gateway.keeper.on_frame(TRUE_US, Keeper(1, key=OTHER_KEY).asks()[0])
     assert gateway.keeper.wake_at_us > 2 * TRUE_US
 
 

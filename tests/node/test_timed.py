@@ -6,6 +6,7 @@ from meshjoin.emulator.flash import Chip
 from meshjoin.net.reckoning import Reckoning
 from meshjoin.node.log import Log, saved_times
 from meshjoin.node.timed import TimedNode
+from meshjoin.wire.keyring import Keyring
 from meshjoin.wire.messages import Doubt
 from tests.support.mesh import line_of
 
@@ -19,7 +20,9 @@ class Life:
 
     def __init__(self, chip, boot_ms, ppm=0):
         self.chip, self.boot_ms, self.ppm, self.now_ms, self.dated = chip, boot_ms, ppm, boot_ms, []
-        self.timed = TimedNode(GAUGE, SETTINGS, bytes(16), chip, 1, lambda *each: self.dated.append(each))
+        self.timed = TimedNode(
+            GAUGE, SETTINGS, Keyring.of(bytes(16)), chip, 1, lambda *each: self.dated.append(each)
+        )
 
     @property
     def ticks_us(self):

@@ -20,6 +20,8 @@ from meshjoin.net.ports import Program
 from meshjoin.node.join import witness
 from meshjoin.node.log import stamp_at
 from meshjoin.scenario.model import Fault
+from meshjoin.wire.bulletin import authority_of
+from meshjoin.wire.keyring import Keyring, Vault
 
 
 class NodeProgram(Program, Protocol):
@@ -55,11 +57,19 @@ class Firmware:
     software: Software
     settings: Settings
     key: bytes
+    """The master key. A program is given only its own keys."""
     seed: int
     history_ms: int
     """How far back its flash can be rolled. No program is told."""
     drift_ppm: float = 0
     """Within which its crystal's error is drawn. With none, it is told the time."""
+
+    @property
+    def factory_key(self) -> bytes:
+        return authority_of(self.key).factory_key
+
+    def keyring_for(self, node: int, vault: Vault) -> Keyring:
+        return Keyring(authority_of(self.key).identity(node), vault)
 
     def seed_for(self, node: int, now_ms: int) -> int:
         return Random(f"{self.seed}/{node}/{now_ms}").getrandbits(63)
@@ -95,7 +105,8 @@ class Board:
         if firmware.drift_ppm:
             crystal = Crystal(firmware.seed, self._station.node, firmware.drift_ppm)
             make = partial(Ticking, crystal=crystal, dated=self._dated)
-        self.program = make(self._station, firmware.settings, firmware.key, self.chip, now_ms, seed)
+        ring = firmware.keyring_for(self._station.node, self.chip.vault)
+        self.program = make(self._station, firmware.settings, ring, self.chip, now_ms, seed)
         self.chip.drop_cache()
 
     def sample(self, now_ms: int, values: Values | None) -> bool:

@@ -96,7 +96,7 @@ class Mote:
     def take_effects(self, at_us: int, outbox: Iterable[Frame], wake_at_ms: int) -> None:
         for frame in outbox:
             if self.clock:
-                self.clock.note_handed_over(frame.dst)
+                self.clock.note_handed_over(frame)
             self._medium.hand_over(self._radio, frame, at_us)
         self._wake_at_ms = wake_at_ms
         if wake_at_ms < self._alarm_ms:

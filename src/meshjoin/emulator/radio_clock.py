@@ -14,7 +14,9 @@ from meshjoin.emulator.medium import Medium, Transceiver
 from meshjoin.net.ports import NEVER
 from meshjoin.net.reckoning import Reckoning
 from meshjoin.net.timekeeper import Timekeeper
-from meshjoin.wire.frame import Frame
+from meshjoin.wire.frame import OWN_RADIO, Frame
+from meshjoin.wire.keyring import Key
+from meshjoin.wire.receipts import keys_in
 from meshjoin.wire.time_frames import is_about_time
 
 STEP_US = 25  # about, by which a sampled radio's phase is moved at a time
@@ -36,6 +38,7 @@ class RadioClock:
         self._agenda, self._medium, self._radio = agenda, medium, radio
         self._crystal = Crystal(firmware.seed, radio.node, firmware.drift_ppm)
         self._with_radio: dict[int, deque[Frame | None]] = {}  # by addressee. None is the program's
+        self._keys = [Key(0, firmware.factory_key)]  # which a radio keeps through a power cut
         self._told: Reckoning | None = None
         self._is_frozen = False
         self._alarm_us = self._step_at_us = NEVER
@@ -44,7 +47,7 @@ class RadioClock:
         firmware, node, now_ms = self._firmware, self._radio.node, self._agenda.now_ms
         random = Random(f"time/{firmware.seed_for(node, now_ms)}")
         self._crystal.boot(1000 * now_ms)
-        self.keeper = Timekeeper(node, firmware.settings, self._is_gateway, firmware.key, random, self._send)
+        self.keeper = Timekeeper(node, firmware.settings, self._is_gateway, self._keys, random, self._send)
         self._told = self.keeper.reckoning
         if not self._is_gateway:
             self._radio.lose_time(self._lead_us(self._agenda.now_us))
@@ -58,9 +61,12 @@ class RadioClock:
         self._is_frozen = frozen
         self._settle()
 
-    def note_handed_over(self, dst: int) -> None:
-        """A frame of the program's."""
-        self._queue(dst, None)
+    def note_handed_over(self, frame: Frame) -> None:
+        """By the program."""
+        if frame.dst == OWN_RADIO:
+            self._keys[:] = [Key(id_, secret) for id_, secret in keys_in(frame).items()]
+        else:
+            self._queue(frame.dst, None)
 
     def takes(self, frame: Frame) -> bool:
         """One that has just been heard, unless it is the program's."""

@@ -9,6 +9,7 @@ from meshjoin.net.ports import NEVER, Flash
 from meshjoin.net.reckoning import Reckoning
 from meshjoin.node.timed import TimedNode
 from meshjoin.wire.frame import Frame
+from meshjoin.wire.keyring import Keyring
 
 Dated = tuple[int, int, int]
 """A reading's true time, its stamp, and the doubt that its node has logged, or 0."""
@@ -21,7 +22,7 @@ class Ticking:
         self,
         station: Station,
         settings: Settings,
-        key: bytes,
+        key: Keyring,
         flash: Flash,
         now_ms: int,
         seed: int,
@@ -33,10 +34,11 @@ class Ticking:
         self._true_ms: dict[int, int] = {}  # by tick, of the readings that have no stamp yet
         self.timed = TimedNode(station, settings, key, flash, seed, self._note)
         self.outbox, self.wake_at_ms = self.timed.outbox, NEVER
+        self._collect(now_ms)
 
     @property
     def peak_ram_bytes(self) -> int:
-        return self.timed.node.peak_ram_bytes if self.timed.node else 0
+        return self.timed.peak_ram_bytes
 
     @property
     def rejected_frames(self) -> int:

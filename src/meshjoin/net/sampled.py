@@ -107,7 +107,7 @@ class SampledMac:
         self._next_dst, self._next_us = 0, NEVER
         self._is_catching = self._has_caught = self._is_acked = False
         self._heard: Frame | None = None
-        self._warmup_us = 1000 * settings.warmup_ms
+        self._warmup_us, self._drifts = 1000 * settings.warmup_ms, settings.drift_ppm > 0
         self._woken_until_us = 0  # for which the neighbours are known to be alert
         self._alert_until_us, self._toned_us = 0, -ALERT_US
         phy.sample(WAKE_UP_CHANNEL, times.phase_us(node), times.period_us, NEVER)
@@ -267,7 +267,9 @@ class SampledMac:
             self._back_off(BROADCAST)
         else:
             frame = self._queues[BROADCAST][0]
-            preamble_us = times.sense_us + (times.slot_us if is_aloud(frame) else early_us + GUARD_US)
+            preamble_us = times.sense_us + (
+                times.slot_us if self._drifts and is_aloud(frame) else early_us + GUARD_US
+            )
             yield phy.send(BROADCAST_CHANNEL, preamble_us, frame)
             self._stay_alert(phy.now_us() + ALERT_US)
             self._woken_until_us = max(self._woken_until_us, self._toned_us + ALERT_US)

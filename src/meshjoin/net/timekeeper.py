@@ -28,6 +28,7 @@ from meshjoin.net.reckoning import Reckoning, worst_ppb
 from meshjoin.net.timing import Timing
 from meshjoin.wire import time_frames as t
 from meshjoin.wire.frame import BROADCAST, Frame
+from meshjoin.wire.keyring import Key
 
 STATE_BYTES = 200  # of RAM: the reckoning, the timers, and the two tables below
 MOST_SOURCES, MOST_OWED = 8, 4
@@ -70,11 +71,12 @@ class _Source:
 
 
 class _Owed(NamedTuple):
-    """An answer to a call, unless another neighbour gives as good a one first."""
+    """An answer. One to a call is dropped if another neighbour gives as good a one first."""
 
     due_us: int
     heard_us: int
     challenge: bytes
+    key: Key
 
 
 class Timekeeper:
@@ -85,11 +87,12 @@ class Timekeeper:
         node: int,
         settings: Settings,
         is_gateway: bool,
-        key: bytes,
+        keys: list[Key],
         random: Random,
         transmit: Callable[[Frame], None],
     ) -> None:
-        self.keys = [key]
+        self.keys = keys
+        """The group keys that its node accepts, oldest first. It asks under the newest."""
         self.load = 0
         """Its driver counts each frame that the radio is given. It is halved in each pulse."""
         self.reckoning: Reckoning | None = Reckoning(0, 0, 0, 0) if is_gateway else None
@@ -124,11 +127,10 @@ class Timekeeper:
 
     def on_timer(self, ticks_us: int) -> None:
         for asker in [asker for asker, owed in self._owed.items() if owed.due_us <= ticks_us]:
-            owed = self._owed.pop(asker)
-            self._answer(ticks_us, asker, owed.heard_us, owed.challenge, True)
+            self._answer(ticks_us, asker, self._owed.pop(asker), True)
         if self._offer_at_us <= ticks_us:
             if self._offers_left:
-                self._transmit(t.write_offer(self.keys[0], self._node, self._standing))
+                self._transmit(t.write_offer(self.keys[-1], self._node, self._standing))
             self._offers_left = max(self._offers_left - 1, 0)
             self._offer_at_us = ticks_us + 2 * self._spread_us if self._offers_left else NEVER
         if self._give_up_at_us <= ticks_us:
@@ -144,38 +146,42 @@ class Timekeeper:
             self._give_up_at_us = ticks_us + self._patience_us + self._spread_us * is_aloud
 
     def on_frame(self, ticks_us: int, frame: Frame) -> bool:
-        """As its last bit comes in. Returns whether it was one of these."""
-        message = t.read(frame)
+        """As its last bit comes in. Returns whether it was one of these, under a key that it has.
+
+        Any other is the program's, which then finds out whether this node or that one lacks the newest."""
+        key, message = next((key for key in self.keys if key.id == frame.key), None), t.read(frame)
+        if key is None or message is None:
+            return False
         if isinstance(message, t.Now):  # only its asker can tell whether it is genuine
-            self._on_now(ticks_us, frame, message)
-        elif message is None or not self._is_genuine(frame, b""):
+            self._on_now(ticks_us, frame, message, key)
+        elif not t.is_genuine(key, frame, b""):
             return False
         elif isinstance(message, t.When):
-            self._on_when(ticks_us, frame, message)
+            self._on_when(ticks_us, frame, message, key)
         else:
             self._on_offer(ticks_us, frame.src, message, True)
         return True
-
-    def _is_genuine(self, frame: Frame, challenge: bytes) -> bool:
-        return any(t.is_genuine(key, frame, challenge) for key in self.keys)
 
     # Telling.
 
     def _standing_at(self, ticks_us: int) -> t.Standing:
         return t.Standing(ticks_us // self._pulse_us, 0) if self._is_gateway else self._standing
 
-    def _on_when(self, ticks_us: int, frame: Frame, when: t.When) -> None:
+    def _on_when(self, ticks_us: int, frame: Frame, when: t.When, key: Key) -> None:
         if when.asked == self._node and self.reckoning:
-            self._answer(ticks_us, frame.src, ticks_us, when.challenge, frame.dst == BROADCAST)
+            self._answer(
+                ticks_us, frame.src, _Owed(ticks_us, ticks_us, when.challenge, key), frame.dst == BROADCAST
+            )
         elif when.asked == BROADCAST:
             if when.above == t.NO_STANDING:
                 self._sources.pop(frame.src, None)
                 self._needed_until_us = 0 if self.reckoning else ticks_us + 2 * URGENT_CALL_US
             if self._standing_at(ticks_us) > when.above and len(self._owed) < MOST_OWED:
                 wait_us = 0 if self._is_gateway else self._random.randrange(self._spread_us)
-                self._owed[frame.src] = _Owed(ticks_us + wait_us, ticks_us, when.challenge)
+                self._owed[frame.src] = _Owed(ticks_us + wait_us, ticks_us, when.challenge, key)
 
-    def _answer(self, ticks_us: int, asker: int, heard_us: int, challenge: bytes, aloud: bool) -> None:
+    def _answer(self, ticks_us: int, asker: int, owed: _Owed, aloud: bool) -> None:
+        _, heard_us, challenge, key = owed
         reckoning, learner, standing = self.reckoning, self._learner, self._standing_at(heard_us)
         assert reckoning
         time_us = max(reckoning.time_at(heard_us), 0)
@@ -192,7 +198,7 @@ class Timekeeper:
             now = now._replace(
                 error_us=learner.error_us(heard_us), rate=rate, rate_error=rate_error, load=self.load
             )
-        self._transmit(t.write_now(self.keys[0], self._node, BROADCAST if aloud else asker, now, challenge))
+        self._transmit(t.write_now(key, self._node, BROADCAST if aloud else asker, now, challenge))
 
     # Asking.
 
@@ -212,7 +218,7 @@ class Timekeeper:
         self._challenge = self._random.randbytes(t.CHALLENGE_BYTES)
         self._asked, self._offerer, self._is_asking, self._guesses = asked, BROADCAST, True, 0
         self._asked_us = self._ask_at_us = self._give_up_at_us = NEVER
-        self._transmit(t.write_when(self.keys[0], self._node, t.When(self._challenge, asked, above), aloud))
+        self._transmit(t.write_when(self.keys[-1], self._node, t.When(self._challenge, asked, above), aloud))
 
     def _give_up(self, ticks_us: int) -> None:
         self._challenge, self._asked_us, self._give_up_at_us = b"", NEVER, NEVER
@@ -296,11 +302,11 @@ class Timekeeper:
         if len(self._sources) > MOST_SOURCES:
             del self._sources[max(self._sources, key=lambda each: self._sources[each].cost)]
 
-    def _on_now(self, ticks_us: int, frame: Frame, now: t.Now) -> None:
+    def _on_now(self, ticks_us: int, frame: Frame, now: t.Now, key: Key) -> None:
         standing = t.Standing(now.time_us // self._pulse_us - now.age, -now.level)
         is_awaited = self._asked_us <= ticks_us <= self._give_up_at_us and self._guesses < MOST_GUESSES
         if is_awaited and now.asker == self._node % 256:
-            if self._is_genuine(frame, self._challenge):
+            if t.is_genuine(key, frame, self._challenge):
                 self._on_answer(ticks_us, frame.src, now, standing)
             else:
                 self._guesses += 1

@@ -3,19 +3,26 @@
 Until its radio has learnt the time there is no `Node`. Readings go to the log *undated*, under their ticks.
 They are then dated where they lie, newest first, and the `Node` starts on a log that has no hole. If power
 fails before that, the ticks mean nothing any more, and the log shows the whole life as a hole.
+
+Nobody tells the time to a node that lacks the newest key. So meanwhile a bare `Transport` runs on ticks, and
+fetches that: first the key, then the time.
 """
 
 from collections.abc import Callable
+from random import Random
 
 from meshjoin.deployment import Settings, Station, Values
+from meshjoin.net.pools import Memory
 from meshjoin.net.ports import NEVER, Flash, Outbox
 from meshjoin.net.reckoning import EXCHANGES_US, Reckoning, worst_ppb
 from meshjoin.net.timekeeper import STATE_BYTES
+from meshjoin.net.transport import Transport
 from meshjoin.node.doubts import MOST_SPANS, SPAN_BYTES
 from meshjoin.node.log import Log, logged_doubt_ms
 from meshjoin.node.program import Node
 from meshjoin.node.stamps import Stamps
 from meshjoin.wire.frame import Frame
+from meshjoin.wire.keyring import Keyring
 
 OWN_BYTES = STATE_BYTES + MOST_SPANS * SPAN_BYTES + 64  # of RAM. The last are the clock's
 
@@ -25,7 +32,7 @@ Witness = Callable[[int, int, int], None]
 
 class TimedNode:
     def __init__(
-        self, station: Station, settings: Settings, key: bytes, flash: Flash, seed: int, witness: Witness
+        self, station: Station, settings: Settings, key: Keyring, flash: Flash, seed: int, witness: Witness
     ) -> None:
         self.node: Node | None = None
         self.outbox, self.wake_at_us = Outbox(), NEVER
@@ -41,6 +48,16 @@ class TimedNode:
         self._log = Log(flash, table, settings.hardware.flash_bytes, None) if table else None
         self._stamps: Stamps | None = None
         self._sampled_us = 0
+        memory, random = (
+            Memory(settings.hardware.ram_bytes, settings.radio.mac_bytes + OWN_BYTES),
+            Random(~seed),
+        )
+        self._bare = Transport(station.node, settings, key, self.outbox, memory, random)
+        self._rearm(0)
+
+    @property
+    def peak_ram_bytes(self) -> int:
+        return max(self._bare.memory.peak_bytes, self.node.peak_ram_bytes if self.node else 0)
 
     def on_reckoning(self, ticks_us: int, reckoning: Reckoning) -> None:
         if self._stamps:
@@ -66,17 +83,23 @@ class TimedNode:
     def on_timer(self, ticks_us: int, battery_mj: float) -> None:
         if self.node:
             self.node.on_timer(self._now_ms(ticks_us, self.node.wake_at_ms), battery_mj)
-            self._rearm(ticks_us)
+        else:
+            self._bare.on_timer(ticks_us // 1000)
+        self._rearm(ticks_us)
 
     def on_frame(self, ticks_us: int, frame: Frame) -> None:
         if self.node:
             self.node.on_frame(self._now_ms(ticks_us, NEVER), frame)
-            self._rearm(ticks_us)
+        elif self._key.accepted(frame.key) is None:
+            self._bare.on_frame(ticks_us // 1000, frame)
+        self._rearm(ticks_us)
 
     def on_sent(self, ticks_us: int, dst: int, acked: bool) -> None:
         if self.node:
             self.node.on_sent(self._now_ms(ticks_us, NEVER), dst, acked)
-            self._rearm(ticks_us)
+        else:
+            self._bare.on_sent(ticks_us // 1000, dst, acked)
+        self._rearm(ticks_us)
 
     def _start(self, ticks_us: int, reckoning: Reckoning) -> None:
         log = self._log
@@ -126,5 +149,7 @@ class TimedNode:
             self.node.on_sample(blank_ms, None)
 
     def _rearm(self, ticks_us: int) -> None:
-        assert self.node and self._stamps
-        self.wake_at_us = self._stamps.ticks_at(self.node.wake_at_ms, ticks_us)
+        if self.node and self._stamps:
+            self.wake_at_us = self._stamps.ticks_at(self.node.wake_at_ms, ticks_us)
+        else:
+            self.wake_at_us = NEVER if self._bare.wake_at_ms == NEVER else 1000 * self._bare.wake_at_ms

@@ -5,12 +5,14 @@ covers the challenge, so a recording of it answers no later question. The kind o
 counter, which has no other use here. A sealed frame that has such a counter by chance fails this tag.
 """
 
-import hmac
 import math
 import struct
+from hmac import compare_digest
 from typing import NamedTuple
 
-from meshjoin.wire.frame import BROADCAST, TAG_BYTES, Frame
+from meshjoin.wire.ciphers import authenticate
+from meshjoin.wire.frame import BROADCAST, CLEAR, TAG_BYTES, Frame
+from meshjoin.wire.keyring import Key
 
 FIRST_COUNTER = (1 << 32) - 8
 # The first two go to a neighbour that is in step. The rest are broadcast so that any neighbour hears them.
@@ -69,8 +71,8 @@ def is_about_time(frame: Frame) -> bool:
 
 
 def is_aloud(frame: Frame) -> bool:
-    """It is for neighbours that may be out of step with its sender."""
-    return frame.counter >= CALL and frame.dst == BROADCAST
+    """It is for neighbours that may be out of step with its sender, as is one that brings a new key."""
+    return (frame.counter >= CALL or frame.key == CLEAR) and frame.dst == BROADCAST
 
 
 def is_awaited(frame: Frame) -> bool:
@@ -78,7 +80,7 @@ def is_awaited(frame: Frame) -> bool:
     return frame.counter >= ASK_ALOUD and frame.dst == BROADCAST
 
 
-def write_when(key: bytes, src: int, when: When, aloud: bool) -> Frame:
+def write_when(key: Key, src: int, when: When, aloud: bool) -> Frame:
     if when.asked == BROADCAST:
         return _tagged(key, src, BROADCAST, CALL, when.challenge + _packed(when.above), b"")
     if aloud:
@@ -86,7 +88,7 @@ def write_when(key: bytes, src: int, when: When, aloud: bool) -> Frame:
     return _tagged(key, src, when.asked, ASK, when.challenge, b"")
 
 
-def write_now(key: bytes, src: int, dst: int, now: Now, challenge: bytes) -> Frame:
+def write_now(key: Key, src: int, dst: int, now: Now, challenge: bytes) -> Frame:
     rate_error = min(round(-_ERROR_STEPS * math.log2(max(now.rate_error, 1e-9))), 63)
     payload = _NOW.pack(
         (now.time_us // _STEP_US).to_bytes(6),
@@ -100,7 +102,7 @@ def write_now(key: bytes, src: int, dst: int, now: Now, challenge: bytes) -> Fra
     return _tagged(key, src, dst, kind, payload + bytes([last]), challenge)
 
 
-def write_offer(key: bytes, src: int, standing: Standing) -> Frame:
+def write_offer(key: Key, src: int, standing: Standing) -> Frame:
     return _tagged(key, src, BROADCAST, OFFER, _packed(standing), b"")
 
 
@@ -129,18 +131,17 @@ def read(frame: Frame) -> When | Now | Standing | None:
     return _unpacked(data) if kind == OFFER and size == _STANDING.size else None
 
 
-def is_genuine(key: bytes, frame: Frame, challenge: bytes) -> bool:
+def is_genuine(key: Key, frame: Frame, challenge: bytes) -> bool:
     """The challenge is empty, but for a `Now`."""
     if not (0 <= frame.src < _ANYONE and BROADCAST <= frame.dst < _ANYONE):
         return False
     expected = _tagged(key, frame.src, frame.dst, frame.counter, frame.payload, challenge)
-    return hmac.compare_digest(expected.tag, frame.tag)
+    return compare_digest(expected.tag, frame.tag)
 
 
-def _tagged(key: bytes, src: int, dst: int, kind: int, payload: bytes, challenge: bytes) -> Frame:
-    own_key = hmac.digest(key, b"time", "sha256")
-    tag = hmac.digest(own_key, struct.pack(">HiI", src, dst, kind) + challenge + payload, "sha256")
-    return Frame(src, dst, kind, payload, tag[:TAG_BYTES], False)
+def _tagged(key: Key, src: int, dst: int, kind: int, payload: bytes, challenge: bytes) -> Frame:
+    tag = authenticate(key.secret, b"time", struct.pack(">HiI", src, dst, kind) + challenge + payload)
+    return Frame(src, dst, kind, payload, tag[:TAG_BYTES], False, key.id)
 
 
 def _packed(standing: Standing) -> bytes:
