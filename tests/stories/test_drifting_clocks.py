@@ -26,9 +26,11 @@ from meshjoin.serve.exports.results import ResultsExport
 from meshjoin.serve.results import Results
 from meshjoin.verify.verdict import verify
 from meshjoin.verify.violation import Promise
+from meshjoin.wire.time_frames import is_about_time
 from tests.support.commands import meshjoin
 from tests.support.deployments import PATIENCE_S, commands, once, ports, showers
 from tests.support.mesh import FLASH_FLOOD, STORM, TOTAL, columns_of, complete, line_of
+from tests.support.thief import revoke
 
 SAMPLED = Radio(mac=MacKind.SAMPLED)
 RADIOS = pytest.mark.parametrize("radio", (Radio(), SAMPLED), ids=("scheduled", "sampled"))
@@ -87,6 +89,27 @@ def test_readings_that_are_never_dated_leave_a_hole_that_is_named():
     assert saved(mesh)["stamp"].null_count == len(range(321_402, 600_000, 10_000))
     assert (listing(mesh, 480)[-1].missing, listing(mesh, 480)[-1].causes) == ([GAUGE], ["hole"])
     assert listing(mesh, 630)[-1].status == "complete"
+
+
+@RADIOS
+@pytest.mark.parametrize("kind", ("crash", "wipe", "sleep"))
+def test_a_node_that_missed_a_change_of_key_gets_that_and_then_the_time(radio, kind):
+    mesh = columns_of("base", "relay relay", "rain soil", seconds=900, radio=radio).drifting(100)
+    mesh.running(FLASH_FLOOD).measure(**STORM)
+    mesh.fault("crash", 1)
+    mesh.fault(kind, 4, for_s=420)
+    revoke(mesh.run_to(270), 1)
+    mesh.keeps_every_promise()
+    assert mesh.story_of(690) == [complete(rows=9)]
+
+
+def test_the_time_is_not_told_under_a_key_that_has_been_revoked():
+    mesh, frames = columns_of("base", "relay relay", "rain soil", seconds=600).drifting(100), []
+    mesh.running(FLASH_FLOOD).fault("crash", 1, for_s=300)
+    revoke(mesh.run_to(270), 1)
+    mesh.run_to(450).simulation.eavesdrop(frames.append)
+    assert mesh.run_to(800).node(1).timed.node is None
+    assert {frame.src for frame in frames if is_about_time(frame) and frame.key == 0} == {1}
 
 
 @pytest.fixture(scope="module")
