@@ -30,6 +30,10 @@ UNCUT_FRAME_BYTES = 255  # that even the slowest radio may use, if it allows the
 SAMPLED_IDLE_MW = 0.09  # for sensing, logging and sleep alone
 LEARNING_MS, SAMPLED_LEARNING_MS = 30_000, 240_000  # in which a mesh that is switched on gets the time
 USUAL_DRIFT_PPM, MOST_DRIFT_PPM = 40, 500  # a watch crystal is within 20 when new and mild, and ages
+LONGEST_PULSE_MS = 1_200_000
+PULSE_PPM_MS = 60_000_000  # in which a bound grows by 0.15 s, so that several can be missed with no doubt
+SAMPLED_PULSE_MS = 150_000  # with the usual crystal. Wander then takes about a third of the MAC's guard
+PULSE_BYTES, PULSE_TRIES = (8, 16), 1.5  # of a question and its answer, and how often each is sent
 MAX_NODE_ID = 65_534
 MOST_GATEWAYS = 100  # besides node 0
 NARROW_BITS, WIDE_BITS = 16, 32
@@ -218,8 +222,25 @@ class Settings:
 
     @property
     def resting_mw(self) -> float:
-        """What a node draws if nobody speaks."""
-        return self.hardware.idle_mw + self.radio.is_sampled * self.radio.listening.duty * self.radio.rx_mw
+        """What a node draws if no query runs."""
+        listening_mw = self.radio.is_sampled * self.radio.listening.duty * self.radio.rx_mw
+        return self.hardware.idle_mw + listening_mw + (self._timekeeping_mw if self.drift_ppm else 0)
+
+    @property
+    def pulse_ms(self) -> int:
+        """At most, between two times that a node asks for the time."""
+        pulse_ms = min(PULSE_PPM_MS / self.drift_ppm, LONGEST_PULSE_MS)
+        if self.radio.is_sampled:  # the error of a rate that wanders grows with the square of the time
+            pulse_ms = min(pulse_ms, SAMPLED_PULSE_MS * math.sqrt(USUAL_DRIFT_PPM / self.drift_ppm))
+        return round(pulse_ms)
+
+    @property
+    def _timekeeping_mw(self) -> float:
+        """On average a node asks once in a pulse, and is asked once."""
+        radio = self.radio
+        meeting_s = radio.is_sampled * radio.listening.meeting_us / 1e6
+        on_s = sum(radio.awake_s(size) + meeting_s for size in PULSE_BYTES)
+        return PULSE_TRIES * on_s * (radio.tx_mw + radio.rx_mw) * 1000 / self.pulse_ms
 
     @property
     def survey_from_ms(self) -> int:

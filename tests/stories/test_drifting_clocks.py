@@ -254,6 +254,15 @@ def test_a_deployment_keeps_time_and_is_verified(tmp_path, workers):
     assert verdict["violations"] == [] and verdict["delivery"]["complete_at_first"] >= 3
 
 
+def test_a_generated_scenario_drifts_and_its_run_is_traced_and_reported(tmp_path):
+    scenario, run = tmp_path / "scenario", tmp_path / "run"
+    small = "--preset", "small", "--nodes", 8, "--queries", 1, "--duration-s", 420, "--no-must-last-season"
+    assert meshjoin("scenario", "new", scenario, *small, "--drift-ppm", 501).returncode == 2
+    assert meshjoin("scenario", "new", scenario, *small, "--drift-ppm", 40).returncode == 0
+    assert meshjoin("simulate", scenario, "--out", run).returncode == meshjoin("report", run).returncode == 0
+    assert "When(" in (trace := meshjoin("trace", run, "--to", 60).stdout) and "Now(" in trace
+
+
 def test_a_crystal_beyond_the_limit_is_refused(generated):
     path = generated.folder / "scenario.toml"
     path.write_text(path.read_text().replace("drift_ppm = 100", "drift_ppm = 501"))

@@ -215,8 +215,8 @@ def _write_trial(trial: Trial, folder: Path, scratch: Path) -> Path:
     seed, dice = trial.recipe.seed, _aiming_dice(trial.recipe.seed)
     scenario = with_aimed_faults(build_scenario(trial.recipe, folder), trial.aimed_faults, dice)
     scenario = with_thefts(scenario)
-    if drift_ppm := trial.recipe.air.drift_ppm:
-        scenario = with_faults(scenario.with_drift(drift_ppm), *clock_faults(scenario, trial.clock_faults))
+    if trial.clock_faults:
+        scenario = with_faults(scenario, *clock_faults(scenario, trial.clock_faults))
     if trial.is_odd:
         scenario = with_oddities(scenario, Random(f"oddities {seed}"))
     if trial.has_tally:

@@ -30,11 +30,8 @@ from meshjoin.wire import time_frames as t
 from meshjoin.wire.frame import BROADCAST, Frame
 from meshjoin.wire.keyring import Key
 
-STATE_BYTES = 200  # of RAM: the reckoning, the timers, and the two tables below
+STATE_BYTES = 256  # of RAM: the reckoning, the timers, and the two tables below
 MOST_SOURCES, MOST_OWED = 8, 4
-LONGEST_PULSE_S = 1_200
-PULSE_BOUND_US = 150_000  # by which the bound may grow in one, so that several can be missed with no doubt
-SAMPLED_PULSE_S, SAMPLED_PULSE_PPM = 150, 40  # in which wander takes a quarter of the MAC's guard
 LOOSE_US = 40_000  # that neighbours may differ by, where no MAC cares
 ASKS, OLD_ANSWERS = 8, 4  # in one turn: that may go unanswered; that may bring only the last pulse's time
 OFFERS = 3  # of one piece of news, unless a neighbour shows that it has taken it
@@ -52,10 +49,7 @@ ANSWER_EVERY_US, ANSWERS_AT_ONCE = 1_000_000, 64  # so that recorded questions c
 
 def pulse_us(settings: Settings) -> int:
     """A whole number of rounds, if it is as long as one."""
-    pulse_s = min(PULSE_BOUND_US * 1000 / (2 * worst_ppb(settings.drift_ppm)), LONGEST_PULSE_S)
-    if settings.radio.is_sampled:  # the error of a rate that wanders grows with the square of the time
-        pulse_s = min(pulse_s, SAMPLED_PULSE_S * (SAMPLED_PULSE_PPM / settings.drift_ppm) ** 0.5)
-    whole_ms, round_ms = round(1000 * pulse_s), Timing.of(settings).longest_round_ms
+    whole_ms, round_ms = settings.pulse_ms, Timing.of(settings).longest_round_ms
     return 1000 * (whole_ms // round_ms * round_ms or whole_ms)
 
 

@@ -14,10 +14,10 @@ class Promise(StrEnum):
     ON_TIME = "on time"
     NOT_LOST = "delayed, not lost"
     SAVED = "saved"
-    DATED = "dated"
     WITHIN_BUDGET = "within budget"
     OVER_THE_AIR = "over the air"
     NO_FAILURE = "no program fails"
+    DATED = "dated"
 
 
 @dataclass(frozen=True)

@@ -26,7 +26,7 @@ def test_both_accounts_of_the_joules_add_up_to_the_total(run):
 def test_the_page_stands_alone_and_judges_the_run_as_it_was_played(run, tmp_path):
     assert meshjoin("report", run, "--out", tmp_path / "page.html").returncode == 0
     page = (tmp_path / "page.html").read_text()
-    assert (page.count('class="holds"'), page.count("<svg"), "<creek>" in page) == (9, 5, False)
+    assert (page.count('class="holds"'), page.count("<svg"), "<creek>" in page) == (10, 5, False)
     assert not re.findall(r'(?:src|href)="(?!#|data:)', page)
 
 

@@ -26,6 +26,7 @@ MEANINGS = {
     Promise.ON_TIME: "First reports meet the deadline, and name only sources that were in trouble.",
     Promise.NOT_LOST: "When sources return, revisions add what was lacking.",
     Promise.SAVED: "Every reading of a running node reached its flash.",
+    Promise.DATED: "Where clocks drift, each stamp is within a second of the truth, or its doubt is stated.",
     Promise.WITHIN_BUDGET: "No node passes its memory, and no query is refused without cause.",
     Promise.OVER_THE_AIR: "The frames obey the radio, and the base knew only what they told it.",
     Promise.NO_FAILURE: "No program of a node or of the base raised an exception.",

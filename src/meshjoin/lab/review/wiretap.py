@@ -31,7 +31,7 @@ from meshjoin.net.transport import Transport
 from meshjoin.node import fragments
 from meshjoin.scenario.model import ScenarioError
 from meshjoin.scenario.rows import read_text
-from meshjoin.wire import codec
+from meshjoin.wire import codec, time_frames
 from meshjoin.wire.batch import Batch, LinkState, follow_batch
 from meshjoin.wire.bits import BitReader, Malformed, unwrap
 from meshjoin.wire.frame import Frame
@@ -93,7 +93,7 @@ class Listener:
     def hear(self, now_ms: int, frame: Frame) -> Heard:
         """A message is given once, on the first try of its last frame."""
         self._place += 1
-        if clear := self._keys.hear(frame):
+        if clear := self._keys.hear(frame) or time_frames.read(frame):
             return Heard(Role.FIRST, self._place, cast(Message, clear), (self._place,))
         line = self._line(frame.src, frame.dst)
         line.original = line.first_tries.setdefault(frame.counter, self._place)

@@ -67,7 +67,7 @@ def build_scenario(recipe: Recipe, folder: Path) -> Scenario:
         links=draw_links(recipe, stations, for_links),
         readings=sample_sensors(recipe, settings, stations, world, ground, for_sensors),
         air=recipe.air,
-    )
+    ).with_drift(recipe.air.drift_ppm)
     return as_showcase(scenario) if recipe.showcase else scenario
 
 

@@ -5,7 +5,7 @@ from dataclasses import dataclass, replace
 from enum import StrEnum
 from itertools import chain
 
-from meshjoin.deployment import MOST_GATEWAYS, MOST_NODES, Hardware, Radio, Settings
+from meshjoin.deployment import MOST_DRIFT_PPM, MOST_GATEWAYS, MOST_NODES, Hardware, Radio, Settings
 from meshjoin.scenario.model import LARGEST_SETTING, LEAST_RAM_BYTES, Air, ScenarioError
 
 MIN_NODES = 5
@@ -109,6 +109,7 @@ class Recipe:
             "zone_nodes": (1, LARGEST_SETTING),
             "jitter_ms": (0, 4000),
             "burst": (1, 100),
+            "drift_ppm": (0, MOST_DRIFT_PPM),
             "deadline_s": (1, LARGEST_SETTING),
             "battery_spread": (0, 0.99),
             "loss": (0, 0.99),
