@@ -1,6 +1,7 @@
 """Plans here are any bytes: spreading them does not look inside."""
 
 from contextlib import suppress
+from itertools import combinations
 from random import Random
 
 import pytest
@@ -12,7 +13,7 @@ from meshjoin.wire import messages as m
 from meshjoin.wire.bits import Malformed
 from meshjoin.wire.codec import CHUNK_HEADER_BYTES
 from tests.support.basin import SETTINGS
-from tests.support.channel import Air
+from tests.support.channel import Air, first
 from tests.support.dissemination import FLASH_BYTES, MORE, OTHER, PLAN, booted, held_by_all
 
 CHUNK_BYTES = SETTINGS.radio.payload_bytes - CHUNK_HEADER_BYTES
@@ -45,6 +46,23 @@ def test_a_few_more_bytes_travel_in_the_advertisements():
     since_ms = air.now_ms
     assert held_by_all(air.publish(PLAN + MORE[:9]).run_for(10_000)) == PLAN + MORE[:9]
     assert air.said(m.Chunk, since_ms=since_ms) == []
+
+
+@pytest.mark.parametrize("added_bytes", [50, 200])
+def test_in_a_crowd_a_few_nodes_pass_an_addition_on_and_nobody_asks_for_it(added_bytes):
+    air = Air(*combinations(range(9), 2)).surveyed().publish(PLAN).run_for(60_000)
+    since_ms, grown = air.now_ms, PLAN + OTHER[:added_bytes]
+    assert held_by_all(air.publish(grown).run_for(2_000)) == grown
+    air.run_for(60_000)
+    assert air.said(m.Fetch, since_ms=since_ms) == []
+    assert len({sent.frame.src for sent in air.said(m.Chunk, since_ms=since_ms)}) <= 5
+
+
+@pytest.mark.parametrize("lost", [m.Chunk, m.Beacon])
+def test_a_node_that_misses_part_of_an_addition_fetches_it(lost):
+    air = holding(PLAN)
+    air.lose = first(1, lost, src=1)
+    assert held_by_all(air.publish(PLAN + OTHER[:150]).run_for(15_000)) == PLAN + OTHER[:150]
 
 
 def test_an_addition_that_takes_several_frames_spreads_even_if_one_of_those_is_always_lost():

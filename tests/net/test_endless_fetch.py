@@ -8,7 +8,7 @@ from meshjoin.wire import messages as m
 from meshjoin.wire.codec import CHUNK_HEADER_BYTES, CHUNK_STAMP_BITS
 from tests.support.basin import SETTINGS
 from tests.support.channel import Air
-from tests.support.dissemination import held_by_all
+from tests.support.dissemination import booted, held_by_all
 
 LONG_PLAN = Random(5).randbytes(8_000)
 CHUNKS = -(-len(LONG_PLAN) // (SETTINGS.radio.payload_bytes - CHUNK_HEADER_BYTES))
@@ -88,3 +88,25 @@ def test_nodes_get_a_plan_whose_only_holder_has_gone_back_to_an_earlier_stamp():
     air.run_to(100_000, lambda: len(air.said(m.Chunk)) == 3)
     air.root.plans.publish(air.root.plans.held.stamp_s - 5, LONG_PLAN)
     assert held_by_all(air.run_for(300_000)) == LONG_PLAN
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_slow_fetch_keeps_what_it_has_while_the_plan_grows(seed):
+    air, plan = fetching_from_a_relay_that_it_hardly_hears(seed), LONG_PLAN
+    for _ in range(20):
+        air.run_for(60_000).publish(plan := plan + Random(len(plan)).randbytes(10))
+    assert len(held := booted(air.chips[3]).read()) > len(LONG_PLAN) and plan.startswith(held)
+    assert len(air.said(m.Chunk, src=1)) < 15 * CHUNKS
+
+
+def test_a_server_that_is_asked_but_never_heard_sends_a_few_plans_and_then_a_chunk_at_a_time():
+    air = paused_as_it_asks_relay_1()
+    air.frozen, air.log, air.links = set(), [], air.links - {(1, 3)}
+    since_ms = air.run_for(300_000).now_ms
+    assert len(air.said(m.Chunk, src=1)) < 6 * CHUNKS
+    air.run_for(1_800_000)
+    assert (
+        len(air.said(m.Chunk, src=1, since_ms=since_ms))
+        <= len(air.said(m.Fetch, since_ms=since_ms))
+        < 1_800 / 10
+    )

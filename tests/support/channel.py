@@ -146,7 +146,7 @@ class Air:
     def publish(self, log, plan=None):
         self.root.plan = plan
         self.root.plans.publish(self.now_ms // 1000, log)
-        self.root.discovery.pass_on(self.now_ms, self.root.plans.tail)
+        self.root.discovery.pass_on(self.now_ms, self.root.plans)
         return self
 
     def collecting(self, compiled, parents):

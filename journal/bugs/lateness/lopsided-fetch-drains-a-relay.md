@@ -1,5 +1,7 @@
 # A fetch of the plan did not end, and drained the relay that served it
 
+The counters of this fix have been replaced by [one budget](../../decisions/dissemination.md).
+
 **How it showed.** A relay broadcast 11,000 frames, nearly all chunks, for over half an hour. It heard 93% of one neighbour's frames, and that neighbour 10% of its own.
 
 **Found by.** An independent check of the release `a52fd728`, in one simulation. That run was not traced, so which of the causes below it met is unknown.

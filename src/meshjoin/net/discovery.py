@@ -11,11 +11,13 @@ broadcast beacon, which takes only the air nearby. It answers by address, as in 
 from collections.abc import Callable
 
 from meshjoin.deployment import BASE
+from meshjoin.net.dissemination import Dissemination
 from meshjoin.net.flooding import Flooding
 from meshjoin.net.neighbours import UNTRIED_ETX, WORST_ETX
 from meshjoin.net.ports import NEVER
 from meshjoin.net.timing import next_multiple
 from meshjoin.net.transport import Transport
+from meshjoin.wire import codec
 from meshjoin.wire.frame import BROADCAST
 from meshjoin.wire.messages import NO_ROUTE, QUALITY_STEPS, Beacon, Hello, Solicit, Survey
 
@@ -56,7 +58,9 @@ class Discovery:
         self._solicits_left, self._solicit_at_ms, self._rested_ms = 0, NEVER, 0
         self._unproven, self._prove_at_ms = 0, NEVER
         self._beacon_at_ms, self._copies, self._repeats = NEVER, 0, 0
-        self._tail, self._tail_at_ms, self._tail_copies = b"", NEVER, 0
+        self._plans: Dissemination | None = None  # whose small addition is to be passed on
+        self._tail_at_ms, self._tail_copies = NEVER, 0
+        self._is_pushing = False  # it is too long for the advertisement's own frame, and follows as chunks
         self._look_at_ms = max(now_ms, transport.timing.surveyed_ms) + 3 * LOOKING_MS
         self._look_until_ms = NEVER if self._surveyed else now_ms + LATE_LOOKING_MS
         self._looking_until_ms = 0  # for which answers to its latest look may come
@@ -106,26 +110,27 @@ class Discovery:
         self._looking_until_ms = now_ms + SECOND_LOOK_TRIES * self._transport.timing.try_ms
         self._transport.broadcast(now_ms, Solicit(self._claims_a_route(now_ms)))
 
-    def advertise(self, now_ms: int, wait_tries: float = 1) -> None:
+    def advertise(self, now_ms: int, wait_tries: float = 1, repeats: int = 1) -> None:
+        """So many times, and then once more unless enough neighbours have."""
         try_ms = self._transport.timing.try_ms
         wait_ms = int(wait_tries * try_ms) + self._transport.random.randrange(try_ms)
-        self._beacon_at_ms, self._repeats = min(self._beacon_at_ms, now_ms + wait_ms), 1
+        self._beacon_at_ms, self._repeats = min(self._beacon_at_ms, now_ms + wait_ms), repeats
         self._copies = 0
         self._rearm()
 
-    def pass_on(self, now_ms: int, tail: bytes) -> None:
-        """A new version of the plan. A small change goes along, and then, as in Trickle, a node that hears
+    def pass_on(self, now_ms: int, plans: Dissemination) -> None:
+        """A new version of the plan. A small addition goes along, and then, as in Trickle, a node that hears
         enough neighbours pass it on keeps quiet."""
-        is_root = self._neighbours.is_root
-        if is_root or not tail:
-            self.advertise(now_ms, 3 * TAIL_WAIT_TRIES if tail else 1)
-            self._repeats += BASE_REPEATS * is_root
-        if not tail:
-            return
-        try_ms = self._transport.timing.try_ms
-        self._tail, self._tail_copies = tail, 0
-        self._tail_at_ms = now_ms + self._transport.random.randrange(TAIL_WAIT_TRIES * try_ms)
-        self._rearm()
+        is_root, is_small = self._neighbours.is_root, plans.has_small_addition
+        if is_root or not is_small:
+            self.advertise(now_ms, 3 * TAIL_WAIT_TRIES if is_small else 1, 1 + BASE_REPEATS * is_root)
+        if is_small:
+            try_ms = self._transport.timing.try_ms
+            self._plans, self._tail_copies = plans, 0
+            whole = codec.encode(self._flooding.beacon(now_ms)._replace(tail=plans.tail), now_ms)
+            self._is_pushing = not plans.tail or len(whole) > self._transport.payload_bytes
+            self._tail_at_ms = now_ms + self._transport.random.randrange(TAIL_WAIT_TRIES * try_ms)
+            self._rearm()
 
     def on_timer(self, now_ms: int) -> None:
         transport, try_ms = self._transport, self._transport.timing.try_ms
@@ -268,15 +273,22 @@ class Discovery:
         self._rearm()
 
     def _send_tail(self, now_ms: int) -> None:
-        transport = self._transport
+        transport, plans = self._transport, self._plans
+        assert plans
+        beacon = self._flooding.beacon(now_ms)
+        if self._is_pushing:
+            if plans.has_news:
+                transport.broadcast(now_ms, beacon)
+                plans.push()
+            if not self._neighbours.is_root:  # for whoever has missed the news, and can fetch the chunks
+                self.advertise(now_ms, 3 * TAIL_WAIT_TRIES, repeats=0)
+            self._tail_at_ms = NEVER
+            return
         if self._tail_copies < ENOUGH_COPIES:
-            beacon = self._flooding.beacon(now_ms)._replace(tail=self._tail)
-            if len(transport.mention(now_ms, BROADCAST, beacon)) > 1 and not self._neighbours.is_root:
-                self.advertise(now_ms, 3 * TAIL_WAIT_TRIES)  # whoever loses one frame must learn to fetch
+            transport.broadcast(now_ms, beacon._replace(tail=plans.tail))
         self._tail_copies += 2  # so that a node with few neighbours sends it twice
         is_done = self._tail_copies >= ENOUGH_COPIES
         self._tail_at_ms = NEVER if is_done else now_ms + 2 * TAIL_WAIT_TRIES * transport.timing.try_ms
-        self._tail = b"" if is_done else self._tail
 
     def _survey_time_ms(self) -> int:
         """Each frame goes at a random moment of its own share of the survey."""
