@@ -46,6 +46,15 @@ def test_the_base_waits_for_as_long_as_the_plan_is_coming():
     assert air.now_ms - since_ms > FETCHING_MS
 
 
+def test_a_gateway_that_is_fetching_a_neighbours_plan_does_not_answer_its_every_beacon():
+    air, remote, wait = wiped(edition := compiled("totals"))
+    since_ms = slowly(air, last_chunk=0)
+    air.programs[1]._compare_plans(air.now_ms, 0)
+    wait()
+    assert remote.log != edition.log and air.said(m.Fetch, since_ms=since_ms)
+    assert len(air.said(m.Beacon, since_ms=since_ms)) < 20
+
+
 def test_it_gives_up_once_the_chunks_have_stopped():
     air, remote, wait = wiped(compiled("totals"))
     since_ms = slowly(air, last_chunk=1)

@@ -152,7 +152,7 @@ class Radio:
         self._plan = plan
         if self._plans.held != self._plans.newest or log != self.log or not self._plans.held.stamp_s:
             self._plans.publish(max(now_ms // 1000, self._plans.newest.stamp_s + 1), log, plan.zone)
-            self._discovery.pass_on(now_ms, self._plans.tail)
+            self._discovery.pass_on(now_ms, self._plans)
 
     def confirm_plan(self, now_ms: int, as_of_ms: int) -> None:
         """The base had published no other by then. So a later version that was about is from an earlier life,
@@ -161,7 +161,7 @@ class Radio:
             (_, version), self._rival, held = self._rival, None, self._plans.held
             if version != held and version.stamp_s >= held.stamp_s:
                 self._plans.publish(max(now_ms // 1000, version.stamp_s + 1), self.log, held.zone)
-                self._discovery.pass_on(now_ms, b"")
+                self._discovery.pass_on(now_ms, self._plans)
 
     def next_flood(self, now_ms: int, is_harsh: bool, is_thorough: bool = True) -> m.Flood:
         return flood_after(self.flood_s, now_ms, is_harsh, is_thorough)
@@ -285,7 +285,8 @@ class Radio:
                 self._rival = now_ms, version
             if not self._is_one_of_several:
                 self.confirm_plan(now_ms, now_ms)
-        if frame.wants_ack and version != plans.held and not self._transport.holds(frame.src, m.Beacon):
+        is_heeded = version in (plans.held, plans.newest, self._rival and self._rival[1])
+        if frame.wants_ack and not is_heeded and not self._transport.holds(frame.src, m.Beacon):
             self._transport.deliver(
                 now_ms, frame.src, self._flooding.beacon(now_ms)._replace(tail=plans.tail)
             )

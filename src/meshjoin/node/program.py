@@ -318,7 +318,7 @@ class Node:
     def _on_version(self, now_ms: int, src: int, beacon: m.Beacon, is_compared: bool) -> None:
         plans, version = self._plans, beacon.version
         if plans.on_version(now_ms, src, version, beacon.tail):
-            self._discovery.pass_on(now_ms, plans.tail)
+            self._discovery.pass_on(now_ms, plans)
         elif (
             is_compared
             and version.stamp_s < plans.held.stamp_s
@@ -454,7 +454,7 @@ class Node:
 
     def _on_chunk(self, now_ms: int, src: int, chunk: m.Chunk) -> None:
         if self._plans.on_chunk(now_ms, src, chunk):
-            self._discovery.advertise(now_ms)
+            self._discovery.pass_on(now_ms, self._plans)
         self._follow_plan(now_ms)
 
     def _obey(self, now_ms: int, issued_ms: int, order: m.Order) -> list[m.Fact]:

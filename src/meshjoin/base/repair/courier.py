@@ -4,6 +4,7 @@ It goes by source route to a few of them, as the very beacon and chunks that a n
 they spread it to the rest. Nothing is acknowledged: the next batches show who still lacks it.
 """
 
+import zlib
 from dataclasses import dataclass
 
 import numpy as np
@@ -21,6 +22,7 @@ from meshjoin.net.pools import Budget
 from meshjoin.net.ports import NEVER
 from meshjoin.wire import codec
 from meshjoin.wire import messages as m
+from meshjoin.wire.plan import editions_of
 
 SEEDS = 3  # in a round, of a change that one dispatch holds. A longer one goes to one
 PARCEL_FRAMES = 8  # in a dispatch
@@ -81,8 +83,8 @@ class Courier:
             self.monitor.zone,
             self.settings.radio.frame_bytes,
         )
-        log, held = editions.logs[zone], editions.get(held_checksum)
-        kept_bytes = len(held.plan.made_of[0]) if held and log.startswith(held.plan.made_of[0]) else 0
+        log = editions.logs[zone]
+        kept_bytes = next((len(each) for each in editions_of(log) if zlib.crc32(each) == held_checksum), 0)
         stamp_s = int(editions.released_ms[self.monitor.has].max()) // 1000
         beacon = m.Beacon(m.NO_ROUTE, m.Flood(0), m.Version(stamp_s, len(log), self._checksum, zone))
         size = chunk_bytes(frame_bytes, zone)
