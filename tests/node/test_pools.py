@@ -9,7 +9,7 @@ import pytest
 
 from meshjoin.deployment import Hardware
 from meshjoin.net.link import Link
-from meshjoin.net.pools import NEIGHBOUR_BYTES, SMALLEST_RAM_BYTES, Memory, Pool
+from meshjoin.net.pools import NEIGHBOUR_BYTES, REGISTER_BYTES, SMALLEST_RAM_BYTES, Memory, Pool
 from meshjoin.wire import batch as batches
 from meshjoin.wire.model import Model
 from tests.support.basin import ROUND_MS, SETTINGS, SOURCES, compiled
@@ -151,12 +151,32 @@ def test_the_census_finds_a_pool_that_is_given_back_too_little(monkeypatch):
     assert {name for name, (held, _) in weighed_under_load("auto")[1].items() if not held} >= {*POOLS[:3]}
 
 
-@pytest.mark.parametrize("ram_bytes", [SMALLEST_RAM_BYTES, 2_900, 32_768])
+@pytest.mark.parametrize("ram_bytes", [SMALLEST_RAM_BYTES, 2_900, 24_576])
 def test_with_every_pool_full_a_node_is_still_within_its_ram(ram_bytes):
     memory = Memory(ram_bytes)
     for pool in (getattr(memory, name) for name in POOLS):
         assert pool.take(pool.capacity_bytes) and not pool.take(1)
     assert ram_bytes - len(POOLS) < memory.peak_bytes <= ram_bytes
+
+
+@pytest.mark.parametrize(("ram_bytes", "reserve_bytes"), [(28_672, 4_096), (32_768, 8_192), (65_536, 8_192)])
+def test_the_pools_of_a_larger_node_leave_room_for_its_stack_and_drivers(ram_bytes, reserve_bytes):
+    memory = Memory(ram_bytes)
+    pools = [getattr(memory, name) for name in POOLS]
+    for pool in pools:
+        while pool.take(1, may_borrow=True):
+            pass
+    fixed_bytes = REGISTER_BYTES + memory.neighbours * NEIGHBOUR_BYTES
+    assert fixed_bytes + sum(pool.used_bytes for pool in pools) == ram_bytes - reserve_bytes
+    assert memory.peak_bytes == ram_bytes
+
+
+def test_the_decoded_plan_counts_as_ram_and_gives_way_to_the_pools():
+    mesh = columns_of("base", "relay", "rain soil").running(WETTER)
+    assert mesh.node(1).memory.plan_bytes == len(mesh.base._radio.log) > 0
+    (memory := Memory(4_096)).hold_plan(2_500)
+    assert memory.peak_bytes == memory.used_bytes + 2_500
+    assert memory.queue.take(memory.queue.capacity_bytes) and memory.peak_bytes == 4_096
 
 
 def test_a_pool_borrows_only_what_the_others_leave_free():

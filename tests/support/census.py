@@ -49,7 +49,7 @@ SAME_BYTES = {"_Packet.about", "_Packet.unacknowledged"}
 """A queued packet, decoded and sealed. Both follow from its bytes and its first counter."""
 NOT_RAM = (
     *(Chip, _Ring, Key),  # hardware, with the cipher's slots for keys
-    *(Fragments, Settings, Timing, Shape, Identity, Vault),  # what lies in flash
+    *(Fragments, Settings, Timing, Shape, Identity, Vault),  # in flash, or charged by its size there
     *(FunctionType, MethodType, Memory, Pool),  # the program itself, and the accounts
 )
 RANDOM_BYTES, FLOAT_BYTES, COUNTER_BYTES = 8, 2, 4

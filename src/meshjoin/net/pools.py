@@ -4,18 +4,23 @@ Everything that grows is charged to one pool, at its packed size, before it is k
 copy of anything: whatever a full pool turns away, the base can still fetch from the source's log.
 
     pool         holds                                               when it is full
+    reserve      the stack, and the drivers' buffers                 (its size is fixed)
     registers    timers, the parent, the band, the log's head        (its size is fixed)
     neighbours   link estimates, replay windows, expected children   the worst or oldest is forgotten
     reassembly   packets that are partly received                    it borrows; then the oldest goes
     queue        packets, facts, and frames that wait for the radio  a packet borrows; then it is dropped
     tuples       the batch that is being joined                      it goes on, to be held further along
     contexts     the previous batch and model of a link              batches are sent in full
+    plan         the query plan, decoded from its copy in flash      it gives way to every other pool
 
-The query plan is charged to the flash alone, though this program keeps it decoded in RAM.
+Each pool has a limit, and so have all together. On a node with a reserve, that is less than their sum.
+This program decodes the whole plan even where that has no room, and a port would have to read it in place.
 """
 
 from typing import NamedTuple
 
+RESERVE_BYTES, UNRESERVED_BYTES = 8_192, 24_576
+"""The default node has both. A `ram_bytes` of no more than the second is what the firmware leaves."""
 REGISTER_BYTES = 320
 NEIGHBOUR_BYTES = 40
 MOST_NEIGHBOURS = 64
@@ -46,6 +51,10 @@ class Budget(NamedTuple):
         return cls(neighbours, *(rest * percent // 100 for percent in percents))
 
 
+def reserve_bytes(ram_bytes: int) -> int:
+    return min(max(ram_bytes - UNRESERVED_BYTES, 0), RESERVE_BYTES)
+
+
 class Pool:
     def __init__(self, memory: "Memory", capacity_bytes: int) -> None:
         self._memory = memory
@@ -60,8 +69,8 @@ class Pool:
             return False
         self.used_bytes += size_bytes
         memory.used_bytes += size_bytes
-        if memory.used_bytes > memory.peak_bytes:
-            memory.peak_bytes = memory.used_bytes
+        if memory.used_bytes + memory.plan_bytes > memory.peak_bytes:
+            memory.note_peak()
         return True
 
     def give_back(self, size_bytes: int) -> None:
@@ -74,5 +83,14 @@ class Memory:
         budget = Budget.of(ram_bytes)
         self.ram_bytes, self.neighbours = ram_bytes, budget.neighbours
         # The neighbour tables are arrays of fixed size, so they are charged in full from the start.
-        self.used_bytes = self.peak_bytes = REGISTER_BYTES + mac_bytes + budget.neighbours * NEIGHBOUR_BYTES
+        fixed_bytes = REGISTER_BYTES + mac_bytes + budget.neighbours * NEIGHBOUR_BYTES
+        self.used_bytes = self.peak_bytes = fixed_bytes + reserve_bytes(ram_bytes)
+        self.plan_bytes = 0
         self.reassembly, self.queue, self.tuples, self.contexts = (Pool(self, size) for size in budget[1:])
+
+    def hold_plan(self, size_bytes: int) -> None:
+        self.plan_bytes = size_bytes
+        self.note_peak()
+
+    def note_peak(self) -> None:
+        self.peak_bytes = max(self.peak_bytes, min(self.used_bytes + self.plan_bytes, self.ram_bytes))

@@ -1,0 +1,55 @@
+# A stolen node is shut out by one signed bulletin
+
+**The problem.** All nodes held one key, which could not be changed. A story showed it: the key of any node spoke for a dead one, for ever. Acknowledgements had no tag, and one wrong tag a second made a receiver deaf. [keys.md](../../docs/keys.md) has the protocol that came of this.
+
+**The target.** On 900 nodes in a storm, a revoked key is useless everywhere in reach within five minutes, and no window is late for it. While no key changes, no frame may change its size or its time, since the large saved trials hold partly by luck.
+
+## How the new key travels
+
+Only the last was built. The figures of the others are arithmetic.
+
+| option | on the air, for one theft among 900 | a node that was away | a restored base |
+|---|---|---|---|
+| the base sends each node the key under that node's own, by source routes, and each confirms | 1,800 frames at the base: 90 s of a channel that carries 20 a second, in a storm | asks the base through relays, which must carry strangers' frames | must find out the mesh's key number before it uses one |
+| neighbours agree on pairwise keys, with certificates | about 6 unicasts a node | asks a neighbour | needs a signed list too |
+| broadcast encryption by complete subtrees, 17 keys a node | 450 bytes to everybody; 1.8 KB for ten thefts | asks a neighbour | as below |
+| **by subset differences,** 136 labels a node | 94 bytes to everybody; at most 50 more for each theft | asks a neighbour | nodes refuse a bulletin that lacks a thief |
+
+The first was the plan. It puts all its load on the one place that a storm fills, and it needs a second protocol for rejoining. A bulletin needs no state in its receiver, so spreading and rejoining are the same three messages. They need no clock either, so a node that has lost both key and time gets the key first and then the time, and the two layers need not know of each other.
+
+**A hash chain of group keys** would have vouched for a key without a signature's 64 bytes. But then a serial fixes the key, so a restored base that used a serial again would wrap the mesh's live key for a thief that it had forgotten. The key now depends on the list of the stolen, and the list can only grow.
+
+**Revocations are not in the gateways' journal.** That sets a change aside if it conflicts with one made since, and a list that only grows has no conflicts. The bulletin is its own journal, and every node has a copy.
+
+## Smaller choices
+
+- **The switch goes by the change's age,** which each offer carries, and not by a time of day. At first the age was in whole seconds. It lost up to a second at each hop, and on the sampled radio a story found the third hop still accepting the old key at 152 s. It is now in steps of 10 ms, plus a try for the hop.
+- **A node that skipped a key, or booted in the midst of a change,** cannot open what its neighbours still send. Two rules were considered and dropped: switch at once on a skipped serial, and adopt the highest age heard. Either would spread, and take the two minutes of lead from the whole mesh. A baffled offer makes only its hearers switch.
+- **The bulletin lies in a vault that wipes spare.** Beside the plan it would have cost no new hardware, but each wiped node would have believed the thief again.
+- **Nobody confirms the key.** A tagged confirmation is about 5 KB at the base, and needs a way to ask again. Any word that arrives 180 s after the change shows the same, and a roll call exists already. It is an inference, against the rule, but feeds only the operator's list. The swarm checks that list against the radios.
+- **The master key follows from the TLS key.** `mesh.key` would have needed no plumbing, but every node of an earlier release has it. A new file would have been missing from every old backup and standby.
+- **Wrong tags.** The allowance of one guess a second kept a forgery 136 years away, and was itself the cheapest way to deafen a node. Without it a 32-bit tag falls in 1.1 years of a full channel. Masking the counter would have added about 9 secret bits for known senders only, with a second MAC on each frame. Giving the CRC's two bytes to the tag costs no air, makes it 75,000 years, and deleted the rule. On a real radio, noise will now count among the rejected frames.
+- **An acknowledgement does not wait for the frame's tag or age to be checked.** Its own tag covers the whole frame, so one for a forgery is worth nothing. To check the age would have changed the timing of every congested run.
+
+## Measured
+
+A node is destroyed, and a minute later retired as stolen, which is also a change of the fleet. 900 nodes, in the storm; one seed each. Times are from the command.
+
+| scenario | all have the key | old key dead everywhere | list empty | unsealed frames | windows that name another node | slowest report |
+|---|---|---|---|---|---|---|
+| `tarrow`, 40 queries | 15 s | 152 s | 193 s | 5,274 | 0 of 492 | 18.8 s |
+| `front`, 40 queries | 16 s | 153 s | 194 s | 5,436 | 0 of 492 | 16.2 s |
+| `downpour` | 16 s | 153 s | 193 s | 5,348 | 0 of 84 | 21.6 s |
+| `cloudburst` | 15 s | 152 s | 192 s | 5,285 | 0 of 40 | 17.0 s |
+
+In `downpour` the five minutes cost 96 J against 27 J with no theft reported, and the hottest node 0.49 J against 0.24, of 21,600. That includes the change of the fleet and two roll calls.
+
+With no change of key, three swarm seeds (plain, sampled, with gateways) have the same 21,773 frames as before, by time, addresses, counter, size and hearers.
+
+## What is left
+
+- **`one-key` is narrower, but not down to what no protocol could prevent.** Until it is revoked, a captured node can still speak for any source. Tags from each source to the base would bound that, at an estimated 10 to 15 days.
+- A node that lacks the key believes the thief, and passes on what it still holds when it rejoins. A forged plan with the right CRC outlives the revocation.
+- A dormant node that returns hears of the change only with the next frame, which may take 55 minutes.
+- Pages have no tags of their own, so one forged page spoils a fetch. That is no cheaper than jamming the page.
+- Node 0's radio cannot be revoked, and no more than 320 others.
