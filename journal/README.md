@@ -42,6 +42,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [untimed](decisions/untimed.md), [hottest-relay](decisions/hottest-relay.md) | times that no row needs; what the main job still spends, beside its floor |
 | [coding](decisions/coding.md), [trust](decisions/trust.md) | a minute of readings in three bytes, and none for a round |
 | [routes](decisions/routes.md) | spreading the load over the base's neighbours |
+| [keys](decisions/keys.md), [memory-claims](decisions/memory-claims.md) | shutting a stolen node out by one signed bulletin; what 32 KB means |
 
 | queries and data | |
 |---|---|

@@ -36,6 +36,7 @@ from meshjoin.cli import (
     swarm,
     table,
     user,
+    vectors,
     verify,
 )
 from meshjoin.lab.spread import keep_working_folder_off_import_path, use_one_thread_for_arrays
@@ -89,6 +90,7 @@ COMMANDS: dict[str, list[Callable[..., None] | tuple[str, typer.Typer]]] = {
         bench.bench,
         compile.compile,
         review.trace,
+        vectors.vectors,
         bottleneck.bottleneck,
     ],
 }

@@ -411,6 +411,7 @@ class Node:
                 plan = fragments.load(self._plans.read(), self._settings)
             except Malformed:
                 plan = None
+            self.memory.hold_plan(held.size_bytes)
             self._ration.is_idle = plan is not None and not plan.running
             if not self._ration.is_idle and self._plea_gap_ms > LAST_PLEA_MS:
                 self._plea_gap_ms = LAST_PLEA_MS
