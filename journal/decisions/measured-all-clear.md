@@ -72,7 +72,7 @@ An alarm that gives a reason is now excused only for ten minutes after one of it
 Four of those 51 (209, 322, 412 and 1047) were run with alarms that ask, under the older excuse, and held. The others take four hours of one core.
 
 Seed 9810006 was a true false all-clear. A gauge in a burst skipped 30% of its samples. Two long gaps in a row passed for a slower pace, and a window's edges went by the period, so a catchment's total was filled too low.
-The pace is now the second shortest of the 13 gaps around.
+The pace is now the second shortest of the 13 gaps around. It was the one failure in 91 seeds from 9810001. After the fix, 205 more held, from 9810101 and 9811001, and so did all 84 small saved trials.
 
 ## Size
 
