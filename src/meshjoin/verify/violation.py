@@ -17,6 +17,7 @@ class Promise(StrEnum):
     WITHIN_BUDGET = "within budget"
     OVER_THE_AIR = "over the air"
     NO_FAILURE = "no program fails"
+    DATED = "dated"
 
 
 @dataclass(frozen=True)
