@@ -314,3 +314,12 @@ def test_a_list_of_stations_takes_the_options_that_its_errors_name(tmp_path):
     deployment = Folder.open(tmp_path / "base").deployment
     assert deployment.stations[1].static == {"station": "M\xfchle"}
     assert deployment.settings.age_ms(deployment.settings.warmup_ms) == 300_000
+
+
+def test_a_station_that_is_out_of_reach_is_named(tmp_path):
+    (stations := tmp_path / "stations.csv").write_text(STATIONS)
+    for range_m, is_named in (150, False), (100, True):
+        code, output = typed(
+            "init", tmp_path / f"{range_m}", "--stations", stations, *COLUMNS, "--range", range_m
+        )
+        assert code == 0 and ("need relays: 1 Mill, 2 Weir." in output) == is_named

@@ -1,6 +1,6 @@
 """`meshjoin fleet`: change the nodes and the sensor tables of a running deployment."""
 
-from datetime import datetime
+from datetime import datetime, timedelta
 from itertools import groupby
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any
@@ -140,6 +140,34 @@ def add_table(
     wide = [each.name for each in table.columns if each.bits == WIDE_BITS]
     step = {"do": "add table", "name": name, "period_s": period, "columns": columns, "wide": wide}
     _change(run, as_json, step)
+
+
+@app.command()
+def due(
+    within: Annotated[
+        float | None,
+        Option(min=0, metavar="DAYS", help="How far to look.", show_default="to the season's end"),
+    ] = None,
+    run: Run = None,
+    as_json: Json = False,
+) -> None:
+    """List the batteries that will run out, the soonest first, with their dates at the drain so far."""
+    with connect(run) as mesh:
+        status, deployment = mesh.status(), mesh.deployment()
+    days = status.season_left_days if within is None else within
+    stations, start, work = {each.node: each for each in deployment.stations}, deployment.start, []
+    for node in sorted((n for n in status.nodes if n.days_left <= days), key=lambda n: n.days_left):
+        station, left = stations[node.node], timedelta(node.days_left, milliseconds=status.now_ms)
+        when = {"days_left": node.days_left, "empty_on": start and str((start + left).date())}
+        where = {"latitude": station.latitude, "longitude": station.longitude, "x": station.x, "y": station.y}
+        work.append({"node": node.node, **when, "kind": station.kind, **where, "static": station.static})
+    if as_json:
+        return print_json(work)
+    if not work:
+        return print(f"No battery will run out within {days:,.0f} days.")
+    rows = [{**each.pop("static"), **each} for each in work]
+    header = [*work[0], *(name for name in rows[0] if name not in work[0])]
+    return print_rows(header, ([row[name] for name in header] for row in rows))
 
 
 @app.command("list")

@@ -17,7 +17,7 @@ import typer
 from typer import Argument, Option
 
 from meshjoin.cli.run import INTERRUPTED, CommitLog, Mqtt, ScenarioFolder, broker_at, stopped_by_signals
-from meshjoin.cli.text import clock
+from meshjoin.cli.text import clock, listed
 from meshjoin.deployment import NARROW_BITS, WIDE_BITS, Column, Radio, Table
 from meshjoin.scenario.importer.sources import DecimalMark, Sources
 from meshjoin.serve.access import ACCESS_NAME, LOOPBACK, Access
@@ -94,6 +94,7 @@ def init(
     ] = None,
 ) -> None:
     """Make a deployment: its key, tokens, store and systemd unit."""
+    from meshjoin.scenario.topology import out_of_reach
     from meshjoin.service.config import API_PORT, GATEWAY_PORT, Api, Config, Gateways
     from meshjoin.service.folder import UNIT_NAME, Folder
 
@@ -118,6 +119,8 @@ def init(
     made = Folder.create(folder, source, config)
     print(f"Made {folder}, with {len(source.deployment.stations) - 1} nodes and {len(made.queries)} queries.")
     print("It keeps all its results, unless you set `keep_days` in its service.toml.")
+    if far := [" ".join([str(each.node), *each.names[:1]]) for each in out_of_reach(source)]:
+        print(f"Warning: by their range, these cannot reach a gateway, and need relays: {listed(far)}.")
     taken = {query.name for query in made.queries}
     if scheduled := [query.name for query in source.queries if query.name not in taken]:
         print(f"Left out, since they have a schedule: {', '.join(scheduled)}.")

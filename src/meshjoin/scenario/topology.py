@@ -5,6 +5,7 @@ Matrices are indexed by position in `Deployment.stations`, so the base is row 0.
 
 from collections.abc import Sequence
 from dataclasses import dataclass
+from itertools import compress
 
 import numpy as np
 from numpy.typing import NDArray
@@ -69,6 +70,12 @@ class Survey:
     unreachable: tuple[int, ...]
     single_points: dict[int, tuple[int, ...]]
     silent_sensors: tuple[int, ...]
+
+
+def out_of_reach(scenario: Scenario) -> list[Station]:
+    """Those with no way to a gateway."""
+    hops = hops_to_base(working_links(delivery_ratios(scenario)), scenario.deployment.gateways)
+    return list(compress(scenario.deployment.stations, np.isinf(hops)))
 
 
 def survey(scenario: Scenario) -> Survey:

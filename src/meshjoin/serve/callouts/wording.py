@@ -29,6 +29,9 @@ def sentence(alarm: Alarm) -> str:
     parts = [f"{alarm.severity} {alarm.rule} at {where(alarm)} since {_when(alarm.since, alarm.since_ms)}"]
     if alarm.value is not None:
         parts.append(f"{one_line(alarm.measure or '')} {alarm.value:.10g}")
+    if alarm.state not in OPEN and alarm.ended_ms is not None:
+        parts[-1] += " at its last match" * (alarm.value is not None)
+        parts.append(f"ended {_when(alarm.ended, alarm.ended_ms)}")
     if alarm.last_severity not in (None, alarm.severity):
         parts.append(f"eased to {alarm.last_severity}")
         if alarm.severity_ms is not None and alarm.severity_value is not None:

@@ -60,6 +60,7 @@ async function start() {
     byId("console").classList.toggle("has-places", hasPlaces());
     for (const [id, view] of Object.entries(views)) patch(byId(id), view());
     drafts.noteOpen(state.editor?.key);
+    sessionStorage.setItem("selected", state.selected ?? "");
     // On a phone the panel lies far from the list in which it is opened.
     if (state.page) return;
     const { key } = byId("panel").firstChild.dataset;
@@ -67,6 +68,7 @@ async function start() {
     shown = key;
   });
   if (drafts.wasOpen()) edit(drafts.wasOpen());
+  else update({ selected: sessionStorage.getItem("selected") || null });
   addEventListener("popstate", followAddress);
   followAddress();
 }

@@ -40,9 +40,12 @@ export const state = {
   hovered: null, // a node's id
   picked: null,
   epoch: null, // the announcement of the latest loss of reports since this page was loaded
-  dismissed: new Set(), // the texts of notices
+  dismissed: new Set(JSON.parse(localStorage.getItem("dismissed"))), // notices and late floods, in this browser
+  acting: new Set(), // the numbers of the alarms whose acts the base has yet to answer
   problem: null, // why the last action failed
 };
+
+const MOST_DISMISSED = 500;
 
 let redraw = () => {};
 let frame = null;
@@ -63,6 +66,11 @@ export function updateMap(changes = {}) {
     [frame, onlyMap] = [null, true];
     redraw(wasOnlyMap);
   });
+}
+
+export function dismiss(key) {
+  update({ dismissed: new Set([...state.dismissed, key].slice(-MOST_DISMISSED)) });
+  localStorage.setItem("dismissed", JSON.stringify([...state.dismissed]));
 }
 
 export const isOperator = () => state.role === "operator";

@@ -4,7 +4,7 @@ import { h } from "../dom.js";
 import { clock, count, number, stationName } from "../format.js";
 import { matchesByNode } from "../map/scene.js";
 import { isNarrow } from "../pages.js";
-import { deadSensors, ruleOf, runningQueries, state, unreachableNodes, update } from "../state.js";
+import { deadSensors, dismiss, ruleOf, runningQueries, state, unreachableNodes, update } from "../state.js";
 import { findsMatches, presentOf } from "../windows.js";
 import { hasPlaces } from "./places.js";
 
@@ -64,12 +64,12 @@ export function banner() {
 
 // All of them stay in the health panel.
 function unreadNotices() {
-  const dismiss = (text) => () => update({ dismissed: new Set([...state.dismissed, text]) });
   const lost = state.epoch && `The base has lost reports. Windows that end after ${clock(state.epoch.resumes_ms)} are reported anew. Earlier ones that are not shown can be fetched with a question.`;
-  return [...state.status.notices, ...(lost ? [{ text: lost }] : [])]
-    .filter(({ text }) => !state.dismissed.has(text))
+  return [...state.status.notices, ...(lost ? [{ text: lost, at_ms: state.epoch.epoch }] : [])]
+    .map(({ text, at_ms }) => ({ text, key: `${state.deployment.run_id} ${at_ms} ${text}` }))
+    .filter(({ key }) => !state.dismissed.has(key))
     .slice(-2)
-    .map(({ text }) => h(".warning", text, h("button", { onclick: dismiss(text) }, "Dismiss")));
+    .map(({ text, key }) => h(".warning", text, h("button", { onclick: () => dismiss(key) }, "Dismiss")));
 }
 
 function phase() {

@@ -1,13 +1,14 @@
 // The health of the mesh: batteries, silent nodes, sensors, delay and memory.
 
 import { h } from "../dom.js";
-import { clock, count, days, number, percent, seconds } from "../format.js";
+import { clock, count, date, days, number, percent, seconds } from "../format.js";
 import { NODE_STATES } from "../map/palette.js";
 import { deadSensors, state } from "../state.js";
 import { keySection } from "./keys.js";
 import { bar, figure, nodeChip, section, table } from "./parts.js";
 import { hasPlaces, stationSearch } from "./places.js";
 
+const DAY_MS = 86_400_000;
 const WEAKEST_SHOWN = 6;
 const SILENT_SHOWN = 60;
 
@@ -99,10 +100,11 @@ function weakest() {
   const row = (node) => [
     nodeChip(node.node),
     days(node.days_left),
+    state.deployment.start ? date(state.status.now_ms + node.days_left * DAY_MS) : "",
     percent(node.battery_j / state.stations.get(node.node).battery_j),
     node.radio_mw.toFixed(3),
   ];
-  return section("First to run out", table(["node", "days left", "battery", "radio mW"], nodes.map(row)));
+  return section("First to run out", table(["node", "days left", "empty on", "battery", "radio mW"], nodes.map(row)));
 }
 
 function memory() {

@@ -7,13 +7,14 @@ import { amount, catchmentOf, count, finderOf, moment, number, plainly, stationN
 import { refreshAlarms } from "../live.js";
 import { isNarrow, openStation } from "../pages.js";
 import { select } from "../selection.js";
-import { attempt, isOperator, state, update } from "../state.js";
+import { attempt, dismiss, isOperator, state, update } from "../state.js";
 import { presentOf } from "../windows.js";
 import { choices, operatorButton, stationsFound } from "./parts.js";
 
 const MOST_SHOWN = 100;
 const MOST_AT_ONCE = 5_000;
 const SHELF_S = 3_600;
+const UNSEEN_MS = 86_400_000;
 const STEADY_MS = 3_000;
 
 let shownOrder = [];
@@ -42,6 +43,7 @@ export function placeList() {
     h(
       "ol",
       { "data-key": `${state.placesTab} ${state.search}`, onpointermove: () => (steadyUntilMs = Date.now() + STEADY_MS) },
+      isOpen && searched(unseenFloods()).map(placeEntry),
       steady(found).slice(0, MOST_SHOWN).map(placeEntry),
       found.length > MOST_SHOWN && h("p.faint", `${count(found.length - MOST_SHOWN, "more place")}: search for them.`),
       !found.length && h("p.faint", nothingFound(isOpen)),
@@ -49,6 +51,12 @@ export function placeList() {
     ),
   ];
 }
+
+// A flood that was over when it was learnt of has called nobody to the list. It stays on top until it is seen.
+const isUnseen = (alarm) =>
+  alarm.late && alarm.state === "cleared" && !alarm.acknowledged_by && state.status.now_ms < alarm.ended_ms + UNSEEN_MS && !state.dismissed.has(keyOf(alarm));
+const keyOf = (alarm) => `${alarm.id} ${alarm.event}`;
+const unseenFloods = () => state.ended.filter(isUnseen);
 
 // A whole name finds only what has that name, even if that is in no alarm: `Mill` is not `Upper Mill`.
 // So it does among other words, of which the longest run that is a name counts.
@@ -133,6 +141,8 @@ export function placeEntry(alarm) {
     h(
       ".row",
       alarm.state === "raised" ? operatorButton("", "Acknowledge", () => act("acknowledge", [alarm])) : h("span", stateOf(alarm)),
+      state.acting.has(alarm.alarm) && h("span.faint", { "aria-live": "polite" }, "Waiting for the base…"),
+      isUnseen(alarm) && h("button", { onclick: () => dismiss(keyOf(alarm)) }, "Seen"),
       alarm.ended_ms === null &&
         operatorButton("", isShelved ? "Unshelve" : "Shelve 1 h", () =>
           isShelved ? act("unshelve", [alarm]) : act("shelve", [alarm], { for_s: SHELF_S }),
@@ -178,7 +188,9 @@ function act(what, alarms, more = {}) {
   sessionStorage.setItem("signature", state.signature);
   attempt(async () => {
     const seen = alarms.map(({ alarm, event, last_severity }) => ({ alarm, event, last_severity }));
-    await send("POST", `/alarms/${what}`, { alarms: alarms.map(({ alarm }) => alarm), seen, user, ...more });
+    const numbers = alarms.map(({ alarm }) => alarm);
+    update({ acting: new Set([...state.acting, ...numbers]) });
+    await send("POST", `/alarms/${what}`, { alarms: numbers, seen, user, ...more }).finally(() => numbers.forEach((each) => state.acting.delete(each)));
     await Promise.all([refreshAlarms(), showHistory(history[0]?.alarm)]);
   });
 }

@@ -1,0 +1,93 @@
+"""What whoever comes on duty must see, and what a reload must not take from them."""
+
+import json
+from contextlib import closing
+from datetime import timedelta
+
+import pytest
+from playwright.sync_api import expect
+from typer.testing import CliRunner
+
+from meshjoin.cli.main import app
+from meshjoin.serve.callouts.wording import sentence
+from tests.support.browser import browsing, press
+from tests.support.served import WARMUP_S, VirtualMesh, eventually
+
+HEAVY = "CREATE QUERY heavy AS SELECT node, mm FROM rain WHERE mm > 8 WINDOW TUMBLING (SIZE 30 SECONDS)"
+
+
+@pytest.fixture
+def mesh(tmp_path):
+    with closing(VirtualMesh(tmp_path)) as mesh:
+        rule = {"sql": HEAVY, "place": ["node"], "value": "mm"}
+        mesh.http("PUT", "/api/v1/alarm-rules/heavy", json=rule).raise_for_status()
+        mesh.advance(WARMUP_S + 100)
+        yield mesh
+
+
+@pytest.fixture
+def page(mesh):
+    with browsing(mesh) as page:
+        yield page
+
+
+def test_a_flood_that_came_and_went_in_a_cut_stays_on_top_until_it_is_seen(mesh, page):
+    client = mesh.client()
+    gauge = next(each.node for each in client.deployment().stations if each.kind == "rain")
+    mesh.cut_off(gauge, for_s=280)
+    mesh.rain(for_s=60)
+    mesh.advance(600)
+    late = [alarm for alarm in client.ended_alarms() if alarm.late]
+    assert gauge in {alarm.nodes[0] for alarm in late}
+    assert not client.alarms() and client.ended_alarms() != late
+    assert f"mm 25 at its last match, ended {late[0].ended:%Y-%m-%d %H:%M:%S}" in sentence(late[0])
+    page.goto(mesh.access.console_url)
+    expect(cards := page.locator("li.place")).to_have_count(len(late))
+    expect(cards.first).to_contain_text("learnt of late")
+    cards.first.get_by_role("button", name="Seen").click()
+    expect(cards).to_have_count(len(late) - 1)
+    page.reload()
+    expect(page.get_by_role("heading", name="Places")).to_be_visible()
+    expect(cards).to_have_count(len(late) - 1)
+
+
+def test_an_act_that_the_base_has_yet_to_answer_says_so(mesh, page):
+    mesh.rain()
+    mesh.advance(70)
+    page.goto(mesh.access.console_url)
+    page.get_by_label("Your name").fill("Ada")
+    held, card = [], page.locator("li.place").first
+    page.route("**/alarms/acknowledge", lambda route: held.append(route), times=1)
+    card.get_by_role("button", name="Acknowledge").click()
+    expect(page.get_by_text("Waiting for the base…")).to_have_count(1)
+    eventually(lambda: page.wait_for_timeout(50) or held)[0].continue_()
+    expect(page.get_by_text("Acknowledged by Ada")).to_have_count(1)
+    expect(page.get_by_text("Waiting for the base…")).to_have_count(0)
+
+
+def test_a_reload_keeps_the_chosen_query_and_what_was_dismissed(mesh, page):
+    mesh.call(lambda base, _: base.store.note_lost("something for the record"))
+    page.goto(mesh.access.console_url)
+    expect(page.locator("#banner")).to_contain_text("something for the record")
+    press(page, "Dismiss")
+    page.locator("button.query", has_text="heavy").click()
+    expect(window := page.get_by_role("region", name="Window")).to_be_visible()
+    page.reload()
+    expect(window).to_be_visible()
+    expect(page.locator("#banner")).not_to_contain_text("something for the record")
+
+
+def test_the_batteries_that_will_run_out_are_listed_with_their_dates(mesh, page):
+    def due(*options):
+        env = {"MESHJOIN_RUN": mesh.access.url, "MESHJOIN_TOKEN": mesh.access.viewer_token}
+        return CliRunner().invoke(app, ["fleet", "due", *options], env=env, catch_exceptions=False).output
+
+    status, start = mesh.client().status(), mesh.client().deployment().start
+    days = sorted(node.days_left for node in status.nodes)
+    first = f"{start + timedelta(days[0], milliseconds=status.now_ms):%Y-%m-%d}"
+    work = json.loads(due("--within", str(days[4]), "--json"))
+    assert [each["days_left"] for each in work] == [each for each in days if each <= days[4]]
+    assert work[0]["empty_on"] == first and first in due("--within", "1e9").splitlines()[1]
+    assert due().startswith("No battery will run out within 180 days")
+    page.goto(mesh.access.console_url)
+    expect(page.get_by_role("cell", name=first).first).to_be_visible()
