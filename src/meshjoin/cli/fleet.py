@@ -155,7 +155,8 @@ def due(
     with connect(run) as mesh:
         status, deployment = mesh.status(), mesh.deployment()
     days = status.season_left_days if within is None else within
-    stations, start, work = {each.node: each for each in deployment.stations}, deployment.start, []
+    stations, start = {each.node: each for each in deployment.stations}, deployment.start
+    work: list[dict[str, Any]] = []
     for node in sorted((n for n in status.nodes if n.days_left <= days), key=lambda n: n.days_left):
         station, left = stations[node.node], timedelta(node.days_left, milliseconds=status.now_ms)
         when = {"days_left": node.days_left, "empty_on": start and str((start + left).date())}
