@@ -77,7 +77,8 @@ class Blanks:
 def _may_rest_on_its_time(window: Window) -> bool:
     """A condition on `ts` can settle a pair in one window, and not in the next. That is of no matter only
     where none is settled, and the window stays open, to be judged by itself."""
-    for join, pairs in zip(window.entry.joins, window.unsettled, strict=True):
+    assert window.verdict
+    for join, pairs in zip(window.entry.joins, window.verdict.unsettled, strict=True):
         used = (field for condition in (*join.block.own, join.block.joint) for field in fields(condition))
         is_all_open = window.needs and len(pairs.left if pairs else ()) == len(join.left)
         if any(isinstance(field, Time) for field in used) and not is_all_open:

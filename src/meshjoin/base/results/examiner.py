@@ -3,8 +3,8 @@
 Nothing here decides when. That is left to `Windows`.
 """
 
-from collections.abc import Callable, Mapping
-from dataclasses import dataclass, field, replace
+from collections.abc import Callable
+from dataclasses import replace
 from itertools import chain
 from typing import NamedTuple
 
@@ -21,8 +21,7 @@ from meshjoin.base.evidence.proof import (
     wanted_and_partners,
     without_stand_ins,
 )
-from meshjoin.base.repair.needs import Need, Needs, gathered
-from meshjoin.base.results.answers import may_pass
+from meshjoin.base.repair.needs import Needs, gathered
 from meshjoin.base.results.case import Case
 from meshjoin.base.results.leavers import Leavers
 from meshjoin.base.results.lost_slices import LostSlices
@@ -30,8 +29,8 @@ from meshjoin.base.results.naming import Naming
 from meshjoin.base.results.packed import PackedNeeds
 from meshjoin.base.results.publisher import Statement
 from meshjoin.base.results.shortcuts import NamesFor, Shortcuts
-from meshjoin.deployment import BASE
-from meshjoin.net.ports import NEVER
+from meshjoin.base.results.window import Verdict
+from meshjoin.base.results.window import Window as Window
 from meshjoin.node.subtotals import SHORT_WINDOW_MS, has_subtotals
 from meshjoin.planner.placement import BlockKey, keyed_blocks, pane_ms
 from meshjoin.planner.workload import Workload
@@ -59,56 +58,6 @@ class Standing(NamedTuple):
     may_return: np.ndarray | bool = False  # a bad spell could explain its silence
 
 
-@dataclass(eq=False)
-class Window:
-    entry: Entry
-    start_ms: int
-    end_ms: int
-    latest: Report | None = None
-    bridge: Entry | None = None  # by which it was judged, in place of its entry
-    unsettled: list[Unsettled | None] = field(default_factory=list)  # by block
-    needs: Mapping[int, Need] = field(default_factory=dict)  # of the sources that may yet settle them
-    holed: list[int] = field(default_factory=list)  # those of them whose logs are known to have a hole in it
-    involved: np.ndarray | None = None  # the stations whose word could change what is unsettled
-    judged_at: int = -1  # the version of the dossier's news
-    running: Running | None = None  # in the mesh then. Its statement must rest on the same proof
-    by_readings: frozenset[BlockKey] = frozenset()  # its blocks that were then not proved by digests
-    held_since_ms: int = NEVER  # since when its revision has waited for a source that is within reach
-    is_answering: bool = False  # its statement is with the publisher
-    is_ageing: bool = False  # the partners of its missing sources may soon overwrite it
-    retry_ms: int = 0  # if it is owed a try, when that is due
-    heavy_ms: int = -1  # until when many sources were away, whose past it leaves to the backlog
-    names: bytes | None = None  # while it rests: those of `latest`, which then lacks them
-    _spared_partners: bool = False
-
-    @property
-    def text(self) -> Entry:
-        return self.bridge or self.entry
-
-    @property
-    def is_judged(self) -> bool:
-        return self.judged_at >= 0
-
-    @property
-    def is_owed_a_try(self) -> bool:
-        return bool(self.latest and may_pass(self.latest.failure))
-
-    @property
-    def awaited(self) -> list[int]:
-        return [*self.needs, *[BASE] * self.is_owed_a_try]
-
-    @property
-    def spares_partners(self) -> bool:
-        """A source of some unsettled pair is not waited for."""
-        spared = (len(stations_in(*pairs[:2])) > len(pairs.wanted) for pairs in self.unsettled if pairs)
-        return any(spared) if self.unsettled else self._spared_partners
-
-    def forget_pairs(self) -> None:
-        """It must then be judged again before any statement."""
-        self._spared_partners = self.spares_partners
-        self.unsettled, self.holed, self.involved, self.running = [], [], None, None
-
-
 class Examiner:
     def __init__(self, workload: Workload, dossier: Dossier) -> None:
         self.leavers, self.lost_slices = Leavers(dossier), LostSlices(dossier)
@@ -118,15 +67,14 @@ class Examiner:
         self.names_for: NamesFor = lambda *_: ()
 
     def find_needs(self, window: Window, standing: Standing) -> None:
-        window.unsettled, window.judged_at, needs = [], self._dossier.news.version, []
-        self._dossier.news.watch(window.start_ms, window.end_ms)
-        window.running, window.by_readings = self.running, frozenset()
-        text = self._dossier.text_for(window.entry, window.start_ms, window.end_ms)
-        window.bridge = None if text is window.entry else text
-        cases = self._cases(window)
-        window.by_readings = frozenset(case.key for case in cases if not case.rolling)
+        span, needs = (window.start_ms, window.end_ms), []
+        self._dossier.news.watch(*span)
+        window.judged_at = self._dossier.news.version
+        window.verdict = verdict = Verdict(self._dossier.text_for(window.entry, *span), self.running)
+        cases = self._cases(window, verdict)
+        verdict.by_readings = frozenset(case.key for case in cases if not case.rolling)
         for case in cases:
-            window.unsettled.append(
+            verdict.unsettled.append(
                 pairs := case.unsettled(np.int8(4) * ~standing.reachable + standing.is_due + 1)
             )
             if pairs:
@@ -135,32 +83,30 @@ class Examiner:
         needed, window.holed = np.fromiter(window.needs, int), []
         if window.needs:
             window.holed = needed[cases[0].view.was_down[needed] | cases[0].view.has_lost[needed]].tolist()
-        involved = [side for pairs in window.unsettled if pairs for side in pairs[:2]]
+        involved = [side for pairs in verdict.unsettled if pairs for side in pairs[:2]]
         # A partial sum can be displaced by a larger one that overlaps it, so any word may unsettle a pair.
         sums = (case.join for case in cases if case.rolling or isinstance(case.join.block.result, Totals))
         involved += [join.stations for join in sums]
-        window.involved = stations_in(*involved)
-        more, others = self.leavers.needs(
-            text, (window.start_ms, window.end_ms), standing.reachable, cases, window.is_ageing
-        )
+        verdict.involved = stations_in(*involved)
+        more, others = self.leavers.needs(verdict.text, span, standing.reachable, cases, window.is_ageing)
         if others:
             window.needs = gathered([*window.needs.items(), *more.items()])
-            window.involved = np.union1d(window.involved, others)
+            verdict.involved = np.union1d(verdict.involved, others)
 
     def partners_needs(self, window: Window, awaited: set[int]) -> Needs:
         """What would be needed next, if these few sources turned out to pass their predicates. Late in the
         day, there is no time to find that out first."""
-        if not 0 < len(awaited) <= FEW_AWAITED:
+        if not (0 < len(awaited) <= FEW_AWAITED and (verdict := window.verdict)):
             return {}
         needs, cases, is_awaited = [], list[Case](), np.zeros(len(self._deployment.stations), bool)
         is_awaited[list(awaited)] = True
-        for at, pairs in enumerate(window.unsettled):
+        for at, pairs in enumerate(verdict.unsettled):
             if pairs:
                 partners = np.union1d(
                     pairs.left[is_awaited[pairs.right]], pairs.right[is_awaited[pairs.left]]
                 )
                 for station in set(partners.tolist()) - window.needs.keys():
-                    cases = cases or self._cases(window)
+                    cases = cases or self._cases(window, verdict)
                     if need := cases[at].need(station, is_banded=True):
                         needs.append((station, need))
         return gathered(needs)
@@ -184,8 +130,10 @@ class Examiner:
 
     def statement(self, window: Window, standing: Standing, is_last_word: bool) -> Statement | None:
         """None if a revision would have to name a source that may be within reach."""
-        query, stations = window.text.query, self._deployment.stations
-        span, cases = (window.start_ms, window.end_ms), self._cases(window)
+        verdict = window.verdict
+        assert verdict
+        query, stations = verdict.text.query, self._deployment.stations
+        span, cases = (window.start_ms, window.end_ms), self._cases(window, verdict)
         digested = cases[0].digested if cases else None  # such a query has one block
         named, was_down, no_reading = np.zeros((3, len(stations)), bool)
         naming = Naming(
@@ -199,7 +147,7 @@ class Examiner:
         if query.over_partials and query.is_summary:
             may_name = ~(digested.covered if digested else self._dossier.merged(cases[0].key, *span))
         blocks = []
-        for (_, join, view, *_), pairs in zip(cases, window.unsettled, strict=True):
+        for (_, join, view, *_), pairs in zip(cases, verdict.unsettled, strict=True):
             was_down |= digested.holed if digested else missed_by_being_down(join, view)
             no_reading |= view.no_reading & join.sources
             if pairs:
@@ -221,7 +169,7 @@ class Examiner:
         excluded, gaps = omissions.by_node(stations)
         missing = {stations[at].node: cause for at, cause in naming.causes(named, was_down).items()}
         statement = Statement(
-            window.text,
+            verdict.text,
             window.start_ms,
             window.latest,
             missing=missing,
@@ -233,9 +181,9 @@ class Examiner:
             gaps=gaps,
         )
         whole = self.leavers.added_to(statement, cases, naming, named, omissions)
-        return (
-            replace(whole, entry=window.entry, with_leavers=whole.text) if whole and window.bridge else whole
-        )
+        if whole and whole.entry is not window.entry:
+            return replace(whole, entry=window.entry, with_leavers=whole.text)
+        return whole
 
     def watched_from_ms(self, window: Window) -> int:
         """A first report may name a source that has been cut off at any moment since."""
@@ -280,35 +228,38 @@ class Examiner:
         is_named[[index_of[node] for node in report.missing if node in index_of]] = True
         return is_named
 
-    def _cases(self, window: Window) -> list[Case]:
-        cases, dossier, query, span = [], self._dossier, window.text.query, (window.start_ms, window.end_ms)
-        for key, block in keyed_blocks(window.text.plan_id, query).items():
-            join = window.text.joins[key[1]] if query.needed else self._workload.join(block)
+    def _cases(self, window: Window, verdict: Verdict) -> list[Case]:
+        cases, dossier, text, span = [], self._dossier, verdict.text, (window.start_ms, window.end_ms)
+        for key, block in keyed_blocks(text.plan_id, query := text.query).items():
+            join = text.joins[key[1]] if query.needed else self._workload.join(block)
             rolling, has_digests = None, False
             if len(block.tables) == 2:
                 # A base that has just started must guess. Any answer has the window judged again.
-                if window.running is not None:
-                    has_digests = _digests(window.running, key, *span)
+                if verdict.running is not None:
+                    has_digests = _digests(verdict.running, key, *span)
                 else:
                     has_digests = query.size_ms > SHORT_WINDOW_MS or dossier.has_rolled(key)
-                if key not in window.by_readings:
+                if key not in verdict.by_readings:
                     rolling = dossier.rolling_view(key, join, span, has_digests)
             if rolling and isinstance(block.result, Matches):
                 view = dossier.view_of_matched(rolling)
             else:
                 view = rolling.raw if rolling else dossier.view(key, *span)
-            shortcuts = None if window.bridge else Shortcuts(self._workload, query, key, self.names_for)
-            cases.append(Case(key, join, view, rolling, has_digests, self._pane_ms(key, window), shortcuts))
+            shortcuts = (
+                Shortcuts(self._workload, query, key, self.names_for) if text is window.entry else None
+            )
+            pane_ms = _pane_ms(verdict.running, key, window)
+            cases.append(Case(key, join, view, rolling, has_digests, pane_ms, shortcuts))
         return cases
 
-    def _pane_ms(self, key: BlockKey, window: Window) -> int:
-        query = window.entry.query
-        if window.running is not None:
-            fragments = window.running.get(key, ())
-            size_ms = next((each.window_ms for each in fragments if has_subtotals(each)), 0)
-        else:
-            size_ms = pane_ms(query) if query.over_partials and len(query.blocks[0].tables) == 1 else 0
-        return size_ms if size_ms and window.start_ms % size_ms == window.end_ms % size_ms == 0 else 0
+
+def _pane_ms(running: Running | None, key: BlockKey, window: Window) -> int:
+    """Of the subtotals that its sources can give for that block and window, or 0."""
+    if running is not None:
+        size_ms = next((each.window_ms for each in running.get(key, ()) if has_subtotals(each)), 0)
+    else:
+        size_ms = pane_ms(window.entry.query) if window.entry.query.is_by_pane else 0
+    return size_ms if size_ms and window.start_ms % size_ms == window.end_ms % size_ms == 0 else 0
 
 
 def _digests(running: Running, key: BlockKey, start_ms: int, end_ms: int) -> bool:

@@ -161,7 +161,7 @@ class FirstReports:
 
         def is_ready(window: Window) -> bool:
             if window in self._incomplete.open and self._incomplete.has_news(window):
-                self._incomplete.unrevised[window] = None
+                self._incomplete.wake([window])
             if is_due := now_ms >= self.cut_short[window]:
                 del self.cut_short[window]
             if window in self._incomplete.unrevised:

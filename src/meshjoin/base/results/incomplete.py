@@ -1,11 +1,11 @@
-"""The windows in memory whose latest report is not their last, and which source each of them waits for.
+"""Moves windows from state to state, and finds the incomplete ones: by state, and by whom they wait for.
 
 A window that has been judged takes memory for each source that it lacks, and for each of their pairs. While
 a mesh is dark there are tens of thousands. So all but the latest *rest*: they keep only their needs and their
 report, packed, and are judged afresh before any revision.
 """
 
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Collection, Iterable, Iterator
 from functools import cache
 from itertools import chain
@@ -14,6 +14,7 @@ import numpy as np
 
 from meshjoin.base.results.examiner import Examiner, Standing, Window
 from meshjoin.base.results.packed import PackedNeeds, numbers_in, place_in, with_names, without_names
+from meshjoin.base.results.window import TRANSITIONS, Event, State
 
 MOST_AWAKE = 1_000  # windows
 MOST_AWAKE_NEEDS = 400_000  # of all those together
@@ -22,8 +23,12 @@ MOST_AWAKE_NEEDS = 400_000  # of all those together
 class Incomplete:
     def __init__(self, examiner: Examiner) -> None:
         self._examiner = examiner
-        self.open: dict[Window, None] = {}
-        self.unrevised: dict[Window, None] = {}  # those whose evidence has changed since their latest report
+        self._open: dict[Window, None] = {}
+        self._unrevised: dict[Window, None] = {}
+        self.open, self.unrevised = self._open.keys(), self._unrevised.keys()
+        """Those that have a report and are not closed, and those of them that are outdated or revising."""
+        self.blank = deque[Window]()
+        """Oldest first. Some may have been woken since."""
         self._awake: dict[Window, None] = {}  # in the order in which they were judged
         self._awake_needs = 0
         self._awake_for: dict[int, dict[Window, None]] = {}  # by station
@@ -31,14 +36,41 @@ class Incomplete:
         self._resting_for = Counter[int]()  # by station: how many of those sets it is in
         self._unnamed: dict[Window, frozenset[int]] = {}  # whom one at rest waits for, and does not name
 
-    def add(self, windows: Collection[Window]) -> None:
-        """That have yet to be judged."""
+    def apply(self, window: Window, event: Event) -> None:
+        before = window.state
+        if event is Event.NEWS and (before, event) not in TRANSITIONS:
+            return
+        window.state = state = TRANSITIONS[before, event]
+        if event is Event.STATED:
+            return
+        if state is State.CLOSED:
+            self._open.pop(window, None)
+        else:
+            self._open[window] = None
+        if state is State.OUTDATED:
+            self._unrevised[window] = None
+        else:
+            self._unrevised.pop(window, None)
+        if state is State.BLANK:
+            self.blank.append(window)
+        if event is not Event.NEWS:
+            self._index(window, is_waiting=state is not State.CLOSED)
+
+    def restore(self, windows: Iterable[Window]) -> None:
+        """From the store. They have yet to be judged."""
         for window in windows:
             _pack_names(window)
-        self.open |= dict.fromkeys(windows)
+            self.apply(window, Event.RESTORED)
 
-    def note_unrevised(self, windows: Iterable[Window]) -> None:
-        self.unrevised |= dict.fromkeys(windows)
+    def wake(self, windows: Iterable[Window]) -> None:
+        for window in windows:
+            self.apply(window, Event.NEWS)
+
+    def doubt(self, window: Window) -> None:
+        """Has it judged again, though no source has spoken."""
+        if window.verdict:
+            window.verdict.involved = None
+        self.apply(window, Event.NEWS)
 
     @property
     def awaited(self) -> Collection[int]:
@@ -70,13 +102,13 @@ class Incomplete:
     def judge(self, window: Window, standing: Standing) -> None:
         """Finds the window's unsettled pairs, unless nothing has been heard from any source in them."""
         if not window.is_answering and self._examiner.has_news(window, window.involved):
-            self.index(window, is_waiting=False)
+            self._index(window, is_waiting=False)
             if window.latest and window.names:
                 window.latest, window.names = with_names(window.latest, window.names), None
             self._examiner.find_needs(window, standing)
-            self.index(window, is_waiting=window in self.open)
+            self._index(window, is_waiting=window in self.open)
 
-    def index(self, window: Window, is_waiting: bool) -> None:
+    def _index(self, window: Window, is_waiting: bool) -> None:
         if is_waiting and window.is_judged:
             self._awake_needs += len(window.needs) * (window not in self._awake)
             self._awake[window] = None
@@ -102,12 +134,12 @@ class Incomplete:
         """Not between a window's judging and its statement."""
         for window in list(self._awake) if self._is_crowded else ():
             if self._is_crowded and window.latest and not window.is_answering:
-                self.index(window, is_waiting=False)
+                self._index(window, is_waiting=False)
                 if unnamed := _unnamed_in(window):
                     self._unnamed[window] = unnamed
                 _pack_names(window)
                 window.needs = needs = PackedNeeds(window.needs)
-                window.forget_pairs()
+                window.drop_verdict()
                 if needs.stations not in self._resting:
                     self._resting_for.update(iter(needs))
                 self._resting.setdefault(needs.stations, {})[window] = None

@@ -35,7 +35,6 @@ class Revisions:
     ) -> None:
         self._deployment, self._examiner, self._incomplete = deployment, examiner, incomplete
         self._dossier, self._turn = dossier, turn
-        self.unjudged = deque[Window]()  # those that were reported as blank, oldest first
         self._unrevised_before = 0  # how many, before the latest turn
         self._retrying: set[Window] = set()  # those that are owed a try, which is not yet due
         self._debtors, self._debts = (
@@ -64,9 +63,9 @@ class Revisions:
         for station in self._turn.share_of(list(self._spoken)):
             del self._spoken[station]
             changed_at, waiting = news.of(station), incomplete.waiting_for(station)
-            incomplete.note_unrevised(w for w in waiting if changed_at(w.start_ms, w.end_ms) > w.judged_at)
+            incomplete.wake(w for w in waiting if changed_at(w.start_ms, w.end_ms) > w.judged_at)
         nameable = np.flatnonzero(standing.cut_off & ~self._was_cut_off).tolist()  # in place of a partner
-        incomplete.note_unrevised(incomplete.not_naming(nameable))
+        incomplete.wake(incomplete.not_naming(nameable))
         self._seen_version, self._was_cut_off = news.version, standing.cut_off
         self._note_retries(now_ms)
         self._note_stopped_blocks()
@@ -106,18 +105,18 @@ class Revisions:
 
     def take_up_blanks(self, standing: Standing) -> None:
         """Only as fast as their sources answer."""
-        if self.unjudged and all(window.is_judged for window in self._incomplete.unrevised):
+        if (blank := self._incomplete.blank) and all(each.is_judged for each in self._incomplete.unrevised):
             asked = self._incomplete.waits(standing.reachable)
-            taken = min(REVISED_AT_ONCE, len(self.unjudged)) * (asked < MOST_ASKED)
-            windows = (self.unjudged.popleft() for _ in range(taken))
-            self._incomplete.unrevised |= {window: None for window in windows if not window.is_judged}
+            taken = min(REVISED_AT_ONCE, len(blank)) * (asked < MOST_ASKED)
+            windows = (blank.popleft() for _ in range(taken))
+            self._incomplete.wake(window for window in windows if not window.is_judged)
 
     def _note_stopped_blocks(self) -> None:
         before, self._blocks = self._blocks, set(self._examiner.running or ())
         for window in filter(
             self._examiner.asks_in_vain, self._incomplete.open if before - self._blocks else ()
         ):
-            window.involved, self._incomplete.unrevised[window] = None, None
+            self._incomplete.doubt(window)
 
     def _note_retries(self, now_ms: int) -> None:
         due = [
@@ -126,7 +125,7 @@ class Revisions:
             if window.retry_ms <= now_ms or window not in self._incomplete.open
         ]
         self._retrying.difference_update(due)
-        self._incomplete.unrevised |= {window: None for window in due if window in self._incomplete.open}
+        self._incomplete.wake(due)
 
     def _next_to_judge(self) -> list[Window]:
         """The windows with news take turns, from the oldest to the newest and round again."""

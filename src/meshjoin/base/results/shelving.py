@@ -19,6 +19,7 @@ from meshjoin.base.repair.needs import Need, Needs
 from meshjoin.base.results.examiner import Standing, Window
 from meshjoin.base.results.incomplete import Incomplete
 from meshjoin.base.results.shelf import PARTNERS, REST_MS, TURN_MS, Shelf, Slice
+from meshjoin.base.results.window import Event
 from meshjoin.base.turn import Turn
 from meshjoin.deployment import BASE, Deployment
 from meshjoin.net.ports import NEVER
@@ -94,7 +95,7 @@ class Shelving:
 
     def note_held(self, now_ms: int, unreported: Iterable[Window]) -> None:
         """Saves how old the oldest window is that is not on the shelf. Raises StoreError."""
-        held = chain(self._incomplete.open.keys() - self.reopened.keys(), unreported)
+        held = chain(self._incomplete.open - self.reopened.keys(), unreported)
         self.note_open_from(min((w.end_ms for w in held if w.end_ms <= now_ms - HORIZON_MS), default=NEVER))
 
     def age(self, now_ms: int) -> None:
@@ -192,12 +193,12 @@ class Shelving:
         stuck, stalled = [], []
         for window in self._turn.share_of(old):
             if window in incomplete.unrevised or incomplete.has_news(window):
-                incomplete.unrevised[window] = None
+                incomplete.wake([window])
                 incomplete.judge(window, standing)
             if self.is_stuck(window, now_ms, standing):
                 stuck.append(window)
                 if window.latest and self.reopened.get(window) == window.latest.report:
-                    self.reopened[window], incomplete.unrevised[window] = 0, None
+                    self._restate(window)
                     incomplete.judge(window, standing)
             elif self._is_stalled(window, now_ms):
                 stalled.append(window)
@@ -209,9 +210,12 @@ class Shelving:
         for window in leaving:
             if window.is_owed_a_try and window in self.reopened:
                 self.shelf.resting_until_ms = now_ms + REST_MS
-            del incomplete.open[window]
-            incomplete.unrevised.pop(window, None)
-            incomplete.index(window, is_waiting=False)
+            incomplete.apply(window, Event.SHELVED)
+
+    def _restate(self, window: Window) -> None:
+        """One that has been reopened, once before it goes back."""
+        self.reopened[window] = 0
+        self._incomplete.wake([window])
 
     def _is_stalled(self, window: Window, now_ms: int) -> bool:
         """Its source speaks, but not of its time, which must not pin the evidence either."""
@@ -243,10 +247,10 @@ class Shelving:
         for window in windows:
             assert self._standing
             window.is_ageing = window.start_ms <= aged_ms
-            incomplete.add([window])
+            incomplete.restore([window])
             incomplete.judge(window, self._standing)
             if window.is_owed_a_try or self.is_stuck(window, now_ms, self._standing):
-                self.reopened[window], incomplete.unrevised[window] = 0, None
+                self._restate(window)
             incomplete.rest()
             yield
         self._opening = None
@@ -286,7 +290,7 @@ class Shelving:
             if not window.is_ageing and not window.is_answering:
                 window.is_ageing = True
                 if _spares_partners(window):
-                    window.involved, self._incomplete.unrevised[window] = None, None
+                    self._incomplete.doubt(window)
 
 
 def _has_waited(window: Window, now_ms: int, for_ms: int) -> bool:

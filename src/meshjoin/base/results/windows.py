@@ -28,6 +28,7 @@ from meshjoin.base.results.publisher import Publisher, Statement
 from meshjoin.base.results.reload import Reload
 from meshjoin.base.results.revisions import Revisions
 from meshjoin.base.results.shelving import Shelving, look_back_ms
+from meshjoin.base.results.window import Event
 from meshjoin.base.turn import Turn
 from meshjoin.deployment import Deployment
 from meshjoin.net.ports import NEVER
@@ -81,8 +82,8 @@ class Windows:
             ledger.floor_ms = min(ledger.floor_ms, max(start_ms, store.floor.evidence_ms))
         self.examiner = Examiner(workload, self.dossier)
         self._incomplete = incomplete = Incomplete(self.examiner)
-        incomplete.add(windows)
-        incomplete.note_unrevised(windows)
+        incomplete.restore(windows)
+        incomplete.wake(windows)
         self._first = FirstReports(
             catalog,
             publisher,
@@ -158,13 +159,11 @@ class Windows:
         if self._reload:
             with suppress(StoreError):
                 windows = dict.fromkeys(map(self._window_of, self._reload.next_piece()))
-                self._incomplete.add(windows)
-                self._incomplete.unrevised |= {window: None for window in windows if not window.entry.is_long}
+                self._incomplete.restore(windows)
+                self._incomplete.wake(window for window in windows if not window.entry.is_long)
                 # The panes come last, as only those are read that are not in memory.
                 if self._reload.is_done and self._reload.has_panes(self._reading_panes, is_hurried=False):
-                    self._incomplete.unrevised |= {
-                        window: None for window in self._incomplete.open if window.entry.is_long
-                    }
+                    self._incomplete.wake(window for window in self._incomplete.open if window.entry.is_long)
                     self._reload = None
         return self.is_reloading
 
@@ -259,7 +258,7 @@ class Windows:
     def catch_up(self, now_ms: int, standing: Standing) -> Needs:
         """Revises the incomplete windows that have all they can get for now. Returns what they still lack."""
         self._revisions.note_news(now_ms, standing)
-        if self._revisions.unjudged and not self._first.is_behind:
+        if self._incomplete.blank and not self._first.is_behind:
             self._revisions.take_up_blanks(standing)
         self.revise(now_ms, standing)
         if not self._reload:
@@ -288,21 +287,21 @@ class Windows:
             window = self._answering.pop(statement)
             if window in self._first.live.get(window.entry, ()):
                 self._first.live[window.entry].remove(window)
-            window.latest, window.held_since_ms, window.is_answering = report or window.latest, NEVER, False
-            is_open = window.is_owed_a_try or (bool(window.latest) and not statement.final)
+            window.latest, window.held_since_ms = report or window.latest, NEVER
             if window.is_owed_a_try:
                 self._revisions.note_failure(now_ms, window)
-            self._incomplete.open.update({window: None}) if is_open else self._incomplete.open.pop(
-                window, None
-            )
-            self._incomplete.index(window, is_waiting=is_open)
-            if is_open and not window.is_judged:
-                self._revisions.unjudged.append(window)
-            elif is_open and self._incomplete.has_news(window):
-                self._incomplete.unrevised[window] = None
-            elif not is_open or window.is_owed_a_try or self._shelving.is_stuck(window, now_ms, standing):
-                self._incomplete.unrevised.pop(window, None)
+            self._incomplete.apply(window, self._outcome(now_ms, window, statement, standing))
         self._first.open_more()
+
+    def _outcome(self, now_ms: int, window: Window, statement: Statement, standing: Standing) -> Event:
+        if not window.is_owed_a_try and (statement.final or not window.latest):
+            return Event.FINAL
+        if not window.is_judged:
+            return Event.COPIED
+        if self._incomplete.has_news(window):
+            return Event.OVERTAKEN
+        is_stuck = window.is_owed_a_try or self._shelving.is_stuck(window, now_ms, standing)
+        return Event.STUCK if is_stuck else Event.HOPEFUL
 
     def wait_for_due_answers(self, now_ms: int, at_most_ms: int) -> None:
         """Answers take real time, and the emulator's clock waits only for a busy loop. So in the last seconds
@@ -325,7 +324,7 @@ class Windows:
                 self._submit(now_ms, list(statements))
                 self._answering |= statements
                 for window in statements.values():
-                    window.is_answering = True
+                    self._incomplete.apply(window, Event.STATED)
                 self.publish_answered(now_ms, standing)
         self._incomplete.rest()
 
