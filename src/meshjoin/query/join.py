@@ -6,7 +6,7 @@ needs no readings to be proved empty. In a block of one table, each station is p
 each reading that passes matches itself.
 """
 
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from functools import cached_property
 
 import numpy as np
@@ -15,13 +15,11 @@ from meshjoin.deployment import Deployment
 from meshjoin.digest import Digest, Form
 from meshjoin.query.algebra import conjunction, timeless
 from meshjoin.query.boxes import Boxes, Readings
-from meshjoin.query.code import Predicate, Program
-from meshjoin.query.compile import compile_program, static_columns_of
-from meshjoin.query.digest_join import DigestJoin, Function
-from meshjoin.query.folding import Accumulator, folded
+from meshjoin.query.digest_arrays import DigestArrays
+from meshjoin.query.folding import Accumulator
 from meshjoin.query.kernels import Rows, box_kernel, exact_kernel
 from meshjoin.query.logical import Block, Flags, Matches, Pairs, Partials, Totals, pair_of
-from meshjoin.query.model import TRUE, TS_LIMIT_MS, Expr, Measured
+from meshjoin.query.model import TRUE, TS_LIMIT_MS, Measured
 from meshjoin.query.monotone import direction_of
 from meshjoin.query.pairs import static_pairs
 from meshjoin.query.sandbox.process import QueryFailed
@@ -98,29 +96,20 @@ class Join:
 
     def of_digests(self, lefts: Mapping[int, Digest], rights: Mapping[int, Digest], pairs: Rows) -> Partials:
         """What the chosen pairs add to the result. For `Matches`, that is which of them may match."""
-        result, parts = self.block.result, []
-        for pair in zip(self.left[pairs].tolist(), self.right[pairs].tolist(), strict=True):
-            one, other = lefts.get(pair[0]), rights.get(pair[1])
-            if one and other and (row := self._digest_join.row(pair[0], one, pair[1], other)):
-                parts.append(
-                    {pair[result.side] if isinstance(result, Flags | Totals) else pair_of(*pair): row}
-                )
-        return folded(self.block, parts)
+        result, ends = self.block.result, (self.left[pairs], self.right[pairs])
+        keys = (
+            ends[result.side]
+            if isinstance(result, Flags | Totals)
+            else pair_of(np.int64(1) * ends[0], ends[1])
+        )
+        return self._digest_arrays.partials((lefts, rights), ends, keys)
 
     @cached_property
-    def _digest_join(self) -> DigestJoin:
-        """As a node has it, but by station."""
-
-        def function(expr: Expr, run: Callable[[bytes], Callable]) -> Function:
-            names = static_columns_of(expr)
-            stations = self.stations.tolist()
-            columns = [[0] * len(stations), *(self.static_array(name)[stations].tolist() for name in names)]
-            rows = dict(zip(stations, zip(*columns, strict=True), strict=True))
-            return Function(run(compile_program(expr, names)), rows)
-
-        joint = function(timeless(self.block.joint), lambda code: Predicate(code).holds)
-        terms = [(term.fold, function(term.expr, lambda code: Program(code).run)) for term in self._terms]
-        return DigestJoin(self.forms, joint, terms)
+    def _digest_arrays(self) -> DigestArrays:
+        terms = [(term.fold, values) for term, values in zip(self._terms, self._term_values, strict=True)]
+        return DigestArrays(
+            self.forms, exact_kernel(timeless(self.block.joint), self._statics), terms, _expand
+        )
 
     def direction(self, side: int) -> int:
         """+1 if one side's largest value in a window decides its part in every flag, -1 if its smallest does.
