@@ -102,7 +102,7 @@ class Dossier:
             return
         self.ledger.narrow(station, span)
         self._new_spans.append((station, span._replace(start_ms=max(span.start_ms, self.ledger.floor_ms))))
-        self._touch(station, span.start_ms, span.end_ms)
+        self.news.note(station, span.start_ms, span.end_ms)
 
     def add_readings(self, station: int, start_ms: int, end_ms: int, readings: Sequence[Reading]) -> None:
         """These are all that the source took in the span."""
@@ -147,7 +147,8 @@ class Dossier:
             self._inherit([each for each in self._heirs.bequests if each.key in keys])
             yield from saved.load_ledger(self.ledger, self._rounds)
             self._adopt(fetched)
-            self._touch(list(range(self._size)), *saved.span)
+            self.news.note(list(range(self._size)), *saved.span)
+            self._forget_views()
         self._in_memory = totals
 
     def add_batch(self, coverage: Coverage) -> None:
@@ -161,7 +162,7 @@ class Dossier:
         self._draft.follow(self._new_spans, self._new_batches)
         longest_ms = max((size_ms for _, size_ms in coverage.blocks.values()), default=0)
         stations = [*coverage.covered, *(stretch.station for stretch in coverage.stretches)]
-        self._touch(stations, coverage.start_ms - longest_ms, coverage.end_ms)
+        self.news.note(stations, coverage.start_ms - longest_ms, coverage.end_ms)
 
     def text_for(self, entry: Entry, start_ms: int, end_ms: int) -> Entry:
         """By which that window is proved and answered: its bridge, if that has panes or slices of it."""
@@ -181,8 +182,9 @@ class Dossier:
             for round_ in rounds
             for mode, _ in [round_.blocks[key]]
         )
-        if (kind := (start_ms, end_ms, kinds, own, loan)) not in self._views:
-            if len(self._views) >= CACHED_VIEWS:
+        version, earlier = self._views.get(kind := (start_ms, end_ms, kinds, own, loan), (-1, None))
+        if not earlier or version != self.news.version:
+            if not earlier and len(self._views) >= CACHED_VIEWS:
                 self._forget_views()
             vouchers = [
                 Voucher(*span, round_.read, round_.bands if mode else {})
@@ -202,8 +204,10 @@ class Dossier:
                 for station, kept in round_.peaks.items():
                     peaks[station] = peaks.get(station, ()) + kept
             summed = _by_station(stretch for pane in panes for stretch in pane.stretches)
-            self._views[kind] = View(self._span_view(start_ms, end_ms, key), vouchers, peaks, summed)
-        return self._views[kind]
+            since = (earlier, self.news.changed_at > version) if earlier and not own else None
+            view = View(self._span_view(start_ms, end_ms, key), vouchers, peaks, summed, since)
+            self._views[kind] = self.news.version, view
+        return self._views[kind][1]
 
     def _lent(self, key: BlockKey, start_ms: int, end_ms: int, loan: Loan | None) -> list[Round]:
         """As if they were that block's. A round in which the mesh joined is no one source's word."""
@@ -235,10 +239,12 @@ class Dossier:
             return None
         raw = self.view(NO_BLOCK, *span)
         if (kept := self._rolling.get((key, span))) is None or (kept.join, kept.raw) != (join, raw):
-            if len(self._rolling) >= CACHED_VIEWS:
+            if not kept and len(self._rolling) >= CACHED_VIEWS:
                 self._rolling.clear()
             filtered = partial(self._filtered, key, span)
-            kept = self._rolling[key, span] = RollingView(join, raw, evidence, self.slices(key), filtered)
+            kept = self._rolling[key, span] = RollingView(
+                join, raw, evidence, self.slices(key), filtered, kept
+            )
         return kept
 
     def _filtered(self, key: BlockKey, span: tuple[int, int]) -> View:
@@ -414,10 +420,6 @@ class Dossier:
         mask[list(stations)] = True  # type: ignore[call-overload]
         return mask
 
-    def _touch(self, stations: int | list[int], start_ms: int, end_ms: int) -> None:
-        self.news.note(stations, start_ms, end_ms)
-        self._forget_views()
-
     def _forget_views(self) -> None:
         self._views.clear()
         self._rolling.clear()
@@ -427,14 +429,14 @@ class Dossier:
         self._floor_ms, self._spans = floor_ms, {}
         self._thinned_ms = floor_ms
         self._in_memory = []
-        self._views: dict[tuple, View] = {}
+        self._views: dict[tuple, tuple[int, View]] = {}  # each with the version of the news that it knows
         self._rolling: dict[tuple, RollingView] = {}
         for _ in self._loading(floor_ms, NEVER):
             pass
         if recalled := self._recalled:
             self._recalled = None
             self.recall(*recalled)
-        self._touch(list(range(self._size)), 0, NEVER)
+        self.news.note(list(range(self._size)), 0, NEVER)
 
     def _loading(self, start_ms: int, end_ms: int) -> Iterator[None]:
         """Reads what the store holds of this span, and what it has yet to be given. Returns the steps that

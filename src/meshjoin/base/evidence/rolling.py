@@ -17,6 +17,7 @@ from functools import cached_property, reduce
 
 import numpy as np
 
+from meshjoin.base.evidence.joined import Joined, Sliced
 from meshjoin.base.evidence.omissions import Omissions
 from meshjoin.base.evidence.proof import Unsettled
 from meshjoin.base.evidence.rounds import Said
@@ -27,7 +28,7 @@ from meshjoin.planner import boxes as box
 from meshjoin.query.boxes import Boxes
 from meshjoin.query.folding import folded
 from meshjoin.query.join import Join
-from meshjoin.query.logical import Matches, Partials, Totals, ends_of
+from meshjoin.query.logical import Matches, Partials, ends_of
 from meshjoin.wire.band import NOTHING, hull
 from meshjoin.wire.sections import HOLES
 
@@ -42,21 +43,24 @@ class RollingView:
         evidence: Sequence[Said],
         slices: Sequence[Said],
         filtered: Callable[[], View] | None = None,
+        earlier: "RollingView | None" = None,
     ) -> None:
         """`raw` is what the ledger alone says of the window. `filtered` also knows where it lacks only
-        readings that fail, as from before the join moved into the mesh."""
+        readings that fail, as from before the join moved into the mesh.
+
+        It takes the place of an `earlier` view of the window, whose evidence and slices begin these."""
         self._filtered = filtered
         self.join, self.raw, size = join, raw, len(join.sources)
-        self.covered, self.withheld = np.zeros((2, size), bool)
-        self._is_spent = np.zeros(size, bool)  # its partners' digests may have been dropped on the way
-        self._is_joined = np.zeros(len(join.left), bool)  # by pair
-        self._parts: tuple[dict[int, Digest], ...] = {}, {}, {}
-        self._results: list[Partials] = []
-        self._barred: Mapping[int, Spans] = {}
         evidence = [each for each in evidence if each[1].uses == join.uses]  # not another release's
-        start_ms, end_ms = raw.span
-        self._slices = [each for each in slices if start_ms <= each[1].start_ms and each[1].end_ms <= end_ms]
-        self._count(sorted(evidence, key=lambda each: -len(each[0].covered)))
+        batches = [each for each in evidence if each[1].results is not None]
+        earlier = earlier if earlier and earlier.join is join else None
+        is_same = earlier and earlier._joined.batches == len(batches)
+        self._joined: Joined = earlier._joined if earlier and is_same else Joined(join, batches)
+        self._sliced: Sliced = earlier._sliced if earlier else Sliced(size, raw.span)
+        self._sliced.follow(slices)
+        self.covered, self.withheld = self._joined.covered, np.zeros(size, bool)
+        self._is_joined, self._parts = self._joined.pairs, tuple(map(dict, self._joined.parts))
+        self._barred: Mapping[int, Spans] = {}
         self._logged = np.zeros(size, bool)  # the ledger stands for it
         is_summarised = not isinstance(join.block.result, Matches)
         if is_summarised:
@@ -70,9 +74,9 @@ class RollingView:
             self._take_logs_with_holes()
         readings = of_stations(raw.readings, join.stations)
         logged = of_stations(readings, np.flatnonzero(self._logged))
-        self._readings, self._passes = outside(logged, self._gaps), np.zeros((2, size), bool)
+        self._readings, self._passes = outside(logged, self._gaps), self._sliced.passes.copy()
         for side, passes in enumerate(self._passes):
-            passes[[*self._parts[side], *[s for _, each in self._slices for s in each.parts[side]]]] = True
+            passes[np.fromiter(self._parts[side], int)] = True
             passes[readings.station[join.passing(side, readings)]] = True
 
     def unsettled(self, reluctance: np.ndarray) -> Unsettled | None:
@@ -106,7 +110,9 @@ class RollingView:
     def contributing(self) -> np.ndarray:
         """Those whose readings may be in its results. To leave out any of another's changes nothing."""
         left, right, found = self.join.left, self.join.right, np.zeros(len(self.known), bool)
-        may_match = self._passes[0, left] & self._passes[1, right] | self._is_joined & any(self._results)
+        may_match = self._passes[0, left] & self._passes[1, right] | self._is_joined & any(
+            self._joined.results
+        )
         found[left[may_match]] = found[right[may_match]] = True
         return found
 
@@ -138,7 +144,7 @@ class RollingView:
             parts = [join.of_digests(lefts, rights, np.flatnonzero(is_counted & ~self._is_joined))]
             for sides in ((more_lefts, rights), (lefts, more_rights), (more_lefts, more_rights)):
                 parts.append(join.of_digests(*sides, np.flatnonzero(is_counted & has_more)))
-            return folded(join.block, [*self._results, *parts])
+            return folded(join.block, [*self._joined.results, *parts])
 
         return joined
 
@@ -151,32 +157,6 @@ class RollingView:
         is_unmatched[left[in_doubt]] = is_unmatched[right[in_doubt]] = False
         is_unmatched[[end for pair in self.partials(())() for end in ends_of(pair)]] = False
         return is_unmatched
-
-    def _count(self, evidence: Sequence[Said]) -> None:
-        """Of sums that share a source only the first counts. Flags may, if it had the same holes in both.
-
-        After wide damage there are thousands of small batches, so few may go through all the pairs."""
-        left, right, holes = self.join.left, self.join.right, self._parts[HOLES]
-        batch_of, spent = dict[int, int](), set[int]()  # by station: the first to cover it
-        for number, (coverage, rolled) in enumerate(evidence):
-            if rolled.results is None:
-                continue
-            if shared := batch_of.keys() & (stations := coverage.covered):
-                is_sum = isinstance(self.join.block.result, Totals)
-                if is_sum or any(holes.get(each) != rolled.parts[HOLES].get(each) for each in shared):
-                    continue
-                if len(set(map(batch_of.get, stations))) > 1:
-                    inside = np.zeros(len(self.covered), bool)
-                    inside[list(stations)] = True
-                    self._is_joined |= inside.take(left) & inside.take(right)
-            batch_of |= dict.fromkeys({*stations} - shared, number)
-            spent.update({*stations}.difference(rolled.long_holed) if rolled.long_holed else stations)
-            self._results.append(rolled.results)
-            self._take(rolled.parts)
-        first = np.zeros(len(self.covered), np.int32)
-        first[list(batch_of)] = np.fromiter(batch_of.values(), np.int32) + 1
-        self.covered, self._is_spent[list(spent)] = first > 0, True
-        self._is_joined |= self.covered[left] & (first[left] == first[right])
 
     def _take(self, parts: Sequence[dict[int, Digest]]) -> None:
         for own, more in zip(self._parts, parts, strict=False):
@@ -213,8 +193,10 @@ class RollingView:
 
     @cached_property
     def _salvage(self) -> Salvage:
-        doubts = {station: spans for station, spans in self._gaps.items() if not self._is_spent[station]}
+        doubts = {
+            station: spans for station, spans in self._gaps.items() if not self._joined.is_spent[station]
+        }
         doubts |= {s: [self.raw.span] for s in np.union1d(*self._open_pairs).tolist() if not self.known[s]}
         ledger = self._filtered() if doubts and self._filtered else self.raw
-        digests, gaps = salvage(self.join, ledger, self._slices, doubts, self._barred)
+        digests, gaps = salvage(self.join, ledger, self._sliced.slices, doubts, self._barred)
         return Salvage(digests, self._gaps | gaps)

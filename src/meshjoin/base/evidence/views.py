@@ -83,8 +83,12 @@ class View:
         vouchers: Sequence[Voucher],
         peaks: Mapping[int, SourceReadings],
         summed: Mapping[int, Spans] | None = None,
+        earlier: "tuple[View, np.ndarray] | None" = None,
     ) -> None:
-        """`summed` are the spans for which single sources have given their own results."""
+        """`summed` are the spans for which single sources have given their own results.
+
+        It takes the place of an `earlier` view, which comes with a mask of those that have spoken since.
+        Only what those lack is worked out again."""
         self.summed, self._is_thin = summed or {}, of.is_thin
         self.ledger, self.span, self.was_down = of.ledger, of.span, of.was_down
         self.unseen = Boxes(of.unseen.lo.copy(), of.unseen.hi.copy())
@@ -96,6 +100,7 @@ class View:
         self.no_reading = is_whole & ~box.overlap(self.seen, self.seen) & ~of.was_down
         edges = {min(max(ms, of.span[0]), of.span[1]) for voucher in vouchers for ms in voucher[:2]}
         self._lacking: dict[int, list[Span]] = {}
+        self._to_ask_for: dict[int, tuple[int, int] | None] = {}
         self._slices = [
             (start_ms, end_ms, [v for v in vouchers if v.start_ms <= start_ms and end_ms <= v.end_ms])
             for start_ms, end_ms in pairwise(sorted({*edges, *of.span}))
@@ -113,10 +118,32 @@ class View:
         self.unseen.lo[settled], self.unseen.hi[settled] = box.empty((1, 1))
         self.askable[settled] = self.unheard[settled] = self.has_lost[settled] = False
         in_part[list(self.summed)] = True
-        others = np.flatnonzero(in_part & ~throughout & ~is_whole).tolist()
+        is_open = in_part & ~throughout & ~is_whole
+        others = np.flatnonzero(self._take_over(is_open, *earlier) if earlier else is_open).tolist()
         _summarise(self, others, self.alike(others), self.lacking)
         self.either = box.hull(self.seen, self.unseen)
-        self._to_ask_for: dict[int, tuple[int, int] | None] = {}
+
+    def _take_over(self, is_open: np.ndarray, earlier: "View", has_spoken: np.ndarray) -> np.ndarray:
+        """Returns a mask of the open stations that are left. A sum can displace another, and so unsay it."""
+        if [each[:2] for each in self._slices] != [each[:2] for each in earlier._slices]:
+            return is_open
+        is_stale = has_spoken | (self._vouched != earlier._vouched).any(axis=0)
+        is_stale[
+            [s for s in {*self.summed, *earlier.summed} if self.summed.get(s) != earlier.summed.get(s)]
+        ] = True
+        kept = np.flatnonzero(is_open & ~is_stale)
+        for own, its in zip(self._summary, earlier._summary, strict=True):
+            own[kept] = its[kept]
+        self._lacking, self._to_ask_for = earlier._lacking, earlier._to_ask_for
+        for found in self._lacking, self._to_ask_for:
+            stations = np.fromiter(found, int, len(found))
+            for station in stations[is_stale[stations]].tolist():
+                del found[station]
+        return is_open & is_stale
+
+    @property
+    def _summary(self) -> tuple[np.ndarray, ...]:
+        return *self.unseen, self.askable, self.unheard, self.has_lost
 
     @cached_property
     def readings(self) -> Readings:

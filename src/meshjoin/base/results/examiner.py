@@ -3,7 +3,7 @@
 Nothing here decides when. That is left to `Windows`.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import replace
 from itertools import chain
 from typing import NamedTuple
@@ -21,7 +21,7 @@ from meshjoin.base.evidence.proof import (
     wanted_and_partners,
     without_stand_ins,
 )
-from meshjoin.base.repair.needs import Needs, gathered
+from meshjoin.base.repair.needs import Need, Needs, gathered
 from meshjoin.base.results.case import Case
 from meshjoin.base.results.leavers import Leavers
 from meshjoin.base.results.lost_slices import LostSlices
@@ -98,7 +98,14 @@ class Examiner:
         day, there is no time to find that out first."""
         if not (0 < len(awaited) <= FEW_AWAITED and (verdict := window.verdict)):
             return {}
-        needs, cases, is_awaited = [], list[Case](), np.zeros(len(self._deployment.stations), bool)
+        if not verdict.partners or verdict.partners[0] != awaited or verdict.partners[1] is not self.running:
+            verdict.partners = awaited, self.running, gathered(self._partners_needs(window, verdict, awaited))
+        return verdict.partners[2]
+
+    def _partners_needs(
+        self, window: Window, verdict: Verdict, awaited: set[int]
+    ) -> Iterator[tuple[int, Need]]:
+        cases, is_awaited = list[Case](), np.zeros(len(self._deployment.stations), bool)
         is_awaited[list(awaited)] = True
         for at, pairs in enumerate(verdict.unsettled):
             if pairs:
@@ -108,8 +115,7 @@ class Examiner:
                 for station in set(partners.tolist()) - window.needs.keys():
                     cases = cases or self._cases(window, verdict)
                     if need := cases[at].need(station, is_banded=True):
-                        needs.append((station, need))
-        return gathered(needs)
+                        yield station, need
 
     def is_digested(self, entry: Entry) -> bool:
         """Whether its sources will give digests of its next window, however much of that has passed."""

@@ -22,7 +22,7 @@ import numpy as np
 from meshjoin.base.catalog import Entry
 from meshjoin.base.evidence.intake import Running
 from meshjoin.base.evidence.proof import Unsettled, stations_in
-from meshjoin.base.repair.needs import Need
+from meshjoin.base.repair.needs import Need, Needs
 from meshjoin.base.results.answers import may_pass
 from meshjoin.deployment import BASE
 from meshjoin.net.ports import NEVER
@@ -83,6 +83,7 @@ class Verdict:
     by_readings: frozenset[BlockKey] = frozenset()  # the blocks that were not proved by digests
     unsettled: list[Unsettled | None] = field(default_factory=list)  # by block
     involved: np.ndarray | None = None  # the stations whose word could change that. None once it is void
+    partners: tuple[set[int], Running | None, Needs] | None = None  # of those sources, under that plan
 
     @property
     def spares_partners(self) -> bool:
