@@ -66,6 +66,23 @@ def is_covered(text, covers, *reading):
         "SELECT node FROM rain WHERE node IN (SELECT node FROM limits) AND mm BETWEEN 3 AND 9",
         "SELECT node FROM rain WHERE mm > (SELECT lim FROM limits ORDER BY lim LIMIT 1)",
         f"SELECT node FROM {LIMITED} WHERE mm > lim QUALIFY rank() OVER (ORDER BY mm DESC) = 1",
+        "SELECT node FROM rain QUALIFY avg(mm) OVER (PARTITION BY catchment) > 5",
+        "SELECT node FROM rain QUALIFY mm > 3 * median(mm) OVER (PARTITION BY catchment)",
+        "SELECT node FROM rain WHERE mm > 5 QUALIFY rank() OVER (PARTITION BY catchment ORDER BY mm) = 1",
+        "SELECT DISTINCT ON (catchment) node FROM rain WHERE mm > 5 ORDER BY catchment, mm DESC",
+        "SELECT catchment FROM rain GROUP BY ROLLUP (catchment) HAVING sum(mm) BETWEEN 5 AND 50",
+        "SELECT node FROM rain WHERE catchment = 1 AND mm BETWEEN 5 AND 9 OR catchment = 2 AND mm > 8",
+        "SELECT node FROM rain WHERE mm > CASE catchment WHEN 1 THEN 5 ELSE 8 END AND mm < 500",
+        "SELECT 1 FROM rain HAVING sum(mm) FILTER (catchment = 1) > 2 * sum(mm) FILTER (catchment = 2)",
+        "SELECT catchment FROM rain WHERE mm > 5 INTERSECT SELECT catchment FROM soil WHERE saturation > 90",
+        """SELECT node FROM rain WHERE mm > 5
+            AND catchment IN (SELECT catchment FROM soil GROUP BY 1 HAVING avg(saturation) > 90)""",
+        f"SELECT node FROM {LIMITED} WHERE mm > lim GROUP BY 1 HAVING max(ts) - min(ts) > 30000",
+        f"SELECT node FROM {LIMITED} GROUP BY node, lim HAVING quantile_cont(mm, 0.9) >= 0.8 * lim",
+        f"SELECT node FROM {LIMITED} GROUP BY node HAVING bool_and(mm > lim)",
+        f"SELECT node, round(100 * max(mm) / any_value(lim)) AS v FROM {LIMITED} GROUP BY 1 HAVING v >= 100",
+        f"""SELECT catchment FROM {LIMITED} WHERE mm > lim GROUP BY 1 HAVING count(DISTINCT node) >= 2""",
+        f"SELECT node FROM {LIMITED} WHERE mm > low AND grade * pow(mm - low, 1.5) > 100",
         "SELECT node FROM rain ANTI JOIN limits USING (node) WHERE mm > 8",
         "SELECT node FROM rain JOIN (VALUES (1, 8)) t(node, lim) USING (node) WHERE mm > lim",
         f"SELECT * FROM {LIMITED} QUALIFY mm - lag(mm) OVER (PARTITION BY node ORDER BY ts) > lim",
@@ -152,6 +169,10 @@ def test_bands_cover_what_finds_a_row_and_what_is_below_them(select):
         f"SELECT node FROM river JOIN {LED} ON level >= h AND level < up WHERE q > 25",
         f"SELECT node FROM river JOIN {LED} ON level >= h AND level < coalesce(up, 6) WHERE q > 25",
         "SELECT node FROM river JOIN points p(a, b) ON round(level) = a WHERE b > 25",
+        "SELECT node FROM river, points WHERE power(level - h, 2) < 0.25 AND q > 25",
+        "SELECT node FROM river, points WHERE (level - h) ^ 2 < 0.25 AND q > 25",
+        "SELECT node FROM river, points WHERE (level - h) * (level - h - 1) <= 0 AND q > 25",
+        "SELECT node FROM river, points WHERE level <= h AND log10(1 / level) < -0.5",
         "SELECT node FROM river, range(3, 6) t(h) WHERE round(level) = h",
         "SELECT node FROM river, unnest([3, 4, 5]) t(h) WHERE round(level) = h",
         """WITH t AS (SELECT 0 AS lo, 3 AS hi, 1 AS q UNION ALL SELECT 3, 5, 30)
@@ -182,6 +203,12 @@ def test_no_spelling_covers_a_river_that_has_risen_out_of_its_table(select):
 def test_nor_a_time_whose_forecast_is_spent_in_part(join):
     text, covers = proposal(f"SELECT node FROM rain r {join} GROUP BY 1 HAVING max(mm) + sum(more) > 9")
     assert not is_covered(text, covers, 1, HOUR_MS + 1, 10)
+
+
+@pytest.mark.parametrize("flow, is_safe", [(10, False), (30, True)])
+def test_below_a_class_of_bands_is_safe_only_if_that_is_the_highest(flow, is_safe):
+    text, covers = proposal(f"SELECT node FROM {RATED} WHERE level BETWEEN lo AND hi AND q = {flow}")
+    assert is_covered(text, covers, 6, 0, 50) == is_safe
 
 
 def test_nor_what_is_below_a_rating_if_low_is_bad():
