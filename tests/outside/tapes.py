@@ -12,6 +12,7 @@ import argparse
 import gc
 import os
 import pickle
+import shutil
 import signal
 import sqlite3
 import tempfile
@@ -95,16 +96,26 @@ def play(scenario, options):
     from meshjoin.base.with_radio import BaseWithRadio
     from meshjoin.gateway import messages
 
-    options.out.mkdir()
+    def is_profiled(now_ms):
+        return options.profile_s[0] <= now_ms / 1000 < options.profile_s[1]
+
+    calls = calls_on(options.tape)
+    (options.out / "store").mkdir(parents=True)
+    if options.restart:
+        shutil.copytree(options.restart, options.out / "store", dirs_exist_ok=True)
+        next(name for name, _ in calls if name == "close")
     gc.set_threshold(200_000)
-    store_path, profile, sent = options.out / "base.sqlite", Profile(), blake2s(digest_size=8)
+    store_path, profile, sent = options.out / "store" / "base.sqlite", Profile(), blake2s(digest_size=8)
     said, round_, spent_s, longest_s, last_report = (options.out / "said").open("w"), 0, 0.0, 0.0, 0
-    for name, given in calls_on(options.tape):
+    for name, given in calls:
         if name == "boot":
+            profile.is_on, began_s = is_profiled(given[1][1]), time.thread_time()
             base = BaseWithRadio(scenario.deployment, given[0], store_path, *given[1], **given[2])
+            print(f"start: {time.thread_time() - began_s:.2f} s", flush=True)
             continue
         if name == "close":
             base.close()
+            shutil.copytree(store_path.parent, options.out / "stopped", dirs_exist_ok=True)
             continue
         if (now_ms := given[0]) // ROUND_MS > round_:
             last_report, reports = _reports_after(store_path, last_report)
@@ -119,10 +130,7 @@ def play(scenario, options):
                 break
         if name == "on_wire":
             given = (*given[:2], messages.decode(given[2]))
-        profile.is_on, began_s = (
-            options.profile_s[0] <= now_ms / 1000 < options.profile_s[1],
-            time.thread_time(),
-        )
+        profile.is_on, began_s = is_profiled(now_ms), time.thread_time()
         getattr(base, name)(*given)
         profile.is_on = False
         took_s = time.thread_time() - began_s
@@ -151,6 +159,7 @@ def main():
     parser.add_argument("--workers", type=int, default=0)
     parser.add_argument("--until-s", type=float, default=float("inf"))
     parser.add_argument("--profile-s", type=float, nargs=2, default=(0, 0))
+    parser.add_argument("--restart", type=Path, help="begin at the first restart, with this OUT/stopped")
     parser.add_argument("--plain", action="store_true", help="use no compiled build")
     options = parser.parse_args()
     os.environ["OPENBLAS_NUM_THREADS"] = "1"  # its idle threads spin

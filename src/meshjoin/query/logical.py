@@ -15,6 +15,7 @@ With any other result the predicates are exactly the SQL's and never mention a r
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from enum import IntEnum
+from functools import cached_property
 from hashlib import blake2s
 from typing import Any
 
@@ -149,7 +150,7 @@ class Query:
     def grid(self) -> Windowing:
         return Windowing(self.size_ms, self.advance_ms)
 
-    @property
+    @cached_property
     def windows(self) -> Windowing:
         return self.own_windows or self.grid
 

@@ -31,7 +31,7 @@ from meshjoin.base.evidence.panes import (
 )
 from meshjoin.base.evidence.records import Draft, unpacked
 from meshjoin.base.evidence.rolling import RollingView
-from meshjoin.base.evidence.rounds import Coverage, Round, Rounds, Said, Stretch, Telling
+from meshjoin.base.evidence.rounds import Coverage, Round, Rounds, Said, Stretch
 from meshjoin.base.evidence.views import Spans, SpanView, View, Voucher, outside, with_peaks
 from meshjoin.base.results.publisher import Evidence
 from meshjoin.deployment import Deployment
@@ -270,9 +270,6 @@ class Dossier:
             or bool(self._rounds.vouching(key, start_ms, end_ms))
             or any(each.start_ms < end_ms and start_ms < each.end_ms for _, each in self.slices(key))
         )
-
-    def tellings(self, key: BlockKey, start_ms: int, end_ms: int) -> list[Telling]:
-        return [*self._rounds.tellings(key, start_ms, end_ms)]
 
     def has_rolled(self, key: BlockKey) -> bool:
         """Whether the block has lately been joined by digests."""

@@ -8,7 +8,7 @@ that is proved once stays proved, whatever plan runs later.
 
 from array import array
 from bisect import bisect_left, bisect_right
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from itertools import compress, count
 from typing import NamedTuple
 
@@ -22,7 +22,6 @@ from meshjoin.wire.band import NOTHING, Band, meet
 from meshjoin.wire.lapses import (
     ALL,
     SKIP,
-    Edge,
     Lapse,
     Lapses,
     Nulls,
@@ -152,21 +151,6 @@ class Ledger:
         unseen = tuple((least, least if at == column else most) for at, (least, most) in bounds)
         is_blank = column == ALL or (column == SKIP and not self.nulls[station])  # a skip may be only a NULL
         return Span(start_ms, end_ms, NOTHING if is_blank else unseen, is_skip=column == SKIP)
-
-    def gaps(
-        self, station: int, start_ms: int, end_ms: int, least_ms: int, column: int
-    ) -> Iterator[tuple[Edge, Edge]]:
-        """In each part of that span that has all that column's values: its ends, and any gap so long."""
-        if bisect_left(times := self._times[station], start_ms) == bisect_left(times, end_ms):
-            return
-        for from_ms, until_ms, _ in self._whole(station, start_ms, end_ms, column):
-            taken = self.valued_ms(station, from_ms, until_ms, column)
-            edges_ms = np.concatenate([[from_ms - 1], taken, [until_ms]]).astype(np.int64)
-            long = np.flatnonzero(np.diff(edges_ms) > least_ms).tolist()
-            for at in sorted({0, *long, len(taken)}) if len(taken) else ():
-                last_ms, next_ms = edges_ms[at : at + 2].tolist()
-                beside = self.readings_of(station, max(last_ms, from_ms), min(next_ms + 1, until_ms))
-                yield beside[0] if at else from_ms, beside[-1] if at < len(taken) else until_ms
 
     def lapses(self, station: int, start_ms: int, end_ms: int, column: int = ALL) -> Lapses:
         """As far as they lie in that span, and are known. The column must be nullable."""

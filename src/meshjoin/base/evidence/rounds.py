@@ -7,8 +7,7 @@ numbers as they arrive, so nothing here depends on a plan.
 """
 
 from bisect import bisect_right, insort
-from collections import defaultdict
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
@@ -22,7 +21,6 @@ from meshjoin.query.logical import Partials
 from meshjoin.wire.band import Band
 from meshjoin.wire.batch import Readings
 from meshjoin.wire.plan import Mode, due_windows
-from meshjoin.wire.sections import HOLES
 
 
 class Stretch(NamedTuple):
@@ -111,16 +109,6 @@ class Coverage(NamedTuple):
 Said = tuple[Coverage, Rolled]
 
 
-class Telling(NamedTuple):
-    """These sources have spoken for all of this span, so the ledger has their lapses in it."""
-
-    in_mesh: bool  # the block was worked out there
-    start_ms: int
-    end_ms: int
-    is_round: bool  # or a part of one, which shows even a short time with no reading
-    sources: np.ndarray
-
-
 @dataclass(eq=False)
 class Round:
     """All the batches of one round that ran the same blocks."""
@@ -192,20 +180,6 @@ class Rounds:
             ):
                 found.append(round_)
         return found
-
-    def tellings(self, key: BlockKey, start_ms: int, end_ms: int) -> Iterator[Telling]:
-        """For this block in this window."""
-        spoken: dict[tuple[int, int], list[int]] = defaultdict(list)
-        for each in self.vouching(key, start_ms, end_ms):
-            span = each.span_of(key)
-            yield Telling(each.blocks[key][0] >= Mode.MATCHES, *span, span[0] >= each.start_ms, each.read)
-            for stretch in (stretch for batch in each.batches for stretch in batch.stretches):
-                spoken[stretch.start_ms, stretch.end_ms].append(stretch.station)
-        for coverage, rolled in self.rolled.get((key, start_ms, end_ms), ()):
-            if rolled.parts:
-                spoken[start_ms, end_ms] += set(coverage.covered).difference(rolled.parts[HOLES])
-        for span, stations in spoken.items():
-            yield Telling(True, *span, False, np.isin(np.arange(self._stations), stations))
 
     def forget_before(self, floor_ms: int, panes_ms: int | None = None) -> None:
         """But the rounds only before `panes_ms`, if that is given."""
