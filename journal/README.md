@@ -68,6 +68,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [member-recovery](decisions/member-recovery.md) | a member of etcd votes only once it has heard both other machines |
 | [named-fragments](decisions/named-fragments.md) | how a request gets the subtotals or digests of any fragment |
 | [bridges](decisions/bridges.md) | how a dead source's totals outlast a load that makes the mesh send readings |
+| [window-states](decisions/window-states.md) | a window's states, what is kept between its judgings, and where a round's time goes at 10,000 nodes |
 | [inheritance](decisions/inheritance.md) | which evidence passes to a query's next text, table or fleet |
 | [epochs](decisions/epochs.md) | a loss of reports is announced, and not hidden. It replaces [stand-ins](decisions/stand-ins.md) |
 | [lost-store](decisions/lost-store.md) | what a base can find out when its store is lost whole |
