@@ -16,22 +16,26 @@ from meshjoin.net.reckoning import Reckoning
 from meshjoin.wire.time_frames import TICKS_WRAP_US, Now
 
 EXCHANGE_US = 20  # that one exchange is likely to add, as both ends count at 32,768 Hz
+MOST_COMPARED = 4
 WANDER_US = 5_000_000_000  # in which a rate is likely to change by as much as it can be out
 
 
 class Learner:
     def __init__(self, worst_ppb: int) -> None:
         self.reckoning: Reckoning | None = None
-        self.tutor = -1
-        """The source whose crystal it has read."""
+        self.compared: dict[int, tuple[int, int]] = {}
+        """By source, the latest last: a tick of this node's, and the source's at that moment."""
         self._worst_ppb, self._worst = worst_ppb, worst_ppb / 1e9
         self._error_us = 0.0  # when it was last told
         self._rate_error, self._rated_us = self._worst, 0  # and the tick at which that held
         self._anchor = 0, 0, 0.0  # a tick, its time, and the error of that
-        self._compared = 0, 0  # a tick, and the tutor's
+
+    @property
+    def has_rate(self) -> bool:
+        return 2 * self._rate_error < self._worst
 
     def error_us(self, ticks_us: int) -> int:
-        return round(hypot(self._error_us, self.growth_us(ticks_us)))
+        return round(self._error_us + self.growth_us(ticks_us))
 
     def growth_us(self, ticks_us: int) -> float:
         """Of the error, from when it was last told until then."""
@@ -68,15 +72,14 @@ class Learner:
         )
 
     def _by_crystal(self, ticks_us: int, source: int, now: Now) -> list[tuple[float, float]]:
-        span_us = ticks_us - self._compared[0]
-        gained_us = (now.ticks_us - self._compared[1] - span_us + TICKS_WRAP_US // 2) % TICKS_WRAP_US
-        gained_us -= TICKS_WRAP_US // 2
+        own_us, theirs_us = self.compared.pop(source, (ticks_us, now.ticks_us))
+        span_us, half_us = ticks_us - own_us, TICKS_WRAP_US // 2
+        gained_us = (now.ticks_us - theirs_us - span_us + half_us) % TICKS_WRAP_US - half_us
         is_same_life = abs(gained_us) <= 2 * self._worst * span_us + 4 * EXCHANGE_US
-        if source != self.tutor or not is_same_life:
-            if span_us > 0 or self.reckoning is None:
-                self.tutor, self._compared = source, (ticks_us, now.ticks_us)
+        self.compared[source] = (own_us, theirs_us) if is_same_life else (ticks_us, now.ticks_us)
+        if len(self.compared) > MOST_COMPARED:
+            del self.compared[next(iter(self.compared))]
+        if span_us <= 0 or not is_same_life:
             return []
-        if span_us <= 0:
-            return []
-        error = hypot(EXCHANGE_US / span_us, now.rate_error * self._worst) + self._wandered(span_us)
+        error = hypot(EXCHANGE_US / span_us, now.rate_error * self._worst, self._wandered(span_us))
         return [(error, gained_us / span_us + now.rate * self._worst)]

@@ -34,6 +34,7 @@ STATE_BYTES = 256  # of RAM: the reckoning, the timers, and the two tables below
 MOST_SOURCES, MOST_OWED = 8, 4
 LOOSE_US = 40_000  # that neighbours may differ by, where no MAC cares
 ASKS, OLD_ANSWERS = 8, 4  # in one turn: that may go unanswered; that may bring only the last pulse's time
+LOST_ASKS = 2  # in place of ASKS, for a node that is likely to be out of step
 OFFERS = 3  # of one piece of news, unless a neighbour shows that it has taken it
 FRAMES_PER_MISS, FRAMES_PER_LEVEL = 8, 30  # of a source's load, that weigh as much
 EAGER_ASKS = 10  # out of turn, with each of which the least pause between them doubles
@@ -60,7 +61,7 @@ class _Source:
     @property
     def cost(self) -> int:
         """A busy one is spared, since its battery will be the first to go."""
-        hops = self.level + self.misses // MISSES_PER_LEVEL + min(self.load // FRAMES_PER_LEVEL, 2)
+        hops = self.level + self.misses // MISSES_PER_LEVEL + (self.load >= FRAMES_PER_LEVEL)
         return (hops << 10) + self.misses % MISSES_PER_LEVEL * FRAMES_PER_MISS + self.load
 
 
@@ -124,7 +125,9 @@ class Timekeeper:
             self._answer(ticks_us, asker, self._owed.pop(asker), True)
         if self._offer_at_us <= ticks_us:
             if self._offers_left:
-                self._transmit(t.write_offer(self.keys[-1], self._node, self._standing))
+                self._transmit(
+                    t.write_offer(self.keys[-1], self._node, t.Offer(self._standing, self._learner.has_rate))
+                )
             self._offers_left = max(self._offers_left - 1, 0)
             self._offer_at_us = ticks_us + 2 * self._spread_us if self._offers_left else NEVER
         if self._give_up_at_us <= ticks_us:
@@ -153,13 +156,18 @@ class Timekeeper:
         elif isinstance(message, t.When):
             self._on_when(ticks_us, frame, message, key)
         else:
-            self._on_offer(ticks_us, frame.src, message, True)
+            self._on_offer(ticks_us, frame.src, message.standing, True)
+            if message.has_rate and not self._learner.has_rate and frame.src in self._learner.compared:
+                self._take_up(ticks_us, frame.src, message.standing)
         return True
 
     # Telling.
 
     def _standing_at(self, ticks_us: int) -> t.Standing:
         return t.Standing(ticks_us // self._pulse_us, 0) if self._is_gateway else self._standing
+
+    def _error_us(self, ticks_us: int) -> int:
+        return 0 if self._is_gateway else self._learner.error_us(ticks_us)
 
     def _on_when(self, ticks_us: int, frame: Frame, when: t.When, key: Key) -> None:
         if when.asked == self._node and self.reckoning:
@@ -169,8 +177,10 @@ class Timekeeper:
         elif when.asked == BROADCAST:
             if when.above == t.NO_STANDING:
                 self._sources.pop(frame.src, None)
-                self._needed_until_us = 0 if self.reckoning else ticks_us + 2 * URGENT_CALL_US
-            if self._standing_at(ticks_us) > when.above and len(self._owed) < MOST_OWED:
+                self._needed_until_us = 0 if self.reckoning else ticks_us + STALE_TURN_US
+            own = self._standing_at(ticks_us)
+            is_no_help = own.pulse == when.above.pulse and self._has_called  # it may be out of step itself
+            if own > when.above and not is_no_help and len(self._owed) < MOST_OWED:
                 wait_us = 0 if self._is_gateway else self._random.randrange(self._spread_us)
                 self._owed[frame.src] = _Owed(ticks_us + wait_us, ticks_us, when.challenge, key)
 
@@ -198,13 +208,14 @@ class Timekeeper:
 
     def _ask(self, ticks_us: int) -> None:
         asked, aloud = self._offerer, self._is_sampled
-        most = ASKS // 2 if self._learner.growth_us(ticks_us) > 2 * self._tolerance_us else ASKS
+        apart_us = self._error_us(ticks_us) if self._is_unsure(ticks_us) else self._learner.growth_us(ticks_us)
+        most = LOST_ASKS if apart_us > 2 * self._tolerance_us else ASKS
         if asked == BROADCAST and self.reckoning and self._sources and self._misses < most:
             least = min([source.cost for source in self._sources.values()])
             best = [node for node, source in self._sources.items() if source.cost == least]
-            asked, aloud, tutor = self._random.choice(best), False, self._sources.get(self._learner.tutor)
-            if tutor and tutor.misses < MISSES_PER_LEVEL and self._is_unsure(ticks_us):
-                asked = self._learner.tutor
+            if self._is_unsure(ticks_us):  # then one whose crystal it has read before is of the most use
+                best = [node for node in self._learner.compared if node in best] or best
+            asked, aloud = self._random.choice(best), False
         self._has_called |= asked == BROADCAST
         above = t.Standing(self._standing.pulse, 0) if self._old_answers else self._standing
         if self._pulses_behind(ticks_us) <= 0:  # it is only out of step, which any neighbour can put right
@@ -284,12 +295,14 @@ class Timekeeper:
             self._offers_left *= self._offers_left == OFFERS  # the time has gone past this node
         is_needed = self._pulses_behind(ticks_us) > 0 and (is_meant or self._has_called or not self.reckoning)
         if is_needed and standing.pulse > self._standing.pulse:
-            known = self._sources.get(self._offerer)
-            if known is None or known.level > -standing.height:
-                self._offerer = src
-            self._calls = 0
-            if not self._is_asking:
-                self._ask_at_us = min(self._ask_at_us, ticks_us + self._random.randrange(self._spread_us))
+            self._take_up(ticks_us, src, standing)
+
+    def _take_up(self, ticks_us: int, src: int, standing: t.Standing) -> None:
+        known, self._calls = self._sources.get(self._offerer), 0
+        if known is None or known.level > -standing.height:
+            self._offerer = src
+        if not self._is_asking:
+            self._ask_at_us = min(self._ask_at_us, ticks_us + self._random.randrange(self._spread_us))
 
     def _note_source(self, node: int, standing: t.Standing) -> None:
         self._sources.setdefault(node, _Source(0)).level = -standing.height
@@ -305,7 +318,7 @@ class Timekeeper:
             else:
                 self._guesses += 1
         elif frame.dst == BROADCAST:
-            if standing >= self._standing_at(ticks_us):
+            if standing >= self._standing_at(ticks_us) and now.error_us <= 2 * self._error_us(ticks_us):
                 self._owed = {asker: owed for asker, owed in self._owed.items() if asker % 256 != now.asker}
             self._on_offer(ticks_us, frame.src, standing, False)
 
@@ -320,7 +333,9 @@ class Timekeeper:
         ):
             return
         if source := self._sources.get(src):
-            source.misses, source.load = 0, now.load or source.load
+            source.misses = 0
+            if offered.pulse > own.pulse and not self._is_unsure(ticks_us):  # or it needs the quickest way
+                source.load = now.load or source.load
         behind = self._pulses_behind(ticks_us)
         if is_current or offered.pulse > own.pulse or behind > 1:
             self._adopt(ticks_us, src, now, offered)
@@ -335,12 +350,14 @@ class Timekeeper:
                 self._ask_soon(ticks_us, LEVEL_ASKS * self._patience_us)
 
     def _adopt(self, ticks_us: int, src: int, now: t.Now, standing: t.Standing) -> None:
-        before, is_news = self.reckoning, ticks_us < self._needed_until_us
+        before, had_rate, is_needed = self.reckoning, self._learner.has_rate, ticks_us < self._needed_until_us
+        is_news = is_needed
         if before and self._pulses_behind(ticks_us) > 1:
             is_far = abs(now.time_us - before.time_at(self._asked_us)) > self._tolerance_us
             is_news |= is_far or self._is_far_out(ticks_us)
-        if is_news and standing.pulse > self._standing.pulse:
-            self._offer_at_us, self._offers_left = ticks_us + self._random.randrange(self._spread_us), OFFERS
         self._learner.learn(self._asked_us, src, now, standing.pulse * self._pulse_us)
+        has_news_of_rate = is_needed and self._is_sampled and self._learner.has_rate and not had_rate
+        if has_news_of_rate or (is_news and standing.pulse > self._standing.pulse):
+            self._offer_at_us, self._offers_left = ticks_us + self._random.randrange(self._spread_us), OFFERS
         self.load >>= standing.pulse > self._standing.pulse
         self.reckoning, self._standing = self._learner.reckoning, standing

@@ -66,6 +66,11 @@ class Now(NamedTuple):
     """The frames that it has lately sent. What is said aloud has no room for this."""
 
 
+class Offer(NamedTuple):
+    standing: Standing
+    has_rate: bool
+
+
 def is_about_time(frame: Frame) -> bool:
     return frame.counter >= FIRST_COUNTER and not frame.wants_ack
 
@@ -102,12 +107,12 @@ def write_now(key: Key, src: int, dst: int, now: Now, challenge: bytes) -> Frame
     return _tagged(key, src, dst, kind, payload + bytes([last]), challenge)
 
 
-def write_offer(key: Key, src: int, standing: Standing) -> Frame:
-    return _tagged(key, src, BROADCAST, OFFER, _packed(standing), b"")
+def write_offer(key: Key, src: int, offer: Offer) -> Frame:
+    return _tagged(key, src, BROADCAST, OFFER, _packed(offer.standing) + bytes([offer.has_rate]), b"")
 
 
-def read(frame: Frame) -> When | Now | Standing | None:
-    """Whether or not it is genuine. The last is an offer."""
+def read(frame: Frame) -> When | Now | Offer | None:
+    """Whether or not it is genuine."""
     kind, data, size = frame.counter, frame.payload, len(frame.payload)
     if kind == ASK and size == CHALLENGE_BYTES:
         return When(data, frame.dst)
@@ -128,7 +133,8 @@ def read(frame: Frame) -> When | Now | Standing | None:
             2 ** (-(rate & 63) / _ERROR_STEPS),
             data[-1] * (kind == ANSWER),
         )
-    return _unpacked(data) if kind == OFFER and size == _STANDING.size else None
+    is_offer = kind == OFFER and size == _STANDING.size + 1
+    return Offer(_unpacked(data[:-1]), bool(data[-1])) if is_offer else None
 
 
 def is_genuine(key: Key, frame: Frame, challenge: bytes) -> bool:
