@@ -35,7 +35,7 @@ class Learner:
         return 2 * self._rate_error < self._worst
 
     def error_us(self, ticks_us: int) -> int:
-        return round(self._error_us + self.growth_us(ticks_us))
+        return round(hypot(self._error_us, self.growth_us(ticks_us)))
 
     def growth_us(self, ticks_us: int) -> float:
         """Of the error, from when it was last told until then."""

@@ -34,7 +34,7 @@ STATE_BYTES = 256  # of RAM: the reckoning, the timers, and the two tables below
 MOST_SOURCES, MOST_OWED = 8, 4
 LOOSE_US = 40_000  # that neighbours may differ by, where no MAC cares
 ASKS, OLD_ANSWERS = 8, 4  # in one turn: that may go unanswered; that may bring only the last pulse's time
-LOST_ASKS = 2  # in place of ASKS, for a node that is likely to be out of step
+LOST_ASKS = 4  # in place of ASKS, for a node that is likely to be out of step
 OFFERS = 3  # of one piece of news, unless a neighbour shows that it has taken it
 FRAMES_PER_MISS, FRAMES_PER_LEVEL = 8, 30  # of a source's load, that weigh as much
 EAGER_ASKS = 10  # out of turn, with each of which the least pause between them doubles
@@ -208,7 +208,9 @@ class Timekeeper:
 
     def _ask(self, ticks_us: int) -> None:
         asked, aloud = self._offerer, self._is_sampled
-        apart_us = self._error_us(ticks_us) if self._is_unsure(ticks_us) else self._learner.growth_us(ticks_us)
+        apart_us = (
+            self._error_us(ticks_us) if self._is_unsure(ticks_us) else self._learner.growth_us(ticks_us)
+        )
         most = LOST_ASKS if apart_us > 2 * self._tolerance_us else ASKS
         if asked == BROADCAST and self.reckoning and self._sources and self._misses < most:
             least = min([source.cost for source in self._sources.values()])
