@@ -14,6 +14,7 @@ from dataclasses import dataclass, field
 from types import UnionType
 from typing import Any
 
+from meshjoin.net.bursts import HINT_TRIES, Bursts
 from meshjoin.net.neighbours import GOOD_ETX, Neighbours
 from meshjoin.net.pools import Memory
 from meshjoin.net.ports import NEVER, Mac
@@ -103,7 +104,7 @@ class Link:
         """Those that are forged or stale, and fresh copies: a retry and a prompt replay look just alike."""
         self.latest_part = 0
         """The number, within its packet, of the latest frame that was part of a longer one."""
-        self.harsh_until_ms = 0
+        self.harsh_until_ms, self.bursts = 0, Bursts()
         self.has_seen_spell = False
         """A good link has come back after a silence for which it would be given up in calm air."""
         self.stalled: int | None = None
@@ -191,6 +192,18 @@ class Link:
     def is_harsh(self, now_ms: int) -> bool:
         return now_ms < self.harsh_until_ms
 
+    def note_silence(self, now_ms: int, node: int, since_ms: int, failures: int) -> None:
+        """A frame has crossed the link, after so many tries since then that did not."""
+        if failures and self.is_harsh(now_ms) and not self._neighbours.was_away(node):
+            is_spell = self._neighbours.is_spell(node, failures)
+            is_hint = self._neighbours.is_spell(node, failures, HINT_TRIES)
+            self.bursts.note(now_ms, now_ms - since_ms, is_hint, is_spell)
+            self.has_seen_spell |= is_spell
+
+    def is_bursty(self, now_ms: int) -> bool:
+        """Whether to go by `bursts`."""
+        return self.is_harsh(now_ms) and self.bursts.are_met(now_ms)
+
     def is_busy(self, dst: int) -> bool:
         return dst in self._flows
 
@@ -231,7 +244,7 @@ class Link:
             if now_ms < packet.stale_ms:  # a radio also acknowledges what its node then rejects
                 packet.unacknowledged.remove(frame)
             is_harsh = self.is_harsh(now_ms)
-            self.has_seen_spell |= is_harsh and self._neighbours.is_spell(dst, flow.failures)
+            self.note_silence(now_ms, dst, flow.failing_since_ms, flow.failures)
             self._note_sign_of_life(now_ms, dst)
             # Tries in one bad spell say nothing of the link's quality.
             self._neighbours.on_delivered(
@@ -282,20 +295,24 @@ class Link:
     def _retry_or_give_up(self, now_ms: int, dst: int, flow: _Flow) -> list[tuple[object, int]]:
         tried = flow.misses if flow.fails_slowly(now_ms) else flow.failures
         effort = int(tried / max(1, min(self._neighbours.etx(dst) / GOOD_ETX, 3)))
-        is_harsh = self.is_harsh(now_ms)
+        is_harsh, silent_ms = self.is_harsh(now_ms), now_ms - flow.failing_since_ms
+        is_in_spell = is_harsh and not self._neighbours.was_away(dst)
+        is_in_burst = is_in_spell and self.bursts.are_met(now_ms)
+        spell_ms = self.bursts.give_up_ms if is_in_burst else HARSH_SPELL_MS
 
         def is_worth_a_try(packet: _Packet) -> bool:
-            patience_ms = HARSH_SPELL_MS + PROBE_MS * (packet.tries > TRIES) if is_harsh else 0
-            return effort < packet.tries or now_ms - flow.failing_since_ms < patience_ms
+            patience_ms = spell_ms + PROBE_MS * (packet.tries > TRIES) if is_harsh else 0
+            return effort < packet.tries or silent_ms < patience_ms
 
         if not flow.packets:
             return self._go_on(now_ms, dst, flow)
         if is_worth_a_try(flow.packets[0]):
-            if effort >= TRIES and now_ms - flow.failing_since_ms >= STALL_MS and not flow.has_stalled:
+            stall_ms = max(STALL_MS, self.bursts.stall_ms * is_in_burst)
+            if effort >= TRIES and silent_ms >= stall_ms and not flow.has_stalled:
                 self.stalled, flow.has_stalled = dst, True
-            is_in_spell = is_harsh and not self._neighbours.was_away(dst)
             longest_ms = HARSH_PAUSE_MS if is_in_spell else LONGEST_PAUSE_MS
-            flow.retry_ms = now_ms + min(FIRST_PAUSE_MS << max(effort - 1, 0), longest_ms)
+            doubling_ms = min(FIRST_PAUSE_MS << max(effort - 1, 0), longest_ms)
+            flow.retry_ms = now_ms + (self.bursts.pause_ms(silent_ms) if is_in_burst else doubling_ms)
             self.wake_at_ms = min(self.wake_at_ms, flow.retry_ms)
             return []
         self._neighbours.on_failure(now_ms, dst)
@@ -320,9 +337,10 @@ class Link:
             return []
         older = [frame for packet in flow.packets for frame in packet.unacknowledged]
         train = self._admit(now_ms, dst, flow, older)
+        by_chance = 0 if self.is_bursty(now_ms) else max(self._neighbours.etx(dst) - 1, 1)  # failures
         if self._neighbours.is_in_doubt(dst):  # one frame is enough to find out whether it is back
             train = [(older + train)[0]]
-        elif flow.failures <= max(self._neighbours.etx(dst) - 1, 1):  # so many fail by chance
+        elif flow.failures <= by_chance:
             train = older + train
         elif not train:  # it may be only the acknowledgements that are lost, so the frames take turns
             train = [older[flow.failures % len(older)]]

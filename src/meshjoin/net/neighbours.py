@@ -91,9 +91,9 @@ class Neighbours:
         known = self.table.get(node)
         return known.etx if known and known.etx != UNTRIED_ETX else GOOD_ETX
 
-    def is_spell(self, node: int, failures: int) -> bool:
+    def is_spell(self, node: int, failures: int, tries: int = SPELL_TRIES) -> bool:
         """Whether so many tries in a row would hardly have failed by chance, on a link like this one."""
-        return failures >= SPELL_TRIES * max(self.etx(node) / GOOD_ETX, 1) ** 2 and not self.was_away(node)
+        return failures >= tries * max(self.etx(node) / GOOD_ETX, 1) ** 2
 
     def was_away(self, node: int) -> bool:
         """It has been given up again and again, so the end of its silence is a return, and ends no spell."""

@@ -1,0 +1,65 @@
+"""How long this node's links stay silent where they lose frames in bursts, and the times that follow.
+
+A try during a burst is wasted, and to give a neighbour up during one costs detours, news and orders. So pauses
+and patience are in proportion to the silences that the node has sat out. Each has a limit, as the deadline
+does not grow with the bursts.
+
+They hold only while the air is harsh, and the node has lately met bursts itself. Until then its waves are
+acknowledged and tried quickly, which is how it tells a burst from chance. See journal/decisions/bursts.md.
+"""
+
+from meshjoin.net.timing import HARSH_MS, HARSH_SPELL_MS
+
+HINT_TRIES, ENOUGH_HINTS = 4, 2  # that fail in a row: once in 160 frames by chance, at 15% loss
+FIRST_GUESS_MS, GUESS_WEIGHT = 1_500, 2  # as if so many silences had been that long
+MEMORY = 8  # silences
+LONGEST_MEAN_MS = 2_200
+SHORTEST_PAUSE_MS, LONGEST_PAUSE_MS = 100, 450
+MOST_SLACK_MS = 200
+
+
+class Bursts:
+    def __init__(self) -> None:
+        self._mean_ms, self._count = FIRST_GUESS_MS, GUESS_WEIGHT
+        self._hints, self._hinted_ms = 0, 0
+
+    def are_met(self, now_ms: int) -> bool:
+        return self._hints >= ENOUGH_HINTS and now_ms - self._hinted_ms < HARSH_MS
+
+    def note(self, now_ms: int, silence_ms: int, is_hint: bool, is_spell: bool) -> None:
+        """The silence has lasted from a frame that was lost, until one got through."""
+        if is_hint:
+            earlier = self._hints * (now_ms - self._hinted_ms < HARSH_MS)
+            self._hints, self._hinted_ms = (
+                ENOUGH_HINTS if is_spell else min(earlier + 1, ENOUGH_HINTS),
+                now_ms,
+            )
+        self._count = min(self._count + 1, MEMORY)
+        self._mean_ms += (min(silence_ms, HARSH_SPELL_MS) - self._mean_ms) // self._count
+
+    def pause_ms(self, silent_ms: int) -> int:
+        """Before the next try. A silence that has outlasted the usual ones may well go on."""
+        usual_ms = min(max(self._mean_ms * 3 // 10, SHORTEST_PAUSE_MS), LONGEST_PAUSE_MS)
+        return max(usual_ms, min(silent_ms, HARSH_SPELL_MS) // 6)
+
+    @property
+    def slack_ms(self) -> int:
+        """That a level of the tree adds to its children's due time, so that most waves are not late."""
+        return min(self._mean_ms // 5, MOST_SLACK_MS)
+
+    @property
+    def stall_ms(self) -> int:
+        """Of silence, after which another way is tried."""
+        return self._times(3)
+
+    @property
+    def wait_ms(self) -> int:
+        """That a parent waits longer for a child, as a batch that goes up by itself costs several waves."""
+        return self._times(4)
+
+    @property
+    def give_up_ms(self) -> int:
+        return max(self._times(5), HARSH_SPELL_MS)
+
+    def _times(self, silences: int) -> int:
+        return silences * min(self._mean_ms, LONGEST_MEAN_MS)
