@@ -4,8 +4,7 @@ Beacons advertise a version. A node with an older one fetches the chunks that it
 which broadcasts them, so that others can take them too. The plan is a log that usually only grows, so a node
 first fetches just the end. If the checksum then fails, it fetches everything.
 
-A request of one frame can cost its server hundreds. So a node that sees most of those go to waste, because it
-misses them or they are of another version, looks for another holder.
+What a fetch may cost its servers is bounded by `net/budget.py`.
 
 A node takes only the plan of its own zone. The base tells it which that is, and after a boot the flash does.
 """
@@ -13,6 +12,7 @@ A node takes only the plan of its own zone. The base tells it which that is, and
 import struct
 import zlib
 
+from meshjoin.net.budget import Budget
 from meshjoin.net.neighbours import GOOD_ETX
 from meshjoin.net.ports import NEVER, Flash
 from meshjoin.net.transport import Transport
@@ -27,12 +27,7 @@ FETCH_GAP_TRIES = 24  # of silence, before asking again
 PATIENT_PAUSES = 6  # for which others' chunks can put a request off
 LONGEST_PAUSE_MS = 16_000  # a node never gives up, because nobody would advertise again
 DOUBTING_FETCHES = 4  # that bring nothing, after which the server is asked which version it has
-MOST_VAIN_FETCHES = 8  # that the server answers with chunks of another version
 SERVED_AT_ONCE = 3
-FAIR_MISSES = 3  # of a server's chunks, for each that comes
-MOST_MISSES = 256  # beyond those, before a node looks for another holder
-LONGEST_GAP = 32  # that counts in full. The server may have leapt ahead for another node
-
 YIELDING = 4  # times as long as its last chunks were held back, for which a node rests
 TAIL_FRAMES = 2.5  # a change that fits so many travels in the advertisements themselves
 CHUNKS_AHEAD = 24  # that a node has of a long plan when it begins to pass them on
@@ -62,6 +57,14 @@ def chunk_bytes(payload_bytes: int, zone: int) -> int:
     return payload_bytes - CHUNK_HEADER_BYTES - SHORT_HEADING_BYTES * bool(zone)
 
 
+def _lowest(chunks: int, most: int) -> int:
+    """So many of them, within the span that one request can name."""
+    chunks %= 1 << MOST_CHUNKS_FETCHED
+    while chunks.bit_count() > most:
+        chunks ^= 1 << chunks.bit_length() - 1
+    return chunks
+
+
 class Dissemination:
     def __init__(self, transport: Transport, flash: Flash, flash_bytes: int) -> None:
         self.wake_at_ms = self.serve_at_ms = self._handed_ms = NEVER
@@ -80,10 +83,8 @@ class Dissemination:
         self._tail_bytes = 0
         self._lacking = self._assumed = self._requested = 0  # a bit for each chunk
         self._server = self._idle_fetches = self._served = self._latest_fetch_ms = 0
-        self._misses = self._next_chunk = 0  # of the server's, which come in order
-        self._former_server: int | None = None  # that it has left for its misses
-        self._vain_fetches, self._is_vain = 0, False  # since a chunk last came, and whether the latest is
-        self._is_spoilt = False  # since the latest fetch, all chunks have come and failed the checksum
+        self._next_chunk = 0  # of the server's, which come in order
+        self._budget, self._is_looking = Budget(), False  # for any other holder than the server
 
     @property
     def advertised(self) -> Version:
@@ -100,28 +101,35 @@ class Dissemination:
     def doubted_server(self) -> int | None:
         """If its chunks do not come, or do not add up: it may hold a later plan, whose advertisement was
         lost. A chunk has only a few bits of its stamp, so it can pass for one of this plan."""
-        is_doubted = self._is_spoilt or self._idle_fetches == DOUBTING_FETCHES
-        return self._server if self._lacking and is_doubted else None
+        is_doubted = self._idle_fetches > 0 and self._idle_fetches % DOUBTING_FETCHES == 0
+        return self._server if self._lacking and is_doubted and not self._is_stranded else None
 
     @property
     def wants_another_holder(self) -> bool:
         """Before the next fetch, all neighbours should be asked which version they have."""
-        is_due = self._is_at_odds and self._idle_fetches % DOUBTING_FETCHES == 0
-        return self.is_fetching and (is_due or self._is_spoilt or self._misses > MOST_MISSES)
+        return self.is_fetching and self._budget.is_time_to_look and not self._is_stranded
 
     @property
     def is_fetching(self) -> bool:
         return bool(self._lacking)
 
     @property
-    def _is_at_odds(self) -> bool:
-        """Though it was doubted, the server goes on sending another version. So it is asked for little."""
-        return self._vain_fetches > MOST_VAIN_FETCHES
+    def _is_stranded(self) -> bool:
+        """Its way to the base leads into another zone, and its server is out of fair reach. The base then
+        brings the plan by that way (`base/repair/courier.py`), so the node asks for the least."""
+        neighbours = self._transport.neighbours
+        if not self.zone or neighbours.entry(self._server).is_proven:
+            return False
+        way = neighbours.best(self.wake_at_ms)[1]
+        return way is not None and self._is_abroad(way)
 
     @property
     def _is_passing_on(self) -> bool:
-        chunks = -(-self.newest.size_bytes // self._chunk_bytes)
-        return not self._assumed and chunks - self._lacking.bit_count() >= CHUNKS_AHEAD
+        return not self._assumed and (self._all_chunks ^ self._lacking).bit_count() >= CHUNKS_AHEAD
+
+    @property
+    def _all_chunks(self) -> int:
+        return (1 << -(-self.newest.size_bytes // self._chunk_bytes)) - 1
 
     @property
     def tail(self) -> bytes:
@@ -170,29 +178,32 @@ class Dissemination:
         if not self._transport.neighbours.entry(src).may_be_addressed:
             return False
         if version != self.newest:
-            self.newest, self._requested, self._idle_fetches = version, 0, DOUBTING_FETCHES
-            self._former_server, self._vain_fetches = None, 0
-            self._is_vain = self._is_spoilt = False
+            earlier, self.newest = self.newest, version
+            self._requested, self._idle_fetches = 0, DOUBTING_FETCHES
             if self._is_intact(version):
                 self._commit()
                 return True
-            has_grown = self.held.size_bytes < version.size_bytes and self.held.zone == version.zone
-            kept = self.held.size_bytes // self._chunk_bytes if has_grown else 0
-            self._assumed = (1 << kept) - 1
-            self._lacking = (1 << -(-version.size_bytes // self._chunk_bytes)) - 1 ^ self._assumed
+            if not (self._lacking and version[1:] == earlier[1:]):
+                self._assumed = (
+                    self._whole_chunks_of(self.held) | self._whole_chunks_of(earlier) & ~self._lacking
+                )
+                self._lacking = self._all_chunks ^ self._assumed
         self._consider(now_ms, src)
         return False
 
     def on_timer(self, now_ms: int) -> None:
-        self.wake_at_ms = NEVER
+        if self.wants_another_holder:
+            self._is_looking = True
+            self._budget.on_look()
+        most, self.wake_at_ms = 1 if self._is_stranded else self._budget.chunks, NEVER
         if self._lacking:
-            self._review_server()
             first = (self._lacking & -self._lacking).bit_length() - 1
-            most = SERVED_AT_ONCE if self._is_at_odds else MOST_CHUNKS_FETCHED
-            fetch = Fetch(first, (self._lacking >> first) % (1 << most), self.zone)
+            fetch = Fetch(first, _lowest(self._lacking >> first, most), self.zone)
             # The server may have been cut off, and the plan comes from the base.
             upstream = self._transport.neighbours.best(now_ms)[1] if self._idle_fetches % 2 else None
-            self._transport.mention(now_ms, self._server if upstream is None else upstream, fetch)
+            server = self._server if upstream is None or self._is_abroad(upstream) else upstream
+            self._transport.mention(now_ms, server, fetch)
+            self._budget.on_request()
             self._idle_fetches = self._idle_fetches % (4 * DOUBTING_FETCHES) + 1
             self.wake_at_ms = now_ms + min(self._pause_ms() * self._idle_fetches, LONGEST_PAUSE_MS)
             self._latest_fetch_ms = now_ms + PATIENT_PAUSES * self._pause_ms()
@@ -200,15 +211,13 @@ class Dissemination:
     def on_fetch(self, now_ms: int, fetch: Fetch, is_for_root: bool = False) -> None:
         if fetch.zone != self.zone:
             return
-        chunks = -(-self.newest.size_bytes // self._chunk_bytes)
         self._serves_root = is_for_root or (self._serves_root and bool(self._requested))
-        self._requested |= (fetch.chunks << fetch.first) % (1 << chunks)
+        self._requested |= fetch.chunks << fetch.first & self._all_chunks
         self.serve(now_ms)
 
     def on_chunk(self, now_ms: int, src: int, chunk: Chunk) -> bool:
         """Returns whether this node now has something new to advertise."""
         if chunk.stamp_s != self.newest.stamp_s % (1 << CHUNK_STAMP_BITS) or chunk.zone != self.zone:
-            self._is_vain |= src == self._server
             return False
         bit, offset = 1 << chunk.number, chunk.number * self._chunk_bytes
         if self._lacking and self.wake_at_ms != NEVER:  # a request would only take air from the chunks
@@ -222,9 +231,8 @@ class Dissemination:
             self.held, self._tail_bytes = NO_PLAN, 0
         self._flash.write(_HEADER.size + offset, chunk.data)
         self._flash.sync()
-        self.progress_ms, self._vain_fetches, self._is_vain = now_ms, 0, False
-        if src == self._server:
-            self._count_misses(chunk.number)
+        self.progress_ms = now_ms
+        self._budget.on_chunk(self._missed_before(chunk.number) if src == self._server else 0)
         was_passing_on, self._lacking = self._is_passing_on, self._lacking ^ bit
         self._consider(now_ms, src)
         if self._transport.neighbours.entry(src).etx < 2 * GOOD_ETX or src == self._server:
@@ -235,8 +243,10 @@ class Dissemination:
         if self._is_intact(self.newest):
             self._commit()
             return True
-        self._is_spoilt = not self._assumed
-        self._lacking, self._assumed = (1 << -(-self.newest.size_bytes // self._chunk_bytes)) - 1, 0
+        if not self._assumed:
+            self._budget.on_spoilt_plan()
+            self._idle_fetches = DOUBTING_FETCHES
+        self._lacking, self._assumed = self._all_chunks, 0
         return False
 
     def serve(self, now_ms: int) -> None:
@@ -275,36 +285,37 @@ class Dissemination:
         if not neighbours.entry(holder).may_be_addressed:
             return
         etx = neighbours.entry(self._server).etx
-        if self._idle_fetches > 2 or (
-            holder != self._former_server
-            and (
-                self._server == self._former_server
-                or (etx > 1.5 * GOOD_ETX and neighbours.entry(holder).etx < etx - 0.5)
-            )
+        if self._is_abroad(holder):  # it has only brought a parcel, and more may follow
+            self.wake_at_ms = min(self.wake_at_ms, now_ms + LONGEST_PAUSE_MS)
+        elif (
+            self._idle_fetches > 2
+            or (self._is_looking and holder != self._server)
+            or (etx > 1.5 * GOOD_ETX and neighbours.entry(holder).etx < etx - 0.5)
         ):
+            self._is_looking &= holder == self._server
             self._server, self._idle_fetches = holder, 0
             self.wake_at_ms = now_ms + self._pause_ms()
+
+    def _is_abroad(self, node: int) -> bool:
+        neighbours = self._transport.neighbours
+        return neighbours.is_foreign(neighbours.entry(node).zone)
+
+    def _whole_chunks_of(self, version: Version) -> int:
+        """Those that the newest has too, if it is that version with more added."""
+        has_grown = version.size_bytes < self.newest.size_bytes and version.zone == self.zone
+        return (1 << version.size_bytes // self._chunk_bytes) - 1 if has_grown else 0
 
     def _is_served_instead(self, version: Version) -> bool:
         """It is the very plan that is being fetched in vain, under an earlier stamp. A gateway stamps a plan
         for itself, and if it crashes before any node has all of it, nobody is left with that stamp."""
         is_same_plan = version[1:] == self.newest[1:] and version.stamp_s >= self.held.stamp_s
-        return is_same_plan and self.is_fetching and self._vain_fetches >= 2
+        return is_same_plan and self.is_fetching and self._budget.fruitless >= 2
 
-    def _count_misses(self, number: int) -> None:
-        """That chunk has come from the server. Broadcasts have no acknowledgements to correct its ETX by."""
+    def _missed_before(self, number: int) -> int:
+        """Of the server's chunks, as that one comes. Broadcasts have no acknowledgements to show a poor link."""
         passed = self._lacking % (1 << number) >> (self._next_chunk if self._next_chunk <= number else 0)
-        self._misses = max(self._misses + min(passed.bit_count(), LONGEST_GAP) - FAIR_MISSES, 0)
         self._next_chunk = number + 1
-
-    def _review_server(self) -> None:
-        """A wasteful one serves only until any other holder is heard, and again if that brings nothing."""
-        self._vain_fetches, self._is_vain = self._vain_fetches + self._is_vain, False
-        self._is_spoilt = False
-        if self._misses > MOST_MISSES:
-            self._former_server, self._misses = self._server, 0
-        elif self._former_server is not None and self._idle_fetches > 2:
-            self._server, self._former_server = self._former_server, None
+        return passed.bit_count()
 
     def _pause_ms(self) -> int:
         """Much longer on a poor link, so that a better one has time to turn up."""
@@ -321,5 +332,6 @@ class Dissemination:
         added_bytes = self.newest.size_bytes - self.held.size_bytes
         self._tail_bytes = added_bytes if 0 < added_bytes <= TAIL_FRAMES * self._chunk_bytes else 0
         self.held, self._lacking, self._assumed, self.wake_at_ms = self.newest, 0, 0, NEVER
+        self._is_looking = False
         self._flash.write(0, _header_of(self.held))
         self._flash.sync()
