@@ -10,12 +10,14 @@ so it is polled once more, without being waited for, and again when the link is 
 from contextlib import suppress
 from dataclasses import dataclass
 
+from meshjoin.net import bursts
 from meshjoin.net.ports import NEVER
 from meshjoin.net.transport import Transport
 from meshjoin.wire.batch import Batch, Layout, LinkState, OutOfStep, follow_batch
 from meshjoin.wire.bits import BitReader, unwrap
 from meshjoin.wire.codec import ROUND_BITS
 from meshjoin.wire.messages import Nack, Packed, Poll, Wave
+from meshjoin.wire.seal import EPOCH_MS
 
 NACKS = 3
 SECOND_POLL_TRIES = 16  # after a child has been given up
@@ -89,6 +91,8 @@ class Children:
         if child.heard_end_ms >= end_ms > 0 and (wave.packed or its_checksum == checksum):
             return None
         self._transport.forget_received(node)
+        if child.end_ms == end_ms and child.nacks and sealed_ms - EPOCH_MS < end_ms + child.due_ms:
+            self._transport.note_silence(now_ms, node, end_ms + child.due_ms)  # it was lost, and not late
         batch = context = None
         if layout and is_readable:
             with suppress(OutOfStep):
@@ -145,7 +149,11 @@ class Children:
             # Other traffic may last for the whole round, so it must not put off a wave's only remedy.
             if transport.is_busy(node) and (child.is_given_up or transport.is_harsh(now_ms)):
                 continue
-            if not transport.is_harsh(now_ms) and child.nacks < NACKS * max(
+            if transport.is_harsh(now_ms) and child.nacks < bursts.NACKS:
+                transport.mention(now_ms, node, Nack(received))
+                child.nacks += 1
+                child.nack_at_ms = now_ms + transport.timing.exchange_ms // 2 + transport.bursts.pause_ms(now_ms - child.end_ms - child.due_ms)
+            elif not transport.is_harsh(now_ms) and child.nacks < NACKS * max(
                 1, transport.neighbours.etx(node) / 2
             ) * (2 if received else 1):
                 transport.mention(now_ms, node, Nack(received))
