@@ -14,6 +14,7 @@ from dataclasses import dataclass, field
 from types import UnionType
 from typing import Any
 
+from meshjoin.net.bursts import Bursts
 from meshjoin.net.neighbours import GOOD_ETX, Neighbours
 from meshjoin.net.pools import Memory
 from meshjoin.net.ports import NEVER, Mac
@@ -32,7 +33,6 @@ STALL_MS = 4_000
 FRAMES_IN_FLIGHT, PACKETS_IN_FLIGHT = 8, 4
 SLOW_TRIES = 3  # of a single frame, that share one long wait for the channel
 FIRST_PAUSE_MS, LONGEST_PAUSE_MS = 12, 900  # between tries, doubling
-HARSH_PAUSE_MS = 250  # at most, where spells are known to end
 TOO_SOON_MS = 3_500  # a neighbour that is heard so soon after it was given up was only in a bad spell
 SPELL_ETX = 2.4  # unless its link is so poor that it fails by chance
 _MORE, _LAST, _NUMBER = 0x80, 0x40, 0x3F
@@ -103,7 +103,7 @@ class Link:
         """Those that are forged or stale, and fresh copies: a retry and a prompt replay look just alike."""
         self.latest_part = 0
         """The number, within its packet, of the latest frame that was part of a longer one."""
-        self.harsh_until_ms = 0
+        self.harsh_until_ms, self.bursts = 0, Bursts()
         self.has_seen_spell = False
         """A good link has come back after a silence for which it would be given up in calm air."""
         self.stalled: int | None = None
@@ -191,6 +191,12 @@ class Link:
     def is_harsh(self, now_ms: int) -> bool:
         return now_ms < self.harsh_until_ms
 
+    def note_silence(self, now_ms: int, node: int, since_ms: int, failures: int) -> None:
+        """A frame has crossed the link, after so many tries since then that did not."""
+        if failures and self._may_be_in_a_burst(now_ms, node):
+            self.bursts.note(now_ms - since_ms)
+            self.has_seen_spell |= self._neighbours.is_spell(node, failures)
+
     def is_busy(self, dst: int) -> bool:
         return dst in self._flows
 
@@ -231,7 +237,7 @@ class Link:
             if now_ms < packet.stale_ms:  # a radio also acknowledges what its node then rejects
                 packet.unacknowledged.remove(frame)
             is_harsh = self.is_harsh(now_ms)
-            self.has_seen_spell |= is_harsh and self._neighbours.is_spell(dst, flow.failures)
+            self.note_silence(now_ms, dst, flow.failing_since_ms, flow.failures)
             self._note_sign_of_life(now_ms, dst)
             # Tries in one bad spell say nothing of the link's quality.
             self._neighbours.on_delivered(
@@ -274,6 +280,9 @@ class Link:
         if given_up_ms is not None and given_up_ms < TOO_SOON_MS and not self._neighbours.was_away(node):
             self.has_seen_spell |= self._neighbours.table[node].etx < SPELL_ETX
 
+    def _may_be_in_a_burst(self, now_ms: int, node: int) -> bool:
+        return self.is_harsh(now_ms) and not self._neighbours.was_away(node)
+
     def _transmit(self, frame: Frame) -> None:
         flow = self._flows.get(frame.dst) or self._flows.setdefault(frame.dst, _Flow())
         flow.with_radio.append(frame)
@@ -282,20 +291,22 @@ class Link:
     def _retry_or_give_up(self, now_ms: int, dst: int, flow: _Flow) -> list[tuple[object, int]]:
         tried = flow.misses if flow.fails_slowly(now_ms) else flow.failures
         effort = int(tried / max(1, min(self._neighbours.etx(dst) / GOOD_ETX, 3)))
-        is_harsh = self.is_harsh(now_ms)
+        is_harsh, is_in_burst = self.is_harsh(now_ms), self._may_be_in_a_burst(now_ms, dst)
+        silent_ms = now_ms - flow.failing_since_ms
+        spell_ms = self.bursts.give_up_ms if is_in_burst else HARSH_SPELL_MS
 
         def is_worth_a_try(packet: _Packet) -> bool:
-            patience_ms = HARSH_SPELL_MS + PROBE_MS * (packet.tries > TRIES) if is_harsh else 0
-            return effort < packet.tries or now_ms - flow.failing_since_ms < patience_ms
+            patience_ms = spell_ms + PROBE_MS * (packet.tries > TRIES) if is_harsh else 0
+            return effort < packet.tries or silent_ms < patience_ms
 
         if not flow.packets:
             return self._go_on(now_ms, dst, flow)
         if is_worth_a_try(flow.packets[0]):
-            if effort >= TRIES and now_ms - flow.failing_since_ms >= STALL_MS and not flow.has_stalled:
+            stall_ms = max(STALL_MS, self.bursts.stall_ms * is_in_burst)
+            if effort >= TRIES and silent_ms >= stall_ms and not flow.has_stalled:
                 self.stalled, flow.has_stalled = dst, True
-            is_in_spell = is_harsh and not self._neighbours.was_away(dst)
-            longest_ms = HARSH_PAUSE_MS if is_in_spell else LONGEST_PAUSE_MS
-            flow.retry_ms = now_ms + min(FIRST_PAUSE_MS << max(effort - 1, 0), longest_ms)
+            doubling_ms = min(FIRST_PAUSE_MS << max(effort - 1, 0), LONGEST_PAUSE_MS)
+            flow.retry_ms = now_ms + (self.bursts.pause_ms(silent_ms) if is_in_burst else doubling_ms)
             self.wake_at_ms = min(self.wake_at_ms, flow.retry_ms)
             return []
         self._neighbours.on_failure(now_ms, dst)
@@ -322,7 +333,9 @@ class Link:
         train = self._admit(now_ms, dst, flow, older)
         if self._neighbours.is_in_doubt(dst):  # one frame is enough to find out whether it is back
             train = [(older + train)[0]]
-        elif flow.failures <= max(self._neighbours.etx(dst) - 1, 1):  # so many fail by chance
+        elif flow.failures <= max(self._neighbours.etx(dst) - 1, 1) * (
+            not self.is_harsh(now_ms)
+        ):  # by chance
             train = older + train
         elif not train:  # it may be only the acknowledgements that are lost, so the frames take turns
             train = [older[flow.failures % len(older)]]

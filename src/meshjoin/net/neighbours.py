@@ -20,7 +20,7 @@ UNTRIED_ETX = 6.0  # of a neighbour that has been heard, but may not hear this n
 PROVEN_ETX, WORST_ETX = 8.0, 24.0
 ECHOING_ETX = 4.5  # over a poorer link, a copy of a flood is not missed
 ENOUGH_ECHOES = 4
-SPELL_TRIES, AWAY_FAILURES = 7, 3
+SPELL_TRIES, AWAY_FAILURES = 6, 3
 ETX_MEMORY = 12  # frames
 SHUNNED_MS, STALLED_MS = 50_000, 10_000
 DEAD_END_MS = 12_000  # for which a detour's cost is believed. Nothing tells of a way that has opened again
@@ -93,7 +93,7 @@ class Neighbours:
 
     def is_spell(self, node: int, failures: int) -> bool:
         """Whether so many tries in a row would hardly have failed by chance, on a link like this one."""
-        return failures >= SPELL_TRIES * max(self.etx(node) / GOOD_ETX, 1) ** 2 and not self.was_away(node)
+        return failures >= SPELL_TRIES * max(self.etx(node) / GOOD_ETX, 1) ** 2
 
     def was_away(self, node: int) -> bool:
         """It has been given up again and again, so the end of its silence is a return, and ends no spell."""

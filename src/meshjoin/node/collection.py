@@ -271,6 +271,7 @@ class Collection:
         patience_ms = NACKING_TRIES * self._transport.timing.try_ms + self._transport.timing.give_up_ms(
             is_harsh=False
         )
+        patience_ms += self._transport.bursts.wait_ms * self._transport.is_harsh(now_ms)
         self._leave_wave_to_link()
         self.round.open(end_ms, until_ms=end_ms + self._enrolment.due_ms(now_ms, end_ms) + patience_ms)
         if self._source and self._source.next_end_ms(end_ms - 1) == end_ms:
@@ -331,7 +332,6 @@ class Collection:
             is_expected
             and len(data) <= 3 * self._largest_bytes // 2
             and transport.neighbours.etx(parent) < POOR_ETX
-            and not transport.is_harsh(now_ms)
             and not transport.holds(parent, Wave)  # which, once overtaken, would pass for a repeat
         )
         sent.weigh(len(data), transport.payload_bytes)

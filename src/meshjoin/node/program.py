@@ -293,13 +293,12 @@ class Node:
             self.collection.on_parent_stall(now_ms, dst)
 
     def _on_alert(self, now_ms: int, alert: m.Alert) -> None:
-        """Nobody polls a relay whose parent has failed with it. So all who hear of a failure try theirs,
-        unless every wave is acknowledged anyway."""
+        """Nobody polls a relay whose parent has failed with it. So all who hear of a failure try theirs."""
         if not self._alerts.on_alert(now_ms, alert.node):
             return
         if alert.node == self.collection.parent:
             self.collection.check_parent(now_ms)
-        elif not self._transport.is_harsh(now_ms):
+        else:
             self.collection.check_parent(now_ms, unless_heard_ms=now_ms - ALERTED_MS)
 
     def _on_beacon(self, now_ms: int, frame: Frame, beacon: m.Beacon) -> None:

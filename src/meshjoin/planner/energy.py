@@ -11,12 +11,12 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from meshjoin.deployment import Deployment, Radio
-from meshjoin.net.link import HARSH_PAUSE_MS
 from meshjoin.net.timing import HARSH_SPELL_MS
 from meshjoin.node.collection import POOR_ETX
 from meshjoin.planner.stations import absent, batteries_j
 
 WAVE_BITS = 8  # what a wave takes when it has nothing to say
+HARSH_PAUSE_MS = 250  # between the tries of a wave in a spell, as they are priced
 HOTTEST_WORTH = 250
 """How many millijoules anywhere the planner will spend to spare the hottest node one."""
 
