@@ -1,6 +1,6 @@
 # A fetch of the plan did not end, and drained the relay that served it
 
-The counters of this fix have been replaced by [one budget](../../decisions/dissemination.md).
+The counters of this fix have been replaced by [one budget](../../decisions/fetch-budget.md).
 
 **How it showed.** A relay broadcast 11,000 frames, nearly all chunks, for over half an hour. It heard 93% of one neighbour's frames, and that neighbour 10% of its own.
 

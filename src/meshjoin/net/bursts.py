@@ -1,8 +1,8 @@
 """How long this node's links stay silent where they lose frames in bursts, and the times that follow.
 
-A try during a burst is wasted, and to give a neighbour up during one costs detours, news and orders. So pauses
-and patience are in proportion to the silences that the node has sat out. Each has a limit, as the deadline
-does not grow with the bursts.
+A try during a burst is wasted, and to give a neighbour up during one costs detours, news and orders. So
+pauses and patience are in proportion to the silences that the node has sat out. Each has a limit, as the
+deadline does not grow with the bursts.
 
 They hold only while the air is harsh, and the node has lately met bursts itself. Until then its waves are
 acknowledged and tried quickly, which is how it tells a burst from chance. See journal/decisions/bursts.md.
