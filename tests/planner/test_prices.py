@@ -12,6 +12,9 @@ from tests.support.mesh import FLAGS, FLASH_FLOOD, STORM, TOTAL, Mesh, deploymen
 WEAK_BATTERY_J = 1_000  # that lasts any story, and no season
 FIELD = ("base", "relay", *["rain rain " + "soil " * 6] * 4)
 PROBES = summary("probes", "SELECT node, ts, saturation FROM soil")
+MEDIAN = summary(
+    "median", "SELECT median(saturation) FROM soil", "HOPPING (SIZE 45 SECONDS, ADVANCE BY 15 SECONDS)"
+)
 
 
 def by_probe(count, minutes):
@@ -43,7 +46,7 @@ def test_summaries_that_are_sent_only_every_few_rounds_are_priced_in_full():
     assert_priced_in_full(mesh_of(*FIELD), *by_probe(6, minutes=5))
 
 
-@pytest.mark.parametrize("sql", [PROBES, FLASH_FLOOD], ids=["listing", "join"])
+@pytest.mark.parametrize("sql", [PROBES, FLASH_FLOOD, MEDIAN], ids=["listing", "join", "without times"])
 def test_readings_that_are_off_the_sampling_grid_are_priced_in_full(sql):
     assert_priced_in_full(mesh_of(*FIELD).sampling_late(2_000), sql)
 

@@ -30,9 +30,11 @@ fragments |= st.builds(
     wire.Fragment._replace, fragments, advance_ms=spans_ms.filter(bool), uses=st.tuples(numbers, numbers),
     slice_hops=small,
 )  # fmt: skip
-peaks = tuples_of(st.builds(wire.Peak, small, st.sampled_from([-1, 1]), spans_ms))
+peaks = tuples_of(st.builds(wire.Peak, small, st.sampled_from([-1, 0, 1]), spans_ms, st.just(False)))
 sets = st.sets(small).map(sorted).map(tuple)
-selections = st.builds(wire.Selection, spans_ms, sets, peaks, sets, sets)
+selections = st.builds(wire.Selection, spans_ms, sets, peaks, sets, sets, st.just(()))
+optional = st.builds(wire.Peak, small, st.just(0), spans_ms, st.just(True))
+selections |= st.builds(wire.Selection._replace, selections, peaks=st.tuples(optional), timed=sets)
 
 
 @patiently

@@ -27,6 +27,7 @@ from meshjoin.node.subtotals import (
     subtotals_asked_for,
     subtotals_of_span,
 )
+from meshjoin.node.untimed import Timekeeping
 from meshjoin.node.waves import pack
 from meshjoin.wire import band, series
 from meshjoin.wire.batch import Batch, Readings
@@ -81,7 +82,7 @@ class Source:
         self._awake_until_ms = self._woken_ms = 0
         self._needed_ms = 0  # a follower speaks for each rolling window that began before this
         self._sent = 0, 0, 0  # the span of the readings in its latest answer, and when that went
-        self._timed_until_ms = 0
+        self._timed_until_ms, self._timekeeping = 0, Timekeeping()
         self._round_values = self._sent_ahead_ms = 0  # taken in this round; up to when they have gone
         self._read_ms = self._resumed_ms = 0  # its latest reading, and the latest that followed a lapse
         self._band: band.Band | None = None
@@ -144,6 +145,7 @@ class Source:
             if now_ms - self._read_ms >= shortest_lapse_ms(self._period_ms):
                 self._resumed_ms = now_ms
             self._read_ms = now_ms
+            self._timekeeping.note(now_ms)
         if values and self._plan and (new := self._plan.followers(self._number, values) & ~self._woken):
             self._woken |= new
             # In a crowd each lead would wake each follower, where the base needs one order for each.
@@ -227,6 +229,7 @@ class Source:
             return readings, None
         is_banded = any(role.fragment.mode == Mode.BAND for role in plan.roles(number))
         batch = start_batch(plan, number, end_ms, readings, held if is_banded else None)
+        self._timekeeping.drop_times(plan, batch, number)
         add_lapses(batch, number, self._lapses(plan, stretches[0]))
         if plan.summed:
             add_lapses(batch, number, self._skips(plan, stretches[0], now_ms))

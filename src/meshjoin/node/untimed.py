@@ -1,12 +1,17 @@
-"""Leaves out the times of the tuples that will probably be in no row.
+"""Leaves out the times that no row will need. A sensor's jitter costs more bits than its values.
 
-A sensor's jitter costs more bits than its values, and only a listed reading needs its time. So a tuple that
-is held for a partner in another branch, and is unlikely to match it, goes on as *untimed*: each reading
-stands at the start of its round. Its values are exact and its windows are whole rounds, so every join
-finds what it would have found. The base takes it only for bounds on the source's readings, and asks the log
-if those could match. A wrong guess therefore costs a request, and never a row.
+Each reading of an *untimed* tuple stands at the start of its pane. Its values are exact and its windows are
+whole panes, so every join finds what it would have found.
 
-The guess is that a partner measures about what the nearest of its table in this batch do.
+Where a query that reads no times needs a table's readings, the plan gives that table panes. A source that
+keeps poor time then leaves its own out, unless they may matter to another query. The base takes such a tuple
+for its readings.
+
+Elsewhere only a listed reading needs its time. So a relay leaves out those of a tuple that is held for a
+partner in another branch, and is unlikely to match it. The pane is then the round. The base takes that tuple
+only for bounds on the source's readings, and asks the log if those could match. A wrong guess therefore costs
+a request, and never a row. The guess is that a partner measures about what the nearest of its table in this
+batch do.
 """
 
 from heapq import nsmallest
@@ -20,6 +25,27 @@ from meshjoin.wire.sets import members
 FEWEST_TUPLES = 8  # with fewer, a batch shows too little of the weather, and is short anyway
 WITNESSES = 3  # for each partner. It may lie beyond their values by half their range
 DEAR_JITTER_MS = 8
+WANDERING_SAMPLES = 16  # for which a clock that has been off its beat is taken to keep poor time
+
+
+class Timekeeping:
+    """Whether a source's times are dear. If not they travel, so that the base can keep its readings."""
+
+    def __init__(self) -> None:
+        self._latest: Readings = ()
+        self._steady = WANDERING_SAMPLES  # samples since the last that was off the beat
+
+    def note(self, now_ms: int) -> None:
+        self._latest = (*self._latest[-2:], (now_ms, ()))
+        self._steady = 0 if _wanders(self._latest) else min(self._steady + 1, WANDERING_SAMPLES)
+
+    def drop_times(self, plan: Fragments, batch: Batch, source: int) -> None:
+        """From the source's own batch, unless a reading passes for a query that needs them."""
+        pane_ms, kept = plan.panes_ms.get(plan.table_of[source]), batch.tuples.get(source)
+        if not (pane_ms and kept and self._steady < WANDERING_SAMPLES):
+            return
+        if not any(role.number in plan.timed for _, values in kept for role in plan.passes(source, values)):
+            _stand_at_panes(batch, source, pane_ms)
 
 
 def drop_times(plan: Fragments, batch: Batch) -> bool:
@@ -32,11 +58,16 @@ def drop_times(plan: Fragments, batch: Batch) -> bool:
         if (
             _wanders(readings)
             and plan.may_go_untimed(source)
+            and plan.table_of[source] not in plan.panes_ms
             and not _may_match(plan, batch, source, guesses)
         ):
-            batch.tuples[source] = tuple((ts - ts % plan.round_ms, values) for ts, values in readings)
-            batch.untimed |= 1 << source
+            _stand_at_panes(batch, source, plan.round_ms)
     return batch.untimed != before
+
+
+def _stand_at_panes(batch: Batch, source: int, pane_ms: int) -> None:
+    batch.tuples[source] = tuple((ts - ts % pane_ms, values) for ts, values in batch.tuples[source])
+    batch.untimed |= 1 << source
 
 
 def _wanders(readings: Readings) -> bool:

@@ -11,6 +11,7 @@ from meshjoin.net.dissemination import plan_room_bytes
 from meshjoin.planner.amendments import copying, directory_of, extending
 from meshjoin.planner.placement import BlockKey, Placement, as_rolling
 from meshjoin.planner.placement import peaks as peaks_for
+from meshjoin.planner.times import suits
 from meshjoin.planner.ways import apart_key
 from meshjoin.planner.workload import REMEMBERED_BLOCKS, Workload
 from meshjoin.query.algebra import on_left, timeless
@@ -44,9 +45,11 @@ def compile_plan(
     peaks: tuple[Peak, ...],
     previous: bytes,
     zone: int = 0,
+    timeless: frozenset[BlockKey] = frozenset(),
 ) -> Compiled:
     """If the log would outgrow the flash it is written afresh, and if need be with every reading sent."""
-    return _remembered(_compile, zone)(workload, tuple(placed.items()), round_ms, peaks, previous, zone)
+    own = tuple(placed.items())
+    return _remembered(_compile, zone)(workload, own, round_ms, peaks, previous, zone, timeless)
 
 
 def by_zone(workload: Workload, placed: Mapping[BlockKey, Placement]) -> dict[int, dict[BlockKey, Placement]]:
@@ -71,6 +74,7 @@ def _compile(
     peaks: tuple[Peak, ...],
     previous: bytes,
     zone: int,
+    timeless: frozenset[BlockKey],
 ) -> Compiled:
     """Remembered, because after most rounds nothing has changed."""
     room_bytes = plan_room_bytes(workload.deployment.settings.hardware.flash_bytes)
@@ -87,7 +91,10 @@ def _compile(
         running, holders = (
             tuple(sorted({n for own in each.values() for n in own})) for each in (serves, holding)
         )
-        writer.select(Selection(round_ms, running, () if is_minimal else peaks, holders, held))
+        thinned, timed = () if is_minimal else peaks, set[int]()
+        if any(peak.is_optional for peak in thinned):
+            timed.update(n for key, _ in placed if key not in timeless for n in serves[key])
+        writer.select(Selection(round_ms, running, thinned, holders, held, tuple(sorted(timed))))
         if len(writer.log) <= room_bytes:
             return Compiled(bytes(writer.log), serves)
     return Compiled(b"", {})
@@ -99,7 +106,7 @@ def served_by(
     """The blocks whose very fragments an earlier plan runs, on readings thinned no more than they allow.
     None if it is of other sources."""
     zone = wire.zone_of(log)
-    writer, (round_ms, running, thinned, *_) = _Writer(workload, log, zone), wire.decode(log).selection
+    writer, (round_ms, running, thinned, *_, timed) = _Writer(workload, log, zone), wire.decode(log).selection
     if not writer.log.startswith(log):
         return None
     tables, serves = list(workload.deployment.settings.tables), dict[BlockKey, tuple[int, ...]]()
@@ -107,16 +114,18 @@ def served_by(
         if each.advance_ms and (number := writer.fragment(each)) in running:
             serves[key] = (number,)
             continue
+        own_peaks = [peak for peak in thinned if tables[peak.table] in each.block.tables]
         allowed = peaks_for(workload, queries, {key: each}, round_ms)
         if all(
             any(own[:2] == peak[:2] and own.pane_ms % peak.pane_ms == 0 for own in allowed)
             if peak.sign
             else each.mode >= Mode.FLAGS and each.window_ms % peak.pane_ms == 0
-            for peak in thinned
-            if tables[peak.table] in each.block.tables
+            for peak in own_peaks
+            if not peak.is_optional
         ):
+            is_suited = all(suits(queries[key[0]], peak) for peak in own_peaks if peak.is_optional)
             for numbers in (writer.ship_tables(each.block), (writer.fragment(each),)):
-                serves |= {key: numbers} if set(numbers) <= set(running) else {}
+                serves |= {key: numbers} if set(numbers) <= set(running if is_suited else timed) else {}
     return serves
 
 

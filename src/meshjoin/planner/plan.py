@@ -32,6 +32,7 @@ from meshjoin.planner.placement import BlockKey, Placement, peaks, place
 from meshjoin.planner.quality import Quality
 from meshjoin.planner.regions import regions_of
 from meshjoin.planner.strategy import Strategy
+from meshjoin.planner.times import timeless
 from meshjoin.planner.tree import USABLE_ETX, Tree
 from meshjoin.planner.ways import Hold, holding
 from meshjoin.planner.workload import Workload
@@ -141,7 +142,7 @@ def make_plan(workload: Workload, snapshot: Snapshot, mapper: Mapper = map) -> P
     for zone, own in by_zone(workload, placed).items():
         thinned = () if is_baseline else peaks(workload, queries, own, round_ms)
         log = worth_extending(workload, snapshot.logs.get(zone, b""), len(own))
-        compiled[zone] = compile_plan(workload, own, round_ms, thinned, log, zone)
+        compiled[zone] = compile_plan(workload, own, round_ms, thinned, log, zone, timeless(queries, own))
     leads, size = leads_of(workload, placed), len(deployment.stations)
     plan = Plan(
         round_ms,

@@ -61,7 +61,7 @@ class Batch:
     """By the start of each window of several rounds that is due: the blank sources that took a reading in it.
     So a dead sensor is in none of these sets."""
     digests: Sections = field(default_factory=dict)  # of the rolling joins, which hold no tuples
-    untimed: int = 0  # the readings of these tuples stand at the starts of their rounds: see `node.untimed`
+    untimed: int = 0  # the readings of these tuples stand at the starts of their panes: see `node.untimed`
     lapses: dict[int, Lapses] = field(default_factory=dict)  # by source: those that no set above shows
 
     @property
@@ -135,6 +135,7 @@ class Layout(DigestLayout, Protocol):
 
     size: int
     table_of: list[int]
+    panes_ms: dict[int, int]  # by table, if the base takes its untimed tuples for its readings
 
     def shape_of(self, source: int) -> Shape: ...
 
@@ -157,6 +158,7 @@ _NOTHING = LinkState(Batch(0), Model(), None)
 _USUALLY = 0, CERTAIN // 16, CERTAIN
 _LIKELY = 0, CERTAIN // 256, CERTAIN
 _UNLIKELY = 0, CERTAIN * 3 // 4, CERTAIN
+_SELDOM = 0, CERTAIN * 15 // 16, CERTAIN
 _EVEN = 0, CERTAIN // 2, CERTAIN
 _RARELY = 0, CERTAIN * 63 // 64, CERTAIN
 
@@ -324,14 +326,19 @@ def _code_tuples(
     """A decoder fills the batch's tuples in. Returns the model that has learnt them, and its room."""
     agreed = _agreed(coder, batch.end_ms, layout, state) if state else _NOTHING
     model, last, start_ms = Model(agreed.model), agreed.last, batch.end_ms - layout.round_ms
-    has_untimed = bool(batch.untimed)
+    has_untimed, was_untimed = bool(batch.untimed), True
     for source, given in sorted(batch.tuples.items()):
         table, shape = layout.table_of[source], layout.shape_of(source)
-        if has_untimed and _code_untimed(coder, batch, layout, last, source):
+        if has_untimed and (pane_ms := layout.panes_ms.get(table)):  # neighbours are mostly alike
+            is_untimed = coder.symbol(_USUALLY if was_untimed else _SELDOM, batch.untimed >> source & 1)
+            batch.untimed &= ~((1 - is_untimed) << source)
+            shape, was_untimed = shape._replace(pane_ms=pane_ms * is_untimed), bool(is_untimed)
+        elif has_untimed and _code_untimed(coder, batch, layout, last, source):
             shape = shape._replace(pane_ms=layout.round_ms)
         from_ms, earlier = layout.tuple_start_ms(source, batch.end_ms), cast(Readings, ())
         if from_ms < start_ms:
             fresh, was_wanted = since(given, start_ms), bool(last.wanted >> source & 1)
+            was_wanted &= not (table in layout.panes_ms and last.untimed >> source & 1)
             crossed = None if (last.untimed ^ batch.untimed) >> source & 1 else last.tuples.get(source)
             if _only_passes(batch, source, layout) and coder.symbol(
                 _LIKELY if was_wanted else _UNLIKELY,
@@ -360,7 +367,8 @@ def _code_untimed(coder: Coder, batch: Batch, layout: Layout, last: Batch, sourc
 
 def _only_passes(batch: Batch, source: int, layout: Layout) -> bool:
     """No node will join its tuple, and the base will put that with the source's other readings."""
-    return not batch.held >> source & 1 and not layout.shape_of(source).pane_ms
+    is_paned = batch.untimed >> source & 1 and layout.table_of[source] in layout.panes_ms
+    return not (batch.held >> source & 1 or is_paned or layout.shape_of(source).pane_ms)
 
 
 def _reached_back(layout: Layout, source: int, end_ms: int) -> bool:

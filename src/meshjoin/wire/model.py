@@ -95,8 +95,8 @@ class Model:
             track = track.filled_in(self._latest[table])
         times, beat = [ts for ts, _ in given], None
         if shape.pane_ms:
-            usual = max(1, (2 * shape.pane_ms + shape.period_ms) // (2 * shape.period_ms))
-            times = code_panes(coder, self._chances, range(start_ms, end_ms, shape.pane_ms), usual, times)
+            panes = range(start_ms, end_ms, shape.pane_ms)
+            times = code_panes(coder, self._chances, panes, shape.period_ms, times)
             if not times:
                 raise Malformed("a tuple of no readings")
             if track and track.beat:  # its times may come again

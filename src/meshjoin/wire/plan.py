@@ -77,11 +77,13 @@ def renumbered(fragment: Fragment, code: Callable[[int], int], column: Callable[
 class Peak(NamedTuple):
     """All that any fragment needs of this table is its highest (sign 1) or lowest reading in each pane.
 
-    With sign 0 it is every reading of the pane, but not when in the pane it was taken."""
+    With sign 0 it is every reading of the pane, but not when in the pane it was taken. If that
+    `is_optional`, only the tuples that are marked as untimed are so."""
 
     table: int
     sign: int
     pane_ms: int  # it divides the round, and every window that reads the table
+    is_optional: bool = False
 
 
 class Selection(NamedTuple):
@@ -92,6 +94,7 @@ class Selection(NamedTuple):
     peaks: tuple[Peak, ...] = ()
     holding: tuple[int, ...] = ()  # the rolling fragments that have a window with a retired source in it
     held: tuple[int, ...] = ()  # its partners, whose digests in those go all the way to the base
+    timed: tuple[int, ...] = ()  # beside optional peaks: the fragments whose readings keep their times
 
 
 class Directory(NamedTuple):
@@ -127,6 +130,7 @@ _KINDS = (Directory, Column, Code, Fragment, Selection)
 _ROLLING = 5  # the kind of a record that says what makes the next, a fragment, rolling
 _ZONE = 6  # and of one that says whose the next, the directory, is. With zone 0: the next is a long selection
 _AMENDMENT = 7
+_OPTIONAL = 3  # in place of a peak's sign
 
 
 class QueryPlan(NamedTuple):
@@ -158,7 +162,7 @@ def encode(record: Record) -> bytes:
             _write_list(out, uses)
         out.golomb(record.slice_hops, 0)
     zone = record.zone if isinstance(record, Directory) else 0
-    if (is_long := isinstance(record, Selection) and any(record[3:])) or zone:
+    if (is_long := isinstance(record, Selection) and any(record[3:5])) or zone:
         out.put(_ZONE, 3)
         out.put(zone, ZONE_BITS)
     out.put(_AMENDMENT if isinstance(record, Amendment) else _KINDS.index(type(record)), 3)
@@ -193,7 +197,10 @@ def encode(record: Record) -> bytes:
         case Selection(round_ms, fragments, peaks):
             out.golomb(round_ms // 1000, 6)
             _write_set(out, fragments, 0)
-            _write_list(out, [n for p in peaks for n in (p.table, p.sign + 1, p.pane_ms // 1000)])
+            kinds = ((p.table, _OPTIONAL if p.is_optional else p.sign + 1, p.pane_ms // 1000) for p in peaks)
+            _write_list(out, [n for each in kinds for n in each])
+            if any(peak.is_optional for peak in peaks):
+                _write_set(out, record.timed, 0)
             if is_long:
                 _write_set(out, record.holding, 0)
                 _write_set(out, record.held, 2)
@@ -334,8 +341,10 @@ def _read_record(source: BitReader) -> Record:
             )
         round_ms, fragments, peaks = 1000 * source.golomb(6), _read_set(source, 0), _read_list(source)
         triples = zip(peaks[::3], peaks[1::3], peaks[2::3], strict=True)
-        more = (_read_set(source, 0), _read_set(source, 2)) if is_long else ()
-        return Selection(round_ms, fragments, tuple(Peak(t, s - 1, 1000 * w) for t, s, w in triples), *more)
+        timed = _read_set(source, 0) if _OPTIONAL in peaks[1::3] else ()
+        holding, held = (_read_set(source, 0), _read_set(source, 2)) if is_long else ((), ())
+        found = (Peak(t, (s - 1) * (s != _OPTIONAL), 1000 * w, s == _OPTIONAL) for t, s, w in triples)
+        return Selection(round_ms, fragments, tuple(found), holding, held, timed)
     except (ValueError, IndexError) as error:
         raise Malformed("not a record of a plan") from error
 

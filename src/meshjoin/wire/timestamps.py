@@ -61,10 +61,15 @@ class Beat(NamedTuple):
         return phase_bytes + _GAP_BYTES * (self.gap_ms != period_ms) + WANDER_BYTES * bool(self.wander)
 
 
-def code_panes(coder: Coder, chances: list[int], panes: range, usual: int, times: list[int]) -> list[int]:
-    """Each time is the start of one of the panes."""
+def code_panes(coder: Coder, chances: list[int], panes: range, period_ms: int, times: list[int]) -> list[int]:
+    """Each time is the start of one of the panes. Where they are shorter than the period, most are empty."""
     counts, found = Counter(times), list[int]()
+    usual = max(1, (2 * panes.step + period_ms) // (2 * period_ms))
     for start_ms in panes:
+        if panes.step < period_ms and len(panes) > 1:
+            question = _whether_due(start_ms, panes, period_ms, found)
+            if not coder.flag(chances, question, start_ms in counts):
+                continue
         count = usual
         if not coder.flag(chances, Question.PANE_IS_USUAL, counts[start_ms] == usual):
             count -= unzigzag(coder.golomb(1, zigzag(usual - counts[start_ms]) - 1) + 1)
@@ -72,6 +77,14 @@ def code_panes(coder: Coder, chances: list[int], panes: range, usual: int, times
             raise Malformed("an impossible number of readings")
         found += [start_ms] * count
     return found
+
+
+def _whether_due(start_ms: int, panes: range, period_ms: int, found: list[int]) -> Question:
+    """The next reading, in the pane that starts then."""
+    early_ms = found[-1] + period_ms - start_ms if found else panes.start + period_ms - start_ms - panes.step
+    if found and early_ms >= panes.step:
+        return Question.MORE_WHEN_NOT_DUE
+    return Question.MORE_AT_THE_EDGE if early_ms else Question.MORE_WHEN_DUE
 
 
 def code_times(

@@ -8,6 +8,7 @@ is true of the whole statement. A use of a sensor table that no rule covers need
     subqueries, outer_joins, inner_joins    which conditions a reading must meet to be needed
     filters, constants, lookups             where each of those conditions is tested
     flags, totals                           with one block, whether a summary can replace its readings
+    times                                   whether the readings that do travel need their times
 """
 
 from collections.abc import Iterator
@@ -30,6 +31,7 @@ from meshjoin.query.pushdown.inner_joins import inner_joins
 from meshjoin.query.pushdown.notes import describe, left_to_the_base
 from meshjoin.query.pushdown.outer_joins import outer_joins
 from meshjoin.query.pushdown.subqueries import subqueries
+from meshjoin.query.pushdown.times import reads_times
 from meshjoin.query.pushdown.totals import totals
 from meshjoin.query.sandbox.kinds import is_distinct, is_listing
 from meshjoin.query.sandbox.process import Overdrawn
@@ -150,6 +152,8 @@ def _plan(
         fidelity=fidelity,
         own_windows=None if windows == grid else windows,
         has_old_rules=has_old_rules,
+        reads_times=not over_partials
+        and (fidelity < Fidelity.WHOLE or reads_times(statement.tree, prepared)),
     )
 
 

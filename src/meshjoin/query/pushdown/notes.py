@@ -4,7 +4,7 @@ from collections.abc import Iterator, Sequence
 
 from sqlglot import exp
 
-from meshjoin.query.logical import Block, Flags, Fold, Pairs, Totals
+from meshjoin.query.logical import Block, Extremes, Flags, Fold, Pairs, Totals
 from meshjoin.query.model import TRUE
 from meshjoin.query.pushdown.filters import Conjunct, Cover
 from meshjoin.query.sql.dialect import printed
@@ -30,7 +30,8 @@ def describe(block: Block) -> Iterator[str]:
             yield "The base needs only to know which pairs of sources have a match in each window."
         case Totals(side, keys, terms):
             named = [key for key in keys if not key.startswith("derived ")]
-            folds = ["the number of matches", *(_FOLD_NAMES[term.fold] for term in terms)]
+            folds = ["the number of matches"] * (not isinstance(block.result, Extremes))
+            folds += (_FOLD_NAMES[term.fold] for term in terms)
             groups = f"for each {_listed(named)} of" if named else "over all of"
             yield f"The base needs only {_listed(folds)}, {groups} {tables[side]}."
         case _ if len(tables) == 2:

@@ -29,7 +29,7 @@ from meshjoin.query import fixed
 from meshjoin.query.algebra import arithmetic, conjunction, conjuncts, depth, disjunction, fields
 from meshjoin.query.code import MAX_DEPTH, Op
 from meshjoin.query.fixed import Number
-from meshjoin.query.logical import NO_VALUE, Fold, RowFlags, Term, Totals
+from meshjoin.query.logical import NO_VALUE, Extremes, Fold, RowFlags, Term, Totals
 from meshjoin.query.model import TRUE, Constant, Expr, Operation, Static, Time
 from meshjoin.query.pushdown.averages import rounds_the_sum_first
 from meshjoin.query.pushdown.constants import Constants
@@ -88,8 +88,23 @@ def totals(grouping: Grouping, constants: Constants) -> Summary:
         row_matches = terms.row_matches()
     except OverflowError:
         raise NotApplicable("its terms for several rows of a lookup table are too large") from None
-    result = Totals(side, _keys(columns, grouping, side), tuple(terms.found))
+    kind = (
+        Totals
+        if _needs_every_match(grouping, terms.found, [*replacements.values(), row_matches])
+        else Extremes
+    )
+    result = kind(side, _keys(columns, grouping, side), tuple(terms.found))
     return over_partials(grouping, result, columns, replacements, row_matches)
+
+
+def _needs_every_match(grouping: Grouping, terms: list[Term], written: list[str | None]) -> bool:
+    """Without a joint predicate a count costs nothing, so such a block serves texts that read it too."""
+    cover = grouping.cover
+    if cover.block.joint == TRUE or cover.sides[0].constants.has_old_rules:
+        return True
+    counts = (partial_column(stations, "matches") for stations in cover.sides)
+    is_read = any(count in sql for count in counts for sql in filter(None, written))
+    return is_read or not terms or any(term.fold is Fold.SUM for term in terms)
 
 
 def row_flags(grouping: Grouping, columns: list[Reference]) -> Summary:
