@@ -207,7 +207,7 @@ class Mesh:
             return False
         peak = edition.plan.peaks.get(edition.plan.table_of[source])
         came = (each for round_ in dossier._rounds._rounds for each in round_.peaks.get(node, ()))
-        return bool(peak and not peak.sign) and any(1000 * from_s <= ts < 1000 * until_s for ts, _ in came)
+        return not (peak and peak.sign) and any(1000 * from_s <= ts < 1000 * until_s for ts, _ in came)
 
     def status(self) -> dict:
         return self.base.desk.status(self.simulation.now_ms)

@@ -108,7 +108,7 @@ def _check(plan: records.QueryPlan, shapes: tuple[Shape, ...]) -> None:
     sound = [0 < round_ms <= LONGEST_ROUND_MS, len(nodes) + len(more_tables) == len(shapes)]
     sound += [min(table) > 0 for table in more_tables]
     sound += [0 <= node <= MAX_NODE_ID and 0 <= table < len(shapes) for node, table in more_sources]
-    sound += [round_ms % pane_ms == 0 and (shapes[t].columns == 1 or not sign) for t, sign, pane_ms in peaks]
+    sound += [round_ms % p.pane_ms == 0 and (shapes[p.table].columns == 1 or not p.sign) for p in peaks]
     for fragment in (plan.fragments[number] for number in numbers):
         columns, window_ms = [shapes[table].columns for table in fragment.tables], fragment.window_ms
         sound.append(len(columns) in (1, 2) and all(fold < FOLDS for fold, _ in fragment.terms))
@@ -193,7 +193,9 @@ class Fragments:
         self.size, self.zone = len(self.nodes), plan.directory.zone
         self.number_of = {node: number for number, node in enumerate(self.nodes)}
         self.table_of = [table for _, table in records.sources_of(plan.directory)]
-        self.peaks = {peak.table: peak for peak in plan.selection.peaks}
+        self.peaks = {peak.table: peak for peak in plan.selection.peaks if not peak.is_optional}
+        self.panes_ms = {peak.table: peak.pane_ms for peak in plan.selection.peaks if peak.is_optional}
+        self.timed = plan.selection.timed
         self.running = {number: plan.fragments[number] for number in plan.selection.fragments}
         self.rolling = {number: fragment for number, fragment in self.running.items() if fragment.advance_ms}
         held = sum(1 << range(self.size)[source] for source in plan.selection.held)

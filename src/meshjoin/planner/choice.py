@@ -9,7 +9,7 @@ battery.
 
 import math
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
 from enum import StrEnum
 from functools import lru_cache
 from typing import NamedTuple
@@ -27,6 +27,7 @@ from meshjoin.wire.plan import NO_LEAD
 
 SNAPSHOTS = 48
 READING_BITS, TIME_BITS = 3.5, 3.0  # for each value, and for each reading whose time travels
+PANE_BITS = 0.6  # for each that has only its pane
 FLAG_BITS, TERM_BITS = 0.4, 14
 ASKING_BITS = 100  # for a request to one source, and the heading of its answer
 BRANCH_BITS = 185  # that a wave costs each neighbour of the base before it carries anything
@@ -68,12 +69,14 @@ class Choice(NamedTuple):
     reason: str = ""  # for which it had no other
 
 
-def choose(workload: Workload, options: Sequence[dict[Way, Cargo]], round_ms: int) -> list[Choice]:
-    """Each block's options are in the order of `Way`."""
+def choose(
+    workload: Workload, options: Sequence[dict[Way, Cargo]], round_ms: int, timed: Set[str]
+) -> list[Choice]:
+    """Each block's options are in the order of `Way`. `timed` are the tables whose times may travel."""
 
     def from_(way: Way) -> _Search:
         ways = [way if way in each else list(each)[-(way == Way.DIGESTS)] for each in options]
-        return _Search(workload, options, round_ms, ways)
+        return _Search(workload, options, round_ms, ways, timed)
 
     best = min((from_(way).descend() for way in (Way.DIGESTS, Way.AT_BASE)), key=_bits_of)
     plain = from_(Way.TUPLES).survey()
@@ -131,7 +134,12 @@ def cargo(workload: Workload, block: Block, manner: Manner, round_ms: int, round
 
 class _Search:
     def __init__(
-        self, workload: Workload, options: Sequence[dict[Way, Cargo]], round_ms: int, ways: list[Way]
+        self,
+        workload: Workload,
+        options: Sequence[dict[Way, Cargo]],
+        round_ms: int,
+        ways: list[Way],
+        timed: Set[str],
     ) -> None:
         self._options, self._ways = options, ways
         self._wave_bits, size = BRANCH_BITS * _branches(workload), len(workload.deployment.stations)
@@ -140,7 +148,8 @@ class _Search:
             workload.deployment.settings.tables.values(), workload.directory, strict=True
         ):
             tuple_bits[stations] = READING_BITS * len(table.columns) * round_ms / table.period_ms
-            series_bits[stations] = tuple_bits[stations] + TIME_BITS * round_ms / table.period_ms
+            time_bits = TIME_BITS if table.name in timed else PANE_BITS
+            series_bits[stations] = tuple_bits[stations] + time_bits * round_ms / table.period_ms
         # Sums over the blocks. One of fourth powers stands in for a greatest, which cannot be undone.
         self._shipping, self._holding = np.zeros(size * SNAPSHOTS, np.int16), np.zeros(size * SNAPSHOTS)
         self._waves, bits, activity = Counter[float](), np.zeros(SNAPSHOTS), np.ones(SNAPSHOTS)

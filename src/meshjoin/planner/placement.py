@@ -35,6 +35,7 @@ from meshjoin.planner.leads import (
 )
 from meshjoin.planner.slices import step_ms
 from meshjoin.planner.strategy import Strategy
+from meshjoin.planner.times import timed_tables, untimed_tables
 from meshjoin.planner.ways import MODES, in_that_way, is_seldom
 from meshjoin.planner.ways import BlockKey as BlockKey
 from meshjoin.planner.ways import Placement as Placement
@@ -193,9 +194,10 @@ def _by_cost(
         return cargo(workload, block, manner, round_ms, rounds if is_seldom(run, round_ms) else 1)
 
     sleepless, others = set[str](), [each for key, each in placed.items() if key not in options]
+    timed = timed_tables(workload.deployment.settings, blocks.values(), round_ms)
     while True:  # followers are taken to sleep, until the choice itself keeps them awake
         priced = [{way: cargo_of(key, way, sleepless) for way in ways} for key, ways in options.items()]
-        chosen = dict(zip(options, choose(workload, priced, round_ms), strict=True))
+        chosen = dict(zip(options, choose(workload, priced, round_ms, timed), strict=True))
         speaking = speaking_tables([*others, *(options[key][c.way] for key, c in chosen.items())], round_ms)
         following = {table for pair, lead in leads.items() for table in pair - {lead}}
         if speaking & following <= sleepless:
@@ -242,6 +244,7 @@ def peaks(
     at least no reading's time.
 
     A window's peak is the peak of its panes', so a table is cut into panes that suit all its windows."""
+    untimed = untimed_tables(workload.deployment.settings, queries, placed, round_ms)
     placed = {key: each for key, each in placed.items() if not each.advance_ms}
     signs: dict[str, set[int]] = {}
     panes_ms: dict[str, int] = {}
@@ -252,12 +255,13 @@ def peaks(
     # What the base joins by itself it takes from the ledger, where a reading is known by its time.
     timed = {table for each in placed.values() if each.mode < Mode.FLAGS for table in each.block.tables}
     joined = {table for each in placed.values() if len(each.block.tables) == 2 for table in each.block.tables}
-    return tuple(
+    thinned = tuple(
         Peak(number, min(signs[name]) if is_peak else 0, panes_ms[name])
         for number, (name, table) in enumerate(workload.deployment.settings.tables.items())
         if (is_peak := signs.get(name) in ({1}, {-1})) or name in joined - timed
         if panes_ms[name] >= min(table.period_ms, round_ms)
     )
+    return *thinned, *(each for each in untimed if all(each.table != peak.table for peak in thinned))
 
 
 def longest_tuple_ms(placed: Mapping[BlockKey, Placement], table: str, round_ms: int) -> int:

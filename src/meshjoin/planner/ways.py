@@ -7,10 +7,16 @@ from meshjoin.planner.choice import Way
 from meshjoin.planner.digest_sizes import digests_fit
 from meshjoin.planner.slices import slice_ms, step_ms
 from meshjoin.planner.workload import Workload
-from meshjoin.query.logical import Block, Flags, Matches, Pairs, Query, Totals
+from meshjoin.query.logical import Block, Extremes, Flags, Matches, Pairs, Query, Totals
 from meshjoin.wire.plan import NO_LEAD, Mode
 
-MODES = {Matches: Mode.MATCHES, Flags: Mode.FLAGS, Pairs: Mode.FLAGS, Totals: Mode.TOTALS}
+MODES = {
+    Matches: Mode.MATCHES,
+    Flags: Mode.FLAGS,
+    Pairs: Mode.FLAGS,
+    Totals: Mode.TOTALS,
+    Extremes: Mode.TOTALS,
+}
 
 BlockKey = tuple[int, int, str]
 """A query's id, and the place and the digest of one of its blocks.

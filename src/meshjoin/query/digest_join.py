@@ -42,6 +42,8 @@ class DigestJoin:
             return (1,) * any(
                 holds(statics[left] + end, other) for a in ones for end in a.ends for other in ends
             )
+        if self._terms and all(fold for fold, _ in self._terms):
+            return self._extremes(left, ones, right, twos)
         own, others = (
             [(statics[left] + a.mean, a) for a in ones],
             [(statics[right] + b.mean, b) for b in twos],
@@ -59,6 +61,22 @@ class DigestJoin:
                     int(sum(a.readings * b.readings * run(one + a.mean, other + b.mean) for a, b in found))
                 )
         return tuple(row)
+
+    def _extremes(self, left: int, ones: list[_Group], right: int, twos: list[_Group]) -> Row:
+        """The predicate may read ends too. Then nothing reads the number of matches, which is too high."""
+        (holds, statics), count, found = self._joint, 0, list[tuple[Row, Row]]()
+        others = [(b, [(statics[right] + y, y) for y in b.ends]) for b in twos]
+        for a in ones:
+            own = [(statics[left] + x, x) for x in a.ends]
+            for b, ends in others:
+                if matches := [(x, y) for one, x in own for other, y in ends if holds(one, other)]:
+                    count += a.readings * b.readings
+                    found += matches
+        terms = (
+            (min if fold == 1 else max)(run(rows[left] + x, rows[right] + y) for x, y in found)
+            for fold, (run, rows) in self._terms
+        )
+        return (count, *terms) if found else ()
 
 
 @lru_cache(maxsize=1024)  # a source meets each of its partners with the same digest

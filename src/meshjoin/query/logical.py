@@ -86,6 +86,11 @@ class Totals:
 
 
 @dataclass(frozen=True)
+class Extremes(Totals):
+    """Totals of minima and maxima alone. Nothing reads the number of matches, so any above 0 will do."""
+
+
+@dataclass(frozen=True)
 class RowFlags(Totals):
     """Flags for each of a station's rows in a lookup table. A number says only whether it is above 0."""
 
@@ -143,6 +148,7 @@ class Query:
     fidelity: Fidelity
     own_windows: Windowing | None = None  # if they are not the grid's
     has_old_rules: bool = False  # see `plan_by_old_rules`
+    reads_times: bool = True  # its rows may depend on when in their window the readings were taken
     needed: tuple[Block, ...] = ()  # if there are any, only the pairs that these have bear on the answer
 
     @property

@@ -5,6 +5,7 @@
     a flag's predicate that holds at an end if it holds in between   that end, or both
     a sum that is linear in it                                       its sum, and the count
     a min or max that is reached at an end                           that end, or both
+    an uncounted min or max, and a predicate that favours its end    that end
     anything else                                                    each distinct value
 
 An end says nothing of the other columns of its reading. So of one side's columns that an expression reads,
@@ -17,7 +18,7 @@ from collections.abc import Collection
 from meshjoin.digest import EXACT, GREATEST, LEAST, SUM
 from meshjoin.query.algebra import fields, timeless
 from meshjoin.query.code import Op
-from meshjoin.query.logical import Block, Fold, Totals
+from meshjoin.query.logical import Block, Extremes, Fold, Term, Totals
 from meshjoin.query.model import Constant, Expr, Field, Measured, Operation
 from meshjoin.query.monotone import direction_of
 
@@ -45,6 +46,11 @@ def uses_of(block: Block, side: int, columns: int) -> tuple[int, ...]:
     if not isinstance(block.result, Totals):
         take_ends(joint, 1, is_predicate=True)
         return tuple(uses.values())
+    for column in reducible(joint) if isinstance(block.result, Extremes) else ():
+        if ends := _ends_for_extremes(joint, block.result.terms, column):
+            exprs = joint, *(term.expr for term in block.result.terms)
+            uses |= {other: EXACT for expr in exprs for other in reducible(expr)} | {column: ends}
+            return tuple(uses.values())
     uses |= dict.fromkeys(reducible(joint), EXACT)
     for term in block.result.terms:
         if term.fold is not Fold.SUM:
@@ -54,6 +60,15 @@ def uses_of(block: Block, side: int, columns: int) -> tuple[int, ...]:
             uses[max(summed, key=lambda column: _degree(term.expr, [column]))] = EXACT
         uses |= {column: uses[column] | SUM for column in summed}
     return tuple(uses.values())
+
+
+def _ends_for_extremes(joint: Expr, terms: Collection[Term], column: Measured) -> int:
+    """Those to which any match can be moved, so that it still matches and a term gets no worse. Or none."""
+    direction = direction_of(joint, column)
+    for term in (term for term in terms if column in fields(term.expr)):
+        if direction * direction_of(term.expr, column) != (1 if term.fold is Fold.MAX else -1):
+            return 0
+    return _ENDS[direction] if _holds_at_an_end(joint, column) else 0
 
 
 def _degree(expr: Expr, among: Collection[Field]) -> int:

@@ -66,7 +66,7 @@ def test_after_a_restart_an_earlier_edition_still_serves_the_blocks_that_it_ran(
     first = before.edition.plan
     if is_rewritten:  # as when the flash is full
 
-        def afresh(workload, placed, round_ms, peaks, previous, zone):
+        def afresh(workload, placed, round_ms, peaks, *_):
             return compile_plan(workload, dict(reversed(placed.items())), round_ms, peaks, b"")
 
         monkeypatch.setattr(planning, "compile_plan", afresh)

@@ -34,7 +34,7 @@ def join_where(where):
 
 def view_of(ledger, vouched=()):
     voucher = Voucher(0, END_MS, np.isin(np.arange(5), vouched), {})
-    return View(SpanView(ledger, 0, END_MS, 1).refresh(), [voucher], {})
+    return View(SpanView(ledger, 0, END_MS, 1).refresh(), [voucher])
 
 
 def gaps_of(where, ledger, vouched=(), away=()):

@@ -1,6 +1,7 @@
 import numpy as np
 
 from meshjoin.base.evidence.ledger import Ledger, Span
+from meshjoin.base.evidence.stand_ins import Piece, StandIns
 from meshjoin.base.evidence.views import SpanView, View, Voucher
 from meshjoin.planner.boxes import band_of
 from meshjoin.wire.band import NOTHING
@@ -16,7 +17,9 @@ def voucher(start_ms, end_ms, *stations, bands=None):
 
 
 def view_of(ledger, *vouchers, peaks=None):
-    return View(SpanView(ledger, 0, 100, 1).refresh(), vouchers, peaks or {})
+    return View(
+        SpanView(ledger, 0, 100, 1).refresh(), vouchers, StandIns([Piece(0, 200, peaks or {})], (0, 100), 1)
+    )
 
 
 def unseen(view):

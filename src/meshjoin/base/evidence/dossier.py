@@ -32,7 +32,8 @@ from meshjoin.base.evidence.panes import (
 from meshjoin.base.evidence.records import Draft, unpacked
 from meshjoin.base.evidence.rolling import RollingView
 from meshjoin.base.evidence.rounds import Coverage, Round, Rounds, Said, Stretch, Telling
-from meshjoin.base.evidence.views import Spans, SpanView, View, Voucher, outside, with_peaks
+from meshjoin.base.evidence.stand_ins import StandIns, pieces_of, uncut
+from meshjoin.base.evidence.views import Spans, SpanView, View, Voucher, outside
 from meshjoin.base.results.publisher import Evidence
 from meshjoin.deployment import Deployment
 from meshjoin.net.ports import NEVER
@@ -173,7 +174,7 @@ class Dossier:
         return entry
 
     def view(self, key: BlockKey, start_ms: int, end_ms: int, loan: Loan | None = None) -> View:
-        rounds = [] if key == NO_BLOCK else self._rounds.vouching(key, start_ms, end_ms)
+        rounds = [] if key == NO_BLOCK else uncut(key, self._rounds.vouching(key, start_ms, end_ms))
         # Blocks that ran in the same way share a view. A long total's has only its own sources' readings.
         own = key if any(total.key == key for total in self.long_totals) else None
         kinds = tuple(
@@ -194,16 +195,18 @@ class Dossier:
                 vouchers.append(
                     Voucher(*pane[:2], self._mask(s for b in pane.batches for s in b.covered), {})
                 )
-            peaks: dict = {}
             for round_ in (lent := self._lent(key, start_ms, end_ms, loan)):
                 bands = round_.bands if round_.blocks[key][0] == Mode.BAND else {}
                 vouchers.append(Voucher(*round_.span_of(key), round_.read, bands))
-            for round_ in rounds + lent:
-                for station, kept in round_.peaks.items():
-                    peaks[station] = peaks.get(station, ()) + kept
+            stand_ins = self._stand_ins(key, rounds + lent, panes, (start_ms, end_ms))
             summed = _by_station(stretch for pane in panes for stretch in pane.stretches)
-            self._views[kind] = View(self._span_view(start_ms, end_ms, key), vouchers, peaks, summed)
+            self._views[kind] = View(self._span_view(start_ms, end_ms, key), vouchers, stand_ins, summed)
         return self._views[kind]
+
+    def _stand_ins(
+        self, key: BlockKey, rounds: list[Round], panes: list[Pane], span: tuple[int, int]
+    ) -> StandIns:
+        return StandIns(pieces_of(key, rounds, (pane[:3] for pane in panes)), span, self._deployment.width)
 
     def _lent(self, key: BlockKey, start_ms: int, end_ms: int, loan: Loan | None) -> list[Round]:
         """As if they were that block's. A round in which the mesh joined is no one source's word."""
@@ -216,7 +219,7 @@ class Dossier:
                 {key: ran},
                 each.read & mask,
                 bands={s: each.bands[s] for s in stations if s in each.bands},
-                peaks={s: each.peaks[s] for s in stations if s in each.peaks},
+                peaks=each.peaks,
             )
             for each in self._rounds.vouching(loan.key, start_ms, end_ms)
             if not (ran := each.blocks[loan.key])[1]
@@ -248,7 +251,7 @@ class Dossier:
             for each in self._rounds.vouching(key, *span)
             if each.blocks[key][0] == Mode.FILTER
         ]
-        return View(self._span_view(*span), vouchers, {}) if vouchers else self.view(NO_BLOCK, *span)
+        return View(self._span_view(*span), vouchers) if vouchers else self.view(NO_BLOCK, *span)
 
     def slices(self, key: BlockKey) -> list[Said]:
         return self._rounds.slices.get(key, [])
@@ -275,7 +278,7 @@ class Dossier:
     def view_of_matched(self, rolling: RollingView) -> View:
         """For a listing, whose digests show only whose readings are needed."""
         span = rolling.raw.span
-        return View(self._span_view(*span), [Voucher(*span, rolling.unmatched(), {})], {})
+        return View(self._span_view(*span), [Voucher(*span, rolling.unmatched(), {})])
 
     def merged(self, key: BlockKey, start_ms: int, end_ms: int) -> np.ndarray:
         """A mask of the sources that cannot be left out, as the mesh merged their readings with others'."""
@@ -304,16 +307,14 @@ class Dossier:
         """What the mesh has worked out, and from the readings, the pairs that no batch has joined.
 
         The evidence is taken now. The joining is left to the function, which any thread may call."""
-        rounds, excluded = self._rounds.vouching(key, start_ms, end_ms), set(omissions.excluded)
+        rounds, excluded = uncut(key, self._rounds.vouching(key, start_ms, end_ms)), set(omissions.excluded)
         readings, unjoined = self._span_view(start_ms, end_ms, key).readings, list[_Unjoined]()
         panes = panes_of(key, rounds, start_ms, end_ms)
-        if isinstance(join.block.result, Totals):
-            peaks, replaced = _untimed(panes)
-            readings = outside(readings, replaced)
-        else:
-            peaks = _peaks(rounds + self._lent(key, start_ms, end_ms, loan), key, omissions)
+        lent = self._lent(key, start_ms, end_ms, loan)
+        stand_ins = self._stand_ins(key, rounds + lent, panes, (start_ms, end_ms))
+        is_sum = isinstance(join.block.result, Totals)
         stretches = [each for pane in panes for each in pane.stretches if each.station not in excluded]
-        readings = omissions.kept(with_peaks(readings, peaks, start_ms, end_ms))
+        readings = omissions.kept(stand_ins.in_place_of(readings) if is_sum else stand_ins.beside(readings))
         readings = outside(readings, _by_station(stretches))
         parts: list[Partials] = [{each.station: each.row} for each in stretches if each.row]
         is_left_over = np.ones(len(readings.ts), bool)
@@ -497,29 +498,6 @@ def _beyond(batches: list[Coverage], others: list[Coverage]) -> Iterator[Coverag
         if (news := said(other)) - known:
             known |= news
             yield other
-
-
-def _peaks(rounds: list[Round], key: BlockKey, omissions: Omissions) -> dict[int, list[Reading]]:
-    """A peak's time is made up, so it is known to lie outside every gap only where its round vouches."""
-    peaks = defaultdict[int, list[Reading]](list)
-    for round_ in rounds:
-        first_ms, last_ms = round_.span_of(key)
-        for station, kept in round_.peaks.items():
-            is_whole = station not in omissions.gaps
-            peaks[station] += (peak for peak in kept if is_whole or first_ms <= peak[0] < last_ms)
-    return peaks
-
-
-def _untimed(panes: list[Pane]) -> tuple[dict[int, list[Reading]], dict[int, Spans]]:
-    """The readings that came without their times, and the spans in which those are all that a source took.
-
-    There they stand in place of the ledger's, and come from one batch, so that none counts twice."""
-    readings, spans = defaultdict[int, list[Reading]](list), defaultdict[int, Spans](list)
-    for pane in sorted(panes, key=lambda pane: pane.start_ms):
-        for station, kept in (each for batch in pane.batches for each in batch.peaks.items()):
-            readings[station] += (each for each in kept if pane.start_ms <= each[0] < pane.end_ms)
-            spans[station].append((pane.start_ms, pane.end_ms))
-    return readings, spans
 
 
 def _by_station(stretches: Iterable[Stretch]) -> dict[int, Spans]:

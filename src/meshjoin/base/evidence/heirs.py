@@ -35,11 +35,12 @@ from meshjoin.base.evidence.rounds import Coverage, Rolled
 from meshjoin.memo import kept_with_first
 from meshjoin.net.ports import NEVER
 from meshjoin.planner.placement import BlockKey, keyed_blocks, pane_ms
+from meshjoin.planner.times import needs_times
 from meshjoin.planner.ways import Hold
 from meshjoin.query.algebra import conjunction, on_left, timeless
 from meshjoin.query.compile import compile_predicate, static_columns_of
 from meshjoin.query.join import Join
-from meshjoin.query.logical import Flags, Matches, RowFlags, Totals
+from meshjoin.query.logical import Extremes, Flags, Matches, RowFlags, Totals
 from meshjoin.query.model import FALSE
 
 SHORTEST_MS = 60_000  # a window no longer than this begins after the new plan has spread
@@ -56,6 +57,7 @@ class Bequest(NamedTuple):
     has_readings: bool  # the readings that were sent for the old block were not thinned too far for the new
     after_ms: int  # the heir has no use for batches that ended by then
     until_ms: int = NEVER  # when the source left, if it is a leaver
+    needs_times: bool = False  # so readings that came without them are no use to the heir
 
 
 class Heirs:
@@ -93,7 +95,8 @@ class Heirs:
             elif ran[1]:
                 yield from _panes(coverage, each)
             elif each.has_readings:
-                filtered.setdefault(each.sources, {})[each.key] = ran
+                sources = each.sources.difference(coverage.peaks) if each.needs_times else each.sources
+                filtered.setdefault(sources, {})[each.key] = ran
         for sources, blocks in filtered.items():
             if not sources.isdisjoint(coverage.covered):
                 yield _own_word(coverage, sources)._replace(blocks=blocks)
@@ -137,7 +140,7 @@ def only_adds_pairs(
     A block of matches may pair stations needlessly, so it may also gain pairs that have no leaver in them.
     It may test less, too. Unless the text reads `nodes`, the others' matches are still the same."""
     is_old, is_leavers = is_among(whole, without), np.isin([whole.left, whole.right], leavers).any(axis=0)
-    if is_old.sum() < len(without.left) or type(without.block.result) is not type(whole.block.result):
+    if is_old.sum() < len(without.left) or _type_of(without) is not _type_of(whole):
         return None
     if not ((is_old | is_leavers).all() or isinstance(whole.block.result, Matches)):
         return None
@@ -197,7 +200,8 @@ def _bequests(old: Entry, new: Entry) -> Iterator[Bequest]:
             each = zip(stations.tolist(), conversions(was, now, (stations, stations)), strict=True)
             summed = {station: conversion for station, conversion in each if conversion is not None}
         sliced = frozenset(stations.tolist() if is_of_a_kind else ())
-        return Bequest(old_key, key, sources, summed, sliced, peaks_serve(was, now), new.unbroken_from_ms)
+        found = Bequest(old_key, key, sources, summed, sliced, peaks_serve(was, now), new.unbroken_from_ms)
+        return found._replace(needs_times=needs_times(new.query))
 
     before, whole = (each.with_leavers(new.next_start_ms) for each in (old, new))
     olds, news = (
@@ -219,7 +223,11 @@ def _bequests(old: Entry, new: Entry) -> Iterator[Bequest]:
 
 
 def _kind(join: Join) -> type:
-    return Flags if isinstance(join.block.result, RowFlags) else type(join.block.result)
+    return Flags if isinstance(join.block.result, RowFlags) else _type_of(join)
+
+
+def _type_of(join: Join) -> type:
+    return Totals if isinstance(join.block.result, Extremes) else type(join.block.result)
 
 
 def _with_bridges(texts: Sequence[Entry]) -> Iterator[Entry]:
@@ -303,7 +311,7 @@ def _compiled_key(text: Entry, place: int, join: Join, station: int) -> BlockKey
 
 def _work_of(text: Entry, join: Join) -> tuple:
     folds = [term.fold for term in terms_of(join)]
-    outline = join.block.tables, type(join.block.result), folds, join.direction(0), join.direction(1)
+    outline = join.block.tables, _type_of(join), folds, join.direction(0), join.direction(1)
     return text.record.name.lower(), text.query.size_ms, text.query.advance_ms, outline
 
 

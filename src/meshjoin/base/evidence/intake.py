@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from meshjoin.base.evidence.dossier import Dossier
 from meshjoin.base.evidence.ledger import Span
+from meshjoin.base.evidence.peaks import Peaks
 from meshjoin.base.evidence.rounds import Coverage, Rolled, Stretch
 from meshjoin.base.evidence.subscriptions import Subscriptions
 from meshjoin.deployment import Deployment
@@ -151,9 +152,10 @@ class Intake:
         for source, kept in batch.tuples.items():
             station = station_of[source]
             readings[station] = since(kept, start_ms)
-            if (batch.wanted & ~batch.untimed) >> source & 1:
-                shipped_bits[station] = self._price_bits(plan, source, end_ms, readings[station])
-            if plan.table_of[source] in plan.peaks:
+            pane_ms = plan.panes_ms.get(plan.table_of[source], 0) * (batch.untimed >> source & 1)
+            if (batch.wanted if pane_ms else batch.wanted & ~batch.untimed) >> source & 1:
+                shipped_bits[station] = self._price_bits(plan, source, end_ms, readings[station], pane_ms)
+            if pane_ms or plan.table_of[source] in plan.peaks:
                 peaks[station] = kept
             elif batch.untimed >> source & 1:
                 bounds = around(values for _, values in kept)
@@ -207,13 +209,22 @@ class Intake:
             self._take_held(edition, number, window_ms, batch.digests, station_of)
         covered = tuple(station_of.values())
         coverage = Coverage(
-            start_ms, end_ms, blocks, covered, tuple(unread), bands, peaks, results, (), tuple(rolled)
+            start_ms,
+            end_ms,
+            blocks,
+            covered,
+            tuple(unread),
+            bands,
+            Peaks.of(peaks),
+            results,
+            (),
+            tuple(rolled),
         )
         # A relay that has just changed plans may still close a round of the old one. That batch is empty,
         # and to keep it would cut windows into panes where the mesh never did.
         if end_ms % plan.round_ms == 0:
             dossier.add_batch(coverage)
-        untimed = [station_of[source] for source in members(batch.untimed)]
+        untimed = [station_of[source] for source in members(batch.untimed) if station_of[source] not in peaks]
         return Taken(coverage, blank, read_since_ms, readings, shipped_bits, untimed)
 
     def _take_lapses(self, station: int, lapses: Lapses) -> None:
@@ -283,14 +294,15 @@ class Intake:
         A later one may have taken what it had logged before."""
         return self._deployment.fleet.added_ms[self._deployment.stations[station].node]
 
-    def _price_bits(self, plan: Fragments, source: int, end_ms: int, readings: Readings) -> int:
+    def _price_bits(self, plan: Fragments, source: int, end_ms: int, readings: Readings, pane_ms: int) -> int:
         """What they take on a link that knows the source, by whichever way they have come this time."""
         if not readings:
             return 0
         if self._modelled != plan.checksum:
             self._model, self._modelled = Model(), plan.checksum
         coder, span = Encoder(), (end_ms - plan.round_ms, end_ms)
-        self._model.code(coder, source, plan.table_of[source], plan.shape_of(source), span, readings)
+        shape = plan.shape_of(source)._replace(pane_ms=pane_ms) if pane_ms else plan.shape_of(source)
+        self._model.code(coder, source, plan.table_of[source], shape, span, readings)
         return coder.length + 1
 
     def _checked(self, station: int, readings: Readings | list, start_ms: int, end_ms: int) -> Readings:

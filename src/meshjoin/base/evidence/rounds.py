@@ -14,6 +14,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from meshjoin.base.evidence.peaks import Peaks
 from meshjoin.digest import Digest
 from meshjoin.net.ports import NEVER
 from meshjoin.net.timing import LONGEST_ROUND_MS, next_multiple
@@ -131,7 +132,7 @@ class Round:
     read: np.ndarray  # by station: covered, and the base has all of its tuple, if any came
     batches: list[Coverage] = field(default_factory=list)
     bands: dict[int, Band] = field(default_factory=dict)
-    peaks: dict[int, Readings] = field(default_factory=dict)
+    peaks: Peaks = field(default_factory=Peaks)
 
     def span_of(self, key: BlockKey) -> tuple[int, int]:
         """That it vouches for: the round if the base joins the block, else the windows that end in it."""

@@ -9,12 +9,11 @@ from typing import NamedTuple
 import numpy as np
 
 from meshjoin.base.evidence.ledger import Ledger, Span
+from meshjoin.base.evidence.stand_ins import StandIns, merged
 from meshjoin.planner import boxes as box
 from meshjoin.query.boxes import Boxes, Readings
 from meshjoin.wire import band
 from meshjoin.wire.band import NOTHING, Band
-from meshjoin.wire.batch import Readings as SourceReadings
-from meshjoin.wire.model import Reading
 
 Spans = list[tuple[int, int]]  # in order, and none overlaps another
 
@@ -53,7 +52,7 @@ class SpanView:
         if stale:
             fresh = ledger.readings(*self.span, stale)
             is_kept = np.bincount(stale, minlength=len(ledger.columns))[self.readings.station] == 0
-            self.readings = _merged(Readings(*(c.compress(is_kept, axis=0) for c in self.readings)), fresh)
+            self.readings = merged(Readings(*(c.compress(is_kept, axis=0) for c in self.readings)), fresh)
             self.seen = _around(self.seen, fresh)
             self._read(stale)
         return self
@@ -81,7 +80,7 @@ class View:
         self,
         of: SpanView,
         vouchers: Sequence[Voucher],
-        peaks: Mapping[int, SourceReadings],
+        stand_ins: StandIns | None = None,
         summed: Mapping[int, Spans] | None = None,
     ) -> None:
         """`summed` are the spans for which single sources have given their own results."""
@@ -91,8 +90,8 @@ class View:
         self.askable = of.askable.copy()  # the source could still narrow `unseen`
         self.unheard = of.unheard.copy()  # for part of the span there is no word from it at all
         self.has_lost = of.has_lost.copy()  # part of `unseen` can never be narrowed
-        made_up, is_whole = _as_readings(peaks, *of.span, of.seen.lo.shape[1]), of.is_whole
-        self._readings, self.seen = (of.readings, made_up), _around(of.seen, made_up)
+        self.logged, self._stand_ins, is_whole = of.readings, stand_ins, of.is_whole
+        self.seen = _around(of.seen, stand_ins.readings) if stand_ins else of.seen
         self.no_reading = is_whole & ~box.overlap(self.seen, self.seen) & ~of.was_down
         edges = {min(max(ms, of.span[0]), of.span[1]) for voucher in vouchers for ms in voucher[:2]}
         self._lacking: dict[int, list[Span]] = {}
@@ -120,7 +119,7 @@ class View:
 
     @cached_property
     def readings(self) -> Readings:
-        return _merged(*self._readings)
+        return self._stand_ins.in_place_of(self.logged) if self._stand_ins else self.logged
 
     def alike(self, stations: list[int], *masks: np.ndarray) -> list[int]:
         """For each, the first of them that lacks the same, and is the same in the masks. Under wide damage
@@ -231,32 +230,6 @@ def outside(readings: Readings, spans: Mapping[int, Spans]) -> Readings:
         own = slice(*readings.station.searchsorted([station, station + 1]))
         is_kept[own] = np.ravel(own_spans).searchsorted(readings.ts[own], "right") % 2 == 0
     return Readings(*(column[is_kept] for column in readings))
-
-
-def with_peaks(
-    readings: Readings, peaks: Mapping[int, Sequence[Reading]], start_ms: int, end_ms: int
-) -> Readings:
-    """A peak is a real value at a made-up time, sent only to blocks that do not look at times."""
-    return _merged(readings, _as_readings(peaks, start_ms, end_ms, readings.values.shape[1]))
-
-
-def _as_readings(peaks: Mapping[int, Sequence[Reading]], start_ms: int, end_ms: int, width: int) -> Readings:
-    rows = [
-        (station, ts, *values, *(0,) * (width - len(values)))
-        for station, kept in peaks.items()
-        for ts, values in kept
-        if start_ms <= ts < end_ms
-    ]
-    table = np.array(rows, np.int64).reshape(-1, 2 + width)
-    return Readings(table[:, 0], table[:, 1], table[:, 2:])
-
-
-def _merged(readings: Readings, more: Readings) -> Readings:
-    if not len(more.ts):
-        return readings
-    joined = [np.concatenate(both) for both in zip(readings, more, strict=True)]
-    order = np.argsort(joined[0], kind="stable")
-    return Readings(*(column.take(order, axis=0) for column in joined))
 
 
 def _around(boxes: Boxes, readings: Readings) -> Boxes:

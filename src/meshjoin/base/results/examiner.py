@@ -34,6 +34,7 @@ from meshjoin.deployment import BASE
 from meshjoin.net.ports import NEVER
 from meshjoin.node.subtotals import SHORT_WINDOW_MS, has_subtotals
 from meshjoin.planner.placement import BlockKey, keyed_blocks, pane_ms
+from meshjoin.planner.times import needs_times
 from meshjoin.planner.workload import Workload
 from meshjoin.query.boxes import Readings
 from meshjoin.query.logical import Matches, Partials, Totals
@@ -212,7 +213,9 @@ class Examiner:
         partials: Callable[[], Partials] | None = None
         if query.is_summary:
             omissions = digested.omissions(named) if digested else find_omissions(blocks, named)
-        readings = cases[0].view.readings if cases else self._dossier.ledger.readings(*span)
+        readings = cases[0].view.logged if cases else self._dossier.ledger.readings(*span)
+        if cases and not (query.over_partials or needs_times(query)):
+            readings = cases[0].view.readings
         if digested:
             readings = Readings(*(column[:0] for column in readings))
             partials = digested.partials(omissions.excluded)

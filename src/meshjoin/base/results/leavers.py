@@ -27,6 +27,7 @@ from meshjoin.base.evidence.ledger import Span
 from meshjoin.base.evidence.meaning import Conversion, converted
 from meshjoin.base.evidence.omissions import Omissions, find_omissions
 from meshjoin.base.evidence.proof import find_unsettled, missed_by_being_down, wanted_and_partners
+from meshjoin.base.evidence.stand_ins import with_those_of
 from meshjoin.base.evidence.views import View, _summarise
 from meshjoin.base.repair.needs import Need, Needs, gathered
 from meshjoin.base.results.case import Case
@@ -35,6 +36,7 @@ from meshjoin.base.results.publisher import Statement
 from meshjoin.base.results.rolling_leavers import Added, RollingLeavers, Word
 from meshjoin.net.ports import NEVER
 from meshjoin.planner.placement import BlockKey, keyed_blocks
+from meshjoin.planner.times import needs_times
 from meshjoin.planner.ways import apart_key
 from meshjoin.query.folding import folded
 from meshjoin.query.join import Join
@@ -142,13 +144,17 @@ class Leavers:
         if not added:
             return None
         excluded, gaps = added.omissions.by_node(text.deployment.stations)
+        readings = statement.readings
+        if not (statement.partials or needs_times(entry.query)):  # a leaver's may be on its own word alone
+            for part, view in self._views(entry, (start_ms, statement.end_ms)):
+                readings = with_those_of([part.station], view.readings, readings)
         statement = replace(
             statement,
             with_leavers=text,
             missing={**added.missing, **statement.missing},
             excluded=excluded,
             gaps=gaps,
-            readings=_since_they_left(text, added.omissions).kept(statement.readings),
+            readings=_since_they_left(text, added.omissions).kept(readings),
             partials=added.others
             and partial(_folded, text.joins[0], added.others, self._conversions[text], added.own),
         )
