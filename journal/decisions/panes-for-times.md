@@ -24,6 +24,7 @@ It is also a ceiling for the planner: work in the mesh that would cost more is n
 - **Panes** are the gain. With 8 KiB of RAM links cannot remember their sources, so a tuple costs what it does in full, 6 to 9 bits a reading.
 - **The price.** The planner charged three bits for every time. It now charges 0.6 where no query on the table needs any. That moved joins to the base in 3 of 42 seeds.
   In 9730324 the digests and totals of one join had outgrown every relay, and came as 40 batches. The planner still cannot see that: it took the right plan for another reason.
+- **Admission** prices a pane at two bits, where a time takes seven. It forecasts 89 days for 9710018, and not 60. For 9730374, whose joins moved to the base, it forecasts 76 and not 87, and at the old price 53.
 - **Ends.** `max(a.mm)` under `a.mm > 15.5 OR b.saturation > 98` needed a bag of five minutes from every source, only because a total counts its matches. 2 of the 42 seeds have such a join, and one of them gains.
 
 ## The design
@@ -69,6 +70,5 @@ Ten minutes are too few to settle a tree, so the prices were left alone.
 | **Listings in hopping windows** | a third of the rolling trials have one. With no own predicate every reading keeps its time, even if few match. To fetch times on a match costs a request for each source, in the storm |
 | **Hopping totals of one table** | go to the base as readings if a pane has under eight, in 9 of the 42 seeds. As a rolling block they would take a row for each group, but a source that is cut off would lose its whole window |
 | **Answers** | still carry times, for any query |
-| **Admission** | still prices every time. At two bits for a pane it forecast 89 days for 9710018 and not 60, but it then let in more than the tests of its margin for air allow |
 | **The price of a time that does travel** | is still three bits, where it is 0 on the beat and 10 with jitter. History does not show which |
 | **Heavy rounds** | were not moved apart. Windows of all queries end on one grid, so to hold one's digests back would spend the very slack that is wanted. A join at the base has no heavy round |

@@ -15,6 +15,7 @@ from meshjoin.net.pools import Budget
 from meshjoin.planner.load import SERIES_BITS, VALUE_BITS, full_bits, rows_of
 from meshjoin.planner.mesh import within_range
 from meshjoin.planner.placement import BlockKey, Placement, longest_tuple_ms, mean_tuple_ms, peaks
+from meshjoin.planner.times import timeless
 from meshjoin.planner.workload import Workload
 from meshjoin.query.logical import Query
 from meshjoin.wire.plan import Mode
@@ -22,6 +23,7 @@ from meshjoin.wire.plan import Mode
 # Off the sampling grid, a series takes about 16 more bits and each reading 9. Admission's margins are mostly
 # for noise, which does not add to these, so they count for a little less here.
 UNEVEN_SERIES_BITS, UNEVEN_READING_BITS = 13, 7
+PANED_READING_BITS = 2  # if only its pane is sent
 UNJOINED_SHARE = 0.1  # of the tuples that are held, those that meet their last partner only at the base
 # Where batches outgrow the nodes they go up in parts, each with its heading, and refer to no round before.
 ROOMY_RAM_BYTES = 8_192
@@ -50,7 +52,11 @@ class Sizer:
         self._workload, self._placed, self._round_ms = workload, placed, round_ms
         summaries = dict.fromkeys(each for each in placed.values() if each.mode >= Mode.FLAGS)
         self._rows = [(each.hop_ms, rows_of(workload, each)) for each in summaries]
-        self._peaks = [peak for peak in peaks(workload, queries, placed, round_ms) if summaries and peak.sign]
+        thinned, spared = peaks(workload, queries, placed, round_ms), timeless(queries, placed)
+        self._peaks = [peak for peak in thinned if summaries and peak.sign]
+        names = list(workload.deployment.settings.tables)
+        timed = {table for key, each in placed.items() if key not in spared for table in each.block.tables}
+        self._paned = {names[peak.table] for peak in thinned if peak.is_optional} - timed
 
     def expected(self) -> Sizes:
         """In the mean round, with every sample on time."""
@@ -65,7 +71,8 @@ class Sizer:
             # `burst` bounds the shortest gap. Uneven samples, which are priced too, take up some of that.
             rates = np.where(np.isin(stations, bursting), max(table.burst - 1, 1), 1)
             readings = rates * self._round_ms / table.period_ms
-            time_bits = UNEVEN_SERIES_BITS + readings * UNEVEN_READING_BITS
+            each_bits = PANED_READING_BITS if table.name in self._paned else UNEVEN_READING_BITS
+            time_bits = UNEVEN_SERIES_BITS + readings * each_bits
             times = 1 if is_due else mean_tuple_ms(self._placed, table.name, self._round_ms) / self._round_ms
             value_bits = readings * VALUE_BITS * len(table.columns)
             series_bits[stations] = times * (SERIES_BITS + time_bits + value_bits)
