@@ -18,6 +18,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 |---|---|
 | [path-join](decisions/path-join.md) | one join operator, on the collection path |
 | [due-joins](decisions/due-joins.md) | joins that outlast a round, and series that outlast a lost one |
+| [clocks](decisions/clocks.md) | clocks that drift, and learning the time over the air |
 | [sampled-radio](decisions/sampled-radio.md) | a radio that collides and pays to listen |
 | [node-states](decisions/node-states.md) | one table for the states of a round at a node |
 | [tree-search](decisions/tree-search.md) | choosing the tree |
@@ -70,6 +71,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [member-recovery](decisions/member-recovery.md) | a member of etcd votes only once it has heard both other machines |
 | [named-fragments](decisions/named-fragments.md) | how a request gets the subtotals or digests of any fragment |
 | [bridges](decisions/bridges.md) | how a dead source's totals outlast a load that makes the mesh send readings |
+| [window-states](decisions/window-states.md) | a window's states, what is kept between its judgings, and where a round's time goes at 10,000 nodes |
 | [inheritance](decisions/inheritance.md) | which evidence passes to a query's next text, table or fleet |
 | [epochs](decisions/epochs.md) | a loss of reports is announced, and not hidden. It replaces [stand-ins](decisions/stand-ins.md) |
 | [lost-store](decisions/lost-store.md) | what a base can find out when its store is lost whole |
