@@ -52,7 +52,7 @@ class _Life:
     ) -> None:
         held = chip.read(0, settings.hardware.flash_bytes).rstrip(b"\0").hex(), chip.vault.cells.hex()
         self._lines, self._flash = lines, _Watched(chip)
-        self._node = Node(station, settings, ring, self._flash, *start)
+        self._node = Node(station, settings, ring, self._flash, start[0], start[1])
         self._note("boot", [*start, *held], 0)
 
     def __getattr__(self, name: str) -> Any:
