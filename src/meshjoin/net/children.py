@@ -153,7 +153,7 @@ class Children:
                 continue
             most = NACKS * max(1, transport.neighbours.etx(node) / 2) * (2 if received else 1)
             if transport.is_harsh(now_ms):  # the child's wave is acknowledged, unless it has met bursts too
-                most = NACKS_IN_BURSTS * transport.is_bursty(now_ms)
+                most = float(NACKS_IN_BURSTS * transport.is_bursty(now_ms))
             if child.nacks < most:
                 transport.mention(now_ms, node, Nack(received))
                 child.nacks += 1
